@@ -1,0 +1,1 @@
+//! The CapTP state machine behind grano.
