@@ -1,0 +1,3 @@
+//! Workloads, fault injection, the checker and microbenchmarks for grano.
+
+pub mod conditions;
