@@ -1,1 +1,52 @@
-//! The CapTP state machine behind grano.
+//! The CapTP state machine behind grano: objects, references, promises, links and certificates.
+//!
+//! It has no sockets, clocks or threads of its own. A driver supplies an [`Env`], carries each [`Link`]'s
+//! batches, and calls [`Core::run`] and [`Core::tick`]. Any number of threads may do so at once, and one
+//! thread with a seeded `Env` replays exactly. Programs use the typed layer in the `grano` crate.
+//!
+//! # Locks
+//!
+//! A promise's lock comes before a link's, and a link's before an inbox's. All others are leaves. No user
+//! code runs under any of them: replies wait until the lock is released, and objects are dropped by a job.
+
+mod cap;
+mod certificate;
+mod config;
+mod env;
+mod error;
+mod flat;
+mod gate;
+mod inbox;
+mod keys;
+mod link;
+mod node;
+mod object;
+mod payload;
+mod peer;
+pub mod probe;
+mod promise;
+mod reply;
+pub mod rules;
+mod scheduler;
+mod slab;
+mod stats;
+pub mod turn;
+mod watch;
+pub mod wire;
+
+pub use async_task::Task;
+pub use cap::{Cap, Identity, WeakCap};
+pub use config::{Config, Quotas, TICK};
+pub use env::{Env, Time};
+pub use error::{Error, ErrorKind, Result};
+pub use gate::{Gate, GateSpec, Tenure};
+pub use keys::{Contact, PublicKey, SecretKey, Signature};
+pub use link::{Accepted, Cursor, Link, Urgency};
+pub use node::Core;
+pub use object::{BoxFuture, Call, Method, Servant};
+pub use payload::Payload;
+pub use peer::Peer;
+pub use promise::Resolver;
+pub use reply::{Reply, Responder};
+pub use stats::{LinkStats, PeerStats, Stats};
+pub use wire::MAX_BATCH;

@@ -1,0 +1,115 @@
+//! A node's timing and limits.
+
+use std::time::Duration;
+
+use crate::{Error, ErrorKind, Result};
+
+/// How often a driver calls [`Core::tick`](crate::Core::tick).
+pub const TICK: Duration = Duration::from_millis(100);
+
+/// An object that nobody holds is freed within this time.
+const RECLAIM_BOUND: Duration = Duration::from_secs(60);
+/// The part of that bound left for sweeping tables.
+const SWEEP_ALLOWANCE: Duration = Duration::from_secs(2);
+
+/// The settings of one node.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// How long a link may be silent before its references break.
+    pub lease: Duration,
+    /// How long a certificate for one of this node's objects can be redeemed.
+    pub cert_ttl: Duration,
+    /// How long a link with no sessions stays open for the next stranger.
+    pub idle_link: Duration,
+    /// Limits on each peer.
+    pub quotas: Quotas,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config {
+            lease: Duration::from_secs(10),
+            cert_ttl: Duration::from_secs(30),
+            idle_link: Duration::from_secs(600),
+            quotas: Quotas::default(),
+        }
+    }
+}
+
+impl Config {
+    /// Checks that these settings can keep the promises.
+    pub fn validate(&self) -> Result<()> {
+        check_timing(self.lease, self.cert_ttl)
+    }
+}
+
+/// Also applied to what another node announces, because its terms decide how long we wait and hold.
+pub(crate) fn check_timing(lease: Duration, cert_ttl: Duration) -> Result<()> {
+    let problem = if lease < 10 * TICK {
+        "the lease must be at least 1 s"
+    } else if cert_ttl < TICK {
+        "the certificate lifetime must be at least 0.1 s"
+    } else if lease.saturating_add(heartbeat(lease)).saturating_add(cert_ttl)
+        > RECLAIM_BOUND - SWEEP_ALLOWANCE
+    {
+        "1.25 leases plus the certificate lifetime must be at most 58 s, so that objects are freed within 60 s"
+    } else {
+        return Ok(());
+    };
+    Err(Error::new(ErrorKind::Invalid, problem))
+}
+
+/// The longest that a healthy link stays quiet.
+pub(crate) fn heartbeat(lease: Duration) -> Duration {
+    lease / 4
+}
+
+/// How much two clocks may disagree about `span`.
+pub(crate) fn drift(span: Duration) -> Duration {
+    span / 100
+}
+
+/// What one peer may use. Whatever would pass a limit fails with [`ErrorKind::Overloaded`].
+#[derive(Clone, Debug)]
+pub struct Quotas {
+    /// References to its objects that other nodes hold.
+    pub exports: usize,
+    /// The part of those that one other peer may hold.
+    pub exports_per_session: usize,
+    /// Its calls to other nodes that await a reply.
+    pub questions: usize,
+    /// Peers on other nodes with which it has a session.
+    pub sessions: usize,
+    /// Unexpired certificates that it has issued.
+    pub certificates: usize,
+    /// Its async methods that have started and not finished.
+    pub running_methods: usize,
+    /// Bytes of messages waiting to be delivered to it.
+    pub inbox_bytes: usize,
+    /// Bytes of its messages waiting for credit.
+    pub waiting_bytes: usize,
+    /// The part of those that may wait for one other peer.
+    pub waiting_bytes_per_session: usize,
+    /// A queue in which more than 64 messages have waited this long takes no more calls.
+    pub queue_delay: Duration,
+}
+
+impl Default for Quotas {
+    fn default() -> Quotas {
+        Quotas {
+            exports: 50_000_000,
+            exports_per_session: 10_000_000,
+            questions: 1_000_000,
+            sessions: 1_000_000,
+            certificates: 20_000_000,
+            running_methods: 1_000_000,
+            inbox_bytes: 1 << 30,
+            waiting_bytes: 1 << 30,
+            waiting_bytes_per_session: 128 << 20,
+            queue_delay: Duration::from_secs(3),
+        }
+    }
+}
+
+/// The message whose age decides whether a queue is jammed. A few slow messages are not an overload.
+pub(crate) const JAM_DEPTH: usize = 64;

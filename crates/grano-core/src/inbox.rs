@@ -1,0 +1,482 @@
+//! A peer's undelivered messages, and the turns that deliver them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use event_listener::Event;
+use parking_lot::MutexGuard;
+
+use crate::config::JAM_DEPTH;
+use crate::link::{Session, WINDOW};
+use crate::object::{BACKLOGGED, CLAIMED, Object};
+use crate::peer::absent;
+use crate::reply::Message;
+use crate::rules::{Rule, mark};
+use crate::scheduler::{Job, contain_panic};
+use crate::turn::{self, Context};
+use crate::{Call, Cap, Error, ErrorKind, Method, Peer, Responder, Result, Time};
+
+/// How long one peer keeps a thread before others get theirs.
+const VISIT: Duration = Duration::from_micros(100);
+
+pub(crate) struct Delivery {
+    /// A local object, with its gates.
+    pub target: Cap,
+    pub message: Message,
+    /// The session that it came in on, unless the sender is on this node.
+    pub origin: Option<Arc<Session>>,
+    pub cost: usize,
+    pub arrived: Time,
+}
+
+impl Delivery {
+    fn object(&self) -> &Arc<Object> {
+        local(&self.target)
+    }
+
+    fn refuse(self, error: Error) {
+        if let Some(session) = &self.origin {
+            session.consumed(self.cost);
+        }
+        self.message.responder.reply(Err(error));
+    }
+}
+
+fn local(target: &Cap) -> &Arc<Object> {
+    target.object().expect("only local objects have messages queued")
+}
+
+/// Backlogs are found by the object's address. Their messages keep it alive.
+fn address(object: &Arc<Object>) -> usize {
+    Arc::as_ptr(object).addr()
+}
+
+#[derive(Default)]
+struct Backlog {
+    messages: VecDeque<Delivery>,
+    /// The first message needs the object to itself, and `&self` methods are still running.
+    awaits_readers: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Inbox {
+    queue: VecDeque<Delivery>,
+    /// Messages for objects that were claimed when their turn came.
+    backlogs: BTreeMap<usize, Backlog>,
+    /// Claimed objects whose backlog may go on.
+    resumed: VecDeque<usize>,
+    /// Messages that wait for a ledger's lease.
+    stalled: VecDeque<Delivery>,
+    /// Alternates, so that neither backlogs nor the queue starve.
+    backlog_next: bool,
+    pub bytes: usize,
+    pub delivered: u64,
+    /// The least time between deliveries, and when the next is due.
+    throttle: Option<(Duration, Time)>,
+    scheduled: bool,
+    sleeping: bool,
+    room: Option<Event>,
+}
+
+/// The outcome of asking for the next message.
+enum Next {
+    /// Its object is claimed and its gates are entered.
+    Cleared(Delivery),
+    Refused(Delivery, Error),
+}
+
+fn is_jammed(queue: &VecDeque<Delivery>, newcomer: &Delivery, now: Time, limit: Duration) -> bool {
+    // Nobody would hear that a one-way message was shed. Credit holds those back at the sender.
+    let heard = newcomer.message.responder.wants_reply();
+    heard && queue.get(JAM_DEPTH).is_some_and(|old| now - old.arrived > limit)
+}
+
+fn jammed() -> Error {
+    mark("a jammed inbox refused a call");
+    Error::overloaded("the host is too far behind with its messages")
+}
+
+impl Inbox {
+    fn backlog(&mut self, object: &Arc<Object>) -> &mut Backlog {
+        object.set(BACKLOGGED, true);
+        self.backlogs.entry(address(object)).or_default()
+    }
+
+    fn release(&mut self, object: &Arc<Object>) {
+        if object.has(BACKLOGGED) {
+            self.resumed.push_back(address(object));
+        } else {
+            object.set(CLAIMED, false);
+        }
+    }
+
+    /// The next message whose object is free, and which now holds the claim on it.
+    fn claim(&mut self, now: Time, jam: Duration) -> Option<Next> {
+        self.backlog_next = !self.backlog_next;
+        loop {
+            if (self.backlog_next || self.queue.is_empty())
+                && let Some(object) = self.resumed.pop_front()
+            {
+                let backlog = self.backlogs.get_mut(&object)?;
+                let delivery = backlog.messages.pop_front()?;
+                if backlog.messages.is_empty() {
+                    self.backlogs.remove(&object);
+                    delivery.object().set(BACKLOGGED, false);
+                }
+                return Some(Next::Cleared(delivery));
+            }
+            let delivery = self.queue.pop_front()?;
+            if !delivery.object().has(CLAIMED) {
+                delivery.object().set(CLAIMED, true);
+                return Some(Next::Cleared(delivery));
+            }
+            let backlog = self.backlog(delivery.object());
+            if is_jammed(&backlog.messages, &delivery, now, jam) {
+                return Some(Next::Refused(delivery, jammed()));
+            }
+            backlog.messages.push_back(delivery);
+        }
+    }
+
+    /// The moment of delivery: everything that could forbid a turn is checked here.
+    fn clear(&mut self, now: Time, jam: Duration) -> Option<Next> {
+        loop {
+            let delivery = match self.claim(now, jam)? {
+                Next::Cleared(delivery) => delivery,
+                refused => return Some(refused),
+            };
+            let gates = delivery.target.gates();
+            let behind_stalled =
+                !self.stalled.is_empty() && gates.iter().any(|gate| gate.spec().tenure.is_some());
+            let mut failure = delivery.origin.as_ref().and_then(|session| session.forbids_delivery(now));
+            if failure.is_none() && (behind_stalled || gates.iter().any(|gate| gate.awaits_lease(now))) {
+                mark("a message waited for a ledger's lease");
+                self.release(delivery.object());
+                self.stalled.push_back(delivery);
+                continue;
+            }
+            gates.iter().for_each(|gate| gate.enter());
+            if Rule::GateAtDelivery.holds() {
+                failure = failure.or_else(|| gates.iter().find_map(|gate| gate.failure(now)));
+            }
+            let Some(error) = failure else { return Some(Next::Cleared(delivery)) };
+            gates.iter().for_each(|gate| gate.leave());
+            self.release(delivery.object());
+            return Some(Next::Refused(delivery, error));
+        }
+    }
+
+    fn discount(&mut self, cost: usize) {
+        self.bytes -= cost;
+        if self.bytes < WINDOW
+            && let Some(room) = self.room.take()
+        {
+            room.notify(usize::MAX);
+        }
+    }
+
+    fn has_work(&self) -> bool {
+        !self.queue.is_empty() || !self.resumed.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.queue.len()
+            + self.stalled.len()
+            + self.backlogs.values().map(|b| b.messages.len()).sum::<usize>()
+    }
+}
+
+impl Peer {
+    /// Queues a message from this node for a local object.
+    pub(crate) fn post_local(target: &Cap, mut message: Message) -> Result<()> {
+        turn::with_peer(|sender| {
+            let object = local(target);
+            let Some(host) = sender.map(|sender| object.adopt(sender)).or_else(|| object.owner()) else {
+                let why =
+                    "the object has no host yet: make it with `peer.host`, or pass it in a message first";
+                return message.responder.refuse(Error::new(ErrorKind::Invalid, why));
+            };
+            host.receive_references(&mut message.payload, sender.unwrap_or(host));
+            if let Some(sender) =
+                sender.filter(|sender| !Arc::ptr_eq(sender, host) && message.responder.wants_reply())
+            {
+                let (sender, responder) = (sender.clone(), message.responder);
+                message.responder = Responder::callback(move |mut result| {
+                    result.iter_mut().for_each(|payload| sender.receive_references(payload, &sender));
+                    responder.reply(result);
+                });
+            }
+            if let Some(error) = host.failure_through(target.gates()) {
+                return message.responder.refuse(error);
+            }
+            let (cost, arrived) = (message.payload.cost(), host.core().now());
+            match host.post(Delivery { target: target.clone(), message, origin: None, cost, arrived }) {
+                None => Ok(()),
+                Some((refused, error)) => refused.responder.refuse(error),
+            }
+        })
+    }
+
+    /// Queues a message, or gives it back with the reason.
+    pub(crate) fn post(self: &Arc<Self>, delivery: Delivery) -> Option<(Message, Error)> {
+        let quotas = &self.core().config.quotas;
+        let mut inbox = self.inbox.lock();
+        let error = if self.is_removed() {
+            absent()
+        } else if inbox.bytes >= quotas.inbox_bytes {
+            Error::overloaded(format_args!("the host has {} bytes of messages waiting", inbox.bytes))
+        } else if is_jammed(&inbox.queue, &delivery, delivery.arrived, quotas.queue_delay) {
+            jammed()
+        } else {
+            inbox.bytes += delivery.cost;
+            inbox.queue.push_back(delivery);
+            self.schedule(inbox);
+            return None;
+        };
+        drop(inbox);
+        Some((delivery.message, error))
+    }
+
+    /// A peer with work is always in the queue, even during a visit, in case that turn takes long.
+    fn schedule(self: &Arc<Self>, mut inbox: MutexGuard<'_, Inbox>) {
+        if !inbox.scheduled && inbox.has_work() {
+            inbox.scheduled = true;
+            drop(inbox);
+            self.core().scheduler.push(Job::Visit(self.clone()));
+        }
+    }
+
+    fn sleep(self: &Arc<Self>, inbox: &mut Inbox, until: Time) {
+        self.core().scheduler.sleep(self, std::mem::replace(&mut inbox.sleeping, true), until);
+    }
+
+    /// Gives throttled and stalled messages another chance.
+    pub(crate) fn wake(self: &Arc<Self>) {
+        let mut inbox = self.inbox.lock();
+        inbox.sleeping = false;
+        while let Some(delivery) = inbox.stalled.pop_back() {
+            if delivery.object().has(CLAIMED) {
+                inbox.backlog(delivery.object()).messages.push_front(delivery);
+            } else {
+                inbox.queue.push_front(delivery);
+            }
+        }
+        self.schedule(inbox);
+    }
+
+    /// Limits deliveries to this many a second, evenly spaced, or lifts the limit. Senders wait for credit.
+    pub fn throttle(self: &Arc<Self>, per_second: Option<f64>) {
+        let now = self.core().now();
+        let mut inbox = self.inbox.lock();
+        inbox.throttle = per_second.map(|rate| match Duration::try_from_secs_f64(rate.recip()) {
+            Ok(gap) => (gap, now),
+            Err(_) => (Duration::MAX, Time::NEVER),
+        });
+        self.schedule(inbox);
+    }
+
+    pub(crate) async fn ready(&self) {
+        loop {
+            let room = match &mut *self.inbox.lock() {
+                inbox if inbox.bytes < WINDOW => return,
+                inbox => inbox.room.get_or_insert_default().listen(),
+            };
+            room.await;
+        }
+    }
+
+    pub(crate) fn empty_inbox(&self) {
+        let mut inbox = self.inbox.lock();
+        let Inbox { queue, backlogs, stalled, room, .. } = std::mem::take(&mut *inbox);
+        drop(inbox);
+        let backlogged = backlogs.into_values().flat_map(|backlog| backlog.messages);
+        stalled.into_iter().chain(backlogged).chain(queue).for_each(|delivery| delivery.refuse(absent()));
+        if let Some(room) = room {
+            room.notify(usize::MAX);
+        }
+    }
+
+    /// Delivers up to `budget` messages, and returns how many.
+    pub(crate) fn visit(self: &Arc<Self>, budget: usize) -> usize {
+        let core = self.core();
+        let (mut count, mut started, mut finished) = (0, None, None::<Cap>);
+        loop {
+            let mut inbox = self.inbox.lock();
+            match &finished {
+                Some(target) => inbox.release(local(target)),
+                None if count == 0 => inbox.scheduled = false,
+                None => {}
+            }
+            if !inbox.has_work() {
+                return count;
+            }
+            // Read under the lock, so that no lease is judged by a time from before a wait for it.
+            let now = core.now();
+            if count == budget || now - *started.get_or_insert(now) > VISIT {
+                self.schedule(inbox);
+                return count;
+            }
+            if let Some((_, due)) = inbox.throttle.filter(|(_, due)| now < *due) {
+                self.sleep(&mut inbox, due);
+                return count;
+            }
+            let next = inbox.clear(now, core.config.quotas.queue_delay);
+            if !inbox.stalled.is_empty() {
+                self.sleep(&mut inbox, Time::NEVER);
+            }
+            let Some(next) = next else { return count };
+            let (Next::Cleared(delivery) | Next::Refused(delivery, _)) = &next;
+            inbox.discount(delivery.cost);
+            if let Next::Cleared(_) = next {
+                inbox.delivered += 1;
+                inbox.throttle.iter_mut().for_each(|(gap, due)| *due = now + *gap);
+            }
+            self.schedule(inbox);
+            count += 1;
+            finished = match next {
+                Next::Cleared(delivery) => self.start(delivery),
+                Next::Refused(delivery, error) => {
+                    delivery.refuse(error);
+                    None
+                }
+            };
+        }
+    }
+
+    /// Runs a cleared turn. Returns its target if the claim on it can be released.
+    fn start(self: &Arc<Self>, delivery: Delivery) -> Option<Cap> {
+        let Delivery { target, message, origin, cost, arrived } = delivery;
+        let context = Context::Turn { target, origin };
+        let Context::Turn { target, origin } = &context else { unreachable!() };
+        let mut writer = local(target).servant.try_write();
+        let reader = writer.is_none().then(|| local(target).servant.read());
+        let servant = writer.as_deref().or(reader.as_deref()).and_then(Option::as_deref);
+        let name = message.payload.split_call().map(|(name, _)| name);
+        let method = servant.zip(name).and_then(|(servant, name)| servant.method(name));
+
+        if writer.is_none() && method.is_some_and(|method| method.exclusive) {
+            drop(reader);
+            target.gates().iter().for_each(|gate| gate.leave());
+            self.await_readers(Delivery {
+                target: target.clone(),
+                message,
+                origin: origin.clone(),
+                cost,
+                arrived,
+            });
+            return None;
+        }
+        if let Some(session) = origin {
+            session.consumed(cost);
+        }
+        let Some(method) = method else {
+            let (name, kind) = (name.unwrap_or_default(), servant.map_or("the object", |s| s.type_name()));
+            let error = Error::new(ErrorKind::Invalid, format_args!("{kind} has no method {name:?}"));
+            message.responder.reply(Err(error));
+            target.gates().iter().for_each(|gate| gate.leave());
+            return Some(target.clone());
+        };
+        let call = Call { method: method.index, payload: message.payload, responder: message.responder };
+        if method.is_async {
+            drop((writer, reader));
+            let target = target.clone();
+            let holds_claim = self.start_async(context, method, call);
+            target.gates().iter().for_each(|gate| gate.leave());
+            return (!holds_claim).then_some(target);
+        }
+        contain_panic(|| {
+            context.enter(|| match (writer.as_deref_mut(), reader.as_deref()) {
+                (Some(Some(servant)), _) if method.exclusive => servant.call_mut(call),
+                (Some(Some(servant)), _) => servant.call(call),
+                (_, Some(Some(servant))) => servant.call(call),
+                _ => {}
+            })
+        });
+        drop((writer, reader));
+        target.gates().iter().for_each(|gate| gate.leave());
+        let Context::Turn { target, .. } = context else { unreachable!() };
+        Some(target)
+    }
+
+    /// Polls an async method once. Returns whether its task took over the claim.
+    #[expect(
+        clippy::await_holding_lock,
+        reason = "the claim keeps other turns from ever waiting for this lock"
+    )]
+    fn start_async(self: &Arc<Self>, context: Context, method: Method, call: Call) -> bool {
+        /// Gives the object up however the method ends.
+        struct Running(Arc<Peer>, Context, Method);
+        impl Drop for Running {
+            fn drop(&mut self) {
+                let Running(peer, context, method) = self;
+                peer.usage.running_methods.sub(1);
+                let object = local(context.target().expect("a turn has a target"));
+                if method.exclusive {
+                    let mut inbox = peer.inbox.lock();
+                    inbox.release(object);
+                    peer.schedule(inbox);
+                } else {
+                    peer.reader_left(object);
+                }
+            }
+        }
+
+        let quota = self.core().config.quotas.running_methods;
+        if let Err(error) = self.usage.running_methods.check(quota, "running methods") {
+            call.responder.reply(Err(error));
+            return false;
+        }
+        self.usage.running_methods.add(1);
+        let running = Running(self.clone(), context, method);
+        let (first_poll, task) = self.task(async move {
+            let running = running;
+            let servant = &local(running.1.target().expect("a turn has a target")).servant;
+            let mut turn = pin!(async {
+                if method.exclusive {
+                    servant.write().as_mut()?.call_async_mut(call).await;
+                } else {
+                    servant.read().as_ref()?.call_async(call).await;
+                }
+                Some(())
+            });
+            poll_fn(|cx| running.1.enter(|| turn.as_mut().poll(cx))).await;
+        });
+        task.detach();
+        first_poll.run();
+        method.exclusive
+    }
+
+    /// Puts a message back, still holding the claim, until the object's `&self` methods have ended.
+    fn await_readers(self: &Arc<Self>, delivery: Delivery) {
+        mark("a method waited for readers");
+        let object = delivery.object().clone();
+        let mut inbox = self.inbox.lock();
+        if self.is_removed() {
+            drop(inbox);
+            return delivery.refuse(absent());
+        }
+        inbox.bytes += delivery.cost;
+        inbox.delivered -= 1;
+        let backlog = inbox.backlog(&object);
+        backlog.messages.push_front(delivery);
+        backlog.awaits_readers = true;
+        drop(inbox);
+        self.reader_left(&object);
+    }
+
+    /// Must follow the release of any read lock on a servant that was not taken under its claim.
+    pub(crate) fn reader_left(self: &Arc<Self>, object: &Arc<Object>) {
+        let mut inbox = self.inbox.lock();
+        if object.has(BACKLOGGED)
+            && !object.servant.is_locked()
+            && let Some(backlog) = inbox.backlogs.get_mut(&address(object))
+            && std::mem::take(&mut backlog.awaits_readers)
+        {
+            inbox.resumed.push_back(address(object));
+            self.schedule(inbox);
+        }
+    }
+}

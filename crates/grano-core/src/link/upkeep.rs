@@ -1,0 +1,129 @@
+//! What time does to a link: heartbeats, expiries and sweeps.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::severance::Phase;
+use super::{Link, Locked, Session, Urgency};
+use crate::Time;
+use crate::rules::mark;
+use crate::scheduler::Scheduler;
+use crate::wire::Frame;
+
+/// Unacknowledged output beyond which the other side is taken to have stopped reading.
+const MAX_BACKLOG: usize = 1 << 30;
+/// Ticks that a release waits for a batch that is going anyway.
+const RELEASE_TICKS: u8 = 3;
+/// Every session is looked at once in this many ticks.
+const SESSION_SWEEP_TICKS: usize = 300;
+const SLOTS_PER_SLICE: u32 = 2048;
+
+impl Link {
+    pub(crate) fn tick(self: &Arc<Self>) {
+        self.with(|link| link.tick(self.core.now()));
+        let expired = self.giving.lock().take_expired(self.core.now());
+        if !expired.is_empty() {
+            Scheduler::in_slices(&self.core, expired.into_iter(), drop);
+        }
+    }
+
+    /// Frees the exports of sessions that have finished lingering, a slice of the table at a time.
+    fn sweep_exports(self: Arc<Self>, sessions: BTreeMap<usize, Arc<Session>>, from: u32) {
+        self.core.clone().scheduler.chore(move || {
+            let next = self.with(|link| {
+                let (exports, next) = link.state.exports.scan(from, SLOTS_PER_SLICE);
+                let over =
+                    exports.filter(|(_, export)| sessions.contains_key(&Arc::as_ptr(&export.session).addr()));
+                for id in over.map(|(id, _)| id).collect::<Vec<_>>() {
+                    link.state.exports.remove(id);
+                }
+                next
+            });
+            if let Some(next) = next {
+                self.sweep_exports(sessions, next);
+            }
+        });
+    }
+}
+
+impl Locked<'_> {
+    fn tick(&mut self, now: Time) {
+        self.check_lease(now);
+        self.expire_redemptions(now);
+        if let Phase::Closed { fence, linger_until, .. } = self.state.phase {
+            if now >= fence {
+                self.report();
+                if now >= linger_until {
+                    self.free_exports();
+                }
+            }
+            return;
+        }
+        self.report_closed_gates();
+        self.sweep_sessions();
+        self.end_lingering(now);
+        self.fail_broken_sessions();
+
+        let (sessions, stream) = (&mut self.state.sessions, &mut self.state.stream);
+        let empty = sessions.rotation.is_empty() && sessions.breaking.is_empty();
+        sessions.empty_since = empty.then(|| sessions.empty_since.unwrap_or(now));
+        stream.release_ticks =
+            stream.release_ticks.saturating_add((!self.link.releases.lock().is_empty()).into());
+        if stream.backlog() > MAX_BACKLOG {
+            self.sever("the other node is not reading");
+        } else if sessions.empty_since.is_some_and(|since| now - since > self.link.core.config.idle_link) {
+            self.sever("the link was idle");
+        } else if stream.release_ticks >= RELEASE_TICKS
+            || self.state.lease.heartbeat_due(now, self.link.heartbeat())
+        {
+            self.link.want_flush(Urgency::Normal);
+        }
+    }
+
+    fn report_closed_gates(&mut self) {
+        let mut watched = std::mem::take(&mut self.state.watched);
+        watched.retain(|&id| match self.state.exports.get(id).map(|(export, _)| export.target.failure()) {
+            Some(None) => true,
+            Some(Some(error)) => {
+                self.write(Frame::Gone { export: id, error }, Urgency::Normal);
+                false
+            }
+            None => false,
+        });
+        self.state.watched = watched;
+    }
+
+    /// Drops the rows that only the table and the rotation refer to, once both sides' credit is square.
+    fn sweep_sessions(&mut self) {
+        let len = self.state.sessions.rotation.len();
+        for _ in 0..len.div_ceil(SESSION_SWEEP_TICKS) {
+            let session = self.state.sessions.rotation.pop_front().expect("counted");
+            if !session.is_live() {
+                continue;
+            }
+            if Arc::strong_count(&session) == 2 {
+                std::sync::atomic::fence(std::sync::atomic::Ordering::Acquire);
+                self.pay(&session);
+                if session.credit.is_settled() {
+                    mark("an empty session was dropped");
+                    self.state.sessions.rows.remove(&session.pair);
+                    continue;
+                }
+            }
+            self.state.sessions.rotation.push_back(session);
+        }
+    }
+
+    fn end_lingering(&mut self, now: Time) {
+        let lingering = &mut self.state.sessions.lingering;
+        let over = std::iter::from_fn(|| lingering.pop_front_if(|(until, _)| *until <= now));
+        let over: Vec<_> = over.map(|(_, session)| session).filter(|s| s.exports.load(Relaxed) > 0).collect();
+        if !over.is_empty() {
+            mark("a broken session's exports were swept");
+            let by_address =
+                over.into_iter().map(|session| (Arc::as_ptr(&session).addr(), session)).collect();
+            self.link.clone().sweep_exports(by_address, 0);
+        }
+    }
+}
