@@ -193,6 +193,11 @@ impl Core {
         self.ticked.notify(usize::MAX);
     }
 
+    /// Does a tick's work on the links at once, for a driver whose every thread is held up in a job.
+    pub fn keep_links_alive(&self) {
+        self.links().iter().for_each(Link::tick);
+    }
+
     /// Removes every peer and says goodbye on every link, after the output that is ready.
     ///
     /// The driver goes on until [`Core::is_fenced`], and then calls [`Core::halt`].

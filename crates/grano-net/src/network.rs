@@ -1,0 +1,206 @@
+//! A node's connections and routes, and the limits on making more.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
+
+use foldhash::HashMap;
+use grano_core::{Core, Link, PublicKey};
+use parking_lot::{Mutex, RwLock};
+use socket2::Socket;
+use tracing::warn;
+
+use crate::connection::Connection;
+use crate::dial::AddressBook;
+use crate::env::Machine;
+use crate::poller::{self, Event, Token};
+use crate::route::Route;
+use crate::stats::{Counters, NetStats};
+use crate::stream::Stream;
+use crate::tcp;
+use crate::tls::Tls;
+
+/// Accepted connections that have not opened yet. One more ends the oldest, so idlers cannot lock others out.
+const MAX_ANSWERING: usize = 1024;
+/// Dials under way. Retries get only half, so unreachable nodes cannot keep a reachable one waiting.
+const MAX_DIALLING: usize = 1024;
+/// A handshake step costs as much as hundreds of messages, so a turn takes only a few.
+const HANDSHAKES_PER_TURN: usize = 2;
+
+pub(crate) struct Network {
+    pub(crate) core: Arc<Core>,
+    pub(crate) key: PublicKey,
+    pub(crate) machine: Arc<Machine>,
+    pub(crate) addresses: AddressBook,
+    pub(crate) counters: Counters,
+    tls: Tls,
+    /// `None` once the node has stopped.
+    listener: Mutex<Option<Socket>>,
+    next_token: AtomicU64,
+    connections: RwLock<HashMap<Token, Arc<Connection>>>,
+    routes: RwLock<HashMap<u64, Arc<Route>>>,
+    handshakes: Mutex<Handshakes>,
+}
+
+/// The connections that have not opened yet.
+#[derive(Default)]
+struct Handshakes {
+    answering: BTreeSet<Token>,
+    dialling: BTreeSet<Token>,
+    ready: VecDeque<Event>,
+}
+
+impl Network {
+    pub(crate) fn new(
+        core: Arc<Core>,
+        machine: Arc<Machine>,
+        tls: Tls,
+        listener: Socket,
+        addresses: AddressBook,
+    ) -> io::Result<Self> {
+        machine.poller.watch_reads(&listener, poller::LISTENER)?;
+        Ok(Self {
+            key: core.key(),
+            core,
+            machine,
+            addresses,
+            counters: Counters::default(),
+            tls,
+            listener: Mutex::new(Some(listener)),
+            next_token: poller::FIRST_CONNECTION.into(),
+            connections: RwLock::default(),
+            routes: RwLock::default(),
+            handshakes: Mutex::default(),
+        })
+    }
+
+    pub(crate) fn stats(&self) -> NetStats {
+        self.counters.snapshot(self.connections.read().len())
+    }
+
+    fn connection(&self, token: Token) -> Option<Arc<Connection>> {
+        self.connections.read().get(&token).cloned()
+    }
+
+    pub(crate) fn route(&self, link: &Arc<Link>) -> Arc<Route> {
+        if let Some(route) = self.routes.read().get(&link.id()) {
+            return route.clone();
+        }
+        let route = Arc::new(Route::new(link.clone()));
+        self.routes.write().entry(link.id()).or_insert(route).clone()
+    }
+
+    pub(crate) fn forget_route(&self, route: &Route) {
+        self.routes.write().remove(&route.link.id());
+    }
+
+    /// Handles one event, except that a handshake is left for [`Self::advance_handshakes`].
+    pub(crate) fn serve(self: &Arc<Self>, event: Event, scratch: &mut [u8]) {
+        match event.token {
+            poller::WAKE => {}
+            poller::LISTENER => self.accept(),
+            token => match self.connection(token) {
+                Some(connection) if connection.has_opened() => connection.serve(self, event.hung_up, scratch),
+                Some(_) => self.handshakes.lock().ready.push_back(event),
+                None => {}
+            },
+        }
+    }
+
+    /// Takes a few handshakes a step further. Returns whether more are ready.
+    pub(crate) fn advance_handshakes(self: &Arc<Self>, scratch: &mut [u8]) -> bool {
+        for _ in 0..HANDSHAKES_PER_TURN {
+            let Some(event) = self.handshakes.lock().ready.pop_front() else { return false };
+            if let Some(connection) = self.connection(event.token) {
+                connection.serve(self, event.hung_up, scratch);
+            }
+        }
+        true
+    }
+
+    fn accept(self: &Arc<Self>) {
+        for _ in 0..MAX_ANSWERING {
+            let Some(accepted) = self.listener.lock().as_ref().map(tcp::accept) else { return };
+            let added = accepted.and_then(|(socket, address)| self.add(socket, address, None));
+            match added {
+                Ok(connection) => connection.watch(self),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
+                Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+                // Out of descriptors, most likely. The next tick tries again.
+                Err(error) => return warn!(%error, "cannot accept a connection"),
+            }
+            let mut handshakes = self.handshakes.lock();
+            let oldest =
+                (handshakes.answering.len() > MAX_ANSWERING).then(|| handshakes.answering.pop_first());
+            drop(handshakes);
+            if let Some(oldest) = oldest.flatten().and_then(|token| self.connection(token)) {
+                oldest.close(self, "too many handshakes at once");
+            }
+        }
+    }
+
+    pub(crate) fn may_dial(&self, is_retry: bool) -> bool {
+        let limit = if is_retry { MAX_DIALLING / 2 } else { MAX_DIALLING };
+        self.handshakes.lock().dialling.len() < limit && self.listener.lock().is_some()
+    }
+
+    /// Starts a connection for `route`. Nothing happens on it until it is watched.
+    pub(crate) fn dial(&self, address: SocketAddr, route: &Arc<Route>) -> io::Result<Arc<Connection>> {
+        self.counters.dials.add(1);
+        self.add(tcp::connect(address)?, address, Some(route.clone()))
+    }
+
+    fn add(
+        &self,
+        socket: Socket,
+        address: SocketAddr,
+        route: Option<Arc<Route>>,
+    ) -> io::Result<Arc<Connection>> {
+        let tls = if route.is_some() { self.tls.client() } else { self.tls.server() };
+        let stream = Stream::new(socket, tls.map_err(io::Error::other)?);
+        let token = self.next_token.fetch_add(1, Relaxed);
+        let connection = Arc::new(Connection::new(token, address, stream, route));
+        self.handshakes.lock().of(&connection).insert(token);
+        self.connections.write().insert(token, connection.clone());
+        Ok(connection)
+    }
+
+    /// Stops counting a connection against the limits on handshakes.
+    pub(crate) fn settle(&self, connection: &Connection) {
+        self.handshakes.lock().of(connection).remove(&connection.token);
+    }
+
+    pub(crate) fn forget(&self, connection: &Connection) {
+        self.settle(connection);
+        self.connections.write().remove(&connection.token);
+    }
+
+    /// Enforces deadlines and redials.
+    pub(crate) fn tick(self: &Arc<Self>, now: Instant) {
+        self.accept();
+        let connections: Vec<_> = self.connections.read().values().cloned().collect();
+        connections.iter().for_each(|connection| connection.enforce_deadline(self, now));
+        let routes: Vec<_> = self.routes.read().values().cloned().collect();
+        routes.iter().for_each(|route| route.maintain(self, now));
+    }
+
+    /// Frees the port, and ends dialling.
+    pub(crate) fn stop_listening(&self) {
+        self.listener.lock().take();
+    }
+
+    pub(crate) fn close_all(self: &Arc<Self>) {
+        let connections = std::mem::take(&mut *self.connections.write());
+        connections.values().for_each(|connection| connection.close(self, "the node has stopped"));
+        self.routes.write().clear();
+    }
+}
+
+impl Handshakes {
+    fn of(&mut self, connection: &Connection) -> &mut BTreeSet<Token> {
+        if connection.dialled { &mut self.dialling } else { &mut self.answering }
+    }
+}

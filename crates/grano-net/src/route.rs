@@ -1,0 +1,252 @@
+//! Keeps a link supplied with a connection.
+//!
+//! Every open connection of a link carries all of its batches, and the core ignores duplicates. So a
+//! connection can be added or dropped at any moment without losing anything.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use grano_core::{Link, PublicKey};
+use parking_lot::{Mutex, MutexGuard};
+use smallvec::SmallVec;
+use tracing::info;
+
+use crate::connection::Connection;
+use crate::dial;
+use crate::network::Network;
+
+/// The head start of one address over the next, and of the end that dialled before over the other.
+const HEAD_START: Duration = Duration::from_millis(250);
+/// How long a new connection gets to prove itself before it is replaced or the back-off is forgotten.
+const PROBATION: Duration = Duration::from_secs(1);
+/// How long a node that was never reached may refuse connections, as one does while it starts.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// Open connections that the end which does not choose among them will keep.
+const MAX_OPEN: usize = 3;
+
+pub(crate) type Connections = SmallVec<[Arc<Connection>; 2]>;
+
+pub(crate) struct Route {
+    pub(crate) link: Arc<Link>,
+    pub(crate) remote: PublicKey,
+    created: Instant,
+    state: Mutex<State>,
+}
+
+struct State {
+    /// Oldest first.
+    open: Connections,
+    last_opened: Instant,
+    /// Dials under way, at most one to each address.
+    attempts: Connections,
+    /// The addresses that this round has yet to try.
+    untried: VecDeque<SocketAddr>,
+    resolving: bool,
+    rounds: u32,
+    next_dial: Instant,
+    /// Why the last attempt failed, unless one in this round merely timed out.
+    refusal: Option<String>,
+    timed_out: bool,
+    /// When output that is waiting for company must leave.
+    held_until: Option<Instant>,
+}
+
+impl Route {
+    pub(crate) fn new(link: Arc<Link>) -> Self {
+        let now = Instant::now();
+        let state = State {
+            open: Connections::new(),
+            last_opened: now,
+            attempts: Connections::new(),
+            untried: VecDeque::new(),
+            resolving: false,
+            rounds: 0,
+            // A link that is born bound was accepted, and its connection is about to be attached.
+            next_dial: if link.is_bound() { now + HEAD_START } else { now },
+            refusal: None,
+            timed_out: false,
+            held_until: None,
+        };
+        Self { remote: link.contact().key, link, created: now, state: Mutex::new(state) }
+    }
+
+    /// Sends the link's output now.
+    pub(crate) fn flush(self: &Arc<Self>, network: &Arc<Network>) {
+        let mut state = self.state.lock();
+        state.held_until = None;
+        let open = state.open.clone();
+        drop(state);
+        if open.is_empty() || self.link.is_closed() {
+            return self.maintain(network, Instant::now());
+        }
+        open.iter().for_each(|connection| connection.flush(network));
+    }
+
+    /// Notes that output may wait until `deadline`. Returns false if some is waiting already.
+    pub(crate) fn hold(&self, deadline: Instant) -> bool {
+        let held_until = &mut self.state.lock().held_until;
+        held_until.is_none() && held_until.replace(deadline).is_none()
+    }
+
+    pub(crate) fn is_held_until(&self, deadline: Instant) -> bool {
+        self.state.lock().held_until == Some(deadline)
+    }
+
+    /// Adds a connection that has just opened, and returns those that it makes needless.
+    pub(crate) fn attach(&self, network: &Network, connection: &Arc<Connection>) -> Connections {
+        let mut state = self.state.lock();
+        state.attempts.retain(|attempt| attempt.token != connection.token);
+        state.untried.clear();
+        state.last_opened = Instant::now();
+        state.open.push(connection.clone());
+        // After crossed dials the ends may disagree on which is newest, so only one of them chooses.
+        let keep = if network.key.0 < self.remote.0 { 1 } else { MAX_OPEN };
+        let excess = state.open.len().saturating_sub(keep);
+        let mut surplus: Connections = state.open.drain(..excess).collect();
+        surplus.extend(state.attempts.iter().cloned());
+        surplus
+    }
+
+    /// Removes a connection that has ended.
+    pub(crate) fn detach(
+        self: &Arc<Self>,
+        network: &Arc<Network>,
+        connection: &Connection,
+        error: &io::Error,
+    ) {
+        let now = Instant::now();
+        let mut state = self.state.lock();
+        state.attempts.retain(|attempt| attempt.token != connection.token);
+        state.open.retain(|open| open.token != connection.token);
+        if !connection.has_opened() {
+            state.note_failure(connection.address, error, now);
+        } else if !connection.dialled {
+            state.next_dial = now + HEAD_START;
+        }
+        drop(state);
+        self.maintain(network, now);
+    }
+
+    /// Does whatever the link needs next: a dial, giving up, or closing.
+    pub(crate) fn maintain(self: &Arc<Self>, network: &Arc<Network>, now: Instant) {
+        if self.link.is_closed() {
+            return self.close(network);
+        }
+        let (bound, overdue) = (self.link.is_bound(), self.link.is_overdue());
+        let mut state = self.state.lock();
+        if !state.open.is_empty() {
+            if now < state.last_opened + PROBATION {
+                return;
+            }
+            // After an outage TCP's back-off can outlast the lease. A new connection has none.
+            if !overdue {
+                state.rounds = 0;
+                return;
+            }
+        }
+        if state.resolving || now < state.next_dial {
+            return;
+        }
+        if !state.untried.is_empty() {
+            return self.dial_next(network, state, now);
+        }
+        let hopeless =
+            !bound && !state.timed_out && state.attempts.is_empty() && now > self.created + PATIENCE;
+        match state.refusal.take() {
+            Some(refusal) if hopeless => {
+                drop(state);
+                info!(node = %self.remote, refusal, "cannot reach a node");
+                self.link.abandon(&format!("cannot reach node {}: {refusal}", self.remote));
+            }
+            _ => self.start_round(network, state),
+        }
+    }
+
+    fn start_round(self: &Arc<Self>, network: &Arc<Network>, mut state: MutexGuard<'_, State>) {
+        state.resolving = true;
+        state.timed_out = false;
+        drop(state);
+        let hints = network.addresses.hints(self.link.contact());
+        if !hints.iter().any(dial::Hint::needs_lookup) {
+            return self.resolved(network, network.addresses.resolve(&hints, &network.counters));
+        }
+        let lookup = network.addresses.lookup_permit().and_then(|permit| {
+            let (route, network) = (self.clone(), network.clone());
+            let look_up = move || {
+                let addresses = network.addresses.resolve(&hints, &network.counters);
+                drop(permit);
+                route.resolved(&network, addresses);
+            };
+            std::thread::Builder::new().name("grano-lookup".into()).spawn(look_up).ok()
+        });
+        if lookup.is_none() {
+            // The next tick tries again.
+            self.state.lock().resolving = false;
+        }
+    }
+
+    fn resolved(self: &Arc<Self>, network: &Arc<Network>, addresses: Result<Vec<SocketAddr>, String>) {
+        let now = Instant::now();
+        let mut state = self.state.lock();
+        state.resolving = false;
+        match addresses {
+            Ok(addresses) => {
+                state.untried = addresses.into();
+                self.dial_next(network, state, now);
+            }
+            Err(problem) => {
+                state.refusal = Some(problem);
+                state.end_round(now);
+            }
+        }
+    }
+
+    fn dial_next(self: &Arc<Self>, network: &Arc<Network>, mut state: MutexGuard<'_, State>, now: Instant) {
+        if !network.may_dial(state.rounds > 0) {
+            return;
+        }
+        let Some(address) = state.untried.pop_front() else { return };
+        if state.untried.is_empty() {
+            state.end_round(now);
+        } else {
+            state.next_dial = now + HEAD_START;
+        }
+        if state.attempts.iter().any(|attempt| attempt.address == address) {
+            return;
+        }
+        match network.dial(address, self) {
+            Ok(connection) => {
+                state.attempts.push(connection.clone());
+                drop(state);
+                connection.watch(network);
+            }
+            Err(error) => state.note_failure(address, &error, now),
+        }
+    }
+
+    fn close(&self, network: &Arc<Network>) {
+        network.forget_route(self);
+        let mut state = self.state.lock();
+        let connections = [std::mem::take(&mut state.open), std::mem::take(&mut state.attempts)];
+        drop(state);
+        connections.iter().flatten().for_each(|connection| connection.finish(network));
+    }
+}
+
+impl State {
+    fn end_round(&mut self, now: Instant) {
+        self.next_dial = now + dial::backoff(self.rounds);
+        self.rounds += 1;
+    }
+
+    fn note_failure(&mut self, address: SocketAddr, error: &io::Error, now: Instant) {
+        self.timed_out |= error.kind() == ErrorKind::TimedOut;
+        self.refusal = Some(format!("{address}: {error}"));
+        if !self.untried.is_empty() {
+            self.next_dial = now;
+        }
+    }
+}

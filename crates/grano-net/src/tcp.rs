@@ -1,0 +1,46 @@
+//! Non-blocking TCP sockets, set up for small packets that must not wait.
+
+use std::io;
+use std::net::SocketAddr;
+
+use socket2::{Domain, Socket, Type};
+
+/// Unsent bytes that the kernel may hold. Beyond this, output waits in the core, where small frames can
+/// pass large ones.
+const UNSENT_LIMIT: u32 = 32 * 1024;
+const BACKLOG: i32 = 4096;
+
+fn socket(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    socket.set_tcp_nodelay(true)?;
+    // BBR, where it is the default, cuts the window to four packets every ten seconds, which holds small
+    // packets back for whole round trips. Reno is the one that Linux lets every user choose.
+    socket.set_tcp_congestion(b"reno")?;
+    socket.set_tcp_notsent_lowat(UNSENT_LIMIT)?;
+    Ok(socket)
+}
+
+/// Accepted sockets inherit the listener's options.
+pub(crate) fn listen(address: SocketAddr) -> io::Result<Socket> {
+    let listener = socket(address)?;
+    listener.set_reuse_address(true)?;
+    listener.bind(&address.into())?;
+    listener.listen(BACKLOG)?;
+    Ok(listener)
+}
+
+pub(crate) fn accept(listener: &Socket) -> io::Result<(Socket, SocketAddr)> {
+    let (socket, address) = listener.accept4(libc::SOCK_CLOEXEC | libc::SOCK_NONBLOCK)?;
+    Ok((socket, address.as_socket().ok_or(io::ErrorKind::InvalidData)?))
+}
+
+/// Starts to connect. Writes would block until that succeeds, and fail if it does not.
+pub(crate) fn connect(address: SocketAddr) -> io::Result<Socket> {
+    let socket = socket(address)?;
+    // Or the port that the kernel picks could keep a restarting node on this machine from listening.
+    socket.set_reuse_address(true)?;
+    match socket.connect(&address.into()) {
+        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
+        _ => Ok(socket),
+    }
+}

@@ -1,0 +1,245 @@
+//! The loop that every worker runs: wait, read, run the core's jobs, write.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use grano_core::{Link, TICK, Urgency};
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use tokio::runtime::Handle;
+use tracing::warn;
+
+use crate::crew::{Crew, Help, Need, Rest};
+use crate::network::Network;
+use crate::pacing::{HOLD, Pacer};
+use crate::poller::Events;
+use crate::route::Route;
+
+/// What one read may take from a socket before the others get their turn.
+const READ_SIZE: usize = 64 * 1024;
+/// How long jobs run before their output is sent and the sockets are read again.
+const JOB_SLICE: Duration = Duration::from_micros(200);
+const JOBS_PER_CLOCK_CHECK: usize = 32;
+/// How long a worker stays behind before it calls another.
+const BEHIND: Duration = Duration::from_millis(1);
+
+/// What a node's workers share.
+pub(crate) struct Runtime {
+    pub(crate) network: Arc<Network>,
+    pub(crate) crew: Crew,
+    tokio: Option<Handle>,
+    schedule: Mutex<Schedule>,
+    stopped: AtomicBool,
+}
+
+struct Schedule {
+    next_tick: Instant,
+    pacer: Pacer,
+    /// Routes whose output waits for company, by deadline. One that has been flushed since is skipped.
+    held: VecDeque<(Instant, Arc<Route>)>,
+}
+
+impl Runtime {
+    /// Starts the first worker and the standby.
+    pub(crate) fn start(network: Network, threads: usize) -> io::Result<Arc<Self>> {
+        let now = Instant::now();
+        let runtime = Arc::new(Self {
+            network: Arc::new(network),
+            crew: Crew::new(threads)?,
+            tokio: Handle::try_current().ok(),
+            schedule: Mutex::new(Schedule { next_tick: now, pacer: Pacer::new(now), held: VecDeque::new() }),
+            stopped: false.into(),
+        });
+        runtime.spawn("grano-standby", Worker::stand_by)?;
+        runtime.call_help(Need::Load).inspect_err(|_| runtime.stop())?;
+        Ok(runtime)
+    }
+
+    pub(crate) fn stop(&self) {
+        self.stopped.store(true, Relaxed);
+        self.crew.stop();
+        self.network.machine.rouse();
+    }
+
+    fn spawn(self: &Arc<Self>, name: &str, role: fn(&mut Worker)) -> io::Result<()> {
+        let runtime = self.clone();
+        let body = move || {
+            let tokio = runtime.tokio.clone();
+            let _context = tokio.as_ref().map(Handle::enter);
+            role(&mut Worker {
+                runtime,
+                events: Events::new(),
+                scratch: vec![0; READ_SIZE],
+                links: Vec::new(),
+            });
+        };
+        std::thread::Builder::new().name(name.into()).spawn(body).map(drop)
+    }
+
+    /// Gets one more worker going. Returns false if no more are allowed.
+    fn call_help(self: &Arc<Self>, need: Need) -> io::Result<bool> {
+        match self.crew.call_help(need) {
+            Help::RousePoller => {
+                self.network.machine.rouse();
+                return Ok(true);
+            }
+            Help::Unparked => {}
+            Help::Spawn => {
+                self.spawn("grano-worker", Worker::work).inspect_err(|_| self.crew.worker_left())?
+            }
+            Help::Unavailable => return Ok(false),
+        }
+        if let Need::Stall = need {
+            self.network.counters.takeovers.add(1);
+        }
+        Ok(true)
+    }
+}
+
+struct Worker {
+    runtime: Arc<Runtime>,
+    events: Events,
+    scratch: Vec<u8>,
+    links: Vec<Arc<Link>>,
+}
+
+impl Worker {
+    fn work(&mut self) {
+        let runtime = self.runtime.clone();
+        let Network { core, machine, counters, .. } = &*runtime.network;
+        machine.enrol_thread();
+        let mut now = Instant::now();
+        let mut caught_up = now;
+        let mut last_sleep = Duration::ZERO;
+        while !runtime.stopped.load(Relaxed) {
+            let more_handshakes = self.receive(now);
+            let jobs = self.run_jobs();
+            self.send(jobs);
+            let turn_ended = Instant::now();
+            let behind = more_handshakes || core.queued_jobs() > 0;
+            if behind && turn_ended > caught_up + BEHIND {
+                runtime.crew.park_if_surplus(turn_ended);
+                self.call_help(Need::Load);
+                caught_up = Instant::now();
+            }
+            if behind || machine.has_news() {
+                machine.poller.wait(&mut self.events, false);
+                now = Instant::now();
+                continue;
+            }
+            match runtime.crew.rest(last_sleep) {
+                Rest::OnPoller => {
+                    counters.wakeups.add(1);
+                    machine.sleep(&mut self.events);
+                    runtime.crew.leave_poller();
+                }
+                Rest::Over => machine.poller.wait(&mut self.events, false),
+            }
+            now = Instant::now();
+            (last_sleep, caught_up) = (now - turn_ended, now);
+        }
+        runtime.crew.worker_left();
+    }
+
+    /// Finds a stand-in whenever a worker is held up. If there is none, it keeps the links alive itself.
+    fn stand_by(&mut self) {
+        let mut last_tick = Instant::now();
+        while self.runtime.crew.await_stall() {
+            if !self.call_help(Need::Stall) {
+                self.runtime.network.machine.poller.wait(&mut self.events, false);
+                while self.receive(Instant::now()) {
+                    self.runtime.network.machine.poller.wait(&mut self.events, false);
+                }
+                if last_tick.elapsed() >= TICK {
+                    last_tick = Instant::now();
+                    self.runtime.network.core.keep_links_alive();
+                }
+                self.send(0);
+            }
+        }
+    }
+
+    fn call_help(&self, need: Need) -> bool {
+        self.runtime
+            .call_help(need)
+            .inspect_err(|error| warn!(%error, "cannot start a worker"))
+            .unwrap_or(false)
+    }
+
+    /// Handles the events of the last wait, and whatever is due. Returns whether handshakes are left over.
+    fn receive(&mut self, now: Instant) -> bool {
+        let Runtime { network, schedule, .. } = &*self.runtime;
+        self.events.iter().for_each(|event| network.serve(event, &mut self.scratch));
+        network.machine.timers.fire(now);
+        let mut schedule = schedule.lock();
+        if schedule.next_tick <= now {
+            schedule.next_tick = now + TICK;
+            drop(schedule);
+            network.core.tick();
+            network.tick(now);
+        } else {
+            drop(schedule);
+        }
+        network.advance_handshakes(&mut self.scratch)
+    }
+
+    /// Jobs run before anything is sent, so that all they say in answer to one packet shares one packet.
+    fn run_jobs(&self) -> usize {
+        let core = &self.runtime.network.core;
+        if core.queued_jobs() == 0 {
+            // This starts no job, but queues those whose time has come.
+            core.run(0);
+        }
+        if core.queued_jobs() == 0 {
+            return 0;
+        }
+        let start = Instant::now();
+        self.runtime.crew.watched(start, || {
+            let mut total = 0;
+            loop {
+                total += core.run(JOBS_PER_CLOCK_CHECK);
+                if core.queued_jobs() == 0 || start.elapsed() > JOB_SLICE {
+                    return total;
+                }
+            }
+        })
+    }
+
+    /// Flushes the links whose output should not wait, urgent ones first, and sets the alarm.
+    fn send(&mut self, jobs: usize) {
+        let Runtime { network, schedule, .. } = &*self.runtime;
+        network.machine.clear_news();
+        network.core.take_ready_links(&mut self.links);
+        let (now, ready) = (Instant::now(), self.links.len());
+        let mut ordinary = SmallVec::<[Arc<Route>; 16]>::new();
+        for link in self.links.drain(..) {
+            match link.urgency() {
+                Some(Urgency::Normal) if link.is_bound() => ordinary.push(network.route(&link)),
+                _ => network.route(&link).flush(network),
+            }
+        }
+
+        let mut schedule = schedule.lock();
+        if schedule.pacer.should_hold(now, jobs, ready) {
+            let newly_held = ordinary.drain(..).filter(|route| route.hold(now + HOLD));
+            schedule.held.extend(newly_held.map(|route| (now + HOLD, route)));
+        }
+        while let Some((deadline, route)) = schedule
+            .held
+            .pop_front_if(|(deadline, route)| *deadline <= now || !route.is_held_until(*deadline))
+        {
+            if route.is_held_until(deadline) {
+                ordinary.push(route);
+            }
+        }
+        // Something else usually wakes a busy node first, so the alarm for held output is set late.
+        let release = schedule.held.front().map(|(deadline, _)| *deadline + HOLD / 2);
+        let wake_by = release.map_or(schedule.next_tick, |release| release.min(schedule.next_tick));
+        drop(schedule);
+        ordinary.iter().for_each(|route| route.flush(network));
+        network.machine.timers.wake_by(wake_by);
+    }
+}
