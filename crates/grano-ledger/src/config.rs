@@ -1,0 +1,78 @@
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result};
+
+pub use futures_util::future::BoxFuture;
+
+/// A node's public key. A group is named by the id of its home.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct MemberId(#[serde(with = "serde_bytes")] pub [u8; 32]);
+
+impl fmt::Display for MemberId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for MemberId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(&self.0[..4]))
+    }
+}
+
+/// A node and where to find it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Who must answer.
+    pub id: MemberId,
+    /// Addresses, which only the [`Transport`] interprets.
+    pub hints: Vec<String>,
+}
+
+/// Carries requests to the [`Ledger::handle`](crate::Ledger::handle) of other nodes.
+///
+/// It must authenticate both ends. It may lose, delay, repeat or reorder requests, and a call may
+/// hang: the ledger drops the future when it has waited long enough.
+pub trait Transport: Send + Sync + 'static {
+    /// Sends a request of at most [`MAX_MESSAGE`](crate::MAX_MESSAGE) bytes and returns the reply.
+    fn call(&self, to: &Member, request: Vec<u8>) -> BoxFuture<'static, Result<Vec<u8>, String>>;
+}
+
+/// Which groups a node takes part in.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// This node.
+    pub me: Member,
+    /// None or two. They found this node's group, and let it find the group after losing its disk.
+    /// Once the group has three members, only `replace_keeper` changes who they are.
+    pub keepers: Vec<Member>,
+    /// The homes whose groups this node may keep. A group costs nothing until it is first used.
+    pub keeps_for: Vec<Member>,
+    /// Whether a keeper serves this node's group when this node falls silent.
+    pub takeover: bool,
+}
+
+impl Config {
+    /// A node with no keepers, which keeps for nobody.
+    pub fn new(me: Member) -> Self {
+        Self { me, keepers: Vec::new(), keeps_for: Vec::new(), takeover: true }
+    }
+
+    pub(crate) fn validate(&self) -> Result<()> {
+        let problem = match self.keepers.as_slice() {
+            [] => return Ok(()),
+            [a, b] if a.id == b.id => format!("keeper {} is listed twice", a.id),
+            [a, b] if a.id == self.me.id || b.id == self.me.id => "a node cannot be its own keeper".into(),
+            [_, _] => return Ok(()),
+            keepers => format!("a node needs two keepers or none, not {}", keepers.len()),
+        };
+        Err(Error::Config(problem))
+    }
+
+    /// The address that the operator gives for `id` today, which beats one recorded earlier.
+    pub(crate) fn find(&self, id: MemberId) -> Option<&Member> {
+        [&self.me].into_iter().chain(&self.keepers).chain(&self.keeps_for).find(|member| member.id == id)
+    }
+}

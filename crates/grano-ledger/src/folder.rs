@@ -1,0 +1,122 @@
+use std::{
+    ffi::OsStr,
+    fs::{self, DirBuilder, File, Permissions, TryLockError},
+    io::{self, Write},
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt},
+    path::{Path, PathBuf},
+};
+
+use crate::{Error, Result};
+
+/// The layout of the folder and of every record in it. Backups carry it too.
+pub(crate) const FORMAT_VERSION: u32 = 1;
+const FORMAT: &str = "FORMAT";
+const FORMAT_PREFIX: &str = "grano data folder, format ";
+const LOCK: &str = "LOCK";
+/// Present from the start of a restore to its end.
+pub(crate) const RESTORING: &str = "ledger.restoring";
+
+/// A node's data folder: private to its owner, of a known format, and locked until dropped.
+///
+/// The ledger owns `FORMAT`, `LOCK` and names that start with `ledger`. Other files at the top
+/// level are the caller's, and backups include them.
+#[derive(Debug)]
+pub struct Folder {
+    path: PathBuf,
+    lock: File,
+}
+
+impl Folder {
+    /// Opens the folder, creating it if need be.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self> {
+        let path = path.as_ref().to_owned();
+        let refuse =
+            |why: &str| Error::Folder(format!("cannot use the data folder {}: {why}", path.display()));
+        let failed = |error: io::Error| refuse(&error.to_string());
+        DirBuilder::new().recursive(true).mode(0o700).create(&path).map_err(failed)?;
+        let lock = private_file().create(true).truncate(false).open(path.join(LOCK)).map_err(failed)?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => refuse("another node is running in it"),
+            TryLockError::Error(error) => failed(error),
+        })?;
+        let folder = Self { path: path.clone(), lock };
+        match fs::read_to_string(path.join(FORMAT)) {
+            Ok(text) => {
+                let version = text.trim().strip_prefix(FORMAT_PREFIX).and_then(|number| number.parse().ok());
+                let version = version.ok_or_else(|| refuse("its FORMAT file is not one that grano wrote"))?;
+                check_format(version).map_err(|why| refuse(&why))?;
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                let text = format!("{FORMAT_PREFIX}{FORMAT_VERSION}\n");
+                write_atomically(&path.join(FORMAT), |file| file.write_all(text.as_bytes()))
+                    .map_err(failed)?;
+                sync_parent(&path).map_err(failed)?;
+            }
+            Err(error) => return Err(failed(error)),
+        }
+        if path.join(RESTORING).exists() {
+            return Err(refuse("a restore into it did not finish; empty it and restore again"));
+        }
+        fs::set_permissions(&path, Permissions::from_mode(0o700)).map_err(failed)?;
+        Ok(folder)
+    }
+
+    /// Where it is.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Names this lock in this boot of this machine. Whoever holds it knows that every earlier
+    /// holder has stopped, which a copy of the folder elsewhere cannot know.
+    pub(crate) fn site(&self) -> io::Result<u128> {
+        use std::os::unix::fs::MetadataExt;
+        let lock = self.lock.metadata()?;
+        let mut identity = fs::read("/proc/sys/kernel/random/boot_id")?;
+        identity.extend([lock.dev(), lock.ino()].map(u64::to_be_bytes).as_flattened());
+        Ok(xxhash_rust::xxh3::xxh3_128(&identity))
+    }
+}
+
+impl Drop for Folder {
+    fn drop(&mut self) {
+        // A child process that is between fork and exec shares the lock, so closing is not enough.
+        let _ = self.lock.unlock();
+    }
+}
+
+pub(crate) fn check_format(version: u32) -> Result<(), String> {
+    if version > FORMAT_VERSION {
+        return Err(format!(
+            "it has format {version}, but this grano reads only up to {FORMAT_VERSION}; upgrade grano"
+        ));
+    }
+    Ok(())
+}
+
+pub(crate) fn is_ledgers_own(name: &OsStr) -> bool {
+    name == FORMAT || name == LOCK || name.as_encoded_bytes().starts_with(b"ledger")
+}
+
+fn private_file() -> fs::OpenOptions {
+    let mut options = File::options();
+    options.write(true).mode(0o600);
+    options
+}
+
+/// Makes a private file that appears whole and synced, or not at all.
+pub(crate) fn write_atomically(
+    path: &Path,
+    fill: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<()> {
+    let partial = path.with_added_extension(format!("{:08x}.partial", fastrand::u32(..)));
+    let mut file = private_file().create_new(true).open(&partial)?;
+    let written = fill(&mut file).and_then(|()| file.sync_all()).and_then(|()| fs::rename(&partial, path));
+    if written.is_err() {
+        let _ = fs::remove_file(&partial);
+    }
+    written.and_then(|()| sync_parent(path))
+}
+
+pub(crate) fn sync_parent(path: &Path) -> io::Result<()> {
+    std::path::absolute(path)?.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
+}

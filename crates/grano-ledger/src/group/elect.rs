@@ -1,0 +1,120 @@
+//! When to stand for election.
+//!
+//! A member asks the others first, and stands only if it would win. So one that was paused or cut
+//! off disturbs nobody when it returns, and the home wins whenever its log allows.
+
+use std::{cmp::Reverse, time::Duration};
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+
+use super::{Group, start::Reports};
+use crate::{
+    MemberId,
+    raft::{self, Raft},
+    rule::Rule,
+    time::{ELECTION, Time, ms},
+    wire::Report,
+};
+
+const ANSWER_TIMEOUT: Duration = ms(1500);
+/// How long to wait for the other answers once one has come.
+const STRAGGLERS: Duration = ms(200);
+const ASK_AGAIN: Duration = ms(100);
+/// How long a better candidate gets to stand first.
+const DEFERENCE: Duration = ms(2000);
+/// The least time that an election gets to finish. It grows with each that does not.
+const BALLOT: Duration = ms(500);
+
+#[derive(Default)]
+pub(super) struct Candidacy {
+    next_try: Time,
+    deferring_since: Option<Time>,
+    /// The term in which this member last looked, to notice an election that another has started.
+    term: Option<u64>,
+    attempts: u32,
+}
+
+impl Candidacy {
+    /// Returns whether the group has a leader.
+    pub(super) async fn step(&mut self, group: &Group, raft: &Raft) -> bool {
+        let (now, term) = (group.host.now(), group.log.term());
+        let has_leader = group.log.vote().is_some_and(|vote| vote.committed);
+        if has_leader && group.state.lock().heard.is_some_and(|(_, time)| now < time + ELECTION) {
+            *self = Self { term: Some(term), ..Self::default() };
+            return true;
+        }
+        if self.term.replace(term).is_some_and(|seen| seen != term) {
+            self.next_try = self.next_try.max(now + BALLOT);
+        }
+        if now < self.next_try {
+            return false;
+        }
+        let reports = group.canvass().await;
+        let now = group.host.now();
+        self.next_try = now + ASK_AGAIN * if reports.len() > 1 { 1 } else { 3 };
+        if group.log.term() != term || !group.would_win(&reports) {
+            self.deferring_since = None;
+        } else if !group.has_better_rival(&reports)
+            || now > *self.deferring_since.get_or_insert(now) + DEFERENCE
+        {
+            self.attempts = (self.attempts + 1).min(8);
+            self.next_try = now + BALLOT * self.attempts + ms(group.host.random() % 250);
+            let _ = raft.trigger().elect(false).await;
+        }
+        false
+    }
+}
+
+impl Group {
+    async fn canvass(&self) -> Reports {
+        let members = self.members();
+        let others = members.iter().filter(|member| member.id != self.me());
+        let mut answers: FuturesUnordered<_> =
+            others.map(|member| async { (member.id, self.ask(member, ANSWER_TIMEOUT).await) }).collect();
+        let mut reports = Reports::new();
+        while let Ok(Some((id, answer))) =
+            tokio::time::timeout(if reports.is_empty() { ANSWER_TIMEOUT } else { STRAGGLERS }, answers.next())
+                .await
+        {
+            reports.extend(answer.map(|report| (id, report)));
+        }
+        reports.insert(self.me(), self.report());
+        // The best log at the start may itself have been lost since. Hearing everyone again is as
+        // safe as starting again, and keeps the group from waiting for a log that nobody holds.
+        let newest = reports.values().map(|report| report.membership.log_id()).max();
+        let mut state = self.state.lock();
+        let everyone = members.iter().chain(&state.introduced).all(|member| reports.contains_key(&member.id));
+        if everyone && newest == Some(reports[&self.me()].membership.log_id()) {
+            state.floor = state.floor.min(reports.values().map(|report| report.last_log).max().flatten());
+        }
+        reports
+    }
+
+    fn would_win(&self, reports: &Reports) -> bool {
+        let mine = self.last_log();
+        let supports = |id: MemberId| {
+            let Some(Report { last_log, running: Some(running), .. }) = reports.get(&id) else {
+                return false;
+            };
+            let rule = if id == self.me() { Rule::StandFloor } else { Rule::VoteFloor };
+            let is_free = running.leader.is_none_or(|leader| leader == self.me());
+            is_free && *last_log <= mine && (running.floor <= mine || !rule.holds())
+        };
+        let has_leader =
+            reports.iter().any(|(&id, report)| report.running.is_some_and(|it| it.leader == Some(id)));
+        !has_leader && supports(self.me()) && raft::is_quorum(&self.membership(), supports)
+    }
+
+    fn has_better_rival(&self, reports: &Reports) -> bool {
+        let rank = |(&id, report): (&MemberId, &Report)| {
+            (
+                report.last_log,
+                report.running.is_none_or(|running| running.willing),
+                id == self.home,
+                Reverse(id),
+            )
+        };
+        let rivals = reports.iter().filter(|&(&id, report)| report.running.is_some() || id == self.home);
+        rivals.max_by_key(|&rival| rank(rival)).is_some_and(|(&id, _)| id != self.me())
+    }
+}

@@ -1,0 +1,216 @@
+//! What the winner of an election does: keep the lease, begin a leadership, or hand over.
+//!
+//! Winning is not serving. A leadership begins with its own log entry, once the old lease has run
+//! out, and lasts until the next such entry. A keeper that wins during a short outage of the home
+//! hands back before then, and the home's leadership carries on.
+
+use std::time::Duration;
+
+use openraft::{LogIdOptionExt, async_runtime::WatchReceiver};
+
+use super::Group;
+use crate::{
+    Error, Leadership, MemberId,
+    leadership::superseded,
+    raft::{self, Command, Holder, Outcome, Raft},
+    rule::Rule,
+    time::{GIVE_UP, HEARTBEAT, LEASE, LEASE_WAIT, Time, ms},
+};
+
+/// Observers hear of a longer lease only in steps of this much.
+const RENEWAL_STEP: Duration = ms(100);
+/// The end of the wait for the old lease is spent asking whether the home is back.
+const LAST_CALL: Duration = ms(400);
+/// How long a home that answers, but does not catch up, can put off a takeover.
+const HOME_GRACE: Duration = ms(5000);
+const PROPOSAL_TIMEOUT: Duration = ms(2000);
+/// How far behind, in entries, a member may be and still be handed the group.
+const HANDOVER_LAG: u64 = 8;
+
+/// A member's latest acknowledgement of this one as leader.
+#[derive(Clone, Copy)]
+pub(super) struct Ack {
+    term: u64,
+    /// When the acknowledged message was sent.
+    sent: Time,
+    willing: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Office {
+    /// The term of this member's latest committed election, and when it saw that commit.
+    won: Option<(u64, Time)>,
+    /// The term that it last tried to hand over, and when.
+    handed_over: Option<(u64, Time)>,
+}
+
+impl Office {
+    /// Returns whether nothing is about to change.
+    pub(super) async fn step(&mut self, group: &Group, raft: &Raft, term: u64) -> bool {
+        let now = group.host.now();
+        if raft::term_of(group.machine.applied()) != term {
+            return false;
+        }
+        self.won.take_if(|(won, _)| *won != term);
+        let (_, since) = *self.won.get_or_insert((term, now));
+        group.renew_lease();
+        if self.handed_over.is_some_and(|(handed, time)| handed == term && now < time + LEASE_WAIT) {
+            return false;
+        }
+        if let Some(successor) = group.successor(raft, term) {
+            group.hand_over(raft, successor).await;
+            self.handed_over = Some((term, group.host.now()));
+            return false;
+        }
+        if group.leadership().is_some() {
+            return !group.host.is_draining() || group.is_alone();
+        }
+        let tenure = group.machine.tenure();
+        let is_open = tenure.holder.map_or(tenure.epoch > 0, |holder| holder.leased);
+        if !(group.is_home() || is_open) || (group.host.is_draining() && !group.is_alone()) {
+            return true;
+        }
+        let old_holder =
+            tenure.holder.filter(|holder| (holder.id, holder.site) != (group.me(), group.host.site));
+        if let Some(holder) = old_holder
+            && !group.is_alone()
+            && Rule::WaitOutLease.holds()
+        {
+            let lease_over = since + LEASE_WAIT;
+            if now + LAST_CALL < lease_over {
+                return false;
+            }
+            let home_is_back = holder.id == group.home && now < lease_over + HOME_GRACE && {
+                group.home_still_serves(tenure.epoch).await
+            };
+            if home_is_back || group.host.now() < lease_over {
+                return false;
+            }
+        }
+        group.begin(raft, term).await;
+        false
+    }
+}
+
+impl Group {
+    pub(crate) fn acknowledged(&self, by: MemberId, term: u64, sent: Time, willing: bool) {
+        let ack = Ack { term, sent, willing };
+        let mut state = self.state.lock();
+        let latest = state.acks.entry(by).or_insert(ack);
+        if (term, sent) >= (latest.term, latest.sent) {
+            *latest = ack;
+        }
+        drop(state);
+        self.renew_lease();
+    }
+
+    /// The latest time at which a majority is known to have had this member as leader of `term`.
+    pub(super) fn quorum_contact(&self, term: u64) -> Option<Time> {
+        let mut contacts = vec![(self.me(), self.host.now())];
+        contacts.extend(
+            self.state
+                .lock()
+                .acks
+                .iter()
+                .filter(|(_, ack)| ack.term == term)
+                .map(|(&id, ack)| (id, ack.sent)),
+        );
+        let membership = self.membership();
+        let since = |time| {
+            raft::is_quorum(&membership, |voter| contacts.iter().any(|&(id, at)| id == voter && at >= time))
+        };
+        contacts.iter().map(|&(_, time)| time).filter(|&time| since(time)).max()
+    }
+
+    /// Only after applying an entry of its own term does a leader know that nobody else has begun.
+    fn renew_lease(&self) {
+        if let Some(leadership) = self.leadership()
+            && leadership.lease() < self.host.now() + LEASE - RENEWAL_STEP
+            && let Some(term) = self.leading_term()
+            && raft::term_of(self.machine.applied()) == term
+            && self.is_current(&leadership)
+            && let Some(contact) = self.quorum_contact(term)
+        {
+            leadership.extend(contact + LEASE);
+        }
+    }
+
+    fn is_current(&self, leadership: &Leadership) -> bool {
+        self.machine.tenure().epoch == leadership.term() || !Rule::FenceLeadership.holds()
+    }
+
+    pub(super) fn check_leadership(&self) {
+        let Some(leadership) = self.leadership() else { return };
+        self.renew_lease();
+        if leadership.is_ended() || !self.is_current(&leadership) {
+            self.resign(superseded());
+        } else if self.host.now() > leadership.lease().saturating_add(GIVE_UP) {
+            self.resign(Error::Ended("it cannot reach the other members".into()));
+        } else {
+            leadership.set_members(self.members());
+        }
+    }
+
+    pub(super) fn resign(&self, error: Error) {
+        let leadership = self.state.lock().leadership.take();
+        if let Some(leadership) = leadership {
+            tracing::info!(home = %self.home, %error, "a leadership has ended");
+            leadership.end(error);
+        }
+    }
+
+    async fn begin(&self, raft: &Raft, term: u64) {
+        let config = &self.host.config;
+        let has_keepers = !self.is_alone() || !config.keepers.is_empty();
+        let leased = !self.is_home() || (config.takeover && has_keepers);
+        let holder = Holder { id: self.me(), site: self.host.site, leased };
+        let stale = self.state.lock().doubted;
+        let Some(Outcome::Begun { epoch }) = propose(raft, Command::Begin { term, holder, stale }).await
+        else {
+            return;
+        };
+        // Renewed just below. Until then the lease is one that has only just run out.
+        let lease = if leased { self.host.now().saturating_sub(LEASE) } else { Time::MAX };
+        let leadership = Leadership::begin(self.home, epoch, self.machine.clone(), raft.clone(), lease);
+        leadership.set_members(self.members());
+        self.state.lock().leadership = Some(leadership.clone());
+        self.renew_lease();
+        tracing::info!(home = %self.home, term, "serving a ledger group");
+        self.host.announce(leadership);
+    }
+
+    async fn home_still_serves(&self, epoch: u64) -> bool {
+        let Some(home) = self.host.config.find(self.home).filter(|_| !self.is_home()) else { return false };
+        let report = self.ask(home, LAST_CALL).await;
+        report.is_ok_and(|report| report.running.is_some_and(|running| running.serving == Some(epoch)))
+    }
+
+    /// The member that should lead instead of this one, if it is ready to.
+    fn successor(&self, raft: &Raft, term: u64) -> Option<MemberId> {
+        let draining = self.host.is_draining();
+        if self.is_home() && !draining {
+            return None;
+        }
+        let progress = raft.metrics().borrow_watched().replication.clone()?;
+        let (now, end) = (self.host.now(), self.log.last().next_index());
+        let members = self.members();
+        let state = self.state.lock();
+        members.iter().map(|member| member.id).filter(|&id| draining || id == self.home).find(|id| {
+            let is_up = |ack: &Ack| ack.term == term && ack.willing && now < ack.sent + 2 * HEARTBEAT;
+            let is_close = progress.get(id).is_some_and(|matched| matched.next_index() + HANDOVER_LAG >= end);
+            state.acks.get(id).is_some_and(is_up) && is_close
+        })
+    }
+
+    async fn hand_over(&self, raft: &Raft, successor: MemberId) {
+        if let Some(leadership) = self.leadership() {
+            self.resign(Error::Ended(format!("it has handed over to {successor}")));
+            propose(raft, Command::Release { epoch: leadership.term() }).await;
+        }
+        let _ = raft.trigger().transfer_leader(successor).await;
+    }
+}
+
+async fn propose(raft: &Raft, command: Command) -> Option<Outcome> {
+    Some(tokio::time::timeout(PROPOSAL_TIMEOUT, raft.client_write(command)).await.ok()?.ok()?.data)
+}

@@ -1,0 +1,117 @@
+//! Compacting the log, and receiving the snapshot that a member needs when it is too far behind.
+
+use std::{io, sync::Arc};
+
+use openraft::LogIdOptionExt;
+
+use super::Group;
+use crate::{
+    batch::{self, Change},
+    keys,
+    raft::{Image, Log, Raft, Snapshot, Vote},
+    store::Until,
+    wire::SnapshotPiece,
+};
+
+/// The log is compacted each time it has grown by this much, or by the host's number of entries.
+const COMPACT_BYTES: u64 = 16 << 20;
+const SWEEP_RECORDS: usize = 2048;
+
+/// Each compaction drops the entries from before the previous one, so a short absence needs no snapshot.
+pub(super) struct Compaction {
+    entries: u64,
+    bytes: u64,
+}
+
+impl Compaction {
+    pub(super) fn new(log: &Log) -> Self {
+        Self { entries: log.purged().next_index(), bytes: 0 }
+    }
+
+    pub(super) async fn step(&mut self, group: &Group, raft: &Raft) {
+        let (entries, bytes) = (group.machine.applied().next_index(), group.log.bytes_appended());
+        if entries >= self.entries + group.host.compact_entries || bytes >= self.bytes + COMPACT_BYTES {
+            if let Some(upto) = self.entries.checked_sub(1) {
+                let _ = raft.trigger().purge_log(upto).await;
+            }
+            let _ = raft.trigger().snapshot().await;
+            *self = Self { entries, bytes };
+        }
+    }
+}
+
+/// A snapshot on its way in. Its records go into a generation that nothing reads yet.
+pub(super) struct Incoming {
+    transfer: u64,
+    next_piece: u64,
+    generation: u64,
+}
+
+impl Group {
+    pub(super) async fn receive_snapshot(
+        self: &Arc<Self>,
+        raft: &Raft,
+        piece: SnapshotPiece,
+    ) -> Result<Vote, String> {
+        let mut incoming = self.incoming.lock().await;
+        let vote = self.log.vote().unwrap_or(piece.vote);
+        if vote > piece.vote {
+            return Ok(vote);
+        }
+        if piece.number == 0 && incoming.as_ref().is_none_or(|current| current.transfer != piece.transfer) {
+            *incoming =
+                Some(Incoming { transfer: piece.transfer, next_piece: 0, generation: self.host.random() });
+            tokio::spawn(self.clone().sweep());
+        }
+        let expected =
+            incoming.as_mut().filter(|it| (it.transfer, it.next_piece) == (piece.transfer, piece.number));
+        let expected = expected.ok_or("the piece of the snapshot is out of order")?;
+        let generation = expected.generation;
+        self.save_records(generation, &piece.records).await.map_err(|error| error.to_string())?;
+        expected.next_piece += 1;
+        let Some((meta, tenure)) = piece.end else { return Ok(piece.vote) };
+        let snapshot = Snapshot { meta, snapshot: Image { tenure, generation, view: None } };
+        let response =
+            raft.install_full_snapshot(piece.vote, snapshot).await.map_err(|error| error.to_string())?;
+        *incoming = None;
+        tokio::spawn(self.clone().sweep());
+        Ok(response.vote)
+    }
+
+    async fn save_records(&self, generation: u64, records: &[u8]) -> io::Result<()> {
+        let prefix = keys::records(self.home, generation);
+        let puts = batch::changes(records)?.into_iter().filter_map(|change| match change {
+            Change::Put(key, value) => Some(([&prefix, key].concat(), Some(value.to_vec()))),
+            Change::Delete(_) | Change::ClearStale => None,
+        });
+        self.host.store.write(puts.collect(), Until::Visible).await
+    }
+
+    /// Removes, a slice at a time, the generations that were replaced or never finished.
+    pub(super) async fn sweep(self: Arc<Self>) -> io::Result<()> {
+        let mut from = keys::generations(self.home);
+        let end = keys::end_of(&from);
+        loop {
+            let incoming = self.incoming.lock().await;
+            let in_use =
+                incoming.iter().map(|incoming| incoming.generation).chain([self.machine.generation()]);
+            let in_use: Vec<_> = in_use.map(|generation| keys::records(self.home, generation)).collect();
+            let (mut removals, mut next) = (Vec::new(), None);
+            self.host.store.scan(&from, &end, &mut |key, _| {
+                if let Some(prefix) = in_use.iter().find(|prefix| key.starts_with(prefix)) {
+                    next = Some(keys::end_of(prefix));
+                } else if removals.len() == SWEEP_RECORDS {
+                    next = Some(key.to_vec());
+                } else {
+                    removals.push((key.to_vec(), None));
+                }
+                next.is_none()
+            })?;
+            if !removals.is_empty() {
+                self.host.store.write(removals, Until::Visible).await?;
+            }
+            let Some(next) = next else { return Ok(()) };
+            from = next;
+        }
+    }
+}

@@ -1,0 +1,275 @@
+use std::{
+    collections::VecDeque,
+    pin::Pin,
+    sync::{Arc, OnceLock},
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, SetOnce, oneshot};
+
+use crate::{
+    Batch, Error, MAX_KEY, Member, MemberId, Result, keys,
+    raft::{Command, Machine, Outcome, Raft},
+    time::{BUSY_TICK, Time, ms},
+};
+
+/// The most that may wait to be written. Each batch counts for its size and its bookkeeping.
+const QUEUE_BYTES: usize = 64 << 20;
+const BATCH_OVERHEAD: usize = 128;
+/// Batches share a log entry up to this size.
+const ENTRY_BYTES: usize = 1 << 20;
+/// A write with no outcome after this long is proposed again.
+const PROPOSAL_TIMEOUT: Duration = ms(5000);
+
+/// Until when a leadership may act on what it reads.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Lease {
+    /// No other leadership begins before this time, in nanoseconds of `CLOCK_BOOTTIME`. Past it,
+    /// wait: the lease may be renewed. It is `u64::MAX` when no keeper can take over.
+    Until(u64),
+    /// It is over for good. Discard everything that was loaded under it.
+    Ended(Error),
+}
+
+/// One unbroken turn at serving a group.
+///
+/// It outlasts elections, pauses and cuts, so long as no other member has served in between.
+#[derive(Clone)]
+pub struct Leadership(Arc<Inner>);
+
+type Observer = Box<dyn Fn(Lease) + Send + Sync>;
+type Waiter = oneshot::Sender<Result<()>>;
+
+struct Inner {
+    home: MemberId,
+    epoch: u64,
+    machine: Machine,
+    members: Mutex<Vec<Member>>,
+    /// Locked while the observers run, so that they hear changes in order.
+    lease: Mutex<(Time, Vec<Observer>)>,
+    queue: Mutex<Queue>,
+    queued: Notify,
+    /// Set before the observers are told.
+    error: OnceLock<Error>,
+    /// Set after.
+    ended: SetOnce<Error>,
+}
+
+#[derive(Default)]
+struct Queue {
+    batches: VecDeque<(Vec<u8>, Waiter)>,
+    bytes: usize,
+}
+
+/// The outcome of a [`Leadership::write`]. Dropping it does not cancel the write.
+pub struct Commit(oneshot::Receiver<Result<()>>);
+
+impl Future for Commit {
+    type Output = Result<()>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Result<()>> {
+        Pin::new(&mut self.0).poll(context).map(|outcome| outcome.unwrap_or_else(|_| Err(Error::shut_down())))
+    }
+}
+
+impl Leadership {
+    /// The node whose records these are.
+    pub fn home(&self) -> MemberId {
+        self.0.home
+    }
+
+    /// A number that grows from each leadership of a group to the next.
+    pub fn term(&self) -> u64 {
+        self.0.epoch
+    }
+
+    /// The group's members, the home first.
+    pub fn members(&self) -> Vec<Member> {
+        self.0.members.lock().clone()
+    }
+
+    /// Calls `observer` now and at each change of the lease. A hand-over waits for it to return,
+    /// so it must be quick, and it must not add another observer.
+    pub fn on_lease(&self, observer: impl Fn(Lease) + Send + Sync + 'static) {
+        let mut lease = self.0.lease.lock();
+        match self.0.error.get() {
+            Some(error) => observer(Lease::Ended(error.clone())),
+            None => {
+                observer(until(lease.0));
+                lease.1.push(Box::new(observer));
+            }
+        }
+    }
+
+    /// Waits for the leadership to end, and says why it did.
+    pub async fn ended(&self) -> Error {
+        self.0.ended.wait().await.clone()
+    }
+
+    /// Whether it has ended.
+    pub fn is_ended(&self) -> bool {
+        self.0.error.get().is_some()
+    }
+
+    /// Whether the records came from a backup or a force with no member to vouch for them, so
+    /// that acknowledged writes may be missing. It stays true until [`Batch::clear_stale`].
+    pub fn may_be_stale(&self) -> bool {
+        self.0.machine.tenure().stale
+    }
+
+    /// Queues a batch at once. Batches commit in the order of the calls, and wait through outages.
+    ///
+    /// `Ok` means synced on a majority and visible to reads. After [`Error::Ended`] or
+    /// [`Error::Storage`] the outcome is unknown and every later write fails too.
+    pub fn write(&self, batch: Batch) -> Commit {
+        let (waiter, outcome) = oneshot::channel();
+        let mut queue = self.0.queue.lock();
+        match self.check().and_then(|()| batch.into_bytes()) {
+            Ok(bytes) if queue.bytes + bytes.len() > QUEUE_BYTES => drop(waiter.send(Err(Error::Busy))),
+            Ok(bytes) => {
+                queue.bytes += bytes.len() + BATCH_OVERHEAD;
+                queue.batches.push_back((bytes, waiter));
+                drop(queue);
+                self.0.queued.notify_one();
+            }
+            Err(error) => drop(waiter.send(Err(error))),
+        }
+        Commit(outcome)
+    }
+
+    /// The committed value of `key`. It is current if the lease still holds after the read.
+    pub fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        let value = match key.len() {
+            0..=MAX_KEY => self.0.machine.read(|store, records| store.get(&[records, key].concat())),
+            _ => Ok(None),
+        };
+        self.check()?;
+        Ok(value?)
+    }
+
+    /// Up to `limit` committed records whose keys start with `prefix` and come after `after`.
+    pub fn scan(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
+        // No key is longer than the limit, so cutting a bound just past it changes no result.
+        let bound = |records: &[u8], key: &[u8]| [records, &key[..key.len().min(MAX_KEY + 1)]].concat();
+        let rows = self.0.machine.read(|store, records| {
+            let start = bound(records, prefix);
+            let end = keys::end_of(&start);
+            let from = after.map(|key| keys::after(&bound(records, key))).unwrap_or_default().max(start);
+            let mut rows = Vec::new();
+            store.scan(&from, &end, &mut |key, value| {
+                rows.push((key[records.len()..].to_vec(), value.to_vec()));
+                rows.len() < limit
+            })?;
+            rows.truncate(limit);
+            Ok(rows)
+        });
+        self.check()?;
+        Ok(rows?)
+    }
+
+    fn check(&self) -> Result<()> {
+        self.0.error.get().map_or(Ok(()), |error| Err(error.clone()))
+    }
+
+    pub(crate) fn begin(home: MemberId, epoch: u64, machine: Machine, raft: Raft, lease: Time) -> Self {
+        let leadership = Self(Arc::new(Inner {
+            home,
+            epoch,
+            machine,
+            members: Mutex::default(),
+            lease: Mutex::new((lease, Vec::new())),
+            queue: Mutex::default(),
+            queued: Notify::new(),
+            error: OnceLock::new(),
+            ended: SetOnce::new(),
+        }));
+        tokio::spawn(leadership.clone().commit_writes(raft));
+        leadership
+    }
+
+    pub(crate) fn set_members(&self, members: Vec<Member>) {
+        *self.0.members.lock() = members;
+    }
+
+    pub(crate) fn lease(&self) -> Time {
+        self.0.lease.lock().0
+    }
+
+    pub(crate) fn extend(&self, time: Time) {
+        let mut lease = self.0.lease.lock();
+        if time > lease.0 {
+            lease.0 = time;
+            lease.1.iter().for_each(|observer| observer(until(time)));
+        }
+    }
+
+    pub(crate) fn end(&self, error: Error) {
+        let mut lease = self.0.lease.lock();
+        if self.0.error.set(error.clone()).is_err() {
+            return;
+        }
+        lease.1.drain(..).for_each(|observer| observer(Lease::Ended(error.clone())));
+        drop(lease);
+        let waiting = std::mem::take(&mut *self.0.queue.lock());
+        waiting.batches.into_iter().for_each(|(_, waiter)| drop(waiter.send(Err(error.clone()))));
+        let _ = self.0.ended.set(error);
+    }
+
+    /// Whatever queued up while one entry was being committed becomes the next entry.
+    async fn commit_writes(self, raft: Raft) {
+        loop {
+            let (changes, waiters) = tokio::select! {
+                biased;
+                _ = self.ended() => return,
+                next = self.next_entry() => next,
+            };
+            let command = Command::Write { epoch: self.0.epoch, changes: changes.into() };
+            let outcome = tokio::select! {
+                biased;
+                error = self.ended() => Err(error),
+                () = self.commit(&raft, command) => self.check(),
+            };
+            waiters.into_iter().for_each(|waiter| drop(waiter.send(outcome.clone())));
+        }
+    }
+
+    async fn next_entry(&self) -> (Vec<u8>, Vec<Waiter>) {
+        while self.0.queue.lock().batches.is_empty() {
+            self.0.queued.notified().await;
+        }
+        let (mut changes, mut waiters) = (Vec::new(), Vec::new());
+        let mut queue = self.0.queue.lock();
+        while let Some((bytes, waiter)) = queue
+            .batches
+            .pop_front_if(|(bytes, _)| changes.is_empty() || changes.len() + bytes.len() <= ENTRY_BYTES)
+        {
+            queue.bytes -= bytes.len() + BATCH_OVERHEAD;
+            changes.extend(bytes);
+            waiters.push(waiter);
+        }
+        (changes, waiters)
+    }
+
+    /// Proposes until the write is applied or fenced. If Raft itself fails, the group ends us.
+    async fn commit(&self, raft: &Raft, command: Command) {
+        loop {
+            match tokio::time::timeout(PROPOSAL_TIMEOUT, raft.client_write(command.clone())).await {
+                Ok(Ok(response)) if matches!(response.data, Outcome::Fenced) => {
+                    return self.end(superseded());
+                }
+                Ok(Ok(_)) => return,
+                Ok(Err(_)) | Err(_) => tokio::time::sleep(BUSY_TICK).await,
+            }
+        }
+    }
+}
+
+pub(crate) fn superseded() -> Error {
+    Error::Ended("another member has taken over".into())
+}
+
+fn until(time: Time) -> Lease {
+    Lease::Until(time.as_nanos().try_into().unwrap_or(u64::MAX))
+}

@@ -1,0 +1,180 @@
+//! All the groups of one node. Everything here runs on the one thread of a tokio runtime, and
+//! reaches the world only through [`World`], so the simulation runs the same code.
+
+use std::{
+    collections::{BTreeMap, btree_map},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use crate::{
+    Config, Error, GroupStatus, Leadership, Member, MemberId, Phase, Result, Transport, codec,
+    group::Group,
+    keys,
+    store::{self, Store, Until},
+    time::{BUSY_TICK, Clock, Time, ms},
+    wire::{Envelope, Reply},
+};
+
+const DRAIN_TIMEOUT: Duration = ms(4000);
+
+pub(crate) struct World {
+    pub store: Arc<dyn Store>,
+    pub transport: Arc<dyn Transport>,
+    pub clock: Arc<dyn Clock>,
+    pub seed: u64,
+    /// See [`Folder::site`](crate::Folder::site).
+    pub site: u128,
+    /// How many entries a log grows by between compactions.
+    pub compact_entries: u64,
+}
+
+/// What the groups of a node share.
+pub(crate) struct Host {
+    pub config: Config,
+    pub store: Arc<dyn Store>,
+    pub transport: Arc<dyn Transport>,
+    pub site: u128,
+    pub compact_entries: u64,
+    pub replaced_store: bool,
+    clock: Arc<dyn Clock>,
+    rng: Mutex<fastrand::Rng>,
+    draining: AtomicBool,
+    leaderships: Mutex<Option<mpsc::UnboundedSender<Leadership>>>,
+}
+
+impl Host {
+    pub(crate) fn now(&self) -> Time {
+        self.clock.now()
+    }
+
+    pub(crate) fn random(&self) -> u64 {
+        self.rng.lock().u64(..)
+    }
+
+    pub(crate) fn is_draining(&self) -> bool {
+        self.draining.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn announce(&self, leadership: Leadership) {
+        self.leaderships.lock().iter().for_each(|queue| drop(queue.send(leadership.clone())));
+    }
+}
+
+pub(crate) struct Node {
+    pub host: Arc<Host>,
+    groups: Mutex<BTreeMap<MemberId, Arc<Group>>>,
+}
+
+impl Node {
+    pub(crate) fn start(config: Config, world: World) -> Result<(Self, mpsc::UnboundedReceiver<Leadership>)> {
+        let World { store, transport, clock, seed, site, compact_entries } = world;
+        let me = config.me.id;
+        match store::load::<MemberId>(&*store, keys::OWNER)? {
+            Some(owner) if owner != me => {
+                return Err(Error::Folder(format!("the data folder belongs to node {owner}, not to {me}")));
+            }
+            Some(_) => {}
+            None => drop(store.write(vec![(keys::OWNER.to_vec(), Some(codec::encode(&me)))], Until::Visible)),
+        }
+        let (sender, leaderships) = mpsc::unbounded_channel();
+        let host = Arc::new(Host {
+            replaced_store: store.get(keys::REPLACED)?.is_some(),
+            config,
+            store,
+            transport,
+            site,
+            compact_entries,
+            clock,
+            rng: Mutex::new(fastrand::Rng::with_seed(seed)),
+            draining: AtomicBool::new(false),
+            leaderships: Mutex::new(Some(sender)),
+        });
+        let node = Self { host, groups: Mutex::default() };
+        node.group(me)?;
+        for home in &node.host.config.keeps_for {
+            if node.host.store.get(&keys::vote(home.id))?.is_some() {
+                node.group(home.id)?;
+            }
+        }
+        Ok((node, leaderships))
+    }
+
+    fn group(&self, home: MemberId) -> Result<Arc<Group>> {
+        let config = &self.host.config;
+        match self.groups.lock().entry(home) {
+            btree_map::Entry::Occupied(group) => Ok(group.get().clone()),
+            btree_map::Entry::Vacant(slot)
+                if home == config.me.id || config.keeps_for.iter().any(|it| it.id == home) =>
+            {
+                Ok(slot.insert(Group::spawn(home, self.host.clone())?).clone())
+            }
+            btree_map::Entry::Vacant(_) => Err(Error::Config(format!(
+                "node {} is not configured to keep the ledger of {home}",
+                config.me.id
+            ))),
+        }
+    }
+
+    fn groups(&self) -> Vec<Arc<Group>> {
+        self.groups.lock().values().cloned().collect()
+    }
+
+    pub(crate) async fn handle(&self, from: MemberId, request: Vec<u8>) -> Vec<u8> {
+        codec::encode(&self.serve(from, request).await)
+    }
+
+    async fn serve(&self, from: MemberId, bytes: Vec<u8>) -> Reply {
+        let Envelope { home, request } =
+            codec::decode(&bytes).map_err(|error| format!("bad request: {error}"))?;
+        drop(bytes);
+        self.group(home).map_err(|error| error.to_string())?.serve(from, request).await
+    }
+
+    pub(crate) fn status(&self) -> Vec<GroupStatus> {
+        let mut groups: Vec<_> = self.groups().iter().map(|group| group.status()).collect();
+        groups.sort_by_key(|group| group.home != self.host.config.me.id);
+        groups
+    }
+
+    pub(crate) fn set_draining(&self, draining: bool) {
+        self.host.draining.store(draining, Ordering::Relaxed);
+        self.groups().iter().for_each(|group| group.wake());
+    }
+
+    pub(crate) async fn drain(&self) -> Result<()> {
+        self.set_draining(true);
+        let deadline = self.host.now() + DRAIN_TIMEOUT;
+        let is_held = |group: &Arc<Group>| group.leading_term().is_some() || group.leadership().is_some();
+        while self.host.now() < deadline
+            && self.groups().iter().any(|group| is_held(group) && !group.is_alone())
+        {
+            tokio::time::sleep(BUSY_TICK).await;
+        }
+        let Some(group) = self.groups().into_iter().find(is_held) else { return Ok(()) };
+        let why = if group.is_alone() { "it has no keepers" } else { "no other member is ready" };
+        Err(Error::Unavailable(format!("cannot hand over the ledger of {}: {why}", group.home)))
+    }
+
+    pub(crate) async fn replace_keeper(&self, old: MemberId, new: Member) -> Result<()> {
+        self.group(self.host.config.me.id)?.replace_keeper(old, new).await
+    }
+
+    pub(crate) async fn force(&self, home: MemberId) -> Result<()> {
+        self.group(home)?.force().await
+    }
+
+    /// Ends every leadership. The runtime must not run the groups' tasks after this.
+    pub(crate) fn stop(&self) {
+        self.host.leaderships.lock().take();
+        for group in self.groups() {
+            group.stop(Error::shut_down(), Phase::Failed(Error::shut_down()));
+        }
+    }
+}

@@ -1,0 +1,230 @@
+use std::{
+    collections::VecDeque,
+    fmt::Debug,
+    io,
+    ops::{Bound, Range, RangeBounds},
+    sync::Arc,
+};
+
+use openraft::{
+    EntryPayload, LogIdOptionExt, LogState, RaftLogReader,
+    storage::{IOFlushed, RaftLogStorage},
+};
+use parking_lot::Mutex;
+
+use super::{Command, Entry, LogId, Membership, Types, Vote};
+use crate::{
+    MemberId, codec, keys,
+    rule::Rule,
+    store::{self, Put, Store, Until},
+};
+
+/// One message carries entries up to this size, or a single larger one.
+const MESSAGE_BYTES: usize = 1 << 20;
+
+/// A group's Raft log and vote.
+#[derive(Clone)]
+pub(crate) struct Log {
+    home: MemberId,
+    store: Arc<dyn Store>,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
+    vote: Option<Vote>,
+    purged: Option<LogId>,
+    last: Option<LogId>,
+    /// The tail that is on its way to the disk, readable so that it can be sent meanwhile.
+    unsynced: VecDeque<Entry>,
+    memberships: Vec<Membership>,
+    bytes_appended: u64,
+}
+
+impl State {
+    fn push(&mut self, entry: &Entry) {
+        self.last = Some(entry.log_id);
+        self.bytes_appended += size_of_entry(entry) as u64;
+        if let EntryPayload::Membership(membership) = &entry.payload {
+            self.memberships.push(Membership::new(self.last, membership.clone()));
+        }
+    }
+}
+
+fn size_of_entry(entry: &Entry) -> usize {
+    match &entry.payload {
+        EntryPayload::Normal(Command::Write { changes, .. }) => 64 + changes.len(),
+        _ => 256,
+    }
+}
+
+impl Log {
+    pub(crate) fn load(home: MemberId, store: Arc<dyn Store>) -> io::Result<Self> {
+        let purged: Option<LogId> = store::load(&*store, &keys::purged(home))?;
+        let vote = store::load(&*store, &keys::vote(home))?;
+        let mut state = State { vote, purged, last: purged, ..State::default() };
+        let log = Self { home, store, state: Arc::default() };
+        log.visit_stored(purged.next_index()..u64::MAX, |entry| {
+            state.push(&entry);
+            true
+        })?;
+        *log.state.lock() = state;
+        Ok(log)
+    }
+
+    pub(crate) fn vote(&self) -> Option<Vote> {
+        self.state.lock().vote
+    }
+
+    pub(crate) fn term(&self) -> u64 {
+        self.vote().map_or(0, |vote| vote.leader_id.term)
+    }
+
+    /// Includes entries that are not synced yet, since others may already have acknowledged them.
+    pub(crate) fn last(&self) -> Option<LogId> {
+        self.state.lock().last
+    }
+
+    pub(crate) fn purged(&self) -> Option<LogId> {
+        self.state.lock().purged
+    }
+
+    pub(crate) fn membership(&self) -> Option<Membership> {
+        self.state.lock().memberships.last().cloned()
+    }
+
+    pub(crate) fn bytes_appended(&self) -> u64 {
+        self.state.lock().bytes_appended
+    }
+
+    fn visit_stored(&self, range: Range<u64>, mut visit: impl FnMut(Entry) -> bool) -> io::Result<()> {
+        let mut decoded = Ok(true);
+        if !range.is_empty() {
+            let (from, to) = (keys::entry(self.home, range.start), keys::entry(self.home, range.end));
+            self.store.scan(&from, &to, &mut |_, bytes| {
+                decoded = codec::decode(bytes).map(&mut visit);
+                matches!(decoded, Ok(true))
+            })?;
+        }
+        decoded.map(drop)
+    }
+
+    fn read(&self, range: Range<u64>, byte_limit: usize) -> io::Result<Vec<Entry>> {
+        let state = self.state.lock();
+        let stored_end = state.unsynced.front().map_or(state.last.next_index(), |entry| entry.log_id.index);
+        let tail: Vec<_> =
+            state.unsynced.iter().filter(|entry| range.contains(&entry.log_id.index)).cloned().collect();
+        drop(state);
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        let mut take = |entry: Entry| {
+            bytes += size_of_entry(&entry);
+            let fits = entries.is_empty() || bytes <= byte_limit;
+            entries.extend(fits.then_some(entry));
+            fits
+        };
+        self.visit_stored(range.start..range.end.min(stored_end), &mut take)?;
+        tail.into_iter().all(take);
+        Ok(entries)
+    }
+
+    fn removals(&self, range: Range<u64>) -> Vec<Put> {
+        range.map(|index| (keys::entry(self.home, index), None)).collect()
+    }
+}
+
+impl RaftLogReader<Types> for Log {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<Entry>> {
+        let start = match range.start_bound() {
+            Bound::Included(&index) => index,
+            Bound::Excluded(&index) => index + 1,
+            Bound::Unbounded => 0,
+        };
+        let end = match range.end_bound() {
+            Bound::Included(&index) => index + 1,
+            Bound::Excluded(&index) => index,
+            Bound::Unbounded => u64::MAX,
+        };
+        self.read(start..end, usize::MAX)
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        self.read(start..end, MESSAGE_BYTES)
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.vote())
+    }
+}
+
+impl RaftLogStorage<Types> for Log {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        Ok(LogState { last_purged_log_id: self.purged(), last_log_id: self.last() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.state.lock().vote = Some(*vote);
+        self.store.write(vec![(keys::vote(self.home), Some(codec::encode(vote)))], Until::Synced).await
+    }
+
+    async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+        I::IntoIter: Send,
+    {
+        let mut puts = Vec::new();
+        for entry in entries {
+            puts.push((keys::entry(self.home, entry.log_id.index), Some(codec::encode(&entry))));
+            let mut state = self.state.lock();
+            state.push(&entry);
+            state.unsynced.push_back(entry);
+        }
+        let (state, count) = (self.state.clone(), puts.len());
+        let done = move |result: io::Result<()>| {
+            if result.is_ok() {
+                state.lock().unsynced.drain(..count);
+            }
+            flushed.io_completed(result);
+        };
+        self.store.submit(
+            puts,
+            if Rule::SyncLog.holds() { Until::Synced } else { Until::Visible },
+            Box::new(done),
+        );
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        let removals = {
+            let mut state = self.state.lock();
+            let removals = self.removals(last.next_index()..state.last.next_index());
+            state.last = state.last.min(last).max(state.purged);
+            state.memberships.retain(|membership| *membership.log_id() <= last);
+            removals
+        };
+        // Earlier appends finish first, which leaves no removed entry in the unsynced tail.
+        self.store.write(removals, Until::Synced).await
+    }
+
+    async fn purge(&mut self, upto: LogId) -> io::Result<()> {
+        let mut puts = {
+            let mut state = self.state.lock();
+            let removals =
+                self.removals(state.purged.next_index()..state.last.next_index().min(upto.index + 1));
+            state.purged = Some(upto);
+            state.last = state.last.max(state.purged);
+            state.memberships.retain(|membership| membership.log_id().index() > Some(upto.index));
+            removals
+        };
+        puts.push((keys::purged(self.home), Some(codec::encode(&upto))));
+        self.store.write(puts, Until::Synced).await
+    }
+}

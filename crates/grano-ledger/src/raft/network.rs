@@ -1,0 +1,149 @@
+use std::{sync::Arc, time::Duration};
+
+use openraft::{
+    AnyError, RaftNetworkFactory, RaftNetworkV2,
+    errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
+    network::RPCOption,
+    raft::{
+        AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
+        TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
+    },
+};
+
+use super::{Image, Snapshot, Types, Vote};
+use crate::{
+    Batch, Member, MemberId,
+    group::Group,
+    keys,
+    time::ms,
+    wire::{Appended, Request, Response, SnapshotPiece},
+};
+
+const HEARTBEAT_TIMEOUT: Duration = ms(1500);
+const TIMEOUT: Duration = ms(3000);
+const PIECE_BYTES: usize = 2 << 20;
+
+pub(crate) struct Network(pub Arc<Group>);
+
+pub(crate) struct Client {
+    group: Arc<Group>,
+    to: Member,
+    timeout: Duration,
+}
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Client;
+
+    async fn new_client(&mut self, _: MemberId, to: &Member) -> Client {
+        Client { group: self.0.clone(), to: to.clone(), timeout: TIMEOUT }
+    }
+
+    async fn new_heartbeat_client(&mut self, _: MemberId, to: &Member) -> Client {
+        Client { group: self.0.clone(), to: to.clone(), timeout: HEARTBEAT_TIMEOUT }
+    }
+}
+
+fn unreachable(why: impl ToString) -> Unreachable<Types> {
+    Unreachable::new(&AnyError::error(why.to_string()))
+}
+
+fn mismatch() -> Unreachable<Types> {
+    unreachable("the reply does not fit the request")
+}
+
+impl Client {
+    async fn call(&self, request: Request) -> Result<Response, Unreachable<Types>> {
+        self.group.call(&self.to, request, self.timeout).await.map_err(unreachable)
+    }
+
+    async fn send_snapshot(&self, vote: Vote, snapshot: Snapshot) -> Result<Vote, Unreachable<Types>> {
+        let Image { tenure, generation, view } = snapshot.snapshot;
+        let view = view.ok_or_else(|| unreachable("the snapshot has no records"))?;
+        let prefix = keys::records(self.group.home, generation);
+        let (mut from, to) = (prefix.clone(), keys::end_of(&prefix));
+        let (transfer, mut number) = (self.group.host.random(), 0);
+        loop {
+            let (mut records, mut rest) = (Batch::new(), None);
+            let scanned = view.scan(&from, &to, &mut |key, value| {
+                let fits = records.is_empty() || records.size() + key.len() + value.len() <= PIECE_BYTES;
+                if fits {
+                    records.put(&key[prefix.len()..], value)
+                } else {
+                    rest = Some(key.to_vec())
+                }
+                fits
+            });
+            scanned.map_err(unreachable)?;
+            let records = records.into_bytes().map_err(unreachable)?.into();
+            let end = rest.is_none().then(|| (snapshot.meta.clone(), tenure));
+            let piece = SnapshotPiece { vote, transfer, number, records, end };
+            let Response::Snapshot(theirs) = self.call(Request::Snapshot(Box::new(piece))).await? else {
+                return Err(mismatch());
+            };
+            match rest {
+                Some(rest) if theirs <= vote => (from, number) = (rest, number + 1),
+                _ => return Ok(theirs),
+            }
+        }
+    }
+}
+
+impl RaftNetworkV2<Types> for Client {
+    type SnapshotData = Image;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let (term, sent) = (request.vote.leader_id.term, self.group.host.now());
+        let Response::Append { result, willing } = self.call(Request::Append(request)).await? else {
+            return Err(mismatch().into());
+        };
+        let result = match result {
+            Appended::HigherVote(vote) => return Ok(Err(AppendError::HigherVote(vote))),
+            Appended::Upto(matched) => Ok(matched),
+            Appended::Conflict { log_id, hint } => {
+                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
+            }
+        };
+        self.group.acknowledged(self.to.id, term, sent, willing && result.is_ok());
+        Ok(result)
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        match self.call(Request::Vote(request)).await? {
+            Response::Vote(response) => Ok(response),
+            _ => Err(mismatch().into()),
+        }
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        match self.call(Request::Transfer(request)).await? {
+            Response::Transfer(response) => Ok(response),
+            _ => Err(mismatch().into()),
+        }
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            biased;
+            closed = cancel => Err(closed.into()),
+            sent = self.send_snapshot(vote, snapshot) => Ok(SnapshotResponse::new(sent?)),
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! The safety rules that the simulation can take out, to show that its checks need each one.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Rule {
+    /// A starting member hears every other member first.
+    HearEveryone,
+    /// It follows any newer membership in their answers.
+    FollowMembership,
+    /// Members that are themselves starting answer too.
+    AnswerWhileStarting,
+    /// It saves the highest reported term before it acknowledges anything.
+    AdoptTerm,
+    /// It votes for nobody in that term.
+    AbstainInTerm,
+    /// It votes for no log behind the best reported.
+    VoteFloor,
+    /// It stands for election only once it holds that log.
+    StandFloor,
+    /// A new leader waits out the old lease before it serves.
+    WaitOutLease,
+    /// A leadership ends when another has begun, and its writes then count for nothing.
+    FenceLeadership,
+    /// Records from a backup are marked stale unless another member vouches for them.
+    MarkStale,
+    /// Log entries are synced before they are acknowledged.
+    SyncLog,
+}
+
+#[cfg(all(test, feature = "sabotage"))]
+thread_local! {
+    pub(crate) static REMOVED: std::cell::Cell<Option<Rule>> = const { std::cell::Cell::new(None) };
+}
+
+impl Rule {
+    #[cfg(all(test, feature = "sabotage"))]
+    pub(crate) fn holds(self) -> bool {
+        REMOVED.get() != Some(self)
+    }
+
+    #[cfg(not(all(test, feature = "sabotage")))]
+    pub(crate) fn holds(self) -> bool {
+        true
+    }
+}

@@ -1,0 +1,60 @@
+use std::fmt;
+
+use crate::{Error, Member, MemberId};
+
+/// One group as this node sees it.
+#[derive(Clone, Debug)]
+pub struct GroupStatus {
+    /// The node whose records the group holds.
+    pub home: MemberId,
+    /// Every member, the home first.
+    pub members: Vec<Member>,
+    /// What this node is doing in the group.
+    pub phase: Phase,
+    /// The member that orders writes, if this node has heard from one lately.
+    pub leader: Option<MemberId>,
+    /// The member that began the latest leadership and has not handed it over.
+    pub serving: Option<MemberId>,
+    /// The Raft term.
+    pub term: u64,
+    /// How many log entries this node has applied.
+    pub applied: u64,
+}
+
+/// What a node is doing in a group.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// It has yet to hear from these members.
+    Starting(Vec<MemberId>),
+    /// So many members lost their disks that acknowledged writes may be gone. Only a restore or a
+    /// force goes on from here.
+    Lost,
+    /// It is not, or is no longer, a member.
+    Outside,
+    /// Its log is behind the best one that it heard of when it started.
+    CatchingUp,
+    /// It holds a replica.
+    Following,
+    /// It serves the group.
+    Leading,
+    /// It has stopped until the node restarts.
+    Failed(Error),
+}
+
+impl fmt::Display for Phase {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Starting(silent) => {
+                f.write_str("starting")?;
+                let mut separators = [", waiting for "].into_iter();
+                silent.iter().try_for_each(|id| write!(f, "{}{id}", separators.next().unwrap_or(" and ")))
+            }
+            Self::Lost => f.write_str("too many members lost their disks: restore a backup, or force"),
+            Self::Outside => f.write_str("not a member"),
+            Self::CatchingUp => f.write_str("catching up"),
+            Self::Following => f.write_str("following"),
+            Self::Leading => f.write_str("leading"),
+            Self::Failed(error) => write!(f, "failed: {error}"),
+        }
+    }
+}

@@ -1,0 +1,37 @@
+//! The ledger's clock and every interval that it keeps.
+
+use std::time::Duration;
+
+/// Time since boot, counting time spent suspended.
+pub(crate) type Time = Duration;
+
+pub(crate) trait Clock: Send + Sync + 'static {
+    fn now(&self) -> Time;
+}
+
+pub(crate) struct BootClock;
+
+impl Clock for BootClock {
+    fn now(&self) -> Time {
+        let now = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
+        Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
+    }
+}
+
+pub(crate) const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+pub(crate) const HEARTBEAT: Duration = ms(500);
+/// How long a leader may serve after sending a message that a majority acknowledged.
+pub(crate) const LEASE: Duration = ms(2500);
+/// How long its successor waits: the lease, and 4% for clocks that run at different rates.
+pub(crate) const LEASE_WAIT: Duration = ms(2600);
+/// The silence after which a follower looks for a new leader. With [`LEASE_WAIT`], it makes the
+/// shortest outage that can end a leadership.
+pub(crate) const ELECTION: Duration = ms(3000);
+/// A leadership whose lease has been lapsed this long ends, so that its callers stop waiting.
+pub(crate) const GIVE_UP: Duration = ms(8000);
+/// How often a group looks at its state while something is changing, and otherwise.
+pub(crate) const BUSY_TICK: Duration = ms(20);
+pub(crate) const IDLE_TICK: Duration = ms(250);

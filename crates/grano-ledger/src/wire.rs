@@ -1,0 +1,95 @@
+//! What the members of a group say to each other.
+
+use bytes::Bytes;
+use openraft::raft::{
+    AppendEntriesRequest, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    MAX_BATCH, Member, MemberId,
+    raft::{LogId, Membership, SnapshotMeta, Tenure, Types, Vote},
+};
+
+/// The largest request that a [`Transport`](crate::Transport) is asked to carry, in bytes.
+pub const MAX_MESSAGE: usize = MAX_BATCH + (1 << 20);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    pub home: MemberId,
+    pub request: Request,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    Report,
+    Append(AppendEntriesRequest<Types>),
+    Vote(VoteRequest<Types>),
+    Transfer(TransferLeaderRequest<Types>),
+    Snapshot(Box<SnapshotPiece>),
+}
+
+/// Piece `number` of the snapshot `transfer`. The last carries `end`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SnapshotPiece {
+    pub vote: Vote,
+    pub transfer: u64,
+    pub number: u64,
+    /// Puts, in the encoding of a batch.
+    pub records: Bytes,
+    pub end: Option<(SnapshotMeta, Tenure)>,
+}
+
+/// The error is the reason for a refusal.
+pub(crate) type Reply = Result<Response, String>;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Response {
+    Report(Box<Report>),
+    Append { result: Appended, willing: bool },
+    Vote(VoteResponse<Types>),
+    Transfer(TransferLeaderResponse<Types>),
+    Snapshot(Vote),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Appended {
+    Upto(Option<LogId>),
+    Conflict { log_id: LogId, hint: Option<Vec<LogId>> },
+    HigherVote(Vote),
+}
+
+/// A member's account of itself, given to members that are starting or looking for a leader.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub term: u64,
+    pub last_log: Option<LogId>,
+    pub membership: Membership,
+    /// From the home: itself and the keepers in its configuration.
+    pub founders: Vec<Member>,
+    pub origin: Origin,
+    /// `None` while it is starting.
+    pub running: Option<Running>,
+}
+
+/// Where a member's records came from, as far as it can tell.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Origin {
+    Own,
+    /// A backup or a force.
+    Doubted,
+    /// It has none, because it found its store damaged.
+    Lost,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Running {
+    /// It votes for no log behind this one.
+    pub floor: Option<LogId>,
+    /// The leader that it has heard from within a lease, which may be itself.
+    pub leader: Option<MemberId>,
+    /// Whether it would serve if it were the leader.
+    pub willing: bool,
+    /// The epoch of the leadership that it believes it holds.
+    pub serving: Option<u64>,
+}

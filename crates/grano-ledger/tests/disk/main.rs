@@ -1,0 +1,7 @@
+//! The ledger as its users see it: real folders, real threads and the real clock.
+
+mod cluster;
+mod damage;
+mod folder;
+mod group;
+mod records;
