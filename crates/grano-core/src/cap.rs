@@ -86,6 +86,19 @@ impl Cap {
         promise
     }
 
+    /// Like [`Cap::call_for_cap`], but if the call fails and no message on the promise can have run, they
+    /// all go to what `recover` returns. It must be quick, and must not block.
+    pub fn call_for_cap_or(
+        &self,
+        payload: Payload,
+        recover: impl FnOnce(Error) -> Cap + Send + 'static,
+    ) -> Cap {
+        let (promise, resolver) = Cap::promise();
+        resolver.promise().recover_with(Box::new(recover));
+        self.deliver(payload, resolver.into());
+        promise
+    }
+
     /// Sends a call whose result, or failure to be queued, goes to `responder`.
     pub fn deliver(&self, payload: Payload, responder: Responder) {
         let _ = self.post(Message { payload, responder });

@@ -34,6 +34,12 @@ struct Pending {
     route: Option<Route>,
     wakers: SmallVec<[Waker; 1]>,
     audience: Vec<Route>,
+    /// Messages have gone to the host, and it has not declined them.
+    piped: bool,
+    /// See [`Cap::call_for_cap_or`].
+    recover: Option<Box<dyn FnOnce(Error) -> Cap + Send>>,
+    /// See [`Resolver::wanted`].
+    wanted: Option<Waker>,
 }
 
 /// A number that stands for a promise in a session: an open question, or an exported promise.
@@ -68,8 +74,26 @@ impl Promise {
         }
         pending.parked_bytes += message.payload.cost();
         pending.parked.push_back(message);
+        let wanted = pending.wanted.take();
         Self::pipe(pending);
+        wanted.into_iter().for_each(Waker::wake);
         Ok(())
+    }
+
+    pub fn recover_with(&self, recover: Box<dyn FnOnce(Error) -> Cap + Send>) {
+        self.pending.lock().recover = Some(recover);
+    }
+
+    /// What this promise stands for now that its call has failed.
+    pub fn after_failure(&self, error: Error) -> Cap {
+        let mut pending = self.pending.lock();
+        // Later messages must not arrive somewhere else while earlier ones are lost.
+        let (recover, may_recover) = (pending.recover.take(), !pending.piped);
+        drop(pending);
+        match recover {
+            Some(recover) if may_recover => recover(error),
+            _ => Cap::broken(error),
+        }
     }
 
     /// The call behind this promise has gone out, so messages can follow it.
@@ -82,7 +106,7 @@ impl Promise {
     }
 
     fn pipe(mut guard: MutexGuard<'_, Pending>) {
-        let Pending { parked, parked_bytes, route: Some(route), .. } = &mut *guard else { return };
+        let Pending { parked, parked_bytes, piped, route: Some(route), .. } = &mut *guard else { return };
         let mut effects = Effects::default();
         while let Some(message) = parked.pop_front() {
             let cost = message.payload.cost();
@@ -91,6 +115,7 @@ impl Promise {
                 break;
             }
             *parked_bytes -= cost;
+            *piped = true;
         }
         drop(guard);
         if !effects.is_empty() {
@@ -102,7 +127,7 @@ impl Promise {
     pub fn take_back(&self, declined: Vec<Message>) {
         let mut pending = self.pending.lock();
         pending.parked_bytes += declined.iter().map(|message| message.payload.cost()).sum::<usize>();
-        pending.route = None;
+        (pending.route, pending.piped) = (None, false);
         if Rule::ResendInOrder.holds() {
             declined.into_iter().rev().for_each(|message| pending.parked.push_front(message));
         } else {
@@ -185,6 +210,19 @@ impl Resolver {
         if let Some(promise) = self.0.take() {
             flat::run(move || promise.resolve(target));
         }
+    }
+
+    /// Completes once a message waits on the promise.
+    pub async fn wanted(&self) {
+        std::future::poll_fn(|cx| {
+            let mut pending = self.promise().pending.lock();
+            if !pending.parked.is_empty() {
+                return Poll::Ready(());
+            }
+            pending.wanted = Some(cx.waker().clone());
+            Poll::Pending
+        })
+        .await;
     }
 
     pub(crate) fn promise(&self) -> &Arc<Promise> {

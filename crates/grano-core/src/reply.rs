@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use crate::link::Session;
 use crate::wire::Asked;
-use crate::{Cap, Error, Payload, Resolver, Result, turn};
+use crate::{Error, Payload, Resolver, Result, turn};
 
 /// The right to answer one call. Dropping it fails the call.
 #[derive(Default)]
@@ -84,7 +84,9 @@ impl Recipient {
                 }
             }
             Recipient::Promise(resolver) => {
-                resolver.resolve(result.and_then(Payload::into_cap).unwrap_or_else(Cap::broken));
+                let target = result.and_then(Payload::into_cap);
+                let target = target.unwrap_or_else(|error| resolver.promise().after_failure(error));
+                resolver.resolve(target);
             }
             Recipient::Remote(session, asked) => session.answer(asked, result),
             Recipient::Callback(on_reply) => on_reply(result),
