@@ -1,0 +1,129 @@
+//! Generates the host's side: from a call to its method, and from the result to a reply.
+
+use proc_macro2::TokenStream;
+use quote::{format_ident, quote, quote_spanned};
+use syn::spanned::Spanned;
+use syn::{Ident, Type};
+
+use crate::interface::Interface;
+use crate::method::{Method, Output, Param};
+use crate::types;
+
+pub fn expand(interface: &Interface) -> TokenStream {
+    let Interface { name, ty, generics, methods, .. } = interface;
+    let (header, object, path) = if interface.is_trait {
+        let header = quote!(impl<O__: #name> ::grano::glue::Dispatch<O__> for #ty);
+        (header, quote!(O__), quote!(<O__ as #name>))
+    } else {
+        let (params, _, bounds) = generics.split_for_impl();
+        (quote!(impl #params ::grano::glue::Dispatch<#ty> for #ty #bounds), quote!(#ty), quote!(<#ty>))
+    };
+    let lookups = methods.iter().zip(0u32..).map(|(method, index)| {
+        let Method { cfg, exclusive, is_async, .. } = method;
+        let name = method.name();
+        quote! {
+            #(#cfg)* #name => ::grano::raw::Method { index: #index, exclusive: #exclusive, is_async: #is_async },
+        }
+    });
+    let entry = |function: &str, exclusive: bool, is_async: bool| {
+        let arms = methods
+            .iter()
+            .zip(0u32..)
+            .filter(|(method, _)| (method.exclusive, method.is_async) == (exclusive, is_async))
+            .map(|(method, index)| {
+                let (cfg, turn) = (&method.cfg, turn(name, &path, method));
+                quote!(#(#cfg)* #index => #turn,)
+            });
+        let function = format_ident!("{function}");
+        let mutability = exclusive.then(|| quote!(mut));
+        let returns = is_async.then(|| quote!(-> ::grano::glue::Turn<'_>));
+        quote! {
+            fn #function(object: &#mutability #object, call: ::grano::raw::Call) #returns {
+                match call.method {
+                    #(#arms)*
+                    _ => ::core::unreachable!("the index came from `method`"),
+                }
+            }
+        }
+    };
+    let entries = [
+        entry("call", false, false),
+        entry("call_mut", true, false),
+        entry("call_async", false, true),
+        entry("call_async_mut", true, true),
+    ];
+    quote! {
+        #header {
+            fn method(name: &str) -> ::core::option::Option<::grano::raw::Method> {
+                ::core::option::Option::Some(match name {
+                    #(#lookups)*
+                    _ => return ::core::option::Option::None,
+                })
+            }
+            #(#entries)*
+        }
+    }
+}
+
+fn turn(interface: &Ident, path: &TokenStream, method: &Method) -> TokenStream {
+    let Method { ident, params, output, .. } = method;
+    let label = format!("{interface}.{}", method.name());
+    let locals: Vec<_> = (0..params.len()).map(|position| format_ident!("arg{position}")).collect();
+    let (reads, passed): (Vec<_>, Vec<_>) =
+        params.iter().zip(&locals).map(|(param, local)| argument(param, local)).unzip();
+    let (wait, answer) = (method.is_async.then(|| quote!(.await)), answer(output));
+    let body = quote! {{
+        let (mut request, answer) = ::grano::glue::Request::open(call, #label);
+        let (#(#locals,)*) = match request.read(|arguments| ::core::result::Result::Ok((#(#reads,)*))) {
+            ::core::result::Result::Ok(arguments) => arguments,
+            ::core::result::Result::Err(error) => return answer.refuse(error),
+        };
+        let result = #path::#ident(object, #(#passed),*) #wait;
+        #answer;
+    }};
+    if method.is_async {
+        // This span points "future cannot be sent between threads" at the method.
+        quote_spanned!(ident.span()=> ::std::boxed::Box::pin(async move #body))
+    } else {
+        body
+    }
+}
+
+/// The expression that reads an argument, and the one that passes it to the method.
+fn argument(param: &Param, local: &Ident) -> (TokenStream, TokenStream) {
+    let ty = types::bare(&param.ty);
+    let (read_as, passed) = match ty {
+        Type::Reference(_) if types::is_bytes(ty) => (quote!(::grano::glue::ByteString), quote!(&#local.0)),
+        _ if types::is_bytes(ty) => (quote!(::grano::glue::ByteString), quote!(#local.0.into_owned())),
+        Type::Reference(to) => match types::bare(&to.elem) {
+            Type::Slice(syn::TypeSlice { elem, .. }) => (quote!(::std::vec::Vec<#elem>), quote!(&#local)),
+            text if types::is_named(text, "str") => (quote!(&str), quote!(#local)),
+            other => (quote!(#other), quote!(&#local)),
+        },
+        _ => (quote!(#ty), quote!(#local)),
+    };
+    let name = param.name();
+    (quote!(arguments.next::<#read_as>(#name)?), passed)
+}
+
+fn answer(output: &Output) -> TokenStream {
+    // Errors about the result's type should point at that type.
+    let span = proc_macro2::Span::call_site().located_at(output.value.span());
+    let result = quote_spanned!(span=> result);
+    let success = if output.later {
+        quote!(answer.later(#result))
+    } else if types::is_bytes(&output.value) {
+        quote!(answer.bytes(&#result))
+    } else {
+        quote_spanned!(span=> answer.value(&result))
+    };
+    if !output.fallible {
+        return success;
+    }
+    quote! {
+        match result {
+            ::core::result::Result::Ok(result) => #success,
+            ::core::result::Result::Err(#result) => answer.fail(#result),
+        }
+    }
+}

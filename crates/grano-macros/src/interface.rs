@@ -1,0 +1,115 @@
+//! Generates the caller's side: the methods that a `Ref` dereferences to, and their description.
+
+use proc_macro2::TokenStream;
+use quote::{format_ident, quote};
+use syn::{Generics, Ident, Type, parse_quote};
+
+use crate::method::{Method, Param};
+use crate::types;
+
+/// The callable methods of an `impl` block or a trait.
+pub struct Interface {
+    pub name: Ident,
+    pub doc: String,
+    /// The `T` in `Ref<T>`.
+    pub ty: Type,
+    /// The parameters of `ty`.
+    pub generics: Generics,
+    pub is_trait: bool,
+    pub methods: Vec<Method>,
+}
+
+impl Interface {
+    pub fn expand(&self) -> TokenStream {
+        let Self { name, doc, ty, generics, methods, .. } = self;
+        let (params, arguments, bounds) = generics.split_for_impl();
+        // Futures forget that a `dyn Trait` is 'static, and then need the impl for every lifetime.
+        let header = if self.is_trait {
+            quote!(impl<'a> ::grano::Interface for #ty + 'a)
+        } else {
+            quote!(impl #params ::grano::Interface for #ty #bounds)
+        };
+        let (client, oneway) = (format_ident!("{name}Client"), format_ident!("{name}Oneway"));
+        let marker = quote!(::core::marker::PhantomData<fn() -> ::std::boxed::Box<#ty>>);
+        let (calls, sends) = (methods.iter().map(call), methods.iter().map(send));
+        let (name, descriptions) = (name.to_string(), methods.iter().map(description));
+        quote! {
+            #[repr(transparent)]
+            pub struct #client #params (::grano::raw::Cap, #marker) #bounds;
+            impl #params #client #arguments #bounds { #(#calls)* }
+
+            #[repr(transparent)]
+            pub struct #oneway #params (::grano::raw::Cap, #marker) #bounds;
+            impl #params #oneway #arguments #bounds { #(#sends)* }
+
+            #header {
+                type Client = #client #arguments;
+                type Oneway = #oneway #arguments;
+
+                fn client(cap: &::grano::raw::Cap) -> &Self::Client {
+                    // SAFETY: the client is a transparent wrapper around a `Cap`.
+                    unsafe { &*::core::ptr::from_ref(cap).cast() }
+                }
+
+                fn oneway_client(cap: &::grano::raw::Cap) -> &Self::Oneway {
+                    // SAFETY: as above.
+                    unsafe { &*::core::ptr::from_ref(cap).cast() }
+                }
+
+                fn description() -> ::grano::Description {
+                    ::grano::Description {
+                        name: #name.into(),
+                        doc: #doc.into(),
+                        methods: ::std::vec![#(#descriptions),*],
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn call(method: &Method) -> TokenStream {
+    let value = &method.output.value;
+    match method.output.promised() {
+        Some(object) => stub(method, quote!(::grano::Promise<#object>), quote!(call_for_ref)),
+        None => stub(method, quote!(::grano::Reply<#value>), quote!(call)),
+    }
+}
+
+fn send(method: &Method) -> TokenStream {
+    stub(method, quote!(::grano::Result<()>), quote!(send))
+}
+
+fn stub(method: &Method, returns: TokenStream, how: TokenStream) -> TokenStream {
+    let Method { ident, doc, cfg, params, .. } = method;
+    let (name, count) = (method.name(), params.len() as u32);
+    let names: Vec<_> = params.iter().map(|param| &param.ident).collect();
+    let types: Vec<_> = params.iter().map(sent_as).collect();
+    quote! {
+        #(#cfg)*
+        #[doc = #doc]
+        pub fn #ident(&self, #(#names: impl ::grano::Arg<#types>),*) -> #returns {
+            ::grano::glue::Outgoing::new(#name, #count) #(.arg::<#types>(&#names))* .#how(&self.0)
+        }
+    }
+}
+
+fn sent_as(param: &Param) -> Type {
+    if types::is_bytes(&param.ty) { parse_quote!(::grano::Bytes) } else { types::owned(&param.ty) }
+}
+
+fn description(method: &Method) -> TokenStream {
+    let Method { doc, cfg, params, output, .. } = method;
+    let (name, returns) = (method.name(), types::spell(&output.value));
+    let names = params.iter().map(Param::name);
+    let types = params.iter().map(|param| types::spell(&types::owned(&param.ty)));
+    quote! {
+        #(#cfg)*
+        ::grano::MethodDescription {
+            name: #name.into(),
+            doc: #doc.into(),
+            params: ::std::vec![#(::grano::ParamDescription { name: #names.into(), ty: #types.into() }),*],
+            returns: #returns.into(),
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! The macros behind `#[grano::object]` and `#[derive(grano::Trace)]`.
+//!
+//! Use them through the `grano` crate, where they are documented.
+
+mod dispatch;
+mod interface;
+mod method;
+mod object;
+mod trace;
+mod types;
+
+use proc_macro::TokenStream;
+
+/// Makes the methods of an `impl` block or a trait callable through a `Ref`.
+#[proc_macro_attribute]
+pub fn object(options: TokenStream, item: TokenStream) -> TokenStream {
+    let item = proc_macro2::TokenStream::from(item);
+    object::expand(options.into(), item.clone())
+        .unwrap_or_else(|error| {
+            // Keeping the item spares the user a cascade of errors about what it defined.
+            let error = error.into_compile_error();
+            quote::quote!(#error #item)
+        })
+        .into()
+}
+
+/// Lets the cycle collector see the references in a type's fields.
+#[proc_macro_derive(Trace, attributes(trace))]
+pub fn derive_trace(item: TokenStream) -> TokenStream {
+    trace::expand(syn::parse_macro_input!(item)).unwrap_or_else(syn::Error::into_compile_error).into()
+}

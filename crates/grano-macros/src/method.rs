@@ -1,0 +1,168 @@
+//! Reads a method's signature, and refuses those that cannot be called through a reference.
+
+use syn::ext::IdentExt;
+use syn::{Attribute, Error, FnArg, Ident, Pat, Result, ReturnType, Signature, Type, parse_quote};
+
+use crate::types;
+
+/// Rust would find these on the `Ref` itself and never reach the object's method.
+const TAKEN_BY_REF: [&str; 17] = [
+    "as_cap",
+    "broken",
+    "cast",
+    "clone",
+    "clone_from",
+    "clone_into",
+    "eq",
+    "into",
+    "into_cap",
+    "into_ref",
+    "ne",
+    "oneway",
+    "ready",
+    "resolved",
+    "revocable",
+    "to_owned",
+    "try_into",
+];
+
+pub struct Method {
+    pub ident: Ident,
+    pub doc: String,
+    /// The method's `#[cfg]` attributes, which everything generated for it must repeat.
+    pub cfg: Vec<Attribute>,
+    pub exclusive: bool,
+    pub is_async: bool,
+    pub params: Vec<Param>,
+    pub output: Output,
+}
+
+pub struct Param {
+    pub ident: Ident,
+    pub ty: Type,
+}
+
+pub struct Output {
+    /// The method returns a `Result` around the rest.
+    pub fallible: bool,
+    /// The method returns a `Reply` around the value.
+    pub later: bool,
+    /// What the caller gets.
+    pub value: Type,
+}
+
+impl Method {
+    /// `own` is the type that `Self` stands for.
+    pub fn parse(attrs: &[Attribute], sig: &Signature, own: &Type) -> Result<Self> {
+        check_shape(sig)?;
+        let typed = sig.inputs.iter().filter_map(|input| match input {
+            FnArg::Typed(typed) => Some(typed),
+            FnArg::Receiver(_) => None,
+        });
+        let params = typed.enumerate().map(|(position, typed)| {
+            check_sendable(&typed.ty)?;
+            let ident = match &*typed.pat {
+                Pat::Ident(named) => named.ident.clone(),
+                _ => quote::format_ident!("arg{position}"),
+            };
+            Ok(Param { ident, ty: types::without_self(&typed.ty, own) })
+        });
+        let returned = returned(sig);
+        check_sendable(&returned)?;
+        Ok(Self {
+            ident: sig.ident.clone(),
+            doc: doc(attrs),
+            cfg: attrs.iter().filter(|attr| attr.path().is_ident("cfg")).cloned().collect(),
+            exclusive: sig.receiver().is_some_and(|receiver| receiver.mutability.is_some()),
+            is_async: sig.asyncness.is_some(),
+            params: params.collect::<Result<_>>()?,
+            output: Output::of(&types::without_self(&returned, own)),
+        })
+    }
+
+    /// The name on the wire.
+    pub fn name(&self) -> String {
+        self.ident.unraw().to_string()
+    }
+}
+
+impl Param {
+    pub fn name(&self) -> String {
+        self.ident.unraw().to_string()
+    }
+}
+
+impl Output {
+    fn of(returned: &Type) -> Self {
+        let unit = parse_quote!(());
+        let (fallible, inner) = match types::split(returned) {
+            Some((name, arguments)) if name == "Result" || name == "Fallible" => {
+                (true, arguments.first().copied().unwrap_or(&unit))
+            }
+            _ => (false, returned),
+        };
+        let later = types::inside(inner, "Reply");
+        Self { fallible, later: later.is_some(), value: types::owned(later.unwrap_or(inner)) }
+    }
+
+    /// The `T` of a result that is exactly one reference, on which the caller can pipeline.
+    pub fn promised(&self) -> Option<&Type> {
+        types::inside(&self.value, "Ref").or_else(|| types::inside(&self.value, "Promise"))
+    }
+}
+
+pub fn returned(sig: &Signature) -> Type {
+    match &sig.output {
+        ReturnType::Default => parse_quote!(()),
+        ReturnType::Type(_, ty) => (**ty).clone(),
+    }
+}
+
+/// The text of an item's doc comment.
+pub fn doc(attrs: &[Attribute]) -> String {
+    let lines = attrs.iter().filter(|attr| attr.path().is_ident("doc")).filter_map(|attr| {
+        match &attr.meta.require_name_value().ok()?.value {
+            syn::Expr::Lit(syn::ExprLit { lit: syn::Lit::Str(line), .. }) => Some(line.value()),
+            _ => None,
+        }
+    });
+    lines.map(|line| line.strip_prefix(' ').unwrap_or(&line).to_owned()).collect::<Vec<_>>().join("\n")
+}
+
+fn check_shape(sig: &Signature) -> Result<()> {
+    let name = sig.ident.unraw().to_string();
+    if TAKEN_BY_REF.contains(&name.as_str()) {
+        let text = format!("`Ref` has its own `{name}`, which would hide this method: give it another name");
+        return Err(Error::new_spanned(&sig.ident, text));
+    }
+    if let Some(receiver) = sig.receiver().filter(|receiver| receiver.reference.is_none()) {
+        let text = "others may hold references to this object, so take `&self` or `&mut self`";
+        return Err(Error::new_spanned(receiver, text));
+    }
+    if !sig.generics.params.is_empty() {
+        let text = "a method called through a reference cannot be generic: name concrete types, \
+                    and leave lifetimes out";
+        return Err(Error::new_spanned(&sig.generics, text));
+    }
+    match sig.unsafety {
+        Some(keyword) => Err(Error::new_spanned(
+            keyword,
+            "any holder of a reference can call this method, so it cannot be `unsafe`: check its arguments",
+        )),
+        None => Ok(()),
+    }
+}
+
+fn check_sendable(ty: &Type) -> Result<()> {
+    if let Some(found) = types::find(ty, |ty| matches!(ty, Type::ImplTrait(_))) {
+        let text = "`impl Trait` cannot be sent: name a serde type, or write `async fn` for a future";
+        return Err(Error::new_spanned(found, text));
+    }
+    match types::find(ty, |ty| matches!(ty, Type::Reference(to) if to.mutability.is_some())) {
+        Some(found) => Err(Error::new_spanned(
+            found,
+            "values are copied between peers, so `&mut` would change nothing: return the new value",
+        )),
+        None => Ok(()),
+    }
+}

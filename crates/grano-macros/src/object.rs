@@ -1,0 +1,148 @@
+//! The three forms of `#[grano::object]`: on an `impl`, on a trait, and on a trait's `impl`.
+
+use proc_macro2::TokenStream;
+use quote::{quote, quote_spanned};
+use syn::spanned::Spanned;
+use syn::{
+    Error, Ident, ImplItem, Item, ItemImpl, ItemTrait, Result, TraitItem, TraitItemFn, Type, parse_quote,
+};
+
+use crate::interface::Interface;
+use crate::method::{self, Method};
+use crate::{dispatch, types};
+
+pub fn expand(options: TokenStream, item: TokenStream) -> Result<TokenStream> {
+    if !options.is_empty() {
+        return Err(Error::new_spanned(options, "write `#[grano::object]`: it takes no options"));
+    }
+    let (item, generated) = match syn::parse2(item)? {
+        Item::Impl(item) => (quote!(#item), on_impl(&item)?),
+        Item::Trait(mut item) => {
+            let generated = on_trait(&mut item)?;
+            (quote!(#item), generated)
+        }
+        _ => {
+            let text =
+                "put `#[grano::object]` on the `impl` block that has the type's methods, or on a trait";
+            return Err(Error::new(proc_macro2::Span::call_site(), text));
+        }
+    };
+    Ok(quote! {
+        #item
+        #[allow(dead_code, unused, unreachable_code, private_interfaces, private_bounds, clippy::all)]
+        const _: () = { #generated };
+    })
+}
+
+fn on_impl(item: &ItemImpl) -> Result<TokenStream> {
+    let ty = &*item.self_ty;
+    let Type::Path(syn::TypePath { path, .. }) = types::bare(ty) else {
+        return Err(Error::new_spanned(ty, "an object is a struct or an enum: wrap this type in one"));
+    };
+    let name = &path.segments.last().expect("a path has a segment").ident;
+    if let Some((_, implemented, _)) = &item.trait_ {
+        return Ok(object(item, name, &parse_quote!(dyn #implemented)));
+    }
+    let methods = item.items.iter().filter_map(|member| match member {
+        ImplItem::Fn(function)
+            if matches!(function.vis, syn::Visibility::Public(_)) && function.sig.receiver().is_some() =>
+        {
+            Some(Method::parse(&function.attrs, &function.sig, ty))
+        }
+        _ => None,
+    });
+    let interface = Interface {
+        name: name.clone(),
+        doc: method::doc(&item.attrs),
+        ty: ty.clone(),
+        generics: item.generics.clone(),
+        is_trait: false,
+        methods: all(methods)?,
+    };
+    let parts = [interface.expand(), dispatch::expand(&interface), object(item, name, ty)];
+    Ok(quote!(#(#parts)*))
+}
+
+fn on_trait(item: &mut ItemTrait) -> Result<TokenStream> {
+    if !item.generics.params.is_empty() {
+        let text = "an object trait cannot be generic: write one trait for each concrete type";
+        return Err(Error::new_spanned(&item.generics, text));
+    }
+    let name = item.ident.clone();
+    let ty = parse_quote!(dyn #name);
+    let methods = item.items.iter_mut().map(|member| match member {
+        TraitItem::Fn(function) if function.sig.receiver().is_some() => trait_method(function, &ty),
+        other => Err(Error::new_spanned(
+            other,
+            "an object trait holds only methods that take `&self` or `&mut self`: move this to the type",
+        )),
+    });
+    let methods = all(methods)?;
+    item.supertraits.extend::<[syn::TypeParamBound; 2]>([
+        parse_quote!(::core::marker::Send),
+        parse_quote!(::core::marker::Sync),
+    ]);
+    let doc = method::doc(&item.attrs);
+    let interface = Interface { name, doc, ty, generics: syn::Generics::default(), is_trait: true, methods };
+    let parts = [interface.expand(), dispatch::expand(&interface)];
+    Ok(quote!(#(#parts)*))
+}
+
+fn trait_method(function: &mut TraitItemFn, own: &Type) -> Result<Method> {
+    let (returned, sig) = (method::returned(&function.sig), &mut function.sig);
+    let typed = sig.inputs.iter().filter_map(|input| match input {
+        syn::FnArg::Typed(typed) => Some(&*typed.ty),
+        syn::FnArg::Receiver(_) => None,
+    });
+    if let Some(found) =
+        typed.chain([&returned]).find_map(|ty| types::find(ty, |ty| types::is_named(ty, "Self")))
+    {
+        let text = format!("callers do not know the type behind a trait: write `{}`", types::spell(own));
+        return Err(Error::new_spanned(found, text));
+    }
+    let method = Method::parse(&function.attrs, sig, own)?;
+    // `dyn Trait` must remain a type, and the future must be able to move between threads.
+    if sig.asyncness.take().is_some() {
+        sig.output = parse_quote!(-> impl ::core::future::Future<Output = #returned> + ::core::marker::Send);
+        sig.generics.make_where_clause().predicates.push(parse_quote!(Self: ::core::marker::Sized));
+        if let Some(body) = &mut function.default {
+            *body = parse_quote!({ async move #body });
+        }
+    }
+    Ok(method)
+}
+
+/// The impl that lets a value of this type be hosted.
+fn object(item: &ItemImpl, name: &Ident, interface: &Type) -> TokenStream {
+    let (ty, name) = (&item.self_ty, name.to_string());
+    let (params, _, bounds) = item.generics.split_for_impl();
+    let strategy = crate::trace::strategy(ty);
+    let trace = quote_spanned!(ty.span()=> #strategy.trace_object::<#ty>(self, tracer));
+    quote! {
+        impl #params ::grano::Object for #ty #bounds {
+            type Interface = #interface;
+            const NAME: &'static str = #name;
+
+            fn holds_references() -> bool {
+                #strategy.object_holds_references::<#ty>()
+            }
+
+            fn trace_references(&self, tracer: &mut ::grano::Tracer<'_>) {
+                #trace
+            }
+        }
+    }
+}
+
+/// Reports every faulty method at once.
+fn all(methods: impl Iterator<Item = Result<Method>>) -> Result<Vec<Method>> {
+    let (mut parsed, mut errors) = (Vec::new(), None::<Error>);
+    for method in methods {
+        match (method, &mut errors) {
+            (Ok(method), _) => parsed.push(method),
+            (Err(error), Some(errors)) => errors.combine(error),
+            (Err(error), None) => errors = Some(error),
+        }
+    }
+    errors.map_or(Ok(parsed), Err)
+}

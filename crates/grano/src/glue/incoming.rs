@@ -1,0 +1,123 @@
+//! Reads a call and answers it, on the host's side.
+
+use std::borrow::Cow;
+use std::fmt::Write;
+
+use grano_core::{Call, Error, ErrorKind, Payload, Responder, turn};
+use serde::de::IntoDeserializer;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{self, Decoder, invalid};
+use crate::{Reply, Result};
+
+/// A `Vec<u8>` or `&[u8]` argument, read in one piece.
+#[derive(Deserialize)]
+#[serde(transparent)]
+pub struct ByteString<'a>(#[serde(borrow, with = "serde_bytes")] pub Cow<'a, [u8]>);
+
+pub struct Request {
+    payload: Payload,
+    /// `Type.method`, for errors.
+    label: &'static str,
+}
+
+pub struct Arguments<'a, 'de> {
+    decoder: &'a mut Decoder<'de>,
+    left: u32,
+}
+
+pub struct Answer {
+    responder: Responder,
+    label: &'static str,
+}
+
+impl Request {
+    #[inline]
+    pub fn open(call: Call, label: &'static str) -> (Self, Answer) {
+        (Self { payload: call.payload, label }, Answer { responder: call.responder, label })
+    }
+
+    #[inline]
+    pub fn read<'de, T>(&'de mut self, read: impl FnOnce(&mut Arguments<'_, 'de>) -> Result<T>) -> Result<T> {
+        let mut caps = std::mem::take(&mut self.payload.caps);
+        let array = self.payload.split_call().map_or(&[][..], |(_, array)| array);
+        let mut items = array;
+        let arguments = match rmp::decode::read_array_len(&mut items) {
+            Ok(given) => codec::decode_with(array, items, &mut caps, |decoder| {
+                let mut arguments = Arguments { decoder, left: given };
+                let values = read(&mut arguments)?;
+                match arguments.left {
+                    0 => Ok(values),
+                    extra => {
+                        Err(invalid(format!("too many arguments: it takes {}, not {given}", given - extra)))
+                    }
+                }
+            }),
+            Err(_) => Err(invalid("the arguments are not an array".into())),
+        };
+        arguments.map_err(|error| invalid(format!("{}: {}", self.label, error.message())))
+    }
+}
+
+impl<'de> Arguments<'_, 'de> {
+    #[inline]
+    pub fn next<T: Deserialize<'de>>(&mut self, name: &str) -> Result<T> {
+        let Some(left) = self.left.checked_sub(1) else {
+            // Only an `Option` can be made from nothing.
+            let absent = T::deserialize(IntoDeserializer::<serde::de::value::Error>::into_deserializer(()));
+            return absent.map_err(|_| invalid(format!("the argument `{name}` is missing")));
+        };
+        self.left = left;
+        T::deserialize(&mut *self.decoder).map_err(|error| invalid(format!("bad argument `{name}`: {error}")))
+    }
+}
+
+impl Answer {
+    #[inline]
+    pub fn value<T: Serialize + ?Sized>(self, value: &T) {
+        if self.responder.wants_reply() {
+            self.responder.reply(codec::encode(value).map_err(|error| failed(&error)));
+        }
+    }
+
+    pub fn bytes(self, bytes: &[u8]) {
+        self.value(serde_bytes::Bytes::new(bytes));
+    }
+
+    pub fn later<R: 'static>(self, reply: Reply<R>) {
+        let peer = turn::peer().expect("methods run as their peer");
+        let forward = async move {
+            match reply.into_raw().await {
+                Ok(payload) => self.responder.reply(Ok(payload)),
+                Err(error) => self.refuse(failed(&error)),
+            }
+        };
+        peer.spawn(forward).detach();
+    }
+
+    pub fn fail(self, error: impl Into<Box<dyn std::error::Error + Send + Sync>>) {
+        self.refuse(failed(&*error.into()));
+    }
+
+    pub fn refuse(self, error: Error) {
+        if !self.responder.wants_reply() {
+            tracing::debug!(method = self.label, error = ?error.message(), "a one-way send failed");
+        }
+        self.responder.reply(Err(error));
+    }
+}
+
+/// The error for a call whose method ran.
+///
+/// Its kind is always `Failed`. Passing on an inner call's "not delivered" would invite the caller to
+/// repeat a call that did take effect.
+fn failed(error: &(dyn std::error::Error + 'static)) -> Error {
+    if let Some(error) = error.downcast_ref::<Error>().filter(|error| error.kind() == ErrorKind::Failed) {
+        return error.clone();
+    }
+    let mut text = error.to_string();
+    for cause in std::iter::successors(error.source(), |cause| cause.source()) {
+        write!(text, ": {cause}").expect("writing to memory cannot fail");
+    }
+    Error::failed(text)
+}

@@ -1,0 +1,52 @@
+//! Builds a call on the caller's side.
+
+use grano_core::{Cap, Payload};
+use serde::{Serialize, Serializer};
+
+use crate::{Arg, Promise, Reply, Result, codec};
+
+/// A call under construction, or the reason why it cannot be made.
+pub struct Outgoing(Result<Payload>);
+
+impl Outgoing {
+    #[inline]
+    pub fn new(method: &str, arguments: u32) -> Self {
+        let mut payload = Payload::call(method);
+        rmp::encode::write_array_len(&mut payload.bytes, arguments).expect("writing to memory cannot fail");
+        Self(Ok(payload))
+    }
+
+    #[inline]
+    pub fn arg<T>(mut self, value: &impl Arg<T>) -> Self {
+        struct Written<'a, A, T>(&'a A, std::marker::PhantomData<T>);
+        impl<A: Arg<T>, T> Serialize for Written<'_, A, T> {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                self.0.write(serializer)
+            }
+        }
+        if let Ok(payload) = &mut self.0
+            && let Err(error) = codec::encode_into(&Written(value, std::marker::PhantomData), payload)
+        {
+            self.0 = Err(error);
+        }
+        self
+    }
+
+    #[inline]
+    pub fn call<R>(self, target: &Cap) -> Reply<R> {
+        match self.0 {
+            Ok(payload) => Reply::from_raw(target.call(payload)),
+            Err(error) => Reply::failed(error),
+        }
+    }
+
+    #[inline]
+    pub fn call_for_ref<T: ?Sized>(self, target: &Cap) -> Promise<T> {
+        Promise::from_cap(self.0.map_or_else(Cap::broken, |payload| target.call_for_cap(payload)))
+    }
+
+    #[inline]
+    pub fn send(self, target: &Cap) -> Result<()> {
+        target.send(self.0?)
+    }
+}

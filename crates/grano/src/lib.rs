@@ -1,0 +1,87 @@
+//! References to remote objects, with no authority beyond the references you were given.
+//!
+//! A [`Node`] is a process on the network. It hosts [`Peer`]s, which host objects. A [`Ref`] reaches
+//! one object, wherever that is, and passing it in a call is the only way to share it.
+//!
+//! ```
+//! use grano::{Node, Ref, Result};
+//!
+//! struct Doc {
+//!     text: String,
+//! }
+//!
+//! #[grano::object]
+//! impl Doc {
+//!     pub fn read(&self) -> &str {
+//!         &self.text
+//!     }
+//!
+//!     pub fn append(&mut self, line: &str) {
+//!         self.text += line;
+//!     }
+//!
+//!     pub fn fork(&self) -> Ref<Doc> {
+//!         Ref::new(Doc { text: self.text.clone() })
+//!     }
+//! }
+//!
+//! # #[tokio::main] async fn main() -> Result<()> {
+//! let node = Node::builder().listen("127.0.0.1:0").await?;
+//! let doc = node.transient_peer().host(Doc { text: String::new() });
+//!
+//! doc.append("Hello.").await?;
+//! assert_eq!(doc.fork().read().await?, "Hello."); // Two calls, one round trip.
+//! # Ok(()) }
+//! ```
+//!
+//! Start with [`object`], which makes a type callable, and [`Ref`].
+
+#![warn(missing_docs)]
+
+// The macros name this crate `::grano`, here too.
+extern crate self as grano;
+
+mod arg;
+pub mod codec;
+mod describe;
+#[doc(hidden)]
+pub mod glue;
+mod node;
+mod object;
+mod peer;
+mod promise;
+mod reference;
+mod reply;
+mod revocable;
+pub mod testing;
+mod trace;
+mod value;
+
+pub use bytes::Bytes;
+/// The untyped runtime underneath this crate.
+pub use grano_core as raw;
+pub use grano_core::{Contact, Error, ErrorKind, PublicKey, Quotas, SecretKey};
+pub use grano_macros::Trace;
+#[doc = include_str!("object.md")]
+pub use grano_macros::object;
+pub use grano_net::{DialPolicy, NetConfig, NetStats};
+
+pub use crate::arg::Arg;
+pub use crate::describe::{Description, MethodDescription, ParamDescription};
+pub use crate::node::{Node, NodeBuilder};
+pub use crate::object::{Hosted, Interface, Object, this};
+pub use crate::peer::{Peer, Task};
+pub use crate::promise::{Promise, Resolver};
+pub use crate::reference::Ref;
+pub use crate::reply::Reply;
+pub use crate::revocable::Revoker;
+pub use crate::trace::{Trace, Tracer};
+pub use crate::value::{Any, AnyClient, AnyOneway, Value};
+
+/// The result of a call, or of anything else that can fail with an [`Error`].
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// A result for methods that use `?` on errors of several types.
+///
+/// The caller sees [`ErrorKind::Failed`] with the text of the error and of its causes.
+pub type Fallible<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;

@@ -1,0 +1,214 @@
+//! Starting and stopping a node.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::panic::{RefUnwindSafe, UnwindSafe};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use grano_core::{Config, Contact, Core, Error, ErrorKind, PublicKey, Quotas, SecretKey};
+use grano_net::{DialPolicy, Driver, NetConfig, NetStats};
+use tokio::net::ToSocketAddrs;
+
+use crate::testing::Port;
+use crate::{Peer, Result};
+
+/// A process on the network: a key, a port, threads, and any number of [`Peer`]s.
+///
+/// Clones are handles to one node. It runs until [`shutdown`](Self::shutdown), or until the last handle is
+/// dropped. Either way, references to its objects break at once.
+#[derive(Clone)]
+pub struct Node(Arc<Running>);
+
+struct Running {
+    transport: Transport,
+}
+
+/// What runs the core and carries its links.
+pub(crate) enum Transport {
+    Sockets(Driver),
+    Memory(Port),
+}
+
+/// The settings for a [`Node`], from [`Node::builder`].
+#[derive(Default)]
+#[must_use = "finish with `.listen(address).await` or `.start().await`"]
+pub struct NodeBuilder {
+    key: Option<SecretKey>,
+    config: Config,
+    net: NetConfig,
+}
+
+impl NodeBuilder {
+    /// Sets the node's identity. By default it is kept in the data folder, or is random without one.
+    pub fn key(mut self, key: SecretKey) -> Self {
+        self.key = Some(key);
+        self
+    }
+
+    /// Sets how long another node may stay silent before references to it break. The default is 10 s.
+    pub fn lease(mut self, lease: Duration) -> Self {
+        self.config.lease = lease;
+        self
+    }
+
+    /// Sets how long the recipient of a hand-off has to redeem it here. The default is 30 s.
+    pub fn cert_ttl(mut self, ttl: Duration) -> Self {
+        self.config.cert_ttl = ttl;
+        self
+    }
+
+    /// Sets the limits that apply to each peer.
+    pub fn quotas(mut self, quotas: Quotas) -> Self {
+        self.config.quotas = quotas;
+        self
+    }
+
+    /// Replaces all protocol settings: the lease, the certificate lifetime, the quotas and the rest.
+    pub fn config(mut self, config: Config) -> Self {
+        self.config = config;
+        self
+    }
+
+    /// Sets the most threads that the node keeps busy. The default is one for each core.
+    pub fn threads(mut self, threads: usize) -> Self {
+        self.net.threads = threads;
+        self
+    }
+
+    /// Adds a `host:port` at which others can reach this node. The default is the address it listens on.
+    pub fn advertise(mut self, address: impl fmt::Display) -> Self {
+        self.net.advertise.push(address.to_string());
+        self
+    }
+
+    /// Sets which addresses this node agrees to dial when a stranger names them.
+    pub fn dial_policy(mut self, policy: DialPolicy) -> Self {
+        self.net.dial_policy = policy;
+        self
+    }
+
+    /// Changes any network setting.
+    pub fn net(mut self, change: impl FnOnce(&mut NetConfig)) -> Self {
+        change(&mut self.net);
+        self
+    }
+
+    /// Starts the node on an address such as `"0.0.0.0:7400"`. Port 0 picks a free port.
+    ///
+    /// Call this within a tokio runtime. Methods can then use that runtime's timers and sockets.
+    pub async fn listen(mut self, address: impl ToSocketAddrs) -> Result<Node> {
+        let unusable = |problem: String| {
+            Error::new(ErrorKind::Invalid, format!("the address to listen on must be HOST:PORT: {problem}"))
+        };
+        let mut found =
+            tokio::net::lookup_host(address).await.map_err(|error| unusable(error.to_string()))?;
+        self.net.listen = found.next().ok_or_else(|| unusable("the host has no address".into()))?;
+        self.start().await
+    }
+
+    /// Starts a node that other machines need not dial, such as a client's.
+    ///
+    /// It listens on a free loopback port. The nodes that it dials can call its objects over the same link.
+    pub async fn start(self) -> Result<Node> {
+        self.start_on(|net, config, key| {
+            let driver = Driver::start(net, config, key).map_err(|error| Error::failed(error.to_string()))?;
+            Ok(Transport::Sockets(driver))
+        })
+        .await
+    }
+
+    pub(crate) async fn start_on(
+        self,
+        transport: impl FnOnce(NetConfig, Config, SecretKey) -> Result<Transport>,
+    ) -> Result<Node> {
+        let key = self.key.unwrap_or_else(random_key);
+        let transport = transport(self.net, self.config, key)?;
+        Ok(Node(Arc::new(Running { transport })))
+    }
+}
+
+impl Node {
+    /// Begins to configure a node.
+    pub fn builder() -> NodeBuilder {
+        NodeBuilder::default()
+    }
+
+    /// Adds a peer with a new random key that is never saved. It can open tickets, but not mint them.
+    pub fn transient_peer(&self) -> Peer {
+        Peer::from_raw(self.raw().add_peer(random_key()))
+    }
+
+    /// The node's identity.
+    pub fn key(&self) -> PublicKey {
+        self.raw().key()
+    }
+
+    /// The node's key, and the addresses that it gives to others.
+    pub fn contact(&self) -> Contact {
+        self.raw().contact()
+    }
+
+    /// The address that the node listens on. It is `0.0.0.0:0` on a [test network](crate::testing).
+    pub fn local_addr(&self) -> SocketAddr {
+        self.driver().map_or(SocketAddr::from(([0; 4], 0)), Driver::local_addr)
+    }
+
+    /// What the node's sockets have done so far.
+    pub fn net_stats(&self) -> NetStats {
+        self.driver().map(Driver::stats).unwrap_or_default()
+    }
+
+    /// A timer that is precise to microseconds, where tokio's is to milliseconds.
+    pub fn sleep_until(&self, deadline: Instant) -> impl Future<Output = ()> + Send + use<> {
+        let precise = self.driver().map(|driver| driver.sleep_until(deadline));
+        async move {
+            match precise {
+                Some(sleep) => sleep.await,
+                None => tokio::time::sleep_until(deadline.into()).await,
+            }
+        }
+    }
+
+    /// Stops the node, and tells the nodes that it has links with. The port is free once this returns.
+    pub async fn shutdown(&self) {
+        let running = self.0.clone();
+        let stopped = tokio::task::spawn_blocking(move || match &running.transport {
+            Transport::Sockets(driver) => driver.shutdown(),
+            Transport::Memory(port) => port.shutdown(),
+        });
+        if let Err(error) = stopped.await {
+            tracing::warn!(%error, "the node did not stop cleanly");
+        }
+    }
+
+    /// The node in the untyped runtime.
+    pub fn raw(&self) -> &Arc<Core> {
+        match &self.0.transport {
+            Transport::Sockets(driver) => driver.core(),
+            Transport::Memory(port) => port.core(),
+        }
+    }
+
+    /// The node's threads and sockets. A node on a [test network](crate::testing) has none.
+    pub fn driver(&self) -> Option<&Driver> {
+        match &self.0.transport {
+            Transport::Sockets(driver) => Some(driver),
+            Transport::Memory(_) => None,
+        }
+    }
+}
+
+impl fmt::Debug for Node {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Node({})", self.key())
+    }
+}
+
+// An object may hold a node without deriving `Trace`.
+impl UnwindSafe for Node {}
+impl RefUnwindSafe for Node {}
+
+pub(crate) fn random_key() -> SecretKey {
+    SecretKey::from_seed(rand::random())
+}

@@ -1,0 +1,100 @@
+//! The traits that `#[grano::object]` implements, and the adaptor that lets the core host an object.
+
+use grano_core::{Call, Cap, Method, Servant, turn};
+
+use crate::glue::{Dispatch, Request, Turn};
+use crate::{Description, Ref, Tracer, describe};
+
+/// A set of methods: the `T` in [`Ref<T>`]. [`object`](macro@crate::object) implements it.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` has no callable methods: put `#[grano::object]` on its `impl` block or trait"
+)]
+pub trait Interface {
+    /// What a reference dereferences to. It has the object's methods, each of which makes a call.
+    type Client;
+    /// The same methods as one-way sends. See [`Ref::oneway`].
+    type Oneway;
+
+    #[doc(hidden)]
+    fn client(cap: &Cap) -> &Self::Client;
+
+    #[doc(hidden)]
+    fn oneway_client(cap: &Cap) -> &Self::Oneway;
+
+    /// The methods as they were compiled into this program.
+    fn description() -> Description;
+}
+
+/// A type whose values a peer can host. [`object`](macro@crate::object) implements it.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` is not an object: put `#[grano::object]` on its `impl` block"
+)]
+pub trait Object: Sized + Send + Sync + 'static {
+    /// The type itself, or the `dyn Trait` through which it is called.
+    type Interface: Interface + Dispatch<Self> + ?Sized + 'static;
+
+    /// The type's name, without its module.
+    const NAME: &'static str;
+
+    #[doc(hidden)]
+    fn holds_references() -> bool;
+
+    #[doc(hidden)]
+    fn trace_references(&self, tracer: &mut Tracer<'_>);
+}
+
+/// A reference to the object whose method is running.
+///
+/// It has the gates that the call came through, so revoking the caller's access also cuts off any copy
+/// of this reference that the method gives out.
+///
+/// # Panics
+///
+/// Outside a method.
+#[track_caller]
+pub fn this<T: ?Sized>() -> Ref<T> {
+    Ref::from_cap(turn::this().expect("grano::this() works only inside an object's method"))
+}
+
+/// An [`Object`] as a [`Servant`] of the untyped runtime.
+pub struct Hosted<O>(pub O);
+
+const DESCRIBE: Method = Method { index: u32::MAX, exclusive: false, is_async: false };
+
+impl<O: Object> Servant for Hosted<O> {
+    fn method(&self, name: &str) -> Option<Method> {
+        O::Interface::method(name).or_else(|| (name == describe::METHOD).then_some(DESCRIBE))
+    }
+
+    fn call(&self, call: Call) {
+        if call.method == DESCRIBE.index {
+            Request::open(call, describe::METHOD).1.value(&O::Interface::description());
+        } else {
+            O::Interface::call(&self.0, call);
+        }
+    }
+
+    fn call_mut(&mut self, call: Call) {
+        O::Interface::call_mut(&mut self.0, call);
+    }
+
+    fn call_async(&self, call: Call) -> Turn<'_> {
+        O::Interface::call_async(&self.0, call)
+    }
+
+    fn call_async_mut(&mut self, call: Call) -> Turn<'_> {
+        O::Interface::call_async_mut(&mut self.0, call)
+    }
+
+    fn holds_references(&self) -> bool {
+        O::holds_references()
+    }
+
+    fn trace(&self, visit: &mut dyn FnMut(&Cap)) {
+        self.0.trace_references(visit);
+    }
+
+    fn type_name(&self) -> &'static str {
+        O::NAME
+    }
+}

@@ -1,0 +1,105 @@
+//! References to objects that are not known yet.
+
+use std::fmt;
+use std::marker::PhantomData;
+use std::ops::Deref;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use grano_core::Cap;
+use serde::{Serialize, Serializer};
+use sync_wrapper::SyncWrapper;
+
+use crate::reply::Waiting;
+use crate::{Ref, Result};
+
+/// The future result of a call that returns a reference.
+///
+/// Await it for the [`Ref`], or use it as one straight away: calls on it travel behind the call that it
+/// came from, and a chain of them costs one round trip. If the promise fails, so do they.
+#[must_use = "await the promise to learn of errors, call it, or send with `.oneway()`"]
+pub struct Promise<T: ?Sized> {
+    reference: Ref<T>,
+    waiting: Option<Waiting<Cap>>,
+}
+
+/// Settles the promise from [`Promise::pending`]. Dropping it fails the promise.
+pub struct Resolver<T: ?Sized> {
+    raw: grano_core::Resolver,
+    interface: PhantomData<fn(&T)>,
+}
+
+impl<T: ?Sized> Promise<T> {
+    /// A promise that this program will settle. Calls on it wait until then.
+    pub fn pending() -> (Self, Resolver<T>) {
+        let (cap, raw) = Cap::promise();
+        (Self::from_cap(cap), Resolver { raw, interface: PhantomData })
+    }
+
+    /// Gives a type to an untyped promise.
+    pub fn from_cap(cap: Cap) -> Self {
+        Self::from(Ref::from_cap(cap))
+    }
+
+    /// The promise as a reference, without waiting.
+    pub fn into_ref(self) -> Ref<T> {
+        self.reference
+    }
+}
+
+impl<T: ?Sized> Resolver<T> {
+    /// Settles the promise on an object, or fails it.
+    pub fn resolve(self, outcome: Result<Ref<T>>) {
+        self.raw.resolve(outcome.map_or_else(Cap::broken, Ref::into_cap));
+    }
+}
+
+impl<T: ?Sized> From<Ref<T>> for Promise<T> {
+    fn from(reference: Ref<T>) -> Self {
+        Self { reference, waiting: None }
+    }
+}
+
+impl<T: ?Sized> Deref for Promise<T> {
+    type Target = Ref<T>;
+
+    fn deref(&self) -> &Ref<T> {
+        &self.reference
+    }
+}
+
+impl<T: ?Sized> Unpin for Promise<T> {}
+
+impl<T: ?Sized> Future for Promise<T> {
+    type Output = Result<Ref<T>>;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let Self { reference, waiting } = self.get_mut();
+        let future = waiting.get_or_insert_with(|| {
+            let cap = reference.as_cap().clone();
+            SyncWrapper::new(Box::pin(async move { cap.resolved().await }))
+        });
+        let outcome = ready!(future.get_mut().as_mut().poll(context));
+        *waiting = None;
+        Poll::Ready(outcome.map(Ref::from_cap))
+    }
+}
+
+impl<T: ?Sized> Clone for Promise<T> {
+    fn clone(&self) -> Self {
+        self.reference.clone().into()
+    }
+}
+
+/// A promise travels as a [`Ref`].
+impl<T: ?Sized> Serialize for Promise<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.reference.serialize(serializer)
+    }
+}
+
+impl<T: ?Sized> fmt::Debug for Promise<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Promise<{}>", std::any::type_name::<T>())
+    }
+}

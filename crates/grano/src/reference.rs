@@ -1,0 +1,159 @@
+//! The typed reference.
+
+use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::marker::{PhantomData, PhantomPinned};
+use std::ops::Deref;
+
+use grano_core::{Cap, Error, PublicKey};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::codec::table;
+use crate::glue::Outgoing;
+use crate::{Description, Hosted, Interface, Object, Reply, Result, describe};
+
+/// A reference to an object: in this process, on another machine, or still promised.
+///
+/// Holding it is the permission to call the object, and passing it in a call or a result shares that
+/// permission. The recipient then talks to the object's host directly.
+///
+/// - It has the object's methods. A call is sent when it is made, whether or not its [`Reply`] is
+///   awaited, and calls on one reference arrive in that order, at most once.
+/// - Clones are cheap. The object is freed once every reference to it, anywhere, has been dropped.
+/// - References to one object are equal, however they arrived. A promise is only comparable once awaited.
+/// - A reference that breaks stays broken. See [`broken`](Self::broken).
+///
+/// Functions such as [`Ref::host`] take the reference as an argument, so that they do not hide an object's
+/// method of the same name.
+pub struct Ref<T: ?Sized> {
+    cap: Cap,
+    interface: PhantomData<fn(&T)>,
+    /// Neither `UnwindSafe` nor `Unpin`, which is how the macros notice a type that holds references.
+    noticed: PhantomData<(&'static mut (), PhantomPinned)>,
+}
+
+impl<T: ?Sized> Ref<T> {
+    /// Makes an object, hosted by the peer whose method or task is running.
+    ///
+    /// Anywhere else, prefer [`Peer::host`](crate::Peer::host): the object would belong to the first peer
+    /// that passes it on.
+    pub fn new<O: Object<Interface = T>>(object: O) -> Self {
+        Self::from_cap(Cap::new(Box::new(Hosted(object))))
+    }
+
+    /// The object's methods as one-way sends, which cost less than calls and have no reply.
+    ///
+    /// A send fails at once if the reference is broken or its queue is full. It keeps its place among the
+    /// calls on this reference, so the reply to a later call shows that it arrived.
+    pub fn oneway(&self) -> &T::Oneway
+    where
+        T: Interface,
+    {
+        T::oneway_client(&self.cap)
+    }
+
+    /// Waits until this reference breaks, and says why. Watching does not keep the object alive.
+    pub fn broken(&self) -> impl Future<Output = Error> + Send + use<T> {
+        self.cap.when_broken()
+    }
+
+    /// Waits until there is room to send, so that a fast sender is slowed down instead of refused.
+    pub async fn ready(&self) {
+        self.cap.ready().await;
+    }
+
+    /// Waits until a promised object is known. Any other reference gives itself.
+    pub async fn resolved(&self) -> Result<Self> {
+        self.cap.resolved().await.map(Self::from_cap)
+    }
+
+    /// The same reference under another type, such as [`Any`](crate::Any).
+    ///
+    /// This gives no authority: the host checks each call, and refuses a method that the object lacks.
+    pub fn cast<U: ?Sized>(self) -> Ref<U> {
+        Ref::from_cap(self.cap)
+    }
+
+    /// Asks the object for its methods.
+    pub fn describe(this: &Self) -> Reply<Description> {
+        Outgoing::new(describe::METHOD, 0).call(&this.cap)
+    }
+
+    /// Why this reference is broken, if it is known to be.
+    pub fn failure(this: &Self) -> Option<Error> {
+        this.cap.failure()
+    }
+
+    /// The key of the peer that hosts the object, if that is known yet.
+    pub fn host(this: &Self) -> Option<PublicKey> {
+        this.cap.host()
+    }
+
+    /// Whether the object is in this node, so that calls do not touch the network.
+    pub fn is_local(this: &Self) -> bool {
+        this.cap.local_peer().is_some()
+    }
+
+    /// Gives a type to an untyped reference.
+    pub fn from_cap(cap: Cap) -> Self {
+        Self { cap, interface: PhantomData, noticed: PhantomData }
+    }
+
+    /// The untyped reference.
+    pub fn as_cap(&self) -> &Cap {
+        &self.cap
+    }
+
+    /// The untyped reference.
+    pub fn into_cap(self) -> Cap {
+        self.cap
+    }
+}
+
+impl<T: Interface + ?Sized> Deref for Ref<T> {
+    type Target = T::Client;
+
+    fn deref(&self) -> &T::Client {
+        T::client(&self.cap)
+    }
+}
+
+impl<T: ?Sized> Clone for Ref<T> {
+    fn clone(&self) -> Self {
+        Self::from_cap(self.cap.clone())
+    }
+}
+
+impl<T: ?Sized> PartialEq for Ref<T> {
+    fn eq(&self, other: &Self) -> bool {
+        self.cap == other.cap
+    }
+}
+
+impl<T: ?Sized> Eq for Ref<T> {}
+
+impl<T: ?Sized> Hash for Ref<T> {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.cap.hash(state);
+    }
+}
+
+impl<T: ?Sized> fmt::Debug for Ref<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Ref<{}>", std::any::type_name::<T>())
+    }
+}
+
+/// Works only as part of a call or its result.
+impl<T: ?Sized> Serialize for Ref<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        table::serialize(&self.cap, serializer)
+    }
+}
+
+/// Works only as part of a call or its result.
+impl<'de, T: ?Sized> Deserialize<'de> for Ref<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        table::deserialize(deserializer).map(Self::from_cap)
+    }
+}

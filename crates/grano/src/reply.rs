@@ -1,0 +1,141 @@
+//! The answer to a call.
+
+use std::fmt;
+use std::marker::PhantomData;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use grano_core::{Error, Payload};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use sync_wrapper::SyncWrapper;
+
+use crate::{Result, codec};
+
+/// A boxed future that does not stop its holder from being `Sync`.
+pub(crate) type Waiting<T> = SyncWrapper<Pin<Box<dyn Future<Output = Result<T>> + Send>>>;
+
+/// The future result of a call. The call is already on its way; dropping this discards only the answer.
+///
+/// A method may return a `Reply`, either from a call of its own or from [`Reply::later`]. Its object then
+/// takes other calls while the caller waits.
+#[must_use = "await the reply to learn of errors, or send with `.oneway()`"]
+pub struct Reply<R> {
+    source: Source,
+    result: PhantomData<fn() -> R>,
+}
+
+enum Source {
+    Call(grano_core::Reply),
+    Future(Waiting<Payload>),
+}
+
+impl<R> Reply<R> {
+    /// An answer that `future` works out, for a method to return.
+    ///
+    /// ```
+    /// use grano::Reply;
+    /// use tokio::sync::watch;
+    ///
+    /// #[derive(grano::Trace)]
+    /// struct Door {
+    ///     #[trace(skip)]
+    ///     is_open: watch::Sender<bool>,
+    /// }
+    ///
+    /// #[grano::object]
+    /// impl Door {
+    ///     /// As an `async fn`, this would keep `open` waiting for ever.
+    ///     pub fn wait(&self) -> Reply<()> {
+    ///         let mut is_open = self.is_open.subscribe();
+    ///         Reply::later(async move {
+    ///             is_open.wait_for(|&open| open).await.map_err(|_| grano::Error::failed("the door is gone"))?;
+    ///             Ok(())
+    ///         })
+    ///     }
+    ///
+    ///     pub fn open(&mut self) {
+    ///         self.is_open.send_replace(true);
+    ///     }
+    /// }
+    /// ```
+    pub fn later(future: impl Future<Output = Result<R>> + Send + 'static) -> Self
+    where
+        R: Serialize,
+    {
+        Self::from_future(async move { codec::encode(&future.await?) })
+    }
+
+    /// An answer that is known already, for a method that only sometimes has to wait.
+    pub fn now(value: R) -> Self
+    where
+        R: Serialize,
+    {
+        Self::from_future(std::future::ready(codec::encode(&value)))
+    }
+
+    /// A reply that has failed.
+    pub fn failed(error: Error) -> Self {
+        Self::from_future(std::future::ready(Err(error)))
+    }
+
+    /// Gives the result to `callback`, on whichever thread has it first. This is cheaper than a task.
+    ///
+    /// The callback must be quick, and must not block.
+    pub fn on_reply(self, callback: impl FnOnce(Result<R>) + Send + 'static)
+    where
+        R: DeserializeOwned + 'static,
+    {
+        let run_in_place = |runnable: async_task::Runnable| _ = runnable.run();
+        let (first_poll, task) = async_task::Builder::new()
+            .propagate_panic(true)
+            .spawn(|()| async move { callback(self.await) }, run_in_place);
+        task.detach();
+        first_poll.run();
+    }
+
+    /// Gives a type to an untyped reply.
+    pub fn from_raw(reply: grano_core::Reply) -> Self {
+        Self { source: Source::Call(reply), result: PhantomData }
+    }
+
+    /// The answer, still encoded.
+    pub fn into_raw(self) -> impl Future<Output = Result<Payload>> + Send + use<R> {
+        self.source
+    }
+
+    fn from_future(future: impl Future<Output = Result<Payload>> + Send + 'static) -> Self {
+        Self { source: Source::Future(SyncWrapper::new(Box::pin(future))), result: PhantomData }
+    }
+}
+
+impl Future for Source {
+    type Output = Result<Payload>;
+
+    #[inline]
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        match &mut *self {
+            Self::Call(reply) => Pin::new(reply).poll(context),
+            Self::Future(future) => future.get_mut().as_mut().poll(context),
+        }
+    }
+}
+
+impl<R: DeserializeOwned> Future for Reply<R> {
+    type Output = Result<R>;
+
+    #[inline]
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Result<R>> {
+        Pin::new(&mut self.source).poll(context).map(|answer| {
+            // The method ran, so this is not `Invalid`, which says that the call was turned away.
+            codec::decode(answer?)
+                .map_err(|error| Error::failed(format!("the reply cannot be read: {}", error.message())))
+        })
+    }
+}
+
+impl<R> fmt::Debug for Reply<R> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Reply<{}>", std::any::type_name::<R>())
+    }
+}
