@@ -238,7 +238,9 @@ impl Cap {
         }
     }
 
-    fn address(&self) -> *const () {
+    /// The same for copies of one reference while any of them lives, and for all references to a local object.
+    /// Unlike equality, it tells apart remote references that may have come through different gates.
+    pub fn address(&self) -> *const () {
         match &self.shortest().0 {
             Kind::Object(object) => Arc::as_ptr(object).cast(),
             Kind::Gated(gated) => Arc::as_ptr(&gated.object).cast(),

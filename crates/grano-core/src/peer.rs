@@ -92,6 +92,11 @@ impl Peer {
         self.key
     }
 
+    /// A secret for one purpose, which lasts as long as the peer's key and reveals nothing of it.
+    pub fn derive_secret(&self, purpose: &str) -> [u8; 32] {
+        blake3::derive_key(purpose, &self.secret.seed())
+    }
+
     /// The node that it lives on.
     pub fn core(&self) -> &Arc<Core> {
         &self.core

@@ -27,6 +27,12 @@ pub(crate) enum Scope {
 }
 
 impl DialPolicy {
+    /// The policy as it applies to a node with these hints, for other transports to follow.
+    pub fn filter(self, own_hints: &[String]) -> impl Fn(IpAddr) -> bool + use<> {
+        let own = Scope::of_node(own_hints);
+        move |target| self.allows(own, target)
+    }
+
     /// Whether a node whose widest address is in `own` may follow a hint to `target`.
     pub(crate) fn allows(self, own: Scope, target: IpAddr) -> bool {
         let Some(target) = Scope::of(target) else { return false };
