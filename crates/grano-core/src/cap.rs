@@ -287,6 +287,9 @@ pub struct WeakCap(Weak<Object>);
 impl WeakCap {
     /// A reference with no gates, if the object is still alive.
     pub fn upgrade(&self) -> Option<Cap> {
-        self.0.upgrade().map(|object| Cap(Kind::Object(object)))
+        let object = self.0.upgrade()?;
+        // Either the cycle collector sees the new count, or the touch sees that the object is a suspect.
+        std::sync::atomic::fence(std::sync::atomic::Ordering::SeqCst);
+        object.touch().then_some(Cap(Kind::Object(object)))
     }
 }

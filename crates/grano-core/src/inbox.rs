@@ -353,6 +353,7 @@ impl Peer {
         let Context::Turn { target, origin } = &context else { unreachable!() };
         let mut writer = local(target).servant.try_write();
         let reader = writer.is_none().then(|| local(target).servant.read());
+        local(target).touch();
         let servant = writer.as_deref().or(reader.as_deref()).and_then(Option::as_deref);
         let name = message.payload.split_call().map(|(name, _)| name);
         let method = servant.zip(name).and_then(|(servant, name)| servant.method(name));
@@ -433,12 +434,16 @@ impl Peer {
         let running = Running(self.clone(), context, method);
         let (first_poll, task) = self.task(async move {
             let running = running;
-            let servant = &local(running.1.target().expect("a turn has a target")).servant;
+            let object = local(running.1.target().expect("a turn has a target"));
             let mut turn = pin!(async {
                 if method.exclusive {
-                    servant.write().as_mut()?.call_async_mut(call).await;
+                    let mut servant = object.servant.write();
+                    object.touch();
+                    servant.as_mut()?.call_async_mut(call).await;
                 } else {
-                    servant.read().as_ref()?.call_async(call).await;
+                    let servant = object.servant.read();
+                    object.touch();
+                    servant.as_ref()?.call_async(call).await;
                 }
                 Some(())
             });

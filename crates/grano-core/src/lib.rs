@@ -12,6 +12,7 @@
 mod cap;
 mod certificate;
 mod config;
+mod cycles;
 mod env;
 mod error;
 mod flat;

@@ -9,6 +9,7 @@ use event_listener::Event;
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 
+use crate::cycles::Collector;
 use crate::scheduler::{Job, Scheduler};
 use crate::stats::Totals;
 use crate::wire::Nonce;
@@ -31,6 +32,7 @@ pub struct Core {
     pub(crate) env: Arc<dyn Env>,
     pub(crate) secret: SecretKey,
     pub(crate) scheduler: Scheduler,
+    pub(crate) collector: Collector,
     pub(crate) ticked: Event,
     pub(crate) totals: Totals,
     contact: Contact,
@@ -49,6 +51,7 @@ impl Core {
             env,
             contact: Contact { key: secret.public(), hints },
             secret,
+            collector: Collector::default(),
             ticked: Event::new(),
             totals: Totals::default(),
             peers: RwLock::default(),
@@ -190,6 +193,7 @@ impl Core {
     pub fn tick(self: &Arc<Self>) {
         self.links().into_iter().for_each(|link| self.scheduler.push(Job::Tick(link)));
         self.scheduler.wake_sleepers();
+        self.collector.tick(self);
         self.ticked.notify(usize::MAX);
     }
 

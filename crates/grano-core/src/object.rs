@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
 
+use crate::cycles::Standing;
 use crate::{Cap, Payload, Peer, Responder, flat};
 
 /// The rest of an async method.
@@ -85,6 +86,7 @@ pub(crate) struct Object {
     owner: OnceLock<Arc<Peer>>,
     /// The random identifier, and flags that change only under the owner's inbox lock.
     word: AtomicU64,
+    pub standing: Standing,
     pub servant: RwLock<Option<Box<dyn Servant>>>,
 }
 
@@ -94,6 +96,7 @@ impl Object {
         let object = Arc::new(Object {
             owner: OnceLock::new(),
             word: AtomicU64::new(random & !FLAGS),
+            standing: Standing::of(&*servant),
             servant: RwLock::new(Some(servant)),
         });
         if let Some(peer) = owner {
@@ -121,10 +124,11 @@ impl Object {
 
     /// The host, which is `peer` unless the object has one already.
     pub fn adopt<'a>(self: &'a Arc<Self>, peer: &Arc<Peer>) -> &'a Arc<Peer> {
-        self.owner.get_or_init(|| {
+        if self.owner.get().is_none() && self.owner.set(peer.clone()).is_ok() {
             peer.usage.objects.add(1);
-            peer.clone()
-        })
+            peer.core().collector.enrol(self);
+        }
+        self.owner.wait()
     }
 }
 
