@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use grano_core::{Config, Core, Cursor, Env, Link, PublicKey, SecretKey, TICK, Time};
 use parking_lot::Mutex;
@@ -42,7 +43,7 @@ struct Clock {
     start: Instant,
     /// Blocking threads ask for the time too, and only the runtime knows whether it is paused.
     runtime: tokio::runtime::Handle,
-    news: Notify,
+    news: Arc<Notify>,
 }
 
 impl Env for Clock {
@@ -58,13 +59,23 @@ impl Env for Clock {
     fn wake(&self) {
         self.news.notify_one();
     }
+
+    fn wake_at(&self, time: Time) {
+        if let Some(due) = self.start.checked_add(Duration::from_nanos(time.0 - 1)) {
+            let news = self.news.clone();
+            self.runtime.spawn(async move {
+                tokio::time::sleep_until(due).await;
+                news.notify_one();
+            });
+        }
+    }
 }
 
 impl Port {
     pub(super) fn open(medium: Arc<Medium>, config: Config, secret: SecretKey) -> Result<Self> {
         config.validate()?;
         let runtime = tokio::runtime::Handle::current();
-        let clock = Arc::new(Clock { start: Instant::now(), runtime, news: Notify::new() });
+        let clock = Arc::new(Clock { start: Instant::now(), runtime, news: Arc::default() });
         let key = secret.public();
         let core = Core::new(config, secret, vec!["test.invalid:1".into()], clock.clone());
         let (ends, accepted) = Default::default();

@@ -1,0 +1,189 @@
+//! Objects live exactly as long as someone can reach them.
+
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use grano::testing::{Network, give};
+use grano::{Node, Object, Peer, Ref, Trace};
+use tokio::time::sleep;
+
+use crate::support::{Bot, Census, Doc, Site, eventually, offer, pair};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+#[derive(Trace)]
+struct Cell {
+    next: Vec<Ref<Cell>>,
+    _census: Census,
+}
+
+#[grano::object]
+impl Cell {
+    fn on(peer: &Peer, census: &Census) -> Ref<Cell> {
+        peer.host(Cell { next: Vec::new(), _census: census.clone() })
+    }
+
+    pub fn link(&mut self, next: Ref<Cell>) {
+        self.next.push(next);
+    }
+
+    pub fn next(&self) -> &Ref<Cell> {
+        &self.next[0]
+    }
+
+    pub async fn rest_then_walk(&self, rest: Duration) -> grano::Result<bool> {
+        sleep(rest).await;
+        Ok(self.next[0].next().await? == grano::this())
+    }
+}
+
+async fn ring(peer: &Peer, census: &Census, size: usize) -> Ref<Cell> {
+    let first = Cell::on(peer, census);
+    let last = (1..size)
+        .fold(first.clone(), |next, _| peer.host(Cell { next: vec![next], _census: census.clone() }));
+    first.link(last).await.unwrap();
+    first
+}
+
+#[tokio::test]
+async fn an_object_is_freed_when_its_last_holder_lets_go() {
+    let brief = Node::builder().cert_ttl(Duration::from_secs(5));
+    let ((alice, bob), carol, census) = (pair().await, Site::with(brief).await, Census::default());
+    let (bot, doc) =
+        (bob.offer(Bot::default(), &alice).await, carol.offer(Doc::counted(&census), &alice).await);
+    let watcher = tokio::spawn(doc.broken());
+    bot.keep(doc.fork().await.unwrap()).await.unwrap();
+    drop(doc.fork().fork());
+    drop(doc);
+    eventually("only Bob's document was left", || census.alive() == 1).await;
+    assert_eq!(bot.first().append("still here").await.unwrap(), 1);
+
+    bot.forget().await.unwrap();
+    eventually("every document was freed", || census.alive() == 0).await;
+    watcher.abort();
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_crashed_holder_held_is_freed_within_a_minute() {
+    let (network, census) = (Network::new(), Census::default());
+    let (alice, carol) = (network.peer().await, network.peer().await);
+    let _doc = offer(&carol, Doc::counted(&census), &alice).await;
+    sleep(10 * MINUTE).await;
+    assert_eq!(census.alive(), 1);
+    network.isolate(&alice);
+    sleep(MINUTE).await;
+    assert_eq!(census.alive(), 0);
+}
+
+#[tokio::test]
+async fn a_chain_of_a_million_objects_is_freed_while_others_get_their_turns() {
+    const LENGTH: usize = 1_000_000;
+    struct Observer(Census);
+    #[grano::object]
+    impl Observer {
+        pub fn alive(&self) -> usize {
+            self.0.alive() - 1
+        }
+    }
+    // The test network runs a node on one thread, so a turn in mid-chain shows that the freeing paused.
+    let (network, census) = (Network::new(), Census::default());
+    let carol = network.peer().await;
+    let observer = carol.host(Observer(census.clone()));
+    let link = |next, _| carol.host(Cell { next: vec![next], _census: census.clone() });
+    drop((1..LENGTH).fold(Cell::on(&carol, &census), link));
+
+    let mut alive = LENGTH;
+    while alive > 0 {
+        let now = observer.alive().await.unwrap();
+        assert!(alive - now <= LENGTH / 10, "{} objects were freed between two turns", alive - now);
+        alive = now;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cycles_within_a_peer_are_freed_within_a_minute() {
+    let (network, census) = (Network::new(), Census::default());
+    let (alice, carol) = (network.peer().await, network.peer().await);
+    let mut rings = Vec::new();
+    for size in [1, 2, 100_000] {
+        let ring = ring(&carol, &census, size).await;
+        // The cycle also keeps another peer's object alive.
+        ring.link(give(&alice, &Cell::on(&alice, &census), &carol).await.unwrap()).await.unwrap();
+        rings.push(ring);
+    }
+    sleep(MINUTE).await;
+    assert_eq!(census.alive(), 100_006);
+    drop(rings);
+    sleep(MINUTE).await;
+    assert_eq!(census.alive(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cycle_lives_while_anything_reaches_it() {
+    let (network, census) = (Network::new(), Census::default());
+    let (alice, carol) = (network.peer().await, network.peer().await);
+    let held_here = ring(&carol, &census, 2).await;
+    let held_afar = give(&carol, &ring(&carol, &census, 2).await, &alice).await.unwrap();
+    let held_by_an_object = Cell::on(&carol, &census);
+    held_by_an_object.link(ring(&carol, &census, 2).await).await.unwrap();
+    let running = ring(&carol, &census, 2).await.rest_then_walk(5 * MINUTE);
+
+    assert!(running.await.unwrap());
+    for ring in [held_here, held_afar, held_by_an_object.next().await.unwrap()] {
+        assert_eq!(ring.next().next().await.unwrap(), ring);
+    }
+    drop(held_by_an_object);
+    sleep(MINUTE).await;
+    assert_eq!(census.alive(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cycle_through_a_revocable_reference_is_freed() {
+    let (network, census) = (Network::new(), Census::default());
+    let cell = Cell::on(&network.peer().await, &census);
+    cell.link(cell.revocable().unwrap().0).await.unwrap();
+    drop(cell);
+    sleep(MINUTE).await;
+    assert_eq!(census.alive(), 0);
+}
+
+#[tokio::test]
+async fn the_derive_finds_references_inside_containers_and_only_there() {
+    #[derive(Trace)]
+    enum Entry {
+        Empty,
+        Pair(u8, Box<(String, Ref<Doc>)>),
+        Nested { entries: Vec<Entry> },
+    }
+    #[derive(Trace)]
+    struct Index {
+        by_address: Mutex<HashMap<IpAddr, [Option<Ref<Doc>>; 2]>>,
+        entry: Entry,
+        #[trace(skip)]
+        _skipped: Ref<Doc>,
+    }
+    #[derive(Trace)]
+    struct Data {
+        _by_address: HashMap<IpAddr, Vec<String>>,
+    }
+
+    let site = Site::new().await;
+    let [one, two, skipped] = [(); 3].map(|()| site.peer.host(Doc::default()));
+    let index = Index {
+        by_address: Mutex::new([([127, 0, 0, 1].into(), [None, Some(one.clone())])].into()),
+        entry: Entry::Nested {
+            entries: vec![Entry::Empty, Entry::Pair(1, Box::new(("two".into(), two.clone())))],
+        },
+        _skipped: skipped,
+    };
+    let mut found = Vec::new();
+    index.trace(&mut |cap| found.push(Ref::from_cap(cap.clone())));
+    assert_eq!(found, [one, two]);
+
+    // Objects without references cost the collector nothing, with or without the derive.
+    assert!(<Index as Trace>::holds_references());
+    assert!(!<Data as Trace>::holds_references());
+    assert!(!<Doc as Object>::holds_references());
+}

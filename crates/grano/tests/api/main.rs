@@ -1,0 +1,12 @@
+//! The public API, used as a program would use it, between real nodes on loopback.
+
+mod calls;
+mod collector;
+mod errors;
+mod hand_offs;
+mod lifetimes;
+mod limits;
+mod misuse;
+mod scheduling;
+mod support;
+mod values;

@@ -1,0 +1,29 @@
+struct Doc;
+
+#[grano::object]
+impl Doc {
+    pub fn by_value(self) {} //~ take `&self` or `&mut self`
+    pub fn generic<T>(&self, value: T) {} //~ name concrete types
+    pub fn opaque(&self, value: impl ToString) {} //~ name a serde type
+    pub fn out_parameter(&self, into: &mut String) {} //~ return the new value
+    pub fn ready(&self) {} //~ give it another name
+    pub unsafe fn unchecked(&self) {} //~ cannot be `unsafe`
+}
+
+#[grano::object] //~ put `#[grano::object]` on the `impl` block
+struct OnAStruct;
+
+#[grano::object(name = "other")] //~ it takes no options
+impl OnAStruct {}
+
+#[grano::object]
+trait Generic<T> {} //~ write one trait for each concrete type
+
+#[grano::object]
+trait Store {
+    type Key; //~ move this to the type
+    fn copy(&self) -> grano::Ref<Self>; //~ write `dyn Store`
+}
+
+#[derive(grano::Trace)]
+struct Typo(#[trace(ignore)] u8); //~ the only option is `#[trace(skip)]`

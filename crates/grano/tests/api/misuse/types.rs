@@ -1,0 +1,36 @@
+use std::sync::Mutex;
+
+use grano::{Peer, Ref};
+
+struct Plain;
+
+struct Boxed(Option<Box<Ref<Boxed>>>);
+
+#[grano::object]
+impl Boxed {} //~ put `#[derive(grano::Trace)]` on it
+
+struct Locked(Mutex<Vec<Ref<Locked>>>);
+
+#[grano::object]
+impl Locked {} //~ put `#[derive(grano::Trace)]` on it
+
+#[derive(grano::Trace)]
+struct Outer {
+    inner: Vec<Boxed>, //~ derive `grano::Trace` for it
+    callback: Box<dyn Fn() + Send + Sync>, //~ mark the field `#[trace(skip)]`
+}
+
+struct Doc(Peer);
+
+#[grano::object]
+impl Doc {
+    pub fn append(&mut self, line: String) {}
+    pub fn take(&self, plain: Plain) {} //~ Deserialize
+    pub fn give(&self) -> Plain { Plain } //~ Serialize
+    pub async fn wait(&self) { let local = std::rc::Rc::new(1); async {}.await; } //~ cannot be sent between threads
+}
+
+fn misuse(peer: Peer, doc: Ref<Doc>) {
+    peer.host(Plain); //~ put `#[grano::object]` on its `impl` block
+    doc.append(5.5); //~ cannot be passed for a parameter of type `String`
+}
