@@ -120,6 +120,11 @@ impl Gift {
                 Ok(session) => {
                     let (asked, payload) =
                         (link.ask(&session, responder, true), Payload { bytes: redemption, caps: vec![] });
+                    if let Some((question, _)) =
+                        asked.and_then(|asked| link.state.questions.get(asked.question))
+                    {
+                        question.redeeming_since = Some(holder.core().now());
+                    }
                     link.write_call(Outgoing::inline(&session, &payload), Target::Redeem, asked);
                 }
             }),
@@ -267,6 +272,7 @@ impl Locked<'_> {
             .insert(certificate.gift);
         redemptions.len += usize::from(fresh);
         if fresh || !Rule::SpendOnce.holds() {
+            self.link.core.totals.certificates_redeemed.add(1);
             Ok(())
         } else {
             Err(refuse("the certificate is already spent"))

@@ -9,7 +9,7 @@ use crate::promise::Route;
 use crate::reply::{Message, Recipient};
 use crate::rules::mark;
 use crate::wire::{Asked, Body, Frame, Id, Target};
-use crate::{Error, ErrorKind, Payload, Responder, Result};
+use crate::{Error, ErrorKind, Payload, Responder, Result, Time};
 
 const NOT_SENT: u64 = u64::MAX;
 
@@ -20,6 +20,8 @@ pub(super) struct Question {
     /// The batch that carries it.
     batch: u64,
     urgent: bool,
+    /// When it was asked, if it redeems a certificate.
+    pub redeeming_since: Option<Time>,
     /// Messages sent on its answer, kept in case the host declines them.
     piped: Vec<(Payload, Option<Id>)>,
 }
@@ -30,8 +32,20 @@ impl Question {
         (self.responder, self.piped)
     }
 
+    #[inline]
+    fn count_redemption(&self, granted: bool) {
+        let Some(since) = self.redeeming_since else { return };
+        let core = &self.session.link.core;
+        if granted {
+            core.totals.share_waits.record(core.now() - since)
+        } else {
+            core.totals.shares_failed.add(1)
+        }
+    }
+
     /// Its responder and error after a break, given the last batch that can have left.
     pub fn broken(self, last_sealed: u64, why: &Error) -> (Responder, Error) {
+        self.count_redemption(false);
         let kind =
             if self.batch <= last_sealed { ErrorKind::OutcomeUnknown } else { ErrorKind::NotDelivered };
         (self.close().0, Error::new(kind, why.message()))
@@ -128,8 +142,14 @@ impl Locked<'_> {
         responder.wants_reply().then(|| {
             session.local.usage.questions.add(1);
             let pipelined = matches!(responder.0, Recipient::Promise(_));
-            let question =
-                Question { session: session.clone(), responder, batch: NOT_SENT, urgent, piped: Vec::new() };
+            let question = Question {
+                session: session.clone(),
+                responder,
+                batch: NOT_SENT,
+                urgent,
+                redeeming_since: None,
+                piped: Vec::new(),
+            };
             Asked { question: self.state.questions.insert(question), pipelined, urgent }
         })
     }
@@ -169,9 +189,9 @@ impl Locked<'_> {
 
     #[inline]
     pub(super) fn on_result(&mut self, question: Id, adopted: bool, result: Result<Payload>) {
-        let Some((responder, piped)) = self.state.questions.remove(question).map(Question::close) else {
-            return;
-        };
+        let Some(question) = self.state.questions.remove(question) else { return };
+        question.count_redemption(result.is_ok());
+        let (responder, piped) = question.close();
         if adopted {
             if let Some(Kind::Import(import)) =
                 result.as_ref().ok().and_then(Payload::as_cap).map(|cap| &cap.0)

@@ -168,7 +168,7 @@ impl Locked<'_> {
             return;
         }
         mark("a session broke alone");
-        tracing::debug!(local = ?session.local.key(), remote = ?session.remote, reason, "session broken");
+        tracing::info!(local = ?session.local.key(), remote = ?session.remote, reason, "session broken");
         self.end(session);
         self.write(Frame::Break { session: session.pair, reason }, Urgency::Normal);
         let error = Error::not_delivered(reason);
@@ -180,6 +180,7 @@ impl Locked<'_> {
 
     pub(super) fn on_break(&mut self, pair: Pair, reason: &str) {
         if let Some(session) = self.state.sessions.rows.get(&pair).cloned() {
+            tracing::info!(local = ?session.local.key(), remote = ?session.remote, reason, "session broken remotely");
             self.end(&session);
             self.report_session(session, Error::not_delivered(reason));
         }
