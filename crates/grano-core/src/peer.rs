@@ -131,6 +131,20 @@ impl Peer {
         task
     }
 
+    /// Counts a method that answers later against [`Quotas::running_methods`](crate::Quotas), until the
+    /// result is dropped.
+    pub fn count_late_answer(self: &Arc<Self>) -> Result<impl Send + use<>> {
+        struct Counted(Arc<Peer>);
+        impl Drop for Counted {
+            fn drop(&mut self) {
+                self.0.usage.running_methods.sub(1);
+            }
+        }
+        self.usage.running_methods.check(self.core.config.quotas.running_methods, "running methods")?;
+        self.usage.running_methods.add(1);
+        Ok(Counted(self.clone()))
+    }
+
     pub(crate) fn task<T: Send + 'static>(
         &self,
         future: impl Future<Output = T> + Send + 'static,

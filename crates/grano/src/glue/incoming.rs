@@ -2,8 +2,9 @@
 
 use std::borrow::Cow;
 use std::fmt::Write;
+use std::sync::Arc;
 
-use grano_core::{Call, Error, ErrorKind, Payload, Responder, turn};
+use grano_core::{Call, Error, ErrorKind, Gate, Identity, Payload, Responder, turn};
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 
@@ -86,8 +87,15 @@ impl Answer {
 
     pub fn later<R: 'static>(self, reply: Reply<R>) {
         let peer = turn::peer().expect("methods run as their peer");
+        let counted = match peer.count_late_answer() {
+            Ok(counted) => counted,
+            Err(error) => return self.refuse(failed(&error)),
+        };
+        let own_gates = OwnGates::of_this_turn();
         let forward = async move {
-            match reply.into_raw().await {
+            let answer = reply.into_raw().await;
+            drop(counted);
+            match answer.and_then(|payload| own_gates.apply(payload)) {
                 Ok(payload) => self.responder.reply(Ok(payload)),
                 Err(error) => self.refuse(failed(&error)),
             }
@@ -104,6 +112,30 @@ impl Answer {
             tracing::debug!(method = self.label, error = ?error.message(), "a one-way send failed");
         }
         self.responder.reply(Err(error));
+    }
+}
+
+/// The gates that a call came through, which the object's references to itself must keep in a late answer.
+///
+/// This holds no reference, so that a waiting caller does not keep the object alive.
+struct OwnGates {
+    object: Option<Identity>,
+    gates: Vec<Arc<Gate>>,
+}
+
+impl OwnGates {
+    fn of_this_turn() -> Self {
+        let this = turn::this().expect("methods run on an object");
+        Self { object: this.identity(), gates: this.gates().to_vec() }
+    }
+
+    fn apply(&self, mut payload: Payload) -> Result<Payload> {
+        for gate in &self.gates {
+            for cap in payload.caps.iter_mut().filter(|cap| cap.identity() == self.object) {
+                *cap = cap.through(gate)?;
+            }
+        }
+        Ok(payload)
     }
 }
 

@@ -182,3 +182,20 @@ async fn holders_on_other_threads_keep_their_rings_while_dropped_ones_go() {
     threads.into_iter().for_each(|thread| thread.join().unwrap());
     outcomes.into_iter().for_each(|outcome| outcome.unwrap().unwrap());
 }
+
+#[test]
+fn a_holder_that_dies_in_mid_pass_takes_no_shared_object_with_it() {
+    for jobs in 0..40 {
+        let (rig, mut random) = (Rig::new(), StdRng::seed_from_u64(jobs));
+        let cell = |next| rig.peer.host(Cell { next, _census: rig.census.clone() });
+        // The rings draw each phase out over several jobs.
+        let _before = rig.ring(100, &mut random);
+        let shared = cell(Some(cell(None)));
+        let holder = cell(Some(shared.clone()));
+        let _after = rig.ring(100, &mut random);
+        (0..jobs).for_each(|_| Rig::step(&rig.core, &rig.clock, 1));
+        drop(holder);
+        (0..100).for_each(|_| Rig::step(&rig.core, &rig.clock, 10));
+        assert_eq!(rig.census.alive(), 202, "after {jobs} jobs");
+    }
+}

@@ -129,3 +129,37 @@ async fn revoking_cuts_every_copy_but_not_the_object() {
     assert_eq!(doc.read().await.unwrap(), ["before"]);
     assert_eq!(fork.append("separate").await.unwrap(), 1);
 }
+
+#[derive(Default, grano::Trace)]
+struct Vain(Option<Ref<Vain>>);
+
+#[grano::object]
+impl Vain {
+    pub fn remember_itself(&mut self) {
+        self.0 = Some(grano::this());
+    }
+
+    pub fn remembered(&self) -> Ref<Vain> {
+        self.0.clone().unwrap()
+    }
+
+    pub fn remembered_later(&self) -> grano::Reply<Ref<Vain>> {
+        let itself = self.remembered();
+        grano::Reply::later(async { Ok(itself) })
+    }
+}
+
+#[tokio::test]
+async fn an_object_cannot_lead_a_caller_around_its_gate() {
+    let (alice, carol) = pair().await;
+    let vain = carol.peer.host(Vain::default());
+    vain.remember_itself().await.unwrap();
+    let (lent, revoker) = vain.revocable().unwrap();
+    let lent = give(&carol.peer, &lent, &alice.peer).await.unwrap();
+    let copies = [lent.remembered().await.unwrap(), lent.remembered_later().await.unwrap()];
+
+    revoker.revoke().await;
+    for copy in copies {
+        assert_eq!(copy.remembered().await.unwrap_err().kind(), ErrorKind::Revoked);
+    }
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use grano::raw::wire::{MAX_MESSAGE, MAX_REFERENCES};
 use grano::testing::{Network, give};
-use grano::{Error, ErrorKind, Node, Peer, Quotas, Ref, Result};
+use grano::{Error, ErrorKind, Node, Peer, Quotas, Ref, Reply, Result};
 use tokio::time::{Instant, sleep};
 
 use crate::support::{Bot, Doc, offer, pair};
@@ -29,6 +29,13 @@ impl Service {
 
     pub async fn linger(&self) {
         sleep(Duration::from_secs(1)).await;
+    }
+
+    pub fn answer_later(&self) -> Reply<()> {
+        Reply::later(async {
+            sleep(Duration::from_secs(1)).await;
+            Ok(())
+        })
     }
 
     pub fn hold(&self, _docs: Vec<Ref<Doc>>) {}
@@ -125,6 +132,10 @@ async fn open_questions_and_running_methods_are_limited() {
         assert_eq!(admitted((0..50).map(|_| service.linger()), reason).await.len(), quota);
         service.linger().await.unwrap();
     }
+
+    let late = futures_util::future::join_all((0..50).map(|_| service.answer_later())).await;
+    assert_eq!(late.iter().flatten().count(), 20);
+    service.answer_later().await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
