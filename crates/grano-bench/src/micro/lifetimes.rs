@@ -1,0 +1,120 @@
+//! The cases about what it costs to start, to hold on and to let go.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use futures_util::future::try_join_all;
+use grano::Ref;
+use serde_json::{Value, json};
+
+use super::meter::{Loops, millis, percentile, rounded};
+use super::objects::{Object, SMALL, echo_loop, live_objects};
+use super::party::{Party, Process, Stage};
+
+const BATCH: usize = 100;
+/// An unreachable object is promised to be freed within this.
+const RECLAIM: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(10);
+
+pub async fn create_many(host: &Party, count: usize) -> Result<Vec<Ref<Object>>> {
+    let maker = host.agent.object().await?;
+    let mut objects = Vec::with_capacity(count);
+    while objects.len() < count {
+        objects.extend(try_join_all((objects.len()..count).take(BATCH).map(|_| maker.create())).await?);
+    }
+    Ok(objects)
+}
+
+/// Waits until `host` has exactly `expected` objects.
+pub async fn expect_live(host: &Party, expected: u64) -> Result<()> {
+    let start = Instant::now();
+    loop {
+        let live = host.agent.live_objects().await?;
+        if live == expected {
+            return Ok(());
+        }
+        ensure!(start.elapsed() < RECLAIM, "the host has {live} objects and should have {expected}");
+        tokio::time::sleep(POLL).await;
+    }
+}
+
+/// The resident sizes of the host and of this process, once traffic has died down.
+async fn settled_sizes(host: &Party) -> Result<[u64; 2]> {
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    Ok([host.process.resident_bytes()?, Process::this().resident_bytes()?])
+}
+
+async fn growth_for_each(host: &Party, before: [u64; 2], count: usize) -> Result<Value> {
+    let after = settled_sizes(host).await?;
+    let each = |side: usize| rounded((after[side] as f64 - before[side] as f64) / count as f64);
+    Ok(json!({ "host_bytes": each(0), "client_bytes": each(1) }))
+}
+
+/// Calls `party` one call at a time. The slowest shows how long either node stalled.
+async fn watch_for_stalls(stage: &Stage, party: &Party) -> Result<Loops> {
+    let object = party.agent.object().await?;
+    Ok(Loops::start(&stage.alice, 1, 1, |_, laps| echo_loop(object.clone(), SMALL, laps)))
+}
+
+async fn slowest_call_ms(watch: Loops) -> Result<Option<f64>> {
+    Ok(watch.stop().await?.pop().map(millis))
+}
+
+pub async fn hold(stage: &Stage, count: usize) -> Result<Value> {
+    let carol = stage.carol().await?;
+    let before = settled_sizes(&carol).await?;
+    let watch = watch_for_stalls(stage, &carol).await?;
+    let objects = create_many(&carol, count).await?;
+    let slowest = slowest_call_ms(watch).await?;
+    expect_live(&carol, count as u64).await?;
+    let mut figures = growth_for_each(&carol, before, count).await?;
+    let dropped = Instant::now();
+    drop(objects);
+    expect_live(&carol, 0).await?;
+    figures["slowest_call_while_growing_ms"] = json!(slowest);
+    figures["all_freed_ms"] = json!(millis(dropped.elapsed()));
+    Ok(figures)
+}
+
+pub async fn sever(stage: &Stage, count: usize) -> Result<Value> {
+    let (mut carol, bob) = (stage.carol().await?, stage.bob().await?);
+    let imports = create_many(&carol, count).await?;
+    for first in (0..count).step_by(BATCH) {
+        let exports: Vec<_> = (first..count).take(BATCH).map(|_| stage.alice.host(Object::new())).collect();
+        carol.agent.keep(exports).await?;
+    }
+    let watch = watch_for_stalls(stage, &bob).await?;
+    carol.kill()?;
+    let killed = Instant::now();
+    carol.agent.broken().await;
+    let noticed = Instant::now();
+    for import in &imports {
+        import.broken().await;
+    }
+    let all_broken = noticed.elapsed();
+    while live_objects() > 0 {
+        ensure!(killed.elapsed() < RECLAIM, "{} objects outlived their holder", live_objects());
+        tokio::time::sleep(POLL).await;
+    }
+    Ok(json!({
+        "noticed_ms": millis(noticed - killed),
+        "all_broken_ms": millis(all_broken),
+        "all_freed_ms": millis(noticed.elapsed()),
+        "slowest_bystander_call_ms": slowest_call_ms(watch).await?,
+    }))
+}
+
+/// Each start makes a data folder, a peer and a ticket, which Alice then opens over a new link.
+pub async fn startup(stage: &Stage, starts: usize) -> Result<Value> {
+    let (mut times, mut resident) = (Vec::new(), 0);
+    for _ in 0..starts {
+        let start = Instant::now();
+        let carol = stage.carol().await?;
+        expect_live(&carol, 0).await?;
+        times.push(start.elapsed());
+        resident = carol.process.resident_bytes()?;
+    }
+    times.sort_unstable();
+    let (median, slowest) = (percentile(&times, 50), percentile(&times, 100));
+    Ok(json!({ "p50_ms": millis(median), "max_ms": millis(slowest), "resident_bytes": resident }))
+}

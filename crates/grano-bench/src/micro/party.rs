@@ -1,0 +1,169 @@
+//! The processes of a microbenchmark: starting them, pinning them and reading their costs.
+
+use std::io::{self, BufRead, BufReader};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use grano::{Node, Peer, Ref};
+use rustix::thread::CpuSet;
+
+use super::objects::Agent;
+
+/// Which cores the parties run on.
+pub struct Cores {
+    /// Alice's, Carol's and Bob's.
+    named: [usize; 3],
+    allowed: Vec<usize>,
+}
+
+impl Cores {
+    pub fn from_environment() -> Result<Self> {
+        let set = rustix::thread::sched_getaffinity(None)?;
+        let allowed: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| set.is_set(core)).collect();
+        let named = match std::env::var("CORES") {
+            Ok(text) => (text.split(',').map(|core| core.trim().parse().ok()).collect::<Option<Vec<_>>>())
+                .and_then(|cores| cores.try_into().ok())
+                .with_context(|| format!("CORES must be three core numbers, such as 2,4,6, not {text:?}"))?,
+            // Neighbouring numbers are often two threads of one core.
+            Err(_) if allowed.len() > 6 => [2, 4, 6].map(|index| allowed[index]),
+            Err(_) => [0, 1, 2].map(|index| allowed[index % allowed.len()]),
+        };
+        Ok(Self { named, allowed })
+    }
+
+    pub fn alice(&self) -> &[usize] {
+        &self.named[..1]
+    }
+
+    /// The host's cores, and one core each for as many callers.
+    pub fn for_crowd(&self, count: usize) -> Result<(&[usize], &[usize])> {
+        let have = self.allowed.len();
+        ensure!(
+            count <= have / 2,
+            "a host with {count} cores and its callers need twice that; there are {have}"
+        );
+        Ok((&self.allowed[..count], &self.allowed[have - count..]))
+    }
+}
+
+pub fn pin(cores: &[usize]) -> Result<()> {
+    let mut set = CpuSet::new();
+    cores.iter().filter(|&&core| core < CpuSet::MAX_CPU).for_each(|&core| set.set(core));
+    rustix::thread::sched_setaffinity(None, &set)
+        .with_context(|| format!("cannot run on cores {cores:?}; set CORES"))
+}
+
+/// A process whose costs can be read.
+pub struct Process(u32);
+
+impl Process {
+    pub fn this() -> Self {
+        Self(std::process::id())
+    }
+
+    /// User plus kernel time of all its threads.
+    pub fn cpu(&self) -> Result<Duration> {
+        let (mut clock, mut time) = (0, libc::timespec::default());
+        // SAFETY: both calls only write through the pointers to these locals.
+        let read = unsafe {
+            libc::clock_getcpuclockid(self.0 as libc::pid_t, &raw mut clock) == 0
+                && libc::clock_gettime(clock, &raw mut time) == 0
+        };
+        ensure!(read, "process {} has ended", self.0);
+        Ok(Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+    }
+
+    pub fn resident_bytes(&self) -> Result<u64> {
+        let rollup = std::fs::read_to_string(format!("/proc/{}/smaps_rollup", self.0))?;
+        let kib = rollup.lines().find_map(|line| line.strip_prefix("Rss:")?.trim().strip_suffix(" kB"));
+        Ok(kib.context("the kernel reports no resident size")?.parse::<u64>()? * 1024)
+    }
+}
+
+/// Another node's process. It ends when this is dropped, or when this process dies.
+pub struct Party {
+    pub agent: Ref<Agent>,
+    pub process: Process,
+    child: Running,
+}
+
+impl Party {
+    pub fn kill(&mut self) -> io::Result<()> {
+        self.child.0.kill()
+    }
+}
+
+struct Running(Child, #[expect(dead_code, reason = "deleted on drop")] tempfile::TempDir);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        // These fail only if it has already ended.
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+/// Alice's node, from which the other parties are started.
+pub struct Stage {
+    pub node: Node,
+    pub alice: Peer,
+    pub cores: Cores,
+}
+
+impl Stage {
+    pub async fn new(cores: Cores) -> Result<Self> {
+        let node = start_node(1).await?;
+        Ok(Self { alice: node.transient_peer(), node, cores })
+    }
+
+    pub async fn carol(&self) -> Result<Party> {
+        self.start(&self.cores.named[1..2]).await
+    }
+
+    pub async fn bob(&self) -> Result<Party> {
+        self.start(&self.cores.named[2..]).await
+    }
+
+    /// Starts a node with one worker for each of `cores`.
+    pub async fn start(&self, cores: &[usize]) -> Result<Party> {
+        // A killed party cannot delete its own data folder.
+        let folder = tempfile::tempdir()?;
+        let child = Command::new(std::env::current_exe()?)
+            .args(std::env::args_os().skip(1))
+            .args(cores.iter().map(|core| format!("--serve={core}")))
+            .env("TMPDIR", folder.path())
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .spawn()?;
+        let mut child = Running(child, folder);
+        let mut ticket = String::new();
+        BufReader::new(child.0.stdout.take().expect("it was piped")).read_line(&mut ticket)?;
+        ensure!(!ticket.is_empty(), "the party for cores {cores:?} did not start");
+        let (key, hints, host) = serde_json::from_str(&ticket)?;
+        let contact = grano::raw::Contact { key: grano::raw::PublicKey(key), hints };
+        let agent = Ref::from_cap(self.alice.raw().root_of(&contact, grano::raw::PublicKey(host)));
+        Ok(Party { agent, process: Process(child.0.id()), child })
+    }
+
+    pub async fn close(self) {
+        self.node.shutdown().await;
+    }
+}
+
+async fn start_node(threads: usize) -> Result<Node> {
+    let builder = Node::builder().threads(threads);
+    Ok(builder.listen("127.0.0.1:0").await?)
+}
+
+/// Prints a ticket to this party's agent, and serves until Alice's end of the pipe closes.
+pub async fn serve(threads: usize) -> Result<()> {
+    let node = start_node(threads).await?;
+    let peer = node.transient_peer();
+    let agent = peer.host(Agent::new(node.clone(), peer.clone()));
+    peer.raw().set_root(agent.into_cap());
+    println!("{}", serde_json::json!((node.key().0, node.contact().hints, peer.key().0)));
+    tokio::task::spawn_blocking(|| io::copy(&mut io::stdin(), &mut io::sink())).await??;
+    node.shutdown().await;
+    Ok(())
+}

@@ -1,0 +1,147 @@
+//! The cases that repeat one operation in closed loops.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use futures_util::future::try_join_all;
+use serde_json::{Value, json};
+
+use super::lifetimes::{create_many, expect_live};
+use super::meter::{Loops, measure_rate, rounded};
+use super::objects::{Message, Object, SMALL, echo_loop};
+use super::party::Stage;
+use super::{Args, Case};
+
+const IN_FLIGHT: usize = 1024;
+/// By default, large payloads have about this much in flight.
+const IN_FLIGHT_BYTES: usize = 8 << 20;
+const ONEWAY_BATCH: u64 = 256;
+
+fn calls_in_flight(args: &Args, length: usize) -> usize {
+    args.in_flight_or((IN_FLIGHT_BYTES / length).clamp(2, IN_FLIGHT))
+}
+
+pub async fn call(stage: &Stage, args: &Args) -> Result<Value> {
+    let (carol, length) = (stage.carol().await?, args.size_or(SMALL));
+    let object = carol.agent.object().await?;
+    let body = |_, laps| echo_loop(object.clone(), length, laps);
+    let loops = Loops::start(&stage.alice, calls_in_flight(args, length), 1, body);
+    loops.measure(args.seconds, &[&carol.process]).await
+}
+
+pub async fn local(stage: &Stage, args: &Args) -> Result<Value> {
+    let length = args.size_or(SMALL);
+    let object = stage.node.transient_peer().host(Object::new());
+    let body = |_, laps| echo_loop(object.clone(), length, laps);
+    Loops::start(&stage.alice, calls_in_flight(args, length), 1, body).measure(args.seconds, &[]).await
+}
+
+pub async fn oneway(stage: &Stage, args: &Args) -> Result<Value> {
+    let (carol, length) = (stage.carol().await?, args.size_or(SMALL));
+    let loops = Loops::start(&stage.alice, args.in_flight_or(8), ONEWAY_BATCH, |_, mut laps| {
+        let sink = carol.agent.sink();
+        async move {
+            let (sink, mut message, mut sent) = (sink.await?, Message::new(length), 0);
+            while laps.another() {
+                for _ in 0..ONEWAY_BATCH {
+                    sink.oneway().discard(message.fresh())?;
+                }
+                sent += ONEWAY_BATCH * length as u64;
+                ensure!(sink.consumed().await? == sent, "the sink did not get exactly what was sent");
+            }
+            Ok(())
+        }
+    });
+    loops.measure(args.seconds, &[&carol.process]).await
+}
+
+pub async fn chain(stage: &Stage, args: &Args, links: usize) -> Result<Value> {
+    let carol = stage.carol().await?;
+    let first = carol.agent.object().await?;
+    let loops = Loops::start(&stage.alice, args.in_flight_or(IN_FLIGHT.div_ceil(links)), 1, |_, mut laps| {
+        let (first, mut message) = (first.clone(), Message::new(SMALL));
+        async move {
+            while laps.another() {
+                let reply = (1..links).fold(first.create(), |link, _| link.create()).echo(message.fresh());
+                message.check(&reply.await?)?;
+            }
+            Ok(())
+        }
+    });
+    let figures = loops.measure(args.seconds, &[&carol.process]).await?;
+    expect_live(&carol, 1).await?;
+    Ok(figures)
+}
+
+pub async fn share(stage: &Stage, args: &Args) -> Result<Value> {
+    let (carol, bob) = (stage.carol().await?, stage.bob().await?);
+    let in_flight = args.in_flight_or(IN_FLIGHT);
+    let objects = Arc::new(create_many(&carol, args.size_or(in_flight)).await?);
+    let taker = bob.agent.object().await?;
+    let loops = Loops::start(&stage.alice, in_flight, 1, |_, mut laps| {
+        let (objects, taker, mut message) = (objects.clone(), taker.clone(), Message::new(SMALL));
+        async move {
+            while laps.another() {
+                let object = &objects[fastrand::usize(..objects.len())];
+                let reply = taker.take(object, message.fresh()).await?;
+                message.check(&reply)?;
+            }
+            Ok(())
+        }
+    });
+    let figures = loops.measure(args.seconds, &[&carol.process, &bob.process]).await?;
+    drop(objects);
+    expect_live(&carol, 0).await?;
+    Ok(figures)
+}
+
+pub async fn references(stage: &Stage, args: &Args) -> Result<Value> {
+    let (carol, bob) = (stage.carol().await?, stage.bob().await?);
+    let objects = create_many(&carol, args.size_or(1000)).await?;
+    let taker = bob.agent.object().await?;
+    let loops = Loops::start(&stage.alice, args.in_flight_or(1), 1, |_, mut laps| {
+        let (objects, taker, mut message) = (objects.clone(), taker.clone(), Message::new(SMALL));
+        async move {
+            while laps.another() {
+                let echoed = taker.take_all(&objects, message.fresh()).await?;
+                ensure!(echoed == objects.len(), "only {echoed} objects echoed");
+            }
+            Ok(())
+        }
+    });
+    loops.measure(args.seconds, &[&carol.process, &bob.process]).await
+}
+
+pub async fn crowd(stage: &Stage, args: &Args) -> Result<Value> {
+    let (host_cores, caller_cores) = stage.cores.for_crowd(args.size_or(4))?;
+    let carol = stage.start(host_cores).await?;
+    let hot = carol.agent.sink().await?;
+    let mut callers = Vec::new();
+    for &core in caller_cores {
+        callers.push(stage.start(&[core]).await?);
+    }
+    for caller in &callers {
+        let in_flight = args.in_flight_or(IN_FLIGHT);
+        let sinks = match args.case {
+            Case::Hot => vec![hot.clone(); in_flight],
+            _ => {
+                let tenant = if args.case == Case::Cores {
+                    carol.agent.neighbour().await?
+                } else {
+                    carol.agent.clone()
+                };
+                try_join_all((0..in_flight).map(|_| tenant.sink())).await?
+            }
+        };
+        caller.agent.start_calling(sinks).await?;
+    }
+    let count =
+        async || Ok(try_join_all(callers.iter().map(|caller| caller.agent.calls_made())).await?.iter().sum());
+    let processes: Vec<_> = [&carol].into_iter().chain(&callers).map(|party| &party.process).collect();
+    let mut figures = measure_rate(args.seconds, &processes, count).await?;
+    try_join_all(callers.iter().map(|caller| caller.agent.stop_calling())).await?;
+    if let (Some(busy), Some(rate)) = (figures["busy"][0].as_f64(), figures["per_s"].as_f64()) {
+        figures["host_cpu_us"] = json!(rounded(busy / rate * 1e6));
+    }
+    Ok(figures)
+}
