@@ -63,7 +63,8 @@ impl Payload {
         }
     }
 
-    pub(crate) fn into_cap(mut self) -> Result<Cap> {
+    /// The reference, if the value is exactly one.
+    pub fn into_cap(mut self) -> Result<Cap> {
         match self.as_cap() {
             Some(_) => Ok(self.caps.swap_remove(0)),
             None => Err(Error::new(ErrorKind::Invalid, "the result is not a reference")),

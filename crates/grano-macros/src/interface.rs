@@ -46,6 +46,8 @@ impl Interface {
                 type Client = #client #arguments;
                 type Oneway = #oneway #arguments;
 
+                const NAME: &'static str = #name;
+
                 fn client(cap: &::grano::raw::Cap) -> &Self::Client {
                     // SAFETY: the client is a transparent wrapper around a `Cap`.
                     unsafe { &*::core::ptr::from_ref(cap).cast() }

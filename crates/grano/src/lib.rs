@@ -44,6 +44,7 @@ extern crate self as grano;
 mod arg;
 pub mod codec;
 mod describe;
+mod durable;
 #[doc(hidden)]
 pub mod glue;
 mod node;
@@ -68,6 +69,10 @@ pub use grano_net::{DialPolicy, NetConfig, NetStats};
 
 pub use crate::arg::Arg;
 pub use crate::describe::{Description, MethodDescription, ParamDescription};
+pub use crate::durable::{
+    Grant, GrantId, GrantInfo, LedgerStatus, Mint, ObjectName, PeerEvent, PeerEvents, Table, Ticket,
+    restore_backup,
+};
 pub use crate::node::{Node, NodeBuilder};
 pub use crate::object::{Hosted, Interface, Object, this};
 pub use crate::peer::{Peer, Task};
@@ -77,6 +82,10 @@ pub use crate::reply::Reply;
 pub use crate::revocable::Revoker;
 pub use crate::trace::{Trace, Tracer};
 pub use crate::value::{Any, AnyClient, AnyOneway, Value};
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/persistence.md")]
+struct PersistenceManual;
 
 /// The result of a call, or of anything else that can fail with an [`Error`].
 pub type Result<T, E = Error> = std::result::Result<T, E>;

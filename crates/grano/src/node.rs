@@ -10,6 +10,7 @@ use grano_core::{Config, Contact, Core, Error, ErrorKind, PublicKey, Quotas, Sec
 use grano_net::{DialPolicy, Driver, NetConfig, NetStats};
 use tokio::net::ToSocketAddrs;
 
+use crate::durable::{Durable, Folder, Settings};
 use crate::testing::Port;
 use crate::{Peer, Result};
 
@@ -21,13 +22,29 @@ use crate::{Peer, Result};
 pub struct Node(Arc<Running>);
 
 struct Running {
+    durable: Arc<Durable>,
     transport: Transport,
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.durable.stop();
+    }
 }
 
 /// What runs the core and carries its links.
 pub(crate) enum Transport {
     Sockets(Driver),
     Memory(Port),
+}
+
+impl Transport {
+    fn core(&self) -> &Arc<Core> {
+        match self {
+            Self::Sockets(driver) => driver.core(),
+            Self::Memory(port) => port.core(),
+        }
+    }
 }
 
 /// The settings for a [`Node`], from [`Node::builder`].
@@ -37,6 +54,7 @@ pub struct NodeBuilder {
     key: Option<SecretKey>,
     config: Config,
     net: NetConfig,
+    pub(crate) durable: Settings,
 }
 
 impl NodeBuilder {
@@ -122,9 +140,11 @@ impl NodeBuilder {
         self,
         transport: impl FnOnce(NetConfig, Config, SecretKey) -> Result<Transport>,
     ) -> Result<Node> {
-        let key = self.key.unwrap_or_else(random_key);
-        let transport = transport(self.net, self.config, key)?;
-        Ok(Node(Arc::new(Running { transport })))
+        let folder = Folder::open(&self.durable)?;
+        let key = self.key.map_or_else(|| folder.node_key(), Ok)?;
+        let transport = transport(self.net, self.config, key.clone())?;
+        let durable = Durable::start(self.durable, folder, key, transport.core().clone()).await?;
+        Ok(Node(Arc::new(Running { durable, transport })))
     }
 }
 
@@ -171,7 +191,16 @@ impl Node {
     }
 
     /// Stops the node, and tells the nodes that it has links with. The port is free once this returns.
+    ///
+    /// If it has keepers, it first hands its peers to one of them.
     pub async fn shutdown(&self) {
+        self.durable().hand_over().await;
+        self.close().await;
+    }
+
+    /// Like [`shutdown`](Self::shutdown) with no hand-over, for when the keepers are stopping too.
+    pub async fn close(&self) {
+        self.durable().shutdown().await;
         let running = self.0.clone();
         let stopped = tokio::task::spawn_blocking(move || match &running.transport {
             Transport::Sockets(driver) => driver.shutdown(),
@@ -184,10 +213,11 @@ impl Node {
 
     /// The node in the untyped runtime.
     pub fn raw(&self) -> &Arc<Core> {
-        match &self.0.transport {
-            Transport::Sockets(driver) => driver.core(),
-            Transport::Memory(port) => port.core(),
-        }
+        self.0.transport.core()
+    }
+
+    pub(crate) fn durable(&self) -> &Durable {
+        &self.0.durable
     }
 
     /// The node's threads and sockets. A node on a [test network](crate::testing) has none.

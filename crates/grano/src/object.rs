@@ -15,6 +15,9 @@ pub trait Interface {
     /// The same methods as one-way sends. See [`Ref::oneway`].
     type Oneway;
 
+    /// The type's or trait's name, without its module. Tickets and saved state are filed under it.
+    const NAME: &'static str;
+
     #[doc(hidden)]
     fn client(cap: &Cap) -> &Self::Client;
 

@@ -21,6 +21,8 @@ use crate::{Ref, Result};
 pub struct Promise<T: ?Sized> {
     reference: Ref<T>,
     waiting: Option<Waiting<Cap>>,
+    /// Whether awaiting goes on through any further promises that this one resolves to.
+    to_the_end: bool,
 }
 
 /// Settles the promise from [`Promise::pending`]. Dropping it fails the promise.
@@ -41,6 +43,11 @@ impl<T: ?Sized> Promise<T> {
         Self::from(Ref::from_cap(cap))
     }
 
+    /// For a promise that passes through others before its outcome is known.
+    pub(crate) fn to_the_end(cap: Cap) -> Self {
+        Self { to_the_end: true, ..Self::from_cap(cap) }
+    }
+
     /// The promise as a reference, without waiting.
     pub fn into_ref(self) -> Ref<T> {
         self.reference
@@ -56,7 +63,7 @@ impl<T: ?Sized> Resolver<T> {
 
 impl<T: ?Sized> From<Ref<T>> for Promise<T> {
     fn from(reference: Ref<T>) -> Self {
-        Self { reference, waiting: None }
+        Self { reference, waiting: None, to_the_end: false }
     }
 }
 
@@ -74,10 +81,12 @@ impl<T: ?Sized> Future for Promise<T> {
     type Output = Result<Ref<T>>;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let Self { reference, waiting } = self.get_mut();
+        let Self { reference, waiting, to_the_end } = self.get_mut();
         let future = waiting.get_or_insert_with(|| {
-            let cap = reference.as_cap().clone();
-            SyncWrapper::new(Box::pin(async move { cap.resolved().await }))
+            let (cap, to_the_end) = (reference.as_cap().clone(), *to_the_end);
+            SyncWrapper::new(Box::pin(async move {
+                if to_the_end { cap.settled().await } else { cap.resolved().await }
+            }))
         });
         let outcome = ready!(future.get_mut().as_mut().poll(context));
         *waiting = None;
@@ -87,7 +96,7 @@ impl<T: ?Sized> Future for Promise<T> {
 
 impl<T: ?Sized> Clone for Promise<T> {
     fn clone(&self) -> Self {
-        self.reference.clone().into()
+        Self { reference: self.reference.clone(), waiting: None, to_the_end: self.to_the_end }
     }
 }
 

@@ -78,6 +78,8 @@ impl Interface for Any {
     type Client = AnyClient;
     type Oneway = AnyOneway;
 
+    const NAME: &'static str = "Any";
+
     fn client(cap: &Cap) -> &AnyClient {
         AnyClient::ref_cast(cap)
     }

@@ -1,0 +1,48 @@
+//! A peer's root object, which anyone may call, and which only opens tickets.
+
+use std::sync::Arc;
+
+use grano_core::{BoxFuture, Call, Cap, Method, Payload, Result, Servant};
+
+use super::group::Tenant;
+use super::office::{arguments, request};
+use super::reign::moved;
+use super::ticket::Secret;
+
+const OPEN: &str = "open";
+
+pub(super) fn install(peer: &Arc<grano_core::Peer>, tenant: Arc<Tenant>) {
+    peer.set_root(peer.host(Box::new(Door(tenant))));
+}
+
+/// The call that opens a ticket. Its reply is the reference.
+pub(super) fn open_call(secret: &Secret) -> Payload {
+    request(OPEN, &[&secret.0])
+}
+
+struct Door(Arc<Tenant>);
+
+impl Door {
+    async fn open(&self, call: Payload) -> Result<Cap> {
+        let [secret] = arguments(&call)?;
+        let secret = Secret(super::office::fixed(secret)?);
+        let reign = self.0.group.leased().ok_or_else(moved)?;
+        let opened = self.0.open(&reign, &secret).await;
+        // Without the lease, even a refusal may be out of date.
+        if self.0.group.is_leased(&reign) { opened } else { Err(moved()) }
+    }
+}
+
+impl Servant for Door {
+    fn method(&self, name: &str) -> Option<Method> {
+        (name == OPEN).then_some(Method { index: 0, exclusive: false, is_async: true })
+    }
+
+    fn call_async(&self, call: Call) -> BoxFuture<'_> {
+        Box::pin(async move { call.responder.reply(self.open(call.payload).await.map(Payload::of_cap)) })
+    }
+
+    fn type_name(&self) -> &'static str {
+        "Door"
+    }
+}

@@ -1,0 +1,229 @@
+//! Grants as gates: checking, listing and revoking them.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+use std::time::SystemTime;
+
+use grano_core::{Cap, Error, ErrorKind, Gate, Result, Time};
+use grano_ledger::Batch;
+use serde::{Deserialize, Serialize};
+
+use super::GrantId;
+use super::group::Tenant;
+use super::objects::Kind;
+use super::records::{self, GrantRecord, ObjectName, ObjectRecord};
+use super::reign::{PAGE, Reign};
+use super::ticket::Secret;
+use crate::Peer;
+
+/// What a host knows of one of its grants. The ticket is no part of that.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GrantInfo {
+    /// What to pass to [`Peer::revoke`].
+    pub id: GrantId,
+    /// The type of the object that it opens.
+    pub type_name: String,
+    /// That object's key.
+    pub key: String,
+    /// When it ends by itself.
+    pub expires: Option<SystemTime>,
+    /// The grants that it was minted from. Revoking any of them revokes this one.
+    pub parents: Vec<GrantId>,
+    /// The ledger was restored and may have missed its revocation. See [`Peer::reopen`].
+    pub closed: bool,
+}
+
+impl Peer {
+    /// Revokes a grant for good. Returns whether there was one to revoke.
+    ///
+    /// Once this returns, no method starts through any reference that came from the grant: not
+    /// through copies handed onward, queued messages or tickets minted from it. After an error
+    /// the grant may still stand, so try again.
+    pub async fn revoke(&self, id: GrantId) -> Result<bool> {
+        let tenant = Tenant::of(self)?;
+        let reign = tenant.serving().await?;
+        let key = tenant.space.grant(id);
+        let existed = reign.read::<GrantRecord>(&key)?.is_some();
+        let gate = gate_of(&mut reign.memory(tenant.space).gates.lock(), id, || reign.gate(tag(id), None));
+        gate.close(Error::new(ErrorKind::Revoked, "revoked by its host"));
+        // The closed gate is held until the record has gone, so that no open makes a new one.
+        let revoking = async move {
+            gate.drained().await;
+            let mut batch = Batch::new();
+            batch.delete(&key);
+            reign.write(batch)?.await.map(|()| existed)
+        };
+        tenant.services().finish(revoking).await
+    }
+
+    /// Every grant of this peer that is neither revoked nor expired, in order of id.
+    pub async fn grants(&self) -> Result<Vec<GrantInfo>> {
+        let tenant = Tenant::of(self)?;
+        let reign = tenant.serving().await?;
+        let listing = {
+            let tenant = tenant.clone();
+            move || {
+                let mut grants = Vec::new();
+                for grant in tenant.grant_records(&reign) {
+                    let (id, record) = grant?;
+                    if tenant.stands(&reign, &record)? {
+                        let (expires, parents) = (record.expiry(), record.parents().collect());
+                        let closed = record.generation != reign.generation;
+                        let ObjectName { type_name, key } = record.object;
+                        grants.push(GrantInfo { id, type_name, key, expires, parents, closed });
+                    }
+                }
+                Ok(grants)
+            }
+        };
+        tenant.services().blocking(listing).await
+    }
+
+    /// Lets a grant work again after a restore closed it. Returns whether it was closed.
+    ///
+    /// A ledger that is restored with no keeper to vouch for it may have missed revocations, so
+    /// it closes every grant. Reopen those that you know were not revoked since the backup.
+    pub async fn reopen(&self, id: GrantId) -> Result<bool> {
+        Ok(Tenant::of(self)?.reopen(&[id]).await? > 0)
+    }
+}
+
+impl Tenant {
+    /// The reference that a ticket's secret stands for.
+    pub async fn open(self: &Arc<Self>, reign: &Arc<Reign>, secret: &Secret) -> Result<Cap> {
+        let (name, gates) = self.gates_for(reign, secret)?;
+        let object = self.object(reign, &name).await?;
+        gates.iter().try_fold(object, |object, gate| object.through(gate))
+    }
+
+    fn gates_for(&self, reign: &Reign, secret: &Secret) -> Result<(ObjectName, Vec<Arc<Gate>>)> {
+        let refused = |why: &'static str| Error::new(ErrorKind::Refused, why);
+        let unknown =
+            || refused("the host does not know this ticket: it was revoked, has expired or was never minted");
+        let (id, proof) = secret.digest();
+        let memory = reign.memory(self.space);
+        // Locked before the read: a revocation either finds the gate made here, or has left a
+        // closed one, or has already removed the record.
+        let mut gates = memory.gates.lock();
+        let mut pass = |id, record: &GrantRecord| {
+            if record.is_expired() {
+                return Err(unknown());
+            }
+            if record.generation != reign.generation {
+                return Err(refused(
+                    "this ticket is closed until its host reopens it, after a restore from a backup",
+                ));
+            }
+            let gate = gate_of(&mut gates, id, || reign.gate(tag(id), self.deadline(record)));
+            if gate.is_closed() { Err(unknown()) } else { Ok(gate) }
+        };
+        let read = |id| reign.read::<GrantRecord>(&self.space.grant(id))?.ok_or_else(unknown);
+
+        let record = read(id)?;
+        // Both sides are hashes, so the time that this takes tells nothing of the secret.
+        if record.proof != proof {
+            return Err(unknown());
+        }
+        let mut passed = vec![pass(id, &record)?];
+        for parent in record.parents() {
+            passed.push(pass(parent, &read(parent)?)?);
+        }
+        Ok((record.object, passed))
+    }
+
+    /// A grant's expiry on the node's monotonic clock.
+    fn deadline(&self, record: &GrantRecord) -> Option<Time> {
+        let left = record.expiry()?.duration_since(SystemTime::now()).unwrap_or_default();
+        self.services().core.now().0.checked_add(left.as_nanos().try_into().ok()?).map(Time)
+    }
+
+    /// The grant that this gate stands for, if it is one of this peer's.
+    pub fn grant_of(&self, reign: &Reign, gate: &Arc<Gate>) -> Option<GrantId> {
+        let id = GrantId::of_gate_tag(gate.spec().tag)?;
+        let is_ours = reign.memory(self.space).gates.lock().get(&id)?.as_ptr() == Arc::as_ptr(gate);
+        is_ours.then_some(id)
+    }
+
+    pub fn grant_records(
+        &self,
+        reign: &Reign,
+    ) -> impl Iterator<Item = Result<(GrantId, GrantRecord)>> + use<> {
+        reign.scan(self.space.grants()).map(|record| {
+            let (id, value) = record?;
+            Ok((
+                GrantId(id.try_into().map_err(|_| records::unreadable("a grant's id"))?),
+                records::from_bytes(&value)?,
+            ))
+        })
+    }
+
+    /// False once a grant can never open again: it has expired, or lost a parent or its object.
+    pub fn stands(&self, reign: &Reign, record: &GrantRecord) -> Result<bool> {
+        for parent in record.parents() {
+            if reign.read::<GrantRecord>(&self.space.grant(parent))?.is_none_or(|parent| parent.is_expired())
+            {
+                return Ok(false);
+            }
+        }
+        let deleted = matches!(self.kind(&record.object), Some(Kind::Saved { .. }))
+            && matches!(reign.read(&self.space.object(&record.object))?, Some(ObjectRecord::Deleted));
+        Ok(!deleted && !record.is_expired())
+    }
+
+    /// Returns how many of these grants were closed.
+    pub async fn reopen(&self, ids: &[GrantId]) -> Result<usize> {
+        let reign = self.serving().await?;
+        let memory = reign.memory(self.space);
+        let mut reopened = 0;
+        for page in ids.chunks(PAGE) {
+            // Locked until the write is queued, so that it cannot undo a revocation under way.
+            let commit = {
+                let gates = memory.gates.lock();
+                let mut batch = Batch::new();
+                for &id in page {
+                    let key = self.space.grant(id);
+                    let revoking =
+                        gates.get(&id).and_then(Weak::upgrade).is_some_and(|gate| gate.is_closed());
+                    if let Some(record) = reign.read::<GrantRecord>(&key)?
+                        && record.generation != reign.generation
+                        && !revoking
+                    {
+                        batch.put(
+                            &key,
+                            &records::to_bytes(&GrantRecord { generation: reign.generation, ..record }),
+                        );
+                        reopened += 1;
+                    }
+                }
+                reign.write(batch)?
+            };
+            self.services().patiently(commit).await?;
+        }
+        Ok(reopened)
+    }
+}
+
+impl GrantId {
+    /// The grant that a [gate](crate::raw::GateSpec::tag) stands for, if any.
+    pub fn of_gate_tag(tag: u128) -> Option<Self> {
+        (tag != 0).then(|| Self(tag.to_be_bytes()))
+    }
+}
+
+fn tag(id: GrantId) -> u128 {
+    u128::from_be_bytes(id.0)
+}
+
+/// The one gate that all live references from a grant share.
+fn gate_of(
+    gates: &mut HashMap<GrantId, Weak<Gate>>,
+    id: GrantId,
+    new: impl FnOnce() -> Arc<Gate>,
+) -> Arc<Gate> {
+    let known = gates.entry(id).or_default();
+    known.upgrade().unwrap_or_else(|| {
+        let gate = new();
+        *known = Arc::downgrade(&gate);
+        gate
+    })
+}

@@ -1,0 +1,213 @@
+//! The peers of one ledger, on a node that is that ledger's home or one of its keepers.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use grano_core::{Error, ErrorKind, PublicKey, Result, SecretKey};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::objects::Loaded;
+use super::records::{self, ObjectName, Space};
+use super::reign::{Reign, moved};
+use super::slots::Slots;
+use super::{PATIENCE, PeerEvent, Services, door, within};
+use crate::Peer;
+
+pub(super) struct Group {
+    pub services: Arc<Services>,
+    pub home: PublicKey,
+    /// Held by the task that serves a leadership, so that it has cleaned up before the next starts.
+    pub throne: tokio::sync::Mutex<()>,
+    /// Held while a peer of that name is created or removed.
+    pub names: Slots<String, ()>,
+    reign: watch::Sender<Serving>,
+    peers: Mutex<HashMap<String, Peer>>,
+}
+
+#[derive(Clone)]
+enum Serving {
+    No,
+    Yes(Arc<Reign>),
+    Stopped,
+}
+
+/// What a named peer has beyond a transient one.
+pub(super) struct Tenant {
+    pub name: String,
+    pub key: PublicKey,
+    pub space: Space,
+    pub group: Arc<Group>,
+    /// Minted objects that cannot be rebuilt. No other node can have changed them, so they
+    /// outlast reigns.
+    pub unrestorable: Slots<ObjectName, Option<Loaded>>,
+    peer: Weak<grano_core::Peer>,
+}
+
+impl Tenant {
+    pub fn find(peer: &Peer) -> Option<&Arc<Self>> {
+        peer.raw().extension().get()?.downcast_ref()
+    }
+
+    pub fn of(peer: &Peer) -> Result<Arc<Self>> {
+        let transient =
+            || Error::new(ErrorKind::Invalid, "a transient peer has no ledger: use `node.peer(name)`");
+        let tenant = Self::find(peer).ok_or_else(transient)?;
+        tenant.peer().map(|_| tenant.clone())
+    }
+
+    pub fn peer(&self) -> Result<Peer> {
+        let gone = || Error::new(ErrorKind::NotDelivered, format!("peer {:?} has left this node", self.name));
+        self.peer.upgrade().filter(|peer| !peer.is_removed()).map(Peer::from_raw).ok_or_else(gone)
+    }
+
+    pub fn services(&self) -> &Services {
+        &self.group.services
+    }
+
+    pub async fn serving(&self) -> Result<Arc<Reign>> {
+        let reign = self.group.serving().await?;
+        self.peer().map(|_| reign)
+    }
+}
+
+impl Group {
+    pub fn new(services: Arc<Services>, home: PublicKey) -> Arc<Self> {
+        let (throne, names, peers) = Default::default();
+        Arc::new(Self { services, home, throne, names, reign: watch::Sender::new(Serving::No), peers })
+    }
+
+    pub fn is_own(&self) -> bool {
+        self.home == self.services.key
+    }
+
+    /// Whether what `reign` has read so far is still the truth.
+    pub fn is_leased(&self, reign: &Reign) -> bool {
+        reign.tenure.holds_at(self.services.core.now())
+    }
+
+    /// The reign, if it holds the lease right now.
+    pub fn leased(&self) -> Option<Arc<Reign>> {
+        match self.reign.borrow().clone() {
+            Serving::Yes(reign) => Some(reign),
+            Serving::No | Serving::Stopped => None,
+        }
+        .filter(|reign| self.is_leased(reign))
+    }
+
+    /// Waits for a reign that holds the lease.
+    pub async fn serving(&self) -> Result<Arc<Reign>> {
+        if let Some(reign) = self.leased() {
+            return Ok(reign);
+        }
+        let runtime = &self.services.runtime;
+        let mut changes = self.reign.subscribe();
+        let waiting = async {
+            while !matches!(*changes.borrow_and_update(), Serving::Stopped) {
+                if let Some(reign) = self.leased() {
+                    return Ok(reign);
+                }
+                // A lapsed lease comes back without a change of reign.
+                within(runtime, Duration::from_millis(100), changes.changed()).await;
+            }
+            Err(Error::new(ErrorKind::NotDelivered, "the node has shut down"))
+        };
+        within(runtime, PATIENCE, waiting).await.unwrap_or_else(|| {
+            let status =
+                self.services.ledger.status().into_iter().find(|status| status.home.0 == self.home.0);
+            let phase = status.map_or("not started".to_owned(), |status| status.phase.to_string());
+            let why = format!("this node has not been able to serve its ledger for {PATIENCE:?} ({phase})");
+            Err(Error::new(ErrorKind::NotDelivered, why))
+        })
+    }
+
+    /// Brings the hosted peers in line with the ledger, and starts serving.
+    pub fn install(self: &Arc<Self>, reign: Arc<Reign>) -> Result<()> {
+        let mut keys = HashMap::new();
+        for record in reign.scan(records::PEERS.to_vec()) {
+            let (name, seed) = record?;
+            let name = String::from_utf8(name).map_err(records::unreadable)?;
+            keys.insert(name, SecretKey::from_seed(records::from_bytes(&seed)?));
+        }
+        self.evict(|name, peer| keys.get(name).is_none_or(|key| key.public() != peer.key()));
+        for (name, key) in keys {
+            self.adopt(&reign, name, key)?;
+        }
+        self.reign.send_if_modified(|serving| {
+            let starts = matches!(serving, Serving::No);
+            if starts {
+                *serving = Serving::Yes(reign);
+            }
+            starts
+        });
+        Ok(())
+    }
+
+    /// Stops serving. At home the peers stay, because their other objects need no ledger.
+    pub fn retire(&self) {
+        self.leave(Serving::No);
+        if !self.is_own() {
+            self.evict(|_, _| true);
+        }
+    }
+
+    pub fn stop(&self) {
+        self.leave(Serving::Stopped);
+        self.peers.lock().clear();
+    }
+
+    fn leave(&self, next: Serving) {
+        let mut previous = Serving::Stopped;
+        self.reign.send_modify(|serving| {
+            if !matches!(serving, Serving::Stopped) {
+                previous = std::mem::replace(serving, next);
+            }
+        });
+        if let Serving::Yes(reign) = previous {
+            reign.end();
+        }
+    }
+
+    pub fn peer(&self, name: &str) -> Option<Peer> {
+        self.peers.lock().get(name).cloned()
+    }
+
+    pub fn peers(&self) -> Vec<Peer> {
+        self.peers.lock().values().cloned().collect()
+    }
+
+    /// Hosts a peer whose key `reign` has found in the ledger, unless it is here already.
+    pub fn adopt(self: &Arc<Self>, reign: &Reign, name: String, key: SecretKey) -> Result<Peer> {
+        let mut peers = self.peers.lock();
+        if reign.is_ended() {
+            return Err(moved());
+        }
+        if let Some(peer) = peers.get(&name) {
+            return Ok(peer.clone());
+        }
+        let raw = self.services.core.add_peer(key);
+        let tenant = Arc::new(Tenant {
+            name: name.clone(),
+            key: raw.key(),
+            space: Space::of(&raw.key()),
+            group: self.clone(),
+            unrestorable: Slots::default(),
+            peer: Arc::downgrade(&raw),
+        });
+        raw.extension().get_or_init(|| Box::new(tenant.clone()));
+        door::install(&raw, tenant);
+        let peer = Peer::from_raw(raw);
+        peers.insert(name, peer.clone());
+        self.services.announce(&PeerEvent::Arrived(peer.clone()));
+        Ok(peer)
+    }
+
+    pub fn evict(&self, mut leaves: impl FnMut(&str, &Peer) -> bool) {
+        let left: Vec<_> = self.peers.lock().extract_if(|name, peer| leaves(name, peer)).collect();
+        for (_, peer) in left {
+            self.services.core.remove_peer(peer.raw());
+            self.services.announce(&PeerEvent::Left(peer));
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! Follows the ledger's leaderships, and serves each as a reign.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use grano_core::{PublicKey, Result};
+use grano_ledger::{Leadership, Ledger};
+use tokio::task::JoinSet;
+
+use super::group::Group;
+use super::reign::Reign;
+use super::sweep;
+
+pub(super) async fn run(ledger: Ledger, groups: Arc<HashMap<PublicKey, Arc<Group>>>) {
+    let mut serving = JoinSet::new();
+    while let Some(leadership) = ledger.next_leadership().await {
+        while serving.try_join_next().is_some() {}
+        if let Some(group) = groups.get(&PublicKey(leadership.home().0)) {
+            serving.spawn(serve(group.clone(), leadership));
+        }
+    }
+    serving.join_all().await;
+}
+
+async fn serve(group: Arc<Group>, leadership: Leadership) {
+    let _one_at_a_time = group.throne.lock().await;
+    let (home, term) = (group.home, leadership.term());
+    tokio::select! {
+        biased;
+        reason = leadership.ended() => tracing::info!(%home, term, %reason, "stopped serving a ledger"),
+        Err(error) = reign(&group, &leadership) => tracing::error!(%home, term, %error, "cannot serve a ledger"),
+    }
+    group.retire();
+}
+
+/// Returns only if it cannot begin.
+async fn reign(group: &Arc<Group>, leadership: &Leadership) -> Result<()> {
+    let reign = Arc::new(Reign::begin(leadership.clone(), &group.services.core).await?);
+    group.install(reign.clone())?;
+    tracing::info!(home = %group.home, term = leadership.term(), "serving a ledger");
+    sweep::run(group, &reign).await;
+    Ok(())
+}

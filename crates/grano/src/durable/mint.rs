@@ -1,0 +1,174 @@
+//! Minting: saving a grant, and making the ticket that opens it.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use futures_util::future::BoxFuture;
+use grano_core::{Cap, Error, ErrorKind, Result};
+use grano_ledger::Batch;
+
+use super::group::Tenant;
+use super::objects::{Kind, Loaded, not_saved};
+use super::records::{self, GrantRecord, ObjectName, ObjectRecord};
+use super::reign::Reign;
+use super::ticket::Secret;
+use super::{GrantId, Ticket, contact};
+use crate::{Interface, Peer, Ref};
+
+impl Peer {
+    /// Makes a ticket for the object of type `T` that goes by `key`. It is saved, on a majority of
+    /// the ledger's members, once this returns.
+    ///
+    /// `T` must be registered with [`restore`](crate::NodeBuilder::restore) or
+    /// [`saved`](crate::NodeBuilder::saved).
+    pub fn mint<T: Interface + ?Sized>(&self, key: &str) -> Mint {
+        Mint { peer: self.clone(), name: ObjectName::new(T::NAME, key), live: None, expires: None }
+    }
+
+    /// Makes a ticket for an object that this peer hosts, and which goes by `key` from now on.
+    ///
+    /// The ticket does not keep the object alive. It opens that object while it lives, and
+    /// afterwards whatever `T`'s restore function makes of `key`. If `object` came from a ticket,
+    /// revoking that one revokes this one too.
+    pub fn mint_for<T: Interface + ?Sized>(&self, object: &Ref<T>, key: &str) -> Mint {
+        Mint { live: Some(object.as_cap().clone()), ..self.mint::<T>(key) }
+    }
+}
+
+/// A grant that is yet to be saved. Await it.
+#[must_use = "nothing is minted until this is awaited"]
+pub struct Mint {
+    peer: Peer,
+    name: Result<ObjectName>,
+    live: Option<Cap>,
+    /// Milliseconds since 1970.
+    expires: Option<u64>,
+}
+
+impl Mint {
+    /// Ends the grant, and every reference opened from it, at this time by the host's clock.
+    pub fn expires_at(self, time: SystemTime) -> Self {
+        self.expires_after_epoch(time.duration_since(UNIX_EPOCH).unwrap_or_default())
+    }
+
+    /// Ends the grant, and every reference opened from it, this long from now.
+    pub fn expires_in(self, lifetime: Duration) -> Self {
+        self.expires_after_epoch(UNIX_EPOCH.elapsed().unwrap_or_default().saturating_add(lifetime))
+    }
+
+    fn expires_after_epoch(self, time: Duration) -> Self {
+        Self { expires: Some(time.as_millis().try_into().unwrap_or(u64::MAX)), ..self }
+    }
+
+    async fn save(self) -> Result<Grant> {
+        let (tenant, object) = (Tenant::of(&self.peer)?, self.name?);
+        let services = tenant.services();
+        services.check_may_save()?;
+        let live = match self.live {
+            Some(live) => Some(live.settled().await?),
+            None => None,
+        };
+        let reign = tenant.serving().await?;
+        let parents = match &live {
+            Some(live) => bind(&tenant, &reign, &object, live).await?,
+            None => check_restorable(&tenant, &reign, &object).map(|()| Vec::new())?,
+        };
+
+        let secret = Secret::random();
+        let (id, proof) = secret.digest();
+        let record =
+            GrantRecord { proof, object, expires: self.expires, parents, generation: reign.generation };
+        let mut batch = Batch::new();
+        batch.put(&tenant.space.grant(id), &records::to_bytes(&record));
+        services.patiently(reign.write(batch)?).await?;
+
+        // The ledger's hints for this node may date from an earlier start.
+        let mut nodes =
+            reign.leadership.members().into_iter().map(contact).map(|node| match node.key == services.key {
+                true => services.core.contact(),
+                false => node,
+            });
+        let home = nodes.next().ok_or_else(|| Error::failed("the ledger has no members"))?;
+        Ok(Grant { id, ticket: Ticket::new(tenant.key, secret, home, nodes) })
+    }
+}
+
+impl IntoFuture for Mint {
+    type Output = Result<Grant>;
+    type IntoFuture = BoxFuture<'static, Result<Grant>>;
+
+    fn into_future(self) -> Self::IntoFuture {
+        Box::pin(self.save())
+    }
+}
+
+fn invalid(why: impl Into<String>) -> Error {
+    Error::new(ErrorKind::Invalid, why.into())
+}
+
+fn check_restorable(tenant: &Tenant, reign: &Reign, name: &ObjectName) -> Result<()> {
+    match tenant.kind(name) {
+        Some(Kind::Restored(_)) => Ok(()),
+        Some(Kind::Saved { .. }) => match reign.read(&tenant.space.object(name))? {
+            Some(ObjectRecord::Saved { .. }) => Ok(()),
+            Some(ObjectRecord::Deleted) | None => Err(not_saved(name)),
+        },
+        None => Err(invalid(format!(
+            "nothing could open a ticket for {name}: register its type with `.restore(..)` or `.saved()`"
+        ))),
+    }
+}
+
+/// Makes `name` stand for a live object, and returns the grants that the reference came through.
+async fn bind(tenant: &Arc<Tenant>, reign: &Reign, name: &ObjectName, live: &Cap) -> Result<Vec<[u8; 16]>> {
+    if let Some(failure) = live.failure() {
+        return Err(failure);
+    }
+    // A grant saved anywhere else could not stop the host from delivering.
+    if live.local_peer().is_none_or(|host| host.key() != tenant.key) {
+        return Err(invalid("only an object's host can mint a ticket for it"));
+    }
+    let mut slot = tenant.slot(reign, name).await;
+    let named = slot.as_mut().and_then(Loaded::reference);
+    match (&named, tenant.kind(name)) {
+        (Some(named), _) if named.identity() == live.identity() => {}
+        (_, Some(Kind::Saved { .. })) => return Err(invalid(format!("this object is not the saved {name}"))),
+        (Some(_), _) => return Err(invalid(format!("another live object is already minted as {name}"))),
+        (None, _) => {}
+    }
+
+    let own_gates = named.as_ref().map_or(&[][..], Cap::gates);
+    let inherited = live.gates().iter().filter(|gate| !own_gates.iter().any(|own| Arc::ptr_eq(own, gate)));
+    let parents = inherited.map(|gate| tenant.grant_of(reign, gate).map(|id| id.0)).collect::<Option<_>>();
+    let parents = parents.ok_or_else(|| {
+        invalid("this reference is revocable only in memory, and a ticket for it would outlast a restart")
+    })?;
+    if named.is_none() {
+        *slot = Some(Loaded::new(live, None)?);
+    }
+    Ok(parents)
+}
+
+/// A saved grant. The host keeps no copy of the ticket, so this is the only chance to read it.
+#[derive(Clone, Debug)]
+pub struct Grant {
+    id: GrantId,
+    ticket: Ticket,
+}
+
+impl Grant {
+    /// What to pass to [`Peer::revoke`].
+    pub fn id(&self) -> GrantId {
+        self.id
+    }
+
+    /// The secret to give to whoever should reach the object.
+    pub fn ticket(&self) -> &Ticket {
+        &self.ticket
+    }
+
+    /// Like [`ticket`](Self::ticket), by value.
+    pub fn into_ticket(self) -> Ticket {
+        self.ticket
+    }
+}

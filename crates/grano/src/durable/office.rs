@@ -1,0 +1,118 @@
+//! The root object of a node's own peer. It carries the ledger's messages between members, and
+//! tells openers whether a peer is gone for good.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use grano_core::{
+    BoxFuture, Call, Error, ErrorKind, Method, Payload, Peer, PublicKey, Result, Servant, turn,
+};
+use grano_ledger::{Ledger, Member, MemberId, Transport};
+
+use super::group::Group;
+use super::{Ticket, contact};
+use crate::codec;
+
+const LEDGER: &str = "ledger";
+const IS_REMOVED: &str = "is_removed";
+const METHODS: [&str; 2] = [LEDGER, IS_REMOVED];
+
+pub(super) fn install(system: &Arc<Peer>, ledger: Ledger, groups: Arc<HashMap<PublicKey, Arc<Group>>>) {
+    system.set_root(system.host(Box::new(Office { ledger, groups })));
+}
+
+/// Asks a node whether it serves a ticket's ledger, and finds no such peer there. Replies a `bool`.
+pub(super) fn is_removed_call(ticket: &Ticket) -> Payload {
+    request(IS_REMOVED, &[&ticket.nodes()[0].key.0, &ticket.host().0])
+}
+
+struct Office {
+    ledger: Ledger,
+    groups: Arc<HashMap<PublicKey, Arc<Group>>>,
+}
+
+impl Office {
+    async fn ledger(&self, from: Option<PublicKey>, call: Payload) -> Result<Payload> {
+        let from =
+            from.ok_or_else(|| Error::new(ErrorKind::Refused, "only another node may call the ledger"))?;
+        let [message] = arguments(&call)?;
+        let reply = self.ledger.handle(MemberId(from.0), message.to_vec()).await;
+        codec::encode(&bytes::Bytes::from(reply))
+    }
+
+    fn is_removed(&self, call: &Payload) -> Result<Payload> {
+        let [home, peer] = arguments(call)?;
+        let (home, peer) = (PublicKey(fixed(home)?), PublicKey(fixed(peer)?));
+        let removed = self.groups.get(&home).is_some_and(|group| {
+            group
+                .leased()
+                .is_some_and(|reign| group.services.core.peer(&peer).is_none() && group.is_leased(&reign))
+        });
+        codec::encode(&removed)
+    }
+}
+
+impl Servant for Office {
+    fn method(&self, name: &str) -> Option<Method> {
+        let index = METHODS.iter().position(|method| *method == name)?;
+        Some(Method { index: index as u32, exclusive: false, is_async: true })
+    }
+
+    fn call_async(&self, call: Call) -> BoxFuture<'_> {
+        // A tenant of a member is not that member: only the peer with the node's own key is.
+        let from = turn::caller().filter(|caller| caller.peer == caller.node).map(|caller| caller.node);
+        Box::pin(async move {
+            call.responder.reply(match METHODS[call.method as usize] {
+                LEDGER => self.ledger(from, call.payload).await,
+                _ => self.is_removed(&call.payload),
+            });
+        })
+    }
+
+    fn type_name(&self) -> &'static str {
+        "Office"
+    }
+}
+
+/// Sends the ledger's messages over the node's links.
+pub(super) struct Links(pub Arc<Peer>);
+
+impl Transport for Links {
+    fn call(
+        &self,
+        to: &Member,
+        message: Vec<u8>,
+    ) -> grano_ledger::BoxFuture<'static, Result<Vec<u8>, String>> {
+        let node = contact(to.clone());
+        let reply = self.0.root_of(&node, node.key).call(request(LEDGER, &[&message]));
+        Box::pin(async move {
+            reply
+                .await
+                .and_then(codec::decode::<bytes::Bytes>)
+                .map(Vec::from)
+                .map_err(|error| error.to_string())
+        })
+    }
+}
+
+/// A call whose arguments are all byte strings.
+pub(super) fn request(method: &str, arguments: &[&[u8]]) -> Payload {
+    let mut call = Payload::call(method);
+    let arguments: Vec<_> = arguments.iter().copied().map(serde_bytes::Bytes::new).collect();
+    rmp_serde::encode::write(&mut call.bytes, &arguments).expect("a vector takes any bytes");
+    call
+}
+
+/// Reads back what [`request`] wrote.
+pub(super) fn arguments<const N: usize>(call: &Payload) -> Result<[&[u8]; N]> {
+    let arguments = call.split_call().and_then(|(_, bytes)| rmp_serde::from_slice::<Vec<&[u8]>>(bytes).ok());
+    arguments.and_then(|arguments| arguments.try_into().ok()).ok_or_else(malformed)
+}
+
+pub(super) fn fixed(argument: &[u8]) -> Result<[u8; 32]> {
+    argument.try_into().map_err(|_| malformed())
+}
+
+fn malformed() -> Error {
+    Error::new(ErrorKind::Invalid, "the arguments are not the byte strings that this method takes")
+}

@@ -1,0 +1,197 @@
+//! Opening a ticket, wherever its host is being served.
+//!
+//! An open can be repeated anywhere without harm, but a call pipelined behind it cannot. So calls
+//! go behind an open only on a link that is known to work, and follow the search to another node
+//! only if the first has answered that it ran none of them.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use futures_util::future::select_all;
+use grano_core::{Cap, Contact, Error, ErrorKind, Link, Payload, PublicKey, Result};
+use parking_lot::RwLock;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::{Ticket, door, office};
+use crate::{Peer, Promise, codec};
+
+/// How long a search lasts. A keeper takes over in about half of this.
+const SEARCH_FOR: Duration = Duration::from_secs(15);
+
+/// How long the likeliest node has to answer before the others are asked too.
+const HEAD_START: Duration = Duration::from_millis(500);
+
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+
+const MAX_ROUTES: usize = 4096;
+
+/// For each home node whose peers were last found elsewhere, the keeper that had them.
+#[derive(Default)]
+struct Routes(RwLock<HashMap<PublicKey, PublicKey>>);
+
+pub(super) fn install(system: &grano_core::Peer) {
+    system.extension().get_or_init(|| Box::new(Routes::default()));
+}
+
+impl Peer {
+    /// Opens a ticket, which gives a new live reference. Calls on the promise need not wait for it.
+    ///
+    /// If the host's home node does not serve it, this asks the keepers too, for up to 15 s. A
+    /// ticket that is revoked, expired or unknown fails with [`ErrorKind::Refused`].
+    pub fn open<T: ?Sized>(&self, ticket: &Ticket) -> Promise<T> {
+        let opening = Opening { peer: self.clone(), ticket: ticket.clone(), search: OnceLock::new() };
+        Promise::to_the_end(Arc::new(opening).start())
+    }
+
+    /// Opens a ticket only if this node serves its host. It dials nobody, whatever the ticket says.
+    pub fn open_here<T: ?Sized>(&self, ticket: &Ticket) -> Promise<T> {
+        let door = self.raw().root_of(&self.raw().core().contact(), ticket.host());
+        Promise::from_cap(door.call_for_cap(door::open_call(ticket.secret())))
+    }
+}
+
+struct Opening {
+    peer: Peer,
+    ticket: Ticket,
+    search: OnceLock<Cap>,
+}
+
+impl Opening {
+    fn start(self: Arc<Self>) -> Cap {
+        let node = self.likeliest();
+        let (door, link) = self.door(node);
+        let has_keepers = self.ticket.nodes().len() > 1;
+        if has_keepers && link.as_ref().is_some_and(|link| !link.is_bound() || link.is_overdue()) {
+            return self.search();
+        }
+        let first = door.call_for_cap_or(door::open_call(self.ticket.secret()), {
+            let opening = self.clone();
+            move |error| if error.is_broken() { opening.search() } else { Cap::broken(error) }
+        });
+        let Some(link) = link else {
+            return first;
+        };
+        // Until a call is made, this attempt can still be given up without waiting for a fence.
+        let (promise, resolver) = Cap::promise();
+        self.peer.clone().spawn(async move {
+            let target = tokio::select! {
+                biased;
+                _ = first.resolved() => first.clone(),
+                () = resolver.wanted() => first.clone(),
+                () = until(|| link.is_closed() || has_keepers && link.is_overdue()) => self.search(),
+            };
+            resolver.resolve(target);
+        });
+        promise
+    }
+
+    /// The host's root object on a node, and the link to it unless it is this node.
+    fn door(&self, node: &Contact) -> (Cap, Option<Arc<Link>>) {
+        let peer = self.peer.raw();
+        (peer.root_of(node, self.ticket.host()), peer.core().open_link(&node.key))
+    }
+
+    fn with_routes<R>(&self, work: impl FnOnce(&Routes) -> R) -> Option<R> {
+        let core = self.peer.raw().core();
+        core.peer(&core.key())?.extension().get()?.downcast_ref().map(work)
+    }
+
+    /// Always one of the ticket's own nodes, so that one ticket cannot divert another's secret.
+    fn likeliest(&self) -> &Contact {
+        let nodes = self.ticket.nodes();
+        let last = self.with_routes(|routes| routes.0.read().get(&nodes[0].key).copied()).flatten();
+        nodes.iter().find(|node| Some(node.key) == last).unwrap_or(&nodes[0])
+    }
+
+    fn found_at(&self, node: &Contact) {
+        let home = self.ticket.nodes()[0].key;
+        self.with_routes(|routes| {
+            let mut routes = routes.0.write();
+            if routes.len() >= MAX_ROUTES {
+                routes.clear();
+            }
+            if node.key == home { routes.remove(&home) } else { routes.insert(home, node.key) }
+        });
+    }
+
+    /// A promise for the outcome of asking every node, over and over, with nothing pipelined.
+    fn search(&self) -> Cap {
+        let start = || {
+            let (promise, resolver) = Cap::promise();
+            let opening =
+                Self { peer: self.peer.clone(), ticket: self.ticket.clone(), search: OnceLock::new() };
+            self.peer
+                .spawn(async move { resolver.resolve(opening.ask_all().await.unwrap_or_else(Cap::broken)) });
+            promise
+        };
+        self.search.get_or_init(start).clone()
+    }
+
+    async fn ask_all(&self) -> Result<Cap> {
+        let nodes = self.ticket.nodes();
+        let likeliest = self.likeliest().key;
+        let unreachable: Vec<_> = nodes.iter().map(|_| AtomicBool::new(false)).collect();
+        let missed = watch::Sender::new(false);
+        let ask = async |node: &Contact, is_unreachable: &AtomicBool| {
+            if node.key != likeliest {
+                let _ = timeout(HEAD_START, missed.subscribe().wait_for(|missed| *missed)).await;
+            }
+            loop {
+                let failure = match self.ask(node).await {
+                    Ok(Some(verdict)) => return verdict,
+                    Ok(None) => None,
+                    Err(failure) => Some(failure),
+                };
+                missed.send_replace(true);
+                is_unreachable.store(failure.is_some(), Ordering::Relaxed);
+                if let Some(failure) = failure
+                    && unreachable.iter().all(|node| node.load(Ordering::Relaxed))
+                {
+                    return Err(not_opened(format!("the ticket's host cannot be reached: {failure}")));
+                }
+                sleep(RETRY_AFTER).await;
+            }
+        };
+        let askers = nodes.iter().zip(&unreachable).map(|(node, flag)| Box::pin(ask(node, flag)));
+        match timeout(SEARCH_FOR, select_all(askers)).await {
+            Ok((verdict, ..)) => verdict,
+            Err(_) => Err(not_opened(format!("no node has served the ticket's host for {SEARCH_FOR:?}"))),
+        }
+    }
+
+    /// The node's verdict, or `None` if it is not serving the host. An error means no answer.
+    async fn ask(&self, node: &Contact) -> Result<Option<Result<Cap>>> {
+        let (door, link) = self.door(node);
+        let asking = async {
+            let opened = door.call(door::open_call(self.ticket.secret())).await;
+            if !opened.as_ref().is_err_and(Error::is_broken) {
+                self.found_at(node);
+                return Ok(Some(opened.and_then(Payload::into_cap)));
+            }
+            let office = self.peer.raw().root_of(node, node.key);
+            let removed: bool = codec::decode(office.call(office::is_removed_call(&self.ticket)).await?)?;
+            let refusal =
+                || Err(Error::new(ErrorKind::Refused, "the peer that minted this ticket was removed"));
+            Ok(removed.then(refusal))
+        };
+        // A node that has restarted can answer on a new link while the old one waits out its fence.
+        tokio::select! {
+            biased;
+            outcome = asking => outcome,
+            () = until(|| link.as_ref().is_some_and(|link| link.is_bound() && link.is_closed())) => Ok(None),
+        }
+    }
+}
+
+async fn until(holds: impl Fn() -> bool) {
+    while !holds() {
+        sleep(RETRY_AFTER).await;
+    }
+}
+
+fn not_opened(why: String) -> Error {
+    Error::new(ErrorKind::NotDelivered, why)
+}

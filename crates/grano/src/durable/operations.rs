@@ -1,0 +1,127 @@
+//! What an operator can ask of a node's ledger.
+
+use std::path::Path;
+
+use grano_core::{Contact, PublicKey, Result};
+use grano_ledger::{MemberId, Phase};
+
+use super::group::Tenant;
+use super::{contact, ledger_error, member};
+use crate::{Node, Peer};
+
+/// How one ledger looks from one of its members.
+#[derive(Clone, Debug)]
+pub struct LedgerStatus {
+    /// The node whose peers it records.
+    pub home: PublicKey,
+    /// The home node, then its keepers.
+    pub members: Vec<Contact>,
+    /// What this member is doing, or waiting for, in words.
+    pub phase: String,
+    /// The member that orders writes, if one is known.
+    pub leader: Option<PublicKey>,
+    /// The member that serves the peers, if one is known.
+    pub served_by: Option<PublicKey>,
+    /// Whether this node can open, mint and revoke the peers' tickets right now.
+    pub is_serving: bool,
+    /// Whether this member has caught up, so that it counts towards a majority.
+    pub is_in_step: bool,
+    /// Grows with each election.
+    pub term: u64,
+    /// How many log entries this member has applied.
+    pub applied: u64,
+    /// How many of the ledger's peers this node hosts.
+    pub peers: usize,
+}
+
+impl Node {
+    /// This node's own ledger, and then each one that it keeps.
+    pub fn ledger_status(&self) -> Vec<LedgerStatus> {
+        let durable = self.durable();
+        let key = |member: MemberId| PublicKey(member.0);
+        let describe = |status: grano_ledger::GroupStatus| {
+            let group = durable.groups.get(&key(status.home));
+            LedgerStatus {
+                home: key(status.home),
+                phase: status.phase.to_string(),
+                leader: status.leader.map(key),
+                served_by: status.serving.map(key),
+                is_serving: group.is_some_and(|group| group.leased().is_some()),
+                is_in_step: matches!(status.phase, Phase::Following | Phase::Leading),
+                term: status.term,
+                applied: status.applied,
+                peers: group.map_or(0, |group| group.peers().len()),
+                members: status.members.into_iter().map(contact).collect(),
+            }
+        };
+        let mut all: Vec<_> = durable.services.ledger.status().into_iter().map(describe).collect();
+        all.sort_by_key(|status| (status.home != durable.own.home, status.home));
+        all
+    }
+
+    /// The named peers that are here right now, taken-over ones included. This never waits.
+    pub fn hosted_peers(&self) -> Vec<Peer> {
+        self.durable().groups.values().flat_map(|group| group.peers()).collect()
+    }
+
+    /// Hands every ledger that this node serves to another member, and serves none until
+    /// [`undrain`](Self::undrain). Tickets go on working there. References opened here break.
+    pub async fn drain(&self) -> Result<()> {
+        let ledger = self.durable().services.ledger.clone();
+        self.durable().services.finish(async move { ledger.drain().await.map_err(ledger_error) }).await
+    }
+
+    /// Takes this node's peers back after a [`drain`](Self::drain).
+    pub fn undrain(&self) {
+        self.durable().services.ledger.undrain();
+    }
+
+    /// Moves this node's ledger off one keeper, dead or alive, and onto a running node that names
+    /// this one in [`keeps_for`](crate::NodeBuilder::keeps_for).
+    pub async fn replace_keeper(&self, old: PublicKey, new: Contact) -> Result<()> {
+        let services = &self.durable().services;
+        let ledger = services.ledger.clone();
+        let replacing = async move { ledger.replace_keeper(MemberId(old.0), member(new)).await };
+        services.runtime.spawn(replacing).await.map_err(super::task_error)?.map_err(ledger_error)
+    }
+
+    /// Makes the ledger of `home` go on without the members that do not answer.
+    ///
+    /// They may have held revocations that this node lacks, in which case every grant is closed
+    /// until [`reopen_grants`](Self::reopen_grants). Use it only if they are gone for good.
+    pub async fn force_ledger(&self, home: PublicKey) -> Result<()> {
+        let ledger = self.durable().services.ledger.clone();
+        self.durable()
+            .services
+            .finish(async move { ledger.force(MemberId(home.0)).await.map_err(ledger_error) })
+            .await
+    }
+
+    /// Writes this running node's key and ledger to one file, which is as secret as they are.
+    pub async fn backup(&self, file: impl AsRef<Path>) -> Result<()> {
+        let services = &self.durable().services;
+        let (ledger, file) = (services.ledger.clone(), file.as_ref().to_owned());
+        services.blocking(move || ledger.backup(&file).map_err(ledger_error)).await
+    }
+
+    /// [Reopens](Peer::reopen) every closed grant of this node's peers, and returns how many.
+    ///
+    /// That includes any that was revoked after the backup was made, so revoke those again first.
+    pub async fn reopen_grants(&self) -> Result<usize> {
+        let mut reopened = 0;
+        for peer in self.peers().await? {
+            let closed: Vec<_> =
+                peer.grants().await?.into_iter().filter(|grant| grant.closed).map(|grant| grant.id).collect();
+            reopened += Tenant::of(&peer)?.reopen(&closed).await?;
+        }
+        Ok(reopened)
+    }
+}
+
+/// Fills an empty data folder from a [backup](Node::backup). This blocks.
+///
+/// A node that starts on it catches up from its keepers. If it has none, it cannot know what was
+/// revoked since the backup, so it closes every grant until they are [reopened](Peer::reopen).
+pub fn restore_backup(file: impl AsRef<Path>, data_dir: impl AsRef<Path>) -> Result<()> {
+    grano_ledger::restore(file.as_ref(), data_dir.as_ref()).map_err(ledger_error)
+}

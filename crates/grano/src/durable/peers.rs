@@ -1,0 +1,152 @@
+//! Named peers, whose keys are kept in the ledger.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use grano_core::{PublicKey, Result, SecretKey};
+use grano_ledger::Batch;
+use tokio::sync::mpsc;
+
+use super::Services;
+use super::group::Tenant;
+use super::records::{self, Space};
+use crate::{Node, Peer};
+
+impl Node {
+    /// The peer of this name, which is created on first use and has the same key ever after.
+    ///
+    /// A node with keepers can answer only once they are up. This waits up to 30 s for them.
+    pub async fn peer(&self, name: &str) -> Result<Peer> {
+        let group = &self.durable().own;
+        if let Some(peer) = group.peer(name) {
+            return Ok(peer);
+        }
+        records::check_name("the peer's name", name)?;
+        let reign = group.serving().await?;
+        let (group, name) = (group.clone(), name.to_owned());
+        let creating = async move {
+            let _name = group.names.lock(name.clone()).await;
+            let key = records::peer_key(&name);
+            let stored: Option<[u8; 32]> = reign.read(&key)?;
+            let seed = stored.unwrap_or_else(rand::random);
+            if stored.is_none() {
+                let mut batch = Batch::new();
+                batch.put(&key, &records::to_bytes(&seed));
+                reign.write(batch)?.await?;
+            }
+            group.adopt(&reign, name, SecretKey::from_seed(seed))
+        };
+        self.durable().services.finish(creating).await
+    }
+
+    /// The peer of this name, if there is one.
+    pub async fn find_peer(&self, name: &str) -> Result<Option<Peer>> {
+        let group = &self.durable().own;
+        if group.peer(name).is_none() {
+            group.serving().await?;
+        }
+        Ok(group.peer(name))
+    }
+
+    /// This node's own peers, in order of name.
+    pub async fn peers(&self) -> Result<Vec<Peer>> {
+        let group = &self.durable().own;
+        group.serving().await?;
+        let mut peers = group.peers();
+        peers.sort_by(|a, b| a.name().cmp(&b.name()));
+        Ok(peers)
+    }
+
+    /// Removes a peer for good, with its key, tickets and saved objects, and breaks every
+    /// reference to it. Returns whether there was one.
+    pub async fn remove_peer(&self, name: &str) -> Result<bool> {
+        records::check_name("the peer's name", name)?;
+        let (group, name) = (self.durable().own.clone(), name.to_owned());
+        let reign = group.serving().await?;
+        let removing = async move {
+            let _name = group.names.lock(name.clone()).await;
+            let key = records::peer_key(&name);
+            let Some(seed) = reign.read(&key)? else {
+                return Ok(false);
+            };
+            let space = Space::of(&SecretKey::from_seed(seed).public());
+            let mut batch = Batch::new();
+            batch.delete(&key);
+            batch.put(&records::trash_key(space.all()), &[]);
+            reign.write(batch)?.await?;
+            group.evict(|other, _| other == name);
+            reign.forget(space);
+            Ok(true)
+        };
+        self.durable().services.finish(removing).await
+    }
+
+    /// Tells of named peers coming to this node and leaving it, starting with those that are here.
+    ///
+    /// They include the peers that this node takes over as a keeper. Use it to start and stop
+    /// whatever work goes with a peer.
+    pub fn peer_events(&self) -> PeerEvents {
+        let durable = self.durable();
+        let (watcher, changes) = mpsc::unbounded_channel();
+        durable.services.watchers.lock().push(watcher);
+        let earlier = self.hosted_peers();
+        PeerEvents { earlier, changes, present: HashSet::new() }
+    }
+}
+
+impl Peer {
+    /// The name that its home node knows it by. A transient peer has none.
+    pub fn name(&self) -> Option<&str> {
+        Tenant::find(self).map(|tenant| tenant.name.as_str())
+    }
+
+    /// The key of its home node, which is another node's if this one has taken it over.
+    pub fn home(&self) -> Option<PublicKey> {
+        Tenant::find(self).map(|tenant| tenant.group.home)
+    }
+}
+
+/// A change in the named peers that a node hosts.
+#[derive(Clone, Debug)]
+pub enum PeerEvent {
+    /// The peer was created, loaded after a start, or taken over from its home.
+    Arrived(Peer),
+    /// The peer was removed, or has gone back to its home.
+    Left(Peer),
+}
+
+pub(super) type Watcher = mpsc::UnboundedSender<PeerEvent>;
+
+/// See [`Node::peer_events`].
+pub struct PeerEvents {
+    earlier: Vec<Peer>,
+    changes: mpsc::UnboundedReceiver<PeerEvent>,
+    /// By address, to drop the news of a change that `earlier` already shows.
+    present: HashSet<usize>,
+}
+
+impl PeerEvents {
+    /// The next change, or `None` once the node has shut down.
+    pub async fn next(&mut self) -> Option<PeerEvent> {
+        let address = |peer: &Peer| Arc::as_ptr(peer.raw()).addr();
+        loop {
+            let event = match self.earlier.pop() {
+                Some(peer) => PeerEvent::Arrived(peer),
+                None => self.changes.recv().await?,
+            };
+            let is_news = match &event {
+                PeerEvent::Arrived(peer) => self.present.insert(address(peer)),
+                PeerEvent::Left(peer) => self.present.remove(&address(peer)),
+            };
+            if is_news {
+                return Some(event);
+            }
+        }
+    }
+}
+
+impl Services {
+    pub(super) fn announce(&self, event: &PeerEvent) {
+        self.watchers.lock().retain(|watcher| watcher.send(event.clone()).is_ok());
+    }
+}

@@ -1,0 +1,164 @@
+//! What a node keeps in its ledger, and under which keys.
+//!
+//! | Key | Value |
+//! |---|---|
+//! | `p` name | a peer's secret key |
+//! | `d` peer `g` grant id | [`GrantRecord`] |
+//! | `d` peer `o` type `\0` key | [`ObjectRecord`] |
+//! | `d` peer `r` table id, row hash | one row of a [`Table`](super::Table) |
+//! | `x` prefix | nothing: every key under that prefix is yet to be deleted |
+//! | `n` | how many times the ledger was restored with nobody to vouch for it |
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use grano_core::{Error, ErrorKind, PublicKey, Result};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::GrantId;
+
+pub(super) const PEERS: &[u8] = b"p";
+pub(super) const TRASH: &[u8] = b"x";
+pub(super) const GENERATION: &[u8] = b"n";
+
+/// The longest peer name or object key, in bytes.
+const MAX_NAME: usize = 1024;
+
+pub(super) fn check_name(what: &str, name: &str) -> Result<()> {
+    if name.len() > MAX_NAME {
+        let why = format!("{what} is {} bytes long, and the most is {MAX_NAME}", name.len());
+        return Err(Error::new(ErrorKind::Invalid, why));
+    }
+    Ok(())
+}
+
+pub(super) fn peer_key(name: &str) -> Vec<u8> {
+    [PEERS, name.as_bytes()].concat()
+}
+
+pub(super) fn trash_key(prefix: &[u8]) -> Vec<u8> {
+    [TRASH, prefix].concat()
+}
+
+/// The prefix of everything that one peer owns.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct Space([u8; 17]);
+
+impl Space {
+    pub fn of(peer: &PublicKey) -> Self {
+        let mut prefix = [b'd'; 17];
+        prefix[1..].copy_from_slice(&peer.0[..16]);
+        Self(prefix)
+    }
+
+    pub fn all(&self) -> &[u8] {
+        &self.0
+    }
+
+    pub fn grants(&self) -> Vec<u8> {
+        [self.all(), b"g"].concat()
+    }
+
+    pub fn grant(&self, id: GrantId) -> Vec<u8> {
+        [self.all(), b"g", &id.0].concat()
+    }
+
+    pub fn objects(&self) -> Vec<u8> {
+        [self.all(), b"o"].concat()
+    }
+
+    pub fn object(&self, name: &ObjectName) -> Vec<u8> {
+        [self.all(), b"o", name.type_name.as_bytes(), b"\0", name.key.as_bytes()].concat()
+    }
+
+    pub fn table(&self, id: TableId) -> Vec<u8> {
+        [self.all(), b"r", &id.to_be_bytes()].concat()
+    }
+}
+
+pub(super) type TableId = u64;
+
+/// What a peer calls one of its persistent objects.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ObjectName {
+    /// The object's type, or its trait if it is reached through one.
+    pub type_name: String,
+    /// The key that it was created or minted under.
+    pub key: String,
+}
+
+impl ObjectName {
+    pub(super) fn new(type_name: &str, key: &str) -> Result<Self> {
+        check_name("the key", key)?;
+        Ok(Self { type_name: type_name.to_owned(), key: key.to_owned() })
+    }
+
+    /// Reads back the part of [`Space::object`] that follows [`Space::objects`].
+    pub(super) fn from_key(suffix: &[u8]) -> Result<Self> {
+        let parts = str::from_utf8(suffix).ok().and_then(|text| text.split_once('\0'));
+        let (type_name, key) = parts.ok_or_else(|| unreadable("an object's key"))?;
+        Self::new(type_name, key)
+    }
+}
+
+impl std::fmt::Display for ObjectName {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} {:?}", self.type_name, self.key)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct GrantRecord {
+    /// The half of the secret's hash that is not the grant's id.
+    pub proof: [u8; 16],
+    pub object: ObjectName,
+    /// Milliseconds since 1970.
+    pub expires: Option<u64>,
+    /// Every grant that the minted reference had come through. It dies with any of them.
+    pub parents: Vec<[u8; 16]>,
+    /// The grant is closed unless this is the ledger's [`GENERATION`].
+    pub generation: u64,
+}
+
+impl GrantRecord {
+    pub fn expiry(&self) -> Option<SystemTime> {
+        self.expires.map(|millis| UNIX_EPOCH + Duration::from_millis(millis))
+    }
+
+    pub fn is_expired(&self) -> bool {
+        self.expiry().is_some_and(|expiry| expiry <= SystemTime::now())
+    }
+
+    pub fn parents(&self) -> impl Iterator<Item = GrantId> {
+        self.parents.iter().copied().map(GrantId)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum ObjectRecord {
+    Saved {
+        state: Encoded,
+        tables: Vec<TableId>,
+    },
+    /// Keeps the key from being used again, which would hand the new object to old tickets.
+    Deleted,
+}
+
+/// An application's value as it is saved: its references are gone, and only their number is left.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Encoded {
+    pub references: u32,
+    pub bytes: bytes::Bytes,
+}
+
+pub(super) fn to_bytes(record: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(record).expect("records hold only numbers, strings and lists")
+}
+
+pub(super) fn from_bytes<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(unreadable)
+}
+
+pub(super) fn unreadable(why: impl std::fmt::Display) -> Error {
+    Error::failed(format!("a record in the ledger cannot be read: {why}"))
+}

@@ -1,0 +1,165 @@
+//! One leadership of a group's records, and the memory that is valid only within it.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use grano_core::{Core, Error, ErrorKind, Gate, GateSpec, Result, Tenure, Time};
+use grano_ledger::{Batch, Leadership, Lease};
+use parking_lot::{Mutex, RwLock};
+use serde::de::DeserializeOwned;
+
+use super::objects::Loaded;
+use super::records::{self, Space};
+use super::slots::{Slots, shrink};
+use super::{GrantId, ledger_error};
+
+/// How many records a scan reads at a time.
+pub(super) const PAGE: usize = 1024;
+
+/// A write that is queued in the ledger.
+pub(super) type Commit = BoxFuture<'static, Result<()>>;
+
+/// Gates and loaded objects end with their leadership, because the next member to lead may
+/// change what they stand for.
+pub(super) struct Reign {
+    pub leadership: Leadership,
+    /// Grants of any other generation are closed.
+    pub generation: u64,
+    pub tenure: Arc<Tenure>,
+    memories: RwLock<HashMap<Space, Arc<Memory>>>,
+}
+
+/// What one peer has in memory. Nothing here keeps a gate alive, nor an object for long.
+#[derive(Default)]
+pub(super) struct Memory {
+    pub gates: Mutex<HashMap<GrantId, Weak<Gate>>>,
+    pub objects: Slots<records::ObjectName, Option<Loaded>>,
+}
+
+impl Reign {
+    pub async fn begin(leadership: Leadership, core: &Arc<Core>) -> Result<Self> {
+        let tenure = Tenure::new();
+        leadership.on_lease({
+            let (tenure, core) = (tenure.clone(), core.clone());
+            move |lease| match lease {
+                Lease::Until(until) => tenure.extend(on_the_clock_of(&core, until)),
+                Lease::Ended(_) => tenure.end(moved()),
+            }
+        });
+        let mut reign = Self { leadership, generation: 0, tenure, memories: RwLock::default() };
+        reign.generation = reign.read(records::GENERATION)?.unwrap_or(0);
+        if reign.leadership.may_be_stale() {
+            let home = reign.leadership.home();
+            tracing::warn!(%home, "the ledger may have missed revocations, so its grants are closed until reopened");
+            reign.generation += 1;
+            let mut batch = reign.generation_record();
+            batch.clear_stale();
+            reign.write(batch)?.await?;
+        }
+        Ok(reign)
+    }
+
+    fn generation_record(&self) -> Batch {
+        let mut batch = Batch::new();
+        batch.put(records::GENERATION, &records::to_bytes(&self.generation));
+        batch
+    }
+
+    pub fn is_ended(&self) -> bool {
+        self.tenure.failure().is_some()
+    }
+
+    pub fn end(&self) {
+        self.tenure.end(moved());
+        let memories = std::mem::take(&mut *self.memories.write());
+        drop(memories);
+    }
+
+    /// A gate that is open only while this reign holds the lease.
+    pub fn gate(&self, tag: u128, expires: Option<Time>) -> Arc<Gate> {
+        Gate::new(GateSpec { tenure: Some(self.tenure.clone()), expires, tag })
+    }
+
+    pub fn memory(&self, space: Space) -> Arc<Memory> {
+        let known = self.memories.read().get(&space).cloned();
+        known.unwrap_or_else(|| {
+            let mut memories = self.memories.write();
+            // Loaded objects hold their reign, so an ended one must not hold them.
+            if self.is_ended() { Arc::default() } else { memories.entry(space).or_default().clone() }
+        })
+    }
+
+    pub fn forget(&self, space: Space) {
+        let memory = self.memories.write().remove(&space);
+        drop(memory);
+    }
+
+    /// Drops the entries of gates and objects that have been freed.
+    pub fn sweep_memory(&self) {
+        let memories: Vec<_> = self.memories.read().values().cloned().collect();
+        for memory in memories {
+            memory.objects.sweep(Loaded::age);
+            let mut gates = memory.gates.lock();
+            gates.retain(|_, gate| gate.strong_count() > 0);
+            shrink(&mut gates);
+        }
+    }
+
+    /// Queues a write behind all earlier ones. After an error here, nothing will be written.
+    pub fn write(&self, batch: Batch) -> Result<Commit> {
+        let commit = self.leadership.write(batch).map(|outcome| outcome.map_err(ledger_error));
+        // Unconstrained, or tokio could hide a refusal that is ready.
+        let mut commit = tokio::task::unconstrained(commit).boxed();
+        match (&mut commit).now_or_never() {
+            Some(at_once) => at_once.map(|()| std::future::ready(Ok(())).boxed()),
+            None => Ok(commit),
+        }
+    }
+
+    /// Waits until every write queued so far can be read.
+    pub async fn settle(&self) -> Result<()> {
+        self.write(self.generation_record())?.await
+    }
+
+    pub fn read<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
+        self.leadership.get(key).map_err(ledger_error)?.map(|bytes| records::from_bytes(&bytes)).transpose()
+    }
+
+    /// Every record under a prefix, as the rest of its key and its value.
+    pub fn scan(&self, prefix: Vec<u8>) -> impl Iterator<Item = Result<(Vec<u8>, Vec<u8>)>> + use<> {
+        let leadership = self.leadership.clone();
+        let mut page = Vec::new().into_iter();
+        let (mut last, mut more) = (None::<Vec<u8>>, true);
+        std::iter::from_fn(move || {
+            if page.len() == 0 && std::mem::take(&mut more) {
+                let records = match leadership.scan(&prefix, last.as_deref(), PAGE) {
+                    Ok(records) => records,
+                    Err(error) => return Some(Err(ledger_error(error))),
+                };
+                more = records.len() == PAGE;
+                last = records.last().map(|(key, _)| key.clone());
+                page = records.into_iter();
+            }
+            page.next().map(|(key, value)| Ok((key[prefix.len()..].to_vec(), value)))
+        })
+    }
+}
+
+/// The error of a call that met the end of a reign before it started.
+pub(super) fn moved() -> Error {
+    Error::new(
+        ErrorKind::NotDelivered,
+        "this node is not serving the peer's ledger now: open the ticket again",
+    )
+}
+
+/// Leases are in `CLOCK_BOOTTIME`, which a node on a test network does not follow. The node's
+/// clock is read first, so that a pause between the two readings only shortens the lease.
+fn on_the_clock_of(core: &Core, since_boot: u64) -> Time {
+    let now = core.now();
+    let boot = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
+    let boot = boot.tv_sec as u64 * 1_000_000_000 + boot.tv_nsec as u64;
+    Time(since_boot.saturating_add(now.0).saturating_sub(boot))
+}

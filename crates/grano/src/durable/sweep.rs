@@ -1,0 +1,86 @@
+//! Housekeeping during a reign: forgetting what is freed, and deleting records that nothing can use.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use grano_core::Result;
+use grano_ledger::Batch;
+
+use super::group::{Group, Tenant};
+use super::objects::Loaded;
+use super::records;
+use super::reign::{PAGE, Reign};
+
+const MEMORY_EVERY: Duration = Duration::from_secs(5);
+
+/// Expired and orphaned grants are already refused, so deleting them only saves room.
+const GRANTS_EVERY: Duration = Duration::from_secs(3600);
+
+/// Never returns.
+pub(super) async fn run(group: &Arc<Group>, reign: &Arc<Reign>) {
+    let memory = every(MEMORY_EVERY, || async {
+        reign.sweep_memory();
+        group.names.sweep(|()| false);
+        tenants(group).for_each(|tenant| tenant.unrestorable.sweep(Loaded::age));
+        Ok(())
+    });
+    let trash = every(MEMORY_EVERY, || empty_trash(reign));
+    let grants = every(GRANTS_EVERY, || delete_dead_grants(group, reign));
+    tokio::join!(memory, trash, grants);
+}
+
+async fn every<F: Future<Output = Result<()>>>(period: Duration, work: impl Fn() -> F) {
+    loop {
+        tokio::time::sleep(period).await;
+        if let Err(error) = work().await {
+            tracing::warn!(%error, "could not tidy the ledger");
+        }
+    }
+}
+
+fn tenants(group: &Group) -> impl Iterator<Item = Arc<Tenant>> + use<> {
+    group.peers().into_iter().filter_map(|peer| Tenant::find(&peer).cloned())
+}
+
+async fn empty_trash(reign: &Reign) -> Result<()> {
+    for entry in reign.scan(records::TRASH.to_vec()) {
+        let (prefix, _) = entry?;
+        let keys = reign.scan(prefix.clone()).map(|record| Ok([&prefix[..], &record?.0].concat()));
+        delete(reign, keys.chain([Ok(records::trash_key(&prefix))])).await?;
+    }
+    Ok(())
+}
+
+async fn delete_dead_grants(group: &Group, reign: &Arc<Reign>) -> Result<()> {
+    for tenant in tenants(group) {
+        let finding = {
+            let reign = reign.clone();
+            move || {
+                let mut dead = Vec::new();
+                for grant in tenant.grant_records(&reign) {
+                    let (id, record) = grant?;
+                    if !tenant.stands(&reign, &record)? {
+                        dead.push(tenant.space.grant(id));
+                    }
+                }
+                Ok(dead)
+            }
+        };
+        delete(reign, group.services.blocking(finding).await?.into_iter().map(Ok)).await?;
+    }
+    Ok(())
+}
+
+/// Deletes a page at a time, so that other writes pass in between.
+async fn delete(reign: &Reign, mut keys: impl Iterator<Item = Result<Vec<u8>>>) -> Result<()> {
+    loop {
+        let mut batch = Batch::new();
+        for key in keys.by_ref().take(PAGE) {
+            batch.delete(&key?);
+        }
+        if batch.is_empty() {
+            return Ok(());
+        }
+        reign.write(batch)?.await?;
+    }
+}

@@ -1,0 +1,287 @@
+//! Tickets: persistent references as text that survives being pasted.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use data_encoding::{BASE32_NOPAD_NOCASE, HEXLOWER_PERMISSIVE};
+use grano_core::{Contact, Error, ErrorKind, PublicKey, Result};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+const SCHEME: &str = "grano";
+const VERSION: char = '1';
+const CHECKSUM_LEN: usize = 5;
+
+/// Bounds the dialling that a stranger's ticket can cause.
+const MAX_NODES: usize = 8;
+
+/// A persistent reference: whoever knows this text can open the object, until it is revoked.
+///
+/// A ticket is a secret. `Display` and serde give its text, and `Debug` does not. Parsing ignores
+/// white space anywhere and quotes around the text, and detects damage by a checksum.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Ticket {
+    host: PublicKey,
+    secret: Secret,
+    /// The host's home node, then its keepers. Never empty.
+    nodes: Arc<[Contact]>,
+}
+
+impl Ticket {
+    pub(super) fn new(
+        host: PublicKey,
+        secret: Secret,
+        home: Contact,
+        keepers: impl Iterator<Item = Contact>,
+    ) -> Self {
+        let nodes = std::iter::once(home).chain(keepers).take(MAX_NODES).collect();
+        Self { host, secret, nodes }
+    }
+
+    /// The peer that minted this ticket and hosts its object.
+    pub fn host(&self) -> PublicKey {
+        self.host
+    }
+
+    /// Where to look for the host: its home node first, then that node's keepers.
+    pub fn nodes(&self) -> &[Contact] {
+        &self.nodes
+    }
+
+    /// The name under which the host lists and revokes this ticket.
+    pub fn grant_id(&self) -> GrantId {
+        self.secret.digest().0
+    }
+
+    /// A well-formed ticket that the host never minted, for checking that it refuses guesses.
+    pub fn with_random_secret(&self) -> Self {
+        Self { secret: Secret::random(), ..self.clone() }
+    }
+
+    pub(super) fn secret(&self) -> &Secret {
+        &self.secret
+    }
+
+    fn to_bytes(&self) -> Vec<u8> {
+        let nodes = self.nodes.iter().map(|node| (node.key.0, node.hints.clone())).collect();
+        let body = Body { host: self.host.0, secret: self.secret.0, nodes };
+        let mut bytes = postcard::to_stdvec(&body).expect("arrays and strings always encode");
+        bytes.extend(checksum(&bytes));
+        bytes
+    }
+
+    fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (body, sum) = bytes.split_last_chunk()?;
+        if checksum(body) != *sum {
+            return None;
+        }
+        let (Body { host, secret, nodes }, []) = postcard::take_from_bytes(body).ok()? else {
+            return None;
+        };
+        (1..=MAX_NODES).contains(&nodes.len()).then(|| Self {
+            host: PublicKey(host),
+            secret: Secret(secret),
+            nodes: nodes.into_iter().map(|(key, hints)| Contact { key: PublicKey(key), hints }).collect(),
+        })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Body {
+    host: [u8; 32],
+    secret: [u8; 32],
+    nodes: Vec<([u8; 32], Vec<String>)>,
+}
+
+fn checksum(body: &[u8]) -> [u8; CHECKSUM_LEN] {
+    let hash = blake3::hash(body);
+    std::array::from_fn(|i| hash.as_bytes()[i])
+}
+
+impl fmt::Display for Ticket {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut text = BASE32_NOPAD_NOCASE.encode(&self.to_bytes());
+        text.make_ascii_lowercase();
+        write!(f, "{SCHEME}{VERSION}{text}")
+    }
+}
+
+impl fmt::Debug for Ticket {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Ticket(grant {} of peer {})", self.grant_id(), self.host)
+    }
+}
+
+impl FromStr for Ticket {
+    type Err = Error;
+
+    // No error here may quote the text: even a damaged ticket holds most of a secret.
+    fn from_str(pasted: &str) -> Result<Self> {
+        let invalid = |why: &str| Error::new(ErrorKind::Invalid, why.to_owned());
+        let mut joined: String = pasted.chars().filter(|&c| !is_layout(c)).collect();
+        joined.make_ascii_lowercase();
+        let text = joined.trim_matches(is_wrapping);
+        if text.is_empty() {
+            return Err(invalid("the ticket is empty"));
+        }
+        let Some(versioned) = text.strip_prefix(SCHEME) else {
+            return Err(invalid(
+                "this is not a ticket, or its start is missing: tickets begin with `grano1`",
+            ));
+        };
+        if versioned.starts_with(|c: char| c.is_ascii_digit() && c != VERSION) {
+            return Err(invalid("the ticket is damaged, or was made by a newer version of grano"));
+        }
+        versioned
+            .strip_prefix(VERSION)
+            .and_then(|body| BASE32_NOPAD_NOCASE.decode(body.as_bytes()).ok())
+            .and_then(|bytes| Self::from_bytes(&bytes))
+            .ok_or_else(|| {
+                invalid("the ticket is damaged: part of it is missing or changed, so copy all of it again")
+            })
+    }
+}
+
+/// What terminals, mail and chat programs insert when they wrap a long word.
+fn is_layout(c: char) -> bool {
+    c.is_whitespace() || matches!(c, '\u{ad}' | '\u{200b}' | '\u{feff}')
+}
+
+/// What people put around a word, or after it at the end of a sentence.
+fn is_wrapping(c: char) -> bool {
+    "\"'`“”‘’«»<>().,;".contains(c)
+}
+
+impl Serialize for Ticket {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for Ticket {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+    }
+}
+
+/// The unguessable part of a ticket. Hosts store only its digest.
+#[derive(Clone, PartialEq, Eq)]
+pub(super) struct Secret(pub [u8; 32]);
+
+impl Secret {
+    pub fn random() -> Self {
+        Self(rand::random())
+    }
+
+    /// The two halves of the secret's hash: a public name, and a proof that only the ledger holds.
+    pub fn digest(&self) -> (GrantId, [u8; 16]) {
+        let hash = blake3::derive_key("grano ticket secret 1", &self.0);
+        (GrantId(std::array::from_fn(|i| hash[i])), std::array::from_fn(|i| hash[16 + i]))
+    }
+}
+
+/// Names a grant to its host, for listing and revoking. It is no secret, and opens nothing.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct GrantId(pub(super) [u8; 16]);
+
+impl fmt::Display for GrantId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&HEXLOWER_PERMISSIVE.encode(&self.0))
+    }
+}
+
+impl fmt::Debug for GrantId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "GrantId({self})")
+    }
+}
+
+impl FromStr for GrantId {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let bytes = HEXLOWER_PERMISSIVE.decode(text.trim().trim_matches(is_wrapping).as_bytes()).ok();
+        bytes
+            .and_then(|bytes| bytes.try_into().ok())
+            .map(Self)
+            .ok_or_else(|| Error::new(ErrorKind::Invalid, "a grant id is 32 hexadecimal digits"))
+    }
+}
+
+impl Serialize for GrantId {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for GrantId {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::sample::Index;
+
+    use super::*;
+
+    fn tickets() -> impl Strategy<Value = Ticket> {
+        let contact = || {
+            (any::<[u8; 32]>(), vec(".{0,30}", 0..3))
+                .prop_map(|(key, hints)| Contact { key: PublicKey(key), hints })
+        };
+        (any::<([u8; 32], [u8; 32])>(), contact(), vec(contact(), 0..3)).prop_map(
+            |((host, secret), home, keepers)| {
+                Ticket::new(PublicKey(host), Secret(secret), home, keepers.into_iter())
+            },
+        )
+    }
+
+    proptest! {
+        #[test]
+        fn a_ticket_survives_pasting(ticket in tickets(), width in 1..100usize, quote in "[\"'`“]?", gap in "[ \t\r\n]{1,3}", shout: bool) {
+            let text = ticket.to_string();
+            let lines: Vec<_> = text.as_bytes().chunks(width).map(String::from_utf8_lossy).collect();
+            let pasted = format!("{gap}{quote}{}{quote}{gap}", lines.join(&gap));
+            let pasted = if shout { pasted.to_uppercase() } else { pasted };
+            prop_assert_eq!(pasted.parse::<Ticket>().unwrap(), ticket);
+        }
+
+        #[test]
+        fn a_changed_character_is_reported_as_damage(ticket in tickets(), at: Index, with in "[a-z0-9]") {
+            let mut text = ticket.to_string();
+            let at = SCHEME.len() + at.index(text.len() - SCHEME.len());
+            prop_assume!(text[at..=at] != with);
+            text.replace_range(at..=at, &with);
+            let error = text.parse::<Ticket>().unwrap_err().to_string();
+            prop_assert!(error.contains("damaged"), "{error}");
+            prop_assert!(!error.contains(&text[60..80]));
+        }
+
+        #[test]
+        fn a_cut_ticket_is_reported_as_damage(ticket in tickets(), at: Index) {
+            let text = ticket.to_string();
+            let cut = &text[..SCHEME.len() + at.index(text.len() - SCHEME.len())];
+            prop_assert!(cut.parse::<Ticket>().unwrap_err().to_string().contains("damaged"));
+        }
+
+        #[test]
+        fn other_text_is_an_error(text in "(grano1)?.{0,200}") {
+            prop_assert_eq!(text.parse::<Ticket>().unwrap_err().kind(), ErrorKind::Invalid);
+        }
+
+        #[test]
+        fn debug_shows_only_public_names(ticket in tickets()) {
+            let expected = format!("Ticket(grant {} of peer {})", ticket.grant_id(), ticket.host());
+            prop_assert_eq!(format!("{ticket:#?}"), expected);
+        }
+
+        #[test]
+        fn a_grant_id_survives_its_text(bytes: [u8; 16]) {
+            prop_assert_eq!(format!(" '{}'\n", GrantId(bytes)).parse::<GrantId>().unwrap(), GrantId(bytes));
+        }
+    }
+}
