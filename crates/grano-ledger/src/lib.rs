@@ -37,6 +37,8 @@ mod ledger;
 mod node;
 mod raft;
 mod rule;
+#[cfg(test)]
+mod sim;
 mod status;
 mod store;
 mod time;

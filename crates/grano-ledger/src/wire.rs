@@ -46,10 +46,19 @@ pub(crate) type Reply = Result<Response, String>;
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Response {
     Report(Box<Report>),
-    Append { result: Appended, willing: bool },
+    Append { result: Appended, stance: Stance },
     Vote(VoteResponse<Types>),
     Transfer(TransferLeaderResponse<Types>),
     Snapshot(Vote),
+}
+
+/// What a follower tells its leader about itself.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Stance {
+    /// It would serve if it were handed the group.
+    pub willing: bool,
+    /// It was forced to go on after losing its disk, so the leader's log may lack committed writes.
+    pub forced: bool,
 }
 
 #[derive(Serialize, Deserialize)]

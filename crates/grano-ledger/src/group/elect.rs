@@ -35,12 +35,18 @@ pub(super) struct Candidacy {
 }
 
 impl Candidacy {
+    /// The state of a member whose group has a leader in `term`.
+    pub(super) fn led_in(term: u64) -> Self {
+        Self { term: Some(term), ..Self::default() }
+    }
+
     /// Returns whether the group has a leader.
     pub(super) async fn step(&mut self, group: &Group, raft: &Raft) -> bool {
         let (now, term) = (group.host.now(), group.log.term());
-        let has_leader = group.log.vote().is_some_and(|vote| vote.committed);
+        let vote = group.log.vote();
+        let has_leader = vote.is_some_and(|vote| vote.committed);
         if has_leader && group.state.lock().heard.is_some_and(|(_, time)| now < time + ELECTION) {
-            *self = Self { term: Some(term), ..Self::default() };
+            *self = Self::led_in(term);
             return true;
         }
         if self.term.replace(term).is_some_and(|seen| seen != term) {
@@ -52,7 +58,7 @@ impl Candidacy {
         let reports = group.canvass().await;
         let now = group.host.now();
         self.next_try = now + ASK_AGAIN * if reports.len() > 1 { 1 } else { 3 };
-        if group.log.term() != term || !group.would_win(&reports) {
+        if group.log.vote() != vote || !group.would_win(&reports) {
             self.deferring_since = None;
         } else if !group.has_better_rival(&reports)
             || now > *self.deferring_since.get_or_insert(now) + DEFERENCE

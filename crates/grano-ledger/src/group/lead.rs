@@ -15,6 +15,7 @@ use crate::{
     raft::{self, Command, Holder, Outcome, Raft},
     rule::Rule,
     time::{GIVE_UP, HEARTBEAT, LEASE, LEASE_WAIT, Time, ms},
+    wire::Stance,
 };
 
 /// Observers hear of a longer lease only in steps of this much.
@@ -33,7 +34,7 @@ pub(super) struct Ack {
     term: u64,
     /// When the acknowledged message was sent.
     sent: Time,
-    willing: bool,
+    stance: Stance,
 }
 
 #[derive(Default)]
@@ -93,8 +94,8 @@ impl Office {
 }
 
 impl Group {
-    pub(crate) fn acknowledged(&self, by: MemberId, term: u64, sent: Time, willing: bool) {
-        let ack = Ack { term, sent, willing };
+    pub(crate) fn acknowledged(&self, by: MemberId, term: u64, sent: Time, stance: Stance) {
+        let ack = Ack { term, sent, stance };
         let mut state = self.state.lock();
         let latest = state.acks.entry(by).or_insert(ack);
         if (term, sent) >= (latest.term, latest.sent) {
@@ -164,7 +165,10 @@ impl Group {
         let has_keepers = !self.is_alone() || !config.keepers.is_empty();
         let leased = !self.is_home() || (config.takeover && has_keepers);
         let holder = Holder { id: self.me(), site: self.host.site, leased };
-        let stale = self.state.lock().doubted;
+        let stale = {
+            let state = self.state.lock();
+            state.doubted || state.acks.values().any(|ack| ack.term == term && ack.stance.forced)
+        };
         let Some(Outcome::Begun { epoch }) = propose(raft, Command::Begin { term, holder, stale }).await
         else {
             return;
@@ -196,7 +200,7 @@ impl Group {
         let members = self.members();
         let state = self.state.lock();
         members.iter().map(|member| member.id).filter(|&id| draining || id == self.home).find(|id| {
-            let is_up = |ack: &Ack| ack.term == term && ack.willing && now < ack.sent + 2 * HEARTBEAT;
+            let is_up = |ack: &Ack| ack.term == term && ack.stance.willing && now < ack.sent + 2 * HEARTBEAT;
             let is_close = progress.get(id).is_some_and(|matched| matched.next_index() + HANDOVER_LAG >= end);
             state.acks.get(id).is_some_and(is_up) && is_close
         })

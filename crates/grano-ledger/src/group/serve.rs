@@ -9,7 +9,7 @@ use crate::{
     MemberId, Phase,
     raft::{Raft, Types},
     rule::Rule,
-    wire::{Appended, Reply, Request, Response},
+    wire::{Appended, Reply, Request, Response, Stance},
 };
 
 impl Group {
@@ -72,6 +72,7 @@ impl Group {
         if !matches!(result, Appended::HigherVote(_)) {
             self.state.lock().heard = Some((leader, self.host.now()));
         }
-        Ok(Response::Append { result, willing: self.is_willing() })
+        let forced = self.host.replaced_store && self.state.lock().doubted;
+        Ok(Response::Append { result, stance: Stance { willing: self.is_willing(), forced } })
     }
 }

@@ -4,7 +4,10 @@
 //! forgotten votes and acknowledgements. Whoever received those is another member, so it hears
 //! from all of them, and then acts as if it had promised everything that they report.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use openraft::{
@@ -24,6 +27,8 @@ use crate::{
 
 const ANSWER_TIMEOUT: Duration = ms(2000);
 const ASK_AGAIN: Duration = ms(200);
+/// Members that have answered are asked again, since the silent one may be replaced meanwhile.
+const REFRESH: Duration = ms(1000);
 /// How long a force waits for members that are merely slow.
 const FORCE_PATIENCE: Duration = ms(3000);
 /// A forced group skips terms that the silent members may have used.
@@ -84,7 +89,7 @@ impl Group {
     /// there was a force.
     async fn gather(&self) -> (Reports, bool) {
         let mut reports = Reports::from([(self.me(), self.report())]);
-        let (mut asked, mut answers, mut forced_at) = (Vec::new(), FuturesUnordered::new(), None);
+        let (mut asking, mut answers, mut forced_at) = (BTreeSet::new(), FuturesUnordered::new(), None);
         loop {
             let members = self.roll(&reports);
             let silent: Vec<_> =
@@ -94,28 +99,31 @@ impl Group {
             }
             let out_of_patience = forced_at.is_some_and(|time| self.host.now() > time + FORCE_PATIENCE);
             let excused = !Rule::HearEveryone.holds() && reports.len() > 1 && silent.len() == 1;
-            let is_outside =
-                newest(&reports).is_some() && !members.iter().any(|member| member.id == self.me());
-            if silent.is_empty() || out_of_patience || excused || is_outside {
+
+            if silent.is_empty() || out_of_patience || excused {
                 return (reports, forced_at.is_some());
             }
             for member in &members {
-                if silent.contains(&member.id) && !asked.contains(&member.id) {
-                    asked.push(member.id);
-                    answers.push(self.ask_until_answered(member.clone()));
+                if member.id != self.me() && asking.insert(member.id) {
+                    let delay = if reports.contains_key(&member.id) { REFRESH } else { Duration::ZERO };
+                    answers.push(self.ask_until_answered(member.clone(), delay));
                 }
             }
             self.state.lock().introduced = members;
             self.set_phase(Phase::Starting(silent));
             tokio::select! {
                 biased;
-                Some((id, report)) = answers.next() => drop(reports.insert(id, report)),
+                Some((id, report)) = answers.next() => {
+                    asking.remove(&id);
+                    reports.insert(id, report);
+                }
                 () = self.pause(ASK_AGAIN) => {}
             }
         }
     }
 
-    async fn ask_until_answered(&self, member: Member) -> (MemberId, Report) {
+    async fn ask_until_answered(&self, member: Member, delay: Duration) -> (MemberId, Report) {
+        tokio::time::sleep(delay).await;
         let (since, mut warned) = (self.host.now(), false);
         loop {
             match self.ask(&member, ANSWER_TIMEOUT).await {
@@ -166,10 +174,10 @@ impl Group {
             let advice = "start its home node, on an empty folder if need be, and force both";
             return Err(Error::Unavailable(format!("a majority of the group did not answer; {advice}")));
         }
-        let vouched =
-            reports.values().any(|report| report.origin == Origin::Own && report.last_log.is_some());
+
         let suspect = reports.values().any(|report| report.origin != Origin::Own);
-        let doubted = stranded || too_much_is_lost(reports, members.len()) || (suspect && !vouched);
+        let doubted =
+            stranded || too_much_is_lost(reports, members.len()) || (suspect && !is_vouched_for(reports));
         self.set_doubted(doubted && Rule::MarkStale.holds()).await?;
 
         // An uncommitted vote, so that Raft owes no loyalty to a leader from before the restart.
@@ -225,8 +233,14 @@ fn newest(reports: &Reports) -> Option<&Membership> {
     known.max_by_key(|membership| *membership.log_id())
 }
 
+fn is_vouched_for(reports: &Reports) -> bool {
+    reports.values().any(|report| report.origin == Origin::Own && report.last_log.is_some())
+}
+
 /// Whether the members that lost their disks may have held the only copies of a committed write.
+/// Going on from a backup needs no force, since its records are marked stale anyway.
 fn too_much_is_lost(reports: &Reports, members: usize) -> bool {
     let lost = reports.values().filter(|report| report.origin == Origin::Lost).count();
-    lost > members / 2 || (lost > 0 && reports.values().all(|report| report.last_log.is_none()))
+    (lost > members / 2 && is_vouched_for(reports))
+        || (lost > 0 && reports.values().all(|report| report.last_log.is_none()))
 }

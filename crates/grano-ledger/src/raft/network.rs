@@ -97,7 +97,7 @@ impl RaftNetworkV2<Types> for Client {
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let (term, sent) = (request.vote.leader_id.term, self.group.host.now());
-        let Response::Append { result, willing } = self.call(Request::Append(request)).await? else {
+        let Response::Append { result, stance } = self.call(Request::Append(request)).await? else {
             return Err(mismatch().into());
         };
         let result = match result {
@@ -107,7 +107,7 @@ impl RaftNetworkV2<Types> for Client {
                 Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
             }
         };
-        self.group.acknowledged(self.to.id, term, sent, willing && result.is_ok());
+        self.group.acknowledged(self.to.id, term, sent, stance);
         Ok(result)
     }
 

@@ -1,0 +1,188 @@
+//! Histories that break a promise unless one particular rule holds.
+
+use openraft::raft::VoteRequest;
+
+use super::{HOME, Image, Port, Sim, Verdict, id, member};
+use crate::{
+    Phase, Transport, codec,
+    raft::{LogId, Vote},
+    wire::{Envelope, Request},
+};
+
+/// Nodes 0 and 1 commit while node 2 lags. Returns node 1's disk from before that.
+fn commit_without_node_2(sim: &mut Sim) -> Image {
+    sim.net.isolate(2);
+    let old = sim.copy_disk(1);
+    sim.run(500);
+    sim.expect_write(1000, &[HOME]);
+    old
+}
+
+/// C1: node 1 comes back from a backup while the only other holder of a write is down.
+fn rollback_while_the_home_is_down(seed: u64) -> Verdict {
+    let mut sim = Sim::new(seed, true);
+    let old = commit_without_node_2(&mut sim);
+    sim.kill(HOME);
+    sim.swap_disk(1, old);
+    sim.net.heal();
+    sim.start(1);
+    sim.run(15_000);
+    sim.expect(sim.phase(1) == Some(Phase::Starting(vec![id(HOME)])), "node 1 waits for the home");
+    sim.finish()
+}
+
+/// C1 and C3: the home answers the restored node, but dies before it can send the entries.
+fn home_dies_after_answering(seed: u64) -> Verdict {
+    let mut sim = Sim::new(seed, true);
+    let old = commit_without_node_2(&mut sim);
+    sim.swap_disk(1, old);
+    sim.net.heal();
+    sim.net.block(|from, _, request| from == HOME && request.is_some());
+    sim.run(100);
+    sim.start(1);
+    sim.expect_within(3000, "node 1 starts", |sim| sim.phase(1) == Some(Phase::CatchingUp));
+    sim.kill(HOME);
+    sim.run(15_000);
+    sim.finish()
+}
+
+/// C2: node 1 elects the home, loses its disk, and gets a rival's late request for the same term.
+fn second_vote_after_a_wipe(seed: u64) -> Verdict {
+    let mut sim = Sim::cold(seed, true, &[1, 2]);
+    sim.net.allow_only_reports_to(2);
+    (0..3).for_each(|node| sim.start(node));
+    sim.expect_write(5000, &[HOME]);
+    let term = sim.status(HOME).map_or(0, |status| status.term);
+    sim.swap_disk(1, Image::default());
+    sim.net.block(|from, _, request| from == HOME && request.is_some());
+    sim.run(100);
+    sim.start(1);
+    let rival = Port { from: 2, outbox: sim.net.outbox() };
+    for _ in 0..10 {
+        let request =
+            Request::Vote(VoteRequest::new(Vote::new(term, id(2)), Some(LogId::new(term.into(), 1000))));
+        drop(rival.call(&member(1), codec::encode(&Envelope { home: id(HOME), request })));
+        sim.run(200);
+    }
+    sim.finish()
+}
+
+/// C4: all three lose power at once, just after a write was acknowledged.
+fn power_cut_to_all(seed: u64) -> Verdict {
+    let mut sim = Sim::new(seed, true);
+    (0..3).for_each(|node| sim.cut_power(node));
+    sim.finish()
+}
+
+/// C7: a restart frees node 1 to vote at once, while the home's lease from it is still fresh.
+fn election_inside_the_old_lease(seed: u64) -> Verdict {
+    let mut sim = Sim::new(seed, true);
+    sim.checker.writing = false;
+    sim.run(1000);
+    sim.net.separate(HOME, 2);
+    sim.run(5000);
+    sim.net.block(|from, _, request| from == HOME && request.is_some());
+    sim.run(50);
+    sim.restart(1);
+    sim.expect_within(1000, "node 1 starts", |sim| sim.phase(1) == Some(Phase::Following));
+    sim.net.isolate(HOME);
+    sim.checker.writing = true;
+    sim.expect_write(8000, &[1, 2]);
+    sim.finish()
+}
+
+/// C20: a node with no keepers is restored, and so are all three members of a group.
+fn restore_with_no_witness(seed: u64) -> Verdict {
+    [&[][..], &[1, 2]].into_iter().try_for_each(|keepers| {
+        let mut sim = Sim::cold(seed, true, keepers);
+        sim.settle();
+        let backups = [0, 1, 2].map(|node| (node, sim.copy_disk(node).restored()));
+        sim.run(1000);
+        sim.expect_write(1000, &[HOME]);
+        backups.into_iter().for_each(|(node, backup)| sim.swap_disk(node, backup));
+        sim.checker.forget_terms();
+        sim.checker.stale_starts_allowed = 1;
+        sim.settle();
+        (0..3).for_each(|node| sim.kill(node));
+        sim.finish()
+    })
+}
+
+/// C22: the home is cut off with writes pending, a keeper serves, and the home leads again.
+fn leading_again_after_a_takeover(seed: u64) -> Verdict {
+    let mut sim = Sim::new(seed, true);
+    sim.net.isolate(HOME);
+    sim.expect_write(8000, &[1, 2]);
+    sim.finish()
+}
+
+/// C23: node 3 replaces node 2 while node 1 lags, and the home is restored from before that.
+fn rollback_across_a_change_of_keepers(seed: u64) -> Verdict {
+    let mut sim = Sim::new(seed, true);
+    let old = sim.copy_disk(HOME);
+    sim.net.allow_only_reports_to(1);
+    sim.command(HOME, |node| async move { node.replace_keeper(id(2), member(3)).await });
+    let is_replaced = |sim: &Sim| sim.status(3).is_some_and(|status| status.members == [0, 1, 3].map(member));
+    sim.expect_within(5000, "node 3 replaces node 2", is_replaced);
+    sim.net.isolate(2);
+    sim.expect_write(2000, &[HOME]);
+    sim.swap_disk(HOME, old);
+    sim.net.heal();
+    sim.net.isolate(3);
+    sim.start(HOME);
+    sim.run(15_000);
+    sim.finish()
+}
+
+/// C24: after a takeover, a rolled-back keeper hears the heartbeats of the deposed home.
+fn rollback_under_a_deposed_leader(seed: u64) -> Verdict {
+    let mut sim = Sim::new(seed, true);
+    sim.net.isolate(HOME);
+    let old = sim.copy_disk(1);
+    sim.expect_write(8000, &[1, 2]);
+    sim.swap_disk(1, old);
+    sim.net.heal();
+    sim.net.separate(HOME, 2);
+    sim.net.block(|from, _, request| from == 2 && request.is_some());
+    sim.start(1);
+    sim.run(5000);
+    sim.finish()
+}
+
+const SEEDS: std::ops::Range<u64> = 0..5;
+
+macro_rules! counterexamples {
+    ($($script:ident: $($rule:ident => $violation:literal),+;)+) => {
+        mod holds {$(
+            #[test]
+            fn $script() {
+                super::SEEDS.for_each(|seed| assert_eq!(super::$script(seed), Ok(()), "seed {seed}"));
+            }
+        )+}
+
+        /// Each script must fail, in the way that it was written to, without each of its rules.
+        #[cfg(feature = "sabotage")]
+        mod sabotage {$(
+            #[test]
+            fn $script() {$(
+                let rule = crate::rule::Rule::$rule;
+                crate::rule::REMOVED.set(Some(rule));
+                let verdicts: Vec<_> = super::SEEDS.map(super::$script).collect();
+                let caught = verdicts.iter().filter_map(|it| it.as_ref().err()).find(|why| why.contains($violation));
+                println!("without {rule:?}: {}", caught.unwrap_or_else(|| panic!("{rule:?} was not missed: {verdicts:?}")));
+            )+}
+        )+}
+    };
+}
+
+counterexamples! {
+    rollback_while_the_home_is_down: HearEveryone => "is lost";
+    home_dies_after_answering: VoteFloor => "is lost", StandFloor => "is lost";
+    second_vote_after_a_wipe: AbstainInTerm => "voted twice";
+    power_cut_to_all: AnswerWhileStarting => "acknowledges a write", SyncLog => "is lost";
+    election_inside_the_old_lease: WaitOutLease => "holds a lease after";
+    restore_with_no_witness: MarkStale => "is lost";
+    leading_again_after_a_takeover: FenceLeadership => "node 0";
+    rollback_across_a_change_of_keepers: FollowMembership => "is lost";
+    rollback_under_a_deposed_leader: AdoptTerm => "holds a lease after";
+}

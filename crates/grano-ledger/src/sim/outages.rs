@@ -1,0 +1,193 @@
+//! What each kind of outage costs, in virtual time, and the operator's ways out.
+
+use super::{HOME, Image, Sim, id, member};
+use crate::{Error, Lease, Phase};
+
+/// Each seed also starts its fault at a different point between two heartbeats.
+fn for_each_seed(takeover: bool, script: impl Fn(&mut Sim)) {
+    for seed in 0..8 {
+        let mut sim = Sim::new(seed, takeover);
+        sim.checker.writing = seed % 2 == 0;
+        sim.run(1000 + seed * 65);
+        script(&mut sim);
+        assert_eq!(sim.finish(), Ok(()), "seed {seed}");
+    }
+}
+
+fn expect_write(sim: &mut Sim, millis: u64, nodes: &[usize]) {
+    sim.checker.writing = true;
+    sim.expect_write(millis, nodes);
+}
+
+#[test]
+fn four_seconds_of_any_outage_end_no_leadership() {
+    let outages: [fn(&mut Sim); 5] = [
+        |sim| sim.pause(HOME),
+        |sim| sim.net.isolate(HOME),
+        |sim| sim.net.block(|from, _, _| from == HOME),
+        |sim| sim.net.block(|_, to, _| to == HOME),
+        |sim| [1, 2].into_iter().for_each(|keeper| sim.pause(keeper)),
+    ];
+    for outage in outages {
+        for_each_seed(true, |sim| {
+            outage(sim);
+            sim.run(4000);
+            sim.settle();
+            sim.run(10_000);
+            sim.expect(sim.checker.leaderships == 1, "the first leadership goes on");
+        });
+    }
+}
+
+#[test]
+fn a_keeper_serves_within_eight_seconds_and_hands_back() {
+    for_each_seed(true, |sim| {
+        sim.kill(HOME);
+        expect_write(sim, 8000, &[1, 2]);
+        sim.run(8000);
+        sim.start(HOME);
+        expect_write(sim, 3000, &[HOME]);
+    });
+}
+
+#[test]
+fn a_home_serves_soon_after_a_restart_or_a_wipe() {
+    for takeover in [true, false] {
+        for_each_seed(takeover, |sim| {
+            sim.restart(HOME);
+            expect_write(sim, 2000, &[HOME]);
+            sim.swap_disk(HOME, Image::default());
+            sim.start(HOME);
+            expect_write(sim, 10_000, &[HOME]);
+        });
+    }
+}
+
+#[test]
+fn with_takeover_off_a_cut_off_home_keeps_its_lease_and_nobody_replaces_it() {
+    for_each_seed(false, |sim| {
+        sim.net.isolate(HOME);
+        sim.run(30_000);
+        sim.expect(sim.checker.lease(HOME) == Some(Lease::Until(u64::MAX)), "the lease has no end");
+        sim.settle();
+        sim.expect(sim.checker.leaderships == 1, "the first leadership goes on");
+    });
+}
+
+#[test]
+fn with_takeover_on_a_cut_off_home_stops_making_its_callers_wait() {
+    for_each_seed(true, |sim| {
+        sim.net.isolate(HOME);
+        sim.expect_within(11_500, "the leadership ends", |sim| sim.checker.lease(HOME).is_none());
+    });
+}
+
+#[test]
+fn a_drain_hands_over_without_waiting_for_the_lease() {
+    for takeover in [true, false] {
+        for_each_seed(takeover, |sim| {
+            let drain = sim.command(HOME, |node| async move { node.drain().await });
+            sim.expect_within(1000, "a keeper serves", |sim| sim.checker.leaderships == 2);
+            assert_eq!(sim.outcome(drain), Ok(()));
+            sim.kill(HOME);
+            expect_write(sim, 2000, &[1, 2]);
+        });
+    }
+}
+
+#[test]
+fn a_dead_keeper_is_replaced_while_writes_go_on() {
+    for_each_seed(true, |sim| {
+        sim.kill(2);
+        sim.run(8000);
+        let replace = sim.command(HOME, |node| async move { node.replace_keeper(id(2), member(3)).await });
+        assert_eq!(sim.outcome(replace), Ok(()));
+        sim.expect(sim.checker.leaderships == 1, "the first leadership goes on");
+        // Its configuration still names the dead keeper.
+        sim.swap_disk(HOME, Image::default());
+        sim.start(HOME);
+        expect_write(sim, 10_000, &[HOME]);
+        sim.run(1000);
+        sim.kill(HOME);
+        expect_write(sim, 8000, &[1, 3]);
+    });
+}
+
+#[test]
+fn a_force_excuses_one_dead_member_and_loses_nothing() {
+    for_each_seed(true, |sim| {
+        let needless = sim.command(HOME, |node| async move { node.force(id(HOME)).await });
+        assert!(matches!(sim.outcome(needless), Err(Error::Config(_))));
+        sim.kill(2);
+        sim.restart(HOME);
+        sim.run(10_000);
+        sim.expect(sim.phase(HOME) == Some(Phase::Starting(vec![id(2)])), "the home waits");
+        let force = sim.command(HOME, |node| async move { node.force(id(HOME)).await });
+        assert_eq!(sim.outcome(force), Ok(()));
+        expect_write(sim, 3000, &[HOME]);
+    });
+}
+
+#[test]
+fn a_force_with_both_keepers_dead_marks_the_records_and_takes_new_keepers() {
+    for_each_seed(true, |sim| {
+        [1, 2].into_iter().for_each(|keeper| sim.swap_disk(keeper, Image::default()));
+        sim.run(4000);
+        sim.checker.stale_starts_allowed = 1;
+        let force = sim.command(HOME, |node| async move { node.force(id(HOME)).await });
+        assert_eq!(sim.outcome(force), Ok(()));
+        expect_write(sim, 3000, &[HOME]);
+        sim.expect(sim.checker.stale_starts == 1, "the records are marked stale");
+        [1, 2].into_iter().for_each(|keeper| sim.start(keeper));
+        sim.expect_within(8000, "the group grows", |sim| {
+            sim.status(2).is_some_and(|it| it.members.len() == 3)
+        });
+        sim.settle();
+        sim.kill(HOME);
+        expect_write(sim, 8000, &[1, 2]);
+    });
+}
+
+#[test]
+fn two_damaged_disks_stop_the_group_until_it_is_forced() {
+    for_each_seed(true, |sim| {
+        for node in [HOME, 1] {
+            sim.swap_disk(node, Image::replacing_damage());
+            sim.start(node);
+        }
+        sim.run(15_000);
+        sim.expect(
+            sim.phase(HOME) == Some(Phase::Lost) && sim.checker.leaderships == 1,
+            "the group refuses to go on",
+        );
+        sim.checker.stale_starts_allowed = 1;
+        for node in [HOME, 1] {
+            let force = sim.command(node, |node| async move { node.force(id(HOME)).await });
+            let _ = sim.outcome(force);
+        }
+        sim.settle();
+        sim.expect(sim.checker.stale_starts == 1, "the records are marked stale");
+    });
+}
+
+#[test]
+fn a_failed_disk_gives_a_clear_error_and_a_keeper_takes_over() {
+    for_each_seed(true, |sim| {
+        sim.computers[HOME].disk.doom();
+        expect_write(sim, 9000, &[1, 2]);
+        let phase = sim.phase(HOME);
+        let is_clear =
+            matches!(phase, Some(Phase::Failed(Error::Storage(why))) if why.contains("no space left"));
+        sim.expect(is_clear, "the home names the cause");
+    });
+}
+
+#[test]
+fn an_idle_group_sends_two_heartbeats_a_second_to_each_keeper() {
+    let mut sim = Sim::new(0, true);
+    sim.checker.writing = false;
+    sim.run(2000);
+    let before = sim.net.sent();
+    sim.run(10_000);
+    assert!((70..=84).contains(&(sim.net.sent() - before)), "{} packets", sim.net.sent() - before);
+}
