@@ -2,7 +2,8 @@
 //!
 //! Serde passes no context down to a field, so the table is lent to a thread-local for the duration.
 
-use std::cell::RefCell;
+use std::cell::Cell;
+use std::ptr::NonNull;
 
 use grano_core::{Cap, Payload};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
@@ -12,7 +13,8 @@ const EXTENSION_TYPE: i8 = 0;
 const OUTSIDE_A_CALL: &str = "a reference can only travel in a call; to store one, mint a ticket";
 
 thread_local! {
-    static TABLE: RefCell<Option<Vec<Cap>>> = const { RefCell::new(None) };
+    /// Only a pointer is swapped, because most values hold no reference and should not pay for a table.
+    static TABLE: Cell<Option<NonNull<Vec<Cap>>>> = const { Cell::new(None) };
 }
 
 /// The name tells rmp-serde to write a MessagePack extension.
@@ -24,29 +26,33 @@ struct Extension((i8, ByteArray<4>));
 #[inline]
 pub fn lend<R>(caps: &mut Vec<Cap>, work: impl FnOnce() -> R) -> R {
     /// Restores the outer table, even on a panic, so that no reference strays into another message.
-    struct Loan<'a> {
-        owner: &'a mut Vec<Cap>,
-        outer: Option<Vec<Cap>>,
-    }
-    impl Drop for Loan<'_> {
+    struct Loan(Option<NonNull<Vec<Cap>>>);
+    impl Drop for Loan {
         #[inline]
         fn drop(&mut self) {
-            *self.owner = TABLE.replace(self.outer.take()).unwrap_or_default();
+            TABLE.set(self.0);
         }
     }
-    let outer = TABLE.replace(Some(std::mem::take(caps)));
-    let _loan = Loan { owner: caps, outer };
+    let _loan = Loan(TABLE.replace(Some(caps.into())));
     work()
 }
 
+fn with_table<R>(work: impl FnOnce(&mut Vec<Cap>) -> R) -> Option<R> {
+    let mut table = TABLE.take()?;
+    // SAFETY: the pointer is in `TABLE` only while `lend` holds the exclusive borrow that it came from, and
+    // taking it out keeps `work` from getting a second one.
+    let result = work(unsafe { table.as_mut() });
+    TABLE.set(Some(table));
+    Some(result)
+}
+
 pub fn serialize<S: Serializer>(cap: &Cap, serializer: S) -> Result<S::Ok, S::Error> {
-    let index = TABLE.with_borrow_mut(|table| {
-        let table = table.as_mut()?;
+    let index = with_table(|table| {
         // `push_cap` adds the gates that an object's reference to itself must keep.
         let mut payload = Payload { bytes: Vec::new(), caps: std::mem::take(table) };
         let index = payload.push_cap(cap.clone());
         *table = payload.caps;
-        Some(index)
+        index
     });
     let index = index.ok_or_else(|| ser::Error::custom(OUTSIDE_A_CALL))?;
     Extension((EXTENSION_TYPE, ByteArray::new(index.to_be_bytes()))).serialize(serializer)
@@ -63,9 +69,7 @@ pub fn look_up<E: de::Error>((kind, index): (i8, ByteArray<4>)) -> Result<Cap, E
     if kind != EXTENSION_TYPE {
         return Err(E::custom(format_args!("unknown extension type {kind}")));
     }
-    TABLE.with_borrow(|table| {
-        let table = table.as_ref().ok_or_else(|| E::custom(OUTSIDE_A_CALL))?;
-        let cap = table.get(u32::from_be_bytes(*index) as usize);
-        cap.cloned().ok_or_else(|| E::custom("it names a reference that did not come with the message"))
-    })
+    with_table(|table| table.get(u32::from_be_bytes(*index) as usize).cloned())
+        .ok_or_else(|| E::custom(OUTSIDE_A_CALL))?
+        .ok_or_else(|| E::custom("it names a reference that did not come with the message"))
 }
