@@ -6,7 +6,7 @@
 //!
 //! # Locks
 //!
-//! A promise's lock comes before a link's, and a link's before an inbox's. All others are leaves. No user
+//! The order is promise, bound link, unbound link, inbox. All other locks are leaves. No user
 //! code runs under any of them: replies wait until the lock is released, and objects are dropped by a job.
 
 mod cap;

@@ -140,7 +140,7 @@ impl Core {
     ) -> Result<Arc<Link>> {
         if let Some(link) = self.open_link(&node) {
             if !link.is_bound() {
-                link.learn_hints(hints);
+                link.try_hints(hints);
             }
             return Ok(link);
         }

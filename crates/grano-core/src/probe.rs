@@ -23,6 +23,11 @@ pub fn export_id(cap: &Cap) -> Option<u64> {
     import(cap).ok().map(|import| import.export.0)
 }
 
+/// Whether two references to another node use one session.
+pub fn same_session(one: &Cap, other: &Cap) -> bool {
+    import(one).is_ok_and(|one| import(other).is_ok_and(|other| Arc::ptr_eq(&one.session, &other.session)))
+}
+
 /// A reference that claims export `id` in the session of `sibling`. Dropping it releases nothing.
 pub fn forge(sibling: &Cap, id: u64) -> Cap {
     import(sibling).map_or_else(Cap::broken, |sibling| Import::unowned(sibling.session.clone(), Id(id)))

@@ -210,10 +210,10 @@ impl Locked<'_> {
         })
     }
 
-    /// One of our own objects, passed back.
+    /// One of our own objects, passed back. Like a certificate, this may cross the break of its session.
     fn home(&mut self, pair: Pair, id: Id, barrier: Option<u32>) -> Cap {
         let found = self.state.exports.get(id).filter(|(export, _)| export.session.pair == pair);
-        let Some((export, &mut arrived)) = found.filter(|(export, _)| export.session.is_live()) else {
+        let Some((export, &mut arrived)) = found else {
             return Cap::broken(Error::refused("no such export in this session"));
         };
         match barrier.filter(|&needed| !super::gifts::has_passed(arrived, needed)) {

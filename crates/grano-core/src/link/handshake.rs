@@ -85,7 +85,9 @@ impl Link {
     /// Takes the reply to our hello. After an error, drop the connection.
     pub fn confirm(self: &Arc<Self>, reply: &[u8]) -> Result<Cursor> {
         let hello = parse(reply).inspect_err(|error| self.abandon(error.message()))?;
-        if hello.knows != self.nonce || hello.nonce == 0 {
+        if hello.nonce == 0 && !self.is_bound() {
+            return Err(Error::not_delivered("the other node takes no link just now"));
+        } else if hello.knows != self.nonce || hello.nonce == 0 {
             // No proof that the old process is gone, so the fence still applies.
             mark("a redial found the link forgotten");
             let why = "the other node has restarted, or given this link up";
@@ -99,10 +101,14 @@ impl Link {
         self.with(|link| {
             let now = self.core.now();
             let Hello { nonce, lease, cert_ttl, .. } = *hello;
+            link.check_lease(now);
+            if !self.is_bound() {
+                // The first echo gets a whole lease, however long the dialling took.
+                self.renew(now, true);
+            }
             if self.terms.get_or_init(|| Terms { nonce, lease, cert_ttl }).nonce != nonce {
                 link.sever("the other node started afresh");
             }
-            link.check_lease(now);
             if let Some(reason) = link.state.phase.reason() {
                 return Err(Error::not_delivered(reason));
             }

@@ -59,7 +59,7 @@ impl Link {
                     if echo > link.state.lease.last_stamp && Rule::ChainedBatches.holds() {
                         return Err(Malformed("an echo of a stamp that was never sent"));
                     }
-                    self.renew(echo);
+                    self.renew(echo, expected == 0);
                     link.hear(stamp, now);
                     link.on_frames(frames, &mut certificates, now)?;
                     link.accept(

@@ -82,10 +82,22 @@ impl Link {
         self.deliver_until.fetch_update(SeqCst, SeqCst, |until| (now.0 >= until).then_some(0)).is_ok()
     }
 
-    pub(super) fn renew(&self, echo: Time) {
+    /// Until the `first` echo the lease is only a deadline for that echo, so it is replaced and not extended.
+    pub(super) fn renew(&self, echo: Time, first: bool) {
         let renewed = (echo + self.core.config.lease).0;
-        let _ = self
-            .deliver_until
-            .fetch_update(SeqCst, SeqCst, |until| (until != 0).then_some(until.max(renewed)));
+        let renew = |until: u64| (until != 0).then_some(if first { renewed } else { until.max(renewed) });
+        let _ = self.deliver_until.fetch_update(SeqCst, SeqCst, renew);
+    }
+
+    /// Gives a new address its own time to answer, so that a stranger's bad hint cannot use up the
+    /// deadline of an honest one.
+    pub(crate) fn try_hints<'a>(&self, hints: impl Iterator<Item = &'a str>) {
+        if self.learn_hints(hints) {
+            // Under the lock, so that no batch arrives in between.
+            let state = self.state.lock();
+            if !self.is_bound() {
+                self.renew(self.core.now().min(state.lease.last_heard + 2 * self.core.config.lease), false);
+            }
+        }
     }
 }

@@ -53,6 +53,7 @@ impl Link {
             link.sever("the node shut down");
             link.report();
             link.free_exports();
+            link.forget();
         });
     }
 
@@ -147,12 +148,14 @@ impl Locked<'_> {
     }
 
     pub(super) fn free_exports(&mut self) {
-        let core = &self.link.core;
-        Scheduler::in_slices(core, std::mem::take(&mut self.state.exports).into_values(), drop);
+        Scheduler::in_slices(&self.link.core, std::mem::take(&mut self.state.exports).into_values(), drop);
+    }
+
+    pub(super) fn forget(&mut self) {
         // Broken references keep the link itself, perhaps for a long time.
         (self.state.redemptions, self.state.names) = Default::default();
         self.state.stream.discard_sealed();
-        core.forget_link(self.link);
+        self.link.core.forget_link(self.link);
     }
 
     fn end(&mut self, session: &Session) {

@@ -52,11 +52,14 @@ impl Locked<'_> {
         self.check_lease(now);
         self.expire_redemptions(now);
         if let Phase::Closed { fence, linger_until, .. } = self.state.phase {
+            if now >= linger_until {
+                self.free_exports();
+            }
             if now >= fence {
                 self.report();
-                if now >= linger_until {
-                    self.free_exports();
-                }
+            }
+            if now >= fence.max(linger_until) {
+                self.forget();
             }
             return;
         }

@@ -1,0 +1,96 @@
+//! One simulated machine: a real core, with a clock that drifts.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use grano_core::{Config, Contact, Core, Env, Peer, SecretKey, Time};
+use parking_lot::Mutex;
+
+/// True time, which no node can read.
+#[derive(Clone, Default)]
+pub struct TrueClock(Arc<AtomicU64>);
+
+impl TrueClock {
+    pub fn now(&self) -> Duration {
+        Duration::from_nanos(self.0.load(Relaxed))
+    }
+
+    pub fn set(&self, now: Duration) {
+        self.0.store(now.as_nanos() as u64, Relaxed);
+    }
+}
+
+pub struct SimEnv {
+    clock: TrueClock,
+    offset: u64,
+    rate: f64,
+    /// Real clocks never give two events the same reading.
+    readings: AtomicU64,
+    rng: Mutex<fastrand::Rng>,
+    pub woken: AtomicBool,
+}
+
+impl Env for SimEnv {
+    fn now(&self) -> Time {
+        let elapsed = self.clock.0.load(Relaxed) as f64 * self.rate;
+        Time(self.offset + elapsed as u64 + self.readings.fetch_add(1, Relaxed))
+    }
+
+    fn random(&self) -> u64 {
+        self.rng.lock().u64(..)
+    }
+
+    fn wake(&self) {
+        self.woken.store(true, Relaxed);
+    }
+}
+
+/// Keys depend only on position, as a restarted node keeps its own.
+pub fn key(node: usize, peer: Option<usize>) -> SecretKey {
+    let mut seed = [1; 32];
+    (seed[0], seed[1]) = (node as u8, peer.map_or(0, |peer| peer as u8 + 1));
+    SecretKey::from_seed(seed)
+}
+
+/// One life of a node's process.
+pub struct Machine {
+    pub core: Arc<Core>,
+    pub env: Arc<SimEnv>,
+    pub contact: Contact,
+    pub peers: Vec<Option<Arc<Peer>>>,
+    pub alive: bool,
+    pub paused_until: Duration,
+    pub next_tick: Duration,
+}
+
+impl Machine {
+    pub fn start(node: usize, config: Config, clock: &TrueClock, rng: &mut fastrand::Rng) -> Machine {
+        let env = Arc::new(SimEnv {
+            clock: clock.clone(),
+            offset: rng.u64(1..1 << 45),
+            // Any two clocks stay within the 1% that the protocol allows.
+            rate: 0.996 + rng.f64() * 0.008,
+            readings: 0.into(),
+            rng: Mutex::new(rng.fork()),
+            woken: false.into(),
+        });
+        let core = Core::new(config, key(node, None), vec![format!("machine:{node}")], env.clone());
+        let next_tick = clock.now() + grano_core::TICK.mul_f64(rng.f64());
+        let contact = core.contact();
+        Machine {
+            core,
+            env,
+            contact,
+            peers: Vec::new(),
+            alive: true,
+            paused_until: Duration::ZERO,
+            next_tick,
+        }
+    }
+
+    pub fn is_running(&self, now: Duration) -> bool {
+        self.alive && now >= self.paused_until
+    }
+}
