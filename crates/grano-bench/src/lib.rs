@@ -1,4 +1,76 @@
 //! Workloads, fault injection, the checker and microbenchmarks for grano.
+//!
+//! The `grano` binary mounts [`Command`] as `grano bench`. Node processes are that same executable,
+//! run again with a hidden subcommand.
 
+mod check;
+mod clock;
 pub mod conditions;
+mod files;
+mod harness;
+mod load;
+mod local;
+mod machines;
 pub mod micro;
+mod monitor;
+mod node;
+mod plan;
+mod report;
+mod summary;
+mod workload;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+/// The subcommands of `grano bench`.
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Run a workload on a local cluster, check the five promises, and report
+    Run(local::Args),
+    /// Run one node of a workload that is spread over many machines
+    Machine(machines::Args),
+    /// Merge the summaries that the machines left into one report
+    Merge(machines::MergeArgs),
+    /// Time one small case, with each party on its own core
+    Micro(micro::Args),
+    #[command(hide = true)]
+    Node(node::Args),
+}
+
+/// Runs the command, and prints any error. Call it outside any async runtime.
+pub fn run(command: Command) -> ExitCode {
+    let outcome = match command {
+        Command::Run(args) => local::run(args),
+        Command::Machine(args) => machines::run(args).map(|()| ExitCode::SUCCESS),
+        Command::Merge(args) => machines::merge(args),
+        Command::Micro(args) => micro::run(args).map(|()| ExitCode::SUCCESS),
+        Command::Node(args) => node::run(args).map(|()| ExitCode::SUCCESS),
+    };
+    outcome.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+#[derive(Debug, clap::Args)]
+struct WorkloadArgs {
+    /// The workload, a TOML file
+    file: PathBuf,
+    /// Replace one of its keys, as in --set nodes=100
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    overrides: Vec<String>,
+}
+
+impl WorkloadArgs {
+    fn read(&self) -> anyhow::Result<workload::Workload> {
+        workload::Workload::read(&self.file, &self.overrides)
+    }
+}
+
+/// Hundreds of nodes need more descriptors than the usual soft limit of 1,024.
+fn raise_file_limit() -> std::io::Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+}

@@ -1,0 +1,199 @@
+//! Judging one node's frees and deliveries against what every node claims, after the drain.
+
+use std::collections::HashSet;
+use std::io;
+use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::claims::read_claims;
+use super::{Claim, ClaimKind, Count, Deliveries, ObjectId, Promise, Records, inbox_path};
+use crate::clock::{MILLISECOND, NEVER, Nanos, SECOND, from_seconds, to_seconds};
+use crate::plan::Plan;
+use crate::workload::{Fault, FaultKind};
+
+const RECLAIM_LIMIT: Nanos = 60 * SECOND;
+/// A pause or a cut has broken its sessions this long after it began, if it ever does.
+const BREAK_LIMIT_S: f64 = 12.0;
+/// A turn cleared just before SIGSTOP starts within this long of SIGCONT.
+const WAKING: Nanos = SECOND;
+const UNSET: i32 = i32::MIN;
+
+/// What is known of one object. Times are in milliseconds.
+#[derive(Clone)]
+struct Biography {
+    /// The object had to live until then.
+    needed_until: i32,
+    /// When the clock for reclaiming starts, if every holder is accounted for.
+    unneeded_from: i32,
+    freed_at: i32,
+    /// Holders given the object, less those who let go. `None` for a permanent object.
+    holders: Option<i16>,
+}
+
+struct Audit<'a> {
+    plan: &'a Plan,
+    records: &'a Records,
+    /// By how much two nodes' clocks may differ.
+    tolerance: Nanos,
+    /// The objects of each of the node's lives.
+    objects: Vec<Vec<Biography>>,
+    /// Messages delivered after their senders saw a break: sender, number and time of delivery.
+    late: HashSet<(usize, u32, Nanos)>,
+}
+
+/// Adds to `records` the violations, leaks and reclaim times that follow from the routed claims.
+/// `end` is when the run stopped.
+pub fn audit(plan: &Plan, records: &Records, folder: &Path, end: Nanos, tolerance: Nanos) -> io::Result<()> {
+    let blank = Biography { needed_until: UNSET, unneeded_from: UNSET, freed_at: UNSET, holders: Some(1) };
+    let objects = records.lives.iter().map(|life| vec![blank.clone(); life.created.load(Relaxed) as usize]);
+    let mut audit = Audit { plan, records, tolerance, objects: objects.collect(), late: HashSet::new() };
+    for sender in 0..plan.workload.nodes {
+        let path = inbox_path(folder, records.node, sender);
+        if path.try_exists()? {
+            read_claims(&path, |claim| {
+                audit.hear(sender, claim);
+                Ok(())
+            })?;
+        }
+    }
+    audit.judge_late_deliveries();
+    audit.judge_objects(end);
+    Ok(())
+}
+
+impl Audit<'_> {
+    fn hear(&mut self, sender: usize, claim: Claim) {
+        if matches!(claim.kind, ClaimKind::NeverDelivered | ClaimKind::BrokenAt) {
+            return self.hear_of_message(sender, claim);
+        }
+        let per_life = self.plan.numbers_per_life(self.records.node);
+        let life = self.objects.get_mut((claim.subject / per_life) as usize);
+        // An object is unknown only if its records were lost with an earlier machine.
+        let Some(object) = life.and_then(|life| life.get_mut((claim.subject % per_life) as usize)) else {
+            return;
+        };
+        let at = (claim.at() / MILLISECOND) as i32;
+        let (holders, needed) = match claim.kind {
+            ClaimKind::Permanent => return object.holders = None,
+            ClaimKind::Freed => return object.freed_at = at,
+            ClaimKind::Shared => (1, false),
+            ClaimKind::Released => (-1, true),
+            ClaimKind::Abandoned => (-1, false),
+            ClaimKind::Pinned => (0, true),
+            ClaimKind::Used | ClaimKind::NeverDelivered | ClaimKind::BrokenAt => (0, false),
+        };
+        object.holders = object.holders.map(|count| count.wrapping_add(holders));
+        object.unneeded_from = object.unneeded_from.max(at);
+        if needed {
+            object.needed_until = object.needed_until.max(at);
+        }
+    }
+
+    fn hear_of_message(&mut self, sender: usize, claim: Claim) {
+        let number = claim.subject;
+        let Some(at) = Deliveries::new(self.plan, self.records).delivered_at(sender, number) else { return };
+        if claim.kind == ClaimKind::NeverDelivered {
+            self.records.violation(Promise::P2, || {
+                let at = to_seconds(at);
+                format!("message {number} from node {sender} failed as undelivered, but was delivered at {at:.3} s")
+            });
+        } else if at > claim.at() + MILLISECOND + self.tolerance {
+            self.late.insert((sender, number, at));
+        }
+    }
+
+    fn own_faults(&self) -> impl Iterator<Item = &Fault> {
+        self.plan.workload.faults.iter().filter(|fault| fault.nodes.contains(&self.records.node))
+    }
+
+    /// A message is delivered when it is cleared to start. SIGSTOP can fall between that and the
+    /// method's first instruction, for one turn on each worker thread and no more.
+    fn judge_late_deliveries(&self) {
+        let threads = self.records.board.worker_threads.load(Relaxed);
+        let pauses = self.own_faults().filter(|fault| fault.kind == FaultKind::Pause);
+        let mut excuses: Vec<_> = pauses.map(|pause| (from_seconds(pause.end_s()), threads)).collect();
+        for &(sender, number, at) in &self.late {
+            let fits = |(woken, left): &&mut (Nanos, u64)| {
+                *left > 0 && (at - woken).abs() <= WAKING + self.plan.fault_slack
+            };
+            match excuses.iter_mut().find(fits) {
+                Some((_, left)) => *left -= 1,
+                None => self.records.violation(Promise::P2, || {
+                    let at = to_seconds(at);
+                    format!("message {number} from node {sender} was delivered at {at:.3} s, after its sender saw a break")
+                }),
+            }
+        }
+    }
+
+    fn judge_objects(&self, end: Nanos) {
+        let node = self.records.node;
+        let mut stops: Vec<_> = self
+            .own_faults()
+            .filter(|fault| fault.kind.kills() || (!fault.kind.cuts() && from_seconds(fault.end_s()) > end))
+            .map(|fault| from_seconds(fault.at_s) - self.plan.fault_slack)
+            .collect();
+        stops.sort_unstable();
+        for (life, objects) in self.objects.iter().enumerate() {
+            let first_serial = life as u32 * self.plan.numbers_per_life(node);
+            for (serial, object) in (first_serial..).zip(objects) {
+                let id = ObjectId { node: node as u32, serial };
+                self.judge_object(id, object, stops.get(life).copied(), end);
+            }
+        }
+    }
+
+    /// `stopped` is when the process that made the object was killed or frozen for good.
+    fn judge_object(&self, id: ObjectId, object: &Biography, stopped: Option<Nanos>, end: Nanos) {
+        let Some(holders) = object.holders else { return };
+        let nanos = |millis: i32| Nanos::from(millis) * MILLISECOND;
+        let freed = object.freed_at != UNSET;
+        let lived_until = if freed { nanos(object.freed_at) } else { stopped.unwrap_or(end) };
+        if freed {
+            self.records.count(Count::Frees);
+            if lived_until + self.tolerance < nanos(object.needed_until) {
+                self.records.violation(Promise::P4, || {
+                    let (at, until) = (to_seconds(lived_until), to_seconds(nanos(object.needed_until)));
+                    format!("object {id} was freed at {at:.3} s, though it was held until {until:.3} s")
+                });
+            }
+        } else if stopped.is_none() {
+            self.records.count(Count::Leaked);
+        } else if holders != 0 {
+            return;
+        }
+        let mut from = nanos(object.unneeded_from).max(self.last_stall_before(lived_until)).max(0);
+        if holders != 0 {
+            from = from.max(self.last_forced_release_before(lived_until));
+        }
+        let wait = lived_until - from;
+        if freed {
+            self.records.board.slowest_reclaim_ms.fetch_max((wait / MILLISECOND).max(0) as u64, Relaxed);
+        }
+        if wait > RECLAIM_LIMIT + self.tolerance {
+            self.records.violation(Promise::P4, || {
+                let (wait, from) = (to_seconds(wait), to_seconds(from));
+                format!("object {id} outlived its last holder, who let go at {from:.3} s, by {wait:.1} s")
+            });
+        }
+    }
+
+    /// A holder that never said it let go was lost in some fault: the latest, for all we know.
+    fn last_forced_release_before(&self, time: Nanos) -> Nanos {
+        let release = |fault: &Fault| match fault.kind.kills() {
+            true => fault.at_s,
+            false => fault.at_s + BREAK_LIMIT_S,
+        };
+        let begun = self.plan.workload.faults.iter().filter(|fault| from_seconds(fault.at_s) <= time);
+        begun.map(|fault| from_seconds(release(fault)) + self.plan.fault_slack).max().unwrap_or(-NEVER)
+    }
+
+    /// A paused host frees nothing, and the messages queued for a slow one hold their targets.
+    fn last_stall_before(&self, time: Nanos) -> Nanos {
+        let workload = &self.plan.workload;
+        let pauses = self.own_faults().filter(|fault| fault.kind == FaultKind::Pause);
+        let slow = workload.slow_peers.iter().filter(|slow| workload.node_of(slow.peer) == self.records.node);
+        let ends = pauses.map(Fault::end_s).chain(slow.map(|slow| slow.at_s + slow.for_s));
+        ends.map(from_seconds).filter(|&end| end <= time).max().unwrap_or(-NEVER)
+    }
+}

@@ -1,0 +1,137 @@
+//! Timing an operation, and deciding whether it was a bystander's.
+
+use std::fmt::Display;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytemuck::{Pod, Zeroable};
+
+use super::{Count, FaultCount, Kind, Latency, Records, Sample};
+use crate::clock::{Nanos, SECOND, to_seconds};
+use crate::plan::Plan;
+use crate::workload::WARM_UP_S;
+
+/// An operation that begins this long before any of its peers is affected is a bystander's,
+/// whenever it ends. One that begins later is a bystander's only if it ends before they are.
+const HEAD_START: Nanos = 3 * SECOND;
+/// An operation that takes longer does not show that its peers have recovered.
+const PROMPT: Nanos = 2 * SECOND;
+
+/// An operation under way. It can travel in a message and end on another node.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C)]
+pub struct Operation {
+    pub scheduled: Nanos,
+    /// The peers involved, with repeats if there are fewer than three.
+    pub peers: [u32; 3],
+    /// Whether it uses a reference older than the end of a fault on its holder or host.
+    stale: u16,
+    /// Whether it was counted as begun, so that it is an error if it never ends.
+    awaited: u16,
+}
+
+pub enum Outcome<'a> {
+    Done,
+    Failed(&'a dyn Display),
+    /// It failed because a reference that it used was broken.
+    Broken(&'a dyn Display),
+    /// It is over, and counts neither way.
+    Excused,
+}
+
+impl Operation {
+    pub fn begin(
+        plan: &Plan,
+        records: &Records,
+        kind: Kind,
+        scheduled: Nanos,
+        peers: [u32; 3],
+        stale: bool,
+    ) -> Self {
+        let schedule = &plan.schedule;
+        let awaited =
+            !stale && (schedule.is_calm() || !schedule.affects(&peers, scheduled, scheduled + HEAD_START));
+        if awaited {
+            records.seconds[plan.second_of(scheduled)].begun[kind as usize].fetch_add(1, Relaxed);
+        }
+        Self { scheduled, peers, stale: stale.into(), awaited: awaited.into() }
+    }
+
+    pub fn is_stale(&self) -> bool {
+        self.stale != 0
+    }
+
+    pub fn is_bystander(&self, plan: &Plan, now: Nanos) -> bool {
+        self.awaited != 0 || !(self.is_stale() || plan.schedule.affects(&self.peers, self.scheduled, now))
+    }
+
+    pub fn end(&self, plan: &Plan, records: &Records, kind: Kind, outcome: &Outcome, now: Nanos) {
+        let second = plan.second_of(self.scheduled);
+        if self.awaited != 0 {
+            records.seconds[second].ended[kind as usize].fetch_add(1, Relaxed);
+        }
+        let error = match outcome {
+            Outcome::Excused => return,
+            Outcome::Done => None,
+            Outcome::Failed(error) | Outcome::Broken(error) => Some(error),
+        };
+        let bystander = self.is_bystander(plan, now);
+        if let Some(error) = error {
+            records.sample(second, Sample::Errors).fetch_add(1, Relaxed);
+            if bystander {
+                records.count(Count::BystanderErrors);
+                records.board.error_notes.add(|| {
+                    let (from, to) = (to_seconds(self.scheduled), to_seconds(now));
+                    format!("{kind:?} among peers {:?}, from {from:.3} s to {to:.3} s: {error}", self.peers)
+                });
+            } else if let Some(fault) = plan.schedule.blame(&self.peers, now) {
+                records.blame(fault, FaultCount::Errors);
+            }
+        }
+        if bystander
+            && second >= WARM_UP_S
+            && let Some(latency) = kind.latency()
+        {
+            records.board.latencies[latency as usize].record(error.is_none().then_some(now - self.scheduled));
+        }
+        let already_broken = self.is_stale() && matches!(outcome, Outcome::Broken(_));
+        if !plan.schedule.is_calm() && !already_broken {
+            self.note_recovery(plan, records, error.is_none() && now - self.scheduled <= PROMPT, now);
+        }
+    }
+
+    fn note_recovery(&self, plan: &Plan, records: &Records, succeeded: bool, now: Nanos) {
+        let mut affecting = plan.schedule.faults_affecting(&self.peers, self.scheduled, now);
+        let first = affecting.next();
+        // A recovery may take longer than its peers count as affected.
+        if let Some(fault) = first.or_else(|| plan.schedule.blame(&self.peers, now))
+            && affecting.all(|other| other == fault)
+        {
+            records.recovery[fault][plan.second_of(self.scheduled)][usize::from(!succeeded)]
+                .fetch_add(1, Relaxed);
+        }
+    }
+}
+
+impl Kind {
+    pub const ALL: [Self; Self::COUNT] = [
+        Self::Share,
+        Self::NearShare,
+        Self::Call,
+        Self::OneWay,
+        Self::Mint,
+        Self::Open,
+        Self::Revoke,
+        Self::Upkeep,
+    ];
+
+    pub fn latency(self) -> Option<Latency> {
+        match self {
+            Self::Share => Some(Latency::Share),
+            Self::Call => Some(Latency::Call),
+            Self::Mint => Some(Latency::Mint),
+            Self::Open => Some(Latency::Open),
+            Self::Revoke => Some(Latency::Revoke),
+            Self::NearShare | Self::OneWay | Self::Upkeep => None,
+        }
+    }
+}

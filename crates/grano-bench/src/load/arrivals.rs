@@ -1,0 +1,246 @@
+//! The open-loop generator. The Poisson processes of a node's peers are merged into one for each
+//! kind of arrival, which gives the same arrivals for far less work.
+
+use fastrand::Rng;
+
+use super::tenant::Tenant;
+use super::{Run, exponential};
+use crate::check::Count;
+use crate::clock::{MILLISECOND, NEVER, Nanos, SECOND, from_seconds};
+use crate::workload::{Burst, Weighted, Workload};
+
+/// Arrivals other than shares may wait this long to be issued together. They are still timed from
+/// their scheduled instants.
+const GATHERING: Nanos = MILLISECOND / 2;
+const LONGEST_SLEEP: Nanos = 20 * MILLISECOND;
+/// The generator lets the node's other work run after this many arrivals.
+const BATCH: usize = 64;
+/// Arrivals still unissued this long after the load's end are missed.
+const GRACE: Nanos = SECOND / 4;
+/// A node with more arrivals a second than this runs several generators.
+const LANE_RATE: f64 = 60_000.0;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Source {
+    Share,
+    Train,
+    Reexport,
+    Mint,
+    Enliven,
+    Revoke,
+    Probe,
+}
+
+impl Source {
+    const ALL: [Self; 7] =
+        [Self::Share, Self::Train, Self::Reexport, Self::Mint, Self::Enliven, Self::Revoke, Self::Probe];
+
+    /// Arrivals a second, on a node whose peers have that weight.
+    fn rate(self, workload: &Workload, weight: f64) -> f64 {
+        let mix = &workload.msg_mix;
+        let mean_train = mix.iter().map(|row| row.weight * f64::from(row.train)).sum::<f64>()
+            / mix.iter().map(|row| row.weight).sum::<f64>();
+        match self {
+            Self::Share => workload.share_rate * weight,
+            Self::Train => workload.msg_rate / mean_train * weight,
+            Self::Reexport => workload.reexport_rate * weight,
+            Self::Mint => workload.persistent.mint * weight,
+            Self::Enliven => workload.persistent.enliven * weight,
+            Self::Revoke => workload.persistent.revoke * weight,
+            Self::Probe => workload.probe_rate / workload.nodes as f64,
+        }
+    }
+
+    fn factor(self, burst: &Burst) -> f64 {
+        match self {
+            Self::Share => burst.share_factor,
+            Self::Train => burst.msg_factor,
+            _ => 1.0,
+        }
+    }
+}
+
+/// A Poisson process whose rate changes in steps.
+struct Process {
+    /// When each step ends, in seconds, and its rate. The current one is last.
+    steps: Vec<(f64, f64)>,
+    time_s: f64,
+    random: Rng,
+}
+
+impl Process {
+    fn new(workload: &Workload, source: Source, rate: f64, random: Rng) -> Self {
+        let end = f64::from(workload.duration_s);
+        let mut bursts = workload.bursts.clone();
+        bursts.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+        let before_and_during =
+            |b: &Burst| [(b.at_s.min(end), rate), ((b.at_s + b.for_s).min(end), rate * source.factor(b))];
+        let steps = bursts.iter().flat_map(before_and_during).chain([(end, rate)]).rev().collect();
+        Self { steps, time_s: 0.0, random }
+    }
+
+    fn next(&mut self) -> Nanos {
+        while let Some(&(end, rate)) = self.steps.last() {
+            let at = self.time_s + exponential(&mut self.random) / rate;
+            if at < end {
+                self.time_s = at;
+                return from_seconds(at);
+            }
+            // The process has no memory, so it can start afresh in the next step.
+            self.time_s = end;
+            self.steps.pop();
+        }
+        NEVER
+    }
+}
+
+struct Stream {
+    source: Source,
+    process: Process,
+    due: Nanos,
+}
+
+struct Lane {
+    run: &'static Run,
+    tenants: Vec<&'static Tenant>,
+    by_weight: Weighted,
+    rows: Weighted,
+    hot_objects: Weighted,
+    hosts: Weighted,
+    streams: Vec<Stream>,
+    /// Arrivals before this fell to an earlier life of the node, or to none.
+    running_since: Nanos,
+}
+
+impl Run {
+    /// Issues this node's arrivals until the load ends.
+    pub async fn generate(&'static self) {
+        let (workload, graph) = (&self.plan.workload, &self.plan.graph);
+        let weight = graph.weight_of_node(workload, self.index);
+        let total: f64 = Source::ALL.iter().map(|source| source.rate(workload, weight)).sum();
+        let lanes = (total / LANE_RATE).ceil().clamp(1.0, 64.0) as u64;
+        let lane = |number| {
+            let stream = |source: Source| {
+                let random = workload.random(&format!("{source:?} {number}"), self.index as u64);
+                let mut process =
+                    Process::new(workload, source, source.rate(workload, weight) / lanes as f64, random);
+                Stream { source, due: process.next(), process }
+            };
+            let lane = Lane {
+                run: self,
+                tenants: self.residents().collect(),
+                by_weight: Weighted::new(self.residents().map(|tenant| graph.weights[tenant.index as usize])),
+                rows: Weighted::new(workload.msg_mix.iter().map(|row| row.weight)),
+                hot_objects: Weighted::new(
+                    (1..=workload.hot_objects.count).map(|rank| 1.0 / f64::from(rank)),
+                ),
+                hosts: Weighted::new(graph.weights.iter().copied()),
+                streams: Source::ALL.map(stream).into(),
+                running_since: if self.life == 0 { 0 } else { self.now() },
+            };
+            self.spawn(lane.run())
+        };
+        self.schedule_cascades();
+        for lane in (0..lanes).map(lane).collect::<Vec<_>>() {
+            self.must("generating the load", lane.await);
+        }
+    }
+}
+
+impl Lane {
+    async fn run(mut self) {
+        let (run, end) = (self.run, self.run.plan.load_end());
+        loop {
+            let now = run.now();
+            let caught_up = self.issue_due(now, now > end + GRACE) & run.do_chores(now, BATCH);
+            if !caught_up {
+                futures_lite::future::yield_now().await;
+            } else if now >= end {
+                return;
+            } else {
+                let latest =
+                    |stream: &Stream| stream.due + if stream.source == Source::Share { 0 } else { GATHERING };
+                run.sleep_until(
+                    self.streams.iter().map(latest).fold(end.min(now + LONGEST_SLEEP), Nanos::min),
+                )
+                .await;
+            }
+        }
+    }
+
+    /// Issues up to a batch of each stream's due arrivals, and says whether that was all of them.
+    fn issue_due(&mut self, now: Nanos, too_late: bool) -> bool {
+        let (mut scheduled, mut issued, mut down) = (0, 0, 0);
+        for index in 0..self.streams.len() {
+            for _ in 0..BATCH {
+                let due = self.streams[index].due;
+                if due > now {
+                    break;
+                }
+                let stream = &mut self.streams[index];
+                // Each arrival gets a generator of its own, so that skipping one changes no other.
+                let (source, mut random) = (stream.source, stream.process.random.fork());
+                stream.due = stream.process.next();
+                let schedule = &self.run.plan.schedule;
+                if due < self.running_since || schedule.is_stopped(self.run.index, due) {
+                    down += u64::from(schedule.life(self.run.index, due) == self.run.life);
+                    continue;
+                }
+                scheduled += 1;
+                if too_late {
+                    continue;
+                }
+                match self.issue(source, due, &mut random) {
+                    true => issued += 1,
+                    false => self.run.records.count(Count::NothingEligible),
+                }
+            }
+        }
+        for (count, amount) in
+            [(Count::Scheduled, scheduled), (Count::Issued, issued), (Count::SkippedWhileDown, down)]
+        {
+            self.run.records.add(count, amount);
+        }
+        self.streams.iter().all(|stream| stream.due > now)
+    }
+
+    fn issue(&self, source: Source, due: Nanos, random: &mut Rng) -> bool {
+        let (run, workload) = (self.run, &self.run.plan.workload);
+        let tenant = |random: &mut Rng| self.tenants[self.by_weight.draw(random)];
+        let hot = |random: &mut Rng| {
+            let is_hot = workload.hot_objects.count > 0 && random.f64() < workload.hot_objects.prob;
+            is_hot.then(|| self.hot_objects.draw(random))
+        };
+        match source {
+            Source::Share => run.root_share(tenant(random), hot(random), due),
+            Source::Train => {
+                run.send_train(tenant(random), &workload.msg_mix[self.rows.draw(random)], hot(random), due)
+            }
+            Source::Reexport => run.reexport(tenant(random), due),
+            Source::Mint => run.mint(tenant(random), due),
+            Source::Enliven => run.enliven(tenant(random), due),
+            Source::Revoke => run.revoke(tenant(random), due),
+            Source::Probe => run.probe(&self.hosts, random),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn arrivals_follow_the_rate_and_the_bursts() {
+        let text =
+            "peers = 2\nobjects = 2\nmsg_rate = 0\nshare_rate = 0\nduration_s = 3\nbursts = [[1, 1, 1, 4]]";
+        let workload = Workload::parse(text, &[]).unwrap();
+        let mut process = Process::new(&workload, Source::Share, 10_000.0, workload.random("test", 0));
+        let mut counts = [0.0; 3];
+        for at in std::iter::repeat_with(|| process.next()).take_while(|&at| at < NEVER) {
+            counts[(at / SECOND) as usize] += 1.0f64;
+        }
+        for (count, expected) in counts.into_iter().zip([10_000.0, 40_000.0, 10_000.0]) {
+            assert!((count / expected - 1.0).abs() < 0.04, "{counts:?}");
+        }
+    }
+}

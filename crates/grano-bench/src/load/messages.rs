@@ -1,0 +1,159 @@
+//! Calls on held references: background trains and re-exports.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use grano::{Error, ErrorKind, Ref, Result};
+use serde_json::json;
+
+use super::objects::{Notice, Receipt, Request, SMALL};
+use super::padded::Padded;
+use super::tenant::{Held, Label, Tenant};
+use super::{Run, Work};
+use crate::check::{Claim, ClaimKind, Count, Kind, Promise, Stamp};
+use crate::clock::Nanos;
+use crate::workload::MessageRow;
+
+impl Run {
+    /// Numbers the next message on a handle. It must be sent before any other on that handle.
+    pub(super) fn stamp(&self, holder: u32, held: &mut Held) -> Stamp {
+        let label = &mut held.label;
+        let mut stamp = Stamp::new(self.index, label.object());
+        stamp.number = self.numbers[stamp.target.node as usize].fetch_add(1, Relaxed) + 1;
+        stamp.previous = std::mem::replace(&mut label.previous, stamp.number);
+        // Broken stays broken.
+        if label.is_condemned() && Ref::failure(&held.reference).is_some() {
+            stamp = stamp.forbidden(Promise::P2);
+        }
+        self.note(|| {
+            json!({"event": "send", "peer": holder, "target": stamp.target.to_string(),
+                "number": stamp.number, "previous": stamp.previous})
+        });
+        stamp
+    }
+
+    /// Tells the checker what the sender was told of a message's fate.
+    pub(super) fn note_fate(&self, stamp: &Stamp, error: Option<&Error>) {
+        self.note(|| {
+            json!({"event": "result", "target": stamp.target.to_string(), "number": stamp.number,
+                "error": error.map(|error| format!("{:?}", error.kind()))})
+        });
+        let kind = match error.map(Error::kind) {
+            None | Some(ErrorKind::Failed | ErrorKind::Invalid) => return,
+            Some(ErrorKind::OutcomeUnknown) => ClaimKind::BrokenAt,
+            Some(_) => ClaimKind::NeverDelivered,
+        };
+        if stamp.number != 0 {
+            self.claim(Claim::on_message(kind, stamp.target.node, stamp.number, self.now()));
+        }
+    }
+
+    /// Checks that a reply is the one to this request.
+    pub(super) fn check_reply(&self, request: &Request, reply: Result<Padded<Receipt>>) -> Result<()> {
+        let stamp = &request.stamp;
+        self.note_fate(stamp, reply.as_ref().err());
+        let Padded { header, size } = reply?;
+        let expected = Receipt { object: stamp.target, number: stamp.number };
+        if header != expected || size != request.reply_bytes.max(size_of::<Receipt>() as u32) {
+            self.records.violation(Promise::P1, || {
+                let (ours, theirs) = (stamp.number, header.number);
+                format!(
+                    "message {ours} to {} got the reply of {} to message {theirs}",
+                    stamp.target, header.object
+                )
+            });
+        }
+        Ok(())
+    }
+
+    /// Makes a small call now. The future is its checked result.
+    pub(super) fn small_call(
+        &'static self,
+        holder: u32,
+        held: &mut Held,
+    ) -> impl Future<Output = Result<()>> + use<> {
+        let request = Request::small(self.stamp(holder, held));
+        let reply = held.reference.call(request);
+        async move { self.check_reply(&request.header, reply.await) }
+    }
+
+    /// Sends a train on the reference in `hot`, or else on the ordinary pick. False if there is none.
+    pub(super) fn send_train(
+        &'static self,
+        tenant: &'static Tenant,
+        row: &MessageRow,
+        hot: Option<usize>,
+        scheduled: Nanos,
+    ) -> bool {
+        let mut holdings = tenant.holdings.lock();
+        let place = hot.filter(|&place| holdings.get(place).is_some()).or_else(|| holdings.pick_target());
+        let Some((place, held)) = place.and_then(|place| Some((place, holdings.get(place)?))) else {
+            return false;
+        };
+        let peers = [tenant.index, held.label.host, held.label.host];
+        let stale = self.is_stale(tenant.index, &held.label, scheduled);
+        for _ in 0..row.train {
+            let stamp = self.stamp(tenant.index, held);
+            let Ok(reply_bytes) = u32::try_from(row.reply_bytes) else {
+                let operation = self.begin(Kind::OneWay, scheduled, peers, stale);
+                let notice =
+                    Padded { header: Notice { operation, stamp, unused: 0 }, size: row.request_bytes };
+                if let Err(error) = held.reference.oneway().tell(notice) {
+                    self.note_fate(&stamp, Some(&error));
+                    self.end(&operation, Kind::OneWay, Some(&error), self.now());
+                    self.condemn_if_broken(tenant, place, held);
+                }
+                continue;
+            };
+            let operation = self.begin(Kind::Call, scheduled, peers, stale);
+            let request = Request { stamp, reply_bytes };
+            let reply = held.reference.call(Padded { header: request, size: row.request_bytes });
+            let pending = self.pending(Work::Call);
+            reply.on_reply(move |reply| {
+                let result = self.check_reply(&request, reply);
+                self.end(&operation, Kind::Call, result.as_ref().err(), self.now());
+                match result {
+                    Ok(()) => self.records.count(Count::MessagesDone),
+                    // A call that fails at once gets here with the holdings still locked.
+                    Err(_) => _ = self.spawn(async move { self.inspect(tenant, place..place + 1) }),
+                }
+                drop(pending);
+            });
+        }
+        true
+    }
+
+    /// Sends `self` on a slot and drops it. The returned reference refills the slot.
+    pub(super) fn reexport(&'static self, tenant: &'static Tenant, scheduled: Nanos) -> bool {
+        let mut holdings = tenant.holdings.lock();
+        let Some(place) = holdings.pick_slot() else { return false };
+        let Some(mut held) = holdings.take(place) else { return false };
+        drop(holdings);
+        let holder = tenant.index;
+        let stale = self.is_stale(holder, &held.label, scheduled);
+        let operation =
+            self.begin(Kind::Upkeep, scheduled, [holder, held.label.host, held.label.host], stale);
+        let stamp = self.stamp(holder, &mut held);
+        let request = Padded { header: Request { stamp, reply_bytes: 0 }, size: SMALL };
+        let returned = held.reference.itself(request);
+        let Held { reference, label } = held;
+        drop(reference);
+        self.count_drop(scheduled);
+        self.work(Work::Call, async move {
+            let result = returned.await;
+            let now = self.now();
+            self.note_fate(&stamp, result.as_ref().err());
+            self.end(&operation, Kind::Upkeep, result.as_ref().err(), now);
+            match result {
+                Ok(reference) if !label.is_condemned() => self.fill(tenant, place, Held { reference, label }),
+                _ => self.abandon_and_refill(tenant, place, &label, now),
+            }
+        });
+        true
+    }
+
+    fn abandon_and_refill(&'static self, tenant: &'static Tenant, place: usize, label: &Label, now: Nanos) {
+        self.count_broken([tenant.index, label.host], now);
+        self.claim(Claim::on_object(ClaimKind::Abandoned, label.object(), now));
+        self.refill(tenant, &tenant.holdings.lock(), place);
+    }
+}

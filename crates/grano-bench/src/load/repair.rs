@@ -1,0 +1,204 @@
+//! Filling places, and replacing references that broke.
+
+use std::ops::Range;
+
+use grano::{Ref, Result};
+
+use super::agenda::Chore;
+use super::objects::{Desk, Thing};
+use super::tenant::{Held, Holdings, Label, Tenant};
+use super::{Run, Work};
+use crate::check::{Kind, ObjectId};
+use crate::clock::{Nanos, SECOND};
+
+/// A peer waits up to this long before it repairs a reference.
+const REPAIR_SPREAD: Nanos = 10 * SECOND;
+/// The wait between tries of a repair step.
+pub const RETRY: Nanos = SECOND;
+
+impl Run {
+    fn repair_time(&self) -> Nanos {
+        self.now() + fastrand::i64(0..REPAIR_SPREAD)
+    }
+
+    fn condemn(&self, tenant: &Tenant, place: usize, held: &mut Held) {
+        held.label.condemn();
+        self.note_break(held);
+        self.schedule_chore(self.repair_time(), tenant, place, Chore::Repair(held.label.object().serial));
+    }
+
+    pub(super) fn condemn_if_broken(&self, tenant: &Tenant, place: usize, held: &mut Held) {
+        if !held.label.is_condemned() && Ref::failure(&held.reference).is_some() {
+            self.condemn(tenant, place, held);
+        }
+    }
+
+    /// Looks for broken references in those places.
+    pub(super) fn inspect(&self, tenant: &Tenant, places: Range<usize>) {
+        let mut holdings = tenant.holdings.lock();
+        for place in places {
+            holdings.get(place).into_iter().for_each(|held| self.condemn_if_broken(tenant, place, held));
+        }
+    }
+
+    /// `node` has announced that it restarted. Only objects of its new life can still be reached.
+    pub async fn condemn_earlier_lives(&'static self, node: usize, life: usize) {
+        let first_serial = life as u32 * self.plan.numbers_per_life(node);
+        let is_lost = |label: &Label| {
+            let object = label.object();
+            let of_new_life = object.node as usize == node && object.serial >= first_serial;
+            self.plan.workload.node_of(label.host) == node && !of_new_life && !label.is_condemned()
+        };
+        for tenant in self.all_tenants() {
+            self.visit_places(tenant, |holdings, place| {
+                if let Some(held) = holdings.get(place).filter(|held| is_lost(&held.label)) {
+                    self.condemn(tenant, place, held);
+                }
+            })
+            .await;
+        }
+    }
+
+    /// Visits all of a peer's places, a slice at a time, so that the node's other work goes on.
+    pub(super) async fn visit_places(&self, tenant: &Tenant, mut visit: impl FnMut(&mut Holdings, usize)) {
+        const SLICE: usize = 512;
+        let places = tenant.holdings.lock().places();
+        for start in places.clone().step_by(SLICE) {
+            {
+                let mut holdings = tenant.holdings.lock();
+                (start..places.end.min(start + SLICE)).for_each(|place| visit(&mut holdings, place));
+            }
+            futures_lite::future::yield_now().await;
+        }
+    }
+
+    pub(super) fn repair(&'static self, tenant: &'static Tenant, holdings: &mut Holdings, place: usize) {
+        let Some(mut old) = holdings.take(place) else { return };
+        let peers = [tenant.index, old.label.host, old.label.host];
+        let operation = self.begin(Kind::Upkeep, self.now(), peers, true);
+        let reply = self.small_call(tenant.index, &mut old);
+        self.release(tenant.index, old);
+        self.work(Work::Call, async move {
+            let result = reply.await;
+            self.end(&operation, Kind::Upkeep, result.as_ref().err(), self.now());
+        });
+        if holdings.is_slot(place) || holdings.is_hot(place) {
+            self.refill(tenant, holdings, place);
+        }
+    }
+
+    /// After a restart, each of the peer's slots and hot references is refilled at its own time.
+    pub(super) async fn schedule_rebuild(&self, tenant: &Tenant) {
+        self.visit_places(tenant, |holdings, place| {
+            if holdings.is_slot(place) || (holdings.is_hot(place) && place != tenant.index as usize) {
+                self.schedule_chore(self.repair_time(), tenant, place, Chore::Refill);
+            }
+        })
+        .await;
+    }
+
+    /// Starts to fill an empty slot or hot place, and keeps trying.
+    pub(super) fn refill(&'static self, tenant: &'static Tenant, holdings: &Holdings, place: usize) {
+        let (now, host) = (self.now(), holdings.host_for(place));
+        if self.is_draining(now) {
+            return;
+        }
+        if holdings.is_hot(place) {
+            return self.await_refill(tenant, place, host, false, self.fetch_hot(tenant, host));
+        }
+        match holdings.desk_of(host).filter(|(desk, _)| Ref::failure(desk).is_none()) {
+            Some((desk, era)) => {
+                self.await_refill(tenant, place, host, self.is_stale_desk(host, *era, now), desk.create());
+            }
+            None => self.schedule_chore(now + RETRY, tenant, place, Chore::Refill),
+        }
+    }
+
+    fn await_refill(
+        &'static self,
+        tenant: &'static Tenant,
+        place: usize,
+        host: u32,
+        stale: bool,
+        reply: impl Future<Output = Result<(Ref<Thing>, ObjectId)>> + Send + 'static,
+    ) {
+        let operation = self.begin(Kind::Upkeep, self.now(), [tenant.index, host, host], stale);
+        self.work(Work::Call, async move {
+            let result = reply.await;
+            let now = self.now();
+            self.end(&operation, Kind::Upkeep, result.as_ref().err(), now);
+            match result {
+                Ok((reference, object)) => {
+                    let label = Label::new(host, object, self.plan.schedule.era(operation.scheduled));
+                    self.fill(tenant, place, Held { reference, label });
+                }
+                Err(_) => self.schedule_chore(now + RETRY, tenant, place, Chore::Refill),
+            }
+        });
+    }
+
+    pub(super) fn fill(&self, tenant: &Tenant, place: usize, held: Held) {
+        let mut holdings = tenant.holdings.lock();
+        // The drain empties each peer under this lock, so the clock must be read under it too.
+        if self.is_draining(self.now()) {
+            self.release(tenant.index, held);
+        } else {
+            holdings.put(place, held);
+        }
+    }
+
+    pub(super) async fn fetch_hot(&self, tenant: &Tenant, host: u32) -> Result<(Ref<Thing>, ObjectId)> {
+        let ticket = self.harness.desk_ticket(host).await?;
+        tenant.peer().open::<Desk>(&ticket).hot().await
+    }
+
+    /// Opens the desk of one of the peer's contacts, in place of any that it held.
+    pub(super) async fn open_desk(&self, tenant: &Tenant, contact: usize) -> Result<()> {
+        let host = tenant.holdings.lock().contacts[contact].peer;
+        let era = self.plan.schedule.era(self.now());
+        let ticket = self.harness.desk_ticket(host).await?;
+        let desk = tenant.peer().open::<Desk>(&ticket).await?;
+        tenant.holdings.lock().contacts[contact].desk = Some((desk, era));
+        Ok(())
+    }
+
+    /// Opens the desk again whenever it breaks or its node restarts, until the load ends.
+    pub(super) async fn tend_desk(&'static self, tenant: &'static Tenant, contact: usize) {
+        let (host, slots) = {
+            let contact = &tenant.holdings.lock().contacts[contact];
+            (contact.peer, contact.slots.clone())
+        };
+        let mut restarts = self.harness.restarts_of(self.plan.workload.node_of(host));
+        loop {
+            let watch = tenant.holdings.lock().contacts[contact].desk.as_ref().map(|(desk, _)| desk.broken());
+            if let Some(broken) = watch {
+                tokio::select! {
+                    _ = broken => self.inspect(tenant, slots.clone()),
+                    _ = restarts.changed() => {}
+                }
+                if self.is_draining(self.now()) {
+                    return;
+                }
+                self.count_broken([tenant.index, host], self.now());
+            }
+            // Boxed, because most of these tasks only ever wait.
+            Box::pin(self.reopen_desk(tenant, contact, host)).await;
+            if self.is_draining(self.now()) {
+                return;
+            }
+        }
+    }
+
+    async fn reopen_desk(&'static self, tenant: &Tenant, contact: usize, host: u32) {
+        while !self.is_draining(self.now()) {
+            let _pending = self.pending(Work::Call);
+            let operation = self.begin(Kind::Upkeep, self.now(), [tenant.index, host, host], false);
+            let result = self.open_desk(tenant, contact).await;
+            self.end(&operation, Kind::Upkeep, result.as_ref().err(), self.now());
+            if result.is_ok() {
+                return;
+            }
+            self.sleep(RETRY).await;
+        }
+    }
+}

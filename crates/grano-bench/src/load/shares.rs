@@ -1,0 +1,291 @@
+//! The main job: Alice hands Bob a reference to Carol's object, and Bob uses it.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytemuck::{Pod, Zeroable};
+use grano::{Error, Ref};
+use serde_json::json;
+
+use super::agenda::Chore;
+use super::objects::Thing;
+use super::padded::Padded;
+use super::tenant::{Contact, Held, Label, Tenant};
+use super::{Run, Work, exponential};
+use crate::check::{Claim, ClaimKind, Count, Kind, Latency, ObjectId, Operation, Sample};
+use crate::clock::{Nanos, from_seconds};
+use crate::workload::{Cascade, WARM_UP_S, Workload};
+
+/// What travels with a shared reference.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct Gift {
+    /// Its peers are Alice, Bob and the host.
+    operation: Operation,
+    object: ObjectId,
+    generation: Generation,
+}
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Generation {
+    /// 1 for a root share. In a cascade it is the level, and level 0 is no share.
+    depth: u32,
+    /// 0, or one more than the index of the cascade.
+    cascade: u32,
+}
+
+impl Generation {
+    const ROOT: Self = Self { depth: 1, cascade: 0 };
+
+    fn next(self) -> Self {
+        Self { depth: self.depth + 1, ..self }
+    }
+
+    fn cascade(self, workload: &Workload) -> Option<&Cascade> {
+        workload.cascades.get(self.cascade.checked_sub(1)? as usize)
+    }
+
+    fn kind(self, workload: &Workload, peers: [u32; 3]) -> Kind {
+        let [alice, bob, host] = peers.map(|peer| workload.node_of(peer));
+        match self.depth {
+            0 => Kind::Upkeep,
+            _ if alice != bob && bob != host && alice != host => Kind::Share,
+            _ => Kind::NearShare,
+        }
+    }
+}
+
+/// What Bob knew when the reference arrived.
+#[derive(Clone, Copy)]
+struct Arrival {
+    gift: Gift,
+    warm: bool,
+    linked: bool,
+    /// For how long Bob will keep the reference after its first reply.
+    lifetime: Nanos,
+}
+
+impl Run {
+    /// Shares the reference in `hot`, or else a slot. False if there is nothing or nobody to pick.
+    pub(super) fn root_share(
+        &'static self,
+        alice: &'static Tenant,
+        hot: Option<usize>,
+        scheduled: Nanos,
+    ) -> bool {
+        let mut holdings = alice.holdings.lock();
+        let place = hot.filter(|&place| holdings.get(place).is_some()).or_else(|| holdings.pick_slot());
+        let Some(place) = place else { return false };
+        let Some((held, bob)) = holdings.pick_share(place) else { return false };
+        self.give(alice.index, held, bob, Generation::ROOT, scheduled);
+        if holdings.is_slot(place)
+            && holdings.random.f64() < self.plan.workload.give_away_prob
+            && let Some(held) = holdings.take(place)
+        {
+            self.release(alice.index, held);
+            self.refill(alice, &holdings, place);
+        }
+        true
+    }
+
+    fn give(&self, alice: u32, held: &Held, bob: &Contact, generation: Generation, scheduled: Nanos) {
+        let Some((desk, desk_era)) = &bob.desk else { return };
+        let (workload, object) = (&self.plan.workload, held.label.object());
+        let peers = [alice, bob.peer, held.label.host];
+        let kind = generation.kind(workload, peers);
+        let stale = self.is_stale(alice, &held.label, scheduled)
+            || self.is_stale_desk(bob.peer, *desk_era, scheduled);
+        let operation = self.begin(kind, scheduled, peers, stale);
+        self.note(|| {
+            json!({"event": "share", "peer": alice, "to": bob.peer, "host": held.label.host,
+                "object": object.to_string(), "scheduled": scheduled, "depth": generation.depth})
+        });
+        let gift = Padded { header: Gift { operation, object, generation }, size: 0 };
+        let sent = desk.oneway().accept(&held.reference, gift);
+        let now = self.now();
+        match sent {
+            Ok(()) => {
+                let certified_for = if kind == Kind::Share { from_seconds(workload.cert_ttl_s) } else { 0 };
+                self.claim(Claim::on_object(ClaimKind::Shared, object, now + certified_for));
+            }
+            Err(error) => self.end_share(&operation, kind, Some(&error), None, now),
+        }
+    }
+
+    fn give_onward(&self, tenant: &Tenant, held: &Held, generation: Generation, scheduled: Nanos) {
+        let mut holdings = tenant.holdings.lock();
+        if !self.is_draining(scheduled)
+            && let Some(bob) = holdings.pick_recipient(held.label.host)
+        {
+            self.give(tenant.index, held, &holdings.contacts[bob], generation, scheduled);
+        }
+    }
+
+    /// Bob's turn.
+    pub(super) fn receive(&'static self, bob: &'static Tenant, reference: Ref<Thing>, gift: Gift) {
+        let (workload, operation) = (&self.plan.workload, gift.operation);
+        let [alice, _, host] = operation.peers;
+        let kind = gift.generation.kind(workload, operation.peers);
+        let label = Label::new(host, gift.object, self.plan.schedule.era(operation.scheduled));
+        let mut held = Held { reference, label };
+        self.note(|| {
+            json!({"event": "receive", "peer": bob.index, "from": alice,
+                "object": gift.object.to_string(), "scheduled": operation.scheduled})
+        });
+        if kind != Kind::Upkeep {
+            self.records.count(Count::SharesArrived);
+            self.records
+                .sample(self.plan.second_of(operation.scheduled), Sample::Shares)
+                .fetch_add(1, Relaxed);
+        }
+        self.note_link(workload.node_of(alice));
+
+        let mut holdings = bob.holdings.lock();
+        let mean_s = workload.lifetime_mix[self.lifetimes.draw(&mut holdings.random)].mean_s;
+        if mean_s < 0.0 && gift.generation.cascade == 0 {
+            let now = self.now();
+            self.excuse(&operation, kind, now);
+            return self.disown(bob.index, &label, operation.is_bystander(self.plan, now), now);
+        }
+        let reply = self.small_call(bob.index, &mut held);
+        let has_desk = holdings.desk_of(host).is_some_and(|(desk, _)| Ref::failure(desk).is_none());
+        let arrival = Arrival {
+            gift,
+            warm: holdings.meet_host(host) || has_desk,
+            linked: self.linked[gift.object.node as usize].load(Relaxed),
+            lifetime: from_seconds(mean_s.max(0.0) * exponential(&mut holdings.random)),
+        };
+        drop(holdings);
+        self.work(Work::FirstCall, async move {
+            let result = reply.await;
+            let now = self.now();
+            self.end_share(&operation, kind, result.as_ref().err(), Some(&arrival), now);
+            match result {
+                Ok(()) => self.after_first_reply(bob, held, &arrival, now),
+                Err(_) => self.after_failed_hand_off(bob, held, &operation, kind, now),
+            }
+        });
+    }
+
+    fn end_share(
+        &self,
+        operation: &Operation,
+        kind: Kind,
+        error: Option<&Error>,
+        arrival: Option<&Arrival>,
+        now: Nanos,
+    ) {
+        self.end(operation, kind, error, now);
+        if kind != Kind::Share || !operation.is_bystander(self.plan, now) {
+            return;
+        }
+        let workload = &self.plan.workload;
+        let [alice, bob, host] = operation.peers.map(|peer| workload.node_of(peer));
+        let travel_ms = workload.added_rtt_ms(alice, bob) / 2.0 + workload.added_rtt_ms(bob, host);
+        let excess = error.is_none().then(|| now - operation.scheduled - from_seconds(travel_ms / 1e3));
+        let (warm, linked) = arrival.map_or((false, true), |arrival| (arrival.warm, arrival.linked));
+        let second = self.plan.second_of(operation.scheduled);
+        self.records.seconds[second].excess[usize::from(!warm)].record(excess);
+        if second >= WARM_UP_S {
+            let by_warmth = if warm { Latency::WarmExcess } else { Latency::ColdExcess };
+            let by_link = if linked { Latency::KnownLinkExcess } else { Latency::NewLinkExcess };
+            for latency in [by_warmth, by_link] {
+                self.records.board.latencies[latency as usize].record(excess);
+            }
+        }
+    }
+
+    /// If the hand-off set out between healthy peers, its certificate pinned the object, whatever
+    /// has become of Alice since.
+    fn after_failed_hand_off(&self, bob: &Tenant, held: Held, operation: &Operation, kind: Kind, now: Nanos) {
+        let (schedule, sent) = (&self.plan.schedule, operation.scheduled);
+        if kind == Kind::Share
+            && !operation.is_stale()
+            && !schedule.affects(&operation.peers, sent, sent)
+            && !schedule.affects(&operation.peers[1..], sent, now)
+        {
+            // The expiry counts from the host's last stamp that Alice saw, which may be a little old.
+            let surely_unexpired = sent + from_seconds(self.plan.workload.cert_ttl_s / 2.0);
+            self.claim(Claim::on_object(ClaimKind::Pinned, held.label.object(), now.min(surely_unexpired)));
+        }
+        bob.holdings.lock().forget_host(held.label.host);
+        self.disown(bob.index, &held.label, false, now);
+    }
+
+    fn after_first_reply(&'static self, bob: &'static Tenant, held: Held, arrival: &Arrival, now: Nanos) {
+        let (workload, generation) = (&self.plan.workload, arrival.gift.generation);
+        self.note_link(arrival.gift.object.node as usize);
+        let drop_at = now + arrival.lifetime;
+        if let Some(cascade) = generation.cascade(workload) {
+            return self.work(Work::Call, self.pass_on_cascade(bob, held, cascade, generation, drop_at));
+        }
+        let reshare = &workload.reshare;
+        if generation.depth < reshare.max_depth.into() && bob.holdings.lock().random.f64() < reshare.prob {
+            (0..reshare.fanout).for_each(|_| self.give_onward(bob, &held, generation.next(), now));
+        }
+        self.keep_until(bob, held, drop_at, now);
+    }
+
+    fn keep_until(&self, bob: &Tenant, held: Held, drop_at: Nanos, now: Nanos) {
+        let mut holdings = bob.holdings.lock();
+        holdings.forget_host(held.label.host);
+        // The drain empties each peer under this lock, so the clock must be read under it too.
+        if drop_at <= now || self.is_draining(self.now()) {
+            return self.release(bob.index, held);
+        }
+        let object = held.label.object();
+        let place = holdings.keep(held);
+        self.schedule_chore(drop_at, bob, place, Chore::Expire(object.serial));
+    }
+
+    async fn pass_on_cascade(
+        &self,
+        bob: &Tenant,
+        held: Held,
+        cascade: &Cascade,
+        generation: Generation,
+        drop_at: Nanos,
+    ) {
+        let (start, fanout) =
+            (self.now(), if generation.depth < cascade.depth.into() { cascade.fanout } else { 0 });
+        let gap = |_| from_seconds(cascade.gap_ms / 1e3 * exponential(&mut bob.holdings.lock().random));
+        let mut gaps: Vec<Nanos> = (0..fanout).map(gap).collect();
+        gaps.sort_unstable();
+        for at in gaps.into_iter().map(|gap| start + gap).take_while(|&at| !self.is_draining(at)) {
+            self.sleep_until(at).await;
+            self.give_onward(bob, &held, generation.next(), at);
+        }
+        self.keep_until(bob, held, drop_at, self.now());
+    }
+
+    /// Starts the cascades whose host lives here, each at its time.
+    pub(super) fn schedule_cascades(&'static self) {
+        let workload = &self.plan.workload;
+        for (number, cascade) in (1..).zip(&workload.cascades) {
+            let at = from_seconds(cascade.at_s);
+            let is_running = self.plan.schedule.life(self.index, at) == self.life
+                && !self.plan.schedule.is_stopped(self.index, at);
+            if workload.node_of(cascade.host) != self.index || !is_running {
+                continue;
+            }
+            let host = self.tenant(cascade.host);
+            self.work(Work::Call, async move {
+                self.sleep_until(at).await;
+                let (reference, object) = Thing::hosted_by(host.peer());
+                let held =
+                    Held { reference, label: Label::new(host.index, object, self.plan.schedule.era(at)) };
+                let holdings = host.holdings.lock();
+                if let Some(first) = holdings.find_contact(self.plan.graph.contacts[host.index as usize][0]) {
+                    self.give(
+                        host.index,
+                        &held,
+                        &holdings.contacts[first],
+                        Generation { depth: 0, cascade: number },
+                        at,
+                    );
+                }
+                self.release(host.index, held);
+            });
+        }
+    }
+}

@@ -1,0 +1,320 @@
+//! Persistent references: minting, enlivening and revoking them, and trying every one at the end.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use futures_util::StreamExt;
+use grano::{Error, ErrorKind, GrantId, Peer, Ref, Result, Ticket};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::objects::{Request, Thing};
+use super::repair::RETRY;
+use super::tenant::Tenant;
+use super::{Run, Work};
+use crate::check::{Count, Kind, ObjectId, Operation, Promise, Stamp};
+use crate::clock::{MILLISECOND, Nanos};
+
+#[derive(Serialize, Deserialize)]
+pub struct Token {
+    /// The peer on whose list it is.
+    holder: u32,
+    host: u32,
+    object: ObjectId,
+    ticket: Ticket,
+    #[serde(skip)]
+    revoke_sent: AtomicBool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Standing {
+    Listed,
+    /// A revoke was sent, and not acknowledged.
+    Uncertain,
+    Revoked,
+    /// It worked after its revocation was acknowledged.
+    Revived,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Line {
+    Minted(Arc<Token>),
+    Changed(GrantId, Standing),
+}
+
+/// A node's token lists, as lines in a file that outlives its process.
+pub struct TokenLog {
+    file: File,
+    folder: PathBuf,
+    /// How much of the file a witness on another machine has. `u64::MAX` where none needs a copy.
+    pub copied: AtomicU64,
+}
+
+pub fn token_log_path(folder: &Path, node: usize) -> PathBuf {
+    folder.join(format!("tokens-{node}"))
+}
+
+impl TokenLog {
+    pub fn open(folder: &Path, node: usize) -> io::Result<Self> {
+        let file = crate::files::open_to_append(&token_log_path(folder, node))?;
+        Ok(Self { file, folder: folder.into(), copied: u64::MAX.into() })
+    }
+
+    fn append(&self, line: &Line) -> io::Result<()> {
+        // The line break comes first, so that a line torn by a lost machine spoils no other.
+        (&self.file).write_all(format!("\n{}", serde_json::to_string(line)?).as_bytes())
+    }
+
+    fn read(&self, node: usize) -> io::Result<Vec<(Arc<Token>, Standing)>> {
+        let (mut tokens, mut changes) = (Vec::new(), HashMap::new());
+        let file = crate::files::open_to_append(&token_log_path(&self.folder, node))?;
+        for line in BufReader::new(file).lines() {
+            match serde_json::from_str(&line?) {
+                Ok(Line::Minted(token)) => tokens.push(token),
+                Ok(Line::Changed(grant, standing)) => _ = changes.insert(grant, standing),
+                Err(torn) if torn.is_eof() => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        let standing =
+            |token: &Token| changes.get(&token.ticket.grant_id()).copied().unwrap_or(Standing::Listed);
+        Ok(tokens.into_iter().map(|token| (token.clone(), standing(&token))).collect())
+    }
+}
+
+/// Whether the host has said that the ticket is no good, as opposed to not having been reached.
+fn is_refusal(error: &Error) -> bool {
+    matches!(error.kind(), ErrorKind::Refused | ErrorKind::Revoked)
+}
+
+impl Run {
+    fn log_standing(&self, token: &Token, standing: Standing) {
+        let grant = token.ticket.grant_id();
+        self.must("logging a token", self.tokens.append(&Line::Changed(grant, standing)));
+        self.note(|| json!({"event": "token", "grant": grant.to_string(), "standing": standing}));
+    }
+
+    /// Puts the tokens of the node's earlier lives back on its peers' lists.
+    pub(super) fn relist_tokens(&self) -> io::Result<()> {
+        for (token, _) in
+            self.tokens.read(self.index)?.into_iter().filter(|entry| entry.1 == Standing::Listed)
+        {
+            self.tenant(token.holder).holdings.lock().tokens.push(token);
+        }
+        Ok(())
+    }
+
+    /// Calls `mint` on a filled slot, if there is one. The future lists the token.
+    pub(super) fn start_mint(
+        &'static self,
+        tenant: &'static Tenant,
+        scheduled: Nanos,
+    ) -> Option<(impl Future<Output = Result<()>> + use<>, u32, bool)> {
+        let mut holdings = tenant.holdings.lock();
+        let place = holdings.pick_slot()?;
+        let held = holdings.get(place)?;
+        let (stamp, holder, host) = (self.stamp(tenant.index, held), tenant.index, held.label.host);
+        let reply = held.reference.mint(Request::small(stamp));
+        let listed = async move {
+            let result = reply.await;
+            self.note_fate(&stamp, result.as_ref().err());
+            let token = Arc::new(Token {
+                holder,
+                host,
+                object: stamp.target,
+                ticket: result?,
+                revoke_sent: false.into(),
+            });
+            self.must("logging a token", self.tokens.append(&Line::Minted(token.clone())));
+            self.note(|| {
+                json!({"event": "token", "grant": token.ticket.grant_id().to_string(), "standing": Standing::Listed,
+                    "peer": holder, "host": host, "object": token.object.to_string()})
+            });
+            tenant.holdings.lock().tokens.push(token);
+            Ok(())
+        };
+        Some((listed, host, self.is_stale(holder, &held.label, scheduled)))
+    }
+
+    pub(super) fn mint(&'static self, tenant: &'static Tenant, scheduled: Nanos) -> bool {
+        let Some((listed, host, stale)) = self.start_mint(tenant, scheduled) else { return false };
+        let operation = self.begin(Kind::Mint, scheduled, [tenant.index, host, host], stale);
+        self.work(Work::Call, async move {
+            let result = listed.await;
+            self.end(&operation, Kind::Mint, result.as_ref().err(), self.now());
+        });
+        true
+    }
+
+    /// Makes a small call now, on a reference that came from `token`.
+    fn call_by_token(
+        &'static self,
+        live: &Ref<Thing>,
+        token: &Token,
+        forbidden: bool,
+    ) -> impl Future<Output = Result<()>> + use<> {
+        let (stamp, grant, sent) =
+            (Stamp::new(self.index, token.object), token.ticket.grant_id(), self.now());
+        let request = Request::small(if forbidden { stamp.forbidden(Promise::P5) } else { stamp });
+        let reply = live.call_by_token(request, grant);
+        async move {
+            let result = self.check_reply(&request.header, reply.await);
+            self.note(|| {
+                json!({"event": "use", "grant": grant.to_string(), "sent": sent,
+                    "error": result.as_ref().err().map(|error| format!("{:?}", error.kind()))})
+            });
+            result
+        }
+    }
+
+    async fn open_and_call(&'static self, peer: &Peer, token: &Token, forbidden: bool) -> Result<()> {
+        let live = peer.open::<Thing>(&token.ticket);
+        let result = self.call_by_token(&live, token, forbidden).await;
+        self.count_drop(self.now());
+        result
+    }
+
+    fn begin_open(&self, token: &Token, scheduled: Nanos) -> Operation {
+        self.begin(Kind::Open, scheduled, [token.holder, token.host, token.host], false)
+    }
+
+    fn end_open(&self, operation: &Operation, token: &Token, result: &Result<()>) {
+        let now = self.now();
+        match result {
+            Err(_) if token.revoke_sent.load(Relaxed) => return self.excuse(operation, Kind::Open, now),
+            Err(error) if is_refusal(error) => self.records.violation(Promise::P5, || {
+                format!(
+                    "peer {} refused grant {}, which was never revoked: {error}",
+                    token.host,
+                    token.ticket.grant_id()
+                )
+            }),
+            Err(_) => {}
+            Ok(()) => self.note_ticket_answered(token.host, operation.scheduled, now),
+        }
+        self.end(operation, Kind::Open, result.as_ref().err(), now);
+    }
+
+    fn note_ticket_answered(&self, host: u32, sent: Nanos, now: Nanos) {
+        // What is sent in a fault's first moments may still find the host untouched.
+        let after_start = sent - 2 * self.plan.fault_slack - 100 * MILLISECOND;
+        if let Some(fault) = self.plan.schedule.blame(&[host], after_start) {
+            _ = self.records.faults[fault].ticket_answered.compare_exchange(0, now, Relaxed, Relaxed);
+        }
+    }
+
+    pub(super) fn enliven(&'static self, tenant: &'static Tenant, scheduled: Nanos) -> bool {
+        let holdings = &mut *tenant.holdings.lock();
+        let Some(token) = holdings.random.choice(&holdings.tokens).cloned() else { return false };
+        let operation = self.begin_open(&token, scheduled);
+        self.work(Work::Call, async move {
+            let result = self.open_and_call(tenant.peer(), &token, false).await;
+            self.end_open(&operation, &token, &result);
+        });
+        true
+    }
+
+    pub(super) fn revoke(&'static self, tenant: &'static Tenant, scheduled: Nanos) -> bool {
+        let holdings = &mut *tenant.holdings.lock();
+        let Some(index) = holdings.random.choice(0..holdings.tokens.len()) else { return false };
+        let token = holdings.tokens.swap_remove(index);
+        let operation = self.begin_open(&token, scheduled);
+        self.work(Work::Call, async move {
+            let opened = tenant.peer().open::<Thing>(&token.ticket).await;
+            let desk = tenant.holdings.lock().desk_of(token.host).cloned();
+            match (opened, desk) {
+                (Ok(live), Some(desk)) => {
+                    return self.revoke_live(tenant, &token, live, desk, operation).await;
+                }
+                (opened, _) => self.end_open(&operation, &token, &opened.map(drop)),
+            }
+            tenant.holdings.lock().tokens.push(token);
+        });
+        true
+    }
+
+    async fn revoke_live(
+        &'static self,
+        tenant: &Tenant,
+        token: &Arc<Token>,
+        live: Ref<Thing>,
+        (desk, desk_era): (Ref<super::objects::Desk>, crate::workload::Era),
+        opening: Operation,
+    ) {
+        token.revoke_sent.store(true, Relaxed);
+        self.log_standing(token, Standing::Uncertain);
+        self.await_copy_of_tokens().await;
+        let (racing, raced) = (self.call_by_token(&live, token, false), token.clone());
+        self.work(Work::Call, async move { self.end_open(&opening, &raced, &racing.await) });
+
+        let now = self.now();
+        let operation =
+            self.begin(Kind::Revoke, now, opening.peers, self.is_stale_desk(token.host, desk_era, now));
+        let result = desk.revoke(token.ticket.grant_id()).await;
+        self.end(&operation, Kind::Revoke, result.as_ref().err(), self.now());
+        if result.is_ok() {
+            self.log_standing(token, Standing::Revoked);
+            let on_live = self.call_by_token(&live, token, true);
+            if self.open_and_call(tenant.peer(), token, true).await.is_ok() | on_live.await.is_ok() {
+                self.log_standing(token, Standing::Revived);
+            }
+            self.records.count(Count::Revocations);
+        }
+        self.count_drop(self.now());
+    }
+
+    /// Were this machine lost before its witness knew of a revoke, the token would pass for lost.
+    async fn await_copy_of_tokens(&self) {
+        if self.tokens.copied.load(Relaxed) != u64::MAX
+            && let Some(file) = self.must("measuring the token log", self.tokens.file.metadata())
+        {
+            while self.tokens.copied.load(Relaxed) < file.len() {
+                self.sleep(20 * MILLISECOND).await;
+            }
+        }
+    }
+
+    /// Tries every token on the lists of `node`'s peers, until `deadline` if their hosts are away.
+    pub(super) async fn try_all_tokens(&'static self, node: usize, deadline: Nanos) {
+        let tokens = self.must("reading the token log", self.tokens.read(node)).unwrap_or_default();
+        let try_one = |(token, standing)| self.try_token(token, standing, deadline);
+        futures_util::stream::iter(tokens).for_each_concurrent(1024, try_one).await;
+    }
+
+    async fn try_token(&'static self, token: Arc<Token>, standing: Standing, deadline: Nanos) {
+        match standing {
+            Standing::Uncertain => return self.records.count(Count::TicketsUncertain),
+            Standing::Revived => return self.records.count(Count::TicketsRevived),
+            Standing::Listed | Standing::Revoked => self.records.count(Count::TicketsTried),
+        }
+        let revoked = standing == Standing::Revoked;
+        let keep_trying = async {
+            loop {
+                match self.open_and_call(&self.harness.peer, &token, revoked).await {
+                    Err(error) if !is_refusal(&error) => self.sleep(RETRY).await,
+                    result => return result,
+                }
+            }
+        };
+        let result = tokio::time::timeout_at(self.clock.instant(deadline).into(), keep_trying).await;
+        match result.unwrap_or_else(|_| Err(Error::failed("its host never answered"))) {
+            Ok(()) if revoked => self.records.count(Count::TicketsRevived),
+            Err(error) if !revoked => {
+                self.records.count(Count::TicketsLost);
+                self.records.violation(Promise::P5, || {
+                    format!(
+                        "grant {} of peer {} is unusable at the end: {error}",
+                        token.ticket.grant_id(),
+                        token.host
+                    )
+                });
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! Sampling what a process costs.
+
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::check::{Count, Sample};
+use crate::clock::{Nanos, SECOND, cpu_time};
+use crate::load::Run;
+
+const PERIOD: Nanos = SECOND / 10;
+
+pub struct Memory {
+    pub resident_bytes: u64,
+    pub peak_bytes: u64,
+}
+
+pub fn memory() -> io::Result<Memory> {
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let field = |name: &str| {
+        let value = status.lines().find_map(|line| line.strip_prefix(name)?.strip_suffix("kB"));
+        let kibibytes = value.and_then(|value| value.trim().parse::<u64>().ok());
+        kibibytes
+            .map(|count| count * 1024)
+            .ok_or_else(|| io::Error::other(format!("no {name} in /proc/self/status")))
+    };
+    Ok(Memory { resident_bytes: field("VmRSS:")?, peak_bytes: field("VmHWM:")? })
+}
+
+/// Records the node's costs ten times a second, and its tables once, until the process ends.
+pub fn watch(run: &Run) {
+    let (records, end) = (run.records, run.plan.load_end());
+    let (mut last_tick, mut last_cpu, mut last_totals) = (if run.life == 0 { -PERIOD } else { 0 }, 0, [0; 2]);
+    loop {
+        let tick = (run.now().div_euclid(PERIOD) + 1) * PERIOD;
+        // In setup the clock may yet be set, so no sleep is long.
+        std::thread::sleep(crate::clock::duration((tick - run.now()).min(PERIOD)));
+        let (in_load, cpu) = (last_tick >= 0 && last_tick < end, cpu_time());
+        if in_load {
+            records.add(Count::CpuMicros, ((cpu - last_cpu) / 1000) as u64);
+        }
+        if tick.div_euclid(SECOND) != last_tick.div_euclid(SECOND) {
+            let stats = run.node.raw().stats();
+            let totals = [stats.releases_sent, stats.release_batches];
+            let memory = run.must("reading the memory in use", memory());
+            if let Some(memory) = &memory {
+                records.board.peak_rss_bytes.fetch_max(memory.peak_bytes, Relaxed);
+            }
+            if in_load {
+                records.add(Count::Decrements, (totals[0] - last_totals[0]) as u64);
+                records.add(Count::DecrementPackets, (totals[1] - last_totals[1]) as u64);
+                let second = run.plan.second_of(tick - SECOND);
+                records.sample(second, Sample::TableEntries).store(stats.table_entries as u64, Relaxed);
+                records
+                    .sample(second, Sample::RssBytes)
+                    .store(memory.map_or(0, |m| m.resident_bytes), Relaxed);
+            }
+            last_totals = totals;
+        }
+        run.must("logging claims", run.claims.spill());
+        (last_tick, last_cpu) = (tick, cpu);
+    }
+}
