@@ -4,11 +4,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
-use grano::Ref;
+use grano::{Node, Ref};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Value, json};
 
 use super::meter::{Loops, millis, percentile, rounded};
-use super::objects::{Object, SMALL, echo_loop, live_objects};
+use super::objects::{Message, Object, SMALL, echo_loop, live_objects};
 use super::party::{Party, Process, Stage};
 
 const BATCH: usize = 100;
@@ -74,6 +75,51 @@ pub async fn hold(stage: &Stage, count: usize) -> Result<Value> {
     figures["slowest_call_while_growing_ms"] = json!(slowest);
     figures["all_freed_ms"] = json!(millis(dropped.elapsed()));
     Ok(figures)
+}
+
+/// A session joins two peers, so this makes a square of them: each of ours opens a ticket from each of Carol's.
+pub async fn sessions(stage: &Stage, count: usize) -> Result<Value> {
+    let carol = stage.carol().await?;
+    let names = || (0..=count.isqrt()).map(|index| format!("peer-{index}"));
+    let tickets = try_join_all(names().map(|name| carol.agent.add_peer(name))).await?;
+    let clients = try_join_all(names().map(async |name| stage.node.peer(&name).await)).await?;
+    let before = settled_sizes(&carol).await?;
+    let mut message = Message::new(SMALL);
+    let mut held = Vec::with_capacity(count);
+    for client in &clients {
+        let opens = tickets.iter().take(count - held.len()).map(|ticket| client.open::<Object>(ticket));
+        let objects = try_join_all(opens).await?;
+        let data = message.fresh();
+        for reply in try_join_all(objects.iter().map(|object| object.echo(data))).await? {
+            message.check(&reply)?;
+        }
+        held.extend(objects);
+    }
+    growth_for_each(&carol, before, held.len()).await
+}
+
+/// The other nodes all live in this process, each with its own key, threads and connection.
+pub async fn idle(stage: &Stage, nodes: usize, seconds: u64) -> Result<Value> {
+    let most = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
+    let carol = stage.carol().await?;
+    let (ticket, _) = carol.agent.mint("only").await?;
+    let mut holders = Vec::new();
+    for _ in 0..nodes {
+        let node = Node::builder().threads(1).start().await?;
+        holders.push((node.transient_peer().open::<Object>(&ticket).await?, node));
+    }
+    settled_sizes(&carol).await?;
+    let (start, before) = (Instant::now(), carol.process.cpu()?);
+    tokio::time::sleep(Duration::from_secs(seconds)).await;
+    let cores = (carol.process.cpu()? - before).div_duration_f64(start.elapsed());
+    let resident = carol.process.resident_bytes()?;
+    let mut message = Message::new(SMALL);
+    for (object, _) in &holders {
+        let reply = object.echo(message.fresh()).await?;
+        message.check(&reply)?;
+    }
+    Ok(json!({ "host_cores": rounded(cores), "host_resident_bytes": resident }))
 }
 
 pub async fn sever(stage: &Stage, count: usize) -> Result<Value> {

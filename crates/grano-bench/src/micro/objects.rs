@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
-use grano::{Bytes, Node, Peer, Ref};
+use grano::{Bytes, GrantId, Node, Peer, Ref, Ticket};
 
 use super::meter::{Laps, Loops};
 
@@ -53,6 +53,15 @@ pub async fn echo_loop(object: Ref<Object>, length: usize, mut laps: Laps) -> Re
     Ok(())
 }
 
+pub async fn consume_loop(sink: Ref<Sink>, mut laps: Laps) -> Result<()> {
+    let mut message = Message::new(SMALL);
+    while laps.another() {
+        let reply = sink.consume(message.fresh()).await?;
+        message.check(&reply)?;
+    }
+    Ok(())
+}
+
 /// An object with no state.
 pub struct Object(());
 
@@ -89,7 +98,7 @@ impl Drop for Object {
 }
 
 /// Counts the bytes that it is sent.
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub struct Sink {
     bytes: u64,
 }
@@ -134,6 +143,10 @@ impl Agent {
         Ref::new(Sink::default())
     }
 
+    pub async fn saved_sink(&self, key: String) -> grano::Result<Ref<Sink>> {
+        self.peer.create(&key, Sink::default()).await
+    }
+
     /// The agent of a new peer on this node.
     pub fn neighbour(&self) -> Ref<Agent> {
         let peer = self.node.transient_peer();
@@ -148,18 +161,24 @@ impl Agent {
         self.kept.extend(objects);
     }
 
+    pub async fn mint(&self, key: String) -> grano::Result<(Ticket, GrantId)> {
+        let grant = self.peer.mint::<Object>(&key).await?;
+        Ok((grant.ticket().clone(), grant.id()))
+    }
+
+    pub async fn revoke(&self, grant: GrantId) -> grano::Result<bool> {
+        self.peer.revoke(grant).await
+    }
+
+    /// Makes a new peer, and gives a ticket to an object of its own.
+    pub async fn add_peer(&self, name: String) -> grano::Result<Ticket> {
+        Ok(self.node.peer(&name).await?.mint::<Object>("only").await?.ticket().clone())
+    }
+
     /// Starts one closed loop of calls for each of `sinks`.
     pub fn start_calling(&mut self, sinks: Vec<Ref<Sink>>) {
-        self.loops = Some(Loops::start(&self.peer, sinks.len(), 1, |index, mut laps| {
-            let (sink, mut message) = (sinks[index].clone(), Message::new(SMALL));
-            async move {
-                while laps.another() {
-                    let reply = sink.consume(message.fresh()).await?;
-                    message.check(&reply)?;
-                }
-                Ok(())
-            }
-        }));
+        let body = |index: usize, laps| consume_loop(sinks[index].clone(), laps);
+        self.loops = Some(Loops::start(&self.peer, sinks.len(), 1, body));
     }
 
     pub fn calls_made(&self) -> u64 {

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use grano::{Node, Peer, Ref};
 use rustix::thread::CpuSet;
 
-use super::objects::Agent;
+use super::objects::{Agent, Object, Sink};
 
 /// Which cores the parties run on.
 pub struct Cores {
@@ -114,7 +114,7 @@ pub struct Stage {
 impl Stage {
     pub async fn new(cores: Cores) -> Result<Self> {
         let node = start_node(1).await?;
-        Ok(Self { alice: node.transient_peer(), node, cores })
+        Ok(Self { alice: node.peer("alice").await?, node, cores })
     }
 
     pub async fn carol(&self) -> Result<Party> {
@@ -140,9 +140,7 @@ impl Stage {
         let mut ticket = String::new();
         BufReader::new(child.0.stdout.take().expect("it was piped")).read_line(&mut ticket)?;
         ensure!(!ticket.is_empty(), "the party for cores {cores:?} did not start");
-        let (key, hints, host) = serde_json::from_str(&ticket)?;
-        let contact = grano::raw::Contact { key: grano::raw::PublicKey(key), hints };
-        let agent = Ref::from_cap(self.alice.raw().root_of(&contact, grano::raw::PublicKey(host)));
+        let agent = self.alice.open::<Agent>(&ticket.trim().parse()?).await?;
         Ok(Party { agent, process: Process(child.0.id()), child })
     }
 
@@ -152,17 +150,17 @@ impl Stage {
 }
 
 async fn start_node(threads: usize) -> Result<Node> {
-    let builder = Node::builder().threads(threads);
+    let builder =
+        Node::builder().temporary().threads(threads).saved::<Sink>().restore(|_: &str| Ok(Object::new()));
     Ok(builder.listen("127.0.0.1:0").await?)
 }
 
 /// Prints a ticket to this party's agent, and serves until Alice's end of the pipe closes.
 pub async fn serve(threads: usize) -> Result<()> {
     let node = start_node(threads).await?;
-    let peer = node.transient_peer();
+    let peer = node.peer("party").await?;
     let agent = peer.host(Agent::new(node.clone(), peer.clone()));
-    peer.raw().set_root(agent.into_cap());
-    println!("{}", serde_json::json!((node.key().0, node.contact().hints, peer.key().0)));
+    println!("{}", peer.mint_for(&agent, "agent").await?.ticket());
     tokio::task::spawn_blocking(|| io::copy(&mut io::stdin(), &mut io::sink())).await??;
     node.shutdown().await;
     Ok(())

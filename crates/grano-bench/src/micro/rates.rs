@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
+use grano::Ticket;
 use serde_json::{Value, json};
 
 use super::lifetimes::{create_many, expect_live};
 use super::meter::{Loops, measure_rate, rounded};
-use super::objects::{Message, Object, SMALL, echo_loop};
+use super::objects::{Message, Object, SMALL, consume_loop, echo_loop};
 use super::party::Stage;
 use super::{Args, Case};
 
@@ -31,7 +32,7 @@ pub async fn call(stage: &Stage, args: &Args) -> Result<Value> {
 
 pub async fn local(stage: &Stage, args: &Args) -> Result<Value> {
     let length = args.size_or(SMALL);
-    let object = stage.node.transient_peer().host(Object::new());
+    let object = stage.node.peer("carol").await?.host(Object::new());
     let body = |_, laps| echo_loop(object.clone(), length, laps);
     Loops::start(&stage.alice, calls_in_flight(args, length), 1, body).measure(args.seconds, &[]).await
 }
@@ -144,4 +145,55 @@ pub async fn crowd(stage: &Stage, args: &Args) -> Result<Value> {
         figures["host_cpu_us"] = json!(rounded(busy / rate * 1e6));
     }
     Ok(figures)
+}
+
+pub async fn mint(stage: &Stage, args: &Args) -> Result<Value> {
+    let carol = stage.carol().await?;
+    let loops = Loops::start(&stage.alice, args.in_flight_or(IN_FLIGHT), 1, |_, mut laps| {
+        let (agent, alice) = (carol.agent.clone(), stage.alice.clone());
+        async move {
+            let mut last = None;
+            while laps.another() {
+                let (ticket, grant) = agent.mint(fastrand::u64(..).to_string()).await?;
+                ensure!(agent.revoke(grant).await?, "a new grant was not there to revoke");
+                last = Some(ticket);
+            }
+            if let Some(ticket) = last {
+                ensure!(alice.open::<Object>(&ticket).await.is_err(), "a revoked ticket opened");
+            }
+            Ok(())
+        }
+    });
+    loops.measure(args.seconds, &[&carol.process]).await
+}
+
+pub async fn open(stage: &Stage, args: &Args) -> Result<Value> {
+    let carol = stage.carol().await?;
+    let mut tickets: Vec<Ticket> = Vec::new();
+    let count = args.size_or(10_000);
+    while tickets.len() < count {
+        let keys = (tickets.len()..count).take(IN_FLIGHT);
+        let minted = try_join_all(keys.map(|key| carol.agent.mint(key.to_string()))).await?;
+        tickets.extend(minted.into_iter().map(|(ticket, _)| ticket));
+    }
+    let tickets = Arc::new(tickets);
+    let loops = Loops::start(&stage.alice, args.in_flight_or(IN_FLIGHT), 1, |_, mut laps| {
+        let (tickets, alice, mut message) = (tickets.clone(), stage.alice.clone(), Message::new(SMALL));
+        async move {
+            while laps.another() {
+                let reply = alice.open::<Object>(&tickets[fastrand::usize(..count)]).echo(message.fresh());
+                message.check(&reply.await?)?;
+            }
+            Ok(())
+        }
+    });
+    loops.measure(args.seconds, &[&carol.process]).await
+}
+
+pub async fn save(stage: &Stage, args: &Args) -> Result<Value> {
+    let (carol, in_flight) = (stage.carol().await?, args.in_flight_or(IN_FLIGHT));
+    let keys = 0..args.size_or(in_flight);
+    let sinks = try_join_all(keys.map(|key| carol.agent.saved_sink(key.to_string()))).await?;
+    let body = |index: usize, laps| consume_loop(sinks[index % sinks.len()].clone(), laps);
+    Loops::start(&stage.alice, in_flight, 1, body).measure(args.seconds, &[&carol.process]).await
 }
