@@ -1,0 +1,93 @@
+//! A program with all the standard commands.
+
+use std::process::ExitCode;
+
+use clap::{CommandFactory, FromArgMatches};
+use grano::{Object, Peer};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::args::{Arguments, Command};
+use crate::failure::Exit;
+use crate::kinds::{Kind, Kinds};
+use crate::output::{self, Output};
+
+/// The `grano` command, with the kinds of object that its nodes can host.
+#[must_use]
+pub struct App {
+    kinds: Kinds,
+}
+
+impl Default for App {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl App {
+    /// Starts with the [stock](crate::stock) objects.
+    pub fn new() -> Self {
+        crate::stock::register(Self { kinds: Kinds::default() })
+    }
+
+    /// Adds a kind of object that keeps its state in the ledger. `object create` starts one from its default.
+    pub fn saved<T>(mut self, kind: &'static str) -> Self
+    where
+        T: Object + Default + Serialize + DeserializeOwned,
+    {
+        self.kinds.insert(kind, Kind::saved::<T>());
+        self
+    }
+
+    /// Adds a kind of object that `restore` builds, from its tenant and its name, when a ticket is opened.
+    /// `ticket mint` calls it too, so that there is no ticket for a name that it rejects.
+    pub fn restored<T, Restoring>(
+        mut self,
+        kind: &'static str,
+        restore: fn(Peer, String) -> Restoring,
+    ) -> Self
+    where
+        T: Object,
+        Restoring: Future<Output = grano::Result<T>> + Send + 'static,
+    {
+        self.kinds.insert(kind, Kind::restored(restore));
+        self
+    }
+
+    /// Runs the command that this process's arguments name.
+    pub fn run(self) -> ExitCode {
+        let parsed =
+            Arguments::command().try_get_matches().and_then(|matches| Arguments::from_arg_matches(&matches));
+        let Arguments { command, target, json } = match parsed {
+            Ok(arguments) => arguments,
+            Err(help) if !help.use_stderr() => help.exit(),
+            Err(mistake) => {
+                output::note(output::redact(mistake.to_string().trim_end()));
+                return ExitCode::from(Exit::Usage as u8);
+            }
+        };
+        let output = Output { json };
+        let outcome = match command {
+            Command::Bench(command) => return grano_bench::run(command),
+            command => tokio::runtime::Builder::new_multi_thread()
+                .worker_threads(2)
+                .enable_all()
+                .build()
+                .map_err(Into::into)
+                .and_then(|runtime| {
+                    let outcome =
+                        runtime.block_on(crate::commands::run(command, &target, self.kinds, output));
+                    // A read of standard input cannot be cancelled, so don't wait for one.
+                    runtime.shutdown_background();
+                    outcome
+                }),
+        };
+        match outcome {
+            Ok(()) => ExitCode::SUCCESS,
+            Err(failure) => {
+                output.report(&failure);
+                ExitCode::from(failure.exit as u8)
+            }
+        }
+    }
+}

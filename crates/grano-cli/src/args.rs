@@ -1,0 +1,284 @@
+//! The command tree. Its comments are the text of `--help`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::{Args, Parser, Subcommand};
+use grano::raw::Contact;
+
+use crate::config::{Address, parse_contact};
+
+const AFTER_HELP: &str = "\
+Start here:
+  grano demo                     see a hand-off, a restart and a revocation
+  grano init && grano node       run a node in this folder
+
+Exit codes:
+  0 done   1 failed   2 wrong usage   65 damaged ticket or unfit arguments
+  69 not delivered (safe to retry)   74 file error   76 outcome unknown
+  77 refused or revoked   78 wrong configuration";
+
+/// Share objects between machines, with no authority beyond the references given.
+#[derive(Parser)]
+#[command(name = "grano", version, after_help = AFTER_HELP, max_term_width = 110)]
+pub(crate) struct Arguments {
+    #[command(subcommand)]
+    pub command: Command,
+    #[command(flatten)]
+    pub target: Target,
+    /// Print results and errors as JSON
+    #[arg(long, global = true, help_heading = "Common options")]
+    pub json: bool,
+}
+
+/// Which node a command is about.
+#[derive(Args)]
+#[command(next_help_heading = "Common options")]
+pub(crate) struct Target {
+    /// The node's configuration file, or the folder that holds its grano.toml
+    #[arg(
+        short,
+        long,
+        global = true,
+        env = "GRANO_CONFIG",
+        default_value = "grano.toml",
+        value_name = "PATH"
+    )]
+    pub config: PathBuf,
+    /// Administer the node that this admin file names, without reading a configuration
+    #[arg(long, global = true, env = "GRANO_ADMIN", value_name = "FILE")]
+    pub admin: Option<PathBuf>,
+}
+
+#[derive(Subcommand)]
+pub(crate) enum Command {
+    /// Show a hand-off, a host restart and a revocation on a local cluster, then check it under load
+    Demo,
+    /// Write a working configuration and key for one node, or for several that keep each other's ledgers
+    #[command(
+        after_help = "Examples:\n  grano init\n  grano init site -a a.example.com:7100 -a b.example.com:7100 -a c.example.com:7100"
+    )]
+    Init {
+        /// Where to write. Several nodes go in node0, node1, ... below it
+        #[arg(default_value = ".")]
+        folder: PathBuf,
+        /// Where others will reach a node. Give it once, or once for each of three nodes or more
+        #[arg(
+            short,
+            long,
+            value_name = "HOST:PORT",
+            value_delimiter = ',',
+            default_value = "127.0.0.1:7100"
+        )]
+        address: Vec<Address>,
+    },
+    /// Run a node. SIGTERM hands its tenants to a keeper and stops it; Ctrl-C just stops it
+    Node {
+        /// Stop when standard input closes
+        #[arg(long, hide = true)]
+        supervised: bool,
+    },
+    /// Run several nodes on this machine
+    #[command(subcommand)]
+    Cluster(ClusterCommand),
+    /// Print the node's public key and address, as other nodes' configurations name it
+    Id,
+    #[command(flatten)]
+    Shell(ShellCommand),
+    #[command(flatten)]
+    Admin(AdminCommand),
+    /// Put a backup in the data folder of a stopped node
+    Restore {
+        /// A file written by `grano backup`
+        file: PathBuf,
+    },
+    /// Generate load, inject faults and check the five promises
+    #[command(subcommand)]
+    Bench(grano_bench::Command),
+    /// Print a completion script for a shell
+    Completions { shell: clap_complete::Shell },
+}
+
+#[derive(Subcommand)]
+pub(crate) enum ClusterCommand {
+    /// Start the nodes, each a process with its own port and folder, until Ctrl-C
+    Up(ClusterUp),
+}
+
+#[derive(Args)]
+pub(crate) struct ClusterUp {
+    /// How many nodes a new cluster has [default: 3]
+    #[arg(short, long, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    pub nodes: Option<u16>,
+    /// The cluster's folder. One that exists is started again as it was
+    #[arg(long, default_value = "grano-cluster")]
+    pub dir: PathBuf,
+    /// The first of a new cluster's ports, two for each node [default: any that are free]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub base_port: Option<u16>,
+    /// Don't replicate a new cluster's ledgers
+    #[arg(long)]
+    pub no_keepers: bool,
+}
+
+/// Commands that need a ticket and nothing else.
+#[derive(Subcommand)]
+pub(crate) enum ShellCommand {
+    /// List the methods of the object behind a ticket
+    Describe {
+        /// A ticket, a file that holds one, or - for standard input
+        ticket: String,
+    },
+    /// Call a method of the object behind a ticket
+    #[command(after_help = "\
+Arguments are JSON, but text needs no quotes. A ticket, at any depth, is passed as a reference.
+Where the method takes a reference or bytes, @FILE reads them from a file and @- from standard input.
+
+Examples:
+  grano call plan.ticket append 'Ship on Friday.'
+  grano call bot.ticket review @plan.ticket
+  grano call files.ticket put logo.png @logo.png")]
+    Call {
+        /// A ticket, a file that holds one, or - for standard input
+        ticket: String,
+        method: String,
+        #[arg(allow_negative_numbers = true)]
+        arguments: Vec<String>,
+        /// Give up after this long; the outcome is then unknown
+        #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+        timeout: Duration,
+    },
+}
+
+/// Commands that need a running node's admin file.
+#[derive(Subcommand)]
+pub(crate) enum AdminCommand {
+    /// Add, list and remove tenants
+    #[command(subcommand)]
+    Tenant(TenantCommand),
+    /// Create, list and delete saved objects
+    #[command(subcommand)]
+    Object(ObjectCommand),
+    /// Mint, list and revoke tickets
+    #[command(subcommand)]
+    Ticket(TicketCommand),
+    /// Show the node's health, tenants, links and keepers once
+    Status,
+    /// Watch links, tenants, rates, share latency, queues and keepers; q quits
+    Top {
+        /// The time between updates
+        #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
+        interval: Duration,
+        /// Stop after this many updates
+        #[arg(short = 'n', long)]
+        count: Option<usize>,
+    },
+    /// Show who holds the most, or why one object is still alive
+    Retention {
+        /// Only this tenant's objects
+        tenant: Option<String>,
+        /// One object: its id from a listing, or a saved object as KIND/NAME
+        #[arg(long, requires = "tenant")]
+        object: Option<String>,
+        /// How many rows to show
+        #[arg(long, default_value_t = 20)]
+        limit: usize,
+    },
+    /// Hand the node's tenants to a keeper, and keep running
+    Drain,
+    /// Take the node's tenants back after a drain
+    Undrain,
+    /// Replace a keeper, or go on without those that are gone
+    #[command(subcommand)]
+    Keeper(KeeperCommand),
+    /// Copy the running node's ledger to a new file that only you can read
+    Backup { file: PathBuf },
+}
+
+#[derive(Subcommand)]
+pub(crate) enum TenantCommand {
+    /// Add a tenant with a new identity; one that exists stays as it is
+    Add { name: String },
+    /// List the tenants
+    List,
+    /// Remove a tenant
+    Remove {
+        name: String,
+        /// Also when it has objects or tickets, which are then lost for good
+        #[arg(long)]
+        force: bool,
+    },
+}
+
+/// An object as operators name it.
+#[derive(Args, Clone, serde::Serialize, serde::Deserialize)]
+pub(crate) struct ObjectName {
+    pub tenant: String,
+    /// document, share, bot or a kind of your own; for tickets also reader and folder
+    pub kind: String,
+    /// The object's name; a folder's is SHARE/PATH
+    pub name: String,
+}
+
+#[derive(Subcommand)]
+pub(crate) enum ObjectCommand {
+    /// Create an empty object that keeps its state in the ledger
+    Create(ObjectName),
+    /// List a tenant's saved objects
+    List { tenant: String },
+    /// Delete an object and its state for good
+    Delete(ObjectName),
+}
+
+#[derive(Subcommand)]
+pub(crate) enum TicketCommand {
+    /// Make a ticket for an object. It is shown once, and whoever has it can use the object
+    Mint {
+        #[command(flatten)]
+        object: ObjectName,
+        /// Let the ticket expire after a time such as 90m or 7d
+        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        expires_in: Option<Duration>,
+        /// Write the ticket to a new file that only you can read
+        #[arg(short, long, value_name = "FILE")]
+        out: Option<PathBuf>,
+    },
+    /// List a tenant's grants. The node does not know the tickets themselves
+    List { tenant: String },
+    /// Revoke a ticket, and every reference that came from it
+    Revoke {
+        tenant: String,
+        /// A grant's id, a ticket, a file that holds one, or - for standard input
+        grant: String,
+    },
+    /// Reopen grants that a restore closed on a node with no keepers
+    Reopen {
+        tenant: String,
+        /// Grant ids. Leave out any that you revoked after the backup
+        #[arg(required_unless_present = "all")]
+        grants: Vec<grano::GrantId>,
+        /// Every closed grant of the tenant, even any revoked after the backup
+        #[arg(long, conflicts_with = "grants")]
+        all: bool,
+    },
+}
+
+#[derive(Subcommand)]
+pub(crate) enum KeeperCommand {
+    /// Move a replica of this node's ledger to another node, and update the configuration file
+    Replace {
+        /// The key of the keeper to drop, or its first digits as `grano status` shows them
+        old: String,
+        /// The new keeper, as `grano id` prints it there. Its `keeps_for` must name this node
+        #[arg(value_parser = parse_contact, value_name = "KEY@HOST:PORT")]
+        new: Contact,
+    },
+    /// Make a ledger go on without the members that do not answer. Only for machines that are gone for good
+    Force {
+        /// The start of the key of the ledger's home node [default: this node's own ledger]
+        home: Option<String>,
+        /// Confirm that writes which only they held are lost, and that grants may be closed until reopened
+        #[arg(long, required = true)]
+        accept_loss: bool,
+    },
+}

@@ -1,0 +1,111 @@
+//! Commands that look at a running node.
+
+use std::io::{self, IsTerminal, Write};
+use std::time::Duration;
+
+use crossterm::event::{self, KeyCode, KeyModifiers};
+use crossterm::{cursor, execute, queue, terminal};
+use grano::Ref;
+
+use crate::admin::Admin;
+use crate::failure::Outcome;
+use crate::monitor::retention::Retention;
+use crate::monitor::view;
+use crate::output::{self, Output, progress};
+use crate::serve::Signals;
+
+pub(super) async fn status(admin: &Ref<Admin>, output: Output) -> Outcome {
+    output.show(&admin.status().await??, |status| view::render(status, None, None))
+}
+
+pub(super) async fn retention(
+    admin: &Ref<Admin>,
+    tenant: Option<String>,
+    object: Option<String>,
+    limit: usize,
+    output: Output,
+) -> Outcome {
+    let retention = progress("Counting references", admin.retention(tenant, object, limit)).await??;
+    output.show(&retention, Retention::render)
+}
+
+pub(super) async fn top(
+    admin: &Ref<Admin>,
+    interval: Duration,
+    count: Option<usize>,
+    output: Output,
+) -> Outcome {
+    let mut signals = Signals::listen()?;
+    let interactive = !output.json && count.is_none() && io::stdout().is_terminal();
+    let screen = interactive.then(Screen::take).transpose()?;
+    let watch = async {
+        let mut ticks = tokio::time::interval(interval.max(Duration::from_millis(50)));
+        ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let mut earlier = None;
+        for _ in 0..count.unwrap_or(usize::MAX) {
+            ticks.tick().await;
+            let status = admin.status().await??;
+            match &screen {
+                Some(screen) => {
+                    screen.draw(|height| view::render(&status, earlier.as_ref(), Some(height)))?
+                }
+                None => output
+                    .show(&status, |status| format!("\n{}", view::render(status, earlier.as_ref(), None)))?,
+            }
+            if output::reader_has_gone() {
+                break;
+            }
+            earlier = Some(status);
+        }
+        Ok(())
+    };
+    tokio::select! {
+        outcome = watch => outcome,
+        _ = signals.next() => Ok(()),
+        _ = async { tokio::task::spawn_blocking(wait_for_quit).await }, if interactive => Ok(()),
+    }
+}
+
+fn wait_for_quit() -> io::Result<()> {
+    loop {
+        let Some(key) = event::read()?.as_key_press_event() else { continue };
+        let interrupt = key.code == KeyCode::Char('c') && key.modifiers.contains(KeyModifiers::CONTROL);
+        if interrupt || matches!(key.code, KeyCode::Char('q') | KeyCode::Esc) {
+            return Ok(());
+        }
+    }
+}
+
+/// The whole terminal, given back as it was when dropped.
+struct Screen;
+
+impl Screen {
+    fn take() -> io::Result<Self> {
+        terminal::enable_raw_mode()?;
+        let screen = Self;
+        execute!(io::stdout(), terminal::EnterAlternateScreen, terminal::DisableLineWrap, cursor::Hide)?;
+        Ok(screen)
+    }
+
+    fn draw(&self, text: impl FnOnce(usize) -> String) -> io::Result<()> {
+        let (_, height) = terminal::size()?;
+        let mut frame = Vec::new();
+        for (row, line) in (0..height).zip(text(height.into()).lines()) {
+            queue!(frame, cursor::MoveTo(0, row), terminal::Clear(terminal::ClearType::CurrentLine))?;
+            frame.extend(line.as_bytes());
+        }
+        queue!(frame, terminal::Clear(terminal::ClearType::FromCursorDown))?;
+        let mut stdout = io::stdout().lock();
+        stdout.write_all(&frame)?;
+        stdout.flush()
+    }
+}
+
+impl Drop for Screen {
+    fn drop(&mut self) {
+        // A terminal that has gone needs no restoring.
+        let _ =
+            execute!(io::stdout(), cursor::Show, terminal::EnableLineWrap, terminal::LeaveAlternateScreen);
+        let _ = terminal::disable_raw_mode();
+    }
+}

@@ -1,0 +1,109 @@
+//! Commands for tenants, and their objects and tickets.
+
+use std::path::Path;
+use std::time::Duration;
+
+use grano::{GrantId, Ref, Reply};
+use serde_json::json;
+
+use crate::admin::{Admin, GrantRow, ObjectRow, TenantRow};
+use crate::args::{ObjectCommand, ObjectName, TenantCommand, TicketCommand};
+use crate::failure::Outcome;
+use crate::output::{Output, progress, table};
+use crate::secrets::PrivateFile;
+use crate::shell::ticket;
+
+/// Waits for an answer that needs the ledger.
+pub(super) async fn answer<T>(reply: Reply<crate::admin::Answer<T>>) -> Outcome<T>
+where
+    T: serde::de::DeserializeOwned + Send + 'static,
+{
+    progress("Waiting for the node's ledger", reply).await?
+}
+
+pub(super) async fn tenant(command: TenantCommand, admin: &Ref<Admin>, output: Output) -> Outcome {
+    match command {
+        TenantCommand::Add { name } => {
+            let tenant = answer(admin.add_tenant(name)).await?;
+            output.show(&tenant, |tenant| format!("Tenant {} has the key {}.", tenant.name, tenant.key))
+        }
+        TenantCommand::List => output.show(&answer(admin.tenants()).await?, |tenants| {
+            table(["NAME", "KEY"], tenants.iter().map(|TenantRow { name, key }| [name.clone(), key.clone()]))
+        }),
+        TenantCommand::Remove { name, force } => {
+            answer(admin.remove_tenant(&name, force)).await?;
+            output.show(&json!({ "removed": name }), |_| format!("Removed tenant {name}."))
+        }
+    }
+}
+
+pub(super) async fn object(command: ObjectCommand, admin: &Ref<Admin>, output: Output) -> Outcome {
+    let done = |verb, object: &ObjectName| {
+        output.show(object, |ObjectName { tenant, kind, name }| format!("{verb} {kind} {name} of {tenant}."))
+    };
+    match command {
+        ObjectCommand::Create(object) => {
+            answer(admin.create_object(&object)).await?;
+            done("Created", &object)
+        }
+        ObjectCommand::Delete(object) => {
+            answer(admin.delete_object(&object)).await?;
+            done("Deleted", &object)
+        }
+        ObjectCommand::List { tenant } => output.show(&answer(admin.objects(tenant)).await?, |objects| {
+            table(
+                ["KIND", "NAME"],
+                objects.iter().map(|ObjectRow { kind, name }| [kind.clone(), name.clone()]),
+            )
+        }),
+    }
+}
+
+pub(super) async fn ticket(command: TicketCommand, admin: &Ref<Admin>, output: Output) -> Outcome {
+    match command {
+        TicketCommand::Mint { object, expires_in, out } => {
+            mint(admin, object, expires_in, out.as_deref(), output).await
+        }
+        TicketCommand::List { tenant } => output.show(&answer(admin.grants(tenant)).await?, |grants| {
+            let row = |grant: &GrantRow| {
+                let expires = grant.expires.clone().unwrap_or_else(|| "never".to_owned());
+                [grant.id.clone(), grant.kind.clone(), grant.name.clone(), expires, grant.state.clone()]
+            };
+            table(["GRANT", "KIND", "NAME", "EXPIRES", "STATE"], grants.iter().map(row))
+        }),
+        TicketCommand::Revoke { tenant, grant } => {
+            let id = grant
+                .trim()
+                .parse::<GrantId>()
+                .or_else(|_| ticket::read(&grant).map(|ticket| ticket.grant_id()))?;
+            answer(admin.revoke(tenant, id)).await?;
+            output.show(&json!({ "revoked": id.to_string() }), |_| {
+                format!("Revoked {id}. Nothing more gets through it.")
+            })
+        }
+        TicketCommand::Reopen { tenant, grants, all } => {
+            let count = answer(admin.reopen(tenant, (!all).then_some(grants))).await?;
+            output.show(&json!({ "reopened": count }), |_| format!("Grants reopened: {count}."))
+        }
+    }
+}
+
+async fn mint(
+    admin: &Ref<Admin>,
+    object: ObjectName,
+    lifetime: Option<Duration>,
+    out: Option<&Path>,
+    output: Output,
+) -> Outcome {
+    let file = out.map(PrivateFile::stage_new).transpose()?;
+    let ticket = answer(admin.mint(object, lifetime)).await?;
+    let grant = ticket.grant_id().to_string();
+    let Some((file, path)) = file.zip(out) else {
+        return output.show(&json!({ "grant": grant, "ticket": ticket.to_string() }), |_| ticket.to_string());
+    };
+    file.create(format!("{ticket}\n").as_bytes())?;
+    let path = path.display().to_string();
+    output.show(&json!({ "grant": grant, "file": path }), |_| {
+        format!("Wrote the ticket of grant {grant} to {path}.")
+    })
+}

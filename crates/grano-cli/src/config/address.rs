@@ -1,0 +1,84 @@
+//! Addresses and nodes as operators write them.
+
+use std::fmt::{self, Display};
+use std::net::{IpAddr, SocketAddr};
+use std::str::FromStr;
+
+use grano::raw::{Contact, PublicKey};
+
+/// `host:port`, where the host is a name or an IP address.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Address {
+    host: String,
+    pub port: u16,
+}
+
+impl Address {
+    pub(crate) fn loopback(port: u16) -> Self {
+        Self { host: "127.0.0.1".to_owned(), port }
+    }
+
+    fn ip(&self) -> Option<IpAddr> {
+        self.host.trim_matches(['[', ']']).parse().ok()
+    }
+
+    /// Whether this stands for every interface, and so tells nobody where to dial.
+    pub(crate) fn is_wildcard(&self) -> bool {
+        self.ip().is_some_and(|ip| ip.is_unspecified())
+    }
+
+    /// What to bind so that others can reach a node under this address, which may be a router's.
+    pub(crate) fn to_bind(&self) -> Self {
+        let host = match self.ip() {
+            Some(ip) if ip.is_loopback() => &self.host,
+            None if self.host == "localhost" => &self.host,
+            Some(IpAddr::V6(_)) => "[::]",
+            _ => "0.0.0.0",
+        };
+        Self { host: host.to_owned(), port: self.port }
+    }
+}
+
+impl FromStr for Address {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let text = text.trim();
+        let is_name = |host: &str| {
+            !host.is_empty()
+                && host.chars().all(|c| c.is_ascii_alphanumeric() || matches!(c, '.' | '-' | '_'))
+        };
+        let (host, port) = text
+            .rsplit_once(':')
+            .filter(|(host, _)| is_name(host) || text.parse::<SocketAddr>().is_ok())
+            .ok_or_else(|| format!("`{text}` is not HOST:PORT"))?;
+        let port = port.parse().map_err(|_| format!("`{port}` is not a port from 0 to 65535"))?;
+        Ok(Self { host: host.to_owned(), port })
+    }
+}
+
+impl Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.host, self.port)
+    }
+}
+
+pub(crate) fn parse_public_key(text: &str) -> Result<PublicKey, String> {
+    let mut key = [0; 32];
+    // The text is not repeated: it could be a secret key pasted by mistake.
+    hex::decode_to_slice(text.trim(), &mut key)
+        .map_err(|_| "a node's key is 64 hexadecimal digits, as `grano id` prints it".to_owned())?;
+    Ok(PublicKey(key))
+}
+
+/// Reads `KEY@HOST:PORT`, with further addresses after commas.
+pub(crate) fn parse_contact(text: &str) -> Result<Contact, String> {
+    let (key, addresses) =
+        text.split_once('@').ok_or("a node is written KEY@HOST:PORT, as `grano id` prints it")?;
+    let hints = addresses.split(',').map(|address| Ok(address.parse::<Address>()?.to_string()));
+    Ok(Contact { key: parse_public_key(key)?, hints: hints.collect::<Result<_, String>>()? })
+}
+
+pub(crate) fn format_contact(contact: &Contact) -> String {
+    format!("{}@{}", contact.key, contact.hints.join(","))
+}

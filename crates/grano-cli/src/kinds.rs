@@ -1,0 +1,125 @@
+//! The kinds of object that a node can host, by the names that operators type.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use grano::{Error, ErrorKind, Grant, Interface, NodeBuilder, Object, Peer, Result};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// Something done to a tenant's object of a given name.
+type Action<T> = Box<dyn Fn(Peer, String) -> BoxFuture<'static, Result<T>> + Send + Sync>;
+
+pub(crate) struct Kind {
+    type_name: &'static str,
+    register: Box<dyn Fn(NodeBuilder) -> NodeBuilder + Send + Sync>,
+    check: Action<()>,
+    mint: fn(Peer, String, Option<Duration>) -> BoxFuture<'static, Result<Grant>>,
+    storage: Option<Storage>,
+}
+
+/// What only saved objects can do.
+pub(crate) struct Storage {
+    pub create: Action<()>,
+    pub delete: Action<bool>,
+    pub object_id: Action<u64>,
+}
+
+impl Kind {
+    pub(crate) fn saved<T: Object + Default + Serialize + DeserializeOwned>() -> Self {
+        Self {
+            type_name: <T::Interface as Interface>::NAME,
+            register: Box::new(NodeBuilder::saved::<T>),
+            check: Box::new(|peer, name| {
+                async move { peer.load::<T::Interface>(&name).await.map(drop) }.boxed()
+            }),
+            mint: mint::<T>,
+            storage: Some(Storage {
+                create: Box::new(|peer, name| {
+                    async move { peer.create(&name, T::default()).await.map(drop) }.boxed()
+                }),
+                delete: Box::new(|peer, name| {
+                    async move { peer.delete::<T::Interface>(&name).await }.boxed()
+                }),
+                object_id: Box::new(|peer, name| {
+                    let object_id =
+                        |object: grano::Ref<T::Interface>| object.as_cap().object_id().unwrap_or_default();
+                    async move { peer.load::<T::Interface>(&name).await.map(object_id) }.boxed()
+                }),
+            }),
+        }
+    }
+
+    pub(crate) fn restored<T: Object, Restoring>(restore: fn(Peer, String) -> Restoring) -> Self
+    where
+        Restoring: Future<Output = Result<T>> + Send + 'static,
+    {
+        Self {
+            type_name: <T::Interface as Interface>::NAME,
+            register: Box::new(move |builder| builder.restore_with(restore)),
+            check: Box::new(move |peer, name| restore(peer, name).map(|object| object.map(drop)).boxed()),
+            mint: mint::<T>,
+            storage: None,
+        }
+    }
+
+    /// Mints a ticket, once it is clear that the ticket would open.
+    pub(crate) async fn mint(&self, peer: Peer, name: String, lifetime: Option<Duration>) -> Result<Grant> {
+        (self.check)(peer.clone(), name.clone()).await?;
+        (self.mint)(peer, name, lifetime).await
+    }
+}
+
+fn mint<T: Object>(
+    peer: Peer,
+    name: String,
+    lifetime: Option<Duration>,
+) -> BoxFuture<'static, Result<Grant>> {
+    Box::pin(async move {
+        let minting = peer.mint::<T::Interface>(&name);
+        match lifetime {
+            Some(lifetime) => minting.expires_in(lifetime).await,
+            None => minting.await,
+        }
+    })
+}
+
+#[derive(Default)]
+pub(crate) struct Kinds(BTreeMap<&'static str, Kind>);
+
+impl Kinds {
+    /// A later kind replaces one with the same name, or with a type of the same name: the ledger knows a type
+    /// by its name alone.
+    pub(crate) fn insert(&mut self, name: &'static str, kind: Kind) {
+        self.0.retain(|_, other| other.type_name != kind.type_name);
+        self.0.insert(name, kind);
+    }
+
+    pub(crate) fn register(&self, builder: NodeBuilder) -> NodeBuilder {
+        self.0.values().fold(builder, |builder, kind| (kind.register)(builder))
+    }
+
+    pub(crate) fn get(&self, name: &str) -> Result<&Kind> {
+        self.0.get(name).ok_or_else(|| {
+            let names: Vec<_> = self.0.keys().copied().collect();
+            Error::new(ErrorKind::Invalid, format!("no kind `{name}`; this node has {}", names.join(", ")))
+        })
+    }
+
+    pub(crate) fn storage(&self, name: &str) -> Result<&Storage> {
+        self.get(name)?.storage.as_ref().ok_or_else(|| {
+            Error::new(
+                ErrorKind::Invalid,
+                format!("a {name} has no state of its own; just mint a ticket for it"),
+            )
+        })
+    }
+
+    /// What operators call a type.
+    pub(crate) fn name_of(&self, type_name: &str) -> String {
+        let kind = self.0.iter().find(|(_, kind)| kind.type_name == type_name);
+        kind.map_or(type_name, |(name, _)| name).to_owned()
+    }
+}

@@ -1,0 +1,38 @@
+//! The `grano` command as a library: run, inspect and operate nodes that host your own objects.
+//!
+//! ```no_run
+//! #[derive(Default, serde::Serialize, serde::Deserialize)]
+//! struct Counter(u64);
+//!
+//! #[grano::object]
+//! impl Counter {
+//!     pub fn add(&mut self, amount: u64) -> u64 {
+//!         self.0 += amount;
+//!         self.0
+//!     }
+//! }
+//!
+//! fn main() -> std::process::ExitCode {
+//!     grano_cli::App::new().saved::<Counter>("counter").run()
+//! }
+//! ```
+//!
+//! That program has every command of `grano`, and `object create TENANT counter NAME` makes a counter.
+
+mod admin;
+mod app;
+mod args;
+mod cluster;
+mod commands;
+mod config;
+mod demo;
+mod failure;
+mod kinds;
+mod monitor;
+mod output;
+mod secrets;
+mod serve;
+mod shell;
+pub mod stock;
+
+pub use app::App;

@@ -1,0 +1,57 @@
+//! Serves metrics and health checks. Nothing here can change the node.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use http_body_util::Full;
+use hyper::body::Bytes;
+use hyper::server::conn::http1;
+use hyper::{Request, Response, StatusCode, header};
+use hyper_util::rt::TokioIo;
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+
+use super::{Monitor, prometheus};
+
+const MAX_CONNECTIONS: usize = 32;
+const REQUEST_DEADLINE: Duration = Duration::from_secs(10);
+
+pub(crate) async fn serve(listener: TcpListener, monitor: Arc<Monitor>) {
+    let slots = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    while let Ok(slot) = slots.clone().acquire_owned().await {
+        let stream = match listener.accept().await {
+            Ok((stream, _)) => stream,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a metrics connection");
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                continue;
+            }
+        };
+        let monitor = monitor.clone();
+        tokio::spawn(async move {
+            let service = hyper::service::service_fn(|request| respond(&monitor, request));
+            let connection =
+                http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), service);
+            // A scraper that hangs up or stalls harms only itself.
+            let _ = tokio::time::timeout(REQUEST_DEADLINE, connection).await;
+            drop(slot);
+        });
+    }
+}
+
+async fn respond<B>(monitor: &Monitor, request: Request<B>) -> Result<Response<Full<Bytes>>, Infallible> {
+    let (status, body) = match request.uri().path() {
+        "/metrics" => (StatusCode::OK, prometheus::render(&monitor.status())),
+        "/healthz" => (StatusCode::OK, "ok\n".to_owned()),
+        "/readyz" => match monitor.trouble() {
+            None => (StatusCode::OK, "ready\n".to_owned()),
+            Some(trouble) => (StatusCode::SERVICE_UNAVAILABLE, trouble + "\n"),
+        },
+        _ => (StatusCode::NOT_FOUND, "try /metrics, /healthz or /readyz\n".to_owned()),
+    };
+    let response = Response::builder()
+        .status(status)
+        .header(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8");
+    Ok(response.body(body.into()).expect("a fixed header is valid"))
+}

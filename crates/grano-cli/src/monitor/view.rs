@@ -1,0 +1,180 @@
+//! A node's status as text, for `grano status` and `grano top`.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::time::Duration;
+
+use indicatif::BinaryBytes;
+
+use super::status::{Counters, LedgerStatus, LinkStatus, Status, TenantStatus};
+use crate::output::{cell, short, table};
+
+/// The lines of a view other than the rows of ledgers, tenants and links.
+const FIXED_LINES: usize = 12;
+
+/// Rates cover the time since `earlier`, or since the node started. With a `height`, the busiest rows are kept.
+pub(crate) fn render(now: &Status, earlier: Option<&Status>, height: Option<usize>) -> String {
+    let start = Status::default();
+    let span =
+        Span { now, earlier: earlier.filter(|earlier| earlier.uptime_s < now.uptime_s).unwrap_or(&start) };
+    let room =
+        height.map_or(usize::MAX, |height| height.saturating_sub(FIXED_LINES + now.ledgers.len()).max(2));
+    let links = now.links.len().min((room / 2).max(room.saturating_sub(now.tenants.len())));
+    let tenants = span.tenants();
+    let messages = tenants.iter().map(|(rate, _)| rate).sum();
+    [
+        span.summary(messages),
+        ledgers(&now.ledgers),
+        tenant_table(&tenants, room - links),
+        link_table(&now.links, links),
+    ]
+    .join("\n")
+}
+
+struct Span<'a> {
+    now: &'a Status,
+    earlier: &'a Status,
+}
+
+impl Span<'_> {
+    fn rate(&self, now: u64, earlier: u64) -> u64 {
+        (now.saturating_sub(earlier) as f64 / (self.now.uptime_s - self.earlier.uptime_s)).round() as u64
+    }
+
+    /// Each tenant with its messages a second, the busiest first.
+    fn tenants(&self) -> Vec<(u64, &TenantStatus)> {
+        let before: HashMap<_, _> =
+            self.earlier.tenants.iter().map(|tenant| (&tenant.key, tenant.delivered)).collect();
+        let rate = |tenant: &TenantStatus| {
+            self.rate(tenant.delivered, before.get(&tenant.key).copied().unwrap_or(0))
+        };
+        let mut tenants: Vec<_> = self.now.tenants.iter().map(|tenant| (rate(tenant), tenant)).collect();
+        tenants.sort_by_key(|(rate, tenant)| Reverse((tenant.inbox_messages, *rate)));
+        tenants
+    }
+
+    fn summary(&self, messages: u64) -> String {
+        let Status { id, version, uptime_s, trouble, counters, .. } = self.now;
+        let rate =
+            |counter: fn(&Counters) -> u64| self.rate(counter(counters), counter(&self.earlier.counters));
+        let waits = self.now.share_wait.since(&self.earlier.share_wait);
+        let wait = |share| match waits.quantile(share) {
+            None => "-".to_owned(),
+            Some(bound) if bound.is_infinite() => "over 10s".to_owned(),
+            Some(bound) => format!("<= {:?}", Duration::from_micros((bound * 1e6).round() as u64)),
+        };
+        format!(
+            "node {} at {}, grano {version}, up {}: {}\n\
+             per second: {messages} messages, {} packets, {} out, {} in\n\
+             hand-offs per second: {} given, {} redeemed, {} failed; share wait p50 {}, p99 {}\n",
+            short(id),
+            id.split_once('@').map_or("", |(_, address)| address),
+            humantime::format_duration(Duration::from_secs(*uptime_s as u64)),
+            trouble.as_deref().map_or("ready".to_owned(), |trouble| format!("NOT READY: {}", cell(trouble))),
+            rate(|counters| counters.packets_sent),
+            BinaryBytes(rate(|counters| counters.bytes_sent)),
+            BinaryBytes(rate(|counters| counters.bytes_received)),
+            rate(|counters| counters.handoffs_given),
+            rate(|counters| counters.handoffs_redeemed),
+            rate(|counters| counters.handoffs_failed),
+            wait(0.5),
+            wait(0.99),
+        )
+    }
+}
+
+fn ledgers(ledgers: &[LedgerStatus]) -> String {
+    let row = |ledger: &LedgerStatus| {
+        let state = |reachable| if reachable { "up" } else { "DOWN" };
+        let members: Vec<_> = ledger
+            .members
+            .iter()
+            .map(|member| format!("{} {}", short(&member.key), state(member.reachable)))
+            .collect();
+        [
+            if ledger.own { "this node".to_owned() } else { short(&ledger.home) },
+            if ledger.serving_here {
+                "this node".to_owned()
+            } else {
+                ledger.served_by.as_deref().map_or("-".to_owned(), short)
+            },
+            ledger.term.to_string(),
+            ledger.applied.to_string(),
+            if members.is_empty() { "no keepers".to_owned() } else { members.join(", ") },
+            ledger.phase.clone(),
+        ]
+    };
+    table(["LEDGER OF", "SERVED BY", "TERM", "APPLIED", "OTHER MEMBERS", "STATE"], ledgers.iter().map(row))
+}
+
+fn tenant_table(tenants: &[(u64, &TenantStatus)], rows: usize) -> String {
+    let row = |&(rate, tenant): &(u64, &TenantStatus)| {
+        let counts = [
+            rate,
+            tenant.objects,
+            tenant.exports,
+            tenant.sessions,
+            tenant.inbox_messages,
+            tenant.calls_outstanding,
+        ];
+        let [rate, objects, exports, sessions, inbox, calls] = counts.map(|count| count.to_string());
+        [
+            tenant.name.clone(),
+            rate,
+            objects,
+            exports,
+            sessions,
+            inbox,
+            calls,
+            BinaryBytes(tenant.bytes_awaiting_credit).to_string(),
+        ]
+    };
+    let heading = ["TENANT", "MSG/S", "OBJECTS", "EXPORTS", "SESSIONS", "INBOX", "CALLS OUT", "HELD UP"];
+    table(heading, tenants.iter().take(rows).map(row)) + &left_out(tenants.len(), rows)
+}
+
+fn link_table(links: &[LinkStatus], rows: usize) -> String {
+    let mut sorted: Vec<_> = links.iter().collect();
+    sorted.sort_by_key(|link| (link.state, Reverse(link.exports), &link.node));
+    let row = |link: &LinkStatus| {
+        [
+            short(&link.node),
+            link.address.clone(),
+            link.state.name().to_owned(),
+            format!("{:.1}s", link.silent_s),
+            link.sessions.to_string(),
+            link.exports.to_string(),
+            BinaryBytes(link.unacknowledged_bytes).to_string(),
+        ]
+    };
+    let heading = ["LINK TO", "ADDRESS", "STATE", "SILENT", "SESSIONS", "EXPORTS", "UNACKED"];
+    table(heading, sorted.into_iter().take(rows).map(row)) + &left_out(links.len(), rows)
+}
+
+fn left_out(all: usize, shown: usize) -> String {
+    if all > shown { format!("and {} more\n", all - shown) } else { String::new() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_screen_keeps_the_busiest_tenants_with_their_recent_rates() {
+        let status = |uptime_s: f64, delivered: fn(u64) -> u64| {
+            let tenant = |n: u64| TenantStatus {
+                name: format!("t{n}"),
+                key: n.to_string(),
+                delivered: delivered(n),
+                ..Default::default()
+            };
+            let links = vec![LinkStatus::default(); 50];
+            Status { uptime_s, tenants: (0..100u64).map(tenant).collect(), links, ..Default::default() }
+        };
+        let view = render(&status(12.0, |n| 1000 + 2 * n), Some(&status(10.0, |_| 1000)), Some(24));
+        assert!(view.lines().count() <= 24, "{view}");
+        assert!(view.contains("4950 messages") && view.contains("and 94 more"), "{view}");
+        let busiest = view.lines().skip_while(|line| !line.starts_with("TENANT")).nth(1).unwrap();
+        assert_eq!(busiest.split_whitespace().take(2).collect::<Vec<_>>(), ["t99", "99"]);
+    }
+}

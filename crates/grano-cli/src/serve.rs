@@ -1,0 +1,157 @@
+//! `grano node`: one node, from its start to its hand-over.
+
+use std::io::IsTerminal;
+use std::sync::Arc;
+
+use grano::raw::SecretKey;
+use grano::{Node, NodeBuilder};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde_json::json;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+use crate::admin::{self, Admin, Host};
+use crate::config::{LogFormat, NodeConfig, format_contact};
+use crate::failure::{Exit, Failure, Outcome};
+use crate::kinds::Kinds;
+use crate::monitor::{self, Monitor};
+use crate::output::Output;
+use crate::secrets;
+
+/// How a node was asked to stop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Stop {
+    /// The others go on, so a keeper should take the tenants first.
+    HandOver,
+    Now,
+}
+
+pub(crate) struct Signals {
+    terminate: Signal,
+    interrupt: Signal,
+}
+
+impl Signals {
+    pub(crate) fn listen() -> Outcome<Self> {
+        Ok(Self { terminate: signal(SignalKind::terminate())?, interrupt: signal(SignalKind::interrupt())? })
+    }
+
+    pub(crate) async fn next(&mut self) -> Stop {
+        tokio::select! {
+            _ = self.terminate.recv() => Stop::HandOver,
+            _ = self.interrupt.recv() => Stop::Now,
+        }
+    }
+}
+
+pub(crate) async fn run(config: NodeConfig, kinds: Kinds, supervised: bool, output: Output) -> Outcome {
+    let mut signals = Signals::listen()?;
+    start_logging(&config, output);
+    // Each link is a socket, and the usual soft limit is 1,024.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).map_err(std::io::Error::from)?;
+    let key = node_key(&config)?;
+    let listening = kinds.register(builder(&config, key.clone())).listen(config.listen.to_string()).await;
+    let node = listening.map_err(|error| {
+        Failure::from(error).context(format_args!("cannot start {}", config.path.display()))
+    })?;
+    let monitor = Arc::new(Monitor::new(node.clone()));
+    let host = Arc::new(Host { node, config, kinds, monitor });
+
+    let stop = tokio::select! {
+        failure = serve(&host, &key, output) => Err(failure),
+        stop = signals.next() => Ok(stop),
+        () = supervisor_gone(), if supervised => Ok(Stop::Now),
+    };
+    tracing::info!(hand_over = matches!(stop, Ok(Stop::HandOver)), "stopping");
+    host.monitor.set_stopping();
+    let closing = async {
+        match stop {
+            Ok(Stop::HandOver) => host.node.shutdown().await,
+            _ => host.node.close().await,
+        }
+    };
+    tokio::select! {
+        () = closing => tracing::info!("stopped"),
+        _ = signals.next() => return Err(Failure::new(Exit::Failed, "stopped by a second signal, before closing cleanly")),
+    }
+    stop.map(drop)
+}
+
+/// Opens the node to its operator, and returns only if that fails.
+async fn serve(host: &Arc<Host>, key: &SecretKey, output: Output) -> Failure {
+    let open = async {
+        let Host { node, config, monitor, .. } = &**host;
+        let mut metrics = None;
+        if let Some(address) = &config.metrics {
+            let listener = TcpListener::bind(address.to_string())
+                .await
+                .map_err(|error| config.cannot_serve_metrics(&error))?;
+            metrics = Some(listener.local_addr()?.to_string());
+            tokio::spawn(monitor::serve_http(listener, monitor.clone()));
+        }
+        admin::install(node, key, &config.admin_file, Admin(host.clone()))?;
+        let id = format_contact(&node.contact());
+        tracing::info!(
+            id,
+            metrics,
+            keepers = config.keepers.len(),
+            version = env!("CARGO_PKG_VERSION"),
+            "listening"
+        );
+        monitor.until_serving().await;
+        tracing::info!("serving");
+        output.show(&json!({ "id": id, "metrics": metrics }), |_| format!("Serving as {id}"))
+    };
+    match open.await {
+        Ok(()) => std::future::pending().await,
+        Err(failure) => failure,
+    }
+}
+
+fn builder(config: &NodeConfig, key: SecretKey) -> NodeBuilder {
+    let mut builder =
+        Node::builder().key(key).data_dir(&config.data_dir).lease(config.lease).cert_ttl(config.cert_ttl);
+    builder = builder.keepers(config.keepers.clone()).keeps_for(config.keeps_for.clone());
+    for address in &config.advertise {
+        builder = builder.advertise(address.to_string());
+    }
+    if let Some(takeover) = config.takeover {
+        builder = builder.takeover(takeover);
+    }
+    if let Some(threads) = config.threads {
+        builder = builder.threads(threads.get());
+    }
+    builder
+}
+
+fn node_key(config: &NodeConfig) -> Outcome<SecretKey> {
+    // Only a node that nobody knows yet may make up an identity.
+    let is_new = !config.data_dir.exists() && config.keepers.is_empty() && config.keeps_for.is_empty();
+    let key = if is_new && !config.key_file.exists() {
+        secrets::create_key(&config.key_file)?
+    } else {
+        secrets::read_key(&config.key_file)?
+    };
+    config.check_against(key.public())?;
+    Ok(key)
+}
+
+async fn supervisor_gone() {
+    // An error ends the pipe as surely as its closing does.
+    let _ = tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await;
+}
+
+fn start_logging(config: &NodeConfig, output: Output) {
+    // Libraries report each retry of what grano reports once, so only grano's own events are on by default.
+    let filter = tracing_subscriber::EnvFilter::try_from_env("GRANO_LOG").unwrap_or_else(|_| {
+        format!("{},openraft=off,grano={}", config.log.min(tracing::Level::WARN.into()), config.log).into()
+    });
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // A program built on `App` may have installed its own subscriber, which then stays.
+    let _ = if output.json || config.log_format == LogFormat::Json {
+        logs.json().flatten_event(true).try_init()
+    } else {
+        logs.with_ansi(std::io::stderr().is_terminal()).try_init()
+    };
+}

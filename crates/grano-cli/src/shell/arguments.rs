@@ -1,0 +1,164 @@
+//! Turns the words of a command line into a call's arguments, guided by the method's parameter types.
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use grano::{Description, MethodDescription, ParamDescription, Peer, Value};
+use serde_json::Value as Json;
+
+use super::{open, ticket};
+use crate::failure::{Exit, Failure, Outcome};
+
+/// The key of the JSON object that stands for bytes, in base64.
+pub(super) const BYTES_KEY: &str = "$bytes";
+
+/// How a parameter wants its word read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Reading {
+    Text,
+    Bytes,
+    Reference,
+    /// The method wants the ticket itself, to open later.
+    Ticket,
+    Json,
+}
+
+#[derive(Debug, PartialEq)]
+struct Parameter {
+    reading: Reading,
+    optional: bool,
+}
+
+impl Parameter {
+    fn of(description: &ParamDescription) -> Self {
+        let source = description.ty.replace(['&', ' '], "");
+        let (outer, inner) = split_generic(&source);
+        let optional = outer == "Option";
+        let reading = match if optional { split_generic(inner) } else { (outer, inner) } {
+            ("String" | "str", _) => Reading::Text,
+            ("Bytes" | "[u8]", _) | ("Vec", "u8") => Reading::Bytes,
+            ("Ref" | "Promise", _) => Reading::Reference,
+            ("Ticket", _) => Reading::Ticket,
+            _ => Reading::Json,
+        };
+        Self { reading, optional }
+    }
+}
+
+/// `a::B<C>` is `B` and `C`.
+fn split_generic(source: &str) -> (&str, &str) {
+    let (path, inner) =
+        source.strip_suffix('>').and_then(|open| open.split_once('<')).unwrap_or((source, ""));
+    (path.rsplit("::").next().unwrap_or(path), inner)
+}
+
+pub(super) async fn convert(
+    client: &Peer,
+    object: &Description,
+    method: &str,
+    words: &[String],
+) -> Outcome<Vec<Value>> {
+    let method = find(object, method)?;
+    let required =
+        method.params.iter().rposition(|param| !Parameter::of(param).optional).map_or(0, |last| last + 1);
+    if !(required..=method.params.len()).contains(&words.len()) {
+        let hint = if words.len() > required { " Put quotes around text that has spaces." } else { "" };
+        return Err(bad(format!("wrong number of arguments ({}) for {method}.{hint}", words.len())));
+    }
+    let mut arguments = Vec::new();
+    for (param, word) in method.params.iter().zip(words) {
+        let argument = read(client, Parameter::of(param), word).await;
+        arguments
+            .push(argument.map_err(|failure| failure.context(format_args!("argument `{}`", param.name)))?);
+    }
+    Ok(arguments)
+}
+
+fn find<'a>(object: &'a Description, name: &str) -> Outcome<&'a MethodDescription> {
+    object.methods.iter().find(|method| method.name == name).ok_or_else(|| {
+        let names: Vec<_> = object.methods.iter().map(|method| method.name.as_str()).collect();
+        bad(format!("{} has no method `{name}`; it has {}", object.name, names.join(", ")))
+    })
+}
+
+async fn read(client: &Peer, parameter: Parameter, word: &str) -> Outcome<Value> {
+    let json = serde_json::from_str::<Json>(word);
+    match (parameter.reading, json) {
+        (_, Ok(Json::Null)) if parameter.optional => Ok(Value::Null),
+        (Reading::Reference, _) => Ok(open(client, &ticket::read(word)?).await?.into()),
+        (Reading::Ticket, _) => Ok(Value::of(&ticket::read(word)?)?),
+        // Written into a document by a slip, a ticket would give its authority to every reader.
+        (Reading::Text | Reading::Bytes, _) if ticket::is_meant(word) => {
+            Err(bad("a ticket is passed as a reference, and this parameter takes none".to_owned()))
+        }
+        (Reading::Text, Ok(Json::String(text))) => Ok(text.into()),
+        (Reading::Text, _) => Ok(word.into()),
+        (Reading::Bytes, Ok(Json::String(text))) => Ok(Value::Bytes(text.into())),
+        (Reading::Bytes, Ok(json)) if json.get(BYTES_KEY).is_some() => from_json(client, json).await,
+        (Reading::Bytes, _) => {
+            let bytes =
+                word.strip_prefix('@').map_or_else(|| Ok(word.as_bytes().to_vec()), ticket::read_input)?;
+            Ok(Value::Bytes(bytes.into()))
+        }
+        (Reading::Json, Ok(json)) => from_json(client, json).await,
+        (Reading::Json, Err(error)) if word.trim_start().starts_with(['{', '[', '"']) => {
+            Err(bad(format!("not JSON: {error}")))
+        }
+        (Reading::Json, Err(_)) => from_json(client, word.into()).await,
+    }
+}
+
+async fn from_json(client: &Peer, json: Json) -> Outcome<Value> {
+    Ok(match json {
+        Json::Null => Value::Null,
+        Json::Bool(value) => value.into(),
+        Json::Number(number) => {
+            number.as_i128().map_or_else(|| number.as_f64().unwrap_or(f64::NAN).into(), Value::Int)
+        }
+        Json::String(text) if ticket::is_meant(&text) => open(client, &ticket::parse(&text)?).await?.into(),
+        Json::String(text) => text.into(),
+        Json::Array(items) => {
+            let mut list = Vec::new();
+            for item in items {
+                list.push(Box::pin(from_json(client, item)).await?);
+            }
+            list.into()
+        }
+        Json::Object(fields) if fields.len() == 1 && fields.contains_key(BYTES_KEY) => {
+            let bytes = fields[BYTES_KEY].as_str().and_then(|text| BASE64_STANDARD.decode(text).ok());
+            Value::Bytes(bytes.ok_or_else(|| bad(format!("`{BYTES_KEY}` is not base64 text")))?.into())
+        }
+        Json::Object(fields) => {
+            let mut map = Vec::new();
+            for (key, value) in fields {
+                map.push((key.into(), Box::pin(from_json(client, value)).await?));
+            }
+            Value::Map(map)
+        }
+    })
+}
+
+fn bad(message: String) -> Failure {
+    Failure::new(Exit::BadInput, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_parameter_is_read_by_its_type_however_that_is_spelled() {
+        let cases = [
+            ("&str", Reading::Text, false),
+            ("Option<String>", Reading::Text, true),
+            ("&[u8]", Reading::Bytes, false),
+            ("Option<Vec<u8>>", Reading::Bytes, true),
+            ("grano::Ref<dyn a::Store>", Reading::Reference, false),
+            ("Vec<Ref<Doc>>", Reading::Json, false),
+            ("&grano::Ticket", Reading::Ticket, false),
+        ];
+        for (ty, reading, optional) in cases {
+            let described = ParamDescription { name: "x".into(), ty: ty.into() };
+            assert_eq!(Parameter::of(&described), Parameter { reading, optional }, "{ty}");
+        }
+    }
+}

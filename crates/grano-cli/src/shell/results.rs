@@ -1,0 +1,53 @@
+//! Prints what a call returned.
+
+use std::io::{self, IsTerminal};
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use grano::{Ref, Value};
+use serde_json::{Value as Json, json};
+
+use super::arguments::BYTES_KEY;
+use crate::failure::Outcome;
+use crate::output::{self, Output};
+
+pub(super) fn show(value: Value, output: Output) -> Outcome {
+    let piped = !io::stdout().is_terminal();
+    match &value {
+        _ if output.json => output::print(&to_json(&value).to_string()),
+        Value::Null => Ok(()),
+        // A file or a program gets exactly what the object holds; only a terminal needs protecting.
+        Value::Bytes(bytes) if piped => output::write(bytes),
+        Value::Text(text) if piped => {
+            output::write(text.as_bytes())?;
+            output::write(if text.is_empty() || text.ends_with('\n') { b"" } else { b"\n" })
+        }
+        Value::Bytes(bytes) => output::print(&String::from_utf8_lossy(bytes)),
+        Value::Text(text) => output::print(text),
+        _ => output::print(&format!("{:#}", to_json(&value))),
+    }
+}
+
+fn to_json(value: &Value) -> Json {
+    match value {
+        Value::Null => Json::Null,
+        Value::Bool(value) => json!(value),
+        Value::Int(value) => json!(value),
+        Value::Float(value) if value.is_finite() => json!(value),
+        Value::Float(value) => json!(value.to_string()),
+        Value::Text(text) => json!(text),
+        Value::Bytes(bytes) => json!({ BYTES_KEY: BASE64_STANDARD.encode(bytes) }),
+        Value::List(items) => items.iter().map(to_json).collect(),
+        Value::Map(pairs) => {
+            let name = |key: &Value| match key {
+                Value::Text(text) => text.clone(),
+                other => to_json(other).to_string(),
+            };
+            pairs.iter().map(|(key, value)| (name(key), to_json(value))).collect()
+        }
+        // It is released when the command ends, so all that can be shown is where it led.
+        Value::Ref(reference) => {
+            json!({ "$ref": { "host": Ref::host(reference).map(|key| key.to_string()) } })
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! Tickets as people supply them: pasted, in a file, or on standard input.
+
+use std::io::Read;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use grano::Ticket;
+
+use super::TICKET_PREFIX;
+use crate::failure::{Exit, Failure, Outcome};
+
+/// Whether this text is meant to be a ticket, sound or not.
+pub(crate) fn is_meant(text: &str) -> bool {
+    let start = text.trim_start_matches(|c: char| !c.is_alphanumeric());
+    let has_prefix =
+        start.get(..TICKET_PREFIX.len()).is_some_and(|head| head.eq_ignore_ascii_case(TICKET_PREFIX));
+    // Sentences and file names can start that way too, but not with so long a word.
+    has_prefix && start.chars().take_while(char::is_ascii_alphanumeric).count() > 24
+}
+
+pub(super) fn parse(text: &str) -> Outcome<Ticket> {
+    text.parse().map_err(|error| Failure::new(Exit::BadInput, error))
+}
+
+/// Reads a ticket from the argument itself, or from the file that it names.
+pub(crate) fn read(argument: &str) -> Outcome<Ticket> {
+    if is_meant(argument) {
+        return parse(argument);
+    }
+    let name = argument.strip_prefix('@').unwrap_or(argument);
+    if name != "-" && !Path::new(name).exists() {
+        // A long argument may be most of a ticket, so it is not repeated.
+        let shown = if name.len() <= 40 { format!("`{name}`") } else { "that".to_owned() };
+        let message = format!("{shown} is neither a file nor a ticket, which starts with `{TICKET_PREFIX}`");
+        return Err(Failure::new(Exit::BadInput, message));
+    }
+    let source = if name == "-" { "standard input" } else { name };
+    let text = String::from_utf8(read_input(name)?);
+    let text = text.map_err(|_| Failure::new(Exit::BadInput, "not UTF-8 text; save the ticket as UTF-8"));
+    text.and_then(|text| parse(&text)).map_err(|failure| failure.context(source))
+}
+
+/// The content of a file, or of standard input for `-`.
+pub(super) fn read_input(name: &str) -> Outcome<Vec<u8>> {
+    static STDIN_READ: AtomicBool = AtomicBool::new(false);
+    if name != "-" {
+        return std::fs::read(name).map_err(Failure::io("read", Path::new(name)));
+    }
+    if STDIN_READ.swap(true, Ordering::Relaxed) {
+        return Err(Failure::new(Exit::Usage, "only one argument can come from standard input"));
+    }
+    let mut content = Vec::new();
+    std::io::stdin().read_to_end(&mut content)?;
+    Ok(content)
+}

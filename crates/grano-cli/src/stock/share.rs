@@ -1,0 +1,112 @@
+use grano::{Bytes, Error, Peer, Ref, Reply, Result, Table, Trace};
+use serde::{Deserialize, Serialize};
+
+use super::behind_current_gates;
+
+/// Files under paths such as `reports/may.txt`, saved in the ledger.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Share {
+    files: Table<String, Bytes>,
+}
+
+/// A file in a listing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The path below the folder that was listed.
+    pub path: String,
+    /// The file's size.
+    pub bytes: u64,
+}
+
+/// Files under paths such as `reports/may.txt`, saved in the ledger.
+#[grano::object]
+impl Share {
+    /// Stores a file, in place of any under that path.
+    pub fn put(&mut self, path: String, content: Bytes) -> Result<()> {
+        self.files.insert(checked(&path)?.to_owned(), content);
+        Ok(())
+    }
+
+    /// A file's content.
+    pub fn get(&self, path: String) -> Result<Bytes> {
+        // The path stays out of the error: it would show a folder's holder where the folder lies.
+        self.files.get(checked(&path)?).cloned().ok_or_else(|| Error::failed("no such file"))
+    }
+
+    /// Removes a file, and says whether it was there.
+    pub fn remove(&mut self, path: String) -> Result<bool> {
+        Ok(self.files.remove(checked(&path)?).is_some())
+    }
+
+    /// Every file, or every file at any depth in one folder.
+    pub fn list(&self, folder: Option<String>) -> Result<Vec<Entry>> {
+        let prefix =
+            folder.as_deref().map(checked).transpose()?.map(|path| format!("{path}/")).unwrap_or_default();
+        let entry = |(path, content): (&String, &Bytes)| {
+            Some(Entry { path: path.strip_prefix(&prefix)?.to_owned(), bytes: content.len() as u64 })
+        };
+        Ok(self.files.range(prefix.clone()..).map_while(entry).collect())
+    }
+
+    /// A reference to one folder, which reaches nothing outside it.
+    pub fn folder(&self, path: String) -> Result<Ref<Folder>> {
+        Ok(Ref::new(Folder { share: grano::this::<Self>(), path: checked(&path)?.to_owned() }))
+    }
+}
+
+/// One folder of a [`Share`], with the same methods.
+#[derive(Trace)]
+pub struct Folder {
+    share: Ref<Share>,
+    path: String,
+}
+
+/// One folder of a storage share.
+#[grano::object]
+impl Folder {
+    /// `name` is the share's name, then the folder's path: `files/reports`.
+    pub(super) async fn restore(peer: Peer, name: String) -> Result<Self> {
+        let (share, path) =
+            name.split_once('/').ok_or_else(|| Error::failed("a folder is named SHARE/PATH"))?;
+        Ok(Self { path: checked(path)?.to_owned(), share: peer.load::<Share>(share).await? })
+    }
+
+    fn within(&self, path: &str) -> Result<String> {
+        Ok(format!("{}/{}", self.path, checked(path)?))
+    }
+
+    /// Stores a file, in place of any under that path.
+    pub fn put(&self, path: String, content: Bytes) -> Result<Reply<()>> {
+        Ok(behind_current_gates(&self.share)?.put(self.within(&path)?, content))
+    }
+
+    /// A file's content.
+    pub fn get(&self, path: String) -> Result<Reply<Bytes>> {
+        Ok(behind_current_gates(&self.share)?.get(self.within(&path)?))
+    }
+
+    /// Removes a file, and says whether it was there.
+    pub fn remove(&self, path: String) -> Result<Reply<bool>> {
+        Ok(behind_current_gates(&self.share)?.remove(self.within(&path)?))
+    }
+
+    /// Every file, or every file at any depth in one folder.
+    pub fn list(&self, folder: Option<String>) -> Result<Reply<Vec<Entry>>> {
+        let folder = folder.map_or_else(|| Ok(self.path.clone()), |folder| self.within(&folder))?;
+        Ok(behind_current_gates(&self.share)?.list(Some(folder)))
+    }
+
+    /// A reference to one folder, which reaches nothing outside it.
+    pub fn folder(&self, path: String) -> Result<Ref<Folder>> {
+        Ok(Ref::new(Folder { share: behind_current_gates(&self.share)?, path: self.within(&path)? }))
+    }
+}
+
+/// The one spelling of a path: no slash at either end, and no part that seems to lead elsewhere.
+fn checked(path: &str) -> Result<&str> {
+    let path = path.trim_matches('/');
+    if path.split('/').any(|part| matches!(part, "" | "." | "..")) {
+        return Err(Error::failed("a path is names joined by `/`, none of them empty, `.` or `..`"));
+    }
+    Ok(path)
+}

@@ -1,0 +1,8 @@
+//! Runs the real `grano` binary as its users do.
+
+mod admin;
+mod cluster;
+mod operations;
+mod shell;
+mod site;
+mod stock;
