@@ -6,6 +6,7 @@
 mod check;
 mod clock;
 pub mod conditions;
+mod echo;
 mod files;
 mod harness;
 mod load;
@@ -35,6 +36,8 @@ pub enum Command {
     Merge(machines::MergeArgs),
     /// Time one small case, with each party on its own core
     Micro(micro::Args),
+    /// Send a workload's messages as bare TCP echoes, to find the floor
+    Echo(echo::Args),
     #[command(hide = true)]
     Node(node::Args),
 }
@@ -46,6 +49,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::Machine(args) => machines::run(args).map(|()| ExitCode::SUCCESS),
         Command::Merge(args) => machines::merge(args),
         Command::Micro(args) => micro::run(args).map(|()| ExitCode::SUCCESS),
+        Command::Echo(args) => echo::run(args).map(|()| ExitCode::SUCCESS),
         Command::Node(args) => node::run(args).map(|()| ExitCode::SUCCESS),
     };
     outcome.unwrap_or_else(|error| {

@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
 use grano::{Node, Ref};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Value, json};
 
 use super::meter::{Loops, millis, percentile, rounded};
@@ -100,8 +99,7 @@ pub async fn sessions(stage: &Stage, count: usize) -> Result<Value> {
 
 /// The other nodes all live in this process, each with its own key, threads and connection.
 pub async fn idle(stage: &Stage, nodes: usize, seconds: u64) -> Result<Value> {
-    let most = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
+    crate::raise_file_limit()?;
     let carol = stage.carol().await?;
     let (ticket, _) = carol.agent.mint("only").await?;
     let mut holders = Vec::new();
