@@ -18,8 +18,8 @@ that any thread may clone or drop, so there is no root set and no moment at whic
 Stable Rust has no auto trait of our own, so `Ref` opts out of two standard ones, and a type without `Trace` must
 have both. The first plan was `UnwindSafe` alone, but `std::sync::Mutex<T>` has it for any `T`, and
 `Mutex<Vec<Ref<_>>>` is what an object with async `&self` methods holds. `Unpin` sees through a mutex but not a
-`Box`. Together they miss only a mutex around a `Box` or a `BTreeMap`, and an `Arc` around a mutex; the manual says
-so. The price is a needless error for fields such as channels, answered by `#[trace(skip)]`.
+`Box`. Together they still miss a mutex around a `Box` or a `BTreeMap`, and shared state such as an `Arc` around a
+mutex; the manual says so. The price is a needless error for fields such as channels, answered by `#[trace(skip)]`.
 
 ## Deciding what is garbage
 

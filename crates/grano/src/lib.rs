@@ -51,6 +51,7 @@ mod node;
 mod object;
 mod peer;
 mod promise;
+mod reconnect;
 mod reference;
 mod reply;
 mod revocable;
@@ -77,6 +78,7 @@ pub use crate::node::{Node, NodeBuilder};
 pub use crate::object::{Hosted, Interface, Object, this};
 pub use crate::peer::{Peer, Task};
 pub use crate::promise::{Promise, Resolver};
+pub use crate::reconnect::{Connection, Reconnecting};
 pub use crate::reference::Ref;
 pub use crate::reply::Reply;
 pub use crate::revocable::Revoker;
@@ -86,6 +88,10 @@ pub use crate::value::{Any, AnyClient, AnyOneway, Value};
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/persistence.md")]
 struct PersistenceManual;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/concepts.md")]
+struct ConceptsManual;
 
 /// The result of a call, or of anything else that can fail with an [`Error`].
 pub type Result<T, E = Error> = std::result::Result<T, E>;

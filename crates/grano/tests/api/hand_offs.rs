@@ -163,3 +163,13 @@ async fn an_object_cannot_lead_a_caller_around_its_gate() {
         assert_eq!(copy.remembered().await.unwrap_err().kind(), ErrorKind::Revoked);
     }
 }
+
+#[tokio::test]
+async fn a_reference_of_another_node_in_this_process_is_turned_away_with_a_reason() {
+    let (alice, bob, carol) = trio().await;
+    let bot = bob.offer(Bot::default(), &alice).await;
+    for foreign in [carol.peer.host(Doc::default()), alice.offer(Doc::default(), &carol).await] {
+        let error = bot.review(foreign).await.unwrap_err();
+        assert!(error.message().contains("another node"), "{error}");
+    }
+}

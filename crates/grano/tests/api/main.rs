@@ -7,6 +7,7 @@ mod hand_offs;
 mod lifetimes;
 mod limits;
 mod misuse;
+mod reconnecting;
 mod scheduling;
 mod support;
 mod values;
