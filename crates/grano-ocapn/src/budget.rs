@@ -1,0 +1,64 @@
+//! One bound for everything that a session can make us keep.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use grano::raw::Payload;
+
+use crate::Config;
+
+/// Roughly what a table entry costs, with the promise or proxy that goes with it.
+const ENTRY_BYTES: usize = 512;
+
+/// A session's account. Charging never fails; the session looks between messages, and aborts if it is over.
+pub(crate) struct Budget {
+    used: AtomicUsize,
+    limit: usize,
+    used_by_all: Arc<AtomicUsize>,
+    limit_for_all: usize,
+    equal_share: usize,
+}
+
+impl Budget {
+    pub fn new(config: &Config, used_by_all: Arc<AtomicUsize>) -> Arc<Self> {
+        Arc::new(Self {
+            used: AtomicUsize::new(0),
+            limit: config.session_bytes,
+            used_by_all,
+            limit_for_all: config.total_bytes,
+            equal_share: config.total_bytes / config.max_connections,
+        })
+    }
+
+    /// Accounts for one entry that keeps `bytes` of data.
+    pub fn charge(self: &Arc<Self>, bytes: usize) -> Charge {
+        let bytes = bytes + ENTRY_BYTES;
+        self.used.fetch_add(bytes, Relaxed);
+        self.used_by_all.fetch_add(bytes, Relaxed);
+        Charge { budget: self.clone(), bytes }
+    }
+
+    pub fn charge_for(self: &Arc<Self>, payload: &Payload) -> Charge {
+        self.charge(payload.bytes.len() + size_of_val(&payload.caps[..]))
+    }
+
+    pub fn is_exceeded(&self) -> bool {
+        let used = self.used.load(Relaxed);
+        used > self.limit || (used > self.equal_share && self.used_by_all.load(Relaxed) > self.limit_for_all)
+    }
+}
+
+/// Refunded when dropped.
+pub(crate) struct Charge {
+    budget: Arc<Budget>,
+    bytes: usize,
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.budget.used.fetch_sub(self.bytes, Relaxed);
+        self.budget.used_by_all.fetch_sub(self.bytes, Relaxed);
+    }
+}

@@ -1,0 +1,245 @@
+//! Opening sessions: dialling, accepting, hellos, and which session speaks for which peer.
+
+use std::{collections::HashMap, io, sync::Arc, time::Duration};
+
+use futures_util::{
+    FutureExt,
+    future::{BoxFuture, Shared},
+};
+use grano::raw::{Error, ErrorKind, Result};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::OwnedSemaphorePermit,
+    time::{sleep, timeout},
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Locator,
+    endpoint::Endpoint,
+    keys::{Id, KeyPair},
+    locator::PeerName,
+    netlayer::{Connection, problem, testing_tcp, websocket},
+    op::{Hello, Op},
+    session::{Command, Handle, Handshake, Session},
+};
+
+const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
+const DIAL_ATTEMPTS: u32 = 3;
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const CROSSED: &str = "crossed hellos";
+
+type Dial = Shared<BoxFuture<'static, Result<Arc<Handle>>>>;
+
+#[derive(Default)]
+pub(crate) struct Directory {
+    pub sessions: HashMap<Id, Arc<Handle>>,
+    /// By the whole locator, so that a liar's hints cannot hold up an honest dial to the same peer.
+    dials: HashMap<String, Dial>,
+    /// Our unanswered hellos: our side's identifier, and a signal that a crossing hello has won.
+    hellos: HashMap<PeerName, (Id, CancellationToken)>,
+}
+
+impl Directory {
+    fn claiming<'a>(&'a self, peer: &'a Locator) -> impl Iterator<Item = &'a Arc<Handle>> {
+        self.sessions.values().filter(|session| session.locator.is_same_peer(peer) && !session.is_ending())
+    }
+
+    /// Only such a session is told a Swiss number, or asked for a gift.
+    fn trusted(&self, peer: &Locator) -> Option<Arc<Handle>> {
+        self.claiming(peer).find(|session| session.is_trusted).cloned()
+    }
+
+    /// Makes way for a trusted caller, unless our own dial to it has the higher identifier.
+    fn admit(&mut self, peer: &Locator, their_side: Id) -> Result<(), &'static str> {
+        let (hello, older) = (self.hellos.get(&peer.name()), self.trusted(peer));
+        let dialled =
+            older.as_ref().filter(|session| session.is_dialled).map(|session| session.key.public().id());
+        if hello.map(|(side, _)| *side).max(dialled).is_some_and(|our_side| our_side > their_side) {
+            return Err(CROSSED);
+        }
+        if let Some((_, lost)) = hello {
+            lost.cancel();
+        }
+        if let Some(older) = older {
+            older.abort("a newer session has replaced this one");
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Netlayer {
+    WebSocket,
+    TestingTcp,
+}
+
+/// Why no session came of a connection.
+enum Refusal {
+    ByThem(String),
+    ByUs(String),
+}
+
+async fn read_hello(connection: &mut Connection) -> Result<(Box<Hello>, Locator), Refusal> {
+    let message = connection.receive().await.map_err(|error| Refusal::ByUs(error.to_string()))?;
+    match Op::from_syrup(message.ok_or_else(|| Refusal::ByThem("it closed".into()))?) {
+        Some(Op::Hello(hello)) => {
+            let locator = hello.check().map_err(|why| Refusal::ByUs(why.into()))?;
+            Ok((hello, locator))
+        }
+        Some(Op::Abort(reason)) => Err(Refusal::ByThem(format!("it aborted: {reason:?}"))),
+        _ => Err(Refusal::ByUs("a session starts with op:start-session".into())),
+    }
+}
+
+impl Endpoint {
+    /// Closes a connection that gave no session, and says why it did not.
+    fn turn_away(&self, connection: Connection, slot: OwnedSemaphorePermit, refusal: Refusal) -> String {
+        let (why, reason) = match refusal {
+            Refusal::ByThem(why) => (why, None),
+            Refusal::ByUs(why) => (why.clone(), Some(why)),
+        };
+        self.spawn(connection.close(reason).map(|()| drop(slot)));
+        why
+    }
+
+    pub(crate) async fn listen(self: Arc<Self>, listener: TcpListener, netlayer: Netlayer) {
+        while let Ok(slot) = self.inbound_slots.clone().acquire_owned().await {
+            match listener.accept().await {
+                Ok((stream, address)) => {
+                    let answer = timeout(HANDSHAKE_TIME, self.clone().answer(stream, slot, netlayer));
+                    self.spawn(async move {
+                        if let Err(error) = answer.await.unwrap_or_else(|late| Err(late.into())) {
+                            tracing::debug!(%address, %error, "an OCapN caller got no session");
+                        }
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept an OCapN connection");
+                    sleep(RETRY_PAUSE).await;
+                }
+            }
+        }
+    }
+
+    async fn answer(
+        self: Arc<Self>,
+        stream: TcpStream,
+        slot: OwnedSemaphorePermit,
+        via: Netlayer,
+    ) -> io::Result<()> {
+        stream.set_nodelay(true)?;
+        let (mut connection, ours) = match (via, &self.testing_tcp) {
+            (Netlayer::TestingTcp, Some(tcp)) => (tcp.frame(stream), &tcp.locator),
+            _ => self.websocket.accept(stream).await?,
+        };
+        let (hello, locator) = match read_hello(&mut connection).await {
+            Ok(greeting) => greeting,
+            Err(refusal) => return Err(problem(self.turn_away(connection, slot, refusal))),
+        };
+        // A WebSocket caller can claim any location. The testing netlayer believes claims by definition.
+        let is_trusted = via == Netlayer::TestingTcp && locator.transport == testing_tcp::TRANSPORT;
+        let key = KeyPair::generate();
+        let reply = Some(Hello::new(&key, ours));
+        let mut directory = self.directory.lock();
+        if is_trusted && let Err(why) = directory.admit(&locator, hello.key.id()) {
+            return Err(problem(self.turn_away(connection, slot, Refusal::ByUs(why.into()))));
+        }
+        let handshake = Handshake { key, hello, locator, is_trusted, reply };
+        Session::start(&self, &mut directory, handshake, connection, slot);
+        Ok(())
+    }
+
+    /// A session that is known to reach `peer`, dialled if need be.
+    pub(crate) async fn session_with(self: &Arc<Self>, peer: &Locator) -> Result<Arc<Handle>> {
+        let dial = {
+            let mut directory = self.directory.lock();
+            if let Some(session) = directory.trusted(peer) {
+                return Ok(session);
+            }
+            directory.dials.entry(peer.to_string()).or_insert_with(|| self.start_dial(peer.clone())).clone()
+        };
+        dial.await
+    }
+
+    fn start_dial(self: &Arc<Self>, peer: Locator) -> Dial {
+        let endpoint = self.clone();
+        let task = self.spawn(async move {
+            let outcome = timeout(HANDSHAKE_TIME, endpoint.dial(&peer)).await;
+            let mut directory = endpoint.directory.lock();
+            directory.dials.remove(&peer.to_string());
+            directory.hellos.remove(&peer.name());
+            let outcome = outcome.unwrap_or_else(|_| Err(problem("it did not answer in time")));
+            outcome.map_err(|error| format!("cannot reach {peer}: {error}"))
+        });
+        let outcome = task.map(|outcome| outcome.ok().flatten().unwrap_or(Err("OCapN has shut down".into())));
+        outcome
+            .map(|outcome| outcome.map_err(|why| Error::new(ErrorKind::NotDelivered, why)))
+            .boxed()
+            .shared()
+    }
+
+    /// A refusal usually means that the peer's own dial crossed ours, so look again before giving up.
+    async fn dial(self: &Arc<Self>, peer: &Locator) -> io::Result<Arc<Handle>> {
+        let mut refusal = String::new();
+        for attempt in 0..DIAL_ATTEMPTS {
+            let is_claimed = {
+                let directory = self.directory.lock();
+                if let Some(session) = directory.trusted(peer) {
+                    return Ok(session);
+                }
+                directory.claiming(peer).next().is_some()
+            };
+            match self.greet(peer, is_claimed || attempt > 0).await? {
+                Ok(session) => return Ok(session),
+                Err(why) => refusal = why,
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        Err(problem(refusal))
+    }
+
+    /// Idle sessions stay open for the next use, until their slots are needed.
+    async fn outbound_slot(&self) -> io::Result<OwnedSemaphorePermit> {
+        if self.outbound_slots.available_permits() == 0 {
+            let directory = self.directory.lock();
+            let dialled = directory.sessions.values().filter(|session| session.is_dialled);
+            dialled.for_each(|session| session.command(Command::CloseIfIdle));
+        }
+        let slot = timeout(HANDSHAKE_TIME / 2, self.outbound_slots.clone().acquire_owned()).await;
+        slot.ok().and_then(Result::ok).ok_or_else(|| problem("all of max_connections are in use"))
+    }
+
+    /// One connection and one hello. A peer that already has a session with us takes a second under our alias.
+    async fn greet(
+        self: &Arc<Self>,
+        peer: &Locator,
+        as_alias: bool,
+    ) -> io::Result<Result<Arc<Handle>, String>> {
+        let slot = self.outbound_slot().await?;
+        let (key, lost) = (KeyPair::generate(), CancellationToken::new());
+        self.directory.lock().hellos.insert(peer.name(), (key.public().id(), lost.clone()));
+        let (mut connection, ours) = match (peer.transport.as_str(), &self.testing_tcp) {
+            (websocket::TRANSPORT, _) => {
+                let ours = if as_alias { &self.websocket.alias } else { &self.websocket.locator };
+                (self.websocket.dial(peer).await?, ours)
+            }
+            (testing_tcp::TRANSPORT, Some(tcp)) => (tcp.dial(peer).await?, &tcp.locator),
+            _ => return Err(problem("that netlayer is not enabled here")),
+        };
+        connection.send(Op::Hello(Hello::new(&key, ours).into())).await?;
+        let greeting = lost.run_until_cancelled(read_hello(&mut connection)).await;
+        let mut directory = self.directory.lock();
+        directory.hellos.remove(&peer.name());
+        let refusal = match greeting.filter(|_| !lost.is_cancelled()) {
+            Some(Ok((hello, locator))) if locator.is_same_peer(peer) => {
+                let handshake = Handshake { key, hello, locator, is_trusted: true, reply: None };
+                return Ok(Ok(Session::start(self, &mut directory, handshake, connection, slot)));
+            }
+            Some(Ok(_)) => Refusal::ByUs("the hello names another peer than the one dialled".into()),
+            Some(Err(refusal)) => refusal,
+            None => Refusal::ByUs(CROSSED.into()),
+        };
+        Ok(Err(self.turn_away(connection, slot, refusal)))
+    }
+}

@@ -1,0 +1,100 @@
+//! Calls and objects in OCapN's own terms: a list of values in, one value out.
+
+use std::sync::Arc;
+
+use grano::{
+    Any, Error, Ref, Result,
+    raw::{Call, Cap, Method, Payload, Responder, Servant},
+};
+use parking_lot::Mutex;
+
+use crate::{Ocapn, Value, objects::any_method, payload, value::invalid};
+
+/// Calls any object, foreign or native. A leading [`Value::Symbol`] names the method.
+///
+/// The call is sent at once, whether or not the future is awaited.
+pub fn call<T: ?Sized>(target: &Ref<T>, args: Vec<Value>) -> impl Future<Output = Result<Value>> + use<T> {
+    let reply = target.as_cap().call(payload::from_args(args));
+    async { payload::to_value(&reply.await?) }
+}
+
+/// Like [`call`], with no reply.
+pub fn send<T: ?Sized>(target: &Ref<T>, args: Vec<Value>) -> Result<()> {
+    target.as_cap().send(payload::from_args(args))
+}
+
+struct Function<F>(F);
+
+impl<F: Fn(Vec<Value>) -> Result<Value> + Send + Sync + 'static> Servant for Function<F> {
+    fn method(&self, _name: &str) -> Option<Method> {
+        any_method(false, false)
+    }
+
+    fn call(&self, call: Call) {
+        call.responder.reply(payload::to_args(&call.payload).and_then(&self.0).map(payload::from_value));
+    }
+
+    fn type_name(&self) -> &'static str {
+        "OcapnFunction"
+    }
+}
+
+/// OCapN's resolver: an object that takes `fulfill` or `break`, once.
+#[derive(Clone)]
+pub(crate) struct ResolverObject(Arc<Mutex<Option<Responder>>>);
+
+impl ResolverObject {
+    pub fn new(responder: Responder) -> Self {
+        Self(Arc::new(Mutex::new(Some(responder))))
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.0.lock().is_none()
+    }
+
+    /// Whether the outcome was still wanted.
+    pub fn finish(&self, outcome: Result<Payload>) -> bool {
+        let responder = self.0.lock().take();
+        responder.map(|responder| responder.reply(outcome)).is_some()
+    }
+
+    pub fn receive(&self, args: Vec<Value>) -> Result<Value> {
+        let outcome = match <[Value; 2]>::try_from(args) {
+            Ok([Value::Symbol(verb), value]) if verb == "fulfill" => Ok(payload::from_value(value)),
+            Ok([Value::Symbol(verb), reason]) if verb == "break" => Err(reason.into_error()),
+            _ => return Err(invalid("a resolver takes fulfill or break, and one value")),
+        };
+        if self.finish(outcome) {
+            Ok(Value::Null)
+        } else {
+            Err(Error::failed("the promise is already resolved"))
+        }
+    }
+
+    pub fn into_servant(self) -> Box<dyn Servant> {
+        Box::new(Function(move |args| self.receive(args)))
+    }
+}
+
+impl Ocapn {
+    /// Hosts an object that takes any arguments. To answer later, return a promise.
+    pub fn function(&self, body: impl Fn(Vec<Value>) -> Result<Value> + Send + Sync + 'static) -> Ref<Any> {
+        Ref::from_cap(self.endpoint().peer.host(Box::new(Function(body))))
+    }
+
+    /// A promise that may resolve to any value, and the object that resolves it with `fulfill` or `break`.
+    pub fn promise(&self) -> (Ref<Any>, Ref<Any>) {
+        let (promise, resolver) = Cap::promise();
+        let objects = self.endpoint().objects.clone();
+        let responder = Responder::callback(move |outcome| {
+            resolver.resolve(outcome.map_or_else(Cap::broken, |value| objects.promised(value, None)));
+        });
+        let resolver = self.endpoint().peer.host(ResolverObject::new(responder).into_servant());
+        (Ref::from_cap(promise), Ref::from_cap(resolver))
+    }
+
+    /// Waits for the value of a promise, which on this wire may be data as well as an object.
+    pub async fn settle<T: ?Sized>(&self, promise: &Ref<T>) -> Result<Value> {
+        payload::to_value(&self.endpoint().objects.clone().settle(promise.as_cap().clone()).await?)
+    }
+}

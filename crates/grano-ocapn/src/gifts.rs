@@ -1,0 +1,155 @@
+//! The exporter's part of a hand-off: gifts wait here between deposit and withdrawal.
+//!
+//! Each gift is one small state machine, whichever message comes first. OCapN's certificates have no
+//! expiry, so every state has a deadline of our own.
+
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use grano::raw::{Cap, Error, ErrorKind, Payload, Responder};
+use parking_lot::Mutex;
+
+use crate::{
+    budget::{Budget, Charge},
+    certificate::Give,
+    keys::{Id, PublicKey, double_sha256},
+    syrup::Syrup,
+};
+
+pub(crate) struct Gifts {
+    /// By the session that deposits. Identifiers mean nothing outside it.
+    gifters: Mutex<HashMap<Id, Gifter>>,
+    lifetime: Duration,
+}
+
+struct Gifter {
+    key: PublicKey,
+    /// An ended session is remembered while it has gifts, because a gifter may leave right after sharing.
+    is_connected: bool,
+    gifts: HashMap<Id, Gift>,
+}
+
+struct Gift {
+    state: State,
+    deadline: Instant,
+    _charge: Charge,
+}
+
+enum State {
+    Deposited(Cap),
+    Awaited(Responder),
+    Spent,
+}
+
+pub(crate) fn refused(why: &str) -> Error {
+    Error::new(ErrorKind::Refused, why.to_owned())
+}
+
+/// Of a fixed size, however long the gifter made it.
+fn gift_key(gift: &Syrup) -> Id {
+    double_sha256(&gift.to_bytes())
+}
+
+impl Gifts {
+    pub fn new(lifetime: Duration) -> Self {
+        Self { gifters: Mutex::default(), lifetime }
+    }
+
+    pub fn lifetime(&self) -> Duration {
+        self.lifetime
+    }
+
+    pub fn session_began(&self, session: Id, key: PublicKey) {
+        self.gifters.lock().insert(session, Gifter { key, is_connected: true, gifts: HashMap::new() });
+    }
+
+    pub fn session_ended(&self, session: &Id) {
+        if let Some(gifter) = self.gifters.lock().get_mut(session) {
+            gifter.is_connected = false;
+        }
+    }
+
+    fn gift(&self, state: State, budget: &Arc<Budget>) -> Gift {
+        Gift { state, deadline: Instant::now() + self.lifetime, _charge: budget.charge(0) }
+    }
+
+    pub fn deposit(
+        &self,
+        session: &Id,
+        gift: &Syrup,
+        object: Cap,
+        budget: &Arc<Budget>,
+    ) -> Result<(), Error> {
+        let key = gift_key(gift);
+        let mut gifters = self.gifters.lock();
+        let gifts = &mut gifters.get_mut(session).expect("a live session is a gifter").gifts;
+        match gifts.get(&key).map(|gift| &gift.state) {
+            None => drop(gifts.insert(key, self.gift(State::Deposited(object), budget))),
+            Some(State::Awaited(_)) => {
+                let awaited = gifts.insert(key, self.gift(State::Spent, budget));
+                drop(gifters);
+                if let Some(Gift { state: State::Awaited(responder), .. }) = awaited {
+                    responder.reply(Ok(Payload::of_cap(object)));
+                }
+            }
+            Some(_) => return Err(refused("that gift identifier has been used")),
+        }
+        Ok(())
+    }
+
+    /// The caller has checked that the receiver named by `give` is asking. `budget` is that receiver's.
+    pub fn withdraw(&self, give: &Give, responder: Responder, budget: &Arc<Budget>) {
+        let gifter_key = self.gifters.lock().get(&give.session).map(|gifter| gifter.key);
+        if gifter_key.is_some_and(|key| !give.signed.is_signed_by(&key)) {
+            return responder.reply(Err(refused("the gifter's signature is wrong")));
+        }
+        let key = gift_key(&give.gift);
+        let mut gifters = self.gifters.lock();
+        let outcome = match gifters.get_mut(&give.session).filter(|_| gifter_key.is_some()) {
+            None => Err("the gifter's session is unknown here"),
+            Some(gifter) => match gifter.gifts.get_mut(&key) {
+                None if gifter.is_connected => {
+                    gifter.gifts.insert(key, self.gift(State::Awaited(responder), budget));
+                    return;
+                }
+                None => Err("the gifter left without depositing the gift"),
+                Some(Gift { state: State::Awaited(_) | State::Spent, .. }) => {
+                    Err("the gift is already claimed")
+                }
+                Some(gift) if gift.deadline <= Instant::now() => Err("the gift has expired"),
+                Some(gift) => match std::mem::replace(&mut gift.state, State::Spent) {
+                    State::Deposited(object) => Ok(object),
+                    _ => unreachable!("the other states are refused above"),
+                },
+            },
+        };
+        drop(gifters);
+        responder.reply(outcome.map(Payload::of_cap).map_err(refused));
+    }
+
+    /// Frees expired gifts, and fails withdrawals that can no longer succeed.
+    pub fn sweep(&self) {
+        let now = Instant::now();
+        let mut over = Vec::new();
+        self.gifters.lock().retain(|_, gifter| {
+            let is_hopeless = |gift: &Gift| !gifter.is_connected && matches!(gift.state, State::Awaited(_));
+            over.extend(gifter.gifts.extract_if(|_, gift| gift.deadline <= now || is_hopeless(gift)));
+            gifter.is_connected || !gifter.gifts.is_empty()
+        });
+        for (_, gift) in over {
+            if let State::Awaited(responder) = gift.state {
+                responder.reply(Err(refused("the gift has expired, or was never deposited")));
+            }
+        }
+    }
+
+    /// How many objects are pinned for a receiver who has not come yet.
+    pub fn waiting(&self) -> usize {
+        let gifters = self.gifters.lock();
+        let gifts = gifters.values().flat_map(|gifter| gifter.gifts.values());
+        gifts.filter(|gift| matches!(gift.state, State::Deposited(_))).count()
+    }
+}

@@ -1,0 +1,79 @@
+//! The bootstrap object: `fetch`, `deposit-gift` and `withdraw-gift`.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use grano::raw::{Payload, Result};
+
+use super::{Session, Violation, inbound::Reply};
+use crate::{
+    Value,
+    budget::{Budget, Charge},
+    certificate::Receive,
+    gifts::refused,
+    locator::swiss_number,
+    payload,
+    syrup::Syrup,
+    value::invalid,
+};
+
+/// The hand-off counts that a session has used. Counting upwards, as peers do, takes no space.
+#[derive(Default)]
+pub(super) struct UsedCounts {
+    all_below: u64,
+    others: BTreeMap<u64, Charge>,
+}
+
+impl UsedCounts {
+    /// Whether `count` was still unused.
+    fn spend(&mut self, count: u64, budget: &Arc<Budget>) -> bool {
+        let is_fresh = count >= self.all_below && self.others.insert(count, budget.charge(0)).is_none();
+        while self.others.remove(&self.all_below).is_some() {
+            self.all_below += 1;
+        }
+        is_fresh
+    }
+}
+
+impl Session {
+    pub(super) fn bootstrap(&mut self, args: Vec<Syrup>, reply: Reply) -> Result<(), Violation> {
+        let outcome = match (args.first().and_then(Syrup::as_symbol), args.get(1..).unwrap_or_default()) {
+            (Some("fetch"), [swiss]) if let Some(swiss) = swiss_number(swiss) => {
+                Ok(Payload::of_cap(self.endpoint.fetch(swiss)))
+            }
+            (Some("deposit-gift"), [gift, object]) => match self.unmarshal(object.clone())? {
+                Ok(Value::Ref(object)) => (self.endpoint.gifts)
+                    .deposit(&self.handle.id, gift, object.into_cap(), &self.handle.budget)
+                    .map(|()| payload::from_value(Value::Null)),
+                _ => Err(invalid("a gift must be a reference")),
+            },
+            (Some("withdraw-gift"), [claim]) if let Some(claim) = Receive::from_syrup(claim) => {
+                match self.check(&claim) {
+                    Ok(()) => {
+                        self.endpoint.gifts.withdraw(&claim.give, self.responder(reply), &self.handle.budget);
+                        return Ok(());
+                    }
+                    Err(why) => Err(refused(why)),
+                }
+            }
+            _ => {
+                // Any references in the arguments still have to be released.
+                drop(self.unmarshal_all(args)?);
+                Err(invalid("the bootstrap object takes fetch, deposit-gift or withdraw-gift, well formed"))
+            }
+        };
+        self.answered(reply, outcome)
+    }
+
+    /// That the gifter's chosen receiver is asking, here and for the first time.
+    fn check(&mut self, claim: &Receive) -> Result<(), &'static str> {
+        if claim.session != self.handle.id || claim.side != self.handle.their_key.id() {
+            Err("the withdrawal was made for another session")
+        } else if !claim.signed.is_signed_by(&claim.give.receiver) {
+            Err("the receiver's signature is wrong")
+        } else if !self.their_handoffs.spend(claim.count, &self.handle.budget) {
+            Err("that hand-off count has been used")
+        } else {
+            Ok(())
+        }
+    }
+}

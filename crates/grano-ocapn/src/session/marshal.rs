@@ -1,0 +1,193 @@
+//! Values to and from Syrup. References are counted here, and hand-offs start here.
+
+use std::sync::Arc;
+
+use grano::{
+    Ref,
+    raw::{Cap, Payload, Responder, Result},
+};
+use tokio::{sync::oneshot, time::timeout};
+
+use super::{Command, Handle, Session, Violation, tables::Exported};
+use crate::{
+    SturdyRef, Value,
+    certificate::Give,
+    endpoint::Endpoint,
+    gifts::refused,
+    keys::random_bytes,
+    objects::{Origin, after_earlier_messages},
+    op::{self, IMPORT_OBJECT, IMPORT_PROMISE, Op, Position, Target},
+    syrup::Syrup,
+    value::invalid,
+};
+
+const TAGGED: &str = "desc:tagged";
+const ERROR: &str = "desc:error";
+
+/// The outer error ends the session. The inner one fails only the call, and comes after every reference in
+/// the value has been counted, so that all are released.
+type Unmarshalled<T> = Result<Result<T>, Violation>;
+
+impl Session {
+    pub(super) fn marshal_all(&mut self, values: Vec<Value>) -> Vec<Syrup> {
+        values.into_iter().map(|value| self.marshal(value)).collect()
+    }
+
+    fn marshal(&mut self, value: Value) -> Syrup {
+        match value {
+            Value::Null => Syrup::record("null", []),
+            Value::Bool(truth) => Syrup::Bool(truth),
+            Value::Int(number) => Syrup::Int(number),
+            // Endo disconnects on a negative zero.
+            Value::Float(number) => Syrup::Float(if number == 0.0 { 0.0 } else { number }),
+            Value::String(text) => Syrup::String(text),
+            Value::Symbol(name) => Syrup::symbol(name),
+            Value::Bytes(bytes) => Syrup::Bytes(bytes),
+            Value::List(items) => Syrup::List(self.marshal_all(items)),
+            Value::Struct(fields) => Syrup::structure(fields.into_iter().map(|(k, v)| (k, self.marshal(v)))),
+            Value::Tagged(tag, value) => Syrup::record(TAGGED, [Syrup::symbol(tag), self.marshal(*value)]),
+            Value::Error(text) => Syrup::record(ERROR, [Syrup::String(text)]),
+            Value::Sturdy(sturdy) => sturdy.to_syrup(),
+            Value::Ref(reference) => self.describe(reference.into_cap()),
+        }
+    }
+
+    fn describe(&mut self, cap: Cap) -> Syrup {
+        let Some(object) = self.endpoint.objects.as_object(&cap) else {
+            return op::descriptor(
+                IMPORT_PROMISE,
+                self.exports.send(Exported::Promise(cap), &self.handle.budget),
+            );
+        };
+        match self.endpoint.objects.origin(&object) {
+            Some(origin) if origin.session.id == self.handle.id => Target::Export(origin.position).to_syrup(),
+            Some(origin) if self.can_introduce(&origin.session) => self.give(object, origin),
+            _ => op::descriptor(
+                IMPORT_OBJECT,
+                self.exports.send(Exported::Object(object), &self.handle.budget),
+            ),
+        }
+    }
+
+    /// Whether the other side can be expected to dial `exporter`. If not, its messages go through us.
+    fn can_introduce(&self, exporter: &Handle) -> bool {
+        let (receiver, exporter) = (&self.handle.locator, &exporter.locator);
+        receiver.transport == exporter.transport && !receiver.is_same_peer(exporter) && exporter.has_address()
+    }
+
+    /// The gifter's part. The deposit follows our earlier messages, so the receiver sees their effect.
+    fn give(&self, proxy: Cap, Origin { session: exporter, position }: Origin) -> Syrup {
+        let gift = Syrup::Bytes(random_bytes().into());
+        let receiver = self.handle.their_key;
+        let give = Give::sign(&exporter.key, exporter.id, exporter.location.clone(), receiver, gift.clone());
+        let deposit =
+            Command::Deposit { gift, position, proxy: proxy.clone(), charge: self.handle.budget.charge(0) };
+        after_earlier_messages(&proxy, move || exporter.command(deposit));
+        give
+    }
+
+    pub(super) fn unmarshal_all(&mut self, values: Vec<Syrup>) -> Unmarshalled<Vec<Value>> {
+        let values: Vec<_> =
+            values.into_iter().map(|value| self.unmarshal(value)).collect::<Result<_, _>>()?;
+        Ok(values.into_iter().collect())
+    }
+
+    pub(super) fn unmarshal(&mut self, value: Syrup) -> Unmarshalled<Value> {
+        Ok(match value {
+            Syrup::Bool(truth) => Ok(Value::Bool(truth)),
+            Syrup::Int(number) => Ok(Value::Int(number)),
+            Syrup::Float(number) => Ok(Value::Float(number)),
+            Syrup::Bytes(bytes) => Ok(Value::Bytes(bytes)),
+            Syrup::String(text) => Ok(Value::String(text)),
+            Syrup::Symbol(name) => Ok(Value::symbol(name)),
+            Syrup::List(items) => self.unmarshal_all(items)?.map(Value::List),
+            Syrup::Dict(entries) => {
+                let (keys, values) = entries.into_iter().unzip();
+                let (keys, values) = (self.unmarshal_all(keys)?, self.unmarshal_all(values)?);
+                let field = |(key, value)| match key {
+                    Value::String(name) => Ok((name, value)),
+                    _ => Err(invalid("a struct's keys must be strings")),
+                };
+                keys.and_then(|keys| keys.into_iter().zip(values?).map(field).collect()).map(Value::Struct)
+            }
+            Syrup::Set(members) => self.unmarshal_all(members)?.and(Err(invalid("OCapN has no sets"))),
+            ref record if let Some(cap) = self.reference(record)? => Ok(Value::Ref(Ref::from_cap(cap))),
+            ref record if let Some(sturdy) = SturdyRef::from_syrup(record) => {
+                Ok(Value::Sturdy(sturdy.into()))
+            }
+            Syrup::Record(label, fields) => {
+                let label = label.as_symbol().unwrap_or_default();
+                self.unmarshal_all(fields)?.and_then(|mut fields| match (label, &mut fields[..]) {
+                    ("void" | "null", []) => Ok(Value::Null),
+                    (TAGGED, [Value::Symbol(tag) | Value::String(tag), value]) => {
+                        Ok(Value::Tagged(std::mem::take(tag), std::mem::replace(value, Value::Null).into()))
+                    }
+                    (ERROR, [Value::String(text)]) => Ok(Value::Error(std::mem::take(text))),
+                    // Goblins' errors.
+                    _ if label.starts_with("exn:") => Ok(Value::Error(label.into())),
+                    _ => Err(invalid(format!("a record labelled {label:?} means nothing here"))),
+                })
+            }
+        })
+    }
+
+    fn reference(&mut self, record: &Syrup) -> Result<Option<Cap>, Violation> {
+        Ok(if let Some(position) = op::position(record, IMPORT_OBJECT) {
+            Some(self.import_object(position))
+        } else if let Some(position) = op::position(record, IMPORT_PROMISE) {
+            Some(self.import_promise(position))
+        } else if let Some(target) = Target::from_syrup(record) {
+            Some(self.target(target)?)
+        } else {
+            Give::from_syrup(record).map(|give| self.redeem(give))
+        })
+    }
+
+    fn import_object(&mut self, position: Position) -> Cap {
+        let host = || self.endpoint.objects.proxy(Origin { session: self.handle.clone(), position });
+        let proxy = self.imports.receive(position, &self.handle.budget, host);
+        proxy.through(&self.handle.gate).unwrap_or_else(Cap::broken)
+    }
+
+    /// Messages wait here until the promise resolves, so none can be overtaken when its path shortens.
+    fn import_promise(&mut self, position: Position) -> Cap {
+        let (promise, resolver) = Cap::promise();
+        let resolver = self.export_resolver(self.endpoint.resolving(resolver, &self.handle.budget), false);
+        self.send(Op::Listen { to: Target::Export(position), resolver });
+        self.releases.import(position, 1);
+        promise
+    }
+
+    /// The receiver's part. It outlives this session, since the gifter may leave once she has shared.
+    fn redeem(&self, give: Give) -> Cap {
+        if give.receiver != self.handle.key.public() {
+            return Cap::broken(refused("the hand-off names another receiver"));
+        }
+        let (promise, resolver) = Cap::promise();
+        let (endpoint, gifter) = (self.endpoint.clone(), self.handle.clone());
+        let charge = gifter.budget.charge(give.signed.content.to_bytes().len());
+        let responder = endpoint.resolving(resolver, &gifter.budget);
+        self.endpoint.spawn(async move {
+            responder.reply(withdraw(endpoint, gifter, give).await);
+            drop(charge);
+        });
+        promise
+    }
+}
+
+async fn withdraw(endpoint: Arc<Endpoint>, gifter: Arc<Handle>, give: Give) -> Result<Payload> {
+    let (sender, gift) = oneshot::channel();
+    let responder = Responder::callback(|outcome| drop(sender.send(outcome)));
+    if endpoint.is_us(&give.exporter) {
+        // The gifter has two sessions with us, and does not know that both lead here.
+        endpoint.gifts.withdraw(&give, responder, &gifter.budget);
+    } else {
+        let exporter = endpoint.session_with(&give.exporter).await?;
+        exporter.command(Command::Withdraw { give: give.into(), gifter, responder });
+    }
+    // Endo waits for ever for a deposit that never comes.
+    match timeout(endpoint.gifts.lifetime(), gift).await {
+        Ok(Ok(outcome)) => outcome,
+        _ => Err(refused("the exporter did not hand the gift over in time")),
+    }
+}

@@ -1,0 +1,87 @@
+//! Our own calls, deposits and withdrawals.
+
+use std::sync::Arc;
+
+use grano::raw::{Payload, Responder, Result};
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::{Command, Session, Violation, tables::Exported};
+use crate::{
+    certificate::Receive,
+    dynamic::ResolverObject,
+    op::{BOOTSTRAP, Op, Position, Target},
+    payload,
+    syrup::Syrup,
+};
+
+/// The session and the directory. Any further holder of the handle is about to use it, or owes a reply.
+const OWNERS: usize = 2;
+
+impl Session {
+    pub(super) fn obey(&mut self, command: Command) -> Result<(), Violation> {
+        match command {
+            Command::Call { to, payload, responder, room } => self.call(to, &payload, responder, room),
+            Command::Answered(reply, outcome) => self.answered(reply, outcome)?,
+            Command::ProxyDropped(position) => {
+                if let Some(mentions) = self.imports.proxy_dropped(position) {
+                    self.releases.import(position, mentions);
+                }
+            }
+            Command::Deposit { gift, position, proxy: _proxy, charge: _charge } => {
+                let args = vec![Syrup::symbol("deposit-gift"), gift, Target::Export(position).to_syrup()];
+                self.ask(BOOTSTRAP, args, Responder::none(), None);
+            }
+            Command::Withdraw { give, gifter, responder } => {
+                let (session, side) = (self.handle.id, self.handle.key.public().id());
+                let receive = Receive::sign(&gifter.key, session, side, self.next_handoff, *give);
+                self.next_handoff += 1;
+                self.ask(BOOTSTRAP, vec![Syrup::symbol("withdraw-gift"), receive], responder, None);
+            }
+            Command::CloseIfIdle if self.is_idle() => {
+                return Err("the idle connection is needed for another peer");
+            }
+            Command::CloseIfIdle => {}
+            Command::Abort(reason) => return Err(reason),
+        }
+        Ok(())
+    }
+
+    /// Resolvers that have been used do not count. Nobody is waiting on them.
+    fn is_idle(&self) -> bool {
+        let is_unused =
+            self.exports.resolvers().filter(|resolver| resolver.is_finished()).count() == self.exports.len();
+        is_unused
+            && self.imports.len() == 0
+            && self.answers.is_empty()
+            && Arc::strong_count(&self.handle) <= OWNERS
+    }
+
+    fn call(&mut self, to: Position, payload: &Payload, responder: Responder, room: OwnedSemaphorePermit) {
+        // All that can fail comes before any reference is counted.
+        match payload::to_args(payload) {
+            Ok(args) => {
+                let args = self.marshal_all(args);
+                self.ask(to, args, responder, Some(room));
+            }
+            Err(error) => responder.reply(Err(error)),
+        }
+    }
+
+    fn ask(
+        &mut self,
+        to: Position,
+        args: Vec<Syrup>,
+        responder: Responder,
+        room: Option<OwnedSemaphorePermit>,
+    ) {
+        // The resolver's position is fresh, so it serves as the answer's too.
+        let resolver = responder.wants_reply().then(|| self.export_resolver(responder, true));
+        let call = Op::Deliver { to: Target::Export(to), args, answer: resolver, resolver };
+        self.writer.write(self.encode(call), room);
+    }
+
+    pub(super) fn export_resolver(&mut self, responder: Responder, has_answer: bool) -> Position {
+        let resolver = ResolverObject::new(responder);
+        self.exports.send(Exported::Resolver { resolver, has_answer }, &self.handle.budget)
+    }
+}

@@ -1,0 +1,62 @@
+//! Values to MessagePack and back.
+
+use grano::raw::Payload;
+use num_bigint::BigInt;
+use proptest::{
+    collection::{btree_map, vec},
+    prelude::*,
+};
+
+use crate::{MAX_MESSAGE, Value, payload};
+
+fn any_value() -> impl Strategy<Value = Value> {
+    let atom = prop_oneof![
+        Just(Value::Null),
+        any::<bool>().prop_map(Value::Bool),
+        vec(any::<u8>(), 0..12).prop_map(|bytes| Value::Int(BigInt::from_signed_bytes_be(&bytes))),
+        any::<f64>().prop_map(Value::Float),
+        vec(any::<u8>(), 0..20).prop_map(Value::Bytes),
+        ".{0,8}".prop_map(Value::String),
+        ".{0,8}".prop_map(Value::Symbol),
+        ".{0,8}".prop_map(Value::Error),
+    ];
+    atom.prop_recursive(4, 48, 20, |inner| {
+        prop_oneof![
+            vec(inner.clone(), 0..20).prop_map(Value::List),
+            btree_map(".{0,8}", inner.clone(), 0..20).prop_map(Value::Struct),
+            (".{0,8}", inner).prop_map(|(tag, value)| Value::Tagged(tag, value.into())),
+        ]
+    })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, ..Default::default() })]
+
+    #[test]
+    fn arguments_survive_the_round_trip(args in vec(any_value(), 0..4)) {
+        prop_assert_eq!(payload::to_args(&payload::from_args(args.clone())).unwrap(), args);
+    }
+
+    #[test]
+    fn any_bytes_are_refused_or_have_a_stable_meaning(bytes in vec(any::<u8>(), 0..40)) {
+        if let Ok(value) = payload::to_value(&Payload { bytes, caps: Vec::new() }) {
+            let once = payload::from_value(value);
+            prop_assert_eq!(payload::from_value(payload::to_value(&once).unwrap()).bytes, once.bytes);
+        }
+    }
+}
+
+#[test]
+fn what_a_foreign_peer_could_not_read_is_refused_here() {
+    let deep = (0..60).fold(Value::Null, |inner, _| Value::Tagged("t".into(), inner.into()));
+    let cases = [
+        (deep, "deeply"),
+        (Value::List(vec![Value::Null; 1 << 19]), "too large"),
+        (Value::Bytes(vec![0; MAX_MESSAGE]), "too large"),
+        (Value::Int(BigInt::from(10).pow(1024)), "integer"),
+    ];
+    for (value, words) in cases {
+        let error = payload::to_value(&payload::from_value(value)).unwrap_err();
+        assert!(error.message().contains(words), "{error} should mention {words}");
+    }
+}
