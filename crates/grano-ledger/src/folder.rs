@@ -13,6 +13,8 @@ pub(crate) const FORMAT_VERSION: u32 = 1;
 const FORMAT: &str = "FORMAT";
 const FORMAT_PREFIX: &str = "grano data folder, format ";
 const LOCK: &str = "LOCK";
+/// The mode bit of folders like `/tmp`, which must not be made private.
+const STICKY: u32 = 0o1000;
 /// Present from the start of a restore to its end.
 pub(crate) const RESTORING: &str = "ledger.restoring";
 
@@ -34,6 +36,9 @@ impl Folder {
             |why: &str| Error::Folder(format!("cannot use the data folder {}: {why}", path.display()));
         let failed = |error: io::Error| refuse(&error.to_string());
         DirBuilder::new().recursive(true).mode(0o700).create(&path).map_err(failed)?;
+        if fs::metadata(&path).map_err(failed)?.permissions().mode() & STICKY != 0 {
+            return Err(refuse("it is shared between users; name a folder inside it"));
+        }
         let lock = private_file().create(true).truncate(false).open(path.join(LOCK)).map_err(failed)?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => refuse("another node is running in it"),

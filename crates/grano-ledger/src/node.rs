@@ -22,7 +22,7 @@ use crate::{
     wire::{Envelope, Reply},
 };
 
-const DRAIN_TIMEOUT: Duration = ms(4000);
+const DRAIN_TIMEOUT: Duration = ms(2000);
 
 pub(crate) struct World {
     pub store: Arc<dyn Store>,

@@ -10,6 +10,7 @@ use std::{
     collections::VecDeque,
     error::Error,
     fs,
+    io::Write,
     path::PathBuf,
     sync::{Arc, Mutex},
     time::{Duration, Instant},
@@ -39,10 +40,15 @@ impl Node {
     }
 
     async fn serve(&self) -> Result<Leadership> {
-        let ledger = self.start()?;
+        self.start()?;
+        self.leadership(self.config.me.id).await
+    }
+
+    async fn leadership(&self, home: MemberId) -> Result<Leadership> {
+        let ledger = self.slot.lock().unwrap().clone().ok_or("the node is down")?;
         loop {
             let leadership = ledger.next_leadership().await.ok_or("the ledger stopped")?;
-            if leadership.home() == self.config.me.id {
+            if leadership.home() == home && !leadership.is_ended() {
                 return Ok(leadership);
             }
         }
@@ -124,15 +130,22 @@ async fn main() -> Result {
     tokio::time::sleep(Duration::from_secs(5)).await;
     println!("idle: {:.2}% of a core for each node", (cpu_seconds() - cpu) / 5.0 / 3.0 * 100.0);
 
-    let mut waits = Vec::new();
+    // A bare synced append after each write shows what the disk itself is doing at the time.
+    let (mut waits, mut bare_waits, mut bare) = (Vec::new(), Vec::new(), tempfile::tempfile_in(&root)?);
     for n in 0..LONE_WRITES {
         tokio::time::sleep(Duration::from_millis(1)).await;
         let started = Instant::now();
         leadership.write(records.batch(n)).await?;
         waits.push(started.elapsed());
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        let started = Instant::now();
+        bare.write_all(&records.nth(n)).and_then(|()| bare.sync_data())?;
+        bare_waits.push(started.elapsed());
     }
-    waits.sort();
-    println!("lone write: p50 {:.2?}, p99 {:.2?}", waits[waits.len() / 2], waits[waits.len() * 99 / 100]);
+    for (name, mut waits) in [("lone write", waits), ("  bare synced append", bare_waits)] {
+        waits.sort();
+        println!("{name}: p50 {:.2?}, p99 {:.2?}", waits[waits.len() / 2], waits[waits.len() * 99 / 100]);
+    }
 
     let (started, cpu, mut commits) = (Instant::now(), cpu_seconds(), VecDeque::new());
     for n in LONE_WRITES..RECORDS {
@@ -165,7 +178,15 @@ async fn main() -> Result {
         );
         records.check(&leadership)?;
     }
-    for node in &nodes {
+    let started = Instant::now();
+    home.stop().await;
+    let id = home.config.me.id;
+    let leadership =
+        tokio::select! { won = nodes[1].leadership(id) => won?, won = nodes[2].leadership(id) => won? };
+    leadership.write(Batch::new()).await?;
+    println!("takeover: a keeper serves {:.2?} after the home stops", started.elapsed());
+    records.check(&leadership)?;
+    for node in &nodes[1..] {
         node.stop().await;
     }
     Ok(())

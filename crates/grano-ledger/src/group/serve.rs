@@ -44,10 +44,12 @@ impl Group {
     }
 
     fn admit(&self, from: MemberId) -> Result<Raft, String> {
-        let is_member = from == self.home || self.membership().get_node(&from).is_some();
+        let membership = self.membership();
+        let is_member = from == self.home || membership.get_node(&from).is_some();
         let state = self.state.lock();
         // Once the log has caught up it knows the members better than the start did.
-        let is_introduced = state.introduced.iter().any(|member| member.id == from) && state.floor.is_some();
+        let is_behind = state.floor.is_some() || membership.log_id().is_none();
+        let is_introduced = is_behind && state.introduced.iter().any(|member| member.id == from);
         match &state.stage {
             Stage::Running(raft) if is_member || is_introduced => Ok(raft.clone()),
             Stage::Running(_) => Err(format!("{from} is not a member of the group")),

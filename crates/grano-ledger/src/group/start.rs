@@ -40,7 +40,7 @@ const NOBODY: MemberId = MemberId([0; 32]);
 pub(super) type Reports = BTreeMap<MemberId, Report>;
 
 impl Group {
-    pub(super) async fn ask(&self, member: &Member, timeout: Duration) -> Result<Report, String> {
+    pub(crate) async fn ask(&self, member: &Member, timeout: Duration) -> Result<Report, String> {
         match self.call(member, Request::Report, timeout).await? {
             Response::Report(report) => Ok(*report),
             _ => Err("the reply does not fit the request".into()),

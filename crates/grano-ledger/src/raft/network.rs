@@ -21,6 +21,7 @@ use crate::{
 
 const HEARTBEAT_TIMEOUT: Duration = ms(1500);
 const TIMEOUT: Duration = ms(3000);
+const ASK_AGAIN: Duration = ms(200);
 const PIECE_BYTES: usize = 2 << 20;
 
 pub(crate) struct Network(pub Arc<Group>);
@@ -29,17 +30,19 @@ pub(crate) struct Client {
     group: Arc<Group>,
     to: Member,
     timeout: Duration,
+    /// Whether the last call failed.
+    is_silent: bool,
 }
 
 impl RaftNetworkFactory<Types> for Network {
     type Network = Client;
 
     async fn new_client(&mut self, _: MemberId, to: &Member) -> Client {
-        Client { group: self.0.clone(), to: to.clone(), timeout: TIMEOUT }
+        Client { group: self.0.clone(), to: to.clone(), timeout: TIMEOUT, is_silent: false }
     }
 
     async fn new_heartbeat_client(&mut self, _: MemberId, to: &Member) -> Client {
-        Client { group: self.0.clone(), to: to.clone(), timeout: HEARTBEAT_TIMEOUT }
+        Client { group: self.0.clone(), to: to.clone(), timeout: HEARTBEAT_TIMEOUT, is_silent: false }
     }
 }
 
@@ -52,11 +55,30 @@ fn mismatch() -> Unreachable<Types> {
 }
 
 impl Client {
-    async fn call(&self, request: Request) -> Result<Response, Unreachable<Types>> {
-        self.group.call(&self.to, request, self.timeout).await.map_err(unreachable)
+    async fn call(&mut self, request: Request) -> Result<Response, Unreachable<Types>> {
+        let reply = self.group.call(&self.to, request, self.timeout).await;
+        self.is_silent = reply.is_err();
+        reply.map_err(unreachable)
     }
 
-    async fn send_snapshot(&self, vote: Vote, snapshot: Snapshot) -> Result<Vote, Unreachable<Types>> {
+    /// Asks small questions for a while, so that megabytes are not read and sent, again and
+    /// again, for a member that is down.
+    async fn await_running(&self) -> Result<(), Unreachable<Types>> {
+        let asking = async {
+            while !self
+                .group
+                .ask(&self.to, HEARTBEAT_TIMEOUT)
+                .await
+                .is_ok_and(|report| report.running.is_some())
+            {
+                tokio::time::sleep(ASK_AGAIN).await;
+            }
+        };
+        tokio::time::timeout(TIMEOUT, asking).await.map_err(unreachable)
+    }
+
+    async fn send_snapshot(&mut self, vote: Vote, snapshot: Snapshot) -> Result<Vote, Unreachable<Types>> {
+        self.await_running().await?;
         let Image { tenure, generation, view } = snapshot.snapshot;
         let view = view.ok_or_else(|| unreachable("the snapshot has no records"))?;
         let prefix = keys::records(self.group.home, generation);
@@ -96,6 +118,9 @@ impl RaftNetworkV2<Types> for Client {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        if self.is_silent && !request.entries.is_empty() {
+            self.await_running().await?;
+        }
         let (term, sent) = (request.vote.leader_id.term, self.group.host.now());
         let Response::Append { result, stance } = self.call(Request::Append(request)).await? else {
             return Err(mismatch().into());

@@ -112,6 +112,15 @@ impl Disk {
         finished.into_iter().for_each(|done| done(Ok(())));
     }
 
+    pub(super) fn log_length(&self, home: MemberId) -> usize {
+        let mut length = 0;
+        let scanned = self.scan(&keys::entry(home, 0), &keys::entry(home, u64::MAX), &mut |_, _| {
+            length += 1;
+            true
+        });
+        scanned.map(|()| length).unwrap()
+    }
+
     /// The records of every generation of a group, without their prefixes.
     pub(super) fn records(&self, home: MemberId) -> Vec<(Vec<u8>, Vec<u8>)> {
         let (prefix, skip, mut rows) = (keys::generations(home), keys::records(home, 0).len(), Vec::new());

@@ -114,6 +114,20 @@ fn a_dead_keeper_is_replaced_while_writes_go_on() {
 }
 
 #[test]
+fn a_dead_keeper_does_not_keep_the_log_from_being_compacted() {
+    for_each_seed(true, |sim| {
+        sim.kill(2);
+        sim.checker.writing = true;
+        sim.run(60_000);
+        let (length, written) = (sim.computers[HOME].disk.log_length(id(HOME)), sim.checker.proposed());
+        sim.expect(
+            length < 100 && written > 300,
+            &format!("{length} entries are few after {written} writes"),
+        );
+    });
+}
+
+#[test]
 fn a_force_excuses_one_dead_member_and_loses_nothing() {
     for_each_seed(true, |sim| {
         let needless = sim.command(HOME, |node| async move { node.force(id(HOME)).await });

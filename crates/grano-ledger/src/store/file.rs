@@ -14,7 +14,10 @@ use std::{
     thread::{self, JoinHandle},
 };
 
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable};
+use fjall::{
+    Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable,
+    config::{PartitioningPolicy, PinningPolicy},
+};
 use parking_lot::{Mutex, RwLock};
 
 use super::{Done, Put, Read, Store, Until, Visit, closed};
@@ -129,7 +132,15 @@ fn recover(path: &Path, last_synced: u64) -> Result<(Tables, u64), OpenError> {
             .max_journaling_size(64 << 20)
             .journal_compression(fjall::CompressionType::None)
             .open()?;
-        let options = || KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES);
+        let options = || {
+            // Filters and indexes take a few bytes a record. Unpinned, they push each other out of the cache.
+            KeyspaceCreateOptions::default()
+                .max_memtable_size(MEMTABLE_BYTES)
+                .filter_block_pinning_policy(PinningPolicy::all(true))
+                .index_block_pinning_policy(PinningPolicy::all(true))
+                .filter_block_partitioning_policy(PartitioningPolicy::all(false))
+                .index_block_partitioning_policy(PartitioningPolicy::all(false))
+        };
         Ok(Tables { keyspace: database.keyspace("ledger", options)?, database })
     };
     // Some damaged lengths trip fjall's own assertions.

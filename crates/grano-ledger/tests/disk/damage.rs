@@ -66,6 +66,21 @@ async fn a_flipped_byte_in_the_journal_never_loses_a_write_in_silence() {
     assert!(refused > 150, "only {refused} flips were noticed");
 }
 
+/// The store leaves such a gap itself when it cuts short a damaged journal that is not its newest.
+#[tokio::test]
+async fn a_gap_in_the_journal_is_noticed_though_the_last_write_is_there() {
+    let cluster = Cluster::new(&[]);
+    cluster.start(0);
+    write_versions(&cluster.leadership(0).await).await;
+    cluster.stop(0).await;
+    let bytes = journal(&cluster.path(0));
+    let ends: Vec<_> = (4..bytes.len()).filter(|&end| bytes[..end].ends_with(b"FJL\x03")).collect();
+    let (start, end) = (ends[ends.len() - 3], ends[ends.len() - 2]);
+    fs::write(cluster.path(0).join(JOURNAL), [&bytes[..start], &bytes[end..]].concat()).unwrap();
+    let error = cluster.try_start(0).err().unwrap().to_string();
+    assert!(error.contains("missing from the middle"), "{error}");
+}
+
 #[tokio::test]
 async fn a_torn_write_that_was_never_acknowledged_is_dropped() {
     let cluster = Cluster::new(&[]);

@@ -13,6 +13,9 @@ fn a_folder_is_private_locked_and_versioned() {
     let cluster = Cluster::new(&[]);
     let path = cluster.path("data");
     fs::create_dir(&path).unwrap();
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o1777)).unwrap();
+    assert!(refusal(Folder::open(&path)).contains("shared between users"));
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o755)).unwrap();
     let folder = Folder::open(&path).unwrap();
     assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o700);
     assert!(refusal(Folder::open(&path)).contains("another node is running"));
