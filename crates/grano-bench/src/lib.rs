@@ -9,6 +9,7 @@ pub mod conditions;
 mod echo;
 mod files;
 mod harness;
+mod ledger;
 mod load;
 mod local;
 mod machines;
@@ -38,6 +39,9 @@ pub enum Command {
     Micro(micro::Args),
     /// Send a workload's messages as bare TCP echoes, to find the floor
     Echo(echo::Args),
+    /// Time a replicated ledger, or check it under faults
+    #[command(subcommand)]
+    Ledger(ledger::Command),
     #[command(hide = true)]
     Node(node::Args),
 }
@@ -50,6 +54,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::Merge(args) => machines::merge(args),
         Command::Micro(args) => micro::run(args).map(|()| ExitCode::SUCCESS),
         Command::Echo(args) => echo::run(args).map(|()| ExitCode::SUCCESS),
+        Command::Ledger(command) => ledger::run(command).map(|()| ExitCode::SUCCESS),
         Command::Node(args) => node::run(args).map(|()| ExitCode::SUCCESS),
     };
     outcome.unwrap_or_else(|error| {
