@@ -67,7 +67,11 @@ impl Kind {
 
     /// Mints a ticket, once it is clear that the ticket would open.
     pub(crate) async fn mint(&self, peer: Peer, name: String, lifetime: Option<Duration>) -> Result<Grant> {
-        (self.check)(peer.clone(), name.clone()).await?;
+        // A missing object is a slip of the operator's, not a want of authority.
+        (self.check)(peer.clone(), name.clone()).await.map_err(|error| match error.kind() {
+            ErrorKind::Refused => Error::new(ErrorKind::Invalid, error.message().to_owned()),
+            _ => error,
+        })?;
         (self.mint)(peer, name, lifetime).await
     }
 }
