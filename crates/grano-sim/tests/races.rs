@@ -217,6 +217,22 @@ fn two_gifters_who_wait_for_credit_do_not_deadlock() {
 }
 
 #[test]
+fn a_promise_passed_home_in_a_waiting_call_stays_behind_its_own_messages() {
+    stage(|s, object| {
+        let (_, promise) = s.pipeline(object, Op::Create, &[]);
+        s.send(object, Op::Create, &[], WINDOW);
+        let write = s.send(promise, Op::Create, &[], WINDOW);
+        s.send(object, Op::Echo, &[promise], 0);
+        while s.copy_of(promise).is_none() {
+            s.wait(0.0001);
+        }
+        let copy = s.copy_of(promise).unwrap();
+        assert_eq!(s.try_out(copy), Ok(()));
+        assert!(s.delivered(write));
+    });
+}
+
+#[test]
 fn a_release_does_not_overtake_a_call_that_waits_for_credit() {
     stage(|s, object| {
         s.throttle(CAROL, Some(0.0));

@@ -74,6 +74,8 @@ impl Locked<'_> {
         described.encoded.reserve(96);
         let mut certificates = Vec::new();
         for cap in caps {
+            // A promise that resolved while this call waited for credit has its messages behind the call.
+            let in_turn = in_turn && !(matches!(cap.0, Kind::Promise(_)) && session.credit.has_waiters());
             if let Err(error) =
                 self.describe_one(session, cap.shortest(), in_turn, &mut described, &mut certificates)
             {

@@ -54,13 +54,17 @@ impl Credit {
 
     #[inline]
     pub fn allows(&self, payload: &Payload) -> bool {
-        let in_turn = !self.waiting.load(Relaxed) || !Rule::WaitInOrder.holds();
+        let in_turn = !self.has_waiters() || !Rule::WaitInOrder.holds();
         in_turn && read(&self.outstanding) < WINDOW && !is_large(payload)
     }
 
     /// Piped messages may wait at the host for a long time, so they leave room for the call that frees them.
     pub fn allows_piping(&self, payload: &Payload) -> bool {
         self.allows(payload) && read(&self.outstanding) + payload.cost() <= WINDOW / 2
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        self.waiting.load(Relaxed)
     }
 
     pub fn is_settled(&self) -> bool {
@@ -161,7 +165,7 @@ impl Session {
     }
 
     pub async fn ready(&self) {
-        let has_room = || !self.credit.waiting.load(Relaxed) && self.is_live() || self.failure().is_some();
+        let has_room = || !self.credit.has_waiters() && self.is_live() || self.failure().is_some();
         while !has_room() {
             let room = self.link.room.listen();
             if !has_room() {
@@ -212,7 +216,14 @@ impl Locked<'_> {
         }
     }
 
-    pub(super) fn wait(&mut self, import: &Arc<Import>, payload: Payload, asked: Option<Asked>, since: Time) {
+    pub(super) fn wait(
+        &mut self,
+        import: &Arc<Import>,
+        mut payload: Payload,
+        asked: Option<Asked>,
+        since: Time,
+    ) {
+        payload.caps.iter_mut().for_each(|cap| *cap = cap.shortest().clone());
         mark("a call waited for credit");
         let session = &import.session;
         session.local.usage.waiting_bytes.add(payload.cost());
