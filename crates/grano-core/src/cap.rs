@@ -285,6 +285,11 @@ impl fmt::Debug for Cap {
 pub struct WeakCap(Weak<Object>);
 
 impl WeakCap {
+    /// Whether the object still exists. Unlike an upgrade, asking does not put off the cycle collector.
+    pub fn is_alive(&self) -> bool {
+        self.0.strong_count() > 0
+    }
+
     /// A reference with no gates, if the object is still alive.
     pub fn upgrade(&self) -> Option<Cap> {
         let object = self.0.upgrade()?;

@@ -144,7 +144,7 @@ async fn bind(tenant: &Arc<Tenant>, reign: &Reign, name: &ObjectName, live: &Cap
         invalid("this reference is revocable only in memory, and a ticket for it would outlast a restart")
     })?;
     if named.is_none() {
-        *slot = Some(Loaded::new(live, None)?);
+        *slot = Some(Loaded::new(live)?);
     }
     Ok(parents)
 }

@@ -1,17 +1,18 @@
 //! Finds the object that a grant names: in memory, or else by rebuilding it.
 
 use std::any::TypeId;
+use std::cell::RefCell;
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
-use grano_core::{Cap, Error, ErrorKind, Result, WeakCap};
+use grano_core::{Cap, Error, ErrorKind, Gate, Result, WeakCap};
 use tokio::sync::OwnedMutexGuard;
 
 use super::group::Tenant;
 use super::outbox::Outbox;
 use super::records::ObjectName;
-use super::reign::Reign;
+use super::reign::{Reign, moved};
 use crate::Peer;
 
 /// How many sweeps a saved object stays loaded for after it was last asked for, so that a run of
@@ -32,42 +33,56 @@ pub(super) enum Kind {
     Saved { state: TypeId, load: Load },
 }
 
+tokio::task_local! {
+    /// The gates of the saved objects that the running restore function has loaded.
+    static FOUNDATIONS: RefCell<Vec<Arc<Gate>>>;
+}
+
 /// The one object in memory that goes by a name.
 pub(super) struct Loaded {
     object: WeakCap,
+    /// A saved object's own gate, or those of the saved objects that a restored one was built on.
+    /// Once one closes, the object is of no more use.
+    gates: Vec<Arc<Gate>>,
     /// Only a saved object has one.
-    pub outbox: Option<Arc<Outbox>>,
+    outbox: Option<Arc<Outbox>>,
     warm: Option<(Cap, u8)>,
 }
 
 pub(super) type Slot = OwnedMutexGuard<Option<Loaded>>;
 
 impl Loaded {
-    pub fn new(object: &Cap, outbox: Option<Arc<Outbox>>) -> Result<Self> {
+    pub fn new(object: &Cap) -> Result<Self> {
         let object =
             object.downgrade().ok_or_else(|| Error::failed("the object is not hosted on this node"))?;
-        Ok(Self { object, outbox, warm: None })
+        Ok(Self { object, gates: Vec::new(), outbox: None, warm: None })
+    }
+
+    /// Puts a saved object in its slot, and returns a reference to it.
+    pub fn fill(slot: &mut Slot, (object, outbox): (Cap, Arc<Outbox>)) -> Result<Cap> {
+        let loaded = Self { gates: vec![outbox.gate.clone()], outbox: Some(outbox), ..Self::new(&object)? };
+        slot.insert(loaded).reference().ok_or_else(moved)
     }
 
     /// A reference to it, if it is still alive and fit to use.
     pub fn reference(&mut self) -> Option<Cap> {
-        let object = self.object.upgrade()?;
-        let Some(outbox) = &self.outbox else {
-            return Some(object);
-        };
-        let gated = object.through(&outbox.gate).ok().filter(|_| !outbox.gate.is_closed())?;
-        self.warm = Some((object, WARM_SWEEPS));
-        Some(gated)
+        let object = self.object.upgrade().filter(|_| !self.gates.iter().any(|gate| gate.is_closed()))?;
+        self.warm = self.outbox.is_some().then(|| (object.clone(), WARM_SWEEPS));
+        self.gates.iter().try_fold(object, |object, gate| object.through(gate).ok())
     }
 
     /// Counts one sweep, and says whether the slot is still needed.
     pub fn age(slot: &mut Option<Self>) -> bool {
         slot.as_mut().is_some_and(|loaded| {
             loaded.warm = loaded.warm.take().and_then(|(object, left)| Some((object, left.checked_sub(1)?)));
-            loaded.object.upgrade().is_some()
-                || loaded.outbox.as_ref().is_some_and(|outbox| !outbox.is_idle())
+            loaded.object.is_alive() || loaded.outbox.as_ref().is_some_and(|outbox| !outbox.is_idle())
         })
     }
+}
+
+/// Ties the object that is being restored, if any, to a saved object that it has loaded.
+pub(super) fn build_on(saved: &Cap) {
+    let _ = FOUNDATIONS.try_with(|gates| gates.borrow_mut().extend_from_slice(saved.gates()));
 }
 
 impl Tenant {
@@ -90,26 +105,22 @@ impl Tenant {
         }
         match self.kind(name) {
             Some(Kind::Restored(restore)) => {
-                let restored = restore(self.peer()?, name.key.clone()).await;
-                let object =
-                    restored.map_err(|error| Error::failed(format!("cannot restore {name}: {error}")))?;
-                *slot = Some(Loaded::new(&object, None)?);
-                Ok(object)
+                let restoring = async {
+                    let object = restore(self.peer()?, name.key.clone()).await?;
+                    Ok((object, FOUNDATIONS.with(RefCell::take)))
+                };
+                let restored: Result<_> = FOUNDATIONS.scope(RefCell::default(), restoring).await;
+                let (object, gates) = restored.map_err(|error| not_restored(name, &error))?;
+                slot.insert(Loaded { gates, ..Loaded::new(&object)? }).reference().ok_or_else(moved)
             }
             Some(&Kind::Saved { load, .. }) => {
-                discard(
-                    &mut slot,
-                    reign,
-                    Error::new(ErrorKind::NotDelivered, "the saved object was unloaded"),
-                )
-                .await?;
+                let unloaded = Error::new(ErrorKind::NotDelivered, "the saved object was unloaded");
+                discard(&mut slot, reign, unloaded).await?;
                 let loading = {
                     let (tenant, reign, name) = (self.clone(), reign.clone(), name.clone());
-                    move || load(tenant, reign, &name)
+                    move || load(tenant, reign, &name)?.ok_or_else(|| not_saved(&name))
                 };
-                let (object, outbox) =
-                    self.services().blocking(loading).await?.ok_or_else(|| not_saved(name))?;
-                slot.insert(Loaded::new(&object, Some(outbox))?).reference().ok_or_else(super::reign::moved)
+                Loaded::fill(&mut slot, self.services().blocking(loading).await?)
             }
             None => Err(Error::failed(format!(
                 "{name} is no longer in memory, and its host has no `restore` function for that type"
@@ -133,4 +144,10 @@ pub(super) async fn discard(slot: &mut Slot, reign: &Reign, why: Error) -> Resul
 
 pub(super) fn not_saved(name: &ObjectName) -> Error {
     Error::new(ErrorKind::Refused, format!("there is no saved {name}"))
+}
+
+/// Any other kind would tell the opener something untrue about its own call.
+fn not_restored(name: &ObjectName, error: &Error) -> Error {
+    let kind = if error.kind() == ErrorKind::Refused { ErrorKind::Refused } else { ErrorKind::Failed };
+    Error::new(kind, format!("cannot restore {name}: {}", error.message()))
 }

@@ -15,10 +15,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::group::Tenant;
-use super::objects::{Kind, Loaded, discard};
+use super::objects::{Kind, Loaded, build_on, discard};
 use super::outbox::Outbox;
 use super::records::{self, ObjectName, ObjectRecord};
-use super::reign::{Reign, moved};
+use super::reign::Reign;
 use super::state::Image;
 use crate::{Hosted, Interface, Object, Peer, Ref};
 
@@ -50,8 +50,7 @@ impl Peer {
             }
             let mut image = Image::empty(tenant.space, &name);
             reign.write(image.update(&object)?)?.await?;
-            let (object, outbox) = host(tenant, reign, object, image)?;
-            slot.insert(Loaded::new(&object, Some(outbox))?).reference().ok_or_else(moved)
+            Loaded::fill(&mut slot, host(tenant, reign, object, image)?)
         };
         services.finish(creating).await.map(Ref::from_cap)
     }
@@ -61,7 +60,9 @@ impl Peer {
     /// It breaks if a keeper takes over, so load it again then.
     pub async fn load<T: Interface + ?Sized>(&self, key: &str) -> Result<Ref<T>> {
         let (tenant, name) = self.saved_name::<T>(key)?;
-        tenant.object(&tenant.serving().await?, &name).await.map(Ref::from_cap)
+        let object = tenant.object(&tenant.serving().await?, &name).await?;
+        build_on(&object);
+        Ok(Ref::from_cap(object))
     }
 
     /// Deletes a saved object, which ends its tickets and references. Returns whether there was one.

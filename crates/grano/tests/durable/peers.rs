@@ -1,0 +1,77 @@
+use std::collections::BTreeSet;
+
+use futures_util::future::try_join_all;
+use grano::{ErrorKind, Peer, PeerEvent, Result};
+use tempfile::TempDir;
+
+use crate::objects::{Note, Shelf, builder};
+use crate::sites::Site;
+
+#[tokio::test]
+async fn a_node_and_its_peers_keep_their_keys() -> Result<()> {
+    let folder = TempDir::new().unwrap();
+    let start = async || builder().data_dir(folder.path()).start().await;
+    let names: Vec<_> = (0..2000).map(|n| format!("tenant {n:04}")).collect();
+    let node = start().await?;
+    // Each name twice at once, which must make one peer.
+    let peers = try_join_all(names.iter().chain(&names).map(|name| node.peer(name))).await?;
+    assert_eq!(peers[..2000], peers[2000..]);
+    let keys: Vec<_> = peers[..2000].iter().map(Peer::key).collect();
+    assert_eq!(BTreeSet::from_iter(&keys).len(), 2000);
+    assert!(start().await.unwrap_err().to_string().contains("another node"));
+    node.shutdown().await;
+
+    let again = start().await?;
+    assert_eq!(again.key(), node.key());
+    let listed = again.peers().await?;
+    assert_eq!(listed.iter().map(Peer::key).collect::<Vec<_>>(), keys);
+    assert_eq!(listed[7].name(), Some("tenant 0007"));
+    assert!(again.find_peer("nobody").await?.is_none());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_removed_peer_takes_its_tickets_and_objects_with_it() -> Result<()> {
+    let site = Site::new();
+    let (node, client) = (site.start().await, builder().start().await?);
+    let (carol, alice) = (node.peer("carol").await?, client.transient_peer());
+    let mut events = node.peer_events();
+    carol.create("shelf", Shelf::default()).await?;
+    let grant = carol.mint::<Note>("plan").await?;
+    let note = alice.open::<Note>(grant.ticket()).await?;
+
+    assert!(node.remove_peer("carol").await?);
+    assert!(!node.remove_peer("carol").await?);
+    assert!(note.key().await.is_err());
+    assert!(carol.mint::<Note>("plan").await.is_err());
+    let refusal = alice.open::<Note>(grant.ticket()).key().await.unwrap_err();
+    assert!(refusal.to_string().contains("removed"), "{refusal}");
+    assert!(matches!(events.next().await, Some(PeerEvent::Arrived(peer)) if peer == carol));
+    assert!(matches!(events.next().await, Some(PeerEvent::Left(peer)) if peer == carol));
+
+    node.shutdown().await;
+    assert!(events.next().await.is_none());
+    let node = site.start().await;
+    let namesake = node.peer("carol").await?;
+    assert_ne!(namesake.key(), carol.key());
+    assert!(namesake.grants().await?.is_empty() && namesake.saved_objects().await?.is_empty());
+    assert_eq!(alice.open::<Note>(grant.ticket()).await.unwrap_err().kind(), ErrorKind::Refused);
+    Ok(())
+}
+
+#[tokio::test]
+async fn settings_that_cannot_work_say_why() -> Result<()> {
+    let node = builder().start().await?;
+    let error = node.peer("carol").await?.mint::<Note>("plan").await.unwrap_err();
+    assert!(error.to_string().contains("data_dir"), "{error}");
+    let error = node.transient_peer().mint::<Note>("plan").await.unwrap_err();
+    assert!(error.to_string().contains("node.peer"), "{error}");
+    assert_eq!(node.peer(&"x".repeat(5000)).await.unwrap_err().kind(), ErrorKind::Invalid);
+
+    let keepers = [Site::new().contact(), Site::new().contact()];
+    let error = builder().keepers(keepers).start().await.unwrap_err();
+    assert!(error.to_string().contains("data_dir"), "{error}");
+    let error = builder().saved::<Shelf>().start().await.unwrap_err();
+    assert!(error.to_string().contains("Shelf"), "{error}");
+    Ok(())
+}
