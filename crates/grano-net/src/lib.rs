@@ -11,6 +11,7 @@ mod dial;
 mod driver;
 mod env;
 mod framing;
+mod loss;
 mod network;
 mod pacing;
 mod poller;

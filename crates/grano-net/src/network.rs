@@ -16,12 +16,13 @@ use tracing::warn;
 use crate::connection::Connection;
 use crate::dial::AddressBook;
 use crate::env::Machine;
+use crate::loss::NodeLoss;
 use crate::poller::{self, Event, Token};
 use crate::route::Route;
 use crate::stats::{Counters, NetStats};
 use crate::stream::Stream;
 use crate::tcp;
-use crate::tls::Tls;
+use crate::tls::{Lane, Tls};
 
 /// Accepted connections that have not opened yet. One more ends the oldest, so idlers cannot lock others out.
 const MAX_ANSWERING: usize = 1024;
@@ -29,6 +30,8 @@ const MAX_ANSWERING: usize = 1024;
 const MAX_DIALLING: usize = 1024;
 /// A handshake step costs as much as hundreds of messages, so a turn takes only a few.
 const HANDSHAKES_PER_TURN: usize = 2;
+/// Ticks between two looks at one connection's losses.
+const LOSS_TICKS: u64 = 5;
 
 pub(crate) struct Network {
     pub(crate) core: Arc<Core>,
@@ -36,6 +39,8 @@ pub(crate) struct Network {
     pub(crate) machine: Arc<Machine>,
     pub(crate) addresses: AddressBook,
     pub(crate) counters: Counters,
+    pub(crate) loss: NodeLoss,
+    ticks: AtomicU64,
     tls: Tls,
     /// `None` once the node has stopped.
     listener: Mutex<Option<Socket>>,
@@ -68,6 +73,8 @@ impl Network {
             machine,
             addresses,
             counters: Counters::default(),
+            loss: NodeLoss::default(),
+            ticks: 0.into(),
             tls,
             listener: Mutex::new(Some(listener)),
             next_token: poller::FIRST_CONNECTION.into(),
@@ -148,18 +155,24 @@ impl Network {
     }
 
     /// Starts a connection for `route`. Nothing happens on it until it is watched.
-    pub(crate) fn dial(&self, address: SocketAddr, route: &Arc<Route>) -> io::Result<Arc<Connection>> {
+    pub(crate) fn dial(
+        &self,
+        address: SocketAddr,
+        route: &Arc<Route>,
+        lane: Lane,
+    ) -> io::Result<Arc<Connection>> {
         self.counters.dials.add(1);
-        self.add(tcp::connect(address)?, address, Some(route.clone()))
+        self.add(tcp::connect(address)?, address, Some((route.clone(), lane)))
     }
 
     fn add(
         &self,
         socket: Socket,
         address: SocketAddr,
-        route: Option<Arc<Route>>,
+        dialled_for: Option<(Arc<Route>, Lane)>,
     ) -> io::Result<Arc<Connection>> {
-        let tls = if route.is_some() { self.tls.client() } else { self.tls.server() };
+        let (route, lane) = dialled_for.unzip();
+        let tls = lane.map_or_else(|| self.tls.server(), |lane| self.tls.client(lane));
         let stream = Stream::new(socket, tls.map_err(io::Error::other)?);
         let token = self.next_token.fetch_add(1, Relaxed);
         let connection = Arc::new(Connection::new(token, address, stream, route));
@@ -183,6 +196,10 @@ impl Network {
         self.accept();
         let connections: Vec<_> = self.connections.read().values().cloned().collect();
         connections.iter().for_each(|connection| connection.enforce_deadline(self, now));
+        let tick = self.ticks.fetch_add(1, Relaxed);
+        let due =
+            connections.iter().filter(|connection| (connection.token + tick).is_multiple_of(LOSS_TICKS));
+        due.for_each(|connection| connection.measure_loss(self));
         let routes: Vec<_> = self.routes.read().values().cloned().collect();
         routes.iter().for_each(|route| route.maintain(self, now));
     }

@@ -7,8 +7,10 @@ use grano_core::PublicKey;
 use socket2::Socket;
 
 use crate::framing::{self, Deframer};
+use crate::loss::Tally;
 use crate::stats::Counters;
-use crate::tls;
+use crate::tcp;
+use crate::tls::{self, Lane};
 
 pub(crate) struct Stream {
     socket: Socket,
@@ -16,13 +18,21 @@ pub(crate) struct Stream {
     deframer: Deframer,
     remote: Option<PublicKey>,
     has_written: bool,
+    has_written_since_tally: bool,
 }
 
 impl Stream {
     pub(crate) fn new(socket: Socket, mut tls: rustls::Connection) -> Self {
         // The caller queues more only once the socket has taken everything.
         tls.set_buffer_limit(None);
-        Self { socket, tls, deframer: Deframer::default(), remote: None, has_written: false }
+        Self {
+            socket,
+            tls,
+            deframer: Deframer::default(),
+            remote: None,
+            has_written: false,
+            has_written_since_tally: false,
+        }
     }
 
     pub(crate) fn socket(&self) -> &Socket {
@@ -32,6 +42,16 @@ impl Stream {
     /// The key that the other end has proved, once the TLS handshake is over.
     pub(crate) fn remote(&self) -> Option<PublicKey> {
         self.remote
+    }
+
+    /// Meaningful once the TLS handshake is over.
+    pub(crate) fn lane(&self) -> Lane {
+        tls::agreed_lane(&self.tls)
+    }
+
+    /// The running totals of packets, if there is news of them.
+    pub(crate) fn tally(&mut self) -> io::Result<Option<Tally>> {
+        if std::mem::take(&mut self.has_written_since_tally) { tcp::tally(&self.socket) } else { Ok(None) }
     }
 
     pub(crate) fn is_connected(&self) -> bool {
@@ -89,7 +109,7 @@ impl Stream {
         while self.tls.wants_write() {
             match self.tls.write_tls(&mut NoSignal(&self.socket)) {
                 Ok(length) => {
-                    self.has_written = true;
+                    (self.has_written, self.has_written_since_tally) = (true, true);
                     counters.packets_sent.add(1);
                     counters.bytes_sent.add(length);
                 }

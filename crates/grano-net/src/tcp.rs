@@ -2,8 +2,11 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 
 use socket2::{Domain, Socket, Type};
+
+use crate::loss::Tally;
 
 /// Unsent bytes that the kernel may hold. Beyond this, output waits in the core, where small frames can
 /// pass large ones.
@@ -43,4 +46,21 @@ pub(crate) fn connect(address: SocketAddr) -> io::Result<Socket> {
         Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
         _ => Ok(socket),
     }
+}
+
+/// The socket's running totals of packets, or `None` while a retransmission is waiting for its verdict.
+pub(crate) fn tally(socket: &Socket) -> io::Result<Option<Tally>> {
+    // SAFETY: `tcp_info` is plain integers, and the kernel writes at most `length` bytes of it.
+    let info = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let mut length = size_of_val(&info) as libc::socklen_t;
+        let target = (&raw mut info).cast();
+        if libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, target, &mut length) < 0 {
+            return Err(io::Error::last_os_error());
+        }
+        info
+    };
+    // A duplicate that the other end reports was late, not lost.
+    let lost = info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups);
+    Ok((info.tcpi_retransmits == 0).then_some(Tally { sent: info.tcpi_data_segs_out, lost }))
 }

@@ -218,7 +218,7 @@ impl Worker {
         for link in self.links.drain(..) {
             match link.urgency() {
                 Some(Urgency::Normal) if link.is_bound() => ordinary.push(network.route(&link)),
-                _ => network.route(&link).flush(network),
+                urgency => network.route(&link).flush(network, urgency),
             }
         }
 
@@ -239,7 +239,7 @@ impl Worker {
         let release = schedule.held.front().map(|(deadline, _)| *deadline + HOLD / 2);
         let wake_by = release.map_or(schedule.next_tick, |release| release.min(schedule.next_tick));
         drop(schedule);
-        ordinary.iter().for_each(|route| route.flush(network));
+        ordinary.iter().for_each(|route| route.flush(network, Some(Urgency::Normal)));
         network.machine.timers.wake_by(wake_by);
     }
 }

@@ -133,6 +133,11 @@ impl Link {
         })
     }
 
+    /// Like [`Link::transmit`], but only for batches that another connection has already been given.
+    pub fn retransmit(&self, cursor: &mut Cursor) -> Option<Bytes> {
+        self.state.lock().stream.after(cursor)
+    }
+
     /// A cursor at the oldest batch that the other side has not acknowledged, for sending those again.
     pub fn rewind(&self) -> Cursor {
         Cursor::default()
