@@ -41,8 +41,8 @@ struct State {
 pub(crate) enum Rest {
     /// Waits on the poller, then calls [`Crew::leave_poller`].
     OnPoller,
-    /// It was parked, and has been called back.
-    Over,
+    /// Calls [`Crew::park`].
+    Parked,
 }
 
 /// How to get one more worker going.
@@ -104,9 +104,6 @@ impl Crew {
     /// `last_sleep` is how long this worker slept last time, as a guess at how long it will now.
     pub(crate) fn rest(&self, last_sleep: Duration) -> Rest {
         let mut state = self.state.lock();
-        if state.stopped {
-            return Rest::Over;
-        }
         if !state.poller_taken {
             state.poller_taken = true;
             // On a quiet node, a call to clear the watchdog is cheaper than the standby's waking for nothing.
@@ -115,11 +112,18 @@ impl Crew {
             }
             return Rest::OnPoller;
         }
-        self.park(state);
-        Rest::Over
+        Rest::Parked
     }
 
-    fn park(&self, mut state: MutexGuard<'_, State>) {
+    /// Blocks until this worker is called, unless the poller has been left meanwhile.
+    pub(crate) fn park(&self) {
+        let state = self.state.lock();
+        if state.poller_taken {
+            self.await_call(state);
+        }
+    }
+
+    fn await_call(&self, mut state: MutexGuard<'_, State>) {
         state.parked += 1;
         self.unparked.wait_while(&mut state, |state| state.called == 0 && !state.stopped);
         match state.called {
@@ -159,7 +163,7 @@ impl Crew {
         let state = self.state.lock();
         let in_long_jobs = state.jobs_started.iter().filter(|started| **started + STALL < now).count();
         if state.workers - state.parked - in_long_jobs > self.threads {
-            self.park(state);
+            self.await_call(state);
         }
     }
 

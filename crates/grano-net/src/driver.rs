@@ -81,7 +81,7 @@ impl Driver {
 
     /// A timer that is precise to microseconds. A task of this node wakes from it with no switch of thread.
     pub fn sleep_until(&self, deadline: Instant) -> Sleep {
-        Sleep::new(self.runtime.network.machine.timers.clone(), deadline)
+        Sleep::new(self.runtime.network.machine.clone(), deadline)
     }
 
     /// Frees the port, says goodbye on every link and stops the threads. Blocks for a round trip, and for

@@ -2,7 +2,6 @@
 
 use std::cell::Cell;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, fence};
 use std::time::Instant;
@@ -20,7 +19,7 @@ thread_local! {
 
 pub(crate) struct Machine {
     pub(crate) poller: Poller,
-    pub(crate) timers: Arc<Timers>,
+    pub(crate) timers: Timers,
     /// The core has reported work that no worker has looked for yet.
     has_news: AtomicBool,
     /// A worker is blocked in the poller, and nobody has rung for it.
@@ -30,7 +29,7 @@ pub(crate) struct Machine {
 impl Machine {
     pub(crate) fn new() -> io::Result<Self> {
         let poller = Poller::new()?;
-        let timers = Arc::new(Timers::new(&poller)?);
+        let timers = Timers::new(&poller)?;
         Ok(Self { poller, timers, has_news: false.into(), asleep: false.into() })
     }
 

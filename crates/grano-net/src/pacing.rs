@@ -7,7 +7,16 @@
 use std::time::{Duration, Instant};
 
 /// How long held output waits.
-pub(crate) const HOLD: Duration = Duration::from_millis(1);
+pub(crate) static HOLD: Setting = Setting::new(|| micros("GRANO_HOLD_US", 1000));
+/// While output is held, turns start at least this far apart.
+pub(crate) static NAP: Setting = Setting::new(|| micros("GRANO_NAP_US", 0));
+
+pub(crate) type Setting = std::sync::LazyLock<Duration>;
+
+pub(crate) fn micros(name: &str, default: u64) -> Duration {
+    Duration::from_micros(std::env::var(name).map_or(default, |value| value.parse().expect(name)))
+}
+
 const WINDOW: Duration = Duration::from_millis(10);
 /// Below this many packets a second there is too little to save.
 const BUSY_PACKET_RATE: f64 = 4000.0;
@@ -104,6 +113,6 @@ mod tests {
     #[test]
     fn a_caller_who_waits_for_each_reply_is_hardly_ever_held() {
         let round_trip = Duration::from_micros(50);
-        assert!(time_held(|holding| if holding { round_trip + HOLD } else { round_trip }) < 0.01);
+        assert!(time_held(|holding| if holding { round_trip + *HOLD } else { round_trip }) < 0.01);
     }
 }

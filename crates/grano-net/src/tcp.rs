@@ -18,7 +18,16 @@ fn socket(address: SocketAddr) -> io::Result<Socket> {
     socket.set_tcp_nodelay(true)?;
     // BBR, where it is the default, cuts the window to four packets every ten seconds, which holds small
     // packets back for whole round trips. Reno is the one that Linux lets every user choose.
-    socket.set_tcp_congestion(b"reno")?;
+    socket.set_tcp_congestion(std::env::var("GRANO_CONGESTION").as_deref().unwrap_or("reno").as_bytes())?;
+    let floor = crate::pacing::micros("GRANO_RTO_MIN_US", 0).as_micros() as libc::c_int;
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    let value = (&raw const floor).cast();
+    // SAFETY: the option is one integer.
+    if floor > 0
+        && unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, 4) } < 0
+    {
+        return Err(io::Error::last_os_error());
+    }
     socket.set_tcp_notsent_lowat(UNSENT_LIMIT)?;
     Ok(socket)
 }

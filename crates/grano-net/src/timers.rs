@@ -10,6 +10,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
+use crate::env::Machine;
 use crate::poller::{Alarm, Poller, WAKE};
 
 /// A deadline, and a serial number that tells the sleepers for one deadline apart.
@@ -75,17 +76,17 @@ impl Timers {
     }
 }
 
-/// A future that ends at a deadline, to within microseconds. It never ends once its node has shut down.
+/// A future that ends at a deadline, to within microseconds, or one nap on a busy node. It never ends once its node has shut down.
 #[must_use = "a sleep does nothing unless it is awaited"]
 pub struct Sleep {
-    timers: Arc<Timers>,
+    machine: Arc<Machine>,
     deadline: Instant,
     serial: Option<u64>,
 }
 
 impl Sleep {
-    pub(crate) fn new(timers: Arc<Timers>, deadline: Instant) -> Self {
-        Self { timers, deadline, serial: None }
+    pub(crate) fn new(machine: Arc<Machine>, deadline: Instant) -> Self {
+        Self { machine, deadline, serial: None }
     }
 }
 
@@ -93,17 +94,20 @@ impl Future for Sleep {
     type Output = ();
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
-        let Self { timers, deadline, serial } = self.get_mut();
+        let Self { machine, deadline, serial } = self.get_mut();
         if *deadline <= Instant::now() {
             return Poll::Ready(());
         }
-        let mut state = timers.state.lock();
+        let mut state = machine.timers.state.lock();
         let serial = *serial.get_or_insert_with(|| {
             state.serial += 1;
             state.serial
         });
         let replaced = state.sleepers.insert((*deadline, serial), context.waker().clone());
-        timers.advance_alarm(&mut state, *deadline);
+        // A worker sets the alarm once, at the end of its turn.
+        if !machine.on_worker() {
+            machine.timers.advance_alarm(&mut state, *deadline);
+        }
         // Dropping a waker can drop a task, and with it another `Sleep`.
         drop(state);
         drop(replaced);
@@ -114,7 +118,7 @@ impl Future for Sleep {
 impl Drop for Sleep {
     fn drop(&mut self) {
         if let Some(serial) = self.serial {
-            let waker = self.timers.state.lock().sleepers.remove(&(self.deadline, serial));
+            let waker = self.machine.timers.state.lock().sleepers.remove(&(self.deadline, serial));
             drop(waker);
         }
     }

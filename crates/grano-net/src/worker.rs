@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -14,14 +15,17 @@ use tracing::warn;
 
 use crate::crew::{Crew, Help, Need, Rest};
 use crate::network::Network;
-use crate::pacing::{HOLD, Pacer};
+use crate::pacing::{HOLD, NAP, Pacer};
 use crate::poller::Events;
 use crate::route::Route;
 
 /// What one read may take from a socket before the others get their turn.
 const READ_SIZE: usize = 64 * 1024;
-/// How long jobs run before their output is sent and the sockets are read again.
-const JOB_SLICE: Duration = Duration::from_micros(200);
+/// How long jobs run before their output is sent and the sockets are read again. Sending early lets the
+/// other end work at the same time, so the slice is only as long as keeps sending a small part of the work.
+const SHORTEST_SLICE: Duration = Duration::from_micros(30);
+const LONGEST_SLICE: Duration = Duration::from_micros(500);
+const SLICE_PER_SEND: u32 = 3;
 const JOBS_PER_CLOCK_CHECK: usize = 32;
 /// How long a worker stays behind before it calls another.
 const BEHIND: Duration = Duration::from_millis(1);
@@ -99,6 +103,13 @@ impl Runtime {
     }
 }
 
+/// How a turn left the output.
+struct Sent {
+    holding: bool,
+    /// When the next turn is due, if nothing happens before.
+    wake_by: Instant,
+}
+
 struct Worker {
     runtime: Arc<Runtime>,
     events: Events,
@@ -111,14 +122,19 @@ impl Worker {
         let runtime = self.runtime.clone();
         let Network { core, machine, counters, .. } = &*runtime.network;
         machine.enrol_thread();
+        // Or naps would last 50 µs longer.
+        let _ = rustix::thread::set_current_timer_slack(NonZeroU64::new(1));
         let mut now = Instant::now();
         let mut caught_up = now;
+        let mut slice = SHORTEST_SLICE;
         let mut last_sleep = Duration::ZERO;
         while !runtime.stopped.load(Relaxed) {
             let more_handshakes = self.receive(now);
-            let jobs = self.run_jobs();
-            self.send(jobs);
+            let jobs = self.run_jobs(slice);
+            let jobs_ended = Instant::now();
+            let Sent { holding, wake_by } = self.send(jobs_ended, jobs);
             let turn_ended = Instant::now();
+            slice = (SLICE_PER_SEND * (turn_ended - jobs_ended)).clamp(SHORTEST_SLICE, LONGEST_SLICE);
             let behind = more_handshakes || core.queued_jobs() > 0;
             if behind && turn_ended > caught_up + BEHIND {
                 runtime.crew.park_if_surplus(turn_ended);
@@ -131,12 +147,24 @@ impl Worker {
                 continue;
             }
             match runtime.crew.rest(last_sleep) {
+                Rest::OnPoller if holding && jobs > 0 && !NAP.is_zero() => {
+                    counters.wakeups.add(1);
+                    std::thread::sleep((now + *NAP).saturating_duration_since(turn_ended));
+                    runtime.crew.leave_poller();
+                    machine.poller.wait(&mut self.events, false);
+                }
                 Rest::OnPoller => {
                     counters.wakeups.add(1);
+                    machine.timers.wake_by(wake_by);
                     machine.sleep(&mut self.events);
                     runtime.crew.leave_poller();
                 }
-                Rest::Over => machine.poller.wait(&mut self.events, false),
+                Rest::Parked => {
+                    // The worker on the poller may be waiting for an alarm that this one has used up.
+                    machine.timers.wake_by(wake_by);
+                    runtime.crew.park();
+                    machine.poller.wait(&mut self.events, false);
+                }
             }
             now = Instant::now();
             (last_sleep, caught_up) = (now - turn_ended, now);
@@ -157,7 +185,7 @@ impl Worker {
                     last_tick = Instant::now();
                     self.runtime.network.core.keep_links_alive();
                 }
-                self.send(0);
+                self.send(Instant::now(), 0);
             }
         }
     }
@@ -187,7 +215,7 @@ impl Worker {
     }
 
     /// Jobs run before anything is sent, so that all they say in answer to one packet shares one packet.
-    fn run_jobs(&self) -> usize {
+    fn run_jobs(&self, slice: Duration) -> usize {
         let core = &self.runtime.network.core;
         if core.queued_jobs() == 0 {
             // This starts no job, but queues those whose time has come.
@@ -201,19 +229,19 @@ impl Worker {
             let mut total = 0;
             loop {
                 total += core.run(JOBS_PER_CLOCK_CHECK);
-                if core.queued_jobs() == 0 || start.elapsed() > JOB_SLICE {
+                if core.queued_jobs() == 0 || start.elapsed() > slice {
                     return total;
                 }
             }
         })
     }
 
-    /// Flushes the links whose output should not wait, urgent ones first, and sets the alarm.
-    fn send(&mut self, jobs: usize) {
+    /// Flushes the links whose output should not wait, urgent ones first.
+    fn send(&mut self, now: Instant, jobs: usize) -> Sent {
         let Runtime { network, schedule, .. } = &*self.runtime;
         network.machine.clear_news();
         network.core.take_ready_links(&mut self.links);
-        let (now, ready) = (Instant::now(), self.links.len());
+        let ready = self.links.len();
         let mut ordinary = SmallVec::<[Arc<Route>; 16]>::new();
         for link in self.links.drain(..) {
             match link.urgency() {
@@ -223,9 +251,10 @@ impl Worker {
         }
 
         let mut schedule = schedule.lock();
-        if schedule.pacer.should_hold(now, jobs, ready) {
-            let newly_held = ordinary.drain(..).filter(|route| route.hold(now + HOLD));
-            schedule.held.extend(newly_held.map(|route| (now + HOLD, route)));
+        let holding = schedule.pacer.should_hold(now, jobs, ready);
+        if holding {
+            let newly_held = ordinary.drain(..).filter(|route| route.hold(now + *HOLD));
+            schedule.held.extend(newly_held.map(|route| (now + *HOLD, route)));
         }
         while let Some((deadline, route)) = schedule
             .held
@@ -236,10 +265,10 @@ impl Worker {
             }
         }
         // Something else usually wakes a busy node first, so the alarm for held output is set late.
-        let release = schedule.held.front().map(|(deadline, _)| *deadline + HOLD / 2);
+        let release = schedule.held.front().map(|(deadline, _)| *deadline + *HOLD / 2);
         let wake_by = release.map_or(schedule.next_tick, |release| release.min(schedule.next_tick));
         drop(schedule);
         ordinary.iter().for_each(|route| route.flush(network, Some(Urgency::Normal)));
-        network.machine.timers.wake_by(wake_by);
+        Sent { holding, wake_by }
     }
 }
