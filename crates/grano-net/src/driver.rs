@@ -22,7 +22,7 @@ const GRACE: Duration = Duration::from_secs(1);
 
 /// A running node: a core, its threads and its sockets. Dropping it shuts it down.
 pub struct Driver {
-    runtime: Arc<Runtime>,
+    pub(crate) runtime: Arc<Runtime>,
     local_addr: SocketAddr,
     shutdown: Once,
 }

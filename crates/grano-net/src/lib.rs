@@ -19,6 +19,8 @@ mod route;
 mod stats;
 mod stream;
 mod tcp;
+#[cfg(test)]
+mod tests;
 mod timers;
 mod tls;
 mod worker;

@@ -1,13 +1,12 @@
-//! Nodes with one test object, and a relay that can spoil their connections.
-
-pub mod relay;
+//! Nodes with one test object.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;
 
 use grano_core::{Call, Cap, Config, Contact, Method, Payload, Peer, Result, SecretKey, Servant};
-use grano_net::{Driver, NetConfig};
+
+use crate::{Driver, NetConfig};
 
 /// Long enough that only a hang reaches it.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -51,7 +50,7 @@ pub fn new_key() -> SecretKey {
     SecretKey::from_seed(rand::random())
 }
 
-/// Answers each call with how many it has had before, and the call's bytes.
+/// Answers each call with how many it has had before, and the call's bytes. `create` gives a new one.
 #[derive(Default)]
 struct Echo(AtomicU64);
 
@@ -61,6 +60,9 @@ impl Servant for Echo {
     }
 
     fn call(&self, call: Call) {
+        if call.payload.split_call().unwrap().0 == "create" {
+            return call.responder.reply(Ok(Payload::of_cap(Cap::new(Box::new(Echo::default())))));
+        }
         let bytes =
             [&self.0.fetch_add(1, SeqCst).to_be_bytes(), call.payload.split_call().unwrap().1].concat();
         call.responder.reply(Ok(Payload { bytes, caps: Vec::new() }));
