@@ -173,8 +173,8 @@ impl Network {
     ) -> io::Result<Arc<Connection>> {
         let (route, lane) = dialled_for.unzip();
         let tls = lane.map_or_else(|| self.tls.server(), |lane| self.tls.client(lane));
+        let stream = Stream::new(socket, tls.map_err(io::Error::other)?);
         let token = self.next_token.fetch_add(1, Relaxed);
-        let stream = Stream::new(socket, self.machine.clone(), token, tls.map_err(io::Error::other)?);
         let connection = Arc::new(Connection::new(token, address, stream, route));
         self.handshakes.lock().of(&connection).insert(token);
         self.connections.write().insert(token, connection.clone());
@@ -206,8 +206,7 @@ impl Network {
 
     /// Frees the port, and ends dialling.
     pub(crate) fn stop_listening(&self) {
-        // The ring still holds the socket, so closing it is not enough.
-        self.listener.lock().take().map(|listener| listener.shutdown(std::net::Shutdown::Both));
+        self.listener.lock().take();
     }
 
     pub(crate) fn close_all(self: &Arc<Self>) {

@@ -1,49 +1,41 @@
 //! Records over TLS over one non-blocking socket.
 
-use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::net::Shutdown;
-use std::sync::Arc;
 
 use grano_core::PublicKey;
 use socket2::Socket;
 
-use crate::env::Machine;
 use crate::framing::{self, Deframer};
 use crate::loss::Tally;
-use crate::poller::Token;
 use crate::stats::Counters;
 use crate::tcp;
 use crate::tls::{self, Lane};
 
 pub(crate) struct Stream {
-    socket: Arc<Socket>,
-    wire: Wire,
+    socket: Socket,
     tls: rustls::Connection,
     deframer: Deframer,
     remote: Option<PublicKey>,
+    has_written: bool,
     has_written_since_tally: bool,
 }
 
 impl Stream {
-    pub(crate) fn new(
-        socket: Socket,
-        machine: Arc<Machine>,
-        token: Token,
-        mut tls: rustls::Connection,
-    ) -> Self {
+    pub(crate) fn new(socket: Socket, mut tls: rustls::Connection) -> Self {
         // The caller queues more only once the socket has taken everything.
         tls.set_buffer_limit(None);
         Self {
-            socket: socket.into(),
-            wire: Wire(machine, token),
+            socket,
             tls,
             deframer: Deframer::default(),
             remote: None,
+            has_written: false,
             has_written_since_tally: false,
         }
     }
 
-    pub(crate) fn socket(&self) -> &Arc<Socket> {
+    pub(crate) fn socket(&self) -> &Socket {
         &self.socket
     }
 
@@ -63,7 +55,7 @@ impl Stream {
     }
 
     pub(crate) fn is_connected(&self) -> bool {
-        self.wire.0.poller.has_sent(self.wire.1)
+        self.has_written
     }
 
     /// Reads once into `scratch` and passes on the records, with their sender. Returns the bytes read,
@@ -75,7 +67,7 @@ impl Stream {
         mut on_record: impl FnMut(PublicKey, &[u8]) -> io::Result<()>,
     ) -> io::Result<usize> {
         let closed = || io::Error::new(ErrorKind::UnexpectedEof, "the other end closed the connection");
-        let length = match self.wire.0.poller.read(self.wire.1, scratch) {
+        let length = match (&self.socket).read(scratch) {
             Ok(0) => return Err(closed()),
             Ok(length) => length,
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(0),
@@ -115,9 +107,9 @@ impl Stream {
     /// Writes what is queued. Returns whether the socket took it all.
     pub(crate) fn write(&mut self, counters: &Counters) -> io::Result<bool> {
         while self.tls.wants_write() {
-            match self.tls.write_tls(&mut self.wire) {
+            match self.tls.write_tls(&mut NoSignal(&self.socket)) {
                 Ok(length) => {
-                    self.has_written_since_tally = true;
+                    (self.has_written, self.has_written_since_tally) = (true, true);
                     counters.packets_sent.add(1);
                     counters.bytes_sent.add(length);
                 }
@@ -131,27 +123,23 @@ impl Stream {
     /// Tells the other end that nothing follows. Records carry their own length, so a cut cannot pass
     /// for the end of one, and TLS's closing alert would add nothing.
     pub(crate) fn finish(&self) -> io::Result<()> {
-        self.wire.0.poller.submit();
         self.socket.shutdown(Shutdown::Write)
     }
 }
 
-/// A socket's channel in the ring.
-struct Wire(Arc<Machine>, Token);
+/// Writes without raising `SIGPIPE`, which the program around this library may not ignore.
+struct NoSignal<'a>(&'a Socket);
 
-impl Drop for Wire {
-    fn drop(&mut self) {
-        self.0.poller.release(self.1);
-    }
-}
-
-impl Write for Wire {
+impl Write for NoSignal<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.write_vectored(&[IoSlice::new(bytes)])
+        self.0.send_with_flags(bytes, libc::MSG_NOSIGNAL)
     }
 
     fn write_vectored(&mut self, pieces: &[IoSlice<'_>]) -> io::Result<usize> {
-        self.0.poller.write(self.1, pieces)
+        match pieces {
+            [only] => self.write(only),
+            _ => self.0.send_vectored_with_flags(pieces, libc::MSG_NOSIGNAL),
+        }
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -269,7 +269,6 @@ impl Worker {
         let wake_by = release.map_or(schedule.next_tick, |release| release.min(schedule.next_tick));
         drop(schedule);
         ordinary.iter().for_each(|route| route.flush(network, Some(Urgency::Normal)));
-        network.machine.poller.submit();
         Sent { holding, wake_by }
     }
 }
