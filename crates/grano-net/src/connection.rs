@@ -10,16 +10,25 @@ use std::time::{Duration, Instant};
 
 use grano_core::{Cursor, PublicKey};
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 use tracing::debug;
 
+use crate::loss::Meter;
 use crate::network::Network;
 use crate::poller::Token;
 use crate::route::Route;
 use crate::stream::Stream;
+use crate::tls::Lane;
 
+/// A fresh socket follows sooner than TCP's own back-off would try a third time.
+const CONNECT_DEADLINE: Duration = Duration::from_secs(2);
 const HANDSHAKE_DEADLINE: Duration = Duration::from_secs(5);
 /// How long a connection that has said its last may wait for the other end to close.
 const CLOSE_DEADLINE: Duration = Duration::from_secs(2);
+/// What one connection may write before the others get their turn.
+const WRITE_SHARE: usize = 128 * 1024;
+/// The most that one repeat may copy. More is bulk, which doubling would only slow down.
+const REPEAT_LIMIT: usize = 16 * 1024;
 
 pub(crate) struct Connection {
     pub(crate) token: Token,
@@ -27,6 +36,7 @@ pub(crate) struct Connection {
     pub(crate) dialled: bool,
     started: Instant,
     has_opened: AtomicBool,
+    is_clean: AtomicBool,
     /// `None` once closed.
     live: Mutex<Option<Live>>,
 }
@@ -36,6 +46,8 @@ struct Live {
     phase: Phase,
     /// Output is waiting for the socket to report room.
     backlogged: bool,
+    meter: Meter,
+    lane: Lane,
 }
 
 enum Phase {
@@ -55,9 +67,15 @@ impl Connection {
     /// A connection that was dialled for `route`, or else accepted.
     pub(crate) fn new(token: Token, address: SocketAddr, stream: Stream, route: Option<Arc<Route>>) -> Self {
         let dialled = route.is_some();
-        let live = Live { stream, phase: route.map_or(Phase::Answering, Phase::Dialling), backlogged: true };
+        let live = Live {
+            stream,
+            phase: route.map_or(Phase::Answering, Phase::Dialling),
+            backlogged: true,
+            meter: Meter::default(),
+            lane: Lane::Main,
+        };
         let (started, live) = (Instant::now(), Mutex::new(Some(live)));
-        Self { token, address, dialled, started, has_opened: false.into(), live }
+        Self { token, address, dialled, started, has_opened: false.into(), is_clean: false.into(), live }
     }
 
     /// Whether the costly part, the handshake, is behind it.
@@ -65,26 +83,34 @@ impl Connection {
         self.has_opened.load(Relaxed)
     }
 
-    /// Sends the first packet.
-    pub(crate) fn watch(self: &Arc<Self>, network: &Arc<Network>) {
-        self.serve(network);
+    /// Whether it has lately sent many packets and lost none.
+    pub(crate) fn is_clean(&self) -> bool {
+        self.is_clean.load(Relaxed)
     }
 
-    /// Handles whatever packets and timeouts it has.
-    pub(crate) fn serve(self: &Arc<Self>, network: &Arc<Network>) {
+    /// Starts to report the socket's events.
+    pub(crate) fn watch(self: &Arc<Self>, network: &Arc<Network>) {
+        self.step(network, |live| network.machine.poller.watch(live.stream.socket(), self.token));
+    }
+
+    /// Reads and writes whatever the socket is ready for.
+    pub(crate) fn serve(self: &Arc<Self>, network: &Arc<Network>, hung_up: bool, scratch: &mut [u8]) {
         let mut opened = None;
         self.step(network, |live| {
-            let Live { stream, phase, .. } = live;
+            let Live { stream, phase, lane, .. } = live;
             let mut reply = None;
-            stream.read(|remote, record| {
-                let was_open = matches!(phase, Phase::Open(..));
-                phase.receive(network, remote, record, &mut reply)?;
-                if let (false, Phase::Open(route, _)) = (was_open, &phase) {
-                    self.has_opened.store(true, Relaxed);
-                    opened = Some((route.clone(), route.attach(network, self)));
-                }
-                Ok(())
+            let length = stream.read(scratch, &network.counters, |remote, record| {
+                phase.receive(network, remote, record, &mut reply)
             })?;
+            if let (false, Phase::Open(route, _)) = (self.has_opened(), &phase) {
+                self.has_opened.store(true, Relaxed);
+                *lane = stream.lane();
+                opened = Some((route.clone(), route.attach(network, self, *lane)));
+            }
+            // A short read emptied the socket, so the next data will be a new edge. A hang-up will not.
+            if length == scratch.len() || (hung_up && length > 0) {
+                network.machine.poller.requeue(stream.socket(), self.token)?;
+            }
             if let (Phase::Dialling(route), Some(remote)) = (&phase, stream.remote()) {
                 if remote != route.remote {
                     return Err(io::Error::other(format!("another node answered, with the key {remote}")));
@@ -96,9 +122,9 @@ impl Connection {
                 stream.queue(reply)?;
             }
             if live.backlogged || opened.is_some() || !matches!(live.phase, Phase::Open(..)) {
-                return self.write(network, live);
+                self.write(network, live)?;
             }
-            live.stream.write(&network.counters).map(drop)
+            Ok(())
         });
         if let Some((route, surplus)) = opened {
             debug!(node = %route.remote, address = %self.address, dialled = self.dialled, "connected");
@@ -114,28 +140,70 @@ impl Connection {
     }
 
     fn write(&self, network: &Network, live: &mut Live) -> io::Result<()> {
-        let Live { stream, phase, backlogged } = live;
+        let Live { stream, phase, backlogged, lane, .. } = live;
+        let mut share = WRITE_SHARE;
         loop {
             *backlogged = !stream.write(&network.counters)?;
             if *backlogged {
                 return Ok(());
             }
             let (route, cursor) = match phase {
-                Phase::Open(route, cursor) => (route, cursor),
+                Phase::Open(route, cursor) if *lane == Lane::Main => (route, cursor),
                 Phase::Closing(_, route) if route.as_ref().is_none_or(|route| route.link.is_fenced()) => {
-                    return stream.finish(&network.counters);
+                    return stream.finish();
                 }
                 _ => return Ok(()),
             };
+            if share == 0 {
+                *backlogged = true;
+                return network.machine.poller.requeue(stream.socket(), self.token);
+            }
             let Some(batch) = route.link.transmit(cursor) else { return Ok(()) };
+            share = share.saturating_sub(batch.len());
             stream.queue(&batch)?;
         }
+    }
+
+    /// Sends second copies of the unacknowledged batches that this connection has not carried. A batch is
+    /// of no use without those before it, so ordinary ones go along with the urgent.
+    pub(crate) fn repeat(self: &Arc<Self>, network: &Arc<Network>) {
+        self.step(network, |live| {
+            let (Phase::Open(route, cursor), false) = (&mut live.phase, live.backlogged) else {
+                return Ok(());
+            };
+            let batches: SmallVec<[_; 4]> = std::iter::from_fn(|| route.link.retransmit(cursor)).collect();
+            if batches.is_empty() || batches.iter().map(|batch| batch.len()).sum::<usize>() > REPEAT_LIMIT {
+                return Ok(());
+            }
+            batches.iter().try_for_each(|batch| live.stream.queue(batch))?;
+            network.counters.repeats.add(1);
+            self.write(network, live)
+        });
+    }
+
+    /// Adds this connection's latest packets to the node's view of loss.
+    pub(crate) fn measure_loss(self: &Arc<Self>, network: &Arc<Network>) {
+        self.step(network, |live| {
+            let Phase::Open(route, _) = &live.phase else { return Ok(()) };
+            let Some(total) = live.stream.tally()? else { return Ok(()) };
+            let news = live.meter.advance(total);
+            self.is_clean.store(live.meter.is_clean(), Relaxed);
+            // Neither an outage nor a busy clean link says anything about the node's other paths.
+            if !route.link.is_overdue() && !live.meter.is_clean() {
+                network.counters.packets_lost.add(news.lost as usize);
+                network.loss.record(news);
+            }
+            Ok(())
+        });
     }
 
     /// Sends the last words of a link that has closed, then ends.
     pub(crate) fn finish(self: &Arc<Self>, network: &Arc<Network>) {
         self.step(network, |live| {
-            let Phase::Open(route, cursor) = &mut live.phase else { return Err(not_needed()) };
+            // On a spare the goodbye could overtake the last batches.
+            let (Phase::Open(route, cursor), Lane::Main) = (&mut live.phase, live.lane) else {
+                return Err(not_needed());
+            };
             while let Some(batch) = route.link.transmit(cursor) {
                 live.stream.queue(&batch)?;
             }
@@ -163,6 +231,7 @@ impl Connection {
             let deadline = match live.phase {
                 Phase::Open(..) => return Ok(()),
                 Phase::Closing(since, _) => since + CLOSE_DEADLINE,
+                Phase::Dialling(_) if !live.stream.is_connected() => self.started + CONNECT_DEADLINE,
                 _ => self.started + HANDSHAKE_DEADLINE,
             };
             if now < deadline { Ok(()) } else { Err(ErrorKind::TimedOut.into()) }

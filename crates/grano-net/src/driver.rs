@@ -13,10 +13,9 @@ use tracing::{debug, info};
 use crate::dial::AddressBook;
 use crate::env::Machine;
 use crate::network::Network;
-use crate::quic::Hub;
 use crate::tls::Tls;
 use crate::worker::Runtime;
-use crate::{NetConfig, NetStats, Sleep, address};
+use crate::{NetConfig, NetStats, Sleep, address, tcp};
 
 /// How long a shutdown blocks its caller, and how long it waits for running methods to return.
 const GRACE: Duration = Duration::from_secs(1);
@@ -44,10 +43,10 @@ impl Driver {
             debug!(%error, "cannot raise the limit on open files");
         }
 
-        let listener = std::net::UdpSocket::bind(net.listen).map_err(|error| {
+        let listener = tcp::listen(net.listen).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen on {}: {error}", net.listen))
         })?;
-        let local_addr = listener.local_addr()?;
+        let local_addr = listener.local_addr()?.as_socket().ok_or(io::ErrorKind::InvalidData)?;
         let hints = address::own_hints(&net.advertise, local_addr)?;
         let addresses = AddressBook::new(net.dial_policy, &hints);
         net.trusted.into_iter().for_each(|contact| addresses.trust(contact));
@@ -56,8 +55,7 @@ impl Driver {
 
         let machine = Arc::new(Machine::new()?);
         let core = Core::new(config, key, hints, machine.clone());
-        let runtime =
-            Runtime::start(Network::new(core, machine, Hub::new(listener, tls)?, addresses)?, net.threads)?;
+        let runtime = Runtime::start(Network::new(core, machine, tls, listener, addresses)?, net.threads)?;
         Ok(Self { runtime, local_addr, shutdown: Once::new() })
     }
 

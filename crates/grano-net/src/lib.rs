@@ -11,13 +11,16 @@ mod dial;
 mod driver;
 mod env;
 mod framing;
+mod loss;
 mod network;
 mod pacing;
 mod poller;
-mod quic;
 mod route;
 mod stats;
 mod stream;
+mod tcp;
+#[cfg(test)]
+mod tests;
 mod timers;
 mod tls;
 mod worker;

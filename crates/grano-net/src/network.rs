@@ -1,31 +1,37 @@
 //! A node's connections and routes, and the limits on making more.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::io;
+use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use foldhash::HashMap;
 use grano_core::{Core, Link, PublicKey};
 use parking_lot::{Mutex, RwLock};
+use socket2::Socket;
+use tracing::warn;
 
 use crate::connection::Connection;
 use crate::dial::AddressBook;
 use crate::env::Machine;
+use crate::loss::NodeLoss;
 use crate::poller::{self, Event, Token};
-use crate::quic::{Fresh, Hub};
 use crate::route::Route;
 use crate::stats::{Counters, NetStats};
 use crate::stream::Stream;
+use crate::tcp;
+use crate::tls::{Lane, Tls};
 
-/// Accepted connections that have not opened yet.
+/// Accepted connections that have not opened yet. One more ends the oldest, so idlers cannot lock others out.
 const MAX_ANSWERING: usize = 1024;
 /// Dials under way. Retries get only half, so unreachable nodes cannot keep a reachable one waiting.
 const MAX_DIALLING: usize = 1024;
 /// A handshake step costs as much as hundreds of messages, so a turn takes only a few.
 const HANDSHAKES_PER_TURN: usize = 2;
+/// Ticks between two looks at one connection's losses.
+const LOSS_TICKS: u64 = 5;
 
 pub(crate) struct Network {
     pub(crate) core: Arc<Core>,
@@ -33,8 +39,11 @@ pub(crate) struct Network {
     pub(crate) machine: Arc<Machine>,
     pub(crate) addresses: AddressBook,
     pub(crate) counters: Counters,
-    pub(crate) hub: Arc<Hub>,
-    stopped: AtomicBool,
+    pub(crate) loss: NodeLoss,
+    ticks: AtomicU64,
+    tls: Tls,
+    /// `None` once the node has stopped.
+    listener: Mutex<Option<Socket>>,
     next_token: AtomicU64,
     connections: RwLock<HashMap<Token, Arc<Connection>>>,
     routes: RwLock<HashMap<u64, Arc<Route>>>,
@@ -46,25 +55,28 @@ pub(crate) struct Network {
 struct Handshakes {
     answering: BTreeSet<Token>,
     dialling: BTreeSet<Token>,
-    ready: VecDeque<Token>,
+    ready: VecDeque<Event>,
 }
 
 impl Network {
     pub(crate) fn new(
         core: Arc<Core>,
         machine: Arc<Machine>,
-        hub: Hub,
+        tls: Tls,
+        listener: Socket,
         addresses: AddressBook,
     ) -> io::Result<Self> {
-        machine.poller.watch_reads(&hub.socket, poller::LISTENER)?;
+        machine.poller.watch_reads(&listener, poller::LISTENER)?;
         Ok(Self {
             key: core.key(),
             core,
             machine,
             addresses,
             counters: Counters::default(),
-            hub: Arc::new(hub),
-            stopped: false.into(),
+            loss: NodeLoss::default(),
+            ticks: 0.into(),
+            tls,
+            listener: Mutex::new(Some(listener)),
             next_token: poller::FIRST_CONNECTION.into(),
             connections: RwLock::default(),
             routes: RwLock::default(),
@@ -92,58 +104,81 @@ impl Network {
         self.routes.write().remove(&route.link.id());
     }
 
-    pub(crate) fn serve(self: &Arc<Self>, event: Event) {
-        if event.token == poller::LISTENER {
-            let (owners, fresh) = self.hub.receive(&self.counters);
-            owners.into_iter().for_each(|token| self.serve_connection(token));
-            fresh.into_iter().for_each(|fresh| self.accept(fresh));
-        }
-    }
-
-    /// A handshake is left for [`Self::advance_handshakes`].
-    pub(crate) fn serve_connection(self: &Arc<Self>, token: Token) {
-        match self.connection(token) {
-            Some(connection) if connection.has_opened() => connection.serve(self),
-            Some(_) => self.handshakes.lock().ready.push_back(token),
-            None => {}
+    /// Handles one event, except that a handshake is left for [`Self::advance_handshakes`].
+    pub(crate) fn serve(self: &Arc<Self>, event: Event, scratch: &mut [u8]) {
+        match event.token {
+            poller::WAKE => {}
+            poller::LISTENER => self.accept(),
+            token => match self.connection(token) {
+                Some(connection) if connection.has_opened() => connection.serve(self, event.hung_up, scratch),
+                Some(_) => self.handshakes.lock().ready.push_back(event),
+                None => {}
+            },
         }
     }
 
     /// Takes a few handshakes a step further. Returns whether more are ready.
-    pub(crate) fn advance_handshakes(self: &Arc<Self>) -> bool {
+    pub(crate) fn advance_handshakes(self: &Arc<Self>, scratch: &mut [u8]) -> bool {
         for _ in 0..HANDSHAKES_PER_TURN {
-            let Some(token) = self.handshakes.lock().ready.pop_front() else { return false };
-            if let Some(connection) = self.connection(token) {
-                connection.serve(self);
+            let Some(event) = self.handshakes.lock().ready.pop_front() else { return false };
+            if let Some(connection) = self.connection(event.token) {
+                connection.serve(self, event.hung_up, scratch);
             }
         }
         true
     }
 
-    fn accept(self: &Arc<Self>, fresh: Fresh) {
-        if !self.stopped.load(Relaxed) && self.handshakes.lock().answering.len() < MAX_ANSWERING {
-            self.add(fresh, None).watch(self);
+    fn accept(self: &Arc<Self>) {
+        for _ in 0..MAX_ANSWERING {
+            let Some(accepted) = self.listener.lock().as_ref().map(tcp::accept) else { return };
+            let added = accepted.and_then(|(socket, address)| self.add(socket, address, None));
+            match added {
+                Ok(connection) => connection.watch(self),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
+                Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+                // Out of descriptors, most likely. The next tick tries again.
+                Err(error) => return warn!(%error, "cannot accept a connection"),
+            }
+            let mut handshakes = self.handshakes.lock();
+            let oldest =
+                (handshakes.answering.len() > MAX_ANSWERING).then(|| handshakes.answering.pop_first());
+            drop(handshakes);
+            if let Some(oldest) = oldest.flatten().and_then(|token| self.connection(token)) {
+                oldest.close(self, "too many handshakes at once");
+            }
         }
     }
 
     pub(crate) fn may_dial(&self, is_retry: bool) -> bool {
         let limit = if is_retry { MAX_DIALLING / 2 } else { MAX_DIALLING };
-        self.handshakes.lock().dialling.len() < limit && !self.stopped.load(Relaxed)
+        self.handshakes.lock().dialling.len() < limit && self.listener.lock().is_some()
     }
 
     /// Starts a connection for `route`. Nothing happens on it until it is watched.
-    pub(crate) fn dial(&self, address: SocketAddr, route: &Arc<Route>) -> io::Result<Arc<Connection>> {
+    pub(crate) fn dial(
+        &self,
+        address: SocketAddr,
+        route: &Arc<Route>,
+        lane: Lane,
+    ) -> io::Result<Arc<Connection>> {
         self.counters.dials.add(1);
-        Ok(self.add(self.hub.connect(address)?, Some(route.clone())))
+        self.add(tcp::connect(address)?, address, Some((route.clone(), lane)))
     }
 
-    fn add(&self, fresh: Fresh, route: Option<Arc<Route>>) -> Arc<Connection> {
-        let (token, address) = (self.next_token.fetch_add(1, Relaxed), fresh.1.remote_address());
-        let stream = Stream::new(self.hub.clone(), token, fresh);
+    fn add(
+        &self,
+        socket: Socket,
+        address: SocketAddr,
+        dialled_for: Option<(Arc<Route>, Lane)>,
+    ) -> io::Result<Arc<Connection>> {
+        let (route, lane) = dialled_for.unzip();
+        let tls = lane.map_or_else(|| self.tls.server(), |lane| self.tls.client(lane));
+        let stream = Stream::new(socket, tls.map_err(io::Error::other)?);
+        let token = self.next_token.fetch_add(1, Relaxed);
         let connection = Arc::new(Connection::new(token, address, stream, route));
         self.handshakes.lock().of(&connection).insert(token);
         self.connections.write().insert(token, connection.clone());
-        connection
+        Ok(connection)
     }
 
     /// Stops counting a connection against the limits on handshakes.
@@ -158,15 +193,20 @@ impl Network {
 
     /// Enforces deadlines and redials.
     pub(crate) fn tick(self: &Arc<Self>, now: Instant) {
+        self.accept();
         let connections: Vec<_> = self.connections.read().values().cloned().collect();
         connections.iter().for_each(|connection| connection.enforce_deadline(self, now));
+        let tick = self.ticks.fetch_add(1, Relaxed);
+        let due =
+            connections.iter().filter(|connection| (connection.token + tick).is_multiple_of(LOSS_TICKS));
+        due.for_each(|connection| connection.measure_loss(self));
         let routes: Vec<_> = self.routes.read().values().cloned().collect();
         routes.iter().for_each(|route| route.maintain(self, now));
     }
 
-    /// Ends accepting and dialling.
+    /// Frees the port, and ends dialling.
     pub(crate) fn stop_listening(&self) {
-        self.stopped.store(true, Relaxed);
+        self.listener.lock().take();
     }
 
     pub(crate) fn close_all(self: &Arc<Self>) {

@@ -22,10 +22,13 @@ pub(crate) const FIRST_CONNECTION: Token = 2;
 
 const ZERO: Timespec = Timespec { tv_sec: 0, tv_nsec: 0 };
 const READ: EventFlags = EventFlags::IN.union(EventFlags::ET);
+const READ_WRITE: EventFlags = READ.union(EventFlags::OUT).union(EventFlags::RDHUP);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Event {
     pub(crate) token: Token,
+    /// The other end has closed or failed, so reading must go on until it says how.
+    pub(crate) hung_up: bool,
 }
 
 /// A worker's buffer for one wait's events.
@@ -37,7 +40,10 @@ impl Events {
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = Event> {
-        self.0.iter().map(|&epoll::Event { data, .. }| Event { token: data.u64() })
+        self.0.iter().map(|&epoll::Event { flags, data, .. }| Event {
+            token: data.u64(),
+            hung_up: flags.intersects(EventFlags::RDHUP | EventFlags::HUP | EventFlags::ERR),
+        })
     }
 }
 
@@ -59,6 +65,15 @@ impl Poller {
 
     pub(crate) fn watch_reads(&self, source: impl AsFd, token: Token) -> io::Result<()> {
         Ok(epoll::add(&self.epoll, source, EventData::new_u64(token), READ)?)
+    }
+
+    pub(crate) fn watch(&self, socket: impl AsFd, token: Token) -> io::Result<()> {
+        Ok(epoll::add(&self.epoll, socket, EventData::new_u64(token), READ_WRITE)?)
+    }
+
+    /// Reports a socket again if it is still ready, behind the others that are.
+    pub(crate) fn requeue(&self, socket: impl AsFd, token: Token) -> io::Result<()> {
+        Ok(epoll::modify(&self.epoll, socket, EventData::new_u64(token), READ_WRITE)?)
     }
 
     /// Ends one wait, now or the next.

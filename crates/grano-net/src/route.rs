@@ -1,7 +1,8 @@
 //! Keeps a link supplied with a connection.
 //!
-//! Every open connection of a link carries all of its batches, and the core ignores duplicates. So a
-//! connection can be added or dropped at any moment without losing anything.
+//! Every main connection of a link carries all of its batches, and the core ignores duplicates. So a
+//! connection can be added or dropped at any moment without losing anything. While packets are being lost,
+//! a spare connection carries urgent batches a second time, and whichever copy arrives first counts.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
@@ -9,7 +10,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use grano_core::{Link, PublicKey};
+use grano_core::{Link, PublicKey, Urgency};
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 use tracing::info;
@@ -17,6 +18,7 @@ use tracing::info;
 use crate::connection::Connection;
 use crate::dial;
 use crate::network::Network;
+use crate::tls::Lane;
 
 /// The head start of one address over the next, and of the end that dialled before over the other.
 const HEAD_START: Duration = Duration::from_millis(250);
@@ -26,6 +28,8 @@ const PROBATION: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Open connections that the end which does not choose among them will keep.
 const MAX_OPEN: usize = 3;
+/// Rounds of dialling for a spare. A node that cannot be dialled opens its own.
+const SPARE_ROUNDS: u32 = 5;
 
 pub(crate) type Connections = SmallVec<[Arc<Connection>; 2]>;
 
@@ -37,8 +41,13 @@ pub(crate) struct Route {
 }
 
 struct State {
-    /// Oldest first.
+    /// The main connections, oldest first.
     open: Connections,
+    spares: Connections,
+    /// An urgent batch had no spare to be repeated on.
+    wants_spare: bool,
+    /// What the current round dials for.
+    lane: Lane,
     last_opened: Instant,
     /// Dials under way, at most one to each address.
     attempts: Connections,
@@ -59,6 +68,9 @@ impl Route {
         let now = Instant::now();
         let state = State {
             open: Connections::new(),
+            spares: Connections::new(),
+            wants_spare: false,
+            lane: Lane::Main,
             last_opened: now,
             attempts: Connections::new(),
             untried: VecDeque::new(),
@@ -74,15 +86,22 @@ impl Route {
     }
 
     /// Sends the link's output now.
-    pub(crate) fn flush(self: &Arc<Self>, network: &Arc<Network>) {
+    pub(crate) fn flush(self: &Arc<Self>, network: &Arc<Network>, urgency: Option<Urgency>) {
         let mut state = self.state.lock();
         state.held_until = None;
         let open = state.open.clone();
+        let at_risk = urgency == Some(Urgency::Urgent)
+            && network.loss.is_lossy()
+            && std::env::var_os("GRANO_NO_REPEATS").is_none()
+            && !open.iter().any(|connection| connection.is_clean());
+        let spare = state.spares.last().filter(|_| at_risk).cloned();
+        state.wants_spare |= at_risk && spare.is_none();
         drop(state);
         if open.is_empty() || self.link.is_closed() {
             return self.maintain(network, Instant::now());
         }
         open.iter().for_each(|connection| connection.flush(network));
+        spare.inspect(|spare| spare.repeat(network));
     }
 
     /// Notes that output may wait until `deadline`. Returns false if some is waiting already.
@@ -96,17 +115,28 @@ impl Route {
     }
 
     /// Adds a connection that has just opened, and returns those that it makes needless.
-    pub(crate) fn attach(&self, network: &Network, connection: &Arc<Connection>) -> Connections {
+    pub(crate) fn attach(&self, network: &Network, connection: &Arc<Connection>, lane: Lane) -> Connections {
         let mut state = self.state.lock();
+        let mut surplus = Connections::new();
         state.attempts.retain(|attempt| attempt.token != connection.token);
-        state.untried.clear();
+        if lane == Lane::Main || state.lane == Lane::Spare {
+            state.untried.clear();
+            surplus.extend(state.attempts.iter().cloned());
+        }
         state.last_opened = Instant::now();
-        state.open.push(connection.clone());
+        state.wants_spare = false;
+        let same_lane = match lane {
+            Lane::Main => {
+                // Whatever made the main connection need replacing will have stalled the spare too.
+                surplus.append(&mut state.spares);
+                &mut state.open
+            }
+            Lane::Spare => &mut state.spares,
+        };
+        same_lane.push(connection.clone());
         // After crossed dials the ends may disagree on which is newest, so only one of them chooses.
         let keep = if network.key.0 < self.remote.0 { 1 } else { MAX_OPEN };
-        let excess = state.open.len().saturating_sub(keep);
-        let mut surplus: Connections = state.open.drain(..excess).collect();
-        surplus.extend(state.attempts.iter().cloned());
+        surplus.extend(same_lane.drain(..same_lane.len().saturating_sub(keep)));
         surplus
     }
 
@@ -121,6 +151,7 @@ impl Route {
         let mut state = self.state.lock();
         state.attempts.retain(|attempt| attempt.token != connection.token);
         state.open.retain(|open| open.token != connection.token);
+        state.spares.retain(|spare| spare.token != connection.token);
         if !connection.has_opened() {
             state.note_failure(connection.address, error, now);
         } else if !connection.dialled {
@@ -137,15 +168,22 @@ impl Route {
         }
         let (bound, overdue) = (self.link.is_bound(), self.link.is_overdue());
         let mut state = self.state.lock();
-        if !state.open.is_empty() {
-            if now < state.last_opened + PROBATION {
-                return;
-            }
+        let lane = if state.open.is_empty() {
+            Some(Lane::Main)
+        } else if now < state.last_opened + PROBATION {
+            None
+        } else if overdue {
             // After an outage TCP's back-off can outlast the lease. A new connection has none.
-            if !overdue {
-                state.rounds = 0;
-                return;
-            }
+            Some(Lane::Main)
+        } else if state.wants_spare {
+            (state.lane == Lane::Main || state.rounds < SPARE_ROUNDS).then_some(Lane::Spare)
+        } else {
+            state.rounds = 0;
+            None
+        };
+        let Some(lane) = lane else { return };
+        if lane != state.lane {
+            (state.lane, state.rounds) = (lane, 0);
         }
         if state.resolving || now < state.next_dial {
             return;
@@ -205,7 +243,7 @@ impl Route {
     }
 
     fn dial_next(self: &Arc<Self>, network: &Arc<Network>, mut state: MutexGuard<'_, State>, now: Instant) {
-        if !network.may_dial(state.rounds > 0) {
+        if !network.may_dial(state.rounds > 0 || state.lane == Lane::Spare) {
             return;
         }
         let Some(address) = state.untried.pop_front() else { return };
@@ -217,7 +255,7 @@ impl Route {
         if state.attempts.iter().any(|attempt| attempt.address == address) {
             return;
         }
-        match network.dial(address, self) {
+        match network.dial(address, self, state.lane) {
             Ok(connection) => {
                 state.attempts.push(connection.clone());
                 drop(state);
@@ -230,7 +268,8 @@ impl Route {
     fn close(&self, network: &Arc<Network>) {
         network.forget_route(self);
         let mut state = self.state.lock();
-        let connections = [std::mem::take(&mut state.open), std::mem::take(&mut state.attempts)];
+        let State { open, spares, attempts, .. } = &mut *state;
+        let connections = [open, spares, attempts].map(std::mem::take);
         drop(state);
         connections.iter().flatten().for_each(|connection| connection.finish(network));
     }

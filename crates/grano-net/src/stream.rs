@@ -1,151 +1,148 @@
-//! Records over one stream of one QUIC connection.
+//! Records over TLS over one non-blocking socket.
 
-use std::collections::VecDeque;
-use std::io;
-use std::sync::Arc;
-use std::time::Instant;
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
+use std::net::Shutdown;
 
-use bytes::Bytes;
 use grano_core::PublicKey;
-use quinn_proto::{Connection, ConnectionHandle, Dir, EndpointEvent, Event, ReadError, StreamId, WriteError};
-use rustls::pki_types::CertificateDer;
+use socket2::Socket;
 
 use crate::framing::{self, Deframer};
-use crate::poller::Token;
-use crate::quic::{Fresh, Hub};
+use crate::loss::Tally;
 use crate::stats::Counters;
-use crate::tls;
-
-const SEGMENTS: usize = 10;
+use crate::tcp;
+use crate::tls::{self, Lane};
 
 pub(crate) struct Stream {
-    hub: Arc<Hub>,
-    token: Token,
-    handle: ConnectionHandle,
-    quic: Connection,
-    id: Option<StreamId>,
-    unsent: VecDeque<Bytes>,
-    packet: Vec<u8>,
-    deadline: Option<Instant>,
+    socket: Socket,
+    tls: rustls::Connection,
     deframer: Deframer,
     remote: Option<PublicKey>,
-    drained: bool,
+    has_written: bool,
+    has_written_since_tally: bool,
 }
 
 impl Stream {
-    pub(crate) fn new(hub: Arc<Hub>, token: Token, (handle, quic): Fresh) -> Self {
-        hub.register(handle, token);
-        let (unsent, packet, deframer) = Default::default();
+    pub(crate) fn new(socket: Socket, mut tls: rustls::Connection) -> Self {
+        // The caller queues more only once the socket has taken everything.
+        tls.set_buffer_limit(None);
         Self {
-            hub,
-            token,
-            handle,
-            quic,
-            id: None,
-            unsent,
-            packet,
-            deadline: None,
-            deframer,
+            socket,
+            tls,
+            deframer: Deframer::default(),
             remote: None,
-            drained: false,
+            has_written: false,
+            has_written_since_tally: false,
         }
     }
 
-    /// The key that the other end has proved, once the handshake is over.
+    pub(crate) fn socket(&self) -> &Socket {
+        &self.socket
+    }
+
+    /// The key that the other end has proved, once the TLS handshake is over.
     pub(crate) fn remote(&self) -> Option<PublicKey> {
         self.remote
     }
 
-    /// Handles packets and timeouts, and passes on the records, with their sender.
+    /// Meaningful once the TLS handshake is over.
+    pub(crate) fn lane(&self) -> Lane {
+        tls::agreed_lane(&self.tls)
+    }
+
+    /// The running totals of packets, if there is news of them.
+    pub(crate) fn tally(&mut self) -> io::Result<Option<Tally>> {
+        if std::mem::take(&mut self.has_written_since_tally) { tcp::tally(&self.socket) } else { Ok(None) }
+    }
+
+    pub(crate) fn is_connected(&self) -> bool {
+        self.has_written
+    }
+
+    /// Reads once into `scratch` and passes on the records, with their sender. Returns the bytes read,
+    /// which is 0 if there were none to read. The end of the stream is an error.
     pub(crate) fn read(
         &mut self,
+        scratch: &mut [u8],
+        counters: &Counters,
         mut on_record: impl FnMut(PublicKey, &[u8]) -> io::Result<()>,
-    ) -> io::Result<()> {
-        self.hub.take_mail(self.handle).into_iter().for_each(|event| self.quic.handle_event(event));
-        let now = Instant::now();
-        if self.deadline.is_some_and(|deadline| deadline <= now) {
-            self.hub.move_deadline(self.token, self.deadline.take(), None);
-            self.quic.handle_timeout(now);
-        }
-        let mut lost = Ok(());
-        while let Some(event) = self.quic.poll() {
-            match event {
-                Event::Connected => {
-                    let keys = self.quic.crypto_session().peer_identity();
-                    let keys = keys.and_then(|keys| keys.downcast::<Vec<CertificateDer>>().ok());
-                    self.remote = keys.and_then(|keys| tls::parse_key(keys.first()?).ok());
-                    if self.quic.side().is_client() {
-                        self.id = self.quic.streams().open(Dir::Bi);
-                    }
-                }
-                Event::ConnectionLost { reason } => lost = Err(io::Error::other(reason)),
-                _ => {}
+    ) -> io::Result<usize> {
+        let closed = || io::Error::new(ErrorKind::UnexpectedEof, "the other end closed the connection");
+        let length = match (&self.socket).read(scratch) {
+            Ok(0) => return Err(closed()),
+            Ok(length) => length,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(0),
+            Err(error) => return Err(error),
+        };
+        counters.packets_received.add(1);
+        counters.bytes_received.add(length);
+
+        let mut ciphertext = &scratch[..length];
+        while !ciphertext.is_empty() {
+            if self.tls.read_tls(&mut ciphertext)? == 0 {
+                return Err(closed());
+            }
+            let mut unread =
+                self.tls.process_new_packets().map_err(io::Error::other)?.plaintext_bytes_to_read();
+            self.remote = self.remote.or_else(|| tls::proven_key(&self.tls));
+            let Some(remote) = self.remote else { continue };
+            let mut reader = self.tls.reader();
+            while unread > 0 {
+                let plaintext = reader.fill_buf()?;
+                self.deframer.feed(plaintext, |record| on_record(remote, record))?;
+                let taken = plaintext.len();
+                reader.consume(taken);
+                unread -= taken;
             }
         }
-        self.id = self.id.or_else(|| self.quic.streams().accept(Dir::Bi));
-        let (Some(id), Some(remote)) = (self.id, self.remote) else { return lost };
-        let mut stream = self.quic.recv_stream(id);
-        let mut chunks = stream.read(true).map_err(io::Error::other)?;
-        loop {
-            match chunks.next(usize::MAX) {
-                Ok(Some(chunk)) => self.deframer.feed(&chunk.bytes, |record| on_record(remote, record))?,
-                Ok(None) => return Err(io::ErrorKind::UnexpectedEof.into()),
-                Err(ReadError::Blocked) => return lost,
-                Err(error) => return Err(io::Error::other(error)),
-            }
-        }
+        Ok(length)
     }
 
+    /// Encrypts a record, for [`Self::write`] to send.
     pub(crate) fn queue(&mut self, record: &[u8]) -> io::Result<()> {
-        self.unsent.push_back([&framing::prefix(record), record].concat().into());
-        Ok(())
+        let prefix = framing::prefix(record);
+        // With no buffer limit, rustls takes it all.
+        self.tls.writer().write_vectored(&[IoSlice::new(&prefix), IoSlice::new(record)]).map(drop)
     }
 
-    /// Sends what is queued, and any acknowledgements and probes. Returns whether QUIC took it all.
+    /// Writes what is queued. Returns whether the socket took it all.
     pub(crate) fn write(&mut self, counters: &Counters) -> io::Result<bool> {
-        while let (Some(id), Some(record)) = (self.id, self.unsent.front_mut()) {
-            match self.quic.send_stream(id).write_chunks(std::slice::from_mut(record)) {
-                Ok(written) if written.chunks == 1 => drop(self.unsent.pop_front()),
-                Ok(_) | Err(WriteError::Blocked) => break,
-                Err(error) => return Err(io::Error::other(error)),
+        while self.tls.wants_write() {
+            match self.tls.write_tls(&mut NoSignal(&self.socket)) {
+                Ok(length) => {
+                    (self.has_written, self.has_written_since_tally) = (true, true);
+                    counters.packets_sent.add(1);
+                    counters.bytes_sent.add(length);
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+                Err(error) => return Err(error),
             }
         }
-        self.transmit(counters);
-        let deadline = self.quic.poll_timeout();
-        if deadline != self.deadline {
-            self.hub.move_deadline(self.token, std::mem::replace(&mut self.deadline, deadline), deadline);
-        }
-        Ok(self.unsent.is_empty())
+        Ok(true)
     }
 
-    fn transmit(&mut self, counters: &Counters) {
-        while let Some(event) = self.quic.poll_endpoint_events() {
-            self.drained |= event.is_drained();
-            self.hub.report(self.handle, event).into_iter().for_each(|event| self.quic.handle_event(event));
-        }
-        let now = Instant::now();
-        while let Some(transmit) = self.quic.poll_transmit(now, SEGMENTS, &mut self.packet) {
-            self.hub.send(&transmit, &self.packet);
-            counters.packets_sent.add(1);
-            counters.bytes_sent.add(transmit.size);
-            self.packet.clear();
-        }
-    }
-
-    /// Tells the other end that nothing follows.
-    pub(crate) fn finish(&mut self, counters: &Counters) -> io::Result<()> {
-        self.id.map(|id| self.quic.send_stream(id).finish());
-        self.write(counters).map(drop)
+    /// Tells the other end that nothing follows. Records carry their own length, so a cut cannot pass
+    /// for the end of one, and TLS's closing alert would add nothing.
+    pub(crate) fn finish(&self) -> io::Result<()> {
+        self.socket.shutdown(Shutdown::Write)
     }
 }
 
-impl Drop for Stream {
-    fn drop(&mut self) {
-        self.quic.close(Instant::now(), 0u32.into(), Bytes::new());
-        self.transmit(&Counters::default());
-        self.hub.move_deadline(self.token, self.deadline, None);
-        if !self.drained {
-            self.hub.report(self.handle, EndpointEvent::drained());
+/// Writes without raising `SIGPIPE`, which the program around this library may not ignore.
+struct NoSignal<'a>(&'a Socket);
+
+impl Write for NoSignal<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.send_with_flags(bytes, libc::MSG_NOSIGNAL)
+    }
+
+    fn write_vectored(&mut self, pieces: &[IoSlice<'_>]) -> io::Result<usize> {
+        match pieces {
+            [only] => self.write(only),
+            _ => self.0.send_vectored_with_flags(pieces, libc::MSG_NOSIGNAL),
         }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }

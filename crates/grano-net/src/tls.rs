@@ -1,5 +1,6 @@
 //! TLS 1.3 in which both ends prove a raw Ed25519 public key (RFC 7250).
 
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 
 use grano_core::{PublicKey, SecretKey};
@@ -12,19 +13,37 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::sign::CertifiedKey;
 use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible,
-    ServerConfig, SignatureScheme,
+    CertificateError, ClientConfig, ClientConnection, Connection, DigitallySignedStruct, DistinguishedName,
+    Error, PeerIncompatible, ServerConfig, ServerConnection, SignatureScheme,
 };
 
-const PROTOCOL: &[u8] = b"grano/1";
+/// What a connection is for. The dialler says so in its choice of application protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Lane {
+    /// Carries all of a link's batches.
+    Main,
+    /// Carries second copies of urgent batches, when packets are being lost.
+    Spare,
+}
+
+impl Lane {
+    const ALL: [Self; 2] = [Self::Main, Self::Spare];
+
+    fn protocol(self) -> &'static [u8] {
+        match self {
+            Self::Main => b"grano/1",
+            Self::Spare => b"grano-spare/1",
+        }
+    }
+}
 
 /// The DER that precedes an Ed25519 key's 32 bytes (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const SECRET_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 pub(crate) struct Tls {
-    pub(crate) client: Arc<ClientConfig>,
-    pub(crate) server: Arc<ServerConfig>,
+    clients: [Arc<ClientConfig>; 2],
+    server: Arc<ServerConfig>,
 }
 
 impl Tls {
@@ -48,22 +67,48 @@ impl Tls {
             .dangerous()
             .with_custom_certificate_verifier(verifier.clone())
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity.clone())));
-        client.alpn_protocols = vec![PROTOCOL.to_vec()];
         client.resumption = Resumption::disabled();
+        let clients = Lane::ALL.map(|lane| {
+            let mut client = client.clone();
+            client.alpn_protocols = vec![lane.protocol().to_vec()];
+            Arc::new(client)
+        });
 
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity)));
-        server.alpn_protocols = vec![PROTOCOL.to_vec()];
+        server.alpn_protocols = Lane::ALL.map(|lane| lane.protocol().to_vec()).into();
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
-        Ok(Self { client: client.into(), server: server.into() })
+        Ok(Self { clients, server: server.into() })
+    }
+
+    pub(crate) fn client(&self, lane: Lane) -> Result<Connection, Error> {
+        // Keys decide who answered. An address as the name keeps it out of the handshake.
+        let name = ServerName::from(IpAddr::from(Ipv4Addr::UNSPECIFIED));
+        Ok(ClientConnection::new(self.clients[lane as usize].clone(), name)?.into())
+    }
+
+    pub(crate) fn server(&self) -> Result<Connection, Error> {
+        Ok(ServerConnection::new(self.server.clone())?.into())
     }
 }
 
-pub(crate) fn parse_key(der: &[u8]) -> Result<PublicKey, Error> {
+/// The key that the other end has proved, once the handshake is over.
+pub(crate) fn proven_key(connection: &Connection) -> Option<PublicKey> {
+    if connection.is_handshaking() {
+        return None;
+    }
+    parse_key(connection.peer_certificates()?.first()?).ok()
+}
+
+pub(crate) fn agreed_lane(connection: &Connection) -> Lane {
+    if connection.alpn_protocol() == Some(Lane::Spare.protocol()) { Lane::Spare } else { Lane::Main }
+}
+
+fn parse_key(der: &[u8]) -> Result<PublicKey, Error> {
     let bytes = der.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|bytes| bytes.try_into().ok());
     bytes.map(PublicKey).ok_or(CertificateError::BadEncoding.into())
 }

@@ -19,6 +19,8 @@ use crate::pacing::{HOLD, NAP, Pacer};
 use crate::poller::Events;
 use crate::route::Route;
 
+/// What one read may take from a socket before the others get their turn.
+const READ_SIZE: usize = 64 * 1024;
 /// How long jobs run before their output is sent and the sockets are read again. Sending early lets the
 /// other end work at the same time, so the slice is only as long as keeps sending a small part of the work.
 const SHORTEST_SLICE: Duration = Duration::from_micros(30);
@@ -71,7 +73,12 @@ impl Runtime {
         let body = move || {
             let tokio = runtime.tokio.clone();
             let _context = tokio.as_ref().map(Handle::enter);
-            role(&mut Worker { runtime, events: Events::new(), links: Vec::new() });
+            role(&mut Worker {
+                runtime,
+                events: Events::new(),
+                scratch: vec![0; READ_SIZE],
+                links: Vec::new(),
+            });
         };
         std::thread::Builder::new().name(name.into()).spawn(body).map(drop)
     }
@@ -106,6 +113,7 @@ struct Sent {
 struct Worker {
     runtime: Arc<Runtime>,
     events: Events,
+    scratch: Vec<u8>,
     links: Vec<Arc<Link>>,
 }
 
@@ -192,10 +200,7 @@ impl Worker {
     /// Handles the events of the last wait, and whatever is due. Returns whether handshakes are left over.
     fn receive(&mut self, now: Instant) -> bool {
         let Runtime { network, schedule, .. } = &*self.runtime;
-        self.events.iter().for_each(|event| network.serve(event));
-        while let Some(token) = network.hub.pop_due(now) {
-            network.serve_connection(token);
-        }
+        self.events.iter().for_each(|event| network.serve(event, &mut self.scratch));
         network.machine.timers.fire(now);
         let mut schedule = schedule.lock();
         if schedule.next_tick <= now {
@@ -206,7 +211,7 @@ impl Worker {
         } else {
             drop(schedule);
         }
-        network.advance_handshakes()
+        network.advance_handshakes(&mut self.scratch)
     }
 
     /// Jobs run before anything is sent, so that all they say in answer to one packet shares one packet.
@@ -241,7 +246,7 @@ impl Worker {
         for link in self.links.drain(..) {
             match link.urgency() {
                 Some(Urgency::Normal) if link.is_bound() => ordinary.push(network.route(&link)),
-                _ => network.route(&link).flush(network),
+                urgency => network.route(&link).flush(network, urgency),
             }
         }
 
@@ -263,9 +268,7 @@ impl Worker {
         let release = schedule.held.front().map(|(deadline, _)| *deadline + *HOLD / 2);
         let wake_by = release.map_or(schedule.next_tick, |release| release.min(schedule.next_tick));
         drop(schedule);
-        ordinary.iter().for_each(|route| route.flush(network));
-        let wake_by =
-            network.hub.next_deadline().map_or(wake_by, |at| (at + Duration::from_micros(500)).min(wake_by));
+        ordinary.iter().for_each(|route| route.flush(network, Some(Urgency::Normal)));
         Sent { holding, wake_by }
     }
 }
