@@ -91,7 +91,7 @@ async fn a_native_bob_uses_a_foreign_carols_object_until_she_goes() {
     let bot = alice.peer.open::<Bot>(bob.peer.mint_for(&local_bot, "bot").await.unwrap().ticket());
     let (doc, census) = counted_doc();
     let doc = alice.ocapn.open::<Doc>(&carol.ocapn.publish(&carol.peer.host(doc))).await.unwrap();
-    assert_eq!(bot.review(&doc.fork().await.unwrap()).await.unwrap(), ["Approved."]);
+    assert_eq!(bot.review(doc.fork().await.unwrap()).await.unwrap(), ["Approved."]);
     eventually("the fork is freed", || Arc::strong_count(&census) == 2).await;
 
     bot.keep(&doc).await.unwrap();

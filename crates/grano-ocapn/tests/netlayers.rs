@@ -104,7 +104,7 @@ async fn a_peer_that_does_not_listen_shares_through_its_contact() {
     let doc = carol.peer.host(Doc::default());
     carol.ocapn.open::<Bot>(&alice.ocapn.publish(&mailbox)).keep(&doc).await.unwrap();
     let bot = alice.ocapn.open::<Bot>(&bob.ocapn.publish(&bob.peer.host(Bot::default())));
-    assert_eq!(bot.review(&mailbox.take().await.unwrap().unwrap()).await.unwrap(), ["Approved."]);
+    assert_eq!(bot.review(mailbox.take().await.unwrap().unwrap()).await.unwrap(), ["Approved."]);
 }
 
 #[tokio::test]
