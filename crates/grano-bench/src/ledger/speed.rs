@@ -35,6 +35,9 @@ pub struct Args {
     /// Let no keeper serve in place of a member that is down
     #[arg(long)]
     no_takeover: bool,
+    /// Leave out the last minute, in which members are killed under load
+    #[arg(long)]
+    skip_outages: bool,
 }
 
 struct Members {
@@ -108,6 +111,9 @@ pub async fn run(args: Args) -> Result<()> {
     check_tickets(&peer, &tickets).await?;
     println!("checked all {} tickets", tickets.len());
 
+    if args.skip_outages {
+        return Ok(());
+    }
     under_load("the home", &[0], &mut members, &peer, &desk).await?;
     under_load("both keepers", &[1, 2], &mut members, &peer, &desk).await
 }
