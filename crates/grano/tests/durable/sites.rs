@@ -131,11 +131,12 @@ impl Cluster {
         self.nodes[index].take().expect("it is running").close().await;
     }
 
-    /// The node that serves the home's ledger now.
+    /// The node that serves the home's ledger now. A keeper comes first, so that a home which wrongly
+    /// goes on serving cannot hide a takeover from the test.
     pub fn server(&self) -> Option<usize> {
         let home = self.sites[0].contact().key;
         let serves = |node: &Node| node.ledger_status().iter().any(|it| it.home == home && it.is_serving);
-        self.nodes.iter().position(|node| node.as_ref().is_some_and(serves))
+        self.nodes.iter().rposition(|node| node.as_ref().is_some_and(serves))
     }
 
     /// Until then, the group cannot afford to lose another member.
