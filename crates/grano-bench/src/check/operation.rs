@@ -32,7 +32,7 @@ pub struct Operation {
 pub enum Outcome<'a> {
     Done,
     Failed(&'a dyn Display),
-    /// It failed because a reference that it used was broken.
+    /// It failed because a reference that it used was broken, or its certificate was void.
     Broken(&'a dyn Display),
     /// It is over, and counts neither way.
     Excused,
@@ -83,7 +83,7 @@ impl Operation {
                     let (from, to) = (to_seconds(self.scheduled), to_seconds(now));
                     format!("{kind:?} among peers {:?}, from {from:.3} s to {to:.3} s: {error}", self.peers)
                 });
-            } else if let Some(fault) = plan.schedule.blame(&self.peers, now) {
+            } else if let Some(fault) = plan.schedule.blame(&self.peers, 0, now) {
                 records.blame(fault, FaultCount::Errors);
             }
         }
@@ -103,7 +103,7 @@ impl Operation {
         let mut affecting = plan.schedule.faults_affecting(&self.peers, self.scheduled, now);
         let first = affecting.next();
         // A recovery may take longer than its peers count as affected.
-        if let Some(fault) = first.or_else(|| plan.schedule.blame(&self.peers, now))
+        if let Some(fault) = first.or_else(|| plan.schedule.latest_fault(&self.peers, now))
             && affecting.all(|other| other == fault)
         {
             records.recovery[fault][plan.second_of(self.scheduled)][usize::from(!succeeded)]

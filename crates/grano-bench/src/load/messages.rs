@@ -152,7 +152,7 @@ impl Run {
     }
 
     fn abandon_and_refill(&'static self, tenant: &'static Tenant, place: usize, label: &Label, now: Nanos) {
-        self.count_broken([tenant.index, label.host], now);
+        self.count_broken_handle(tenant.index, label, now);
         self.claim(Claim::on_object(ClaimKind::Abandoned, label.object(), now));
         self.refill(tenant, &tenant.holdings.lock(), place);
     }

@@ -22,6 +22,7 @@ impl Run {
     }
 
     fn condemn(&self, tenant: &Tenant, place: usize, held: &mut Held) {
+        self.count_broken_handle(tenant.index, &held.label, self.now());
         held.label.condemn();
         self.note_break(held);
         self.schedule_chore(self.repair_time(), tenant, place, Chore::Repair(held.label.object().serial));
@@ -170,8 +171,11 @@ impl Run {
         };
         let mut restarts = self.harness.restarts_of(self.plan.workload.node_of(host));
         loop {
-            let watch = tenant.holdings.lock().contacts[contact].desk.as_ref().map(|(desk, _)| desk.broken());
-            if let Some(broken) = watch {
+            let watch = tenant.holdings.lock().contacts[contact]
+                .desk
+                .as_ref()
+                .map(|(desk, era)| (desk.broken(), *era));
+            if let Some((broken, era)) = watch {
                 tokio::select! {
                     _ = broken => self.inspect(tenant, slots.clone()),
                     _ = restarts.changed() => {}
@@ -179,7 +183,7 @@ impl Run {
                 if self.is_draining(self.now()) {
                     return;
                 }
-                self.count_broken([tenant.index, host], self.now());
+                self.count_broken([tenant.index, host], era, self.now());
             }
             // Boxed, because most of these tasks only ever wait.
             Box::pin(self.reopen_desk(tenant, contact, host)).await;

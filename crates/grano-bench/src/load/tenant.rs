@@ -281,7 +281,7 @@ impl Run {
         let (now, label) = (self.now(), held.label);
         let broken = label.is_condemned() || Ref::failure(&held.reference).is_some();
         if broken {
-            self.count_broken([holder, label.host], now);
+            self.count_broken_handle(holder, &label, now);
             self.note_break(&held);
         }
         self.disown(holder, &label, !broken && !self.is_stale(holder, &label, now), now);
@@ -312,8 +312,15 @@ impl Run {
         }
     }
 
-    pub(super) fn count_broken(&self, peers: [u32; 2], now: Nanos) {
-        match self.plan.schedule.blame(&peers, now) {
+    /// A condemned handle was counted when it was condemned.
+    pub(super) fn count_broken_handle(&self, holder: u32, label: &Label, now: Nanos) {
+        if !label.is_condemned() {
+            self.count_broken([holder, label.host], label.era, now);
+        }
+    }
+
+    pub(super) fn count_broken(&self, peers: [u32; 2], era: Era, now: Nanos) {
+        match self.plan.schedule.blame(&peers, era, now) {
             Some(fault) => self.records.blame(fault, FaultCount::BrokenRefs),
             None => self.records.count(Count::BystanderBrokenRefs),
         }

@@ -195,15 +195,17 @@ impl Run {
                 )
             }),
             Err(_) => {}
-            Ok(()) => self.note_ticket_answered(token.host, operation.scheduled, now),
+            Ok(()) => self.note_ticket_answered(token, operation.scheduled, now),
         }
         self.end(operation, Kind::Open, result.as_ref().err(), now);
     }
 
-    fn note_ticket_answered(&self, host: u32, sent: Nanos, now: Nanos) {
+    fn note_ticket_answered(&self, token: &Token, sent: Nanos, now: Nanos) {
         // What is sent in a fault's first moments may still find the host untouched.
         let after_start = sent - 2 * self.plan.fault_slack - 100 * MILLISECOND;
-        if let Some(fault) = self.plan.schedule.blame(&[host], after_start) {
+        if let Some(fault) = self.plan.schedule.latest_fault(&[token.host], after_start)
+            && !self.plan.workload.faults[fault].nodes.contains(&self.index)
+        {
             _ = self.records.faults[fault].ticket_answered.compare_exchange(0, now, Relaxed, Relaxed);
         }
     }

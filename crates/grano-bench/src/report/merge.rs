@@ -175,10 +175,11 @@ impl Merged<'_> {
     fn fault(&self, index: usize) -> FaultReport {
         let fault = &self.plan.workload.faults[index];
         let count = |count: FaultCount| self.sum(|summary| summary.faults[index].counts[count as usize]);
-        let is_healthy = |second: usize| {
+        let success = |second: usize| {
             let [good, bad] = [0, 1].map(|side| self.sum(|s| s.faults[index].recovery[second][side].into()));
-            good > 0 && good * 1000 >= (good + bad) * 999
+            (good + bad > 0).then(|| good as f64 / (good + bad) as f64)
         };
+        let is_healthy = |second| success(second).is_some_and(|fraction| fraction >= 0.999);
         let mut starts = fault.end_s().ceil() as usize..self.plan.seconds().saturating_sub(4);
         let recovered = starts.find(|&start| (start..start + 5).all(is_healthy));
         let answered =
@@ -191,6 +192,7 @@ impl Merged<'_> {
             errors: count(FaultCount::Errors),
             recovered_s: recovered.map(|second| second as f64 - fault.end_s()),
             tickets_answered_s: answered.map(|at| to_seconds(at) - fault.at_s),
+            success: (fault.at_s as usize..self.plan.seconds()).map(success).collect(),
         }
     }
 

@@ -8,6 +8,9 @@ use crate::clock::{Nanos, SECOND, from_seconds};
 /// A peer stays affected for this long after its fault or slow interval ends.
 const AFTERMATH: Nanos = 20 * SECOND;
 
+/// A pause or a cut no longer than this is meant to break nothing.
+const HARMLESS_S: f64 = 4.0;
+
 /// The age of a reference: how many outages had ended when it was acquired.
 pub type Era = u16;
 
@@ -18,6 +21,8 @@ struct Outage {
     fault: usize,
     /// References of this era or an earlier one are older than the outage's end.
     last_era: Era,
+    /// Whether references should survive it.
+    is_brief: bool,
 }
 
 pub struct Schedule {
@@ -48,7 +53,10 @@ impl Schedule {
             lost_keepers: Vec::new(),
         };
         for node in 0..workload.nodes {
-            let outage = |fault, span| Outage { span, fault, last_era: 0 };
+            let outage = |fault: usize, span| {
+                let Fault { kind, for_s, .. } = workload.faults[fault];
+                Outage { span, fault, last_era: 0, is_brief: !kind.kills() && for_s <= HARMLESS_S }
+            };
             let mut outages: Vec<_> =
                 faults_on(node).map(|(index, f)| outage(index, span(f.at_s, f.end_s()))).collect();
             let named = outages.len();
@@ -102,8 +110,18 @@ impl Schedule {
         outages.filter(move |outage| lingers(&outage.span, from, to)).map(|outage| outage.fault)
     }
 
+    /// The fault most likely to have broken a reference of that era between the peers: the latest
+    /// that could have, passing over brief ones if there is another.
+    pub fn blame(&self, peers: &[u32], era: Era, now: Nanos) -> Option<usize> {
+        let outages = peers.iter().flat_map(|&peer| self.outages_of(peer));
+        let suspects =
+            outages.filter(|o| o.span.start <= now && (era <= o.last_era || lingers(&o.span, now, now)));
+        let guilt = |outage: &&Outage| (era <= outage.last_era, !outage.is_brief, outage.span.start);
+        suspects.max_by_key(guilt).map(|outage| outage.fault)
+    }
+
     /// The latest fault to have struck any of the peers by `now`.
-    pub fn blame(&self, peers: &[u32], now: Nanos) -> Option<usize> {
+    pub fn latest_fault(&self, peers: &[u32], now: Nanos) -> Option<usize> {
         let outages = peers.iter().flat_map(|&peer| self.outages_of(peer));
         let begun = outages.filter(|outage| outage.span.start <= now);
         begun.max_by_key(|outage| outage.span.start).map(|outage| outage.fault)
