@@ -1,0 +1,171 @@
+//! `grano bench`, with real node processes.
+
+use std::collections::HashSet;
+use std::path::Path;
+use std::process::{Command, Output};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+/// Every kind of operation, at a size that a busy two-core machine can run many times over.
+const SMALL: &str = "
+duration_s = 3
+peers = 18
+nodes = 3
+objects = 1500
+tenant_skew = 0.5
+contacts = 8
+hot_objects = [2, 0.05]
+msg_rate = 300
+msg_mix = [[70, 64, 64, 1], [25, 200, -1, 4], [5, 128, 2048, 1]]
+share_rate = 60
+give_away_prob = 0.25
+reshare = [0.1, 2, 3]
+cascades = [[1, 7, 2, 3, 50]]
+lifetime_mix = [[5, -1], [35, 0], [60, 2]]
+reexport_rate = 20
+cert_ttl_s = 4
+persistent = [400, 5, 20, 8]
+probe_rate = 40
+";
+
+fn bench(folder: &Path, subcommand: &str, overrides: &[&str]) -> Command {
+    let workload = folder.join("workload.toml");
+    if !workload.exists() {
+        std::fs::write(&workload, SMALL).unwrap();
+    }
+    let mut command = Command::new(env!("CARGO_BIN_EXE_grano"));
+    command.current_dir(folder).args(["bench", subcommand, "workload.toml"]);
+    command.args(overrides.iter().map(|line| format!("--set={line}")));
+    command
+}
+
+fn report_of(command: &mut Command) -> (Value, Output) {
+    let output = command.args(["--report", "report.json"]).output().unwrap();
+    println!("{}{}", String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    let report = std::fs::read(command.get_current_dir().unwrap().join("report.json")).unwrap();
+    (serde_json::from_slice(&report).unwrap(), output)
+}
+
+fn number(value: &Value) -> u64 {
+    value.as_u64().unwrap()
+}
+
+fn assert_clean((report, output): &(Value, Output)) {
+    assert_eq!(report["invalid_because"], json!([]));
+    assert_eq!(report["violations"], json!({"P1": 0, "P2": 0, "P3": 0, "P4": 0, "P5": 0}));
+    for field in ["/bystander_errors", "/leaked_objects", "/tickets/lost", "/tickets/revived"] {
+        assert_eq!(report.pointer(field).unwrap(), 0, "{field}");
+    }
+    for (what, count) in report["checked"].as_object().unwrap() {
+        assert!(number(count) > 0, "no {what} were checked");
+    }
+    assert!(output.status.success());
+}
+
+#[test]
+fn a_calm_run_passes_and_its_history_tells_the_same_story() {
+    let folder = TempDir::new().unwrap();
+    let run = report_of(bench(folder.path(), "run", &[]).args(["--history", "history"]));
+    assert_clean(&run);
+
+    let (mut sent, mut delivered, mut deliveries, mut frees) = (HashSet::new(), HashSet::new(), 0, 0);
+    for node in 0..3 {
+        let text = std::fs::read_to_string(folder.path().join(format!("history/node-{node}.jsonl"))).unwrap();
+        for event in text.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()) {
+            let message = |sender| (sender, event["target"].to_string(), number(&event["number"]));
+            match event["event"].as_str().unwrap() {
+                "send" => assert!(sent.insert(message(node))),
+                "deliver" if event["number"] != 0 => {
+                    assert!(delivered.insert(message(number(&event["sender"]))))
+                }
+                "free" => frees += 1,
+                _ => {}
+            }
+            deliveries += u64::from(event["event"] == "deliver");
+        }
+    }
+    assert_eq!(sent, delivered);
+    assert_eq!(
+        (deliveries, frees),
+        (number(&run.0["checked"]["deliveries"]), number(&run.0["checked"]["frees"]))
+    );
+}
+
+fn catches(promise: &str) {
+    let folder = TempDir::new().unwrap();
+    let (report, output) = report_of(bench(folder.path(), "run", &[]).args(["--plant", promise]));
+    for (judged, count) in report["violations"].as_object().unwrap() {
+        assert_eq!(number(count) > 0, judged == promise, "{judged}");
+    }
+    assert!(String::from_utf8_lossy(&output.stdout).contains(&format!("{promise} at node")));
+    assert!(!output.status.success());
+}
+
+#[test]
+fn catches_a_message_that_reaches_the_wrong_object() {
+    catches("P1");
+}
+
+#[test]
+fn catches_a_message_delivered_twice() {
+    catches("P2");
+}
+
+#[test]
+fn catches_a_certificate_that_should_have_been_refused() {
+    catches("P3");
+}
+
+#[test]
+fn catches_an_object_freed_while_held() {
+    catches("P4");
+}
+
+#[test]
+fn catches_a_revocation_that_was_only_acknowledged() {
+    catches("P5");
+}
+
+#[test]
+fn the_promises_hold_through_kills_pauses_and_cuts() {
+    let faults = "faults = [[2, 'kill', [0], 1, 0], [3, 'pause', [3], 13, 0], [4, 'partition', [6], 13, 0], \
+                  [18, 'restore', [1], 1, 17], [18, 'mute', [4], 2, 0], [19, 'wipe', [7], 1, 0]]";
+    let overrides =
+        ["duration_s = 26", "nodes = 9", "peers = 45", "objects = 6000", "rtt_ms = [[4]]", faults];
+    let folder = TempDir::new().unwrap();
+    let run = report_of(&mut bench(folder.path(), "run", &overrides));
+    assert_clean(&run);
+    for fault in run.0["faults"].as_array().unwrap().iter().filter(|fault| fault["kind"] != "mute") {
+        assert!(number(&fault["broken_refs"]) > 0, "{fault}");
+    }
+}
+
+#[test]
+fn machines_run_by_themselves_and_their_summaries_merge() {
+    let folder = TempDir::new().unwrap();
+    let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 20;
+    let listeners = [(); 3].map(|()| std::net::TcpListener::bind("127.65.0.1:0").unwrap());
+    let hosts = listeners.map(|listener| listener.local_addr().unwrap().to_string()).join(",");
+    let machines = [0, 1, 2].map(|index| {
+        let mut command = bench(folder.path(), "machine", &[]);
+        command.args([format!("--index={index}"), format!("--hosts={hosts}"), format!("--start={start}")]);
+        command.args([format!("--data=data-{index}"), format!("--out=out/{index}")]).arg("--records=records");
+        command.spawn().unwrap()
+    });
+    assert_eq!(machines.map(|mut machine| machine.wait().unwrap().success()), [true; 3]);
+    assert_clean(&report_of(bench(folder.path(), "merge", &[]).arg("out")));
+
+    let (report, output) = report_of(bench(folder.path(), "merge", &[]).args(["out/0", "out/1"]));
+    assert_eq!(report["invalid_because"], json!(["node 2 left no final summary"]));
+    assert!(!output.status.success());
+}
+
+#[test]
+fn a_key_that_cannot_be_honoured_is_named() {
+    let folder = TempDir::new().unwrap();
+    let output = bench(folder.path(), "run", &["cert_ttl_s = 600"]).output().unwrap();
+    assert!(!output.status.success());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("`cert_ttl_s`"));
+}
