@@ -147,6 +147,8 @@ impl Link {
 impl Locked<'_> {
     /// Seals everything that has been written.
     pub(super) fn seal_all(&mut self) {
+        // Exports that are not released linger after the link has ended.
+        self.write_releases();
         self.state.stream.cut();
         while !self.state.stream.cut.is_empty() {
             self.seal();
