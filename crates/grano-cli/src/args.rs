@@ -141,7 +141,9 @@ Examples:
     Call {
         /// A ticket, a file that holds one, or - for standard input
         ticket: String,
+        /// The name of the method
         method: String,
+        /// Its arguments, one word each. Put -- before any that starts with a dash
         #[arg(allow_negative_numbers = true)]
         arguments: Vec<String>,
         /// Give up after this long; the outcome is then unknown
@@ -213,6 +215,7 @@ pub(crate) enum TenantCommand {
 /// An object as operators name it.
 #[derive(Args, Clone, serde::Serialize, serde::Deserialize)]
 pub(crate) struct ObjectName {
+    /// The tenant's name, or the start of its key
     pub tenant: String,
     /// document, share, bot or a kind of your own; for tickets also reader and folder
     pub kind: String,
@@ -237,7 +240,7 @@ pub(crate) enum TicketCommand {
         #[command(flatten)]
         object: ObjectName,
         /// Let the ticket expire after a time such as 90m or 7d
-        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        #[arg(long, value_name = "TIME", value_parser = parse_lifetime)]
         expires_in: Option<Duration>,
         /// Write the ticket to a new file that only you can read
         #[arg(short, long, value_name = "FILE")]
@@ -281,4 +284,15 @@ pub(crate) enum KeeperCommand {
         #[arg(long, required = true)]
         accept_loss: bool,
     },
+}
+
+fn parse_lifetime(text: &str) -> Result<Duration, String> {
+    const CENTURY: Duration = Duration::from_hours(100 * 366 * 24);
+    match humantime::parse_duration(text).map_err(|error| error.to_string())? {
+        Duration::ZERO => Err("the ticket would have expired already".to_owned()),
+        lifetime if lifetime > CENTURY => {
+            Err("that is over 100 years; leave it out for no expiry".to_owned())
+        }
+        lifetime => Ok(lifetime),
+    }
 }

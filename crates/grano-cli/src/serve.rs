@@ -113,6 +113,7 @@ fn builder(config: &NodeConfig, key: SecretKey) -> NodeBuilder {
     let mut builder =
         Node::builder().key(key).data_dir(&config.data_dir).lease(config.lease).cert_ttl(config.cert_ttl);
     builder = builder.keepers(config.keepers.clone()).keeps_for(config.keeps_for.clone());
+    builder = builder.dial_policy(config.dial).quotas(config.quotas.clone());
     for address in &config.advertise {
         builder = builder.advertise(address.to_string());
     }

@@ -3,6 +3,7 @@
 //! Administration does not go through the ledger, as tickets do, because an operator needs it most when the
 //! ledger is down.
 
+use std::net::{Ipv4Addr, Ipv6Addr};
 use std::path::Path;
 
 use grano::raw::{Contact, PublicKey, SecretKey};
@@ -78,12 +79,24 @@ pub(crate) fn install(node: &Node, node_key: &SecretKey, path: &Path, admin: Adm
     // A file that came along with another node's folder must not give that node's operator this one.
     let secret =
         earlier.filter(|file| file.peer == key.public()).map_or_else(secrets::random, |file| file.secret);
-    let capability = AdminCapability { node: node.contact(), peer: key.public(), secret };
+    let capability = AdminCapability { node: contact_from_here(node), peer: key.public(), secret };
     capability.write(path)?;
     let peer = Peer::from_raw(node.raw().add_peer(key));
     let door = peer.host(Door { lock: blake3::hash(&secret), admin: peer.host(admin) });
     peer.raw().set_root(door.into_cap());
     Ok(capability.peer)
+}
+
+/// The node's contact, then its own socket: behind a router, the advertised address may not work from within.
+fn contact_from_here(node: &Node) -> Contact {
+    let (mut contact, mut local) = (node.contact(), node.local_addr());
+    if local.ip().is_unspecified() {
+        local.set_ip(if local.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() });
+    }
+    if !contact.hints.contains(&local.to_string()) {
+        contact.hints.push(local.to_string());
+    }
+    contact
 }
 
 #[derive(grano::Trace)]

@@ -9,7 +9,7 @@ use serde_json::json;
 use crate::admin::{Admin, GrantRow, ObjectRow, TenantRow};
 use crate::args::{ObjectCommand, ObjectName, TenantCommand, TicketCommand};
 use crate::failure::Outcome;
-use crate::output::{Output, progress, table};
+use crate::output::{Output, progress, short, table};
 use crate::secrets::PrivateFile;
 use crate::shell::ticket;
 
@@ -28,7 +28,8 @@ pub(super) async fn tenant(command: TenantCommand, admin: &Ref<Admin>, output: O
             output.show(&tenant, |tenant| format!("Tenant {} has the key {}.", tenant.name, tenant.key))
         }
         TenantCommand::List => output.show(&answer(admin.tenants()).await?, |tenants| {
-            table(["NAME", "KEY"], tenants.iter().map(|TenantRow { name, key }| [name.clone(), key.clone()]))
+            let row = |TenantRow { name, key, home }: &TenantRow| [name.clone(), key.clone(), short(home)];
+            table(["NAME", "KEY", "HOME NODE"], tenants.iter().map(row))
         }),
         TenantCommand::Remove { name, force } => {
             answer(admin.remove_tenant(&name, force)).await?;

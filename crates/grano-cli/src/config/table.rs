@@ -59,7 +59,9 @@ impl<'a> Table<'a> {
         let nearest = known.iter().max_by(|a, b| likeness(a).total_cmp(&likeness(b)));
         let fix = match nearest.filter(|key| likeness(key) > 0.8) {
             Some(key) => format!("write it as  {} = {}", key.name, key.example),
-            None if self.values[name].is_table() => "remove that heading; the file has no tables".to_owned(),
+            None if self.values[name].is_table() => {
+                "remove that heading, and put its keys at the top of the file".to_owned()
+            }
             None => {
                 let names: Vec<_> = known.iter().map(|key| key.name).collect();
                 format!("remove it; the keys are {}", names.join(", "))
@@ -82,13 +84,14 @@ fn syntax_error(path: &Path, text: &str, error: &toml::de::Error, known: &[Key])
     let before = text.get(..error.span().map_or(0, |span| span.start)).unwrap_or_default();
     let number = before.matches('\n').count() + 1;
     let line = text.lines().nth(number - 1).unwrap_or_default().trim();
-    let name = line.split(['=', ':', ' ']).next().unwrap_or_default();
+    let name = line.split(['=', ':', ' ', '\u{a0}']).next().unwrap_or_default();
     let fix = match known.iter().find(|key| key.name == name) {
         Some(key) => format!("write it once, as  {} = {}", key.name, key.example),
         None => {
             "write each line as  key = \"value\"  with straight quotes, and start comments with #".to_owned()
         }
     };
+    let line = line.replace('\u{a0}', "<no-break space>");
     let message = format!("{}, line {number}: {}.\n  {line}\nFix: {fix}", path.display(), error.message());
     Failure::new(Exit::Config, message)
 }

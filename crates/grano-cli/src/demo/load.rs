@@ -95,6 +95,8 @@ async fn measure(folder: &Path) -> Outcome<Report> {
         .arg(&report)
         .stdin(Stdio::null())
         .kill_on_drop(true);
+    // Its nodes' folders then go with ours, even if it is interrupted.
+    bench.env("TMPDIR", folder);
     let run = bench.output().await?;
     let Ok(report) = std::fs::read(&report) else {
         let said = String::from_utf8_lossy(&run.stderr);

@@ -92,9 +92,23 @@ fn a_drained_node_lets_a_keeper_serve_until_it_is_undrained() {
     assert_eq!(get(&site.metrics_address(0), "/readyz").unwrap().0, 503);
     site.run("call plan.ticket append elsewhere").text();
     assert_eq!(site.run("status --json").json()["ledgers"][0]["serving_here"], false);
+    site.run("ticket list carol").fails(69, "serves this node's tenants");
     site.run("undrain").text();
     site.await_ready(0);
     assert_eq!(site.run("call plan.ticket read").text(), "elsewhere\n");
+}
+
+#[test]
+fn a_ticket_can_be_revoked_at_the_keeper_while_its_home_is_down() {
+    let mut site = Site::running(3);
+    site.furnish("node0", "carol", "document", "plan");
+    site.stop(0, Signal::TERM);
+    site.run("call plan.ticket append elsewhere").text();
+    let revoke = |node| site.run(&format!("-c node{node} ticket revoke carol plan.ticket")).code;
+    assert_eq!(BTreeSet::from([revoke(1), revoke(2)]), [0, 65].into());
+    site.start(0);
+    site.await_ready(0);
+    site.run("call plan.ticket read").fails(77, "revoked");
 }
 
 #[test]
