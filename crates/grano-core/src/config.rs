@@ -106,7 +106,8 @@ impl Default for Quotas {
             inbox_bytes: 1 << 30,
             waiting_bytes: 1 << 30,
             waiting_bytes_per_session: 128 << 20,
-            queue_delay: Duration::from_secs(3),
+            // At twice the capacity a queue grows to twice this, and must drain within 5 s.
+            queue_delay: Duration::from_millis(1750),
         }
     }
 }

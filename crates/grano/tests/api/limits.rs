@@ -70,25 +70,35 @@ async fn admitted<T>(calls: impl IntoIterator<Item: Future<Output = Result<T>>>,
 
 /// The clock is simulated, so the rates here are exact on any machine.
 async fn offer_twice_the_capacity(is_tenant_slow: bool) {
+    // The backlog rises and falls, so the load is ended at many points of that cycle.
+    for seconds in (2..=20).chain([60]) {
+        overload_for(seconds, 64, is_tenant_slow).await;
+        if is_tenant_slow {
+            // These also queue at the sender, for credit.
+            overload_for(seconds, 4096, true).await;
+        }
+    }
+}
+
+async fn overload_for(seconds: usize, size: usize, is_tenant_slow: bool) {
     const CAPACITY: usize = 200;
-    const SECONDS: usize = 60;
     let turn = Duration::from_secs(1) / CAPACITY as u32;
     let (network, served) = (Network::new(), Arc::new(AtomicUsize::new(0)));
     let (alice, carol) = (network.peer().await, network.peer().await);
     let service = offer(&carol, Service { served: served.clone() }, &alice).await;
     carol.throttle(is_tenant_slow.then_some(CAPACITY as f64));
-    let call = || if is_tenant_slow { service.serve([0; 64]) } else { service.serve_in(turn) };
+    let call = || if is_tenant_slow { service.serve(vec![0; size]) } else { service.serve_in(turn) };
 
     let mut calls = Vec::new();
-    for _ in 0..SECONDS * CAPACITY {
+    for _ in 0..seconds * CAPACITY {
         calls.extend([call(), call()]);
         sleep(turn).await;
     }
-    let throughput = served.load(SeqCst) / SECONDS;
+    let throughput = served.load(SeqCst) / seconds;
     assert!(throughput >= CAPACITY * 9 / 10, "{throughput} calls a second");
 
     let load_ended = Instant::now();
-    let answered = admitted(calls, "too far behind").await.len();
+    let answered = admitted(calls, "the host is").await.len();
     assert_eq!(answered, served.load(SeqCst), "a refused call must not have run");
     call().await.unwrap();
     assert!(load_ended.elapsed() <= Duration::from_secs(5), "it recovered after {:?}", load_ended.elapsed());
