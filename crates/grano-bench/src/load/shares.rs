@@ -105,7 +105,11 @@ impl Run {
         let now = self.now();
         match sent {
             Ok(()) => {
-                let certified_for = if kind == Kind::Share { from_seconds(workload.cert_ttl_s) } else { 0 };
+                // A certificate is made unless Alice or Bob is on the object's node.
+                let is_at_host = self.index == object.node as usize
+                    || (workload.node_of(bob.peer) == object.node as usize
+                        && !self.plan.schedule.affects(&[bob.peer], now, now));
+                let certified_for = if is_at_host { 0 } else { from_seconds(workload.cert_ttl_s) };
                 self.claim(Claim::on_object(ClaimKind::Shared, object, now + certified_for));
             }
             Err(error) => self.end_share(&operation, kind, Some(&error), None, now),

@@ -267,13 +267,18 @@ impl Run {
                 || schedule.is_stale(self.plan.workload.node_of(host), era, now))
     }
 
-    /// As for a desk. Besides, whatever a taken-over peer holds or hosts breaks when it goes home.
+    /// Whatever a taken-over peer holds or hosts breaks when it goes home, so it counts as old.
+    fn era_of(&self, holder: u32, label: &Label) -> Era {
+        let workload = &self.plan.workload;
+        let at_home =
+            workload.node_of(label.host) == usize::from(label.node) && workload.node_of(holder) == self.index;
+        if at_home && !label.is_condemned() { label.era } else { 0 }
+    }
+
     pub(super) fn is_stale(&self, holder: u32, label: &Label, now: Nanos) -> bool {
-        let (workload, schedule) = (&self.plan.workload, &self.plan.schedule);
-        !schedule.is_calm()
-            && (self.is_stale_desk(label.host, if label.is_condemned() { 0 } else { label.era }, now)
-                || workload.node_of(label.host) != usize::from(label.node)
-                || workload.node_of(holder) != self.index)
+        !self.plan.schedule.is_calm()
+            && (self.plan.workload.node_of(holder) != self.index
+                || self.is_stale_desk(label.host, self.era_of(holder, label), now))
     }
 
     /// Drops a handle, and tells the checker whether its object had to be alive until now.
@@ -315,7 +320,7 @@ impl Run {
     /// A condemned handle was counted when it was condemned.
     pub(super) fn count_broken_handle(&self, holder: u32, label: &Label, now: Nanos) {
         if !label.is_condemned() {
-            self.count_broken([holder, label.host], label.era, now);
+            self.count_broken([holder, label.host], self.era_of(holder, label), now);
         }
     }
 
