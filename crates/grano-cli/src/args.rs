@@ -245,6 +245,9 @@ pub(crate) enum TicketCommand {
         /// Write the ticket to a new file that only you can read
         #[arg(short, long, value_name = "FILE")]
         out: Option<PathBuf>,
+        /// Give the ticket as an ocapn:// link, for other OCapN implementations
+        #[arg(long)]
+        ocapn: bool,
     },
     /// List a tenant's grants. The node does not know the tickets themselves
     List { tenant: String },

@@ -4,7 +4,8 @@ use std::io::IsTerminal;
 use std::sync::Arc;
 
 use grano::raw::SecretKey;
-use grano::{Node, NodeBuilder};
+use grano::{Node, NodeBuilder, Peer};
+use grano_ocapn::Ocapn;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 use tokio::net::TcpListener;
@@ -56,7 +57,8 @@ pub(crate) async fn run(config: NodeConfig, kinds: Kinds, supervised: bool, outp
         Failure::from(error).context(format_args!("cannot start {}", config.path.display()))
     })?;
     let monitor = Arc::new(Monitor::new(node.clone()));
-    let host = Arc::new(Host { node, config, kinds, monitor });
+    let ocapn = start_ocapn(&node, &key, &config).await?;
+    let host = Arc::new(Host { node, config, kinds, monitor, ocapn });
 
     let stop = tokio::select! {
         failure = serve(&host, &key, output) => Err(failure),
@@ -66,6 +68,9 @@ pub(crate) async fn run(config: NodeConfig, kinds: Kinds, supervised: bool, outp
     tracing::info!(hand_over = matches!(stop, Ok(Stop::HandOver)), "stopping");
     host.monitor.set_stopping();
     let closing = async {
+        if let Some(ocapn) = &host.ocapn {
+            ocapn.shutdown().await;
+        }
         match stop {
             Ok(Stop::HandOver) => host.node.shutdown().await,
             _ => host.node.close().await,
@@ -107,6 +112,17 @@ async fn serve(host: &Arc<Host>, key: &SecretKey, output: Output) -> Failure {
         Ok(()) => std::future::pending().await,
         Err(failure) => failure,
     }
+}
+
+async fn start_ocapn(node: &Node, key: &SecretKey, config: &NodeConfig) -> Outcome<Option<Ocapn>> {
+    let Some(settings) = config.ocapn.clone() else { return Ok(None) };
+    let settings = grano_ocapn::Config { dial_policy: config.dial, ..settings };
+    // Not a tenant: it belongs to this node's address, so it must stay when the tenants move to a keeper.
+    let peer = node.raw().add_peer(SecretKey::from_seed(blake3::derive_key("grano OCapN peer", &key.seed())));
+    let started = Ocapn::start(&Peer::from_raw(peer), settings).await;
+    let ocapn = started.map_err(|error| config.cannot_speak_ocapn(&error))?;
+    tracing::info!(locator = %ocapn.locator(), "listening for OCapN");
+    Ok(Some(ocapn))
 }
 
 fn builder(config: &NodeConfig, key: SecretKey) -> NodeBuilder {

@@ -9,7 +9,7 @@ use grano_net::DialPolicy;
 use serde::Deserialize;
 
 /// An endpoint's settings. The default listens nowhere, and can dial WebSocket peers.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
     /// Where to accept WebSocket connections.

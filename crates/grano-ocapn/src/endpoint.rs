@@ -143,7 +143,7 @@ impl Ocapn {
 
     /// A ticket of any peer on this node, for foreign peers. It stands and falls with the ticket's grant.
     pub fn sturdy_ref(&self, ticket: &Ticket) -> SturdyRef {
-        SturdyRef { peer: self.locator().clone(), swiss: ticket.to_string().into() }
+        SturdyRef::of_ticket(self.locator().clone(), ticket)
     }
 
     /// Offers a live object under a fresh Swiss number, until it is withdrawn or this endpoint ends.

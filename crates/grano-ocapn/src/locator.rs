@@ -88,6 +88,11 @@ impl Locator {
 }
 
 impl SturdyRef {
+    /// A ticket, to be opened at the OCapN endpoint of the node that hosts its object.
+    pub fn of_ticket(peer: Locator, ticket: &grano::Ticket) -> Self {
+        Self { peer, swiss: ticket.to_string().into() }
+    }
+
     pub(crate) fn to_syrup(&self) -> Syrup {
         Syrup::record("ocapn-sturdyref", [self.peer.to_syrup(), Syrup::Bytes(self.swiss.clone())])
     }

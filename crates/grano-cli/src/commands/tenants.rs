@@ -4,11 +4,12 @@ use std::path::Path;
 use std::time::Duration;
 
 use grano::{GrantId, Ref, Reply};
+use grano_ocapn::{Locator, SturdyRef};
 use serde_json::json;
 
 use crate::admin::{Admin, GrantRow, ObjectRow, TenantRow};
 use crate::args::{ObjectCommand, ObjectName, TenantCommand, TicketCommand};
-use crate::failure::Outcome;
+use crate::failure::{Exit, Failure, Outcome};
 use crate::output::{Output, progress, short, table};
 use crate::secrets::PrivateFile;
 use crate::shell::ticket;
@@ -62,8 +63,9 @@ pub(super) async fn object(command: ObjectCommand, admin: &Ref<Admin>, output: O
 
 pub(super) async fn ticket(command: TicketCommand, admin: &Ref<Admin>, output: Output) -> Outcome {
     match command {
-        TicketCommand::Mint { object, expires_in, out } => {
-            mint(admin, object, expires_in, out.as_deref(), output).await
+        TicketCommand::Mint { object, expires_in, out, ocapn } => {
+            let locator = if ocapn { Some(ocapn_locator(admin).await?) } else { None };
+            mint(admin, object, expires_in, out.as_deref(), locator, output).await
         }
         TicketCommand::List { tenant } => output.show(&answer(admin.grants(tenant)).await?, |grants| {
             let row = |grant: &GrantRow| {
@@ -89,18 +91,27 @@ pub(super) async fn ticket(command: TicketCommand, admin: &Ref<Admin>, output: O
     }
 }
 
+async fn ocapn_locator(admin: &Ref<Admin>) -> Outcome<Locator> {
+    answer(admin.ocapn_locator()).await?.parse().map_err(|error| Failure::new(Exit::Failed, error))
+}
+
 async fn mint(
     admin: &Ref<Admin>,
     object: ObjectName,
     lifetime: Option<Duration>,
     out: Option<&Path>,
+    ocapn: Option<Locator>,
     output: Output,
 ) -> Outcome {
     let file = out.map(PrivateFile::stage_new).transpose()?;
     let ticket = answer(admin.mint(object, lifetime)).await?;
     let grant = ticket.grant_id().to_string();
+    let ticket = match ocapn {
+        Some(peer) => SturdyRef::of_ticket(peer, &ticket).to_string(),
+        None => ticket.to_string(),
+    };
     let Some((file, path)) = file.zip(out) else {
-        return output.show(&json!({ "grant": grant, "ticket": ticket.to_string() }), |_| ticket.to_string());
+        return output.show(&json!({ "grant": grant, "ticket": ticket }), |_| ticket.clone());
     };
     file.create(format!("{ticket}\n").as_bytes())?;
     let path = path.display().to_string();

@@ -2,6 +2,7 @@
 
 mod admin;
 mod cluster;
+mod ocapn;
 mod operations;
 mod shell;
 mod site;

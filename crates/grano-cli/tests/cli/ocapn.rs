@@ -1,0 +1,38 @@
+//! A node that also listens as an OCapN peer.
+
+use grano::{Any, Node};
+use grano_ocapn::{Config, Ocapn, SturdyRef, Value};
+use rustix::process::Signal;
+
+use crate::site::Site;
+
+#[tokio::test]
+async fn a_link_works_across_a_crash_until_its_grant_is_revoked() {
+    let mut site = Site::running(1);
+    site.furnish("node0", "carol", "document", "plan");
+    let mint = "ticket mint carol document plan --ocapn --json";
+    site.run(mint).fails(65, "[ocapn]");
+    let restart = |site: &mut Site| {
+        site.stop(0, Signal::KILL);
+        site.start(0);
+        site.await_ready(0);
+    };
+    site.set(0, "ocapn", &format!("{{ listen = \"{}\" }}", site.address(50)));
+    restart(&mut site);
+    let minted = site.run(mint).json();
+    let link: SturdyRef = minted["ticket"].as_str().unwrap().parse().unwrap();
+
+    let node = Node::builder().threads(1).listen("127.0.0.1:0").await.unwrap();
+    let client = Ocapn::start(&node.transient_peer(), Config::default()).await.unwrap();
+    let append = |line: &str| vec![Value::symbol("append"), line.into()];
+    let doc = client.open::<Any>(&link).await.unwrap();
+    assert_eq!(grano_ocapn::call(&doc, append("before")).await.unwrap(), Value::int(1));
+    restart(&mut site);
+    assert!(doc.broken().await.is_broken());
+
+    let doc = client.open::<Any>(&link);
+    assert_eq!(grano_ocapn::call(&doc, append("after")).await.unwrap(), Value::int(2));
+    site.run(&format!("ticket revoke carol {}", minted["grant"].as_str().unwrap())).text();
+    assert!(grano_ocapn::call(&doc, append("late")).await.unwrap_err().message().contains("revoked"));
+    assert_eq!(site.run("call plan.ticket read --json").json(), "before\nafter\n");
+}
