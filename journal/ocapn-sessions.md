@@ -11,7 +11,7 @@ its equality), counted releases, answers released apart, resolvers as exports, a
 
 1. Teach the core's sessions both sets of rules. Not built. Every table would have two modes, on the path whose p99
    matters most, and OCapN has no stamps, credit or lanes for the link code to work with.
-2. Put an OCapN session in front of the core's objects. Chosen. It needed three small hooks in the other crates.
+2. Put an OCapN session in front of the core's objects. Chosen. It needed four small hooks in the other crates.
 
 No numbers decided this: only the second was built.
 
