@@ -61,7 +61,7 @@ impl Storm {
             let was_suspended = sim.rng.bool();
             sim.resume(node, was_suspended);
             sim.start(node);
-            sim.node(node).inspect(|node| node.set_draining(false));
+            sim.undrain(node);
         }
     }
 
