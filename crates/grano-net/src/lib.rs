@@ -17,6 +17,7 @@ mod pacing;
 mod poller;
 mod route;
 mod stats;
+mod strain;
 mod stream;
 mod tcp;
 #[cfg(test)]

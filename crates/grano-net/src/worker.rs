@@ -18,6 +18,7 @@ use crate::network::Network;
 use crate::pacing::{HOLD, NAP, Pacer};
 use crate::poller::Events;
 use crate::route::Route;
+use crate::strain::Strain;
 
 /// What one read may take from a socket before the others get their turn.
 const READ_SIZE: usize = 64 * 1024;
@@ -42,6 +43,7 @@ pub(crate) struct Runtime {
 struct Schedule {
     next_tick: Instant,
     pacer: Pacer,
+    strain: Strain,
     /// Routes whose output waits for company, by deadline. One that has been flushed since is skipped.
     held: VecDeque<(Instant, Arc<Route>)>,
 }
@@ -54,7 +56,12 @@ impl Runtime {
             network: Arc::new(network),
             crew: Crew::new(threads)?,
             tokio: Handle::try_current().ok(),
-            schedule: Mutex::new(Schedule { next_tick: now, pacer: Pacer::new(now), held: VecDeque::new() }),
+            schedule: Mutex::new(Schedule {
+                next_tick: now,
+                pacer: Pacer::new(now),
+                strain: Strain::default(),
+                held: VecDeque::new(),
+            }),
             stopped: false.into(),
         });
         runtime.spawn("grano-standby", Worker::stand_by)?;
@@ -204,7 +211,8 @@ impl Worker {
         network.machine.timers.fire(now);
         let mut schedule = schedule.lock();
         if schedule.next_tick <= now {
-            schedule.next_tick = now + TICK;
+            let due = std::mem::replace(&mut schedule.next_tick, now + TICK);
+            schedule.strain.tick(now - due);
             drop(schedule);
             network.core.tick();
             network.tick(now);
@@ -252,9 +260,9 @@ impl Worker {
 
         let mut schedule = schedule.lock();
         let holding = schedule.pacer.should_hold(now, jobs, ready);
-        if holding {
-            let newly_held = ordinary.drain(..).filter(|route| route.hold(now + *HOLD));
-            schedule.held.extend(newly_held.map(|route| (now + *HOLD, route)));
+        if let Some(hold) = schedule.strain.hold().or(holding.then_some(*HOLD)) {
+            let newly_held = ordinary.drain(..).filter(|route| route.hold(now + hold));
+            schedule.held.extend(newly_held.map(|route| (now + hold, route)));
         }
         while let Some((deadline, route)) = schedule
             .held
@@ -264,6 +272,7 @@ impl Worker {
                 ordinary.push(route);
             }
         }
+        ordinary.iter().for_each(|route| schedule.strain.sent(route.link.id()));
         // Something else usually wakes a busy node first, so the alarm for held output is set late.
         let release = schedule.held.front().map(|(deadline, _)| *deadline + *HOLD / 2);
         let wake_by = release.map_or(schedule.next_tick, |release| release.min(schedule.next_tick));
