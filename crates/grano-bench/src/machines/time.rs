@@ -1,6 +1,5 @@
 //! Agreeing on the run's clock. The machines form a shallow tree, and each follows its parent.
 
-use std::collections::VecDeque;
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -13,8 +12,9 @@ use crate::plan::Plan;
 
 const CHILDREN: usize = 32;
 const PERIOD: Nanos = SECOND / 2;
-/// The offset comes from the quickest of this many recent exchanges, so that drift cannot build up.
-const WINDOW: usize = 32;
+/// Two clocks are taken to drift apart by at most one part in this many. A quick exchange from before
+/// the load therefore stays better, for minutes, than the slow ones of a busy machine.
+const DRIFT: Nanos = 20_000;
 
 /// How far this machine's run clock may be from the root's, or -1 until it has heard its parent.
 static ERROR: AtomicI64 = AtomicI64::new(-1);
@@ -61,32 +61,49 @@ pub async fn follow_parent(run: &'static Run) {
     }
 }
 
+/// What one round trip to the parent says about the run's clock.
+#[derive(Clone, Copy)]
+struct Exchange {
+    at: Nanos,
+    error: Nanos,
+    origin: Nanos,
+}
+
+impl Exchange {
+    fn error_at(&self, now: Nanos) -> Nanos {
+        self.error + (now - self.at) / DRIFT
+    }
+}
+
 async fn follow(run: &'static Run, parent: usize) {
     // The workload's delay is half each way. Only the rest of a round trip can be lopsided.
     let added = from_seconds(run.plan.workload.added_rtt_ms(run.index, parent) / 1e3);
-    let mut recent = VecDeque::new();
+    let (mut best, mut exchanges) = (None::<Exchange>, 0);
     loop {
         let pong = tokio::time::timeout(duration(2 * SECOND), run.harness.ping(parent)).await;
         if let Ok(Ok(pong)) = pong
             && let Some(reading) = pong.reading
         {
-            recent.truncate(WINDOW - 1);
-            recent.push_front((
-                reading.error + (pong.round_trip - added).abs() / 2,
-                pong.midpoint - reading.now,
-            ));
-            let &(error, origin) = recent.iter().min().expect("just pushed");
+            exchanges += 1;
+            let latest = Exchange {
+                at: pong.midpoint,
+                error: reading.error + (pong.round_trip - added).abs() / 2,
+                origin: pong.midpoint - reading.now,
+            };
+            let chosen = best.filter(|best| best.error_at(latest.at) < latest.error).unwrap_or(latest);
+            best = Some(chosen);
+            let (error, origin) = (chosen.error_at(latest.at), chosen.origin);
             run.clock.set_origin(origin);
             run.records.board.origin.store(origin, Relaxed);
             ERROR.store(error, Relaxed);
             if (0..run.plan.load_end()).contains(&run.now()) {
                 run.records.sample(run.plan.second_of(run.now()), Sample::Pongs).fetch_add(1, Relaxed);
                 // The first exchanges after a restart include dialling, and time no bystander.
-                if run.life == 0 || recent.len() > 4 {
+                if run.life == 0 || exchanges > 4 {
                     run.records.board.clock_error_us.fetch_max(error as u64 / 1000, Relaxed);
                 }
             }
         }
-        run.sleep(if recent.len() < 8 { PERIOD / 4 } else { PERIOD }).await;
+        run.sleep(if exchanges < 8 { PERIOD / 4 } else { PERIOD }).await;
     }
 }
