@@ -35,6 +35,11 @@ pub trait Env: Send + Sync + 'static {
     fn random(&self) -> u64;
     /// A job or a link became ready.
     fn wake(&self);
+    /// This thread's number, from zero, if it is one of several that keep calling [`Core::run`](crate::Core::run).
+    /// The jobs and output that it causes then stay with it.
+    fn worker(&self) -> Option<usize> {
+        None
+    }
     /// [`Core::run`](crate::Core::run) has work at `time`. If this is ignored, the next tick finds it.
     fn wake_at(&self, _time: Time) {}
 }

@@ -10,6 +10,7 @@ use event_listener::Event;
 use parking_lot::MutexGuard;
 
 use crate::config::JAM_DEPTH;
+use crate::lanes::SHARED;
 use crate::link::{Session, WINDOW};
 use crate::object::{BACKLOGGED, CLAIMED, Object};
 use crate::peer::absent;
@@ -21,6 +22,9 @@ use crate::{Call, Cap, Error, ErrorKind, Method, Peer, Responder, Result, Time};
 
 /// How long one peer keeps a thread before others get theirs.
 const VISIT: Duration = Duration::from_micros(100);
+
+/// Turns that take longer than this are worth the cache misses of running on several threads.
+const HEAVY_TURN: Duration = Duration::from_micros(3);
 
 pub(crate) struct Delivery {
     /// A local object, with its gates.
@@ -77,6 +81,8 @@ pub(crate) struct Inbox {
     /// The least time between deliveries, and when the next is due.
     throttle: Option<(Duration, Time)>,
     scheduled: bool,
+    /// Its latest long visit was made of heavy turns.
+    heavy: bool,
     sleeping: bool,
     room: Option<Event>,
 }
@@ -213,39 +219,49 @@ impl Peer {
                 return message.responder.refuse(error);
             }
             let (cost, arrived) = (message.payload.cost(), host.core().now());
-            match host.post(Delivery { target: target.clone(), message, origin: None, cost, arrived }) {
-                None => Ok(()),
-                Some((refused, error)) => refused.responder.refuse(error),
-            }
+            let mut refused = Vec::new();
+            host.post(
+                [Delivery { target: target.clone(), message, origin: None, cost, arrived }],
+                &mut refused,
+            );
+            refused.pop().map_or(Ok(()), |(delivery, error)| delivery.message.responder.refuse(error))
         })
     }
 
-    /// Queues a message, or gives it back with the reason.
-    pub(crate) fn post(self: &Arc<Self>, delivery: Delivery) -> Option<(Message, Error)> {
+    /// Queues messages, and gives back those that it cannot, with the reason.
+    #[inline]
+    pub(crate) fn post(
+        self: &Arc<Self>,
+        deliveries: impl IntoIterator<Item = Delivery>,
+        refused: &mut Vec<(Delivery, Error)>,
+    ) {
         let quotas = &self.core().config.quotas;
         let mut inbox = self.inbox.lock();
-        let error = if self.is_removed() {
-            absent()
-        } else if inbox.bytes >= quotas.inbox_bytes {
-            Error::overloaded(format_args!("the host has {} bytes of messages waiting", inbox.bytes))
-        } else if is_jammed(&inbox.queue, &delivery, delivery.arrived, quotas.queue_delay) {
-            jammed()
-        } else {
-            inbox.bytes += delivery.cost;
-            inbox.queue.push_back(delivery);
-            self.schedule(inbox);
-            return None;
-        };
-        drop(inbox);
-        Some((delivery.message, error))
+        for delivery in deliveries {
+            let error = if self.is_removed() {
+                absent()
+            } else if inbox.bytes >= quotas.inbox_bytes {
+                Error::overloaded(format_args!("the host has {} bytes of messages waiting", inbox.bytes))
+            } else if is_jammed(&inbox.queue, &delivery, delivery.arrived, quotas.queue_delay) {
+                jammed()
+            } else {
+                inbox.bytes += delivery.cost;
+                inbox.queue.push_back(delivery);
+                continue;
+            };
+            refused.push((delivery, error));
+        }
+        self.schedule(inbox);
     }
 
     /// A peer with work is always in the queue, even during a visit, in case that turn takes long.
     fn schedule(self: &Arc<Self>, mut inbox: MutexGuard<'_, Inbox>) {
         if !inbox.scheduled && inbox.has_work() {
             inbox.scheduled = true;
+            let lanes = &self.core().scheduler.lanes;
+            let lane = if inbox.heavy { SHARED } else { lanes.own() };
             drop(inbox);
-            self.core().scheduler.push(Job::Visit(self.clone()));
+            lanes.push(lane, Job::Visit(self.clone()));
         }
     }
 
@@ -315,7 +331,9 @@ impl Peer {
             }
             // Read under the lock, so that no lease is judged by a time from before a wait for it.
             let now = core.now();
-            if count == budget || now - *started.get_or_insert(now) > VISIT {
+            let elapsed = now - *started.get_or_insert(now);
+            if count == budget || elapsed > VISIT {
+                inbox.heavy = elapsed > HEAVY_TURN * count as u32;
                 self.schedule(inbox);
                 return count;
             }

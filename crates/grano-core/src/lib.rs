@@ -19,6 +19,7 @@ mod flat;
 mod gate;
 mod inbox;
 mod keys;
+mod lanes;
 mod link;
 mod node;
 mod object;

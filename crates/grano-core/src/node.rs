@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use event_listener::Event;
 use foldhash::HashMap;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 
 use crate::cycles::Collector;
 use crate::scheduler::{Job, Scheduler};
@@ -38,7 +38,7 @@ pub struct Core {
     contact: Contact,
     peers: RwLock<BTreeMap<PublicKey, Arc<Peer>>>,
     links: RwLock<Links>,
-    ready: Mutex<Vec<Arc<Link>>>,
+
     closed: AtomicBool,
 }
 
@@ -56,7 +56,7 @@ impl Core {
             totals: Totals::default(),
             peers: RwLock::default(),
             links: RwLock::default(),
-            ready: Mutex::default(),
+
             closed: false.into(),
         })
     }
@@ -170,13 +170,12 @@ impl Core {
     }
 
     pub(crate) fn link_ready(&self, link: &Arc<Link>) {
-        self.ready.lock().push(link.clone());
-        self.env.wake();
+        self.scheduler.lanes.push_link(link.clone());
     }
 
     /// Appends the links that are new, have new or more urgent output, or have closed. One may appear twice.
     pub fn take_ready_links(&self, into: &mut Vec<Arc<Link>>) {
-        into.append(&mut self.ready.lock());
+        self.scheduler.lanes.take_links(into);
     }
 
     /// Runs about `max_jobs` deliveries, polls and chores, and returns how many. Fewer means that none is left.
@@ -184,9 +183,14 @@ impl Core {
         self.scheduler.run(max_jobs)
     }
 
-    /// How many jobs wait for a thread.
+    /// How many jobs wait for this thread.
     pub fn queued_jobs(&self) -> usize {
-        self.scheduler.queued()
+        self.scheduler.lanes.queued()
+    }
+
+    /// Leaves this thread's jobs to the others, before it stops for a while.
+    pub fn share_jobs(&self) {
+        self.scheduler.lanes.share();
     }
 
     /// Queues the work that time brings: heartbeats, lapses, expiries and sweeps. Call it every [`TICK`](crate::TICK).
@@ -222,6 +226,6 @@ impl Core {
         self.close();
         self.links().iter().for_each(Link::discard);
         self.scheduler.halt();
-        self.ready.lock().clear();
+        self.scheduler.lanes.forget_links();
     }
 }

@@ -1,14 +1,14 @@
 //! The node's queue of work.
 
-use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use async_task::Runnable;
 use parking_lot::Mutex;
 
+use crate::lanes::Lanes;
 use crate::{Core, Env, Link, Peer, Servant, Time, flat};
 
 /// Servants dropped by one job.
@@ -25,16 +25,15 @@ pub(crate) enum Job {
 }
 
 #[derive(Default)]
-struct Queue {
-    jobs: VecDeque<Job>,
-    graveyard: Vec<Box<dyn Servant>>,
+struct Graveyard {
+    servants: Vec<Box<dyn Servant>>,
     halted: bool,
 }
 
 pub(crate) struct Scheduler {
     env: Arc<dyn Env>,
-    queue: Mutex<Queue>,
-    queued: AtomicUsize,
+    pub lanes: Lanes,
+    graveyard: Mutex<Graveyard>,
     /// Peers whose messages wait for a throttle or a ledger's lease.
     sleepers: Mutex<Vec<Arc<Peer>>>,
     next_wake: AtomicU64,
@@ -43,19 +42,18 @@ pub(crate) struct Scheduler {
 impl Scheduler {
     pub fn new(env: Arc<dyn Env>) -> Scheduler {
         let next_wake = Time::NEVER.0.into();
-        Scheduler { env, queue: Mutex::default(), queued: 0.into(), sleepers: Mutex::default(), next_wake }
+        Scheduler {
+            lanes: Lanes::new(env.clone()),
+            env,
+            graveyard: Mutex::default(),
+            sleepers: Mutex::default(),
+            next_wake,
+        }
     }
 
-    pub fn queued(&self) -> usize {
-        self.queued.load(Relaxed)
-    }
-
+    #[inline]
     pub fn push(&self, job: Job) {
-        let mut queue = self.queue.lock();
-        queue.jobs.push_back(job);
-        self.queued.store(queue.jobs.len(), Relaxed);
-        drop(queue);
-        self.env.wake();
+        self.lanes.push(self.lanes.own(), job);
     }
 
     pub fn chore(&self, work: impl FnOnce() + Send + 'static) {
@@ -76,31 +74,24 @@ impl Scheduler {
         });
     }
 
-    fn pop(&self) -> Option<Job> {
-        let mut queue = self.queue.lock();
-        let job = queue.jobs.pop_front();
-        self.queued.store(queue.jobs.len(), Relaxed);
-        job
-    }
-
     pub fn bury(&self, servant: Box<dyn Servant>) {
-        let mut queue = self.queue.lock();
-        if queue.halted {
-            drop(queue);
+        let mut graveyard = self.graveyard.lock();
+        if graveyard.halted {
+            drop(graveyard);
             return flat::run(move || drop(servant));
         }
-        queue.graveyard.push(servant);
-        if queue.graveyard.len() == 1 {
-            drop(queue);
+        graveyard.servants.push(servant);
+        if graveyard.servants.len() == 1 {
+            drop(graveyard);
             self.push(Job::Bury);
         }
     }
 
     fn bury_some(&self) {
-        let mut queue = self.queue.lock();
-        let rest = queue.graveyard.len().saturating_sub(BURIALS_PER_JOB);
-        let servants = queue.graveyard.split_off(rest);
-        drop(queue);
+        let mut graveyard = self.graveyard.lock();
+        let rest = graveyard.servants.len().saturating_sub(BURIALS_PER_JOB);
+        let servants = graveyard.servants.split_off(rest);
+        drop(graveyard);
         if rest > 0 {
             self.push(Job::Bury);
         }
@@ -126,13 +117,15 @@ impl Scheduler {
     }
 
     pub fn run(&self, budget: usize) -> usize {
-        let next_wake = Time(self.next_wake.load(Relaxed));
-        if next_wake != Time::NEVER && next_wake <= self.env.now() {
+        let (own, now) = (self.lanes.own(), self.env.now());
+        self.lanes.serve(own, now);
+        self.lanes.steal(own);
+        if now.0 >= self.next_wake.load(Relaxed) {
             self.wake_sleepers();
         }
         let mut done = 0;
         while done < budget
-            && let Some(job) = self.pop()
+            && let Some(job) = self.lanes.pop(own, (now.0 as usize / 1024 + done).is_multiple_of(2))
         {
             match job {
                 Job::Visit(peer) => done += peer.visit(budget - done).saturating_sub(1),
@@ -148,9 +141,9 @@ impl Scheduler {
 
     /// Finishes the node's own work and cancels tasks. Objects dropped later are dropped where they stand.
     pub fn halt(&self) {
-        self.queue.lock().halted = true;
+        self.graveyard.lock().halted = true;
         self.sleepers.lock().clear();
-        while let Some(job) = self.pop() {
+        while let Some(job) = self.lanes.pop_any() {
             match job {
                 Job::Bury => self.bury_some(),
                 Job::Chore(work) => work(),

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::io;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, fence};
+use std::sync::atomic::{AtomicBool, AtomicUsize, fence};
 use std::time::Instant;
 
 use grano_core::{Env, Time};
@@ -15,6 +15,7 @@ use crate::timers::Timers;
 thread_local! {
     /// The machine that this thread is a worker of. Only ever compared.
     static WORKS_FOR: Cell<*const Machine> = const { Cell::new(std::ptr::null()) };
+    static WORKER: Cell<usize> = const { Cell::new(0) };
 }
 
 pub(crate) struct Machine {
@@ -24,18 +25,20 @@ pub(crate) struct Machine {
     has_news: AtomicBool,
     /// A worker is blocked in the poller, and nobody has rung for it.
     asleep: AtomicBool,
+    enrolled: AtomicUsize,
 }
 
 impl Machine {
     pub(crate) fn new() -> io::Result<Self> {
         let poller = Poller::new()?;
         let timers = Timers::new(&poller)?;
-        Ok(Self { poller, timers, has_news: false.into(), asleep: false.into() })
+        Ok(Self { poller, timers, has_news: false.into(), asleep: false.into(), enrolled: 0.into() })
     }
 
     /// Marks this thread as one that looks for work before it sleeps, so that its wake-ups need no bell.
     pub(crate) fn enrol_thread(&self) {
         WORKS_FOR.set(self);
+        WORKER.set(self.enrolled.fetch_add(1, Relaxed));
     }
 
     pub(crate) fn on_worker(&self) -> bool {
@@ -77,6 +80,10 @@ impl Env for Machine {
 
     fn random(&self) -> u64 {
         rand::random()
+    }
+
+    fn worker(&self) -> Option<usize> {
+        self.on_worker().then(|| WORKER.get())
     }
 
     fn wake_at(&self, time: Time) {

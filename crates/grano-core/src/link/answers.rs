@@ -39,6 +39,8 @@ pub(super) struct Answers {
     table: HashMap<Id, Answer>,
     /// Settled answers, with the batch whose acknowledgement proves that nothing more will be piped to them.
     retiring: VecDeque<(u64, Id)>,
+    /// A run of calls for one peer, which enter its inbox under one lock.
+    arrived: Vec<Delivery>,
 }
 
 impl Answers {
@@ -132,7 +134,6 @@ impl Locked<'_> {
         }
     }
 
-    /// Queues the call under the link's lock, so that a barrier that counts it opens behind it.
     #[inline]
     fn deliver(&mut self, export: Id, call: Arrival) {
         let target = match self.target(export, &call.session) {
@@ -140,17 +141,36 @@ impl Locked<'_> {
             Err(error) => return self.refuse(call, error),
         };
         let Arrival { session, payload, asked, cost, at } = call;
+        let bound_for = self.state.answers.arrived.last().and_then(|last| last.origin.as_ref());
+        if bound_for.is_some_and(|last| !Arc::ptr_eq(&last.local, &session.local)) {
+            self.post_arrivals();
+        }
         let message = Message { payload, responder: responder(&session, asked) };
-        let delivery = Delivery { target, message, origin: Some(session.clone()), cost, arrived: at };
-        if let Some((message, error)) = session.local.post(delivery) {
+        self.state.answers.arrived.push(Delivery {
+            target,
+            message,
+            origin: Some(session),
+            cost,
+            arrived: at,
+        });
+        self.open_barriers(export);
+    }
+
+    /// Must run before the link's lock is released, so that a barrier that counts a call opens behind it.
+    pub(super) fn post_arrivals(&mut self) {
+        let arrived = &mut self.state.answers.arrived;
+        let Some(session) = arrived.last().and_then(|last| last.origin.clone()) else { return };
+        let mut refused = Vec::new();
+        session.local.post(arrived.drain(..), &mut refused);
+        for (Delivery { message, origin, cost, .. }, error) in refused {
+            let session = origin.expect("it came in on this link");
             self.consumed(&session, cost);
-            if asked.is_none() && error.kind() == ErrorKind::Overloaded {
+            if !message.responder.wants_reply() && error.kind() == ErrorKind::Overloaded {
                 // The sender would never hear of the gap.
                 self.break_session(&session, "a one-way message found the host's inbox full");
             }
             self.effects.fail(message.responder, error);
         }
-        self.open_barriers(export);
     }
 
     fn refuse(&mut self, call: Arrival, error: Error) {
@@ -199,7 +219,10 @@ impl Locked<'_> {
         let export = if let Answer::Adopted(export) = answer { Some(export) } else { None };
         let parked = self.replace_answer(asked.question, answer);
         match export {
-            Some(export) => parked.into_iter().for_each(|call| self.deliver(export, call)),
+            Some(export) => {
+                parked.into_iter().for_each(|call| self.deliver(export, call));
+                self.post_arrivals();
+            }
             None => self.decline(parked),
         }
     }

@@ -100,6 +100,7 @@ impl Locked<'_> {
         now: Time,
     ) -> Result<(), Malformed> {
         let result = wire::run(frames).try_for_each(|frame| self.on_frame(frame?, certificates, now));
+        self.post_arrivals();
         self.fail_broken_sessions();
         result
     }

@@ -1,0 +1,154 @@
+//! Work stays with the thread that made it, whose cache holds its data, unless that thread is held up.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use crate::scheduler::Job;
+use crate::{Env, Link, Time};
+
+/// The lane of threads that have none of their own. Every thread serves it.
+pub(crate) const SHARED: usize = 0;
+const LANES: usize = 128;
+/// Others take a lane's work once its thread has not come back for this long.
+const HELD_UP: Duration = Duration::from_micros(250);
+
+/// A list whose length can be read without its lock.
+struct List<T> {
+    items: Mutex<VecDeque<T>>,
+    len: AtomicUsize,
+}
+
+impl<T> Default for List<T> {
+    fn default() -> Self {
+        List { items: Mutex::default(), len: 0.into() }
+    }
+}
+
+impl<T> List<T> {
+    #[inline]
+    fn change<R>(&self, change: impl FnOnce(&mut VecDeque<T>) -> R) -> R {
+        let mut items = self.items.lock();
+        let result = change(&mut items);
+        self.len.store(items.len(), Relaxed);
+        result
+    }
+
+    #[inline]
+    fn len(&self) -> usize {
+        self.len.load(Relaxed)
+    }
+
+    #[inline]
+    fn pop(&self) -> Option<T> {
+        if self.len() == 0 { None } else { self.change(VecDeque::pop_front) }
+    }
+}
+
+#[derive(Default)]
+#[repr(align(128))]
+struct Lane {
+    jobs: List<Job>,
+    links: List<Arc<Link>>,
+    last_served: AtomicU64,
+}
+
+pub(crate) struct Lanes {
+    env: Arc<dyn Env>,
+    lanes: Box<[Lane]>,
+    /// One more than the highest lane that has been used.
+    used: AtomicUsize,
+}
+
+impl Lanes {
+    pub fn new(env: Arc<dyn Env>) -> Lanes {
+        Lanes { env, lanes: (0..LANES).map(|_| Lane::default()).collect(), used: 1.into() }
+    }
+
+    #[inline]
+    pub fn own(&self) -> usize {
+        let lane = self.env.worker().map(|worker| worker + 1).filter(|lane| *lane < LANES).unwrap_or(SHARED);
+        if lane >= self.used.load(Relaxed) {
+            self.used.fetch_max(lane + 1, Relaxed);
+        }
+        lane
+    }
+
+    /// Notes that a lane's thread is making progress.
+    pub fn serve(&self, lane: usize, now: Time) {
+        self.lanes[lane].last_served.store(now.0, Relaxed);
+    }
+
+    /// The other threads' lanes that have work and nobody to do it.
+    fn held_up(&self, own: usize) -> impl Iterator<Item = &Lane> {
+        let others =
+            (1..self.used.load(Relaxed)).filter(move |lane| *lane != own).map(|lane| &self.lanes[lane]);
+        others.filter(|lane| {
+            lane.jobs.len() + lane.links.len() > 0
+                && self.env.now() - Time(lane.last_served.load(Relaxed)) > HELD_UP
+        })
+    }
+
+    #[inline]
+    pub fn push(&self, lane: usize, job: Job) {
+        self.lanes[lane].jobs.change(|jobs| jobs.push_back(job));
+        self.env.wake();
+    }
+
+    /// Takes over half of the jobs of each thread that is held up.
+    pub fn steal(&self, own: usize) {
+        for lane in self.held_up(own) {
+            let stolen: Vec<Job> = lane.jobs.change(|jobs| jobs.drain(..jobs.len().div_ceil(2)).collect());
+            self.lanes[own].jobs.change(|jobs| jobs.extend(stolen));
+        }
+    }
+
+    /// The caller alternates `shared_first`, so that neither lane starves the other.
+    #[inline]
+    pub fn pop(&self, own: usize, shared_first: bool) -> Option<Job> {
+        let [first, second] = if shared_first { [SHARED, own] } else { [own, SHARED] };
+        self.lanes[first].jobs.pop().or_else(|| self.lanes[second].jobs.pop())
+    }
+
+    pub fn pop_any(&self) -> Option<Job> {
+        self.lanes.iter().find_map(|lane| lane.jobs.pop())
+    }
+
+    /// The jobs that this thread would run.
+    pub fn queued(&self) -> usize {
+        let own = self.own();
+        match self.lanes[SHARED].jobs.len() + if own == SHARED { 0 } else { self.lanes[own].jobs.len() } {
+            0 => self.held_up(own).map(|lane| lane.jobs.len()).sum(),
+            queued => queued,
+        }
+    }
+
+    /// Gives this thread's jobs to whichever thread comes first.
+    pub fn share(&self) {
+        let jobs = self.lanes[self.own()].jobs.change(std::mem::take);
+        self.lanes[SHARED].jobs.change(|shared| shared.extend(jobs));
+        self.env.wake();
+    }
+
+    pub fn push_link(&self, link: Arc<Link>) {
+        self.lanes[self.own()].links.change(|links| links.push_back(link));
+        self.env.wake();
+    }
+
+    pub fn take_links(&self, into: &mut Vec<Arc<Link>>) {
+        let own = self.own();
+        for lane in [&self.lanes[own], &self.lanes[SHARED]].into_iter().chain(self.held_up(own)) {
+            if lane.links.len() > 0 {
+                lane.links.change(|links| into.extend(links.drain(..)));
+            }
+        }
+    }
+
+    pub fn forget_links(&self) {
+        self.lanes.iter().for_each(|lane| drop(lane.links.change(std::mem::take)));
+    }
+}
