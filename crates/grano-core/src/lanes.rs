@@ -14,7 +14,7 @@ use crate::{Env, Link, Time};
 /// The lane of threads that have none of their own. Every thread serves it.
 pub(crate) const SHARED: usize = 0;
 const LANES: usize = 128;
-/// Others take a lane's work once its thread has not come back for this long.
+/// Others take a lane's work once its thread has been behind for this long.
 const HELD_UP: Duration = Duration::from_micros(250);
 
 /// A list whose length can be read without its lock.
@@ -55,6 +55,7 @@ struct Lane {
     jobs: List<Job>,
     links: List<Arc<Link>>,
     last_served: AtomicU64,
+    last_caught_up: AtomicU64,
 }
 
 pub(crate) struct Lanes {
@@ -78,18 +79,33 @@ impl Lanes {
         lane
     }
 
-    /// Notes that a lane's thread is making progress.
-    pub fn serve(&self, lane: usize, now: Time) {
-        self.lanes[lane].last_served.store(now.0, Relaxed);
+    /// Notes that this thread is making progress, and finds it work if it has none.
+    pub fn serve(&self, own: usize, now: Time) {
+        let lane = &self.lanes[own];
+        lane.last_served.store(now.0, Relaxed);
+        if lane.jobs.len() <= 1 {
+            lane.last_caught_up.store(now.0, Relaxed);
+        }
+        if let Some((other, spare)) = self.spare_jobs(own).next().filter(|_| lane.jobs.len() == 0) {
+            let stolen: Vec<Job> = other.jobs.change(|jobs| jobs.drain(..spare.min(jobs.len())).collect());
+            lane.jobs.change(|jobs| jobs.extend(stolen));
+        }
     }
 
-    /// The other threads' lanes that have work and nobody to do it.
-    fn held_up(&self, own: usize) -> impl Iterator<Item = &Lane> {
-        let others =
-            (1..self.used.load(Relaxed)).filter(move |lane| *lane != own).map(|lane| &self.lanes[lane]);
-        others.filter(|lane| {
-            lane.jobs.len() + lane.links.len() > 0
-                && self.env.now() - Time(lane.last_served.load(Relaxed)) > HELD_UP
+    fn others(&self, own: usize) -> impl Iterator<Item = &Lane> {
+        (1..self.used.load(Relaxed)).filter(move |lane| *lane != own).map(|lane| &self.lanes[lane])
+    }
+
+    fn is_long_ago(&self, time: &AtomicU64) -> bool {
+        self.env.now() - Time(time.load(Relaxed)) > HELD_UP
+    }
+
+    /// Half of the jobs of each thread that is behind. Its last is taken only if the thread is held up.
+    fn spare_jobs(&self, own: usize) -> impl Iterator<Item = (&Lane, usize)> {
+        self.others(own).filter_map(|lane| match lane.jobs.len() {
+            0 => None,
+            1 => self.is_long_ago(&lane.last_served).then_some((lane, 1)),
+            jobs => self.is_long_ago(&lane.last_caught_up).then_some((lane, jobs / 2)),
         })
     }
 
@@ -97,14 +113,6 @@ impl Lanes {
     pub fn push(&self, lane: usize, job: Job) {
         self.lanes[lane].jobs.change(|jobs| jobs.push_back(job));
         self.env.wake();
-    }
-
-    /// Takes over half of the jobs of each thread that is held up.
-    pub fn steal(&self, own: usize) {
-        for lane in self.held_up(own) {
-            let stolen: Vec<Job> = lane.jobs.change(|jobs| jobs.drain(..jobs.len().div_ceil(2)).collect());
-            self.lanes[own].jobs.change(|jobs| jobs.extend(stolen));
-        }
     }
 
     /// The caller alternates `shared_first`, so that neither lane starves the other.
@@ -122,7 +130,7 @@ impl Lanes {
     pub fn queued(&self) -> usize {
         let own = self.own();
         match self.lanes[SHARED].jobs.len() + if own == SHARED { 0 } else { self.lanes[own].jobs.len() } {
-            0 => self.held_up(own).map(|lane| lane.jobs.len()).sum(),
+            0 => self.spare_jobs(own).map(|(_, spare)| spare).sum(),
             queued => queued,
         }
     }
@@ -141,7 +149,9 @@ impl Lanes {
 
     pub fn take_links(&self, into: &mut Vec<Arc<Link>>) {
         let own = self.own();
-        for lane in [&self.lanes[own], &self.lanes[SHARED]].into_iter().chain(self.held_up(own)) {
+        let held_up =
+            self.others(own).filter(|lane| lane.links.len() > 0 && self.is_long_ago(&lane.last_served));
+        for lane in [&self.lanes[own], &self.lanes[SHARED]].into_iter().chain(held_up) {
             if lane.links.len() > 0 {
                 lane.links.change(|links| into.extend(links.drain(..)));
             }

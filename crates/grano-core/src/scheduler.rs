@@ -119,7 +119,7 @@ impl Scheduler {
     pub fn run(&self, budget: usize) -> usize {
         let (own, now) = (self.lanes.own(), self.env.now());
         self.lanes.serve(own, now);
-        self.lanes.steal(own);
+
         if now.0 >= self.next_wake.load(Relaxed) {
             self.wake_sleepers();
         }

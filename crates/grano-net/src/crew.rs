@@ -159,12 +159,18 @@ impl Crew {
     }
 
     /// Parks a busy worker if stand-ins have left more than `threads` of them making progress.
-    pub(crate) fn park_if_surplus(&self, now: Instant) {
+    pub(crate) fn park_if_surplus(&self, now: Instant, hand_over: impl FnOnce()) {
         let state = self.state.lock();
         let in_long_jobs = state.jobs_started.iter().filter(|started| **started + STALL < now).count();
         if state.workers - state.parked - in_long_jobs > self.threads {
+            hand_over();
             self.await_call(state);
         }
+    }
+
+    pub(crate) fn has_company(&self) -> bool {
+        let state = self.state.lock();
+        state.workers - state.parked > 1
     }
 
     pub(crate) fn worker_left(&self) {

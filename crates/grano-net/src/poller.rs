@@ -4,7 +4,6 @@ use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
 
-use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{EventfdFlags, Timespec, eventfd};
 use rustix::io::Errno;
@@ -32,15 +31,36 @@ pub(crate) struct Event {
 }
 
 /// A worker's buffer for one wait's events.
-pub(crate) struct Events(Vec<epoll::Event>);
+pub(crate) struct Events {
+    buffer: [epoll::Event; 64],
+    len: usize,
+    limit: usize,
+}
 
 impl Events {
     pub(crate) fn new() -> Self {
-        Self(Vec::with_capacity(64))
+        Self {
+            buffer: [epoll::Event { flags: EventFlags::empty(), data: EventData::new_u64(WAKE) }; 64],
+            len: 0,
+            limit: 64,
+        }
+    }
+
+    /// From now on, leaves all but one ready socket to the other workers.
+    pub(crate) fn take_few(&mut self) {
+        self.limit = 1;
+    }
+
+    pub(crate) fn take_all(&mut self) {
+        self.limit = self.buffer.len();
+    }
+
+    pub(crate) fn any_sockets(&self) -> bool {
+        self.iter().any(|event| event.token >= FIRST_CONNECTION)
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = Event> {
-        self.0.iter().map(|&epoll::Event { flags, data, .. }| Event {
+        self.buffer[..self.len].iter().map(|&epoll::Event { flags, data, .. }| Event {
             token: data.u64(),
             hung_up: flags.intersects(EventFlags::RDHUP | EventFlags::HUP | EventFlags::ERR),
         })
@@ -83,11 +103,12 @@ impl Poller {
     }
 
     pub(crate) fn wait(&self, events: &mut Events, block: bool) {
-        events.0.clear();
-        match epoll::wait(&self.epoll, spare_capacity(&mut events.0), (!block).then_some(&ZERO)) {
-            Ok(_) | Err(Errno::INTR) => {}
-            Err(error) => panic!("waiting on an open epoll set failed: {error}"),
-        }
+        events.len =
+            match epoll::wait(&self.epoll, &mut events.buffer[..events.limit], (!block).then_some(&ZERO)) {
+                Ok(len) => len,
+                Err(Errno::INTR) => 0,
+                Err(error) => panic!("waiting on an open epoll set failed: {error}"),
+            }
     }
 }
 

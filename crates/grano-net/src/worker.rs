@@ -30,6 +30,8 @@ const SLICE_PER_SEND: u32 = 3;
 const JOBS_PER_CLOCK_CHECK: usize = 32;
 /// How long a worker stays behind before it calls another.
 const BEHIND: Duration = Duration::from_millis(1);
+/// A shorter wait found its events already there.
+const REAL_SLEEP: Duration = Duration::from_micros(10);
 
 /// What a node's workers share.
 pub(crate) struct Runtime {
@@ -143,9 +145,12 @@ impl Worker {
             let turn_ended = Instant::now();
             slice = (SLICE_PER_SEND * (turn_ended - jobs_ended)).clamp(SHORTEST_SLICE, LONGEST_SLICE);
             let behind = more_handshakes || core.queued_jobs() > 0;
-            if behind && turn_ended > caught_up + BEHIND {
-                runtime.crew.park_if_surplus(turn_ended);
-                self.call_help(Need::Load);
+            // Short turns can each end with no job left, while the sockets never run dry.
+            if (behind || self.events.any_sockets()) && turn_ended > caught_up + BEHIND {
+                runtime.crew.park_if_surplus(turn_ended, || core.share_jobs());
+                if self.call_help(Need::Load) || runtime.crew.has_company() {
+                    self.events.take_few();
+                }
                 caught_up = Instant::now();
             }
             if behind || machine.has_news() {
@@ -174,7 +179,11 @@ impl Worker {
                 }
             }
             now = Instant::now();
-            (last_sleep, caught_up) = (now - turn_ended, now);
+            last_sleep = now - turn_ended;
+            if last_sleep > REAL_SLEEP {
+                caught_up = now;
+                self.events.take_all();
+            }
         }
         runtime.crew.worker_left();
     }
