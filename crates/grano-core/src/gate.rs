@@ -2,11 +2,28 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use event_listener::{Event, EventListener};
+use parking_lot::Mutex;
 
 use crate::{Error, ErrorKind, Time};
+
+/// Whoever waits for a gate or tenure to end: tasks here, and links that tell holders elsewhere.
+#[derive(Debug, Default)]
+struct Watchers {
+    tasks: Event,
+    links: Mutex<Vec<Weak<AtomicBool>>>,
+}
+
+impl Watchers {
+    fn notify(&self) {
+        self.tasks.notify(usize::MAX);
+        for flag in std::mem::take(&mut *self.links.lock()).iter().filter_map(Weak::upgrade) {
+            flag.store(true, SeqCst);
+        }
+    }
+}
 
 /// The lease of one leadership of a ledger.
 ///
@@ -15,7 +32,7 @@ use crate::{Error, ErrorKind, Time};
 pub struct Tenure {
     until: AtomicU64,
     ended: OnceLock<Error>,
-    changed: Event,
+    changed: Watchers,
 }
 
 impl Tenure {
@@ -32,7 +49,7 @@ impl Tenure {
     /// Breaks every reference through this tenure's gates.
     pub fn end(&self, why: Error) {
         let _ = self.ended.set(why);
-        self.changed.notify(usize::MAX);
+        self.changed.notify();
     }
 
     /// Why the tenure ended, if it has.
@@ -65,7 +82,7 @@ pub struct Gate {
     reason: OnceLock<Error>,
     /// Turns that were cleared through this gate and have not yet run their synchronous part.
     starting: AtomicU32,
-    changed: Event,
+    changed: Watchers,
 }
 
 impl Gate {
@@ -76,7 +93,7 @@ impl Gate {
             closed: false.into(),
             reason: OnceLock::new(),
             starting: 0.into(),
-            changed: Event::new(),
+            changed: Watchers::default(),
         })
     }
 
@@ -89,7 +106,7 @@ impl Gate {
     pub fn close(&self, why: Error) {
         let _ = self.reason.set(why);
         self.closed.store(true, SeqCst);
-        self.changed.notify(usize::MAX);
+        self.changed.notify();
     }
 
     /// Whether [`Gate::close`] was called.
@@ -100,7 +117,7 @@ impl Gate {
     /// Waits until every turn that was cleared before the gate closed has started.
     pub async fn drained(&self) {
         loop {
-            let change = self.changed.listen();
+            let change = self.changed.tasks.listen();
             if self.starting.load(SeqCst) == 0 {
                 return;
             }
@@ -129,14 +146,24 @@ impl Gate {
 
     pub(crate) fn leave(&self) {
         if self.starting.fetch_sub(1, SeqCst) == 1 && self.is_closed() {
-            self.changed.notify(usize::MAX);
+            self.changed.notify();
         }
     }
 
+    fn watchers(&self) -> impl Iterator<Item = &Watchers> {
+        [Some(&self.changed), self.spec.tenure.as_ref().map(|tenure| &tenure.changed)].into_iter().flatten()
+    }
+
     pub(crate) fn changes(&self) -> impl Iterator<Item = EventListener> {
-        [Some(&self.changed), self.spec.tenure.as_ref().map(|t| &t.changed)]
-            .into_iter()
-            .flatten()
-            .map(Event::listen)
+        self.watchers().map(|watchers| watchers.tasks.listen())
+    }
+
+    /// Raises `flag` when this gate closes or its tenure ends.
+    pub(crate) fn raise_on_change(&self, flag: &Arc<AtomicBool>) {
+        for watchers in self.watchers() {
+            let mut links = watchers.links.lock();
+            links.retain(|other| other.strong_count() > 0 && other.as_ptr() != Arc::as_ptr(flag));
+            links.push(Arc::downgrade(flag));
+        }
     }
 }

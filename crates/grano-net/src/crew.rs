@@ -37,6 +37,26 @@ struct State {
     stopped: bool,
 }
 
+/// How much of a core a worker has had lately.
+pub(crate) struct Effort {
+    since: Instant,
+    used: Duration,
+}
+
+impl Effort {
+    pub(crate) fn new(now: Instant) -> Self {
+        let used = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+        Self { since: now, used: Duration::new(used.tv_sec as u64, used.tv_nsec as u32) }
+    }
+
+    /// Whether it has run all the time since the last check. One that is behind because the machine has no
+    /// core for it would only lose by calling more threads.
+    pub(crate) fn is_flat_out(&mut self, now: Instant) -> bool {
+        let before = std::mem::replace(self, Self::new(now));
+        self.used - before.used >= (now - before.since) * 9 / 10
+    }
+}
+
 /// What a worker that has run out of work does.
 pub(crate) enum Rest {
     /// Waits on the poller, then calls [`Crew::leave_poller`].

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use tokio::runtime::Handle;
 use tracing::warn;
 
-use crate::crew::{Crew, Help, Need, Rest};
+use crate::crew::{Crew, Effort, Help, Need, Rest};
 use crate::network::Network;
 use crate::pacing::{HOLD, NAP, Pacer};
 use crate::poller::Events;
@@ -135,6 +135,7 @@ impl Worker {
         let _ = rustix::thread::set_current_timer_slack(NonZeroU64::new(1));
         let mut now = Instant::now();
         let mut caught_up = now;
+        let mut effort = Effort::new(now);
         let mut slice = SHORTEST_SLICE;
         let mut last_sleep = Duration::ZERO;
         while !runtime.stopped.load(Relaxed) {
@@ -148,7 +149,8 @@ impl Worker {
             // Short turns can each end with no job left, while the sockets never run dry.
             if (behind || self.events.any_sockets()) && turn_ended > caught_up + BEHIND {
                 runtime.crew.park_if_surplus(turn_ended, || core.share_jobs());
-                if self.call_help(Need::Load) || runtime.crew.has_company() {
+                if effort.is_flat_out(turn_ended) && self.call_help(Need::Load) || runtime.crew.has_company()
+                {
                     self.events.take_few();
                 }
                 caught_up = Instant::now();

@@ -148,12 +148,7 @@ impl Locked<'_> {
             Frame::Vouch { name, signature } => self.on_vouch(name, &signature)?,
             Frame::Break { session, reason } => self.on_break(self.state.names.translate(session)?, reason),
             Frame::Broken { session } => self.on_broken(self.state.names.translate(session)?)?,
-            Frame::Watch { export } => {
-                if self.state.exports.get(export).is_some_and(|(export, _)| !export.target.gates().is_empty())
-                {
-                    self.state.watched.insert(export);
-                }
-            }
+            Frame::Watch { export } => self.on_watch(export),
             Frame::Gone { export, error } => {
                 if let Some(answer) = self.state.watching.get_mut(&export) {
                     *answer = Some(error);
@@ -174,7 +169,7 @@ impl Locked<'_> {
         certificates: &mut Certificates<'_>,
         now: Time,
     ) -> Result<(), Malformed> {
-        let row = self.row(pair)?;
+        let row = self.row_of_call(pair, target)?;
         let session = if let Row::Live(session) = &row { Some(session) } else { None };
         let caps = self.references(references, session, certificates)?;
         let payload = Payload { bytes: self.state.flow.bytes_of(body)?, caps };
@@ -196,8 +191,10 @@ impl Locked<'_> {
 
     /// A lingering export stays: a release that crossed its session's break must not void certificates.
     fn on_release(&mut self, id: Id) {
-        if self.state.exports.get(id).is_some_and(|(export, _)| export.session.is_live()) {
-            self.state.exports.remove(id);
+        if self.state.exports.get(id).is_some_and(|(export, _)| export.session.is_live())
+            && self.state.exports.remove(id).is_some_and(|export| !export.target.gates().is_empty())
+        {
+            self.state.watched.exports.remove(&id);
         }
     }
 }

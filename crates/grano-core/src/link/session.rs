@@ -14,7 +14,7 @@ use super::{Link, Locked, Urgency};
 use crate::cap::Kind;
 use crate::peer::absent;
 use crate::rules::{Rule, mark};
-use crate::wire::{Frame, Id, Malformed, Pair};
+use crate::wire::{Frame, Id, Malformed, Pair, Target};
 use crate::{Cap, Error, Peer, PublicKey, Result, Time};
 
 /// CapTP between one peer here and one on the other node.
@@ -212,6 +212,21 @@ impl Locked<'_> {
         }
         let local = self.link.core.peer(&self.state.names.key(pair.local)).ok_or_else(absent);
         Ok(local.and_then(|local| self.open(pair, local)).map_or_else(Row::Unavailable, Row::Live))
+    }
+
+    /// An export's own row saves a look-up that would miss the cache.
+    #[inline]
+    pub(super) fn row_of_call(&mut self, pair: Pair, target: Target) -> Result<Row, Malformed> {
+        if let Target::Export { id } = target
+            && let Some((Export { session, .. }, _)) = self.state.exports.get(id)
+            && session.pair == pair
+            && session.is_live()
+            && self.state.sessions.breaking.is_empty()
+            && self.state.names.is_vouched(pair.remote)
+        {
+            return Ok(Row::Live(session.clone()));
+        }
+        self.row(pair)
     }
 
     fn open(&mut self, pair: Pair, local: Arc<Peer>) -> Result<Arc<Session>> {

@@ -9,7 +9,6 @@ use super::{Link, Locked, Session, Urgency};
 use crate::Time;
 use crate::rules::mark;
 use crate::scheduler::Scheduler;
-use crate::wire::Frame;
 
 /// Unacknowledged output beyond which the other side is taken to have stopped reading.
 const MAX_BACKLOG: usize = 1 << 30;
@@ -63,7 +62,7 @@ impl Locked<'_> {
             }
             return;
         }
-        self.report_closed_gates();
+        self.report_closed_gates(now);
         self.sweep_sessions();
         self.end_lingering(now);
         self.fail_broken_sessions();
@@ -82,19 +81,6 @@ impl Locked<'_> {
         {
             self.link.want_flush(Urgency::Normal);
         }
-    }
-
-    fn report_closed_gates(&mut self) {
-        let mut watched = std::mem::take(&mut self.state.watched);
-        watched.retain(|&id| match self.state.exports.get(id).map(|(export, _)| export.target.failure()) {
-            Some(None) => true,
-            Some(Some(error)) => {
-                self.write(Frame::Gone { export: id, error }, Urgency::Normal);
-                false
-            }
-            None => false,
-        });
-        self.state.watched = watched;
     }
 
     /// Drops the rows that only the table and the rotation refer to, once both sides' credit is square.
