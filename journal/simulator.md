@@ -1,0 +1,33 @@
+# What the simulator drives, and what it found
+
+## The problem
+
+A core that holds only tables would leave promises, inboxes, gates and the release on drop to the threaded layer, and the simulator would need a second copy of them. Most of the known races cross that line.
+
+## Options
+
+1. A core of plain tables, generic over handles, with a runtime above it.
+2. The whole runtime in the core, behind `Arc` and locks, with the clock, randomness and wake-ups injected.
+
+The second was built. The simulator holds real references and drops them, and one seed takes about 4 ms, real signatures included. What it cannot see is a race between threads, since it has only one.
+
+## What it found
+
+The core passed its first thousand seeds as written, so the finds were rare ones.
+
+| Seed | Found | Fix |
+|---|---|---|
+| 1,471 | A reference passed home just as its own session broke came back as *refused*, as if forged. | It is honoured while the export lingers, like a certificate. |
+| 4,951 | A hostile certificate with no hints opened a link to an honest node. An honest call joined that link just before its deadline, and failed. | A new hint gets its own deadline. The first echo now replaces the deadline instead of extending it, or this would have been a grace period. |
+| 44,601 | A hello met such a link in the moment that it lapsed. The refusal failed the dialler's calls. | A link that has never shaken hands dials again. |
+| 24,294 | A node that announced a long lease delayed the freeing of its exports until the fence. | Exports go when their lingering ends, fenced or not. |
+| 250,214 | **Wrong order.** A call waited for credit while carrying a promise. The promise resolved, and its parked messages joined the queue behind that call. The host then got the reference before those messages. | Such a reference carries a barrier. |
+
+After the last fix, seeds 250,000 to 1,249,999 ran clean: 209 million deliveries, 20 million errors and 60 million frees judged. Seed numbers hold for the commit on which they were found.
+
+Three reports were the shadow's mistakes. It demanded that nothing fails in a run with no faults, but a certificate can rightly expire behind a write that waits for credit, or for a ledger's lease, and an inbox with more than 64 old messages rightly refuses calls.
+Each is now excused only in a run where that cause was present.
+
+## Taking rules out
+
+All 20 rules were caught the first time, 19 of them within 150 seeds. Resending declined messages in order took 1,257, because it needs a message that was piped and a later one that was parked.
