@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use grano_core::{Cursor, PublicKey};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use tracing::debug;
+use tracing::{debug, warn};
 
 use crate::loss::Meter;
 use crate::network::Network;
@@ -186,7 +186,11 @@ impl Connection {
         self.step(network, |live| {
             let Phase::Open(route, _) = &live.phase else { return Ok(()) };
             let Some(total) = live.stream.tally()? else { return Ok(()) };
+            let before = live.meter.congestion;
             let news = live.meter.advance(total);
+            if live.meter.congestion != before && let Err(error) = live.meter.congestion.apply(live.stream.socket()) {
+                warn!(node = %route.remote, %error, "packet loss is slowing a link, and the kernel does not offer BBR");
+            }
             self.is_clean.store(live.meter.is_clean(), Relaxed);
             // Neither an outage nor a busy clean link says anything about the node's other paths.
             if !route.link.is_overdue() && !live.meter.is_clean() {

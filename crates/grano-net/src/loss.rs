@@ -7,18 +7,24 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
+use crate::tcp::Congestion;
+
 /// One lost packet in this many counts as lossy. A share is three packets, so at about three times
 /// this rate retransmissions set its p99.
 const PACKETS_PER_LOSS: u32 = 1000;
 /// The evidence that makes a node lossy, and the most that it remembers, in losses.
 const THRESHOLD: u32 = 2;
 const MEMORY: u32 = 8;
+/// A queue this long on a path that loses packets means that Reno's window cannot carry the load.
+const STARVED_BYTES: u32 = 8 * 1024;
 
 /// Packets sent, and how many of them were lost.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Tally {
     pub(crate) sent: u32,
     pub(crate) lost: u32,
+    /// Bytes that were waiting for room in the window.
+    pub(crate) queued: u32,
 }
 
 /// Turns one connection's running totals into what is new.
@@ -26,6 +32,8 @@ pub(crate) struct Tally {
 pub(crate) struct Meter {
     seen: Tally,
     sent_since_loss: u32,
+    /// What suits the path, on the evidence so far.
+    pub(crate) congestion: Congestion,
 }
 
 impl Meter {
@@ -33,9 +41,14 @@ impl Meter {
         // The total of losses falls again when a retransmission proves needless.
         let lost = (total.lost.wrapping_sub(self.seen.lost) as i32).max(0) as u32;
         let sent = total.sent.wrapping_sub(self.seen.sent);
-        self.seen = Tally { sent: total.sent, lost: self.seen.lost.wrapping_add(lost) };
+        self.seen = Tally { lost: self.seen.lost.wrapping_add(lost), ..total };
         self.sent_since_loss = if lost > 0 { 0 } else { self.sent_since_loss.saturating_add(sent) };
-        Tally { sent, lost }
+        if lost > 0 && total.queued >= STARVED_BYTES {
+            self.congestion = Congestion::Bbr;
+        } else if self.is_clean() {
+            self.congestion = Congestion::Reno;
+        }
+        Tally { sent, lost, ..total }
     }
 
     pub(crate) fn is_clean(&self) -> bool {
@@ -51,7 +64,7 @@ pub(crate) struct NodeLoss {
 }
 
 impl NodeLoss {
-    pub(crate) fn record(&self, Tally { sent, lost }: Tally) {
+    pub(crate) fn record(&self, Tally { sent, lost, .. }: Tally) {
         let mut debt = self.debt.lock();
         let owed = debt.saturating_add(lost.saturating_mul(PACKETS_PER_LOSS)).saturating_sub(sent);
         *debt = owed.min(MEMORY * PACKETS_PER_LOSS);
@@ -70,7 +83,8 @@ mod tests {
     use super::*;
 
     fn send(node: &NodeLoss, packets: u32, loss_every: u32) -> bool {
-        (1..=packets).for_each(|n| node.record(Tally { sent: 1, lost: u32::from(n % loss_every == 0) }));
+        (1..=packets)
+            .for_each(|n| node.record(Tally { sent: 1, lost: u32::from(n % loss_every == 0), queued: 0 }));
         node.is_lossy()
     }
 
@@ -86,18 +100,30 @@ mod tests {
     #[test]
     fn a_needless_retransmission_is_paid_back() {
         let mut meter = Meter::default();
-        let lost = [1, 0, 1, 2].map(|lost| meter.advance(Tally { sent: 10, lost }).lost);
+        let lost = [1, 0, 1, 2].map(|lost| meter.advance(Tally { sent: 10, lost, queued: 0 }).lost);
         assert_eq!(lost, [1, 0, 0, 1]);
+    }
+
+    #[test]
+    fn only_a_connection_that_loss_is_starving_uses_bbr() {
+        let mut meter = Meter::default();
+        let chosen = [(100, 0, 30_000), (200, 1, 0), (300, 2, 30_000), (400, 2, 0), (5000, 2, 0)].map(
+            |(sent, lost, queued)| {
+                meter.advance(Tally { sent, lost, queued });
+                meter.congestion == Congestion::Bbr
+            },
+        );
+        assert_eq!(chosen, [false, false, true, true, false]);
     }
 
     #[test]
     fn a_long_run_without_loss_clears_a_connection() {
         let mut meter = Meter::default();
-        meter.advance(Tally { sent: 100, lost: 0 });
+        meter.advance(Tally { sent: 100, lost: 0, queued: 0 });
         assert!(!meter.is_clean());
-        meter.advance(Tally { sent: 5000, lost: 0 });
+        meter.advance(Tally { sent: 5000, lost: 0, queued: 0 });
         assert!(meter.is_clean());
-        meter.advance(Tally { sent: 5100, lost: 1 });
+        meter.advance(Tally { sent: 5100, lost: 1, queued: 0 });
         assert!(!meter.is_clean());
     }
 }

@@ -7,9 +7,9 @@
 use std::time::{Duration, Instant};
 
 /// How long held output waits.
-pub(crate) static HOLD: Setting = Setting::new(|| micros("GRANO_HOLD_US", 1000));
+pub(crate) static HOLD: Setting = Setting::new(|| micros("GRANO_HOLD_US", 2000));
 /// While output is held, turns start at least this far apart.
-pub(crate) static NAP: Setting = Setting::new(|| micros("GRANO_NAP_US", 0));
+pub(crate) static NAP: Setting = Setting::new(|| micros("GRANO_NAP_US", 200));
 
 pub(crate) type Setting = std::sync::LazyLock<Duration>;
 

@@ -92,7 +92,6 @@ impl Route {
         let open = state.open.clone();
         let at_risk = urgency == Some(Urgency::Urgent)
             && network.loss.is_lossy()
-            && std::env::var_os("GRANO_NO_REPEATS").is_none()
             && !open.iter().any(|connection| connection.is_clean());
         let spare = state.spares.last().filter(|_| at_risk).cloned();
         state.wants_spare |= at_risk && spare.is_none();

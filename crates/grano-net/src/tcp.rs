@@ -13,21 +13,30 @@ use crate::loss::Tally;
 const UNSENT_LIMIT: u32 = 32 * 1024;
 const BACKLOG: i32 = 4096;
 
+/// The kernel's congestion controls that links use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Congestion {
+    /// Never holds small packets back on a clean path, and Linux lets every user choose it.
+    #[default]
+    Reno,
+    /// Keeps its rate on a path that loses packets. But it cuts its window to four packets every ten
+    /// seconds, which stalls a busy link for whole round trips.
+    Bbr,
+}
+
+impl Congestion {
+    pub(crate) fn apply(self, socket: &Socket) -> io::Result<()> {
+        socket.set_tcp_congestion(match self {
+            Self::Reno => b"reno",
+            Self::Bbr => b"bbr",
+        })
+    }
+}
+
 fn socket(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     socket.set_tcp_nodelay(true)?;
-    // BBR, where it is the default, cuts the window to four packets every ten seconds, which holds small
-    // packets back for whole round trips. Reno is the one that Linux lets every user choose.
-    socket.set_tcp_congestion(std::env::var("GRANO_CONGESTION").as_deref().unwrap_or("reno").as_bytes())?;
-    let floor = crate::pacing::micros("GRANO_RTO_MIN_US", 0).as_micros() as libc::c_int;
-    const TCP_RTO_MIN_US: libc::c_int = 45;
-    let value = (&raw const floor).cast();
-    // SAFETY: the option is one integer.
-    if floor > 0
-        && unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, 4) } < 0
-    {
-        return Err(io::Error::last_os_error());
-    }
+    Congestion::Reno.apply(&socket)?;
     socket.set_tcp_notsent_lowat(UNSENT_LIMIT)?;
     Ok(socket)
 }
@@ -71,5 +80,9 @@ pub(crate) fn tally(socket: &Socket) -> io::Result<Option<Tally>> {
     };
     // A duplicate that the other end reports was late, not lost.
     let lost = info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups);
-    Ok((info.tcpi_retransmits == 0).then_some(Tally { sent: info.tcpi_data_segs_out, lost }))
+    Ok((info.tcpi_retransmits == 0).then_some(Tally {
+        sent: info.tcpi_data_segs_out,
+        lost,
+        queued: info.tcpi_notsent_bytes,
+    }))
 }

@@ -161,7 +161,7 @@ impl Worker {
                 continue;
             }
             match runtime.crew.rest(last_sleep) {
-                Rest::OnPoller if holding && jobs > 0 && !NAP.is_zero() => {
+                Rest::OnPoller if holding && !NAP.is_zero() => {
                     counters.wakeups.add(1);
                     std::thread::sleep((now + *NAP).saturating_duration_since(turn_ended));
                     runtime.crew.leave_poller();
