@@ -68,8 +68,9 @@ pub fn run(args: Args) -> Result<()> {
     })
 }
 
-pub fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()
+/// Like the node whose tasks use its timers, it lasts as long as the process.
+pub fn runtime() -> std::io::Result<&'static tokio::runtime::Runtime> {
+    Ok(Box::leak(Box::new(tokio::runtime::Builder::new_current_thread().enable_all().build()?)))
 }
 
 pub struct Launch<'a> {

@@ -163,7 +163,8 @@ impl Audit<'_> {
             return;
         }
         let mut from = nanos(object.unneeded_from).max(self.last_stall_before(lived_until)).max(0);
-        if holders != 0 {
+        // Where faults come from outside, a machine's claims may be lost with it, and then the count proves nothing.
+if holders != 0 || self.plan.fault_slack > 0 {
             from = from.max(self.last_forced_release_before(lived_until));
         }
         let wait = lived_until - from;
