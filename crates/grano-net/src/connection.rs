@@ -25,6 +25,8 @@ const CONNECT_DEADLINE: Duration = Duration::from_secs(2);
 const HANDSHAKE_DEADLINE: Duration = Duration::from_secs(5);
 /// How long a connection that has said its last may wait for the other end to close.
 const CLOSE_DEADLINE: Duration = Duration::from_secs(2);
+/// What a connection may make us keep before it has a link.
+const MAX_HELLO: usize = 8 * 1024;
 /// What one connection may write before the others get their turn.
 const WRITE_SHARE: usize = 128 * 1024;
 /// The most that one repeat may copy. More is bulk, which doubling would only slow down.
@@ -106,6 +108,9 @@ impl Connection {
                 self.has_opened.store(true, Relaxed);
                 *lane = stream.lane();
                 opened = Some((route.clone(), route.attach(network, self, *lane)));
+            }
+            if !self.has_opened() && stream.buffered() > MAX_HELLO {
+                return Err(io::Error::other("the hello is too long"));
             }
             // A short read emptied the socket, so the next data will be a new edge. A hang-up will not.
             if length == scratch.len() || (hung_up && length > 0) {

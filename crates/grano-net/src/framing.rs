@@ -5,6 +5,8 @@ use std::io;
 use grano_core::MAX_BATCH;
 
 const PREFIX: usize = 4;
+/// What is set aside on the word of a prefix alone. It covers an ordinary full batch.
+const RESERVE: usize = 64 * 1024;
 
 pub(crate) fn prefix(record: &[u8]) -> [u8; PREFIX] {
     (record.len() as u32).to_be_bytes()
@@ -17,6 +19,10 @@ pub(crate) struct Deframer {
 }
 
 impl Deframer {
+    pub(crate) fn buffered(&self) -> usize {
+        self.partial.len()
+    }
+
     /// Passes on every record that `bytes` completes. A record that lies within `bytes` is not copied.
     pub(crate) fn feed(
         &mut self,
@@ -33,7 +39,7 @@ impl Deframer {
             }
             let missing = needed(&self.partial)? - self.partial.len();
             let (taken, rest) = bytes.split_at(missing.min(bytes.len()));
-            self.partial.reserve_exact(missing);
+            self.partial.reserve(missing.min(RESERVE));
             self.partial.extend_from_slice(taken);
             bytes = rest;
             if self.partial.len() == needed(&self.partial)? {

@@ -54,6 +54,11 @@ impl Stream {
         if std::mem::take(&mut self.has_written_since_tally) { tcp::tally(&self.socket) } else { Ok(None) }
     }
 
+    /// The bytes of a record that has begun to arrive.
+    pub(crate) fn buffered(&self) -> usize {
+        self.deframer.buffered()
+    }
+
     pub(crate) fn is_connected(&self) -> bool {
         self.has_written
     }
