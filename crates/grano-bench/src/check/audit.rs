@@ -157,6 +157,10 @@ impl Audit<'_> {
                     format!("object {id} was freed at {at:.3} s, though it was held until {until:.3} s")
                 });
             }
+        } else if self.plan.workload.slow_peers.iter().any(|slow| from_seconds(slow.at_s + slow.for_s) > end)
+        {
+            // Messages that a peer has still not taken may hold it.
+            return;
         } else if stopped.is_none() {
             self.records.count(Count::Leaked);
         } else if holders != 0 {
@@ -164,7 +168,7 @@ impl Audit<'_> {
         }
         let mut from = nanos(object.unneeded_from).max(self.last_stall_before(lived_until)).max(0);
         // Where faults come from outside, a machine's claims may be lost with it, and then the count proves nothing.
-if holders != 0 || self.plan.fault_slack > 0 {
+        if holders != 0 || self.plan.fault_slack > 0 {
             from = from.max(self.last_forced_release_before(lived_until));
         }
         let wait = lived_until - from;

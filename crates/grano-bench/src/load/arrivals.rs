@@ -82,7 +82,7 @@ impl Process {
     fn next(&mut self) -> Nanos {
         while let Some(&(end, rate)) = self.steps.last() {
             let at = self.time_s + exponential(&mut self.random) / rate;
-            if at < end {
+            if rate > 0.0 && at < end {
                 self.time_s = at;
                 return from_seconds(at);
             }

@@ -7,7 +7,7 @@ use serde_json::json;
 
 use super::objects::{Notice, Receipt, Request, SMALL};
 use super::padded::Padded;
-use super::tenant::{Held, Label, Tenant};
+use super::tenant::{Held, Tenant};
 use super::{Run, Work};
 use crate::check::{Claim, ClaimKind, Count, Kind, Promise, Stamp};
 use crate::clock::Nanos;
@@ -145,15 +145,15 @@ impl Run {
             self.end(&operation, Kind::Upkeep, result.as_ref().err(), now);
             match result {
                 Ok(reference) if !label.is_condemned() => self.fill(tenant, place, Held { reference, label }),
-                _ => self.abandon_and_refill(tenant, place, &label, now),
+                result => {
+                    if result.is_err_and(|error| error.is_broken()) {
+                        self.count_broken_handle(holder, &label, now);
+                    }
+                    self.claim(Claim::on_object(ClaimKind::Abandoned, label.object(), now));
+                    self.refill(tenant, &tenant.holdings.lock(), place);
+                }
             }
         });
         true
-    }
-
-    fn abandon_and_refill(&'static self, tenant: &'static Tenant, place: usize, label: &Label, now: Nanos) {
-        self.count_broken_handle(tenant.index, label, now);
-        self.claim(Claim::on_object(ClaimKind::Abandoned, label.object(), now));
-        self.refill(tenant, &tenant.holdings.lock(), place);
     }
 }

@@ -308,6 +308,10 @@ impl Run {
             Ok(()) if revoked => self.records.count(Count::TicketsRevived),
             Err(error) if !revoked => {
                 self.records.count(Count::TicketsLost);
+                // Silence from a host that is still cut off is no wrong answer.
+                if !is_refusal(&error) && self.plan.schedule.affects(&[token.host], deadline, deadline) {
+                    return;
+                }
                 self.records.violation(Promise::P5, || {
                     format!(
                         "grant {} of peer {} is unusable at the end: {error}",

@@ -152,7 +152,9 @@ impl Post {
                 run.sleep(SECOND).await;
             }
         };
-        let others = hosts.into_iter().filter(|&host| host != self.index && !self.plan.workload.loses(host));
+        let is_lost = |node| self.plan.workload.loses(node);
+        let others =
+            hosts.into_iter().filter(|&host| host != self.index && !is_lost(host) && !is_lost(self.index));
         futures_util::stream::iter(others).for_each_concurrent(64, send).await;
     }
 
