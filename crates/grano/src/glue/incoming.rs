@@ -69,7 +69,12 @@ impl<'de> Arguments<'_, 'de> {
             return absent.map_err(|_| invalid(format!("the argument `{name}` is missing")));
         };
         self.left = left;
-        T::deserialize(&mut *self.decoder).map_err(|error| invalid(format!("bad argument `{name}`: {error}")))
+        T::deserialize(&mut *self.decoder).map_err(|error| match error {
+            rmp_serde::decode::Error::TypeMismatch(_) => {
+                invalid(format!("bad argument `{name}`: it is not of type {}", std::any::type_name::<T>()))
+            }
+            error => invalid(format!("bad argument `{name}`: {error}")),
+        })
     }
 }
 
