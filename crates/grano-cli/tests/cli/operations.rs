@@ -131,6 +131,21 @@ fn a_new_keeper_stands_in_for_a_dead_one() {
     assert!(site.run("call plan.ticket read").text().starts_with("again\n"));
 }
 
+#[test]
+fn a_node_forced_on_alone_closes_its_grants() {
+    let mut site = Site::running(3);
+    site.furnish("node0", "carol", "document", "plan");
+    site.run("call plan.ticket append kept").text();
+    site.run("keeper force --accept-loss").fails(65, "needs no force");
+    site.stop(1, Signal::KILL);
+    site.stop(2, Signal::KILL);
+    eventually("it may be forced", || site.run("keeper force --accept-loss").code == 0);
+    assert_eq!(site.run("ticket list carol --json").json()[0]["state"], "closed");
+    site.run("call plan.ticket read").fails(77, "closed");
+    site.run("ticket reopen carol --all").text();
+    assert_eq!(site.run("call plan.ticket read").text(), "kept\n");
+}
+
 /// Backs node 0 up, revokes a ticket and writes a line, then puts the backup in place of its data.
 fn go_back_in_time(site: &mut Site) {
     site.furnish("node0", "carol", "document", "plan");
