@@ -29,7 +29,8 @@ pub enum Lease {
     /// No other leadership begins before this time, in nanoseconds of `CLOCK_BOOTTIME`. Past it,
     /// wait: the lease may be renewed. It is `u64::MAX` when no keeper can take over.
     Until(u64),
-    /// It is over for good. Discard everything that was loaded under it.
+    /// It is over for good. Start nothing more. In a planned hand-over, writes go on committing
+    /// for a moment, until [`Leadership::ended`].
     Ended(Error),
 }
 
@@ -48,13 +49,26 @@ struct Inner {
     machine: Machine,
     members: Mutex<Vec<Member>>,
     /// Locked while the observers run, so that they hear changes in order.
-    lease: Mutex<(Time, Vec<Observer>)>,
+    lease: Mutex<LeaseState>,
     queue: Mutex<Queue>,
     queued: Notify,
-    /// Set before the observers are told.
+    /// Set once reads and writes fail.
     error: OnceLock<Error>,
-    /// Set after.
+    /// Set after that, once the observers have been told.
     ended: SetOnce<Error>,
+}
+
+struct LeaseState {
+    until: Time,
+    observers: Vec<Observer>,
+    ended: Option<Error>,
+}
+
+impl LeaseState {
+    fn end(&mut self, error: &Error) {
+        self.ended.get_or_insert_with(|| error.clone());
+        self.observers.drain(..).for_each(|observer| observer(Lease::Ended(error.clone())));
+    }
 }
 
 #[derive(Default)]
@@ -94,11 +108,11 @@ impl Leadership {
     /// so it must be quick, and it must not add another observer.
     pub fn on_lease(&self, observer: impl Fn(Lease) + Send + Sync + 'static) {
         let mut lease = self.0.lease.lock();
-        match self.0.error.get() {
+        match &lease.ended {
             Some(error) => observer(Lease::Ended(error.clone())),
             None => {
-                observer(until(lease.0));
-                lease.1.push(Box::new(observer));
+                observer(until(lease.until));
+                lease.observers.push(Box::new(observer));
             }
         }
     }
@@ -179,7 +193,7 @@ impl Leadership {
             epoch,
             machine,
             members: Mutex::default(),
-            lease: Mutex::new((lease, Vec::new())),
+            lease: Mutex::new(LeaseState { until: lease, observers: Vec::new(), ended: None }),
             queue: Mutex::default(),
             queued: Notify::new(),
             error: OnceLock::new(),
@@ -194,14 +208,25 @@ impl Leadership {
     }
 
     pub(crate) fn lease(&self) -> Time {
-        self.0.lease.lock().0
+        self.0.lease.lock().until
     }
 
     pub(crate) fn extend(&self, time: Time) {
         let mut lease = self.0.lease.lock();
-        if time > lease.0 {
-            lease.0 = time;
-            lease.1.iter().for_each(|observer| observer(until(time)));
+        if time > lease.until {
+            lease.until = time;
+            lease.observers.iter().for_each(|observer| observer(until(time)));
+        }
+    }
+
+    /// Ends the lease, then lets the work that began under it finish its writes.
+    pub(crate) async fn wind_down(&self, error: &Error) {
+        self.0.lease.lock().end(error);
+        loop {
+            tokio::time::sleep(BUSY_TICK).await;
+            if self.write(Batch::new()).await.is_err() || self.0.queue.lock().batches.is_empty() {
+                return;
+            }
         }
     }
 
@@ -210,7 +235,7 @@ impl Leadership {
         if self.0.error.set(error.clone()).is_err() {
             return;
         }
-        lease.1.drain(..).for_each(|observer| observer(Lease::Ended(error.clone())));
+        lease.end(&error);
         drop(lease);
         let waiting = std::mem::take(&mut *self.0.queue.lock());
         waiting.batches.into_iter().for_each(|(_, waiter)| drop(waiter.send(Err(error.clone()))));

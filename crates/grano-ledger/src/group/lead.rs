@@ -24,6 +24,8 @@ const RENEWAL_STEP: Duration = ms(100);
 const LAST_CALL: Duration = ms(400);
 /// How long a home that answers, but does not catch up, can put off a takeover.
 const HOME_GRACE: Duration = ms(5000);
+/// The longest that a hand-over waits for the writes in flight.
+const WIND_DOWN: Duration = ms(1000);
 const PROPOSAL_TIMEOUT: Duration = ms(2000);
 /// How far behind, in entries, a member may be and still be handed the group.
 const HANDOVER_LAG: u64 = 8;
@@ -208,7 +210,9 @@ impl Group {
 
     async fn hand_over(&self, raft: &Raft, successor: MemberId) {
         if let Some(leadership) = self.leadership() {
-            self.resign(Error::Ended(format!("it has handed over to {successor}")));
+            let error = Error::Ended(format!("it has handed over to {successor}"));
+            let _ = tokio::time::timeout(WIND_DOWN, leadership.wind_down(&error)).await;
+            self.resign(error);
             propose(raft, Command::Release { epoch: leadership.term() }).await;
         }
         let _ = raft.trigger().transfer_leader(successor).await;

@@ -40,6 +40,7 @@ pub(super) struct Checker {
     leaders: BTreeMap<u64, usize>,
     pub writing: bool,
     pub leaderships: u64,
+    pub failed_writes: u64,
     /// How many leaderships began with records that may be stale, and how many the script allows.
     pub stale_starts: u64,
     pub stale_starts_allowed: u64,
@@ -69,6 +70,7 @@ impl Checker {
             leaders: BTreeMap::new(),
             writing: true,
             leaderships: 0,
+            failed_writes: 0,
             stale_starts: 0,
             stale_starts_allowed: 0,
         }
@@ -153,10 +155,12 @@ impl Checker {
             while let Some((number, tag, commit)) = tenant.commits.front_mut()
                 && let Some(outcome) = commit.now_or_never()
             {
+                self.failed_writes += u64::from(outcome.is_err());
                 acknowledged.extend(outcome.map(|()| (*number, *tag)));
                 tenant.commits.pop_front();
             }
-            if self.writing && tenant.commits.len() < WRITES_IN_FLIGHT && self.rng.u8(0..25) == 0 {
+            let is_open = matches!(*tenant.lease.lock(), Lease::Until(_));
+            if self.writing && is_open && tenant.commits.len() < WRITES_IN_FLIGHT && self.rng.u8(0..25) == 0 {
                 (tenant.counter, self.proposed) = (tenant.counter + 1, self.proposed + 1);
                 let mut batch = Batch::new();
                 batch.put(COUNTER, &tenant.counter.to_be_bytes());

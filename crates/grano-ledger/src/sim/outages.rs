@@ -96,6 +96,19 @@ fn a_drain_hands_over_without_waiting_for_the_lease() {
 }
 
 #[test]
+fn planned_hand_overs_fail_no_write_in_flight() {
+    for_each_seed(true, |sim| {
+        for _ in 0..5 {
+            expect_write(sim, 5000, &[HOME]);
+            sim.command(HOME, |node| async move { node.drain().await });
+            expect_write(sim, 3000, &[1, 2]);
+            sim.undrain(HOME);
+        }
+        sim.expect(sim.checker.failed_writes == 0, "no write fails");
+    });
+}
+
+#[test]
 fn a_dead_keeper_is_replaced_while_writes_go_on() {
     for_each_seed(true, |sim| {
         sim.kill(2);
