@@ -69,7 +69,7 @@ impl Cap {
 
     /// Sends a one-way message. An error means that it was not queued.
     pub fn send(&self, payload: Payload) -> Result<()> {
-        self.post(Message { payload, responder: Responder::none() })
+        self.post(Message::new(payload, Responder::none()))
     }
 
     /// Sends a call now, and returns its result later.
@@ -101,10 +101,10 @@ impl Cap {
 
     /// Sends a call whose result, or failure to be queued, goes to `responder`.
     pub fn deliver(&self, payload: Payload, responder: Responder) {
-        let _ = self.post(Message { payload, responder });
+        let _ = self.post(Message::new(payload, responder));
     }
 
-    fn post(&self, message: Message) -> Result<()> {
+    pub(crate) fn post(&self, message: Message) -> Result<()> {
         if let Err(error) = message.payload.check_size() {
             return message.responder.refuse(error);
         }

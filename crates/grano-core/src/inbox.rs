@@ -83,6 +83,8 @@ pub(crate) struct Inbox {
     scheduled: bool,
     /// Its latest long visit was made of heavy turns.
     heavy: bool,
+    /// How many messages in a row have waited long.
+    late: usize,
     sleeping: bool,
     room: Option<Event>,
 }
@@ -318,6 +320,7 @@ impl Peer {
     /// Delivers up to `budget` messages, and returns how many.
     pub(crate) fn visit(self: &Arc<Self>, budget: usize) -> usize {
         let core = self.core();
+        let late = core.config.quotas.queue_delay / 2;
         let (mut count, mut started, mut finished) = (0, None, None::<Cap>);
         loop {
             let mut inbox = self.inbox.lock();
@@ -348,11 +351,16 @@ impl Peer {
             let Some(next) = next else { return count };
             let (Next::Cleared(delivery) | Next::Refused(delivery, _)) = &next;
             inbox.discount(delivery.cost);
+            inbox.late = if now - delivery.arrived > late { inbox.late + 1 } else { 0 };
+            let behind = inbox.late > JAM_DEPTH;
             if let Next::Cleared(_) = next {
                 inbox.delivered += 1;
                 inbox.throttle.iter_mut().for_each(|(gap, due)| *due = now + *gap);
             }
             self.schedule(inbox);
+            if let Some(session) = delivery.origin.as_ref().filter(|_| behind) {
+                session.warn_behind();
+            }
             count += 1;
             finished = match next {
                 Next::Cleared(delivery) => self.start(delivery),

@@ -68,12 +68,12 @@ impl Promise {
             drop(pending);
             return target.dispatch(message);
         }
-        if pending.parked_bytes > MAX_PARKED_BYTES {
+        if pending.parked_bytes > MAX_PARKED_BYTES && !message.must_go() {
             drop(pending);
             return message.responder.refuse(Error::overloaded("too many messages wait on this promise"));
         }
         pending.parked_bytes += message.payload.cost();
-        pending.parked.push_back(message);
+        pending.parked.push_back(Message { accepted: true, ..message });
         let wanted = pending.wanted.take();
         Self::pipe(pending);
         wanted.into_iter().for_each(Waker::wake);

@@ -139,4 +139,17 @@ impl Future for Reply {
 pub(crate) struct Message {
     pub payload: Payload,
     pub responder: Responder,
+    /// Its sender was told that it is queued, so a busy host is no reason to refuse it now.
+    pub accepted: bool,
+}
+
+impl Message {
+    pub fn new(payload: Payload, responder: Responder) -> Message {
+        Message { payload, responder, accepted: false }
+    }
+
+    /// Whether refusing it would lose it in silence.
+    pub fn must_go(&self) -> bool {
+        self.accepted && !self.responder.wants_reply()
+    }
 }

@@ -135,7 +135,7 @@ impl Output {
     pub fn release(self) {
         for held in self.0 {
             match held {
-                Held::Message(target, message) => target.deliver(message.payload, message.responder),
+                Held::Message(target, message) => _ = target.post(Message { accepted: true, ..message }),
                 Held::Reply(responder, result) => responder.reply(result),
             }
         }

@@ -342,6 +342,8 @@ choice! {
         11 => Watch { export: Id },
         /// One has.
         12 => Gone { export: Id, error: Error },
+        /// The sender's messages wait long for this peer, so one-way sends should stop for a moment.
+        13 => Behind { session: Pair },
     }
 }
 

@@ -145,7 +145,7 @@ impl Locked<'_> {
         if bound_for.is_some_and(|last| !Arc::ptr_eq(&last.local, &session.local)) {
             self.post_arrivals();
         }
-        let message = Message { payload, responder: responder(&session, asked) };
+        let message = Message::new(payload, responder(&session, asked));
         self.state.answers.arrived.push(Delivery {
             target,
             message,

@@ -1,9 +1,11 @@
 //! Credit for each session, and the cutting up of large messages, so that no tenant holds up another.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
+
+use std::time::Duration;
 
 use super::outgoing::Outgoing;
 use super::{Import, Locked, Session, Urgency};
@@ -21,6 +23,9 @@ const INLINE_BYTES: usize = 32 << 10;
 const CHUNK_BYTES: usize = 60 << 10;
 /// No chunk is sent while this much is unacknowledged.
 const CHUNKS_IN_FLIGHT: usize = 8 << 20;
+
+/// How long a host's word that it is behind stands.
+const BEHIND: Duration = Duration::from_millis(200);
 
 /// A session's balances. All but `owed` change only under the link's lock.
 #[derive(Default)]
@@ -72,6 +77,10 @@ impl Credit {
     }
 }
 
+pub(super) fn not_keeping_up() -> Error {
+    Error::overloaded("the host is not keeping up; `ready` waits until it does")
+}
+
 pub(super) fn is_large(payload: &Payload) -> bool {
     payload.bytes.len() > INLINE_BYTES
 }
@@ -115,6 +124,10 @@ impl Large {
 #[derive(Default)]
 pub(super) struct Flow {
     queues: BTreeMap<Pair, Queue>,
+    /// Sessions whose host has said that it is behind, and until when.
+    behind: BTreeMap<Pair, Time>,
+    /// Sessions that we have told so since the last tick.
+    warned: BTreeSet<Pair>,
     large: VecDeque<Large>,
     /// Each lane's message, and how much of it has gone.
     sending: [Option<(Large, usize)>; LANES],
@@ -125,6 +138,11 @@ pub(super) struct Flow {
 impl Flow {
     pub fn forget(&mut self, session: &Session) {
         self.queues.remove(&session.pair);
+    }
+
+    #[inline]
+    pub fn is_behind(&self, session: &Session) -> bool {
+        !self.behind.is_empty() && self.behind.contains_key(&session.pair)
     }
 
     pub fn on_chunk(&mut self, lane: u8, first: bool, bytes: &[u8]) -> Result<(), Malformed> {
@@ -164,8 +182,20 @@ impl Session {
         self.credit.owed.fetch_add(cost as u32, Relaxed) as usize + cost >= LUMP
     }
 
+    /// Tells the sender to hold off. Credit alone admits thousands of small one-way messages, which a host
+    /// cannot shed, as nobody would hear of it.
+    pub fn warn_behind(&self) {
+        self.link.with(|link| {
+            if self.is_live() && link.state.flow.warned.insert(self.pair) {
+                mark("a host said that it was behind");
+                link.write(Frame::Behind { session: self.pair }, Urgency::Normal);
+            }
+        });
+    }
+
     pub async fn ready(&self) {
-        let has_room = || !self.credit.has_waiters() && self.is_live() || self.failure().is_some();
+        let flows = || !self.credit.has_waiters() && !self.link.state.lock().flow.is_behind(self);
+        let has_room = || self.is_live() && flows() || self.failure().is_some();
         while !has_room() {
             let room = self.link.room.listen();
             if !has_room() {
@@ -199,6 +229,19 @@ impl Locked<'_> {
         }
     }
 
+    pub(super) fn on_behind(&mut self, pair: Pair, now: Time) {
+        if self.state.sessions.rows.contains_key(&pair) {
+            self.state.flow.behind.insert(pair, now + BEHIND);
+        }
+    }
+
+    pub(super) fn expire_warnings(&mut self, now: Time) {
+        self.state.flow.warned.clear();
+        if self.state.flow.behind.extract_if(.., |_, until| *until <= now).count() > 0 {
+            self.link.room.notify(usize::MAX);
+        }
+    }
+
     pub(super) fn check_room(&self, session: &Session, now: Time) -> Result<()> {
         let quotas = &self.link.core.config.quotas;
         session.local.usage.waiting_bytes.check(quotas.waiting_bytes, "bytes waiting for credit")?;
@@ -210,7 +253,7 @@ impl Locked<'_> {
                         .get(JAM_DEPTH)
                         .is_some_and(|old| now - old.since > quotas.queue_delay) =>
             {
-                Err(Error::overloaded("the host is not keeping up; `ready` waits until it does"))
+                Err(not_keeping_up())
             }
             _ => Ok(()),
         }

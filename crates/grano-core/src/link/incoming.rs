@@ -143,6 +143,7 @@ impl Locked<'_> {
                 wire::run(exports).try_for_each(|id| id.map(|id| self.on_release(id)))?
             }
             Frame::Credit { session, amount } => self.on_credit(self.state.names.translate(session)?, amount),
+            Frame::Behind { session } => self.on_behind(self.state.names.translate(session)?, now),
             Frame::Chunk { lane, first, bytes } => self.state.flow.on_chunk(lane, first, bytes)?,
             Frame::Name { key } => self.on_name(key)?,
             Frame::Vouch { name, signature } => self.on_vouch(name, &signature)?,

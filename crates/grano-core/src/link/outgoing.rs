@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use super::flow::not_keeping_up;
 use super::{Effect, Effects, Import, Locked, Session, Urgency};
 use crate::cap::Kind;
 use crate::promise::Route;
 use crate::reply::{Message, Recipient};
 use crate::rules::mark;
 use crate::wire::{Asked, Body, Frame, Id, Target};
-use crate::{Error, ErrorKind, Payload, Responder, Result, Time};
+use crate::{Cap, Error, ErrorKind, Payload, Responder, Result, Time};
 
 const NOT_SENT: u64 = u64::MAX;
 
@@ -83,7 +84,15 @@ impl Session {
         if let Some(error) = self.failure() {
             return Err(error);
         }
-        if message.responder.wants_reply() {
+        if message.must_go() {
+            message
+                .payload
+                .caps
+                .iter()
+                .filter_map(Cap::object)
+                .for_each(|object| _ = object.adopt(&self.local));
+            return Ok(());
+        } else if message.responder.wants_reply() {
             self.local.usage.questions.check(self.link.core.config.quotas.questions, "open questions")?;
         }
         self.admit_references(&message.payload)
@@ -111,11 +120,17 @@ impl Session {
 
 impl Locked<'_> {
     #[inline]
-    fn call(&mut self, import: &Arc<Import>, Message { payload, responder }: Message) -> Result<()> {
-        let session = &import.session;
+    fn call(&mut self, import: &Arc<Import>, message: Message) -> Result<()> {
+        let (session, must_go, Message { payload, responder, .. }) =
+            (&import.session, message.must_go(), message);
         let live = session.is_live();
         let waits = (live && !session.credit.allows(&payload)).then(|| self.link.core.now());
-        if let Some(error) = session.failure().or_else(|| self.check_room(session, waits?).err()) {
+        let full = || match waits {
+            _ if must_go => None,
+            _ if !responder.wants_reply() && self.state.flow.is_behind(session) => Some(not_keeping_up()),
+            waits => self.check_room(session, waits?).err(),
+        };
+        if let Some(error) = session.failure().or_else(full) {
             self.effects.fail(responder, error.clone());
             return Err(error);
         }
@@ -219,7 +234,7 @@ impl Locked<'_> {
                 let question = question.and_then(|id| self.state.questions.remove(id));
                 let (responder, piped) = question.map(Question::close).unwrap_or_default();
                 declined.extend(promise_of(&responder).map(|promise| (promise, piped)));
-                messages.push(Message { payload, responder });
+                messages.push(Message { payload, responder, accepted: true });
             }
             self.effects.push(Effect::TakeBack(promise, messages));
         }

@@ -63,6 +63,7 @@ impl Locked<'_> {
             return;
         }
         self.report_closed_gates(now);
+        self.expire_warnings(now);
         self.sweep_sessions();
         self.end_lingering(now);
         self.fail_broken_sessions();

@@ -115,6 +115,29 @@ async fn an_overloaded_object_keeps_working_refuses_the_rest_and_recovers() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_flood_of_one_way_sends_is_refused_at_the_sender_and_loses_nothing() {
+    const CAPACITY: usize = 200;
+    for seconds in (2..=20).chain([60]) {
+        let (network, served) = (Network::new(), Arc::new(AtomicUsize::new(0)));
+        let (alice, carol) = (network.peer().await, network.peer().await);
+        let service = offer(&carol, Service { served: served.clone() }, &alice).await;
+        let (turn, mut accepted) = (Duration::from_secs(1) / CAPACITY as u32, 0);
+        for _ in 0..seconds * CAPACITY {
+            for sent in [service.oneway().serve_in(turn), service.oneway().serve_in(turn)] {
+                accepted +=
+                    sent.inspect_err(|error| assert_overloaded(error, "the host is")).is_ok() as usize;
+            }
+            sleep(turn).await;
+        }
+        let throughput = served.load(SeqCst) / seconds;
+        assert!(throughput >= CAPACITY * 9 / 10, "{throughput} messages a second over {seconds} s");
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(served.load(SeqCst), accepted, "after {seconds} s of load");
+        service.oneway().serve_in(turn).unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_sender_that_waits_for_room_is_never_refused() {
     let (network, served) = (Network::new(), Arc::new(AtomicUsize::new(0)));
     let (_node, alice) = limited(&network, |quotas| quotas.waiting_bytes_per_session = 4 << 20).await;
