@@ -24,6 +24,7 @@ One run on loopback, with methods of 50 µs on one thread, on a busy 32-core mac
 | One-way, 64 B, 1 tenant | 86% | 1.3 s |
 | One-way, 64 B, 50 tenants | 105% | 21 s |
 
-Small one-way sends miss the target. A host never sheds one, since nobody would hear of it, and each session's 1 MiB of
-credit admits about 7,700 of them before the sender starts to refuse. The remedy, not built, is for a host that is behind
-to tell its senders so.
+Small one-way sends missed the target. A host never sheds one, since nobody would hear of it, and each session's 1 MiB of
+credit admits about 7,700 of them before the sender starts to refuse. The remedy is the Behind frame: once 64 deliveries in a row have
+waited for half of `queue_delay`, the host tells their senders, who refuse one-way sends for the next 0.2 s. On the simulated clock such a flood now keeps
+over 90% of the capacity, loses nothing that was accepted, and drains within 5 s wherever the load ends. The loopback rows above predate it.

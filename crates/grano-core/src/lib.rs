@@ -23,6 +23,7 @@ mod lanes;
 mod link;
 mod node;
 mod object;
+mod once_arc;
 mod payload;
 mod peer;
 pub mod probe;

@@ -2,13 +2,14 @@
 
 use std::any::Any;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
 
 use crate::cycles::Standing;
+use crate::once_arc::OnceArc;
 use crate::{Cap, Payload, Peer, Responder, flat};
 
 /// The rest of an async method.
@@ -83,7 +84,7 @@ pub(crate) const BACKLOGGED: u64 = 2;
 const FLAGS: u64 = CLAIMED | BACKLOGGED;
 
 pub(crate) struct Object {
-    owner: OnceLock<Arc<Peer>>,
+    owner: OnceArc<Peer>,
     /// The random identifier, and flags that change only under the owner's inbox lock.
     word: AtomicU64,
     pub standing: Standing,
@@ -94,7 +95,7 @@ impl Object {
     pub fn new(servant: Box<dyn Servant>, owner: Option<&Arc<Peer>>) -> Arc<Object> {
         let random = owner.map_or_else(random_without_a_node, |peer| peer.core().env.random());
         let object = Arc::new(Object {
-            owner: OnceLock::new(),
+            owner: OnceArc::default(),
             word: AtomicU64::new(random & !FLAGS),
             standing: Standing::of(&*servant),
             servant: RwLock::new(Some(servant)),
@@ -124,11 +125,11 @@ impl Object {
 
     /// The host, which is `peer` unless the object has one already.
     pub fn adopt<'a>(self: &'a Arc<Self>, peer: &Arc<Peer>) -> &'a Arc<Peer> {
-        if self.owner.get().is_none() && self.owner.set(peer.clone()).is_ok() {
+        if self.owner.get().is_none() && self.owner.set(peer) {
             peer.usage.objects.add(1);
             peer.core().collector.enrol(self);
         }
-        self.owner.wait()
+        self.owner.get().expect("just set")
     }
 }
 
