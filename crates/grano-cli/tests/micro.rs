@@ -1,0 +1,61 @@
+//! The microbenchmarks and the echo check their own replies. These tests run them small, and time nothing.
+
+use std::process::{Command, Output};
+
+use serde_json::Value;
+
+fn bench(args: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_grano"));
+    command.current_dir(env!("CARGO_MANIFEST_DIR")).env_remove("CORES").arg("bench").args(args.split(' '));
+    command
+}
+
+fn figures(args: &str) -> Value {
+    let Output { status, stdout, stderr } = bench(args).output().unwrap();
+    assert!(status.success(), "{args}: {}", String::from_utf8_lossy(&stderr));
+    serde_json::from_str(String::from_utf8(stdout).unwrap().lines().last().unwrap()).unwrap()
+}
+
+#[test]
+fn rate_cases_report_rates() {
+    for case in ["call", "oneway", "create", "share", "local", "chain", "references", "mint", "open", "save"]
+    {
+        let figures = figures(&format!("micro {case} --in-flight 4 --size 8 --seconds 1"));
+        assert!(figures["per_s"].as_f64() > Some(0.0) && figures["cpu_us"].as_f64() > Some(0.0), "{case}");
+        assert!(figures["p50_us"].is_null(), "{case}");
+    }
+}
+
+#[test]
+fn one_in_flight_adds_latencies() {
+    let figures = figures("micro call --in-flight 1");
+    assert!(figures["p50_us"].as_f64() > Some(0.0));
+    assert!(figures["p99_us"].as_f64() >= figures["p50_us"].as_f64());
+}
+
+#[test]
+fn memory_cases_report_both_ends() {
+    for case in ["hold", "sessions"] {
+        let figures = figures(&format!("micro {case} --size 1000"));
+        assert!(figures["host_bytes"].is_f64() && figures["client_bytes"].is_f64(), "{case}");
+    }
+}
+
+#[test]
+fn bad_cores_are_named() {
+    for cores in ["1,2", "a,b,c", "900,901,902"] {
+        let output = bench("micro call").env("CORES", cores).output().unwrap();
+        assert!(!output.status.success());
+        assert!(String::from_utf8_lossy(&output.stderr).contains("CORES"), "{cores}");
+    }
+}
+
+#[test]
+fn an_echoed_share_takes_three_one_way_trips() {
+    let small =
+        "--set nodes=4 --set duration_s=12 --set msg_rate=200 --set share_rate=200 --set loss_percent=0";
+    let figures = figures(&format!("echo ../../workloads/lossy.toml {small}"));
+    assert!(figures["share_ms"]["count"].as_u64() > Some(0));
+    assert!(figures["share_ms"]["p50"].as_f64() >= Some(60.0), "{figures}");
+    assert!(figures["call_ms"]["p50"].as_f64() >= Some(40.0), "{figures}");
+}
