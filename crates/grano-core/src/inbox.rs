@@ -1,8 +1,6 @@
-//! A peer's undelivered messages, and the turns that deliver them.
+//! A peer's undelivered messages, and the choice of the next.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::future::poll_fn;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,9 +14,9 @@ use crate::object::{BACKLOGGED, CLAIMED, Object};
 use crate::peer::absent;
 use crate::reply::Message;
 use crate::rules::{Rule, mark};
-use crate::scheduler::{Job, contain_panic};
-use crate::turn::{self, Context};
-use crate::{Call, Cap, Error, ErrorKind, Method, Peer, Responder, Result, Time};
+use crate::scheduler::Job;
+use crate::turn;
+use crate::{Cap, Error, ErrorKind, Peer, Responder, Result, Time};
 
 /// How long one peer keeps a thread before others get theirs.
 const VISIT: Duration = Duration::from_micros(100);
@@ -49,7 +47,7 @@ impl Delivery {
     }
 }
 
-fn local(target: &Cap) -> &Arc<Object> {
+pub(crate) fn local(target: &Cap) -> &Arc<Object> {
     target.object().expect("only local objects have messages queued")
 }
 
@@ -372,116 +370,15 @@ impl Peer {
         }
     }
 
-    /// Runs a cleared turn. Returns its target if the claim on it can be released.
-    fn start(self: &Arc<Self>, delivery: Delivery) -> Option<Cap> {
-        let Delivery { target, message, origin, cost, arrived } = delivery;
-        let context = Context::Turn { target, origin };
-        let Context::Turn { target, origin } = &context else { unreachable!() };
-        let mut writer = local(target).servant.try_write();
-        let reader = writer.is_none().then(|| local(target).servant.read());
-        local(target).touch();
-        let servant = writer.as_deref().or(reader.as_deref()).and_then(Option::as_deref);
-        let name = message.payload.split_call().map(|(name, _)| name);
-        let method = servant.zip(name).and_then(|(servant, name)| servant.method(name));
-
-        if writer.is_none() && method.is_some_and(|method| method.exclusive) {
-            drop(reader);
-            target.gates().iter().for_each(|gate| gate.leave());
-            self.await_readers(Delivery {
-                target: target.clone(),
-                message,
-                origin: origin.clone(),
-                cost,
-                arrived,
-            });
-            return None;
-        }
-        if let Some(session) = origin {
-            session.consumed(cost);
-        }
-        let Some(method) = method else {
-            let (name, kind) = (name.unwrap_or_default(), servant.map_or("the object", |s| s.type_name()));
-            let error = Error::new(ErrorKind::Invalid, format_args!("{kind} has no method {name:?}"));
-            message.responder.reply(Err(error));
-            target.gates().iter().for_each(|gate| gate.leave());
-            return Some(target.clone());
-        };
-        let call = Call { method: method.index, payload: message.payload, responder: message.responder };
-        if method.is_async {
-            drop((writer, reader));
-            let target = target.clone();
-            let holds_claim = self.start_async(context, method, call);
-            target.gates().iter().for_each(|gate| gate.leave());
-            return (!holds_claim).then_some(target);
-        }
-        contain_panic(|| {
-            context.enter(|| match (writer.as_deref_mut(), reader.as_deref()) {
-                (Some(Some(servant)), _) if method.exclusive => servant.call_mut(call),
-                (Some(Some(servant)), _) => servant.call(call),
-                (_, Some(Some(servant))) => servant.call(call),
-                _ => {}
-            })
-        });
-        drop((writer, reader));
-        target.gates().iter().for_each(|gate| gate.leave());
-        let Context::Turn { target, .. } = context else { unreachable!() };
-        Some(target)
-    }
-
-    /// Polls an async method once. Returns whether its task took over the claim.
-    #[expect(
-        clippy::await_holding_lock,
-        reason = "the claim keeps other turns from ever waiting for this lock"
-    )]
-    fn start_async(self: &Arc<Self>, context: Context, method: Method, call: Call) -> bool {
-        /// Gives the object up however the method ends.
-        struct Running(Arc<Peer>, Context, Method);
-        impl Drop for Running {
-            fn drop(&mut self) {
-                let Running(peer, context, method) = self;
-                peer.usage.running_methods.sub(1);
-                let object = local(context.target().expect("a turn has a target"));
-                if method.exclusive {
-                    let mut inbox = peer.inbox.lock();
-                    inbox.release(object);
-                    peer.schedule(inbox);
-                } else {
-                    peer.reader_left(object);
-                }
-            }
-        }
-
-        let quota = self.core().config.quotas.running_methods;
-        if let Err(error) = self.usage.running_methods.check(quota, "running methods") {
-            call.responder.reply(Err(error));
-            return false;
-        }
-        self.usage.running_methods.add(1);
-        let running = Running(self.clone(), context, method);
-        let (first_poll, task) = self.task(async move {
-            let running = running;
-            let object = local(running.1.target().expect("a turn has a target"));
-            let mut turn = pin!(async {
-                if method.exclusive {
-                    let mut servant = object.servant.write();
-                    object.touch();
-                    servant.as_mut()?.call_async_mut(call).await;
-                } else {
-                    let servant = object.servant.read();
-                    object.touch();
-                    servant.as_ref()?.call_async(call).await;
-                }
-                Some(())
-            });
-            poll_fn(|cx| running.1.enter(|| turn.as_mut().poll(cx))).await;
-        });
-        task.detach();
-        first_poll.run();
-        method.exclusive
+    /// Ends the claim of a method that held its object while it waited.
+    pub(crate) fn release(self: &Arc<Self>, object: &Arc<Object>) {
+        let mut inbox = self.inbox.lock();
+        inbox.release(object);
+        self.schedule(inbox);
     }
 
     /// Puts a message back, still holding the claim, until the object's `&self` methods have ended.
-    fn await_readers(self: &Arc<Self>, delivery: Delivery) {
+    pub(crate) fn await_readers(self: &Arc<Self>, delivery: Delivery) {
         mark("a method waited for readers");
         let object = delivery.object().clone();
         let mut inbox = self.inbox.lock();

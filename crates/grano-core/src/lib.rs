@@ -18,6 +18,7 @@ mod error;
 mod flat;
 mod gate;
 mod inbox;
+mod invoke;
 mod keys;
 mod lanes;
 mod link;

@@ -312,7 +312,7 @@ impl Locked<'_> {
 
     fn send_large(&mut self, message: Large) {
         self.state.flow.large.push_back(message);
-        self.link.want_flush(Urgency::Normal);
+        self.link.want_flush(Urgency::Plenty);
     }
 
     pub(super) fn has_chunk(&self) -> bool {

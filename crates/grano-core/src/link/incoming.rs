@@ -88,7 +88,9 @@ impl Locked<'_> {
         stream.acknowledge(acknowledged);
         let owes_acknowledgement = stream.bytes_to_acknowledge >= ACKNOWLEDGE_BYTES;
         self.state.answers.retire(acknowledged);
-        if owes_acknowledgement || self.has_chunk() || self.state.lease.echo_overdue(self.link.heartbeat()) {
+        if owes_acknowledgement || self.has_chunk() {
+            self.link.want_flush(Urgency::Plenty);
+        } else if self.state.lease.echo_overdue(self.link.heartbeat()) {
             self.link.want_flush(Urgency::Normal);
         }
     }

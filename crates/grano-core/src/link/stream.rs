@@ -14,6 +14,7 @@ use crate::wire::{Batch, Field, Frame, Malformed, Mark, encode};
 
 /// A batch is cut once it holds this much, so that a long burst is acknowledged as it goes.
 const BATCH_BYTES: usize = 48 << 10;
+const PLENTY_BYTES: usize = 12 << 10;
 const RELEASES_PER_BATCH: usize = 1024;
 
 /// How far one connection has got through a link's output.
@@ -55,6 +56,11 @@ impl Stream {
         if self.open.frames.len() + self.open.certificates.len() >= BATCH_BYTES {
             self.cut();
         }
+    }
+
+    #[inline]
+    pub fn has_plenty(&self) -> bool {
+        self.cut_bytes + self.open.frames.len() >= PLENTY_BYTES
     }
 
     /// Certificates must be added just before the frame that holds their gifts, so that both are in one batch.
@@ -194,7 +200,7 @@ impl Locked<'_> {
         }
         if stream.cut.is_empty() && stream.open.frames.is_empty() {
             let more = self.has_chunk() || self.link.releases.lock().len() >= RELEASES_PER_BATCH;
-            self.link.urgency.store(if more { Urgency::Normal as u8 } else { 0 }, SeqCst);
+            self.link.urgency.store(if more { Urgency::Plenty as u8 } else { 0 }, SeqCst);
         }
     }
 
