@@ -20,6 +20,8 @@ pub(crate) fn micros(name: &str, default: u64) -> Duration {
 const WINDOW: Duration = Duration::from_millis(10);
 /// Below this many packets a second there is too little to save.
 const BUSY_PACKET_RATE: f64 = 4000.0;
+/// Nor is there once each packet is the work of this many jobs.
+const FULL_PACKET_JOBS: f64 = 24.0;
 /// Holding goes on while work arrives at this share of the rate that it had without.
 const KEPT_UP: f64 = 0.7;
 /// Windows of holding after which the rate without it is measured afresh.
@@ -62,7 +64,9 @@ impl Pacer {
 
     fn next_mode(&mut self, latest_job_rate: f64, packet_rate: f64) -> Mode {
         match self.mode {
-            Mode::Eager { windows_left: 0 } if packet_rate >= BUSY_PACKET_RATE => {
+            Mode::Eager { windows_left: 0 }
+                if packet_rate >= BUSY_PACKET_RATE.max(latest_job_rate / FULL_PACKET_JOBS) =>
+            {
                 Mode::Holding { eager_job_rate: latest_job_rate, job_rate: None, windows: 0 }
             }
             Mode::Eager { windows_left } => Mode::Eager { windows_left: windows_left.saturating_sub(1) },
