@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use grano_core::ErrorKind::{self, NotDelivered, OutcomeUnknown, Refused, Revoked};
-use grano_core::probe;
+use grano_core::{Urgency, probe};
 use grano_sim::{Fraud, HandleId, MessageId, Op, Setup, Tenant, World};
 
 const ALICE: Tenant = Tenant(0, 0);
@@ -555,5 +555,20 @@ fn only_gated_messages_wait_for_the_ledgers_lease() {
         s.extend_tenure(2, secs(5.0));
         s.wait(0.2);
         assert_eq!(s.outcome(waiting), Some(Ok(())));
+    });
+}
+
+#[test]
+fn a_share_hurries_the_calls_that_its_recipient_must_wait_for() {
+    stage(|s, object| {
+        let link = s.peer(ALICE).unwrap().core().open_link(&s.peer(CAROL).unwrap().core().key()).unwrap();
+        let bob = s.bob;
+        s.echo(object);
+        assert_eq!(link.urgency(), Some(Urgency::Normal));
+        s.send(bob, Op::Echo, &[object], 0);
+        assert_eq!(link.urgency(), Some(Urgency::Urgent));
+        s.wait(0.1);
+        s.send(bob, Op::Echo, &[object], 0);
+        assert_ne!(link.urgency(), Some(Urgency::Urgent));
     });
 }

@@ -8,7 +8,7 @@ use foldhash::HashSet;
 
 use super::lease::Heard;
 use super::outgoing::Outgoing;
-use super::{Effect, Import, Link, Locked};
+use super::{Effect, Import, Link, Locked, Urgency};
 use crate::cap::Kind;
 use crate::certificate::{Certificate, Digest, Redemption, Tree, verify};
 use crate::config::{drift, heartbeat};
@@ -71,6 +71,9 @@ impl Import {
         }
         core.totals.certificates_issued.add(1);
         let (export, object, barrier) = (self.export, self.object, self.sent.load(Relaxed));
+        if barrier > 0 && self.session.link.unsent.may_contain(export) {
+            self.session.link.want_flush(Urgency::Urgent);
+        }
         Ok(Certificate {
             link: terms.nonce,
             export,

@@ -139,6 +139,7 @@ impl Locked<'_> {
         if let Some(now) = waits {
             self.wait(import, payload, asked, now);
         } else if live {
+            self.link.unsent.insert(import.export);
             self.write_call(Outgoing::inline(session, &payload), Target::Export { id: import.export }, asked);
         } else {
             // Failing it now would report the break while earlier messages might still be delivered.

@@ -199,6 +199,7 @@ impl Locked<'_> {
             stream.spare = frames;
         }
         if stream.cut.is_empty() && stream.open.frames.is_empty() {
+            self.link.unsent.clear();
             let more = self.has_chunk() || self.link.releases.lock().len() >= RELEASES_PER_BATCH;
             self.link.urgency.store(if more { Urgency::Plenty as u8 } else { 0 }, SeqCst);
         }
