@@ -391,6 +391,19 @@ fn a_certificate_made_while_the_break_notice_travels_is_covered_by_lingering() {
 }
 
 #[test]
+fn a_link_that_breaks_does_not_prolong_the_lingering_of_an_earlier_break() {
+    stage(|s, object| {
+        s.open(Tenant(0, 1), CAROL);
+        s.wait(0.1);
+        s.remove_peer(ALICE);
+        s.wait(15.0);
+        s.kill(0);
+        s.wait(20.0);
+        assert!(s.is_freed(object));
+    });
+}
+
+#[test]
 fn a_reference_passed_home_across_its_break_is_broken_not_refused() {
     stage(|s, object| {
         let neighbour = s.open(ALICE, Tenant(2, 1));

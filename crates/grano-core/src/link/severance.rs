@@ -140,6 +140,8 @@ impl Locked<'_> {
             },
         );
         let sessions = std::mem::take(&mut self.state.sessions);
+        // Sessions that broke earlier keep their own deadlines. The link's could be 45 s later.
+        self.state.sessions.lingering = sessions.lingering;
         Scheduler::in_slices(core, sessions.rows.into_values().chain(sessions.rotation), drop);
         Scheduler::in_slices(core, std::mem::take(&mut link.giving.lock().holds).into_iter(), drop);
         link.breaks.notify(usize::MAX);
@@ -153,7 +155,7 @@ impl Locked<'_> {
 
     pub(super) fn forget(&mut self) {
         // Broken references keep the link itself, perhaps for a long time.
-        (self.state.redemptions, self.state.names) = Default::default();
+        (self.state.redemptions, self.state.names, self.state.sessions.lingering) = Default::default();
         self.state.stream.discard_sealed();
         self.link.core.forget_link(self.link);
     }

@@ -50,6 +50,7 @@ impl Locked<'_> {
     fn tick(&mut self, now: Time) {
         self.check_lease(now);
         self.expire_redemptions(now);
+        self.end_lingering(now);
         if let Phase::Closed { fence, linger_until, .. } = self.state.phase {
             if now >= linger_until {
                 self.free_exports();
@@ -65,7 +66,6 @@ impl Locked<'_> {
         self.report_closed_gates(now);
         self.expire_warnings(now);
         self.sweep_sessions();
-        self.end_lingering(now);
         self.fail_broken_sessions();
 
         let (sessions, stream) = (&mut self.state.sessions, &mut self.state.stream);
