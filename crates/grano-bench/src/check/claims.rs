@@ -26,7 +26,7 @@ pub enum ClaimKind {
     Released,
     /// A holder gave up, at this time, a reference that may have broken earlier.
     Abandoned,
-    /// An uncounted holder, such as a token's user, had the object at this time.
+    /// Something uncounted, such as a token's user or a certificate never sent, held it until this time.
     Used,
     /// A hand-off naming the object was neither redeemed nor expired at this time.
     Pinned,

@@ -103,17 +103,19 @@ impl Run {
         let gift = Padded { header: Gift { operation, object, generation }, size: 0 };
         let sent = desk.oneway().accept(&held.reference, gift);
         let now = self.now();
-        match sent {
-            Ok(()) => {
-                // A certificate is made unless Alice or Bob is on the object's node.
-                let is_at_host = self.index == object.node as usize
-                    || (workload.node_of(bob.peer) == object.node as usize
-                        && !self.plan.schedule.affects(&[bob.peer], now, now));
-                let certified_for = if is_at_host { 0 } else { from_seconds(workload.cert_ttl_s) };
-                self.claim(Claim::on_object(ClaimKind::Shared, object, now + certified_for));
-            }
-            Err(error) => self.end_share(&operation, kind, Some(&error), None, now),
+        // A send that fails may have got as far as making its certificate.
+        let claim = if sent.is_ok() { ClaimKind::Shared } else { ClaimKind::Used };
+        self.claim(Claim::on_object(claim, object, now + self.certified_for(object, bob.peer, now)));
+        if let Err(error) = sent {
+            self.end_share(&operation, kind, Some(&error), None, now);
         }
+    }
+
+    /// A certificate is made unless Alice or Bob is on the object's node.
+    fn certified_for(&self, object: ObjectId, bob: u32, now: Nanos) -> Nanos {
+        let (workload, host) = (&self.plan.workload, object.node as usize);
+        let bob_is_there = workload.node_of(bob) == host && !self.plan.schedule.affects(&[bob], now, now);
+        if self.index == host || bob_is_there { 0 } else { from_seconds(workload.cert_ttl_s) }
     }
 
     fn give_onward(&self, tenant: &Tenant, held: &Held, generation: Generation, scheduled: Nanos) {

@@ -1,10 +1,13 @@
 //! Applying the workload's faults on time.
 
 use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 use anyhow::{Context, Result};
+use rustix::fs::{SeekFrom, seek};
+use rustix::io::Errno;
 
 use super::cluster::Cluster;
 use crate::clock::{Nanos, SECOND, from_seconds, to_seconds};
@@ -110,8 +113,50 @@ fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
             fs::create_dir(&target)?;
             fs::set_permissions(&target, entry.metadata()?.permissions())?;
         } else {
-            fs::copy(entry.path(), &target)?;
+            copy_file(entry.path(), &target)?;
         }
     }
     Ok(())
+}
+
+/// Skips holes. The node is held still meanwhile, and its journal is mostly one large hole.
+fn copy_file(from: &Path, to: &Path) -> io::Result<()> {
+    let (source, mut target) = (File::open(from)?, File::create_new(to)?);
+    let metadata = source.metadata()?;
+    target.set_permissions(metadata.permissions())?;
+    target.set_len(metadata.len())?;
+    let mut end = 0;
+    loop {
+        let start = match seek(&source, SeekFrom::Data(end)) {
+            Err(Errno::NXIO) => return Ok(()),
+            found => found?,
+        };
+        end = seek(&source, SeekFrom::Hole(start))?;
+        seek(&source, SeekFrom::Start(start))?;
+        seek(&target, SeekFrom::Start(start))?;
+        io::copy(&mut (&source).take(end - start), &mut target)?;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    #[test]
+    fn a_copy_has_the_same_bytes_holes_and_all() {
+        let folder = tempfile::tempdir().unwrap();
+        let [original, copy] = ["original", "copy"].map(|name| folder.path().join(name));
+        fs::create_dir_all(original.join("inner")).unwrap();
+        let file = File::create(original.join("inner/journal")).unwrap();
+        file.set_len(3 << 20).unwrap();
+        file.write_all_at(b"first", 9000).unwrap();
+        file.write_all_at(b"second", 2 << 20).unwrap();
+        copy_folder(&original, &copy).unwrap();
+        assert!(
+            fs::read(copy.join("inner/journal")).unwrap()
+                == fs::read(original.join("inner/journal")).unwrap()
+        );
+    }
 }
