@@ -44,9 +44,15 @@ impl Peer {
         let reign = tenant.serving().await?;
         let key = tenant.space.grant(id);
         let existed = reign.read::<GrantRecord>(&key)?.is_some();
-        let gate = gate_of(&mut reign.memory(tenant.space).gates.lock(), id, || reign.gate(tag(id), None));
+        let memory = reign.memory(tenant.space);
+        let gate = gate_of(&mut memory.gates.lock(), id, || reign.gate(tag(id), None));
         gate.close(Error::new(ErrorKind::Revoked, "revoked by its host"));
-        // The closed gate is held until the record has gone, so that no open makes a new one.
+        // The closed gate is held until the record has gone, and any open that read the record
+        // has let go of the lock. Otherwise that open would make a new gate.
+        let gate = scopeguard::guard(gate, move |gate| {
+            let _no_open_under_way = memory.gates.lock();
+            drop(gate);
+        });
         let revoking = async move {
             gate.drained().await;
             let mut batch = Batch::new();
@@ -226,4 +232,44 @@ fn gate_of(
         *known = Arc::downgrade(&gate);
         gate
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures_util::FutureExt;
+
+    use super::*;
+    use crate::Node;
+
+    struct Thing;
+
+    #[crate::object]
+    impl Thing {}
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn an_open_that_stalls_after_its_read_still_finds_the_closed_gate() -> Result<()> {
+        let node = Node::builder().temporary().restore(|_| Ok(Thing)).start().await?;
+        let carol = node.peer("carol").await?;
+        let tenant = Tenant::of(&carol)?;
+        let reign = tenant.serving().await?;
+        let memory = reign.memory(tenant.space);
+        let is_recorded = |id| reign.read::<GrantRecord>(&tenant.space.grant(id)).unwrap().is_some();
+        loop {
+            let id = carol.mint::<Thing>("thing").await?.id();
+            // One poll closes the gate and starts the write, which goes on by itself.
+            let _ = carol.revoke(id).now_or_never();
+            let gates = memory.gates.lock();
+            if !is_recorded(id) {
+                continue;
+            }
+            while is_recorded(id) {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            std::thread::sleep(Duration::from_millis(200));
+            assert!(gates[&id].upgrade().is_some_and(|gate| gate.is_closed()));
+            return Ok(());
+        }
+    }
 }

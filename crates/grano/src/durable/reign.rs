@@ -28,7 +28,8 @@ pub(super) struct Reign {
     /// Grants of any other generation are closed.
     pub generation: u64,
     pub tenure: Arc<Tenure>,
-    memories: RwLock<HashMap<Space, Arc<Memory>>>,
+    /// `None` after the end, because loaded objects hold their reign.
+    memories: RwLock<Option<HashMap<Space, Arc<Memory>>>>,
 }
 
 /// What one peer has in memory. Nothing here keeps a gate alive, nor an object for long.
@@ -48,7 +49,8 @@ impl Reign {
                 Lease::Ended(_) => tenure.end(moved()),
             }
         });
-        let mut reign = Self { leadership, generation: 0, tenure, memories: RwLock::default() };
+        let mut reign =
+            Self { leadership, generation: 0, tenure, memories: RwLock::new(Some(HashMap::new())) };
         reign.generation = reign.read(records::GENERATION)?.unwrap_or(0);
         if reign.leadership.may_be_stale() {
             let home = reign.leadership.home();
@@ -73,7 +75,7 @@ impl Reign {
 
     pub fn end(&self) {
         self.tenure.end(moved());
-        let memories = std::mem::take(&mut *self.memories.write());
+        let memories = self.memories.write().take();
         drop(memories);
     }
 
@@ -83,22 +85,20 @@ impl Reign {
     }
 
     pub fn memory(&self, space: Space) -> Arc<Memory> {
-        let known = self.memories.read().get(&space).cloned();
-        known.unwrap_or_else(|| {
-            let mut memories = self.memories.write();
-            // Loaded objects hold their reign, so an ended one must not hold them.
-            if self.is_ended() { Arc::default() } else { memories.entry(space).or_default().clone() }
-        })
+        let known = self.memories.read().as_ref().and_then(|memories| memories.get(&space).cloned());
+        known
+            .or_else(|| Some(self.memories.write().as_mut()?.entry(space).or_default().clone()))
+            .unwrap_or_default()
     }
 
     pub fn forget(&self, space: Space) {
-        let memory = self.memories.write().remove(&space);
+        let memory = self.memories.write().as_mut().and_then(|memories| memories.remove(&space));
         drop(memory);
     }
 
     /// Drops the entries of gates and objects that have been freed.
     pub fn sweep_memory(&self) {
-        let memories: Vec<_> = self.memories.read().values().cloned().collect();
+        let memories: Vec<_> = self.memories.read().iter().flat_map(HashMap::values).cloned().collect();
         for memory in memories {
             memory.objects.sweep(Loaded::age);
             let mut gates = memory.gates.lock();
@@ -109,7 +109,9 @@ impl Reign {
 
     /// Queues a write behind all earlier ones. After an error here, nothing will be written.
     pub fn write(&self, batch: Batch) -> Result<Commit> {
-        let commit = self.leadership.write(batch).map(|outcome| outcome.map_err(ledger_error));
+        // The locks that order writes live in the memories, so none may be made without them.
+        let commit = self.memories.read().as_ref().map(|_| self.leadership.write(batch)).ok_or_else(moved)?;
+        let commit = commit.map(|outcome| outcome.map_err(ledger_error));
         // Unconstrained, or tokio could hide a refusal that is ready.
         let mut commit = tokio::task::unconstrained(commit).boxed();
         match (&mut commit).now_or_never() {
