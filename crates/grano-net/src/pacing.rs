@@ -7,16 +7,10 @@
 use std::time::{Duration, Instant};
 
 /// How long held output waits.
-pub(crate) static HOLD: Setting = Setting::new(|| micros("GRANO_HOLD_US", 2000));
-/// While output is held, turns start at least this far apart.
-pub(crate) static NAP: Setting = Setting::new(|| micros("GRANO_NAP_US", 200));
-
-pub(crate) type Setting = std::sync::LazyLock<Duration>;
-
-pub(crate) fn micros(name: &str, default: u64) -> Duration {
-    Duration::from_micros(std::env::var(name).map_or(default, |value| value.parse().expect(name)))
-}
-
+pub(crate) const HOLD: Duration = Duration::from_millis(2);
+/// While output is held, turns start at least this far apart, and packets wake nobody. A share waits for
+/// four turns, so each 100 µs here adds about 0.4 ms to its p99.
+pub(crate) const NAP: Duration = Duration::from_micros(200);
 const WINDOW: Duration = Duration::from_millis(10);
 /// Below this many packets a second there is too little to save.
 const BUSY_PACKET_RATE: f64 = 4000.0;
@@ -117,6 +111,6 @@ mod tests {
     #[test]
     fn a_caller_who_waits_for_each_reply_is_hardly_ever_held() {
         let round_trip = Duration::from_micros(50);
-        assert!(time_held(|holding| if holding { round_trip + *HOLD } else { round_trip }) < 0.01);
+        assert!(time_held(|holding| if holding { round_trip + HOLD } else { round_trip }) < 0.01);
     }
 }

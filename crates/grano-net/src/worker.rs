@@ -161,9 +161,9 @@ impl Worker {
                 continue;
             }
             match runtime.crew.rest(last_sleep) {
-                Rest::OnPoller if holding && !NAP.is_zero() => {
+                Rest::OnPoller if holding => {
                     counters.wakeups.add(1);
-                    std::thread::sleep((now + *NAP).saturating_duration_since(turn_ended));
+                    std::thread::sleep((now + NAP).saturating_duration_since(turn_ended));
                     runtime.crew.leave_poller();
                     machine.poller.wait(&mut self.events, false);
                 }
@@ -271,7 +271,7 @@ impl Worker {
 
         let mut schedule = schedule.lock();
         let holding = schedule.pacer.should_hold(now, jobs, ready);
-        if let Some(hold) = schedule.strain.hold().or(holding.then_some(*HOLD)) {
+        if let Some(hold) = schedule.strain.hold().max(holding.then_some(HOLD)) {
             let newly_held = ordinary.drain(..).filter(|route| route.hold(now + hold));
             schedule.held.extend(newly_held.map(|route| (now + hold, route)));
         }
@@ -285,7 +285,7 @@ impl Worker {
         }
         ordinary.iter().for_each(|route| schedule.strain.sent(route.link.id()));
         // Something else usually wakes a busy node first, so the alarm for held output is set late.
-        let release = schedule.held.front().map(|(deadline, _)| *deadline + *HOLD / 2);
+        let release = schedule.held.front().map(|(deadline, _)| *deadline + HOLD / 2);
         let wake_by = release.map_or(schedule.next_tick, |release| release.min(schedule.next_tick));
         drop(schedule);
         ordinary.iter().for_each(|route| route.flush(network, Some(Urgency::Normal)));
