@@ -1,0 +1,81 @@
+//! The full outside check: `cargo run --release --example audit`.
+
+use std::path::PathBuf;
+use std::process::{Command, ExitCode};
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Parser;
+use grano_audit::Plan;
+
+/// Runs nodes that fail under load, and checks what they recorded against every promise.
+#[derive(Parser)]
+struct Arguments {
+    /// One cluster runs for each seed, all at once. Each takes about a core.
+    #[arg(long, value_delimiter = ',', default_value = "1,2,3,4")]
+    seeds: Vec<u64>,
+    /// Seconds of outages that must break nothing.
+    #[arg(long, default_value_t = 45)]
+    calm: u64,
+    /// Seconds of faults of every kind.
+    #[arg(long, default_value_t = 150)]
+    storm: u64,
+    #[arg(long, default_value_t = 5)]
+    nodes: usize,
+    /// New references a second on each node.
+    #[arg(long, default_value_t = 30)]
+    rate: u32,
+    /// Judge the records in this folder again, and run nothing.
+    #[arg(long)]
+    recheck: Option<PathBuf>,
+}
+
+fn main() -> Result<ExitCode> {
+    grano_audit::serve_if_asked()?;
+    let arguments = Arguments::parse();
+    let is_clean = match (&arguments.recheck, &arguments.seeds[..]) {
+        (Some(folder), _) => {
+            let verdict = grano_audit::check(folder)?;
+            println!("{verdict}");
+            verdict.violations.is_empty()
+        }
+        (None, &[seed]) => run_one(&arguments, seed)?,
+        (None, _) => run_all(&arguments)?,
+    };
+    Ok(if is_clean { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn run_one(arguments: &Arguments, seed: u64) -> Result<bool> {
+    let plan = Plan {
+        seed,
+        nodes: arguments.nodes,
+        rate: arguments.rate,
+        calm: Duration::from_secs(arguments.calm),
+        short_outage: Duration::from_secs(4),
+        storm: Duration::from_secs(arguments.storm),
+        long_outage: Duration::from_secs(26),
+        cert_ttl: grano::raw::Config::default().cert_ttl,
+    };
+    let folder = tempfile::Builder::new().prefix(&format!("grano-audit-{seed}-")).tempdir()?;
+    eprintln!("seed {seed}: recording in {}", folder.path().display());
+    grano_audit::audit(&plan, folder.path())?;
+    let verdict = grano_audit::check(folder.path())?;
+    println!("seed {seed}\n{verdict}");
+    if !verdict.violations.is_empty() {
+        println!("The records and logs are in {}", folder.keep().display());
+    }
+    Ok(verdict.violations.is_empty())
+}
+
+/// A process keeps one record, so each seed gets its own.
+fn run_all(Arguments { seeds, calm, storm, nodes, rate, .. }: &Arguments) -> Result<bool> {
+    let start = |seed| {
+        let line = format!("--seeds {seed} --calm {calm} --storm {storm} --nodes {nodes} --rate {rate}");
+        Command::new(std::env::current_exe()?).args(line.split(' ')).spawn()
+    };
+    let mut is_clean = true;
+    for mut run in seeds.iter().map(start).collect::<std::io::Result<Vec<_>>>()? {
+        is_clean &= run.wait()?.success();
+    }
+    Ok(is_clean)
+}

@@ -1,0 +1,170 @@
+//! The promises about messages: who gets them, how often, in what order, and what errors mean.
+
+use grano::ErrorKind;
+
+use super::history::{Handle, History, Message};
+use super::{Rule, Verdict, seconds};
+use crate::record::{Failure, Id, Origin, Stamp, Time};
+
+pub fn check(history: &History, verdict: &mut Verdict) {
+    for (&id, handle) in &history.handles {
+        let mut breach = |rule, what: String| verdict.breach(rule, format!("handle {id}: {what}"));
+        each_message(history, id, handle, &mut breach);
+        order(history, handle, &mut breach);
+        after_the_end(history, handle, &mut breach);
+        if let Some((at, failure)) =
+            handle.failures().find(|(at, failure)| is_needless(history, handle, *at, failure))
+        {
+            breach(Rule::NeedlessFailure, format!("{:?}, at {at}: {failure:?}", handle.origin));
+        }
+        count(handle, verdict);
+    }
+    for stamp in &history.phantoms {
+        verdict.breach(Rule::Authority, format!("{stamp:?} was delivered and never sent"));
+    }
+    for (at, trouble) in history.troubles.iter().filter(|(at, _)| is_calm(history, *at)) {
+        verdict.breach(Rule::NeedlessFailure, format!("at {at}: {trouble}"));
+    }
+}
+
+fn count(handle: &Handle, verdict: &mut Verdict) {
+    let delivered = handle.deliveries().count();
+    verdict.count("messages sent", handle.messages.len());
+    verdict.count("messages delivered", delivered);
+    for (_, failure) in handle.messages.iter().filter_map(Message::failure) {
+        verdict.count(&format!("messages that failed: {:?}", failure.kind), 1);
+    }
+    match handle.origin {
+        Origin::Forged => verdict.count("guesses", 1),
+        Origin::Passed(_) if delivered > 0 => verdict.count("references passed on and used", 1),
+        Origin::Opened if delivered > 0 => verdict.count("tickets opened and used", 1),
+        _ => {}
+    }
+}
+
+fn each_message(history: &History, id: Id, handle: &Handle, breach: &mut impl FnMut(Rule, String)) {
+    if handle.holders.len() > 1 {
+        breach(Rule::AtMostOnce, "the call that passed it arrived twice".into());
+    }
+    for (seq, delivery) in handle.deliveries() {
+        if handle.origin == Origin::Forged || delivery.object != handle.authority.object {
+            breach(
+                Rule::Authority,
+                format!("{:?}, message {seq} reached {}", handle.origin, delivery.object),
+            );
+        }
+    }
+    let holder_lives = handle.holders.iter().all(|holder| history.death(holder.process).is_none());
+    for (message, seq) in handle.messages.iter().zip(0..) {
+        let is_delivered = !message.deliveries.is_empty();
+        if message.deliveries.len() > 1 {
+            breach(Rule::AtMostOnce, format!("message {seq} arrived {} times", message.deliveries.len()));
+        }
+        match &message.answer {
+            Some((_, Err(failure))) if is_delivered && failure.rules_out_delivery() => {
+                breach(Rule::Truth, format!("message {seq} ran, but failed with {failure:?}"));
+            }
+            Some((_, Ok(_))) if !is_delivered => {
+                breach(Rule::Truth, format!("message {seq} succeeded unrun"))
+            }
+            Some((_, Ok(Some(seen))))
+                if (seen.stamp, seen.object) != (Stamp { handle: id, seq }, handle.authority.object) =>
+            {
+                breach(Rule::Truth, format!("message {seq} was answered with {seen:?}"));
+            }
+            None if message.wants_reply && holder_lives && history.ended.is_some() => {
+                breach(Rule::Progress, format!("{:?}, message {seq} was never answered", handle.origin));
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Whether later messages may pass this one, since its sender was told that there was no room for it.
+fn was_turned_away(message: &Message) -> bool {
+    message.failure().is_some_and(|(_, failure)| failure.kind == ErrorKind::Overloaded)
+}
+
+/// The first of these messages that should have arrived by `at`, and had not.
+fn missing(messages: &[Message], at: Time) -> Option<usize> {
+    let arrived = |message: &Message| message.deliveries.iter().any(|delivery| delivery.at <= at);
+    messages.iter().position(|message| !arrived(message) && !was_turned_away(message))
+}
+
+fn order(history: &History, handle: &Handle, breach: &mut impl FnMut(Rule, String)) {
+    let overtaking = |(seq, delivery): (usize, &super::history::Delivery)| {
+        Some((seq, missing(&handle.messages[..seq], delivery.at)?))
+    };
+    if let Some((seq, earlier)) = handle.deliveries().find_map(overtaking) {
+        let answer = &handle.messages[earlier].answer;
+        breach(Rule::Order, format!("{:?}, message {seq} came before {earlier}: {answer:?}", handle.origin));
+    }
+    let given_after = match handle.origin {
+        Origin::Passed(after) => after,
+        Origin::Redeemed { certificate, .. } => history.certificates[&certificate].after,
+        _ => return,
+    };
+    let Some(first) = handle.deliveries().map(|(_, delivery)| delivery.at).min() else { return };
+    let giver = &history.handles[&given_after.handle];
+    if let Some(seq) = missing(&giver.messages[..given_after.seq as usize], first) {
+        breach(
+            Rule::HandOffOrder,
+            format!("it came before message {seq} of its giver {}", given_after.handle),
+        );
+    }
+}
+
+fn after_the_end(history: &History, handle: &Handle, breach: &mut impl FnMut(Rule, String)) {
+    let broke = handle.failures().filter(|(_, failure)| failure.is_break()).min_by_key(|(at, _)| *at);
+    let closed = history.first(&handle.authority, |gate| gate.closed);
+    let expired = history.first(&handle.authority, |gate| gate.expired);
+    for (seq, delivery) in handle.deliveries() {
+        let sent = handle.messages[seq].sent;
+        let cleared = delivery.cleared.max(sent);
+        if let Some((at, failure)) = broke.filter(|(at, _)| cleared > *at) {
+            let late = seconds(delivery.at - at);
+            breach(Rule::BrokenStaysBroken, format!("message {seq} came {late} s after {failure:?}"));
+        }
+        if let Some(at) = closed.filter(|at| cleared > *at).or(expired.filter(|at| sent > *at)) {
+            breach(Rule::Revocation, format!("message {seq} came {} s too late", seconds(delivery.at - at)));
+        }
+    }
+}
+
+fn is_calm(history: &History, at: Time) -> bool {
+    history.storm.is_none_or(|storm| at < storm)
+}
+
+/// Whether the handle, or the one that it was still waiting on, may have been cut off on purpose.
+fn may_be_closed(history: &History, handle: &Handle, at: Time) -> bool {
+    history.may_be_closed(&handle.authority, at)
+        || match handle.origin {
+            Origin::Passed(parent) | Origin::Returned(parent) if handle.deliveries().next().is_none() => {
+                may_be_closed(history, &history.handles[&parent.handle], at)
+            }
+            _ => false,
+        }
+}
+
+fn is_needless(history: &History, handle: &Handle, at: Time, failure: &Failure) -> bool {
+    // These are meant to fail. `lifetime` checks the certificates that are not.
+    if matches!(handle.origin, Origin::Forged | Origin::Redeemed { .. }) || may_be_closed(history, handle, at)
+    {
+        return false;
+    }
+    is_calm(history, at) || failure.kind == ErrorKind::Revoked || is_undisturbed(history, handle, at)
+}
+
+/// Whether this is a working reference that no takeover can break, between nodes that have had no fault lately.
+pub fn is_undisturbed(history: &History, handle: &Handle, at: Time) -> bool {
+    let (Some(object), Some(holder)) =
+        (history.objects.get(&handle.authority.object), handle.holders.first())
+    else {
+        return false;
+    };
+    let first_failure = handle.failures().map(|(at, _)| at).fold(at, Time::min);
+    handle.proven().is_some_and(|proven| proven < first_failure)
+        && object.host.is_settled
+        && holder.is_settled
+        && !history.was_disturbed([holder.process.node, object.host.process.node], first_failure)
+}

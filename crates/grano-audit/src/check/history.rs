@@ -1,0 +1,243 @@
+//! The records, sorted by what they are about.
+
+use std::collections::HashMap;
+
+use crate::record::{Authority, Entry, Event, Failure, Fault, Id, Origin, Process, Seen, Stamp, Time};
+
+pub struct Delivery {
+    pub at: Time,
+    /// The earliest that the runtime can have cleared it. That is `at`, unless its thread was frozen between
+    /// the runtime's check and the method's first line, which can happen to one method a thread.
+    pub cleared: Time,
+    pub object: Id,
+}
+
+pub struct Message {
+    pub sent: Time,
+    pub wants_reply: bool,
+    pub deliveries: Vec<Delivery>,
+    pub answer: Option<(Time, Result<Option<Seen>, Failure>)>,
+}
+
+impl Message {
+    pub fn failure(&self) -> Option<(Time, &Failure)> {
+        self.answer.as_ref().and_then(|(at, outcome)| Some((*at, outcome.as_ref().err()?)))
+    }
+
+    pub fn succeeded(&self) -> Option<Time> {
+        self.answer.as_ref().filter(|(_, outcome)| outcome.is_ok()).map(|(at, _)| *at)
+    }
+
+    pub fn seen(&self) -> Option<(Time, Seen)> {
+        self.answer.as_ref().and_then(|(at, outcome)| Some((*at, (*outcome.as_ref().ok()?)?)))
+    }
+}
+
+pub struct Holder {
+    pub process: Process,
+    pub is_settled: bool,
+    pub since: Time,
+}
+
+pub struct Handle {
+    pub issued: Time,
+    pub authority: Authority,
+    pub origin: Origin,
+    /// More than one means that the message which passed it came twice.
+    pub holders: Vec<Holder>,
+    pub dropped: Option<Time>,
+    pub broke: Option<(Time, Failure)>,
+    pub messages: Vec<Message>,
+}
+
+impl Handle {
+    pub fn failures(&self) -> impl Iterator<Item = (Time, &Failure)> {
+        let broke = self.broke.as_ref().map(|(at, failure)| (*at, failure));
+        self.messages.iter().filter_map(Message::failure).chain(broke)
+    }
+
+    pub fn deliveries(&self) -> impl Iterator<Item = (usize, &Delivery)> {
+        let messages = self.messages.iter().enumerate();
+        messages.flat_map(|(seq, message)| message.deliveries.iter().map(move |delivery| (seq, delivery)))
+    }
+
+    /// When its holder first knew that it worked.
+    pub fn proven(&self) -> Option<Time> {
+        self.messages.iter().filter_map(Message::succeeded).min()
+    }
+}
+
+pub struct Object {
+    pub host: Holder,
+    pub freed: Option<Time>,
+}
+
+#[derive(Default)]
+pub struct Gate {
+    pub closing: Option<Time>,
+    pub closed: Option<Time>,
+    pub expired: Option<Time>,
+}
+
+pub struct Certificate {
+    pub after: Stamp,
+    /// It was signed between these.
+    pub began: Time,
+    pub signed: Time,
+}
+
+#[derive(Debug)]
+pub struct Outage {
+    pub process: Process,
+    pub fault: Fault,
+    pub from: Time,
+    pub until: Time,
+}
+
+pub struct Audited {
+    pub at: Time,
+    pub authority: Authority,
+    pub outcome: Result<Vec<Stamp>, Failure>,
+}
+
+#[derive(Default)]
+pub struct History {
+    pub lease: Time,
+    pub cert_ttl: Time,
+    pub storm: Option<Time>,
+    pub ended: Option<Time>,
+    pub handles: HashMap<Id, Handle>,
+    pub objects: HashMap<Id, Object>,
+    pub gates: HashMap<Id, Gate>,
+    pub certificates: HashMap<Id, Certificate>,
+    pub outages: Vec<Outage>,
+    pub minted: usize,
+    pub audited: Vec<Audited>,
+    pub troubles: Vec<(Time, String)>,
+    pub mishaps: Vec<String>,
+    /// Deliveries of messages that nobody sent.
+    pub phantoms: Vec<Stamp>,
+}
+
+fn keep_earliest(slot: &mut Option<Time>, time: Time) {
+    *slot = Some(slot.map_or(time, |earlier| earlier.min(time)));
+}
+
+impl History {
+    /// `entries` are in order of time.
+    pub fn of(entries: Vec<Entry>) -> Self {
+        let (mut history, mut frozen) = (Self::default(), Frozen::default());
+        for entry in &entries {
+            if let Event::Fault { process, fault, from } = entry.event {
+                history.outages.push(Outage { process, fault, from, until: entry.at });
+            }
+        }
+        for entry in entries {
+            history.add(entry, &mut frozen);
+        }
+        history
+    }
+
+    fn add(&mut self, Entry { at, by, event }: Entry, frozen: &mut Frozen) {
+        let holder = |is_settled| Holder { process: by, is_settled, since: at };
+        match event {
+            Event::Made { object, is_settled } => {
+                self.objects.insert(object, Object { host: holder(is_settled), freed: None });
+            }
+            Event::Freed { object } => self.objects.get_mut(&object).expect("it was made").freed = Some(at),
+            Event::Issued { handle, authority, origin } => {
+                let (holders, messages) = Default::default();
+                let new =
+                    Handle { issued: at, authority, origin, holders, dropped: None, broke: None, messages };
+                self.handles.insert(handle, new);
+            }
+            Event::Held { handle, is_settled } => self.handle(handle).holders.push(holder(is_settled)),
+            Event::Dropped { handle } => self.handle(handle).dropped = Some(at),
+            Event::Broke { handle, failure } => self.handle(handle).broke = Some((at, failure)),
+            Event::Sent { stamp, wants_reply } => {
+                let message = Message { sent: at, wants_reply, deliveries: Vec::new(), answer: None };
+                self.handle(stamp.handle).messages.push(message);
+            }
+            Event::Delivered { stamp, object, thread } => {
+                let cleared = frozen.cleared(&self.outages, by, thread, at);
+                match self.message_mut(stamp) {
+                    Some(message) => message.deliveries.push(Delivery { at, cleared, object }),
+                    None => self.phantoms.push(stamp),
+                }
+            }
+            Event::Answered { stamp, outcome } => {
+                self.message_mut(stamp).expect("it was sent").answer = Some((at, outcome));
+            }
+            Event::Certified { certificate, after, began } => {
+                self.certificates.insert(certificate, Certificate { after, began, signed: at });
+            }
+            Event::Minted { .. } => self.minted += 1,
+            Event::Closing { gate } => keep_earliest(&mut self.gates.entry(gate).or_default().closing, at),
+            Event::Closed { gate } => keep_earliest(&mut self.gates.entry(gate).or_default().closed, at),
+            Event::Expires { gate, earliest, latest } => {
+                self.gates
+                    .insert(gate, Gate { closing: Some(earliest), closed: None, expired: Some(latest) });
+            }
+            Event::Trouble { doing, failure } => {
+                self.troubles.push((at, format!("{by:?} {doing}: {failure:?}")))
+            }
+            Event::Audited { authority, outcome } => self.audited.push(Audited { at, authority, outcome }),
+            Event::Began { lease, cert_ttl } => (self.lease, self.cert_ttl) = (lease, cert_ttl),
+            Event::Storm => self.storm = Some(at),
+            Event::Fault { .. } => {}
+            Event::Mishap { what } => self.mishaps.push(what),
+            Event::Ended => self.ended = Some(at),
+        }
+    }
+
+    fn handle(&mut self, id: Id) -> &mut Handle {
+        self.handles.get_mut(&id).expect("it was issued")
+    }
+
+    fn message_mut(&mut self, stamp: Stamp) -> Option<&mut Message> {
+        self.handles.get_mut(&stamp.handle)?.messages.get_mut(stamp.seq as usize)
+    }
+
+    pub fn message(&self, stamp: Stamp) -> Option<&Message> {
+        self.handles.get(&stamp.handle)?.messages.get(stamp.seq as usize)
+    }
+
+    /// The earliest time of some kind among all that can cut a reference off.
+    pub fn first(&self, authority: &Authority, time: impl Fn(&Gate) -> Option<Time>) -> Option<Time> {
+        authority.closers().filter_map(|gate| time(self.gates.get(&gate)?)).min()
+    }
+
+    pub fn may_be_closed(&self, authority: &Authority, at: Time) -> bool {
+        self.first(authority, |gate| gate.closing).is_some_and(|closing| closing <= at)
+    }
+
+    /// A time by which the process was dead, if it died.
+    pub fn death(&self, process: Process) -> Option<Time> {
+        let mut ends = self.outages.iter().filter(|outage| outage.fault.ends_process());
+        ends.find(|outage| outage.process == process).map(|outage| outage.until)
+    }
+
+    /// Whether a fault of the storm can have ended a link between these nodes at `at`. A break is
+    /// reported within two leases and a heartbeat of the silence that caused it.
+    pub fn was_disturbed(&self, nodes: [usize; 2], at: Time) -> bool {
+        self.outages.iter().any(|outage| {
+            self.storm.is_some_and(|storm| outage.from >= storm)
+                && nodes.contains(&outage.process.node)
+                && (outage.from..outage.until + self.lease * 5 / 2).contains(&at)
+        })
+    }
+}
+
+/// The last delivery on each thread.
+#[derive(Default)]
+struct Frozen(HashMap<(Process, i32), Time>);
+
+impl Frozen {
+    fn cleared(&mut self, outages: &[Outage], process: Process, thread: i32, at: Time) -> Time {
+        let previous = self.0.insert((process, thread), at).unwrap_or(0);
+        let mut pauses =
+            outages.iter().filter(|outage| outage.process == process && outage.fault == Fault::Pause);
+        let just_resumed = |pause: &&Outage| (pause.until..pause.until + crate::record::SECOND).contains(&at);
+        pauses.rfind(just_resumed).filter(|pause| previous < pause.until).map_or(at, |pause| pause.from)
+    }
+}

@@ -1,0 +1,216 @@
+//! The load: where new references come from, and the life of tickets.
+
+use std::collections::VecDeque;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::Result;
+use grano::raw::probe;
+use grano::{Node, Peer, PublicKey, Ref, Ticket};
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+use serde::{Deserialize, Serialize};
+use tokio::time::{MissedTickBehavior, interval, sleep};
+
+use super::handle::Handle;
+use super::objects::{Cell, Desk};
+use super::{Phase, Spec, TENANTS};
+use crate::record::{Authority, Event, Id, Origin, log, new_id};
+
+/// A ticket, and what it should open.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Pass {
+    pub ticket: Ticket,
+    pub authority: Authority,
+}
+
+/// An open desk.
+#[derive(Clone)]
+pub struct Counter {
+    pub desk: Ref<Desk>,
+    pub ticket: Ticket,
+    pub tenant: Id,
+}
+
+struct Client {
+    spec: Spec,
+    node: PublicKey,
+    me: Peer,
+    /// Holds nothing but desks, so any cell that it reaches was reached by a guess.
+    intruder: Peer,
+    dice: Mutex<StdRng>,
+    counters: Mutex<Vec<Option<Counter>>>,
+    /// Revoked ones stay here, and go on being tried.
+    passes: Mutex<VecDeque<Pass>>,
+    is_resting: AtomicBool,
+}
+
+static CLIENT: OnceLock<Client> = OnceLock::new();
+
+fn client() -> &'static Client {
+    CLIENT.wait()
+}
+
+pub fn prepare(node: &Node, spec: &Spec) {
+    let seed = spec.seed ^ ((spec.process.node as u64) << 48) ^ ((spec.process.life as u64) << 32);
+    CLIENT.get_or_init(|| Client {
+        spec: spec.clone(),
+        node: node.key(),
+        me: node.transient_peer(),
+        intruder: node.transient_peer(),
+        dice: Mutex::new(StdRng::seed_from_u64(seed)),
+        counters: Mutex::new(vec![None; spec.relays.len() * (TENANTS + 1)]),
+        passes: Mutex::default(),
+        is_resting: AtomicBool::new(false),
+    });
+}
+
+pub fn roll(sides: u64) -> u64 {
+    client().dice.lock().random_range(0..sides)
+}
+
+pub fn millis_below(limit: u64) -> Duration {
+    Duration::from_millis(roll(limit))
+}
+
+pub fn cert_ttl() -> Duration {
+    client().spec.cert_ttl
+}
+
+pub fn is_resting() -> bool {
+    client().is_resting.load(Ordering::Relaxed)
+}
+
+pub fn is_settled(peer: &Peer) -> bool {
+    peer.home() == Some(client().node) && peer.name().is_some_and(|name| name.starts_with("tenant"))
+}
+
+pub fn any_counter() -> Option<Counter> {
+    let counters = client().counters.lock();
+    let open = counters.iter().flatten().filter(|counter| Ref::failure(&counter.desk).is_none());
+    open.choose(&mut *client().dice.lock()).cloned()
+}
+
+pub fn remember(pass: Pass) {
+    let mut passes = client().passes.lock();
+    passes.push_front(pass);
+    passes.truncate(60);
+}
+
+/// Writes down the failure of an operation that carries no stamp.
+pub fn noted<T>(doing: &str, result: grano::Result<T>) -> Option<T> {
+    result.map_err(|error| log(Event::Trouble { doing: doing.into(), failure: error.into() })).ok()
+}
+
+pub async fn run() -> Result<()> {
+    let spec = &client().spec;
+    spec.folder.reached(Phase::Load).await;
+    let desks = (0..spec.relays.len() * (TENANTS + 1)).map(keep_desk_open);
+    tokio::select! {
+        _ = futures_util::future::join_all(desks) => {}
+        () = start_references() => {}
+        () = spec.folder.reached(Phase::Rest) => client().is_resting.store(true, Ordering::Relaxed),
+    }
+    Ok(())
+}
+
+async fn keep_desk_open(slot: usize) {
+    let path = client().spec.folder.desk(slot / (TENANTS + 1), slot % (TENANTS + 1));
+    loop {
+        if let Ok(text) = std::fs::read_to_string(&path) {
+            let (tenant, ticket) = text.split_once(' ').expect("a tenant and a ticket");
+            let (tenant, ticket) = (tenant.parse().expect("an id"), ticket.parse().expect("a ticket"));
+            if let Some(desk) = noted("opening a desk", client().me.open::<Desk>(&ticket).await) {
+                client().counters.lock()[slot] = Some(Counter { desk: desk.clone(), ticket, tenant });
+                noted::<()>("holding a desk", Err(desk.broken().await));
+            }
+        }
+        sleep(Duration::from_millis(200)).await;
+    }
+}
+
+async fn start_references() {
+    let mut ticks = interval(Duration::from_secs(1) / client().spec.rate);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    loop {
+        ticks.tick().await;
+        let Some(counter) = any_counter() else { continue };
+        let pass = {
+            let mut passes = client().passes.lock();
+            passes.make_contiguous().choose(&mut *client().dice.lock()).cloned()
+        };
+        match (roll(20), pass) {
+            (0..8, _) => make(&counter).exercise(),
+            (8..15, Some(pass)) => open(&pass, &pass.ticket, Origin::Opened).exercise(),
+            (15, Some(pass)) => open(&pass, &pass.ticket.with_random_secret(), Origin::Forged).try_once(),
+            (16, Some(pass)) => drop(tokio::spawn(revoke(pass))),
+            (17, Some(pass)) => drop(tokio::spawn(sublet(pass))),
+            _ => drop(tokio::spawn(create(counter))),
+        }
+    }
+}
+
+fn make(counter: &Counter) -> Handle {
+    let object = new_id();
+    let authority = Authority { object, is_saved: false, tenant: counter.tenant, gates: Vec::new() };
+    Handle::obtain(authority, Origin::Made, true, || counter.desk.make(object).into_ref())
+}
+
+fn open(pass: &Pass, ticket: &Ticket, origin: Origin) -> Handle {
+    Handle::obtain(pass.authority.clone(), origin, true, || client().me.open::<Cell>(ticket).into_ref())
+}
+
+fn spread(pass: Pass) {
+    for counter in [any_counter(), any_counter()].into_iter().flatten() {
+        noted("passing a ticket", counter.desk.oneway().take_ticket(pass.clone()));
+    }
+    remember(pass);
+}
+
+async fn create(counter: Counter) {
+    let lifetime = (roll(6) == 0).then(|| Duration::from_secs(5 + roll(20)));
+    if let Some(pass) = noted("creating", counter.desk.create(lifetime).await) {
+        spread(pass);
+    }
+}
+
+async fn sublet(parent: Pass) {
+    // This is expected to fail whenever the parent is closed, so a failure is no trouble.
+    if let Ok(pass) = client().me.open::<Cell>(&parent.ticket).sublet(parent.authority).await {
+        spread(pass);
+    }
+}
+
+fn counter_of(host: PublicKey) -> Option<Counter> {
+    client().counters.lock().iter().flatten().find(|counter| counter.ticket.host() == host).cloned()
+}
+
+async fn revoke(pass: Pass) {
+    let Some(counter) = counter_of(pass.ticket.host()) else { return };
+    let gate = *pass.authority.gates.last().expect("a ticket has a grant");
+    // Some users are under way when the revocation comes.
+    open(&pass, &pass.ticket, Origin::Opened).exercise();
+    sleep(millis_below(300)).await;
+    noted("revoking", counter.desk.revoke(pass.ticket.grant_id(), gate).await);
+}
+
+/// Has another peer of this node claim the identifier of `cell`, now and after it may have been released.
+pub fn impersonate(cell: &Ref<Cell>, authority: Authority) {
+    let (Some(id), Some(counter)) = (probe::export_id(cell.as_cap()), Ref::host(cell).and_then(counter_of))
+    else {
+        return;
+    };
+    tokio::spawn(async move {
+        let Ok(desk) = client().intruder.open::<Desk>(&counter.ticket).await else { return };
+        for guess in [id, id + 1, new_id(), id] {
+            if probe::export_id(desk.as_cap()).is_some() {
+                let forge = || Ref::from_cap(probe::forge(desk.as_cap(), guess));
+                Handle::obtain(authority.clone(), Origin::Forged, true, forge).try_once();
+            }
+            sleep(millis_below(2000)).await;
+        }
+    });
+}

@@ -1,0 +1,187 @@
+//! The objects under test. Each writes down every stamped message as its method starts.
+
+use std::time::Duration;
+
+use grano::{Error, GrantId, Mint, Peer, Ref, Reply, Result, Table, Ticket};
+use serde::{Deserialize, Serialize};
+
+use super::client::{self, Pass};
+use super::handle::Handle;
+use crate::record::{Authority, Event, Id, Origin, Seen, Stamp, log, new_id, now, span};
+
+#[derive(Serialize, Deserialize, grano::Trace)]
+pub struct Cell {
+    id: Id,
+    #[trace(skip)]
+    notes: Table<u64, Stamp>,
+    #[serde(skip)]
+    #[trace(skip)]
+    life: Option<Life>,
+    /// A cycle that only the collector can free.
+    #[serde(skip)]
+    knot: Option<Ref<Cell>>,
+}
+
+/// Reports the end of a cell that is only in memory.
+struct Life(Id);
+
+impl Drop for Life {
+    fn drop(&mut self) {
+        log(Event::Freed { object: self.0 });
+    }
+}
+
+fn me() -> Peer {
+    Peer::current().expect("methods run as their host")
+}
+
+#[grano::object]
+impl Cell {
+    fn live(id: Id) -> Ref<Cell> {
+        log(Event::Made { object: id, is_settled: client::is_settled(&me()) });
+        Ref::new(Cell { id, notes: Table::new(), life: Some(Life(id)), knot: None })
+    }
+
+    fn witness(&self, stamp: Stamp) {
+        let thread = rustix::thread::gettid().as_raw_nonzero().get();
+        log(Event::Delivered { stamp, object: self.id, thread });
+    }
+
+    fn seen(&self, stamp: Stamp) -> Seen {
+        let last = self.notes.values().next_back().copied();
+        Seen { stamp, object: self.id, notes: self.notes.len() as u64, last }
+    }
+
+    pub fn note(&mut self, stamp: Stamp, ballast: Vec<u8>) -> Seen {
+        self.witness(stamp);
+        assert!(ballast.iter().all(|&byte| byte == stamp.seq as u8), "a message was damaged");
+        self.notes.insert(self.notes.len() as u64, stamp);
+        self.seen(stamp)
+    }
+
+    pub fn peek(&self, stamp: Stamp) -> Seen {
+        self.witness(stamp);
+        self.seen(stamp)
+    }
+
+    /// Holds the object for a while, so that queues form behind it.
+    pub async fn linger(&mut self, stamp: Stamp) -> Seen {
+        self.witness(stamp);
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        self.seen(stamp)
+    }
+
+    pub fn notes(&self) -> Vec<Stamp> {
+        self.notes.values().copied().collect()
+    }
+
+    pub fn itself(&mut self, stamp: Stamp) -> Ref<Cell> {
+        self.witness(stamp);
+        self.knot = self.life.is_some().then(grano::this);
+        grano::this()
+    }
+
+    pub fn fork(&self, stamp: Stamp, id: Id) -> Ref<Cell> {
+        self.witness(stamp);
+        Cell::live(id)
+    }
+
+    /// Returns a reference that the caller has passed, which may be to an object anywhere.
+    pub fn bounce(&self, stamp: Stamp, other: Ref<Cell>) -> Ref<Cell> {
+        self.witness(stamp);
+        other
+    }
+
+    /// A reference that is revoked after `lifetime`.
+    pub fn lend(&self, stamp: Stamp, gate: Id, lifetime: Duration) -> Result<Ref<Cell>> {
+        self.witness(stamp);
+        let (lent, revoker) = grano::this::<Cell>().revocable()?;
+        tokio::spawn(async move {
+            tokio::time::sleep(lifetime).await;
+            log(Event::Closing { gate });
+            revoker.revoke().await;
+            log(Event::Closed { gate });
+        });
+        Ok(lent)
+    }
+
+    /// A ticket that depends on the ticket that the call came through.
+    pub fn sublet(&self, parent: Authority) -> Reply<Pass> {
+        Reply::later(mint(me().mint_for(&grano::this::<Cell>(), &self.id.to_string()), parent, None))
+    }
+}
+
+async fn mint(mut mint: Mint, parent: Authority, lifetime: Option<Duration>) -> Result<Pass> {
+    let gate = new_id();
+    if let Some(lifetime) = lifetime {
+        // The margins allow for a wall clock that is read apart from ours, and may be rounded.
+        let (earliest, margin) = (now() + span(lifetime), span(Duration::from_millis(50)));
+        mint = mint.expires_in(lifetime);
+        log(Event::Expires { gate, earliest: earliest - margin, latest: now() + span(lifetime) + margin });
+    }
+    let ticket: Ticket = mint.await?.into_ticket();
+    let authority = parent.through(gate);
+    log(Event::Minted { authority: authority.clone(), ticket: ticket.to_string() });
+    Ok(Pass { ticket, authority })
+}
+
+/// A tenant's front door.
+pub struct Desk {
+    tenant: Id,
+}
+
+#[grano::object]
+impl Desk {
+    pub(super) fn restore(key: &str) -> Result<Self> {
+        Ok(Self { tenant: key.parse().map_err(Error::failed)? })
+    }
+
+    pub fn make(&self, id: Id) -> Ref<Cell> {
+        Cell::live(id)
+    }
+
+    /// Makes a saved cell, and a ticket for it.
+    pub async fn create(&self, lifetime: Option<Duration>) -> Result<Pass> {
+        let (peer, id) = (me(), new_id());
+        peer.create(&id.to_string(), Cell { id, notes: Table::new(), life: None, knot: None }).await?;
+        let authority = Authority { object: id, is_saved: true, tenant: self.tenant, gates: Vec::new() };
+        mint(peer.mint::<Cell>(&id.to_string()), authority, lifetime).await
+    }
+
+    pub async fn revoke(&self, grant: GrantId, gate: Id) -> Result<()> {
+        log(Event::Closing { gate });
+        me().revoke(grant).await?;
+        log(Event::Closed { gate });
+        Ok(())
+    }
+
+    pub fn take(&self, cell: Ref<Cell>, handle: Id, authority: Authority, depth: u32) {
+        Handle::hold(handle, cell, authority, depth, client::is_settled(&me())).exercise();
+    }
+
+    pub fn take_ticket(&self, pass: Pass) {
+        client::remember(pass);
+    }
+
+    /// Redeems a certificate twice at once after `delay`, whoever it names.
+    pub fn redeem(&self, voucher: Voucher, delay: Duration) {
+        let peer = me();
+        tokio::spawn(async move {
+            tokio::time::sleep(delay).await;
+            let Voucher { certificate, bytes, authority, recipient } = voucher;
+            for _ in 0..2 {
+                let origin = Origin::Redeemed { certificate, by_recipient: recipient == peer.key().0 };
+                let redeem = || Ref::from_cap(grano::raw::probe::redeem(peer.raw(), &bytes));
+                Handle::obtain(authority.clone(), origin, client::is_settled(&peer), redeem).try_once();
+            }
+        });
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Voucher {
+    pub certificate: Id,
+    pub bytes: Vec<u8>,
+    pub authority: Authority,
+    pub recipient: [u8; 32],
+}

@@ -1,0 +1,282 @@
+//! What the processes write down: one line of JSON and one `write` an event, so a kill loses none.
+//!
+//! An intention is written before the act, and an outcome after it. All processes share one machine's
+//! monotonic clock, so times compare across files.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Write};
+use std::path::Path;
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use grano::ErrorKind;
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+
+/// Nanoseconds on the machine's monotonic clock.
+pub type Time = u64;
+pub const SECOND: Time = 1_000_000_000;
+
+pub fn now() -> Time {
+    let time = clock_gettime(ClockId::Monotonic);
+    time.tv_sec as Time * SECOND + time.tv_nsec as Time
+}
+
+pub fn span(duration: Duration) -> Time {
+    duration.as_nanos() as Time
+}
+
+/// The audit's own random name for an object, a handle, a gate or a certificate.
+pub type Id = u64;
+
+pub fn new_id() -> Id {
+    rand::random()
+}
+
+/// One life of one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Process {
+    pub node: usize,
+    pub life: usize,
+}
+
+/// The `seq`th message on one handle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stamp {
+    pub handle: Id,
+    pub seq: u32,
+}
+
+/// What a reference is meant to lead to, and what can cut it off.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Authority {
+    pub object: Id,
+    pub is_saved: bool,
+    /// Removing the tenant closes it like a gate.
+    pub tenant: Id,
+    /// Grants and revocable references.
+    pub gates: Vec<Id>,
+}
+
+impl Authority {
+    pub fn through(&self, gate: Id) -> Self {
+        Self { gates: [&self.gates[..], &[gate]].concat(), ..self.clone() }
+    }
+
+    pub fn closers(&self) -> impl Iterator<Item = Id> {
+        self.gates.iter().copied().chain([self.tenant])
+    }
+}
+
+/// How a handle came to be.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Origin {
+    Made,
+    Opened,
+    /// Passed on, after the messages that precede this stamp.
+    Passed(Stamp),
+    /// The result of this call.
+    Returned(Stamp),
+    Redeemed {
+        certificate: Id,
+        by_recipient: bool,
+    },
+    Forged,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Failure {
+    #[serde(with = "Kind")]
+    pub kind: ErrorKind,
+    pub text: String,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "ErrorKind")]
+enum Kind {
+    NotDelivered,
+    OutcomeUnknown,
+    Revoked,
+    Refused,
+    Overloaded,
+    Invalid,
+    Failed,
+}
+
+impl From<grano::Error> for Failure {
+    fn from(error: grano::Error) -> Self {
+        Self { kind: error.kind(), text: error.to_string() }
+    }
+}
+
+impl Failure {
+    pub fn is_break(&self) -> bool {
+        matches!(self.kind, ErrorKind::NotDelivered | ErrorKind::OutcomeUnknown)
+    }
+
+    pub fn rules_out_delivery(&self) -> bool {
+        !matches!(self.kind, ErrorKind::OutcomeUnknown | ErrorKind::Failed)
+    }
+}
+
+/// An object's answer to a message.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Seen {
+    pub stamp: Stamp,
+    pub object: Id,
+    /// How many notes the object has taken, and the last of them.
+    pub notes: u64,
+    pub last: Option<Stamp>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fault {
+    Kill,
+    Stop,
+    OldDisk,
+    EmptyDisk,
+    Pause,
+    Isolate,
+    Mute,
+    CutFrom(usize),
+    Reset,
+}
+
+impl Fault {
+    pub fn ends_process(self) -> bool {
+        matches!(self, Self::Kill | Self::Stop | Self::OldDisk | Self::EmptyDisk)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Event {
+    /// `is_settled` here and below: the peer is never removed, and is on its home node.
+    Made {
+        object: Id,
+        is_settled: bool,
+    },
+    Freed {
+        object: Id,
+    },
+    Issued {
+        handle: Id,
+        authority: Authority,
+        origin: Origin,
+    },
+    Held {
+        handle: Id,
+        is_settled: bool,
+    },
+    Dropped {
+        handle: Id,
+    },
+    Broke {
+        handle: Id,
+        failure: Failure,
+    },
+    Sent {
+        stamp: Stamp,
+        wants_reply: bool,
+    },
+    Delivered {
+        stamp: Stamp,
+        object: Id,
+        thread: i32,
+    },
+    /// A call that returns a reference has nothing `Seen`.
+    Answered {
+        stamp: Stamp,
+        outcome: Result<Option<Seen>, Failure>,
+    },
+    /// `after` is the next message on the handle that it was made from.
+    Certified {
+        certificate: Id,
+        after: Stamp,
+        began: Time,
+    },
+    Minted {
+        authority: Authority,
+        ticket: String,
+    },
+    Closing {
+        gate: Id,
+    },
+    Closed {
+        gate: Id,
+    },
+    /// The grant ends at some moment between these.
+    Expires {
+        gate: Id,
+        earliest: Time,
+        latest: Time,
+    },
+    /// An operation other than a stamped message failed.
+    Trouble {
+        doing: String,
+        failure: Failure,
+    },
+    /// All that a ticket gave once the faults were over: a saved object's notes.
+    Audited {
+        authority: Authority,
+        outcome: Result<Vec<Stamp>, Failure>,
+    },
+    Began {
+        lease: Time,
+        cert_ttl: Time,
+    },
+    /// From here on, outages may exceed what references are promised to outlast.
+    Storm,
+    Fault {
+        process: Process,
+        fault: Fault,
+        from: Time,
+    },
+    /// The cluster did not do what it should by itself: a node exited, or never became ready.
+    Mishap {
+        what: String,
+    },
+    Ended,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub at: Time,
+    pub by: Process,
+    pub event: Event,
+}
+
+static JOURNAL: OnceLock<(Process, File)> = OnceLock::new();
+
+/// Starts this process's record.
+pub fn begin(folder: &Path, process: Process) -> Result<()> {
+    let path = folder.join(format!("{}.{}.record", process.node, process.life));
+    let file = File::options().append(true).create_new(true).open(path)?;
+    JOURNAL.set((process, file)).ok().context("a process takes part in one audit")
+}
+
+pub fn log(event: Event) {
+    let at = now();
+    let (by, file) = JOURNAL.get().expect("the record has begun");
+    let mut line = serde_json::to_vec(&Entry { at, by: *by, event }).expect("events are plain data");
+    line.push(b'\n');
+    (&*file).write_all(&line).expect("the record is writable");
+}
+
+/// The records of all processes, in order of time.
+pub fn read(folder: &Path) -> Result<Vec<Entry>> {
+    let mut entries = Vec::new();
+    for file in folder.read_dir()? {
+        let path = file?.path();
+        if path.extension().is_some_and(|extension| extension == "record") {
+            let (mut reader, mut line) = (BufReader::new(File::open(&path)?), String::new());
+            // A kill can cut the last line at a page boundary.
+            while reader.read_line(&mut line)? > 0 && line.ends_with('\n') {
+                entries.push(serde_json::from_str::<Entry>(&line).with_context(|| line.clone())?);
+                line.clear();
+            }
+        }
+    }
+    entries.sort_by_key(|entry| entry.at);
+    Ok(entries)
+}

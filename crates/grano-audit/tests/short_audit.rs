@@ -1,0 +1,29 @@
+//! The outside check in under a minute. `examples/audit.rs` is the full one.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use grano_audit::Plan;
+
+fn main() -> Result<()> {
+    grano_audit::serve_if_asked()?;
+    let plan = Plan {
+        seed: 1,
+        nodes: 4,
+        rate: 15,
+        calm: Duration::from_secs(5),
+        short_outage: Duration::from_secs(1),
+        storm: Duration::from_secs(12),
+        long_outage: Duration::from_secs(3),
+        cert_ttl: Duration::from_secs(3),
+    };
+    let folder = tempfile::tempdir()?;
+    grano_audit::audit(&plan, folder.path())?;
+    let verdict = grano_audit::check(folder.path())?;
+    println!("{verdict}");
+    ensure!(verdict.violations.is_empty(), "the records are in {}", folder.keep().display());
+    for needed in ["references passed on and used", "guesses", "objects freed", "tickets that stay dead"] {
+        ensure!(verdict.counts.get(needed).is_some_and(|&times| times > 0), "there were no {needed}");
+    }
+    Ok(())
+}
