@@ -161,7 +161,8 @@ impl Inbox {
             if failure.is_none() && (behind_stalled || gates.iter().any(|gate| gate.awaits_lease(now))) {
                 mark("a message waited for a ledger's lease");
                 self.release(delivery.object());
-                self.stalled.push_back(delivery);
+                // Waiting for a lease is no sign that the host is behind.
+                self.stalled.push_back(Delivery { arrived: now, ..delivery });
                 continue;
             }
             gates.iter().for_each(|gate| gate.enter());
@@ -205,13 +206,13 @@ impl Peer {
                     "the object has no host yet: make it with `peer.host`, or pass it in a message first";
                 return message.responder.refuse(Error::new(ErrorKind::Invalid, why));
             };
-            host.receive_references(&mut message.payload, sender.unwrap_or(host));
+            host.receive_references(&mut message.payload, sender);
             if let Some(sender) =
                 sender.filter(|sender| !Arc::ptr_eq(sender, host) && message.responder.wants_reply())
             {
                 let (sender, responder) = (sender.clone(), message.responder);
                 message.responder = Responder::callback(move |mut result| {
-                    result.iter_mut().for_each(|payload| sender.receive_references(payload, &sender));
+                    result.iter_mut().for_each(|payload| sender.receive_references(payload, None));
                     responder.reply(result);
                 });
             }
@@ -240,7 +241,7 @@ impl Peer {
         for delivery in deliveries {
             let error = if self.is_removed() {
                 absent()
-            } else if inbox.bytes >= quotas.inbox_bytes {
+            } else if inbox.bytes >= quotas.inbox_bytes && !delivery.message.must_go() {
                 Error::overloaded(format_args!("the host has {} bytes of messages waiting", inbox.bytes))
             } else if is_jammed(&inbox.queue, &delivery, delivery.arrived, quotas.queue_delay) {
                 jammed()

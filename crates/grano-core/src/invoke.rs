@@ -89,8 +89,16 @@ impl Peer {
 
         let quota = self.core().config.quotas.running_methods;
         if let Err(error) = self.usage.running_methods.check(quota, "running methods") {
-            call.responder.reply(Err(error));
-            return false;
+            if call.responder.wants_reply() {
+                call.responder.reply(Err(error));
+                return false;
+            }
+            // The sender of a one-way message would never hear of the gap. One on this node has no
+            // session to break, and is trusted, so its message runs.
+            if let Context::Turn { origin: Some(session), .. } = &context {
+                session.break_off("a one-way message found the host at its quota of running methods");
+                return false;
+            }
         }
         self.usage.running_methods.add(1);
         let running = Running(self.clone(), context, method);

@@ -138,7 +138,7 @@ impl Gift {
 impl Peer {
     /// Takes over the references in a payload from another peer on this node. Each import is handed off, so
     /// that it uses this peer's session and credit, and outlives the sender.
-    pub(crate) fn receive_references(self: &Arc<Self>, payload: &mut Payload, sender: &Arc<Peer>) {
+    pub(crate) fn receive_references(self: &Arc<Self>, payload: &mut Payload, sender: Option<&Arc<Peer>>) {
         for cap in &mut payload.caps {
             match &cap.shortest().0 {
                 Kind::Import(import) if !Arc::ptr_eq(&import.session.local, self) => {
@@ -153,9 +153,25 @@ impl Peer {
                     Gift { holder, link, host, redemption, resolver }.redeem();
                     *cap = promise;
                 }
-                _ => drop(cap.object().map(|object| object.adopt(sender))),
+                Kind::Promise(_) if sender.is_none_or(|sender| !Arc::ptr_eq(sender, self)) => {
+                    *cap = self.receive_promise(cap.clone());
+                }
+                _ => drop(cap.object().map(|object| object.adopt(sender.unwrap_or(self)))),
             }
         }
+    }
+
+    /// A promise may settle on an import of its sender's, which is then handed off like any other.
+    fn receive_promise(self: &Arc<Self>, theirs: Cap) -> Cap {
+        let (ours, resolver) = Promise::open(theirs.identity());
+        let holder = self.clone();
+        let take_over = async move {
+            let mut settled = Payload::of_cap(theirs.settled().await.unwrap_or_else(Cap::broken));
+            holder.receive_references(&mut settled, None);
+            resolver.resolve(settled.caps.remove(0));
+        };
+        self.spawn(take_over).detach();
+        ours
     }
 }
 

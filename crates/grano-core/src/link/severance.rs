@@ -70,6 +70,12 @@ impl Link {
     }
 }
 
+impl Session {
+    pub fn break_off(self: &Arc<Self>, reason: &str) {
+        self.link.with(|link| link.break_session(self, reason));
+    }
+}
+
 impl Locked<'_> {
     #[inline]
     pub(super) fn check_lease(&mut self, now: Time) {

@@ -187,3 +187,32 @@ async fn the_derive_finds_references_inside_containers_and_only_there() {
     assert!(!<Data as Trace>::holds_references());
     assert!(!<Doc as Object>::holds_references());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_link_that_breaks_after_a_session_does_not_keep_its_exports_twice_as_long() {
+    for wait in (30..50).map(|halves| Duration::from_millis(halves * 500)) {
+        let (network, census) = (Network::new(), Census::default());
+        let node = network.node(Node::builder()).await.unwrap();
+        let (alice, neighbour, carol) = (node.transient_peer(), node.transient_peer(), network.peer().await);
+        let _keeps_the_link = offer(&carol, Doc::default(), &neighbour).await;
+        let _doc = offer(&carol, Doc::counted(&census), &alice).await;
+        node.raw().remove_peer(alice.raw());
+        sleep(wait).await;
+        network.mute(&node, &carol);
+        sleep(MINUTE - wait).await;
+        assert_eq!(census.alive(), 0, "the link was cut after {wait:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_promise_passed_within_a_node_outlives_its_giver() {
+    let network = Network::new();
+    let node = network.node(Node::builder()).await.unwrap();
+    let (alice, bob, carol) = (node.transient_peer(), node.transient_peer(), network.peer().await);
+    let (doc, bot) = (offer(&carol, Doc::default(), &alice).await, bob.host(Bot::default()));
+    bot.keep(doc.fork()).await.unwrap();
+    assert_eq!(bot.first().append("before").await.unwrap(), 1);
+    node.raw().remove_peer(alice.raw());
+    sleep(MINUTE).await;
+    assert_eq!(bot.first().append("after").await.unwrap(), 2);
+}

@@ -31,6 +31,11 @@ impl Service {
         sleep(Duration::from_secs(1)).await;
     }
 
+    pub async fn serve_later(&self) {
+        self.linger().await;
+        self.serve(&[]);
+    }
+
     pub fn answer_later(&self) -> Reply<()> {
         Reply::later(async {
             sleep(Duration::from_secs(1)).await;
@@ -248,6 +253,32 @@ async fn a_full_inbox_loses_no_message_in_silence() {
     assert!(served.load(SeqCst) == sent || Ref::failure(&service).is_some(), "{served:?} of {sent} arrived");
 }
 
+#[tokio::test(start_paused = true)]
+async fn the_quota_of_running_methods_loses_no_one_way_send_in_silence() {
+    let network = Network::new();
+    let (_node, carol) = limited(&network, |quotas| quotas.running_methods = 5).await;
+    for holder in [network.peer().await, carol.clone()] {
+        let served = Arc::new(AtomicUsize::new(0));
+        let service = offer(&carol, Service { served: served.clone() }, &holder).await;
+        let sent = (0..50).filter(|_| service.oneway().serve_later().is_ok()).count();
+        sleep(Duration::from_secs(30)).await;
+        let arrived = served.load(SeqCst);
+        assert!(arrived == sent || service.serve([]).await.is_err(), "{arrived} of {sent} arrived");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_way_sends_that_waited_on_a_promise_get_into_a_full_inbox() {
+    let (network, served) = (Network::new(), Arc::new(AtomicUsize::new(0)));
+    let (_node, carol) = limited(&network, |quotas| quotas.inbox_bytes = 100_000).await;
+    carol.throttle(Some(100.0));
+    let (promise, resolver) = grano::Promise::<Service>::pending();
+    (0..50).for_each(|_| promise.oneway().serve([0; 10_000]).unwrap());
+    resolver.resolve(Ok(carol.host(Service { served: served.clone() })));
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(served.load(SeqCst), 50);
+}
+
 #[tokio::test]
 async fn a_message_past_the_size_limit_is_refused_and_the_session_lives() {
     let (alice, carol) = pair().await;
@@ -264,4 +295,26 @@ async fn a_message_past_the_size_limit_is_refused_and_the_session_lives() {
     assert!(error.message().contains("the limit is"), "{error}");
 
     service.serve(vec![0; MAX_MESSAGE - 100]).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wait_for_a_ledgers_lease_is_not_taken_for_an_overload() {
+    use grano::raw::{Gate, GateSpec, Tenure, Time};
+
+    let (network, tenure) = (Network::new(), Tenure::new());
+    let carol = network.peer().await;
+    let gate = Gate::new(GateSpec { tenure: Some(tenure.clone()), ..GateSpec::default() });
+    let service = carol.host(Service::default()).as_cap().through(&gate).unwrap();
+    let service = Ref::<Service>::from_cap(service);
+    let mut calls = Vec::new();
+    for _ in 0..400 {
+        calls.push(service.serve_in(Duration::from_millis(1)));
+        sleep(Duration::from_millis(10)).await;
+    }
+    tenure.extend(Time::NEVER);
+    for _ in 0..400 {
+        calls.push(service.serve_in(Duration::from_millis(1)));
+        sleep(Duration::from_millis(10)).await;
+    }
+    futures_util::future::try_join_all(calls).await.unwrap();
 }
