@@ -112,6 +112,8 @@ impl FileStore {
     }
 
     fn start(tables: Tables, written: u64, health: Health) -> io::Result<Self> {
+        // fjall syncs what is inside its folder, but not the entry that names it.
+        crate::folder::sync_parent(&health.path)?;
         let health = Arc::new(health);
         let (jobs, queue) = mpsc::channel();
         let writer = Writer { tables: tables.clone(), health: health.clone(), written };
