@@ -139,6 +139,7 @@ pub enum Fault {
     Pause,
     Isolate,
     Mute,
+    /// From the node this many places further on.
     CutFrom(usize),
     Reset,
 }

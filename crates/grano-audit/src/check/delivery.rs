@@ -2,9 +2,9 @@
 
 use grano::ErrorKind;
 
-use super::history::{Handle, History, Message};
+use super::history::{Delivery, Handle, History, Message};
 use super::{Rule, Verdict, seconds};
-use crate::record::{Failure, Id, Origin, Stamp, Time};
+use crate::record::{Failure, Id, Origin, Process, Stamp, Time};
 
 pub fn check(history: &History, verdict: &mut Verdict) {
     for (&id, handle) in &history.handles {
@@ -92,9 +92,8 @@ fn missing(messages: &[Message], at: Time) -> Option<usize> {
 }
 
 fn order(history: &History, handle: &Handle, breach: &mut impl FnMut(Rule, String)) {
-    let overtaking = |(seq, delivery): (usize, &super::history::Delivery)| {
-        Some((seq, missing(&handle.messages[..seq], delivery.at)?))
-    };
+    let overtaking =
+        |(seq, delivery): (usize, &Delivery)| Some((seq, missing(&handle.messages[..seq], delivery.at)?));
     if let Some((seq, earlier)) = handle.deliveries().find_map(overtaking) {
         let answer = &handle.messages[earlier].answer;
         breach(Rule::Order, format!("{:?}, message {seq} came before {earlier}: {answer:?}", handle.origin));
@@ -106,7 +105,17 @@ fn order(history: &History, handle: &Handle, breach: &mut impl FnMut(Rule, Strin
     };
     let Some(first) = handle.deliveries().map(|(_, delivery)| delivery.at).min() else { return };
     let giver = &history.handles[&given_after.handle];
-    if let Some(seq) = missing(&giver.messages[..given_after.seq as usize], first) {
+    // Messages that were still queued when the giver's own session broke must never be delivered.
+    let was_purged = |seq: &usize| {
+        let lost = &giver.messages[*seq..given_after.seq as usize];
+        let holder = &giver.holders[0];
+        let is_cut_off = |host: Process| history.was_disturbed([holder.process.node, host.node], first);
+        lost.iter().all(|message| message.deliveries.is_empty())
+            && !is_calm(history, first)
+            && (!holder.is_settled || handle.deliveries().any(|(_, delivery)| is_cut_off(delivery.host)))
+    };
+    let overtaken = missing(&giver.messages[..given_after.seq as usize], first);
+    if let Some(seq) = overtaken.filter(|seq| !was_purged(seq)) {
         breach(
             Rule::HandOffOrder,
             format!("it came before message {seq} of its giver {}", given_after.handle),

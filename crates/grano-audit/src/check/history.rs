@@ -10,6 +10,7 @@ pub struct Delivery {
     /// the runtime's check and the method's first line, which can happen to one method a thread.
     pub cleared: Time,
     pub object: Id,
+    pub host: Process,
 }
 
 pub struct Message {
@@ -161,7 +162,7 @@ impl History {
             Event::Delivered { stamp, object, thread } => {
                 let cleared = frozen.cleared(&self.outages, by, thread, at);
                 match self.message_mut(stamp) {
-                    Some(message) => message.deliveries.push(Delivery { at, cleared, object }),
+                    Some(message) => message.deliveries.push(Delivery { at, cleared, object, host: by }),
                     None => self.phantoms.push(stamp),
                 }
             }

@@ -76,7 +76,10 @@ impl Member {
         let cuts: Vec<_> = match fault {
             Fault::Isolate => others.flat_map(|other| [(me, other), (other, me)]).collect(),
             Fault::Mute => others.map(|other| (me, other)).collect(),
-            Fault::CutFrom(other) => vec![(me, other), (other, me)],
+            Fault::CutFrom(step) => {
+                let other = (me + step) % self.spec.relays.len();
+                vec![(me, other), (other, me)]
+            }
             _ => Vec::new(),
         };
         self.relays.cut(&cuts);
