@@ -131,7 +131,8 @@ impl Rig {
                         if host.run(8) + client.run(8) == 0 {
                             host.tick();
                             client.tick();
-                            [&host, &client].map(|core| core.take_ready_links(&mut Vec::new()));
+                            host.take_ready_links(&mut Vec::new());
+                            client.take_ready_links(&mut Vec::new());
                             std::thread::sleep(Duration::from_micros(20));
                         }
                     }
