@@ -93,6 +93,10 @@ struct PersistenceManual;
 #[doc = include_str!("../../../docs/concepts.md")]
 struct ConceptsManual;
 
+#[cfg(doctest)]
+#[doc = include_str!("../../../README.md")]
+struct Readme;
+
 /// The result of a call, or of anything else that can fail with an [`Error`].
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
