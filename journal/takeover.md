@@ -45,6 +45,6 @@ twice to all three. Then the home's machine was destroyed, and replaced by an em
 
 They all passed with a race still in the code. An open read a grant's record under a lock and stalled. A
 revocation committed and dropped its closed gate without that lock, so the open made a new, open gate. The
-checker's clients do one thing at a time, so they never open a ticket while revoking it. An integration test that
+checker's clients never opened a ticket while revoking it (they do now). An integration test that
 does failed once on a loaded machine. The gate is now dropped under the lock, and a unit test holds the lock to
 force that order.

@@ -94,9 +94,13 @@ impl Client {
         let acknowledged = match (fastrand::u8(0..10), picked) {
             (0..2, Some(minted)) => minted.probe(&self.peer).await?,
             (2..4, Some(minted)) if minted.standing != Standing::Revoked => {
-                let revoked = desk.revoke(minted.ticket.grant_id()).await;
+                let id = minted.ticket.grant_id();
+                let (revoking, racing) = (desk.revoke(id), self.peer.open::<Token>(&minted.ticket));
+                let revoked = revoking.await;
+                let outlived = revoked.is_ok() && racing.key().await.is_ok();
+                ensure!(!outlived, "a reference from grant {id} answered after its revocation");
                 let was_lost = matches!(revoked, Ok(false)) && minted.standing == Standing::Minted;
-                ensure!(!was_lost, "grant {} was lost before its revocation", minted.ticket.grant_id());
+                ensure!(!was_lost, "grant {id} was lost before its revocation");
                 minted.standing = if revoked.is_ok() { Standing::Revoked } else { Standing::Uncertain };
                 revoked.is_ok()
             }
