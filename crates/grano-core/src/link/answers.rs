@@ -220,7 +220,11 @@ impl Locked<'_> {
         let parked = self.replace_answer(asked.question, answer);
         match export {
             Some(export) => {
-                parked.into_iter().for_each(|call| self.deliver(export, call));
+                if !parked.is_empty() {
+                    // Waiting for an answer is no sign that the host is behind.
+                    let at = self.link.core.now();
+                    parked.into_iter().for_each(|call| self.deliver(export, Arrival { at, ..call }));
+                }
                 self.post_arrivals();
             }
             None => self.decline(parked),

@@ -31,6 +31,11 @@ impl Service {
         sleep(Duration::from_secs(1)).await;
     }
 
+    pub async fn itself_in(&self, time: Duration) -> Ref<Self> {
+        sleep(time).await;
+        grano::this()
+    }
+
     pub async fn serve_later(&self) {
         self.linger().await;
         self.serve(&[]);
@@ -316,5 +321,16 @@ async fn a_wait_for_a_ledgers_lease_is_not_taken_for_an_overload() {
         calls.push(service.serve_in(Duration::from_millis(1)));
         sleep(Duration::from_millis(10)).await;
     }
+    futures_util::future::try_join_all(calls).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wait_behind_a_promise_is_not_taken_for_an_overload() {
+    let network = Network::new();
+    let service = offer(&network.peer().await, Service::default(), &network.peer().await).await;
+    let slow = service.itself_in(Duration::from_secs(4));
+    let mut calls: Vec<_> = (0..100).map(|_| slow.serve_in(Duration::from_millis(1))).collect();
+    sleep(Duration::from_secs(3)).await;
+    calls.extend((0..100).map(|_| slow.serve_in(Duration::from_millis(1))));
     futures_util::future::try_join_all(calls).await.unwrap();
 }
