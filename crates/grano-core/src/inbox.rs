@@ -22,7 +22,7 @@ use crate::{Cap, Error, ErrorKind, Peer, Responder, Result, Time};
 const VISIT: Duration = Duration::from_micros(100);
 
 /// Turns that take longer than this are worth the cache misses of running on several threads.
-const HEAVY_TURN: Duration = Duration::from_micros(3);
+const HEAVY_TURN: Duration = Duration::from_micros(10);
 
 pub(crate) struct Delivery {
     /// A local object, with its gates.

@@ -13,6 +13,10 @@ use crate::{Core, Env, Link, Peer, Servant, Time, flat};
 
 /// Servants dropped by one job.
 const BURIALS_PER_JOB: usize = 64;
+/// Extra jobs that a check counts as, so that a run of them does not keep output waiting.
+const CHECK_WEIGHT: usize = 7;
+/// A visit may overrun the budget, or a busy peer would get too small a share beside costlier jobs.
+const DELIVERIES_PER_JOB: usize = 4;
 const ITEMS_PER_SLICE: usize = 128;
 
 pub(crate) enum Job {
@@ -22,6 +26,8 @@ pub(crate) enum Job {
     Tick(Arc<Link>),
     Bury,
     Chore(Box<dyn FnOnce() + Send>),
+    /// A chore that may check a signature.
+    Check(Box<dyn FnOnce() + Send>),
 }
 
 #[derive(Default)]
@@ -128,11 +134,17 @@ impl Scheduler {
             && let Some(job) = self.lanes.pop(own, (now.0 as usize / 1024 + done).is_multiple_of(2))
         {
             match job {
-                Job::Visit(peer) => done += peer.visit(budget - done).saturating_sub(1),
+                Job::Visit(peer) => {
+                    done += peer.visit((budget - done).saturating_mul(DELIVERIES_PER_JOB)).saturating_sub(1)
+                }
                 Job::Task(task) => contain_panic(|| _ = task.run()),
                 Job::Tick(link) => link.tick(),
                 Job::Bury => self.bury_some(),
                 Job::Chore(work) => work(),
+                Job::Check(work) => {
+                    work();
+                    done += CHECK_WEIGHT;
+                }
             }
             done += 1;
         }

@@ -140,7 +140,8 @@ impl Worker {
         let mut last_sleep = Duration::ZERO;
         while !runtime.stopped.load(Relaxed) {
             let more_handshakes = self.receive(now);
-            let jobs = self.run_jobs(slice);
+            // Reading faster than the jobs can follow would only lengthen the queues.
+            let jobs = self.run_jobs(slice.max(2 * now.elapsed()).min(LONGEST_SLICE));
             let jobs_ended = Instant::now();
             let Sent { holding, wake_by } = self.send(jobs_ended, jobs);
             let turn_ended = Instant::now();

@@ -8,18 +8,21 @@ use foldhash::HashSet;
 
 use super::lease::Heard;
 use super::outgoing::Outgoing;
-use super::{Effect, Import, Link, Locked, Urgency};
+use super::{Effect, Import, Link, Locked, Session, Urgency};
 use crate::cap::Kind;
 use crate::certificate::{Certificate, Digest, Redemption, Tree, verify};
 use crate::config::{drift, heartbeat};
+use crate::lanes::SHARED;
 use crate::promise::Promise;
 use crate::rules::{Rule, mark};
+use crate::scheduler::Job;
 use crate::wire::{Field, Id, Target, encode};
 use crate::{Cap, Core, Error, Payload, Peer, PublicKey, Resolver, Responder, Result, Time};
 
 /// Spent certificates and waiting redemptions that one gifter's node may cause.
 const MAX_REDEMPTIONS: usize = 1 << 25;
-const VERIFIED_ROOTS: usize = 8;
+const MAX_UNCHECKED: usize = 16_384;
+const VERIFIED_ROOTS: usize = 32;
 /// Spent certificates are forgotten in buckets of about a quarter of a second.
 const BUCKET_SHIFT: u32 = 28;
 
@@ -182,8 +185,27 @@ pub(super) struct Claim {
     pub responder: Responder,
 }
 
+impl Session {
+    /// Checking a signature costs as much as a hundred messages, so it is a job that any thread can take.
+    pub(super) fn honour(self: Arc<Self>, redemption: Vec<u8>, responder: Responder) {
+        let link = self.link.clone();
+        link.unchecked.add(1);
+        let check = move || {
+            self.link.unchecked.sub(1);
+            let claim = Claim { recipient: self.remote, host: self.local.key(), responder };
+            claim.honour(&self.link.core, &redemption, Some(&self.link));
+        };
+        // Redemptions need no credit, so a flood of them is slowed by making its reader do the work.
+        if link.unchecked.get() > MAX_UNCHECKED {
+            check()
+        } else {
+            link.core.scheduler.lanes.push(SHARED, Job::Check(Box::new(check)))
+        }
+    }
+}
+
 impl Claim {
-    pub fn honour(self, core: &Core, mut redemption: &[u8], via: Option<&Arc<Link>>) {
+    fn honour(self, core: &Core, mut redemption: &[u8], via: Option<&Arc<Link>>) {
         let checked = Redemption::take(&mut redemption).map_err(Error::from).and_then(|redemption| {
             let certificate = redemption.certificate();
             let gifter =
@@ -244,8 +266,8 @@ struct Barred {
 pub(super) struct Redemptions {
     spent: BTreeMap<u64, HashSet<u128>>,
     verified: VecDeque<Digest>,
-    /// Recipients who wait for the gifter's earlier messages on an export.
-    barred: BTreeMap<Id, Vec<Barred>>,
+    /// Recipients who wait for the gifter's earlier messages on an export, those who need fewest first.
+    barred: BTreeMap<Id, VecDeque<Barred>>,
     len: usize,
 }
 
@@ -318,32 +340,35 @@ impl Locked<'_> {
             None => {
                 mark("a recipient waited at a barrier");
                 self.state.redemptions.len += 1;
-                self.state.redemptions.barred.entry(id).or_default().push(Barred {
-                    needed,
-                    expiry,
-                    responder,
-                });
+                let waiting = self.state.redemptions.barred.entry(id).or_default();
+                let place = waiting.partition_point(|other| has_passed(needed, other.needed));
+                waiting.insert(place, Barred { needed, expiry, responder });
             }
         }
     }
 
     #[inline]
     pub(super) fn open_barriers(&mut self, id: Id) {
-        if !self.state.redemptions.barred.is_empty() {
-            self.review_barriers(id, Time(0));
+        while let Some(first) = self.state.redemptions.barred.get(&id).and_then(VecDeque::front)
+            && let Some(result) = self.pass_barrier(id, first.needed, false)
+            && let Some(barred) = self.state.redemptions.barred.get_mut(&id).and_then(VecDeque::pop_front)
+        {
+            self.let_through(barred, result);
         }
+    }
+
+    fn let_through(&mut self, barred: Barred, result: Result<Cap>) {
+        self.state.redemptions.len -= 1;
+        self.effects.push(Effect::Reply(barred.responder, result.map(Payload::of_cap)));
     }
 
     fn review_barriers(&mut self, id: Id, now: Time) {
         let Some(waiting) = self.state.redemptions.barred.remove(&id) else { return };
-        let mut still = Vec::new();
+        let mut still = VecDeque::new();
         for barred in waiting {
             match self.pass_barrier(id, barred.needed, now >= barred.expiry) {
-                None => still.push(barred),
-                Some(result) => {
-                    self.state.redemptions.len -= 1;
-                    self.effects.push(Effect::Reply(barred.responder, result.map(Payload::of_cap)));
-                }
+                None => still.push_back(barred),
+                Some(result) => self.let_through(barred, result),
             }
         }
         if !still.is_empty() {
