@@ -37,23 +37,16 @@ struct State {
     stopped: bool,
 }
 
-/// How much of a core a worker has had lately.
-pub(crate) struct Effort {
-    since: Instant,
-    used: Duration,
-}
+/// How much of a core a worker has had while it was behind.
+#[derive(Default)]
+pub(crate) struct Effort(Option<(Instant, Duration)>);
 
 impl Effort {
-    pub(crate) fn new(now: Instant) -> Self {
+    /// The share of a core used since the last reading, unless this is the first.
+    pub(crate) fn read(&mut self, now: Instant) -> Option<f64> {
         let used = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
-        Self { since: now, used: Duration::new(used.tv_sec as u64, used.tv_nsec as u32) }
-    }
-
-    /// Whether it has run all the time since the last check. One that is behind because the machine has no
-    /// core for it would only lose by calling more threads.
-    pub(crate) fn is_flat_out(&mut self, now: Instant) -> bool {
-        let before = std::mem::replace(self, Self::new(now));
-        self.used - before.used >= (now - before.since) * 9 / 10
+        let used = Duration::new(used.tv_sec as u64, used.tv_nsec as u32);
+        self.0.replace((now, used)).map(|(then, before)| (used - before).div_duration_f64(now - then))
     }
 }
 
@@ -178,11 +171,12 @@ impl Crew {
         }
     }
 
-    /// Parks a busy worker if stand-ins have left more than `threads` of them making progress.
-    pub(crate) fn park_if_surplus(&self, now: Instant, hand_over: impl FnOnce()) {
+    /// Parks a busy worker if stand-ins have left more than `threads` of them making progress, or if it is
+    /// `in_the_way` of another that is.
+    pub(crate) fn park_if_surplus(&self, now: Instant, in_the_way: bool, hand_over: impl FnOnce()) {
         let state = self.state.lock();
         let in_long_jobs = state.jobs_started.iter().filter(|started| **started + STALL < now).count();
-        if state.workers - state.parked - in_long_jobs > self.threads {
+        if state.workers - state.parked - in_long_jobs > if in_the_way { 1 } else { self.threads } {
             hand_over();
             self.await_call(state);
         }

@@ -135,7 +135,7 @@ impl Worker {
         let _ = rustix::thread::set_current_timer_slack(NonZeroU64::new(1));
         let mut now = Instant::now();
         let mut caught_up = now;
-        let mut effort = Effort::new(now);
+        let mut effort = Effort::default();
         let mut slice = SHORTEST_SLICE;
         let mut last_sleep = Duration::ZERO;
         while !runtime.stopped.load(Relaxed) {
@@ -149,8 +149,14 @@ impl Worker {
             let behind = more_handshakes || core.queued_jobs() > 0;
             // Short turns can each end with no job left, while the sockets never run dry.
             if (behind || self.events.any_sockets()) && turn_ended > caught_up + BEHIND {
-                runtime.crew.park_if_surplus(turn_ended, || core.share_jobs());
-                if effort.is_flat_out(turn_ended) && self.call_help(Need::Load) || runtime.crew.has_company()
+                // A worker that mostly waits, for locks or for a core, shows that there are too many already.
+                let share = effort.read(turn_ended);
+                runtime.crew.park_if_surplus(turn_ended, share.is_some_and(|share| share < 0.5), || {
+                    core.share_jobs();
+                    effort = Effort::default();
+                });
+                if share.is_some_and(|share| share >= 0.9) && self.call_help(Need::Load)
+                    || runtime.crew.has_company()
                 {
                     self.events.take_few();
                 }
@@ -184,7 +190,7 @@ impl Worker {
             now = Instant::now();
             last_sleep = now - turn_ended;
             if last_sleep > REAL_SLEEP {
-                caught_up = now;
+                (caught_up, effort) = (now, Effort::default());
                 self.events.take_all();
             }
         }
