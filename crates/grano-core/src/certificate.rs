@@ -70,7 +70,7 @@ pub(crate) fn verify(gifter: &PublicKey, root: &Digest, signature: &Signature) -
 
 /// The certificates of one batch, and every level of hashes over them from the leaves up.
 pub(crate) struct Tree<'a> {
-    certificates: &'a [[u8; CERTIFICATE_BYTES]],
+    pub certificates: &'a [[u8; CERTIFICATE_BYTES]],
     nodes: Vec<Digest>,
 }
 

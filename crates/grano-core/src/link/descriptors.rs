@@ -23,8 +23,8 @@ pub(super) struct Described {
 
 /// The certificates of the batch being read, which its gifts take in order.
 pub(super) struct Certificates<'a> {
-    pub all: &'a [[u8; 92]],
-    pub signatures: &'a [Signature],
+    pub tree: Tree<'a>,
+    pub signature: Option<Signature>,
     pub taken: usize,
 }
 
@@ -185,12 +185,16 @@ impl Locked<'_> {
             }
             Descriptor::Gift { node, hints, host } => {
                 let index = certificates.taken;
-                let encoded = certificates.all.get(index).ok_or(Malformed("a gift with no certificate"))?;
+                let encoded = certificates
+                    .tree
+                    .certificates
+                    .get(index)
+                    .ok_or(Malformed("a gift with no certificate"))?;
                 certificates.taken += 1;
                 let Some(session) = session else { return Ok(broken()) };
                 let (cap, resolver) =
                     Promise::open(Some(Identity::new(&node, Certificate::take(&mut &encoded[..])?.object)));
-                let redemption = Tree::new(encoded).redemption(0, Some(certificates.signatures[index]));
+                let redemption = certificates.tree.redemption(index, certificates.signature);
                 let gift = Gift::new(session.local.clone(), node, hints, host, redemption, resolver);
                 self.effects.push(Effect::Redeem(Box::new(gift)));
                 cap

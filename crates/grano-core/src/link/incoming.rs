@@ -8,7 +8,7 @@ use super::answers::Arrival;
 use super::descriptors::Certificates;
 use super::session::Row;
 use super::{Effect, Link, Locked, Urgency};
-
+use crate::certificate::Tree;
 use crate::rules::{Rule, mark};
 use crate::wire::{self, Asked, Batch, Body, Field, Frame, Id, MAX_BATCH, Malformed, Mark, Pair, Target};
 use crate::{Payload, Result, Time};
@@ -50,13 +50,8 @@ impl Link {
                         mark("a batch was ignored");
                         return Ok(());
                     }
-                    let _ = signature;
-                    let (all, signatures) = certificates.split_at(certificates.len() / (92 + 64) * 92);
-                    let mut certificates = Certificates {
-                        all: all.as_chunks().0,
-                        signatures: signatures.as_chunks().0,
-                        taken: 0,
-                    };
+                    let mut certificates =
+                        Certificates { tree: Tree::new(certificates), signature, taken: 0 };
                     if replay {
                         return link.on_frames(frames, &mut certificates, now);
                     }

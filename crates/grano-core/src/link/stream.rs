@@ -172,9 +172,7 @@ impl Locked<'_> {
             stream.cut();
         }
         let Draft { mut frames, certificates, acknowledged } = stream.cut.pop_front().expect("just cut");
-        let signatures = certificates.chunks(92).filter_map(|one| Tree::new(one).sign(&core.secret));
-        let signatures: Vec<u8> = signatures.flatten().collect();
-        let (certificates, signature) = ([certificates, signatures].concat(), None::<crate::Signature>);
+        let signature = Tree::new(&certificates).sign(&core.secret);
         let stamp = core.now();
         let (previous, echo) = (stream.sealed, lease.echo(stamp));
         let mut bytes = Vec::with_capacity(frames.len() + certificates.len() + 128);
