@@ -13,8 +13,9 @@ use crate::workload::{Burst, Weighted, Workload};
 /// their scheduled instants.
 const GATHERING: Nanos = MILLISECOND / 2;
 const LONGEST_SLEEP: Nanos = 20 * MILLISECOND;
-/// The generator lets the node's other work run after this many arrivals.
-const BATCH: usize = 64;
+/// The generator lets the node's other work run after this many arrivals of a kind. It then waits
+/// behind every busy peer, so a small batch would let a loaded node slow down its own load.
+const BATCH: usize = 4096;
 /// Arrivals still unissued this long after the load's end are missed.
 const GRACE: Nanos = SECOND / 4;
 /// A node with more arrivals a second than this runs several generators.
