@@ -198,7 +198,7 @@ impl Connection {
             }
             self.is_clean.store(live.meter.is_clean(), Relaxed);
             // Neither an outage nor a busy clean link says anything about the node's other paths.
-            if !route.link.is_overdue() && !live.meter.is_clean() {
+            if !news.is_outage() && !route.link.is_overdue() && !live.meter.is_clean() {
                 network.counters.packets_lost.add(news.lost as usize);
                 network.loss.record(news);
             }

@@ -27,6 +27,13 @@ pub(crate) struct Tally {
     pub(crate) queued: u32,
 }
 
+impl Tally {
+    /// Whether it is mostly retransmissions, as when the path was cut for a while.
+    pub(crate) fn is_outage(self) -> bool {
+        self.lost > self.sent / 2
+    }
+}
+
 /// Turns one connection's running totals into what is new.
 #[derive(Default)]
 pub(crate) struct Meter {
@@ -95,6 +102,12 @@ mod tests {
         assert!(send(&node, 300, 100));
         assert!(send(&node, 100_000, 500));
         assert!(!send(&node, 9000, u32::MAX));
+    }
+
+    #[test]
+    fn one_retransmission_of_a_lone_packet_is_loss_and_two_are_an_outage() {
+        assert!(!Tally { sent: 2, lost: 1, queued: 0 }.is_outage());
+        assert!(Tally { sent: 3, lost: 2, queued: 0 }.is_outage());
     }
 
     #[test]

@@ -80,7 +80,7 @@ pub(crate) fn tally(socket: &Socket) -> io::Result<Option<Tally>> {
     };
     // A duplicate that the other end reports was late, not lost.
     let lost = info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups);
-    Ok((info.tcpi_retransmits == 0).then_some(Tally {
+    Ok((info.tcpi_retransmits == 0 && info.tcpi_retrans == 0).then_some(Tally {
         sent: info.tcpi_data_segs_out,
         lost,
         queued: info.tcpi_notsent_bytes,
