@@ -90,11 +90,10 @@ impl Route {
         let mut state = self.state.lock();
         state.held_until = None;
         let open = state.open.clone();
-        let at_risk = urgency == Some(Urgency::Urgent)
-            && network.loss.is_lossy()
-            && !open.iter().any(|connection| connection.is_clean());
+        let at_risk = network.loss.is_lossy() && !open.iter().any(|connection| connection.is_clean());
+        // Output can turn urgent before it is sealed, so the core decides what is worth repeating.
         let spare = state.spares.last().filter(|_| at_risk).cloned();
-        state.wants_spare |= at_risk && spare.is_none();
+        state.wants_spare |= at_risk && spare.is_none() && urgency == Some(Urgency::Urgent);
         drop(state);
         if open.is_empty() || self.link.is_closed() {
             return self.maintain(network, Instant::now());

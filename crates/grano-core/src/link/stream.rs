@@ -43,6 +43,8 @@ pub(super) struct Stream {
     pub acknowledged: Mark,
     pub sealed: Mark,
     pub received: Mark,
+    /// The number of the last batch that was sealed as urgent.
+    last_urgent: u64,
     cut_bytes: usize,
     pub in_flight: usize,
     pub bytes_to_acknowledge: usize,
@@ -139,9 +141,10 @@ impl Link {
         })
     }
 
-    /// Like [`Link::transmit`], but only for batches that another connection has already been given.
+    /// Like [`Link::transmit`], but only for sealed batches, up to the last urgent one.
     pub fn retransmit(&self, cursor: &mut Cursor) -> Option<Bytes> {
-        self.state.lock().stream.after(cursor)
+        let stream = &self.state.lock().stream;
+        (cursor.sent.max(stream.acknowledged.number) < stream.last_urgent).then(|| stream.after(cursor))?
     }
 
     /// A cursor at the oldest batch that the other side has not acknowledged, for sending those again.
@@ -188,6 +191,9 @@ impl Locked<'_> {
         .put(&mut bytes);
 
         stream.sealed = Mark { number: previous.number + 1, hash: xxh3_64(&bytes) };
+        if self.link.urgency() == Some(Urgency::Urgent) {
+            stream.last_urgent = stream.sealed.number;
+        }
         stream.cut_bytes -= frames.len();
         stream.in_flight += bytes.len();
         core.totals.batches_sent.add(1);
