@@ -161,8 +161,10 @@ impl Peer {
         let _old = self.root.lock().replace(root.shortest().clone());
     }
 
+    /// A peer that is arriving or leaving has no root for a moment. A refusal would be taken as the
+    /// last word on a good ticket, so this only says that the call was not delivered here.
     pub(crate) fn root(&self) -> Result<Cap> {
-        self.root.lock().clone().ok_or_else(|| Error::refused("the peer opens no tickets"))
+        self.root.lock().clone().ok_or_else(|| Error::not_delivered("the peer opens no tickets on that node"))
     }
 
     /// The root object of peer `host` on `node`, which is dialled if need be.
