@@ -26,7 +26,10 @@ The core passed its first thousand seeds as written, so the finds were rare ones
 After the last fix, seeds 250,000 to 1,249,999 ran clean: 209 million deliveries, 20 million errors and 60 million frees judged. Seed numbers hold for the commit on which they were found.
 
 Three reports were the shadow's mistakes. It demanded that nothing fails in a run with no faults, but a certificate can rightly expire behind a write that waits for credit, or for a ledger's lease, and an inbox with more than 64 old messages rightly refuses calls.
-Each is now excused only in a run where that cause was present.
+The first and last are excused only in a run where that cause was present. An excuse for the lease proved too broad in review, and unnecessary: it is gone.
+
+Two faults were found by other means, which says what random seeds lack. Exports of a broken session lingered twice if their link broke later; the shadow demands freeing only
+after healing, so it missed that. And a promise passed within a node stayed in its giver's session, which broke no rule that the shadow knows.
 
 ## Taking rules out
 

@@ -148,8 +148,9 @@ impl World {
             outcome,
         });
         shadow.handles[on.0].sent.push(id);
-        shadow.longest_queue =
-            shadow.longest_queue.max(shadow.messages.iter().filter(|m| !m.delivered).count());
+        shadow.longest_queue = shadow
+            .longest_queue
+            .max(shadow.messages.iter().filter(|m| !m.delivered && m.outcome.is_none()).count());
         drop(shadow);
         let mut payload = op.payload(id.0 as u64, padding);
         with.iter().for_each(|handle| _ = payload.push_cap(self.cap(*handle)));
@@ -228,8 +229,7 @@ impl World {
         let id = GateId(self.gates.len());
         let meaning = Meaning::Object(object, [gates, &[id]].concat());
         shadow.revoked.push(false);
-        // A ledger without its lease is an outage: messages wait, and certificates behind them can expire.
-        shadow.disturbed[holder.0] |= leased;
+
         drop(shadow);
         self.gates.push(gate);
         Some((id, self.keep(holder, meaning, cap)))
