@@ -189,6 +189,11 @@ impl Inbox {
         !self.queue.is_empty() || !self.resumed.is_empty()
     }
 
+    /// Each backlog holds a message, so they are added up only when there are few.
+    fn is_deep(&self) -> bool {
+        self.backlogs.len() > JAM_DEPTH || self.len() > JAM_DEPTH
+    }
+
     pub fn len(&self) -> usize {
         self.queue.len()
             + self.stalled.len()
@@ -351,7 +356,7 @@ impl Peer {
             let (Next::Cleared(delivery) | Next::Refused(delivery, _)) = &next;
             inbox.discount(delivery.cost);
             inbox.late = if now - delivery.arrived > late { inbox.late + 1 } else { 0 };
-            let behind = inbox.late > JAM_DEPTH;
+            let behind = inbox.late > JAM_DEPTH && inbox.is_deep();
             if let Next::Cleared(_) = next {
                 inbox.delivered += 1;
                 inbox.throttle.iter_mut().for_each(|(gap, due)| *due = now + *gap);
