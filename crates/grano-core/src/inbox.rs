@@ -31,6 +31,8 @@ pub(crate) struct Delivery {
     /// The session that it came in on, unless the sender is on this node.
     pub origin: Option<Arc<Session>>,
     pub cost: usize,
+    /// The credit that its session has yet to get back.
+    pub credit: usize,
     pub arrived: Time,
 }
 
@@ -41,7 +43,7 @@ impl Delivery {
 
     fn refuse(self, error: Error) {
         if let Some(session) = &self.origin {
-            session.consumed(self.cost);
+            session.consumed(self.credit);
         }
         self.message.responder.reply(Err(error));
     }
@@ -161,8 +163,12 @@ impl Inbox {
             if failure.is_none() && (behind_stalled || gates.iter().any(|gate| gate.awaits_lease(now))) {
                 mark("a message waited for a ledger's lease");
                 self.release(delivery.object());
-                // Waiting for a lease is no sign that the host is behind.
-                self.stalled.push_back(Delivery { arrived: now, ..delivery });
+                // Waiting for a lease is no sign that the host is behind, and must not use up the credit
+                // that the session's other messages need. The inbox's quota still bounds it.
+                if let Some((session, credit @ 1..)) = delivery.origin.clone().map(|s| (s, delivery.credit)) {
+                    session.link.core.clone().scheduler.chore(move || session.consumed(credit));
+                }
+                self.stalled.push_back(Delivery { arrived: now, credit: 0, ..delivery });
                 continue;
             }
             gates.iter().for_each(|gate| gate.enter());
@@ -227,7 +233,7 @@ impl Peer {
             let (cost, arrived) = (message.payload.cost(), host.core().now());
             let mut refused = Vec::new();
             host.post(
-                [Delivery { target: target.clone(), message, origin: None, cost, arrived }],
+                [Delivery { target: target.clone(), message, origin: None, cost, credit: 0, arrived }],
                 &mut refused,
             );
             refused.pop().map_or(Ok(()), |(delivery, error)| delivery.message.responder.refuse(error))

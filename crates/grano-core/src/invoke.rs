@@ -12,7 +12,7 @@ use crate::{Call, Cap, Error, ErrorKind, Method, Peer};
 impl Peer {
     /// Runs a cleared turn. Returns its target if the claim on it can be released.
     pub(crate) fn start(self: &Arc<Self>, delivery: Delivery) -> Option<Cap> {
-        let Delivery { target, message, origin, cost, arrived } = delivery;
+        let Delivery { target, message, origin, cost, credit, arrived } = delivery;
         let context = Context::Turn { target, origin };
         let Context::Turn { target, origin } = &context else { unreachable!() };
         let mut writer = local(target).servant.try_write();
@@ -30,12 +30,13 @@ impl Peer {
                 message,
                 origin: origin.clone(),
                 cost,
+                credit,
                 arrived,
             });
             return None;
         }
         if let Some(session) = origin {
-            session.consumed(cost);
+            session.consumed(credit);
         }
         let Some(method) = method else {
             let (name, kind) = (name.unwrap_or_default(), servant.map_or("the object", |s| s.type_name()));

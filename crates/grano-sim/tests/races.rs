@@ -585,3 +585,18 @@ fn a_share_hurries_the_calls_that_its_recipient_must_wait_for() {
         assert_ne!(link.urgency(), Some(Urgency::Urgent));
     });
 }
+
+#[test]
+fn messages_that_wait_for_the_ledgers_lease_leave_their_session_its_credit() {
+    stage(|s, object| {
+        let own = s.host(CAROL);
+        let (_, gated) = s.gate(own, true).unwrap();
+        let (question, alices) = s.pipeline(object, Op::Later, &[]);
+        s.wait(0.1);
+        s.answer(question, Some(gated));
+        s.wait(0.1);
+        let stalled = [(); 3].map(|()| s.send(alices, Op::Create, &[], WINDOW));
+        assert_eq!(s.try_out(object), Ok(()));
+        assert!(!stalled.iter().any(|message| s.delivered(*message)));
+    });
+}

@@ -151,6 +151,7 @@ impl Locked<'_> {
             message,
             origin: Some(session),
             cost,
+            credit: cost,
             arrived: at,
         });
         self.open_barriers(export);
