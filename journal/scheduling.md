@@ -35,3 +35,6 @@ A queue for each thread, with stealing. A peer's turns stay on one thread unless
 
 `brindlewood-x10.toml` is a miss. On an idle 32-core virtual machine it reached 194,000 shares and 1.0 million of its 3 million messages a second, on 26 cores, and refused the rest. No promise was broken.
 The profile is flat apart from Ed25519, at about 25%; the kernel has 17%. The changes above were the two serious attempts. Scaling the main job's cost linearly gives over 40 cores, so it needs cheaper messages and not a better scheduler.
+
+Four times the main job is carried without errors on 16 cores, but with a p99 of 34 ms and a median of 5 ms. Each node then needs just over one core. My guess, not tested, is that
+a second worker is called too late, after 2 ms of saturation, and parks too soon. That is the first thing to try next.

@@ -36,3 +36,5 @@ after healing, so it missed that. And a promise passed within a node stayed in i
 All 20 rules were caught the first time, 19 of them within 150 seeds. Resending declined messages in order took 1,257, because it needs a message that was piped and a later one that was parked.
 
 With the narrower excuses, seed 2,738,979 showed a host telling its senders that it was behind when its messages were late but few. It now also needs more than 64 of them queued.
+
+The outside check found one more that the shadow allows: messages that waited for a ledger's lease kept their session's credit, so calls on ungated references behind them were refused. They now give it back as they are set aside.
