@@ -147,7 +147,7 @@ impl Network {
                 continue;
             };
             if link.urgency().is_some() && self.rng.f64() < self.repeats {
-                *cursor = link.rewind();
+                *cursor = Cursor::default();
             }
             for batch in std::iter::from_fn(|| link.transmit(cursor)).collect::<Vec<_>>() {
                 self.send(index, side, batch.to_vec(), now);

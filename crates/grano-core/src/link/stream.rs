@@ -17,7 +17,7 @@ const BATCH_BYTES: usize = 48 << 10;
 const PLENTY_BYTES: usize = 12 << 10;
 const RELEASES_PER_BATCH: usize = 1024;
 
-/// How far one connection has got through a link's output.
+/// How far one connection has got through a link's output. The default is at the oldest unacknowledged batch.
 #[derive(Clone, Debug, Default)]
 pub struct Cursor {
     pub(super) sent: u64,
@@ -145,11 +145,6 @@ impl Link {
     pub fn retransmit(&self, cursor: &mut Cursor) -> Option<Bytes> {
         let stream = &self.state.lock().stream;
         (cursor.sent.max(stream.acknowledged.number) < stream.last_urgent).then(|| stream.after(cursor))?
-    }
-
-    /// A cursor at the oldest batch that the other side has not acknowledged, for sending those again.
-    pub fn rewind(&self) -> Cursor {
-        Cursor::default()
     }
 }
 
