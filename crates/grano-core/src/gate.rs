@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use event_listener::{Event, EventListener};
 use parking_lot::Mutex;
 
-use crate::{Error, ErrorKind, Time};
+use crate::{Cap, Error, ErrorKind, Time};
 
 /// Whoever waits for a gate or tenure to end: tasks here, and links that tell holders elsewhere.
 #[derive(Debug, Default)]
@@ -31,7 +31,8 @@ impl Watchers {
 #[derive(Debug, Default)]
 pub struct Tenure {
     until: AtomicU64,
-    ended: OnceLock<Error>,
+    ended: AtomicBool,
+    reason: OnceLock<Error>,
     changed: Watchers,
 }
 
@@ -48,18 +49,19 @@ impl Tenure {
 
     /// Breaks every reference through this tenure's gates.
     pub fn end(&self, why: Error) {
-        let _ = self.ended.set(why);
+        let _ = self.reason.set(why);
+        self.ended.store(true, SeqCst);
         self.changed.notify();
     }
 
     /// Why the tenure ended, if it has.
     pub fn failure(&self) -> Option<Error> {
-        self.ended.get().cloned()
+        self.ended.load(SeqCst).then(|| self.reason.get().cloned())?
     }
 
     /// Whether the lease covers `now`.
     pub fn holds_at(&self, now: Time) -> bool {
-        now.0 < self.until.load(SeqCst) && self.ended.get().is_none()
+        now.0 < self.until.load(SeqCst) && !self.ended.load(SeqCst)
     }
 }
 
@@ -82,6 +84,8 @@ pub struct Gate {
     reason: OnceLock<Error>,
     /// Turns that were cleared through this gate and have not yet run their synchronous part.
     starting: AtomicU32,
+    /// It is shut, and no such turn is left.
+    quiet: AtomicBool,
     changed: Watchers,
 }
 
@@ -93,6 +97,7 @@ impl Gate {
             closed: false.into(),
             reason: OnceLock::new(),
             starting: 0.into(),
+            quiet: false.into(),
             changed: Watchers::default(),
         })
     }
@@ -118,7 +123,7 @@ impl Gate {
     pub async fn drained(&self) {
         loop {
             let change = self.changed.tasks.listen();
-            if self.starting.load(SeqCst) == 0 {
+            if self.starting.load(SeqCst) == 0 || self.is_quiet() {
                 return;
             }
             change.await;
@@ -139,15 +144,20 @@ impl Gate {
         self.spec.tenure.as_ref().is_some_and(|tenure| !tenure.holds_at(now)) && self.failure(now).is_none()
     }
 
-    /// Counted before the gate is checked, so that either the turn sees the closing or the closer sees the turn.
-    pub(crate) fn enter(&self) {
-        self.starting.fetch_add(1, SeqCst);
+    /// The failure that holders may be told of. A break waits for the turns that are starting, because
+    /// nothing may begin after it. Meanwhile new messages queue behind those turns, and fail there.
+    pub(crate) fn visible_failure(&self, now: Time) -> Option<Error> {
+        self.failure(now).filter(|error| !error.is_broken() || self.is_quiet())
     }
 
-    pub(crate) fn leave(&self) {
-        if self.starting.fetch_sub(1, SeqCst) == 1 && self.is_closed() {
-            self.changed.notify();
+    /// Once true it stays so, although refused turns go on entering and leaving.
+    fn is_quiet(&self) -> bool {
+        let is_shut =
+            self.is_closed() || self.spec.tenure.as_ref().is_some_and(|tenure| tenure.ended.load(SeqCst));
+        if is_shut && self.starting.load(SeqCst) == 0 {
+            self.quiet.store(true, SeqCst);
         }
+        is_shut && self.quiet.load(SeqCst)
     }
 
     fn watchers(&self) -> impl Iterator<Item = &Watchers> {
@@ -164,6 +174,30 @@ impl Gate {
             let mut links = watchers.links.lock();
             links.retain(|other| other.strong_count() > 0 && other.as_ptr() != Arc::as_ptr(flag));
             links.push(Arc::downgrade(flag));
+        }
+    }
+}
+
+/// A turn's place in its target's gates, from before they are checked until its synchronous part has run.
+/// So either the turn sees a closing, or the closer sees the turn.
+pub(crate) struct Entered(Option<Cap>);
+
+impl Entered {
+    #[inline]
+    pub fn gates_of(target: &Cap) -> Entered {
+        let gates = target.gates();
+        gates.iter().for_each(|gate| _ = gate.starting.fetch_add(1, SeqCst));
+        Entered((!gates.is_empty()).then(|| target.clone()))
+    }
+}
+
+impl Drop for Entered {
+    #[inline]
+    fn drop(&mut self) {
+        for gate in self.0.iter().flat_map(Cap::gates) {
+            if gate.starting.fetch_sub(1, SeqCst) == 1 && gate.is_quiet() {
+                gate.changed.notify();
+            }
         }
     }
 }

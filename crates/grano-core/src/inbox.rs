@@ -8,6 +8,7 @@ use event_listener::Event;
 use parking_lot::MutexGuard;
 
 use crate::config::JAM_DEPTH;
+use crate::gate::Entered;
 use crate::lanes::SHARED;
 use crate::link::{Session, WINDOW};
 use crate::object::{BACKLOGGED, CLAIMED, Object};
@@ -65,6 +66,9 @@ struct Backlog {
     awaits_readers: bool,
 }
 
+/// What waits for a peer's last turns to start.
+type Ending = Vec<Box<dyn FnOnce() + Send>>;
+
 #[derive(Default)]
 pub(crate) struct Inbox {
     queue: VecDeque<Delivery>,
@@ -86,13 +90,17 @@ pub(crate) struct Inbox {
     /// How many messages in a row have waited long.
     late: usize,
     sleeping: bool,
+    /// Turns that were cleared and have not yet run their synchronous part.
+    starting: usize,
+    /// Set when no more turns are cleared.
+    ending: Option<Ending>,
     room: Option<Event>,
 }
 
 /// The outcome of asking for the next message.
 enum Next {
-    /// Its object is claimed and its gates are entered.
-    Cleared(Delivery),
+    /// Its object is claimed.
+    Cleared(Delivery, Entered),
     Refused(Delivery, Error),
 }
 
@@ -121,8 +129,8 @@ impl Inbox {
         }
     }
 
-    /// The next message whose object is free, and which now holds the claim on it.
-    fn claim(&mut self, now: Time, jam: Duration) -> Option<Next> {
+    /// The next message whose object is free, and which now holds the claim on it, or else an error for it.
+    fn claim(&mut self, now: Time, jam: Duration) -> Option<(Delivery, Result<()>)> {
         self.backlog_next = !self.backlog_next;
         loop {
             if (self.backlog_next || self.queue.is_empty())
@@ -134,16 +142,16 @@ impl Inbox {
                     self.backlogs.remove(&object);
                     delivery.object().set(BACKLOGGED, false);
                 }
-                return Some(Next::Cleared(delivery));
+                return Some((delivery, Ok(())));
             }
             let delivery = self.queue.pop_front()?;
             if !delivery.object().has(CLAIMED) {
                 delivery.object().set(CLAIMED, true);
-                return Some(Next::Cleared(delivery));
+                return Some((delivery, Ok(())));
             }
             let backlog = self.backlog(delivery.object());
             if is_jammed(&backlog.messages, &delivery, now, jam) {
-                return Some(Next::Refused(delivery, jammed()));
+                return Some((delivery, Err(jammed())));
             }
             backlog.messages.push_back(delivery);
         }
@@ -153,8 +161,8 @@ impl Inbox {
     fn clear(&mut self, now: Time, jam: Duration) -> Option<Next> {
         loop {
             let delivery = match self.claim(now, jam)? {
-                Next::Cleared(delivery) => delivery,
-                refused => return Some(refused),
+                (delivery, Ok(())) => delivery,
+                (delivery, Err(error)) => return Some(Next::Refused(delivery, error)),
             };
             let gates = delivery.target.gates();
             let behind_stalled =
@@ -171,12 +179,11 @@ impl Inbox {
                 self.stalled.push_back(Delivery { arrived: now, credit: 0, ..delivery });
                 continue;
             }
-            gates.iter().for_each(|gate| gate.enter());
+            let entered = Entered::gates_of(&delivery.target);
             if Rule::GateAtDelivery.holds() {
                 failure = failure.or_else(|| gates.iter().find_map(|gate| gate.failure(now)));
             }
-            let Some(error) = failure else { return Some(Next::Cleared(delivery)) };
-            gates.iter().for_each(|gate| gate.leave());
+            let Some(error) = failure else { return Some(Next::Cleared(delivery, entered)) };
             self.release(delivery.object());
             return Some(Next::Refused(delivery, error));
         }
@@ -192,7 +199,7 @@ impl Inbox {
     }
 
     fn has_work(&self) -> bool {
-        !self.queue.is_empty() || !self.resumed.is_empty()
+        self.ending.is_none() && (!self.queue.is_empty() || !self.resumed.is_empty())
     }
 
     /// Each backlog holds a message, so they are added up only when there are few.
@@ -316,9 +323,28 @@ impl Peer {
         }
     }
 
+    /// Clears no more turns, and runs `then` once those already cleared have started. A holder who heard
+    /// of a break any sooner could see a method begin after it.
+    pub(crate) fn stop_turns(&self, then: impl FnOnce() + Send + 'static) {
+        let mut inbox = self.inbox.lock();
+        inbox.ending.get_or_insert_default().push(Box::new(then));
+        self.end_if_due(inbox);
+    }
+
+    #[inline]
+    fn end_if_due(&self, mut inbox: MutexGuard<'_, Inbox>) {
+        if inbox.starting == 0
+            && let Some(ending) = inbox.ending.as_mut().map(std::mem::take)
+        {
+            drop(inbox);
+            ending.into_iter().for_each(|then| then());
+        }
+    }
+
     pub(crate) fn empty_inbox(&self) {
         let mut inbox = self.inbox.lock();
-        let Inbox { queue, backlogs, stalled, room, .. } = std::mem::take(&mut *inbox);
+        let emptied = Inbox { starting: inbox.starting, ending: inbox.ending.take(), ..Inbox::default() };
+        let Inbox { queue, backlogs, stalled, room, .. } = std::mem::replace(&mut *inbox, emptied);
         drop(inbox);
         let backlogged = backlogs.into_values().flat_map(|backlog| backlog.messages);
         stalled.into_iter().chain(backlogged).chain(queue).for_each(|delivery| delivery.refuse(absent()));
@@ -332,6 +358,7 @@ impl Peer {
         let core = self.core();
         let late = core.config.quotas.queue_delay / 2;
         let (mut count, mut started, mut finished) = (0, None, None::<Cap>);
+        let mut was_cleared = false;
         loop {
             let mut inbox = self.inbox.lock();
             match &finished {
@@ -339,7 +366,9 @@ impl Peer {
                 None if count == 0 => inbox.scheduled = false,
                 None => {}
             }
+            inbox.starting -= usize::from(was_cleared);
             if !inbox.has_work() {
+                self.end_if_due(inbox);
                 return count;
             }
             // Read under the lock, so that no lease is judged by a time from before a wait for it.
@@ -359,11 +388,13 @@ impl Peer {
                 self.sleep(&mut inbox, Time::NEVER);
             }
             let Some(next) = next else { return count };
-            let (Next::Cleared(delivery) | Next::Refused(delivery, _)) = &next;
+            let (Next::Cleared(delivery, _) | Next::Refused(delivery, _)) = &next;
             inbox.discount(delivery.cost);
             inbox.late = if now - delivery.arrived > late { inbox.late + 1 } else { 0 };
             let behind = inbox.late > JAM_DEPTH && inbox.is_deep();
-            if let Next::Cleared(_) = next {
+            was_cleared = matches!(next, Next::Cleared(..));
+            if was_cleared {
+                inbox.starting += 1;
                 inbox.delivered += 1;
                 inbox.throttle.iter_mut().for_each(|(gap, due)| *due = now + *gap);
             }
@@ -373,7 +404,7 @@ impl Peer {
             }
             count += 1;
             finished = match next {
-                Next::Cleared(delivery) => self.start(delivery),
+                Next::Cleared(delivery, _entered) => self.start(delivery),
                 Next::Refused(delivery, error) => {
                     delivery.refuse(error);
                     None

@@ -24,7 +24,6 @@ impl Peer {
 
         if writer.is_none() && method.is_some_and(|method| method.exclusive) {
             drop(reader);
-            target.gates().iter().for_each(|gate| gate.leave());
             self.await_readers(Delivery {
                 target: target.clone(),
                 message,
@@ -42,7 +41,6 @@ impl Peer {
             let (name, kind) = (name.unwrap_or_default(), servant.map_or("the object", |s| s.type_name()));
             let error = Error::new(ErrorKind::Invalid, format_args!("{kind} has no method {name:?}"));
             message.responder.reply(Err(error));
-            target.gates().iter().for_each(|gate| gate.leave());
             return Some(target.clone());
         };
         let call = Call { method: method.index, payload: message.payload, responder: message.responder };
@@ -50,7 +48,6 @@ impl Peer {
             drop((writer, reader));
             let target = target.clone();
             let holds_claim = self.start_async(context, method, call);
-            target.gates().iter().for_each(|gate| gate.leave());
             return (!holds_claim).then_some(target);
         }
         contain_panic(|| {
@@ -62,7 +59,6 @@ impl Peer {
             })
         });
         drop((writer, reader));
-        target.gates().iter().for_each(|gate| gate.leave());
         let Context::Turn { target, .. } = context else { unreachable!() };
         Some(target)
     }

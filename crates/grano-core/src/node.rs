@@ -13,7 +13,9 @@ use crate::cycles::Collector;
 use crate::scheduler::{Job, Scheduler};
 use crate::stats::Totals;
 use crate::wire::Nonce;
-use crate::{Config, Contact, Env, Error, Link, Peer, PublicKey, Result, SecretKey, Time};
+use crate::{
+    Config, Contact, Env, Error, Link, Payload, Peer, PublicKey, Responder, Result, SecretKey, Time,
+};
 
 /// Links, live or lingering, beyond which no more are opened.
 const MAX_LINKS: usize = 16_384;
@@ -97,6 +99,8 @@ impl Core {
     }
 
     /// Breaks every reference to the peer's objects, and every one that it holds on other nodes.
+    ///
+    /// That waits for turns which other threads are starting: see [`Peer::removed`].
     pub fn remove_peer(&self, peer: &Peer) {
         let mut peers = self.peers.write();
         if !peers.get(&peer.key()).is_some_and(|present| std::ptr::eq(&**present, peer)) {
@@ -104,8 +108,10 @@ impl Core {
         }
         let peer = peers.remove(&peer.key()).expect("just found");
         drop(peers);
-        peer.retire();
-        self.links().iter().for_each(|link| link.break_sessions_of(&peer));
+        peer.clone().stop_turns(move || {
+            peer.retire();
+            peer.core().links().iter().for_each(|link| link.break_sessions_of(&peer));
+        });
     }
 
     /// The peer with this key, if it is here.
@@ -204,6 +210,19 @@ impl Core {
     /// Does a tick's work on the links at once, for a driver whose every thread is held up in a job.
     pub fn keep_links_alive(&self) {
         self.links().iter().for_each(Link::tick);
+    }
+
+    /// Clears no more turns, and completes once those already cleared have started. Await it before
+    /// [`Core::close`], so that no method begins after a holder has heard the goodbye.
+    pub async fn stop_turns(&self) {
+        let stop = |peer: &Arc<Peer>| {
+            let (responder, stopped) = Responder::pair();
+            peer.stop_turns(move || responder.reply(Ok(Payload::default())));
+            stopped
+        };
+        for stopped in self.peers().iter().map(stop).collect::<Vec<_>>() {
+            let _ = stopped.await;
+        }
     }
 
     /// Removes every peer and says goodbye on every link, after the output that is ready.

@@ -112,6 +112,14 @@ impl Peer {
         self.removed.load(SeqCst)
     }
 
+    /// Completes when it has left the node. None of its methods starts after that.
+    pub async fn removed(&self) {
+        let removal = self.removal.listen();
+        if !self.is_removed() {
+            removal.await;
+        }
+    }
+
     /// A new object hosted by this peer.
     pub fn host(self: &Arc<Self>, servant: Box<dyn Servant>) -> Cap {
         Cap(Kind::Object(Object::new(servant, Some(self))))
@@ -185,7 +193,7 @@ impl Peer {
 
     /// Why a reference to one of this peer's objects, through `gates`, is broken.
     pub(crate) fn failure_through(&self, gates: &[Arc<Gate>]) -> Option<Error> {
-        let closed = gates.iter().find_map(|gate| gate.failure(self.core.now()));
+        let closed = gates.iter().find_map(|gate| gate.visible_failure(self.core.now()));
         closed.or_else(|| self.is_removed().then(absent))
     }
 

@@ -6,7 +6,7 @@
 use std::pin::pin;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Barrier, mpsc};
 use std::task::{Context, Poll, Waker};
 use std::thread::{scope, yield_now};
 use std::time::{Duration, Instant};
@@ -253,4 +253,84 @@ fn order_holds_while_a_ledgers_lease_lapses_and_returns() {
         finish(last).unwrap();
         assert_counted_to(&diary, MESSAGES + 1);
     });
+}
+
+/// Holds its first turn up between the runtime's check and the method, as a descheduled thread would.
+struct Hesitant(Arc<Barrier>, Counter);
+
+impl Servant for Hesitant {
+    fn method(&self, name: &str) -> Option<Method> {
+        self.0.wait();
+        self.0.wait();
+        self.1.method(name)
+    }
+
+    fn call(&self, call: Call) {
+        self.1.call(call);
+    }
+}
+
+/// Cuts a reference off while a turn on it is cleared and has not begun. No holder may hear of it yet.
+fn break_under_a_cleared_turn(cut_off: impl Fn(&Arc<Peer>, &Tenure) + Sync) {
+    Rig::race(|rig, round| {
+        let core = rig.carol.core();
+        let guest = core.add_peer(SecretKey::from_seed(rig.carol.derive_secret(&round.to_string())));
+        let (pause, diary, tenure) = (Arc::new(Barrier::new(2)), Arc::<Diary>::default(), Tenure::new());
+        tenure.extend(Time::NEVER);
+        let gate = Gate::new(GateSpec { tenure: Some(tenure.clone()), ..GateSpec::default() });
+        let near = guest.host(Box::new(Hesitant(pause.clone(), Counter(diary.clone()))));
+        let near = near.through(&gate).unwrap();
+        let far = finish(rig.share(near.clone()).settled()).unwrap();
+        let cap = if round % 2 == 0 { near } else { far };
+        let mut broken = Box::pin(cap.when_broken());
+        assert!(is_pending(&mut broken));
+
+        drop(cap.call(message(0, 0)));
+        pause.wait();
+        cut_off(&guest, &tenure);
+        let mut second = cap.call(message(1, 0));
+        // A round trip behind it gives the news time to travel.
+        finish(rig.share(rig.counter(0).0).settled()).unwrap();
+        let unheard = is_pending(&mut second) && is_pending(&mut broken) && cap.failure().is_none();
+        pause.wait();
+        assert!(unheard, "the break was reported before the method began");
+        assert!(finish(second).err().is_some_and(|error| error.is_broken()));
+        assert!(finish(broken).is_broken());
+        assert_counted_to(&diary, 1);
+    });
+}
+
+fn is_pending(future: &mut (impl Future + Unpin)) -> bool {
+    pin!(future).poll(&mut Context::from_waker(Waker::noop())).is_pending()
+}
+
+#[test]
+fn no_method_starts_after_the_break_of_a_removed_peer() {
+    break_under_a_cleared_turn(|guest, _| guest.core().remove_peer(guest));
+}
+
+#[test]
+fn no_method_starts_after_the_break_of_an_ended_tenure() {
+    break_under_a_cleared_turn(|_, tenure| tenure.end(Error::new(ErrorKind::NotDelivered, "moved")));
+}
+
+#[test]
+fn no_method_starts_after_a_node_has_stopped_its_turns() {
+    let key = |seed| SecretKey::from_seed([seed; 32]);
+    let core = Core::new(Config::default(), key(1), Vec::new(), Arc::new(Clock(1.into())));
+    let (pause, diary) = (Arc::new(Barrier::new(2)), Arc::<Diary>::default());
+    let cap = core.add_peer(key(2)).host(Box::new(Hesitant(pause.clone(), Counter(diary.clone()))));
+    let _calls = [0, 1].map(|number| cap.call(message(number, 0)));
+    scope(|threads| {
+        threads.spawn(|| core.run(8));
+        pause.wait();
+        let mut stopped = Box::pin(core.stop_turns());
+        let waits = is_pending(&mut stopped);
+        pause.wait();
+        assert!(waits);
+        finish(stopped);
+        assert_counted_to(&diary, 1);
+    });
+    core.run(8);
+    assert_counted_to(&diary, 1);
 }

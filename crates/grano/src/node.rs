@@ -201,6 +201,8 @@ impl Node {
     /// Like [`shutdown`](Self::shutdown) with no hand-over, for when the keepers are stopping too.
     pub async fn close(&self) {
         self.durable().shutdown().await;
+        // A method that blocks its thread must not keep the node up for ever.
+        let _ = tokio::time::timeout(self.raw().config().lease, self.raw().stop_turns()).await;
         let running = self.0.clone();
         let stopped = tokio::task::spawn_blocking(move || match &running.transport {
             Transport::Sockets(driver) => driver.shutdown(),

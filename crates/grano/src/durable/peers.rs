@@ -74,8 +74,12 @@ impl Node {
             batch.delete(&key);
             batch.put(&records::trash_key(space.all()), &[]);
             reign.write(batch)?.await?;
+            let peer = group.peer(&name);
             group.evict(|other, _| other == name);
             reign.forget(space);
+            if let Some(peer) = peer {
+                peer.raw().removed().await;
+            }
             Ok(true)
         };
         self.durable().services.finish(removing).await
