@@ -130,10 +130,7 @@ fn after_the_end(history: &History, handle: &Handle, breach: &mut impl FnMut(Rul
     for (seq, delivery) in handle.deliveries() {
         let sent = handle.messages[seq].sent;
         let cleared = delivery.cleared.max(sent);
-        // A call that one thread is starting as another removes its host still runs, and still gets its reply.
-        let was_under_way =
-            |at: Time| sent.max(delivery.previous) < at && handle.messages[seq].succeeded().is_some();
-        if let Some((at, failure)) = broke.filter(|(at, _)| cleared > *at && !was_under_way(*at)) {
+        if let Some((at, failure)) = broke.filter(|(at, _)| cleared > *at) {
             let late = seconds(delivery.at - at);
             breach(Rule::BrokenStaysBroken, format!("message {seq} came {late} s after {failure:?}"));
         }

@@ -2,17 +2,13 @@
 
 use std::collections::HashMap;
 
-use crate::record::{
-    Authority, Entry, Event, Failure, Fault, Id, Origin, Process, SECOND, Seen, Stamp, Time,
-};
+use crate::record::{Authority, Entry, Event, Failure, Fault, Id, Origin, Process, Seen, Stamp, Time};
 
 pub struct Delivery {
     pub at: Time,
     /// The earliest that the runtime can have cleared it. That is `at`, unless its thread was frozen between
     /// the runtime's check and the method's first line, which can happen to one method a thread.
     pub cleared: Time,
-    /// The delivery before it on its thread.
-    pub previous: Time,
     pub object: Id,
     pub host: Process,
 }
@@ -131,20 +127,19 @@ fn keep_earliest(slot: &mut Option<Time>, time: Time) {
 impl History {
     /// `entries` are in order of time.
     pub fn of(entries: Vec<Entry>) -> Self {
-        let (mut history, mut latest) = (Self::default(), HashMap::new());
+        let (mut history, mut frozen) = (Self::default(), Frozen::default());
         for entry in &entries {
             if let Event::Fault { process, fault, from } = entry.event {
                 history.outages.push(Outage { process, fault, from, until: entry.at });
             }
         }
         for entry in entries {
-            history.add(entry, &mut latest);
+            history.add(entry, &mut frozen);
         }
         history
     }
 
-    /// `latest` has the last delivery on each thread.
-    fn add(&mut self, Entry { at, by, event }: Entry, latest: &mut HashMap<(Process, i32), Time>) {
+    fn add(&mut self, Entry { at, by, event }: Entry, frozen: &mut Frozen) {
         let holder = |is_settled| Holder { process: by, is_settled, since: at };
         match event {
             Event::Made { object, is_settled } => {
@@ -165,12 +160,9 @@ impl History {
                 self.handle(stamp.handle).messages.push(message);
             }
             Event::Delivered { stamp, object, thread } => {
-                let previous = latest.insert((by, thread), at).unwrap_or(0);
-                let cleared = self.cleared(by, previous, at);
+                let cleared = frozen.cleared(&self.outages, by, thread, at);
                 match self.message_mut(stamp) {
-                    Some(message) => {
-                        message.deliveries.push(Delivery { at, cleared, previous, object, host: by })
-                    }
+                    Some(message) => message.deliveries.push(Delivery { at, cleared, object, host: by }),
                     None => self.phantoms.push(stamp),
                 }
             }
@@ -235,16 +227,18 @@ impl History {
                 && (outage.from..outage.until + self.lease * 5 / 2).contains(&at)
         })
     }
+}
 
-    fn cleared(&self, host: Process, previous: Time, at: Time) -> Time {
-        let just_resumed = |pause: &&Outage| {
-            (pause.process, pause.fault) == (host, Fault::Pause)
-                && (pause.until..pause.until + SECOND).contains(&at)
-        };
-        self.outages
-            .iter()
-            .rfind(just_resumed)
-            .filter(|pause| previous < pause.until)
-            .map_or(at, |pause| pause.from)
+/// The last delivery on each thread.
+#[derive(Default)]
+struct Frozen(HashMap<(Process, i32), Time>);
+
+impl Frozen {
+    fn cleared(&mut self, outages: &[Outage], process: Process, thread: i32, at: Time) -> Time {
+        let previous = self.0.insert((process, thread), at).unwrap_or(0);
+        let mut pauses =
+            outages.iter().filter(|outage| outage.process == process && outage.fault == Fault::Pause);
+        let just_resumed = |pause: &&Outage| (pause.until..pause.until + crate::record::SECOND).contains(&at);
+        pauses.rfind(just_resumed).filter(|pause| previous < pause.until).map_or(at, |pause| pause.from)
     }
 }
