@@ -67,6 +67,9 @@ pub use grano_macros::Trace;
 #[doc = include_str!("object.md")]
 pub use grano_macros::object;
 pub use grano_net::{DialPolicy, NetConfig, NetStats};
+/// The runtime that a node starts on, so that `#[tokio::main]` needs no second dependency.
+#[doc(no_inline)]
+pub use tokio;
 
 pub use crate::arg::Arg;
 pub use crate::describe::{Description, MethodDescription, ParamDescription};
