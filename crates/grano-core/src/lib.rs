@@ -45,7 +45,7 @@ pub use env::{Env, Time};
 pub use error::{Error, ErrorKind, Result};
 pub use gate::{Gate, GateSpec, Tenure};
 pub use keys::{Contact, PublicKey, SecretKey, Signature};
-pub use link::{Accepted, Cursor, Holding, Link, Urgency};
+pub use link::{Accepted, Cursor, Holding, Inspection, Link, Urgency};
 pub use node::Core;
 pub use object::{BoxFuture, Call, Method, Servant};
 pub use payload::Payload;

@@ -14,7 +14,11 @@ use grano::{
 };
 use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::{runtime, sync::Semaphore, task::JoinHandle};
+use tokio::{
+    runtime,
+    sync::{Semaphore, oneshot},
+    task::JoinHandle,
+};
 use tokio_util::{
     sync::{CancellationToken, DropGuard},
     task::TaskTracker,
@@ -30,6 +34,7 @@ use crate::{
     objects::Objects,
     op::BOOTSTRAP,
     payload,
+    session::Command,
 };
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -62,6 +67,16 @@ pub struct Stats {
     pub gifts: usize,
     /// What counts against `total_bytes`.
     pub bytes: usize,
+}
+
+/// One reference that a foreign peer holds.
+#[derive(Clone, Debug)]
+pub struct Holding {
+    /// As that peer gave it, which is only a claim unless we dialled.
+    pub holder: Arc<Locator>,
+    pub target: Cap,
+    /// The holder has deposited it for another peer, and it goes when the gift expires.
+    pub is_gift: bool,
 }
 
 pub(crate) struct Endpoint {
@@ -196,6 +211,21 @@ impl Ocapn {
             stats.answers += session.sizes.answers.load(Relaxed);
         }
         stats
+    }
+
+    /// What foreign peers keep alive. Sessions are asked one by one, so this is not of one instant.
+    pub async fn holdings(&self) -> Vec<Holding> {
+        let sessions: Vec<_> = self.endpoint.directory.lock().sessions.values().cloned().collect();
+        let mut holdings = self.endpoint.gifts.holdings();
+        for session in sessions {
+            let (asker, answer) = oneshot::channel();
+            session.command(Command::ListHeld(asker));
+            let holder = Arc::new(session.locator.clone());
+            // A session that has ended holds nothing.
+            let held = answer.await.unwrap_or_default().into_iter();
+            holdings.extend(held.map(|target| Holding { holder: holder.clone(), target, is_gift: false }));
+        }
+        holdings
     }
 
     /// Stops listening, aborts every session and lets go of everything published.

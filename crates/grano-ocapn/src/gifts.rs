@@ -13,6 +13,7 @@ use grano::raw::{Cap, Error, ErrorKind, Payload, Responder};
 use parking_lot::Mutex;
 
 use crate::{
+    Holding, Locator,
     budget::{Budget, Charge},
     certificate::Give,
     keys::{Id, PublicKey, double_sha256},
@@ -27,6 +28,7 @@ pub(crate) struct Gifts {
 
 struct Gifter {
     key: PublicKey,
+    locator: Locator,
     /// An ended session is remembered while it has gifts, because a gifter may leave right after sharing.
     is_connected: bool,
     gifts: HashMap<Id, Gift>,
@@ -62,8 +64,10 @@ impl Gifts {
         self.lifetime
     }
 
-    pub fn session_began(&self, session: Id, key: PublicKey) {
-        self.gifters.lock().insert(session, Gifter { key, is_connected: true, gifts: HashMap::new() });
+    pub fn session_began(&self, session: Id, key: PublicKey, locator: Locator) {
+        self.gifters
+            .lock()
+            .insert(session, Gifter { key, locator, is_connected: true, gifts: HashMap::new() });
     }
 
     pub fn session_ended(&self, session: &Id) {
@@ -146,10 +150,28 @@ impl Gifts {
         }
     }
 
-    /// How many objects are pinned for a receiver who has not come yet.
+    /// Visits the objects that are pinned for a receiver who has not come yet, each with its gifter.
+    fn each_waiting(&self, mut visit: impl FnMut(&Locator, &Cap)) {
+        for gifter in self.gifters.lock().values() {
+            for gift in gifter.gifts.values() {
+                if let State::Deposited(object) = &gift.state {
+                    visit(&gifter.locator, object);
+                }
+            }
+        }
+    }
+
     pub fn waiting(&self) -> usize {
-        let gifters = self.gifters.lock();
-        let gifts = gifters.values().flat_map(|gifter| gifter.gifts.values());
-        gifts.filter(|gift| matches!(gift.state, State::Deposited(_))).count()
+        let mut count = 0;
+        self.each_waiting(|_, _| count += 1);
+        count
+    }
+
+    pub fn holdings(&self) -> Vec<Holding> {
+        let mut holdings = Vec::new();
+        self.each_waiting(|gifter, object| {
+            holdings.push(Holding { holder: gifter.clone().into(), target: object.clone(), is_gift: true });
+        });
+        holdings
     }
 }

@@ -48,7 +48,7 @@ mod value;
 
 pub use config::{Config, Dialect, Framing};
 pub use dynamic::{call, send};
-pub use endpoint::{Ocapn, Stats};
+pub use endpoint::{Holding, Ocapn, Stats};
 pub use locator::{Locator, LocatorError, SturdyRef};
 pub use netlayer::MAX_MESSAGE;
 pub use payload::APPLY;

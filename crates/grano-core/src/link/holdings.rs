@@ -11,18 +11,21 @@ const SLICE: u32 = 1024;
 /// One reference that a peer on another node holds to an object here.
 #[derive(Clone, Debug)]
 pub struct Holding {
-    /// The peer here that gave it out.
-    pub host: PublicKey,
     /// The peer that holds it, or has handed it off with a certificate that has yet to expire.
     pub holder: PublicKey,
-    /// [`Cap::object_id`].
-    pub object: u64,
-    /// The object's type, unless a method has the object to itself just now.
-    pub type_name: Option<&'static str>,
-    /// The tag of the last gate that the reference came through.
-    pub gate: Option<u128>,
+    /// The local object, behind the gates that the reference came through.
+    pub target: Cap,
     /// Its session broke, and it stays only until certificates for it have expired.
     pub lingering: bool,
+}
+
+/// What a local object is, and what it keeps alive.
+#[derive(Clone, Debug)]
+pub struct Inspection {
+    /// [`Servant::type_name`](crate::Servant::type_name).
+    pub type_name: &'static str,
+    /// Its references to local objects.
+    pub holds: Vec<Cap>,
 }
 
 impl Link {
@@ -36,19 +39,8 @@ impl Link {
                 exports.map(|(_, export)| (export.target.clone(), export.session.clone())).collect();
             drop(state);
             next = rest;
-            for (target, session) in slice {
-                let Some(object) = target.object() else { continue };
-                visit(Holding {
-                    host: session.local.key(),
-                    holder: session.remote,
-                    object: object.id(),
-                    type_name: object
-                        .servant
-                        .try_read()
-                        .and_then(|servant| Some(servant.as_ref()?.type_name())),
-                    gate: target.gates().last().map(|gate| gate.spec().tag),
-                    lingering: !session.is_live(),
-                });
+            for (target, session) in slice.into_iter().filter(|(target, _)| target.object().is_some()) {
+                visit(Holding { holder: session.remote, target, lingering: !session.is_live() });
             }
         }
     }
@@ -58,5 +50,26 @@ impl Cap {
     /// The number by which reports name a local object. It grants nothing.
     pub fn object_id(&self) -> Option<u64> {
         self.object().map(|object| object.id())
+    }
+
+    /// Looks inside a hosted local object, unless a method has it to itself just now.
+    pub fn inspect(&self) -> Option<Inspection> {
+        let object = self.object()?;
+        let host = object.owner()?;
+        let guard = object.servant.try_read()?;
+        // A write that met this lock is waiting, and nothing else would wake it.
+        let guard = scopeguard::guard(guard, |guard| {
+            drop(guard);
+            host.reader_left(object);
+        });
+        let servant = guard.as_ref()?;
+        let mut holds = Vec::new();
+        servant.trace(&mut |cap| {
+            // The cycle collector counts on a touch whenever a reference leaves an object.
+            if cap.object().is_some() && object.touch() {
+                holds.push(cap.clone());
+            }
+        });
+        Some(Inspection { type_name: servant.type_name(), holds })
     }
 }

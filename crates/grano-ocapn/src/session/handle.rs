@@ -3,7 +3,7 @@
 use std::sync::{Arc, atomic::AtomicUsize};
 
 use grano::raw::{Cap, Error, ErrorKind, Gate, Payload, Responder, Result};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc::UnboundedSender};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc::UnboundedSender, oneshot};
 
 use super::inbound::Reply;
 use crate::{
@@ -69,6 +69,8 @@ pub(crate) enum Command {
         gifter: Arc<Handle>,
         responder: Responder,
     },
+    /// Asks for the references that the other side holds.
+    ListHeld(oneshot::Sender<Vec<Cap>>),
     CloseIfIdle,
     Abort(&'static str),
 }

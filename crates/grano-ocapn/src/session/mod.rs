@@ -109,7 +109,7 @@ impl Session {
             commands,
         });
         directory.sessions.insert(handle.id, handle.clone());
-        endpoint.gifts.session_began(handle.id, handle.their_key);
+        endpoint.gifts.session_began(handle.id, handle.their_key, handle.locator.clone());
         let mut session = Self {
             endpoint: endpoint.clone(),
             handle: handle.clone(),

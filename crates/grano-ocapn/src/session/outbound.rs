@@ -37,6 +37,11 @@ impl Session {
                 self.next_handoff += 1;
                 self.ask(BOOTSTRAP, vec![Syrup::symbol("withdraw-gift"), receive], responder, None);
             }
+            Command::ListHeld(asker) => {
+                let answers = self.answers.values().map(|(answer, _)| answer);
+                // The asker may have stopped waiting.
+                let _ = asker.send(self.exports.references().chain(answers).cloned().collect());
+            }
             Command::CloseIfIdle if self.is_idle() => {
                 return Err("the idle connection is needed for another peer");
             }

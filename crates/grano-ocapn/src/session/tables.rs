@@ -98,6 +98,13 @@ impl Exports {
         }
     }
 
+    pub fn references(&self) -> impl Iterator<Item = &Cap> {
+        self.entries.values().filter_map(|export| match &export.exported {
+            Exported::Object(cap) | Exported::Promise(cap) => Some(cap),
+            Exported::Resolver { .. } => None,
+        })
+    }
+
     pub fn resolvers(&self) -> impl Iterator<Item = &ResolverObject> {
         self.entries.values().filter_map(|export| match &export.exported {
             Exported::Resolver { resolver, .. } => Some(resolver),

@@ -151,3 +151,13 @@ fn not_restored(name: &ObjectName, error: &Error) -> Error {
     let kind = if error.kind() == ErrorKind::Refused { ErrorKind::Refused } else { ErrorKind::Failed };
     Error::new(kind, format!("cannot restore {name}: {}", error.message()))
 }
+
+impl Peer {
+    /// This peer's saved and restored objects that are in memory, for reports. It loads none, and keeps none warm.
+    #[doc(hidden)]
+    pub fn loaded_objects(&self) -> Vec<(ObjectName, Cap)> {
+        let Ok(tenant) = Tenant::of(self) else { return Vec::new() };
+        let Some(reign) = tenant.group.leased() else { return Vec::new() };
+        reign.memory(tenant.space).objects.peek(|slot| slot.as_ref()?.object.upgrade())
+    }
+}

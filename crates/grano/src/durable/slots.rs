@@ -21,6 +21,15 @@ impl<K: Hash + Eq, V: Default> Slots<K, V> {
         slot.lock_owned().await
     }
 
+    /// What `look` finds in the slots that nobody holds.
+    pub fn peek<T>(&self, look: impl Fn(&V) -> Option<T>) -> Vec<(K, T)>
+    where
+        K: Clone,
+    {
+        let slots = self.0.lock();
+        slots.iter().filter_map(|(key, slot)| Some((key.clone(), look(&*slot.try_lock().ok()?)?))).collect()
+    }
+
     /// Forgets the slots that nobody holds or waits for, and that `keep` rejects.
     pub fn sweep(&self, mut keep: impl FnMut(&mut V) -> bool) {
         let mut slots = self.0.lock();

@@ -4,6 +4,7 @@ mod calls;
 mod collector;
 mod errors;
 mod hand_offs;
+mod inspection;
 mod lifetimes;
 mod limits;
 mod misuse;
