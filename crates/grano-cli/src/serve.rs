@@ -51,6 +51,7 @@ pub(crate) async fn run(config: NodeConfig, kinds: Kinds, supervised: bool, outp
     // Each link is a socket, and the usual soft limit is 1,024.
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).map_err(std::io::Error::from)?;
+    crate::stock::limit_objects_to(config.object_bytes);
     let key = node_key(&config)?;
     let listening = kinds.register(builder(&config, key.clone())).listen(config.listen.to_string()).await;
     let node = listening.map_err(|error| {

@@ -4,8 +4,12 @@ use grano::{Error, Peer, Ref, Reply, Result, Table, Trace};
 use serde::{Deserialize, Serialize};
 
 use super::behind_current_gates;
+use super::room::Room;
 
 const MAX_SUBSCRIBERS: usize = 10_000;
+
+/// `read` returns the whole text, which must fit in one message.
+const MAX_BYTES: usize = grano::raw::wire::MAX_MESSAGE - (1 << 20);
 
 /// Is told of the lines appended to a document.
 #[grano::object]
@@ -20,6 +24,8 @@ pub struct Document {
     lines: Table<u64, String>,
     #[serde(skip)]
     subscriptions: Vec<Subscription>,
+    #[serde(skip)]
+    room: Option<Room>,
 }
 
 #[derive(Trace)]
@@ -57,7 +63,9 @@ impl Document {
     }
 
     /// Adds a line, and returns its number once it is saved.
-    pub fn append(&mut self, line: String) -> u64 {
+    pub fn append(&mut self, line: String) -> Result<u64> {
+        let room = self.room.get_or_insert_with(|| Room::taken_by(self.lines.values().map(String::len)));
+        room.put(None, line.len(), MAX_BYTES)?;
         let number = self.lines.len() as u64 + 1;
         self.subscriptions.retain(Subscription::is_live);
         for subscription in &self.subscriptions {
@@ -65,7 +73,7 @@ impl Document {
             let _ = subscription.subscriber.oneway().appended(number, &line);
         }
         self.lines.insert(number, line);
-        number
+        Ok(number)
     }
 
     /// Returns the text so far, then tells the subscriber of each new line for as long as this reference works.

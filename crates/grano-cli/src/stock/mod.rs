@@ -2,12 +2,14 @@
 
 mod bot;
 mod document;
+mod room;
 mod share;
 
 use grano::{Interface, Ref, Result};
 
 pub use self::bot::Bot;
 pub use self::document::{Document, Reader, Subscriber};
+pub(crate) use self::room::{DEFAULT_OBJECT_BYTES, limit_objects_to};
 pub use self::share::{Entry, Folder, Share};
 use crate::App;
 

@@ -2,11 +2,18 @@ use grano::{Bytes, Error, Peer, Ref, Reply, Result, Table, Trace};
 use serde::{Deserialize, Serialize};
 
 use super::behind_current_gates;
+use super::room::Room;
 
 /// Files under paths such as `reports/may.txt`, saved in the ledger.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Share {
     files: Table<String, Bytes>,
+    #[serde(skip)]
+    room: Option<Room>,
+}
+
+fn size(path: &str, content: &Bytes) -> usize {
+    path.len() + content.len()
 }
 
 /// A file in a listing.
@@ -23,7 +30,11 @@ pub struct Entry {
 impl Share {
     /// Stores a file, in place of any under that path.
     pub fn put(&mut self, path: String, content: Bytes) -> Result<()> {
-        self.files.insert(checked(&path)?.to_owned(), content);
+        let path = checked(&path)?;
+        let sizes = self.files.iter().map(|(path, content)| size(path, content));
+        let old = self.files.get(path).map(|old| size(path, old));
+        self.room.get_or_insert_with(|| Room::taken_by(sizes)).put(old, size(path, &content), usize::MAX)?;
+        self.files.insert(path.to_owned(), content);
         Ok(())
     }
 
@@ -35,7 +46,12 @@ impl Share {
 
     /// Removes a file, and says whether it was there.
     pub fn remove(&mut self, path: String) -> Result<bool> {
-        Ok(self.files.remove(checked(&path)?).is_some())
+        let path = checked(&path)?;
+        let Some(content) = self.files.remove(path) else { return Ok(false) };
+        if let Some(room) = &mut self.room {
+            room.remove(size(path, &content));
+        }
+        Ok(true)
     }
 
     /// Every file, or every file at any depth in one folder.

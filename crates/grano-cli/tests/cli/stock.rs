@@ -2,6 +2,7 @@
 
 use grano::{ErrorKind, Node, Peer, Ref, Result, Ticket};
 use grano_cli::stock::{Bot, Document, Folder, Reader, Share, Subscriber};
+use rustix::process::Signal;
 
 use crate::site::Site;
 
@@ -67,5 +68,52 @@ async fn revoking_a_folder_cuts_the_folders_taken_from_it() -> Result<()> {
     assert!(inner.get("copy").await.is_err());
     assert!(inner.put("copy", b"other".as_slice()).await.is_err());
     assert_eq!(open::<Share>(&peer, &site, "files").await?.get("a/b/copy").await?, "text\n");
+    Ok(())
+}
+
+#[test]
+fn a_full_object_refuses_more_and_keeps_what_it_has() {
+    let mut site = Site::running(1);
+    let restart_with = |site: &mut Site, limit| {
+        site.stop(0, Signal::INT);
+        site.set(0, "object_bytes", limit);
+        site.start(0);
+        site.await_ready(0);
+    };
+    restart_with(&mut site, "10_000");
+    site.furnish("node0", "carol", "share", "files");
+    site.furnish("node0", "carol", "document", "plan");
+    let put = |site: &Site, path: &str, bytes| {
+        site.pipe(&vec![b'x'; bytes], &format!("call files.ticket put {path} @-"))
+    };
+
+    put(&site, "a", 6000).text();
+    put(&site, "b", 6000).fails(1, "is full");
+    put(&site, "a", 9000).text();
+    site.run("call files.ticket remove a").text();
+    put(&site, "b", 6000).text();
+    let append = format!("call plan.ticket append {}", "y".repeat(6000));
+    site.run(&append).text();
+    site.run(&append).fails(1, "is full");
+
+    // Objects that are over a new, lower limit open whole, and can only shrink.
+    restart_with(&mut site, "1000");
+    assert_eq!(site.run("call plan.ticket read").text().len(), 6001);
+    assert_eq!(site.run("call files.ticket get b").stdout.len(), 6000);
+    put(&site, "empty", 0).fails(1, "is full");
+    put(&site, "b", 5000).text();
+}
+
+#[tokio::test]
+async fn a_file_too_large_to_save_breaks_nobodys_reference() -> Result<()> {
+    let site = Site::running(1);
+    site.furnish("node0", "carol", "share", "files");
+    let client = Node::builder().threads(1).start().await?;
+    let share = open::<Share>(&client.transient_peer(), &site, "files").await?;
+
+    let largest = (8 << 20) - 1024 - "a".len();
+    share.put("a", vec![1; largest]).await?;
+    assert!(share.put("a", vec![2; 8 << 20]).await.unwrap_err().message().contains("too much"));
+    assert!(share.get("a").await? == vec![1; largest]);
     Ok(())
 }
