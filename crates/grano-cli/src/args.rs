@@ -46,7 +46,7 @@ pub(crate) struct Target {
     )]
     pub config: PathBuf,
     /// Administer the node that this admin file names, without reading a configuration
-    #[arg(long, global = true, env = "GRANO_ADMIN", value_name = "FILE")]
+    #[arg(long, global = true, env = "GRANO_ADMIN", hide_env_values = true, value_name = "FILE")]
     pub admin: Option<PathBuf>,
 }
 

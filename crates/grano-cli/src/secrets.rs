@@ -15,8 +15,15 @@ pub(crate) fn random<const N: usize>() -> [u8; N] {
     bytes
 }
 
+/// Makes a folder and its missing parents, so that they outlast a power cut as the files in them do.
 pub(crate) fn create_private_dir(path: &Path) -> Outcome {
-    DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(Failure::io("create", path))
+    let create = || -> io::Result<()> {
+        let path = std::path::absolute(path)?;
+        let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
+        DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+        path.ancestors().skip(1).take(missing).try_for_each(|parent| File::open(parent)?.sync_all())
+    };
+    create().map_err(Failure::io("create", path))
 }
 
 /// A file of mode 0600 that appears under its name whole and synced, or not at all.

@@ -88,11 +88,11 @@ impl Screen {
     }
 
     fn draw(&self, text: impl FnOnce(usize) -> String) -> io::Result<()> {
-        let (_, height) = terminal::size()?;
+        let (width, height) = terminal::size()?;
         let mut frame = Vec::new();
         for (row, line) in (0..height).zip(text(height.into()).lines()) {
             queue!(frame, cursor::MoveTo(0, row), terminal::Clear(terminal::ClearType::CurrentLine))?;
-            frame.extend(line.as_bytes());
+            frame.extend(line.chars().take(width.into()).collect::<String>().as_bytes());
         }
         queue!(frame, terminal::Clear(terminal::ClearType::FromCursorDown))?;
         let mut stdout = io::stdout().lock();

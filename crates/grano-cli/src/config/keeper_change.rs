@@ -29,9 +29,11 @@ impl KeeperChange {
         if staying.key == new.key {
             return Err(Failure::new(Exit::BadInput, "the new node is a keeper already"));
         }
+        // Renaming over a symbolic link would leave the real file with the old keeper.
+        let path = path.canonicalize().map_err(Failure::io("read", path))?;
         // Find out now whether the file can be rewritten.
-        PrivateFile::stage(path)?;
-        Ok(Self { path: path.to_owned(), old: leaving.key, staying: staying.clone(), new })
+        PrivateFile::stage(&path)?;
+        Ok(Self { path, old: leaving.key, staying: staying.clone(), new })
     }
 
     /// Returns the key of the keeper that left.

@@ -70,7 +70,10 @@ impl Span<'_> {
             short(id),
             id.split_once('@').map_or("", |(_, address)| address),
             humantime::format_duration(Duration::from_secs(*uptime_s as u64)),
-            trouble.as_deref().map_or("ready".to_owned(), |trouble| format!("NOT READY: {}", cell(trouble))),
+            trouble.as_deref().map_or("ready".to_owned(), |trouble| format!(
+                "NOT READY: {}",
+                cell(&with_short_keys(trouble))
+            )),
             rate(|counters| counters.packets_sent),
             BinaryBytes(rate(|counters| counters.bytes_sent)),
             BinaryBytes(rate(|counters| counters.bytes_received)),
@@ -98,13 +101,26 @@ fn ledgers(ledgers: &[LedgerStatus]) -> String {
             } else {
                 ledger.served_by.as_deref().map_or("-".to_owned(), short)
             },
+            match &members[..] {
+                [] if ledger.serving_here => "no keepers".to_owned(),
+                // A ledger that is starting does not know its members yet.
+                [] => "-".to_owned(),
+                members => members.join(", "),
+            },
+            with_short_keys(&ledger.phase),
             ledger.term.to_string(),
             ledger.applied.to_string(),
-            if members.is_empty() { "no keepers".to_owned() } else { members.join(", ") },
-            ledger.phase.clone(),
         ]
     };
-    table(["LEDGER OF", "SERVED BY", "TERM", "APPLIED", "OTHER MEMBERS", "STATE"], ledgers.iter().map(row))
+    table(["LEDGER OF", "SERVED BY", "OTHER MEMBERS", "STATE", "TERM", "APPLIED"], ledgers.iter().map(row))
+}
+
+fn with_short_keys(text: &str) -> String {
+    let shorten = |word: &str| match crate::config::parse_public_key(word) {
+        Ok(_) => short(word),
+        Err(_) => word.to_owned(),
+    };
+    text.split(' ').map(shorten).collect::<Vec<_>>().join(" ")
 }
 
 fn tenant_table(tenants: &[(u64, &TenantStatus)], rows: usize) -> String {

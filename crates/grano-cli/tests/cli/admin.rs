@@ -17,6 +17,8 @@ fn only_the_private_admin_file_administers_a_node() {
     fs::copy(site.path("node0/admin.cap"), site.path("copy.cap")).unwrap();
     site.run("--admin copy.cap -c nowhere tenant add carol").text();
     fs::set_permissions(site.path("copy.cap"), Permissions::from_mode(0o644)).unwrap();
+    let pasted = site.run(&format!("--admin '{}' status", site.read("copy.cap"))).fails(2, "not its content");
+    assert!(!pasted.contains("secret"), "{pasted}");
     site.run("--admin copy.cap status").fails(78, "chmod 600 copy.cap");
     fs::set_permissions(site.path("copy.cap"), Permissions::from_mode(0o600)).unwrap();
 
