@@ -12,6 +12,9 @@ const RECLAIM_BOUND: Duration = Duration::from_secs(60);
 /// The part of that bound left for sweeping tables.
 const SWEEP_ALLOWANCE: Duration = Duration::from_secs(2);
 
+/// The longest pause between the cycle collector's passes.
+const COLLECTION_PAUSE: Duration = Duration::from_secs(10);
+
 /// The settings of one node.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -41,6 +44,12 @@ impl Config {
     pub fn validate(&self) -> Result<()> {
         check_timing(self.lease, self.cert_ttl)
     }
+
+    /// The pause between the cycle collector's passes: what a dead holder's exports leave of the bound.
+    pub(crate) fn collection_pause(&self) -> Duration {
+        let spare = (RECLAIM_BOUND - SWEEP_ALLOWANCE).saturating_sub(longest_hold(self.lease, self.cert_ttl));
+        (spare + SWEEP_ALLOWANCE / 4).min(COLLECTION_PAUSE)
+    }
 }
 
 /// Also applied to what another node announces, because its terms decide how long we wait and hold.
@@ -49,14 +58,17 @@ pub(crate) fn check_timing(lease: Duration, cert_ttl: Duration) -> Result<()> {
         "the lease must be at least 1 s"
     } else if cert_ttl < TICK {
         "the certificate lifetime must be at least 0.1 s"
-    } else if lease.saturating_add(heartbeat(lease)).saturating_add(cert_ttl)
-        > RECLAIM_BOUND - SWEEP_ALLOWANCE
-    {
+    } else if longest_hold(lease, cert_ttl) > RECLAIM_BOUND - SWEEP_ALLOWANCE {
         "1.25 leases plus the certificate lifetime must be at most 58 s, so that objects are freed within 60 s"
     } else {
         return Ok(());
     };
     Err(Error::new(ErrorKind::Invalid, problem))
+}
+
+/// How long after a holder's death its exports can still be kept.
+fn longest_hold(lease: Duration, cert_ttl: Duration) -> Duration {
+    lease.saturating_add(heartbeat(lease)).saturating_add(cert_ttl)
 }
 
 /// The longest that a healthy link stays quiet.

@@ -16,7 +16,6 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, SeqCst};
 use std::sync::atomic::{AtomicU32, fence};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 
@@ -26,8 +25,6 @@ use crate::rules::mark;
 use crate::scheduler::contain_panic;
 use crate::{Cap, Core, Peer, Servant, Time};
 
-/// The pause between passes.
-const PERIOD: Duration = Duration::from_secs(10);
 /// Nodes handled by one job.
 const SLICE: usize = 64;
 
@@ -333,7 +330,8 @@ impl Pass {
             Some(Node { subject: Subject::Object(object), is_live: true, .. }) => books.listed.push(object),
             Some(_) => {}
             None => {
-                (books.condemned, books.next_pass) = (false, self.core.now() + PERIOD);
+                (books.condemned, books.next_pass) =
+                    (false, self.core.now() + self.core.config.collection_pause());
                 return false;
             }
         }

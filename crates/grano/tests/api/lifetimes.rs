@@ -121,6 +121,30 @@ async fn cycles_within_a_peer_are_freed_within_a_minute() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_crashed_holders_cycle_is_freed_within_a_minute_under_the_longest_timing() {
+    for (lease, cert_ttl) in [(1000, 56_750), (10_000, 45_500), (46_000, 500), (10_000, 40_000)] {
+        // The crash falls at each point between two passes of the collector.
+        for wait in (0..12).map(|step| Duration::from_millis(step * 930)) {
+            let (network, census) = (Network::new(), Census::default());
+            let [lease, cert_ttl] = [lease, cert_ttl].map(Duration::from_millis);
+            let peer = async || {
+                let node = network.node(Node::builder().lease(lease).cert_ttl(cert_ttl)).await.unwrap();
+                (node.transient_peer(), node)
+            };
+            let ((alice, _home), (carol, _host)) = (peer().await, peer().await);
+            let held = give(&carol, &ring(&carol, &census, 2).await, &alice).await.unwrap();
+            sleep(wait).await;
+            // These leave the host a lease that is as fresh as can be.
+            held.next().await.unwrap().next().await.unwrap().next().await.unwrap();
+            network.isolate(&alice);
+            assert_eq!(census.alive(), 2);
+            sleep(MINUTE).await;
+            assert_eq!(census.alive(), 0, "lease {lease:?}, certificates {cert_ttl:?}, after {wait:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cycle_lives_while_anything_reaches_it() {
     let (network, census) = (Network::new(), Census::default());
     let (alice, carol) = (network.peer().await, network.peer().await);
