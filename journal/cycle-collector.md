@@ -18,8 +18,17 @@ that any thread may clone or drop, so there is no root set and no moment at whic
 Stable Rust has no auto trait of our own, so `Ref` opts out of two standard ones, and a type without `Trace` must
 have both. The first plan was `UnwindSafe` alone, but `std::sync::Mutex<T>` has it for any `T`, and
 `Mutex<Vec<Ref<_>>>` is what an object with async `&self` methods holds. `Unpin` sees through a mutex but not a
-`Box`. Together they still miss a mutex around a `Box` or a `BTreeMap`, and shared state such as an `Arc` around a
-mutex; the manual says so. The price is a needless error for fields such as channels, answered by `#[trace(skip)]`.
+`Box`. Together they missed a mutex around a `Box`, a `BTreeMap`, a `Table` or a `Promise`, an `Arc` around a mutex, and
+channels, all of which leaked in silence.
+
+`Send` sees through all of those, but a `Ref` has to be `Send`. It can still lack it in one place: its impl depends on an
+associated type, and a `where` clause on that type hides the real impl inside one function. The macros write such a
+function for each type that has no `Trace`, and ask there. That replaced `Unpin`. `UnwindSafe` stays, to turn away
+closures and trait objects, whose contents no trait can see; one behind a `std` mutex still passes. The price is a needless
+error for some fields, answered by `#[trace(skip)]`.
+
+The derive also walked any type spelled `HashMap` or `BTreeMap` with `.iter()`. A persistent map shares its entries
+among clones, so that could have counted one reference twice and collected a live object. Only the standard maps are walked now.
 
 ## Deciding what is garbage
 
@@ -53,6 +62,7 @@ One thread of a busy 32-core machine, release build, a single run each, so these
 | One dead ring, freeing included | 273 ms | 26 ms |
 
 The second row is the effect of dormancy: an object with no edge that could be part of a cycle leaves the list until its next turn.
-Without that, 6 million idle documents would cost about 0.8 s in every pass. Passes are 10 s apart. An object whose type
+Without that, 6 million idle documents would cost about 0.8 s in every pass. Passes are 10 s apart, or less where a dead
+holder's exports leave less of the 60 s; at a fixed 10 s, cycles outlived the bound under the longest timing. An object whose type
 holds no references pays one load in each turn. The longest jobs were not broken down. The pass frees and grows its
 tables in one piece, and the machine was shared.

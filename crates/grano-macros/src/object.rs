@@ -1,8 +1,7 @@
 //! The three forms of `#[grano::object]`: on an `impl`, on a trait, and on a trait's `impl`.
 
 use proc_macro2::TokenStream;
-use quote::{quote, quote_spanned};
-use syn::spanned::Spanned;
+use quote::quote;
 use syn::{
     Error, Ident, ImplItem, Item, ItemImpl, ItemTrait, Result, TraitItem, TraitItemFn, Type, parse_quote,
 };
@@ -117,8 +116,10 @@ fn object(item: &ItemImpl, name: &Ident, interface: &Type) -> TokenStream {
     let (ty, name) = (&item.self_ty, name.to_string());
     let (params, _, bounds) = item.generics.split_for_impl();
     let strategy = crate::trace::strategy(ty);
-    let trace = quote_spanned!(ty.span()=> #strategy.trace_object::<#ty>(self, tracer));
+    let check = crate::trace::require_seen(ty, "unseen_in_object", &item.generics, ty);
     quote! {
+        #check
+
         impl #params ::grano::Object for #ty #bounds {
             type Interface = #interface;
             const NAME: &'static str = #name;
@@ -128,7 +129,7 @@ fn object(item: &ItemImpl, name: &Ident, interface: &Type) -> TokenStream {
             }
 
             fn trace_references(&self, tracer: &mut ::grano::Tracer<'_>) {
-                #trace
+                #strategy.trace_object::<#ty>(self, tracer)
             }
         }
     }

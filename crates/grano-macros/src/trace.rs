@@ -6,12 +6,27 @@
 use proc_macro2::TokenStream;
 use quote::{format_ident, quote, quote_spanned};
 use syn::spanned::Spanned;
-use syn::{Data, DeriveInput, Error, Field, Fields, Result, Type, parse_quote};
+use syn::visit_mut::VisitMut;
+use syn::{
+    Data, DeriveInput, Error, Field, Fields, GenericParam, Generics, Ident, Result, Type, TypeParamBound,
+    parse_quote,
+};
 
 use crate::types;
 
-const CONTAINERS: [&str; 9] =
-    ["BTreeSet", "Box", "HashSet", "LinkedList", "Mutex", "Option", "RwLock", "Vec", "VecDeque"];
+const CONTAINERS: [&str; 11] = [
+    "BTreeSet",
+    "BinaryHeap",
+    "Box",
+    "HashSet",
+    "LinkedList",
+    "Mutex",
+    "OnceLock",
+    "Option",
+    "RwLock",
+    "Vec",
+    "VecDeque",
+];
 const MAPS: [&str; 2] = ["BTreeMap", "HashMap"];
 
 pub fn expand(mut input: DeriveInput) -> Result<TokenStream> {
@@ -31,7 +46,11 @@ pub fn expand(mut input: DeriveInput) -> Result<TokenStream> {
     }
     let (name, holds) = (&input.ident, walk.holds);
     let (params, arguments, bounds) = input.generics.split_for_impl();
+    let own = parse_quote!(#name #arguments);
+    let checks = walk.innermost.iter().map(|ty| require_seen(ty, "unseen_in_field", &input.generics, &own));
     Ok(quote! {
+        #(#checks)*
+
         #[automatically_derived]
         #[allow(unused, clippy::all)]
         impl #params ::grano::Trace for #name #arguments #bounds {
@@ -54,8 +73,45 @@ pub fn strategy(ty: &Type) -> TokenStream {
     }))
 }
 
+/// An item that does not compile if `ty` holds references and has no `Trace`. `own` is what `Self` means.
+pub fn require_seen(ty: &Type, unseen_in: &str, generics: &Generics, own: &Type) -> TokenStream {
+    let (span, ty) = (ty.span(), types::without_self(ty, own));
+    let (strategy, unseen_in) = (strategy(&ty), Ident::new(unseen_in, span));
+    let mut generics = generics.clone();
+    types::SpellOutSelf(own).visit_generics_mut(&mut generics);
+    // Whatever ends up in an object is all of these.
+    generics.lifetimes_mut().for_each(|param| param.bounds.push(parse_quote!('static)));
+    for param in generics.type_params_mut() {
+        param.bounds.extend::<[TypeParamBound; 3]>([
+            parse_quote!(::core::marker::Send),
+            parse_quote!(::core::marker::Sync),
+            parse_quote!('static),
+        ]);
+    }
+    let arguments = generics.params.iter().filter_map(|param| match param {
+        GenericParam::Type(param) => Some(&param.ident),
+        GenericParam::Const(param) => Some(&param.ident),
+        GenericParam::Lifetime(_) => None,
+    });
+    let mut asking = generics.clone();
+    asking.params.push(parse_quote!(__Asking));
+    let hiding = parse_quote!(::grano::glue::Code: ::grano::glue::Purpose<Is = __Asking>);
+    asking.make_where_clause().predicates.push(hiding);
+    let ((params, _, bounds), (asking, _, hiding)) = (generics.split_for_impl(), asking.split_for_impl());
+    let ask = quote_spanned!(span=> ::grano::glue::require_no_references(__unseen::<#(#arguments),*>()));
+    // Two functions, because where references are not `Send` the type might not even be well formed.
+    quote! {
+        #[allow(unused, clippy::all)]
+        const _: () = {
+            fn __unseen #params() -> impl ::core::marker::Sized #bounds { #strategy.#unseen_in::<#ty>() }
+            fn __ask #asking() #hiding { #ask }
+        };
+    }
+}
+
 #[derive(Default)]
 struct Walk {
+    innermost: Vec<Type>,
     /// For each innermost type, an expression that says whether it may hold references.
     holds: Vec<TokenStream>,
 }
@@ -92,8 +148,10 @@ impl Walk {
             (_, Some((name, inner))) if MAPS.contains(&name.as_str()) && inner.len() >= 2 => {
                 let known = self.holds.len();
                 let (key, entry) = (self.visit(inner[0], quote!(key)), self.visit(inner[1], quote!(entry)));
-                let holds = &self.holds[known..];
-                return quote!(if false #(|| #holds)* { for (key, entry) in #value.iter() { #key #entry } });
+                let (holds, visit) = (&self.holds[known..], quote!(|key, entry| { #key #entry }));
+                let each =
+                    quote_spanned!(ty.span()=> let map = #value; ::grano::glue::Entries::each(map, #visit););
+                return quote!(if false #(|| #holds)* { #each });
             }
             _ => return self.innermost(ty, &value),
         };
@@ -106,8 +164,8 @@ impl Walk {
     fn innermost(&mut self, ty: &Type, value: &TokenStream) -> TokenStream {
         let strategy = strategy(ty);
         self.holds.push(quote!(#strategy.field_holds_references::<#ty>()));
-        let trace = quote_spanned!(ty.span()=> trace_field::<#ty>);
-        quote!(#strategy.#trace(#value, tracer);)
+        self.innermost.push(ty.clone());
+        quote!(#strategy.trace_field::<#ty>(#value, tracer);)
     }
 }
 

@@ -66,19 +66,21 @@ pub fn owned(ty: &Type) -> Type {
 }
 
 /// Spells out `Self`, which would mean something else in the generated items.
-pub fn without_self(ty: &Type, own: &Type) -> Type {
-    struct Replace<'a>(&'a Type);
-    impl VisitMut for Replace<'_> {
-        fn visit_type_mut(&mut self, ty: &mut Type) {
-            if is_named(ty, "Self") {
-                *ty = self.0.clone();
-            } else {
-                visit_mut::visit_type_mut(self, ty);
-            }
+pub struct SpellOutSelf<'a>(pub &'a Type);
+
+impl VisitMut for SpellOutSelf<'_> {
+    fn visit_type_mut(&mut self, ty: &mut Type) {
+        if is_named(ty, "Self") {
+            *ty = self.0.clone();
+        } else {
+            visit_mut::visit_type_mut(self, ty);
         }
     }
+}
+
+pub fn without_self(ty: &Type, own: &Type) -> Type {
     let mut ty = ty.clone();
-    Replace(own).visit_type_mut(&mut ty);
+    SpellOutSelf(own).visit_type_mut(&mut ty);
     ty
 }
 

@@ -2,14 +2,14 @@
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
-use std::marker::{PhantomData, PhantomPinned};
+use std::marker::PhantomData;
 use std::ops::Deref;
 
 use grano_core::{Cap, Error, PublicKey};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::codec::table;
-use crate::glue::Outgoing;
+use crate::glue::{Noticed, Outgoing};
 use crate::{Description, Hosted, Interface, Object, Reply, Result, describe};
 
 /// A reference to an object: in this process, on another machine, or still promised.
@@ -28,8 +28,8 @@ use crate::{Description, Hosted, Interface, Object, Reply, Result, describe};
 pub struct Ref<T: ?Sized> {
     cap: Cap,
     interface: PhantomData<fn(&T)>,
-    /// Neither `UnwindSafe` nor `Unpin`, which is how the macros notice a type that holds references.
-    noticed: PhantomData<(&'static mut (), PhantomPinned)>,
+    /// How the macros notice a type that holds references.
+    noticed: PhantomData<Noticed>,
 }
 
 impl<T: ?Sized> Ref<T> {

@@ -1,6 +1,6 @@
 //! How the cycle collector finds the references that an object holds.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, LinkedList, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap, HashSet, LinkedList, VecDeque};
 
 use grano_core::Cap;
 
@@ -31,7 +31,7 @@ pub type Tracer<'a> = dyn FnMut(&Cap) + 'a;
 /// impl Folder {}
 /// ```
 ///
-/// The derive looks into tuples, arrays, `Option`, `Box`, the standard collections, mutexes, and types
+/// The derive looks into tuples, arrays, `Option`, `Box`, the standard collections, locks, and types
 /// that implement `Trace`. It accepts any other field that the compiler can tell holds no reference, and
 /// asks for `#[trace(skip)]` on the rest. A reference that the collector is not shown, such as one in an
 /// `Arc`, a closure or a channel, keeps its object alive like any reference held from outside.
@@ -110,8 +110,10 @@ containers! {
     [T] Vec<T>, |items| items;
     [T] VecDeque<T>, |items| items;
     [T] LinkedList<T>, |items| items;
+    [T] BinaryHeap<T>, |items| items;
     [T] BTreeSet<T>, |items| items;
     [T, S] HashSet<T, S>, |items| items;
+    [T] std::sync::OnceLock<T>, |cell| cell.get();
     // A lock that is taken hides its contents, which only keeps them alive.
     [T: ?Sized] std::sync::Mutex<T>, |lock| despite_poison(lock.try_lock());
     [T: ?Sized] std::sync::RwLock<T>, |lock| despite_poison(lock.try_read());
@@ -129,8 +131,30 @@ fn despite_poison<G>(attempt: std::sync::TryLockResult<G>) -> Option<G> {
     }
 }
 
+/// A map that owns its entries alone. Another crate's map of the same name may share them with its clones,
+/// and showing those could get a live object collected.
+#[diagnostic::on_unimplemented(message = "grano cannot look into `{Self}`: mark the field `#[trace(skip)]`")]
+pub trait Entries {
+    /// Its keys.
+    type Key;
+    /// Its values.
+    type Value;
+
+    /// Visits each entry.
+    fn each(&self, visit: impl FnMut(&Self::Key, &Self::Value));
+}
+
 macro_rules! maps {
     ($([$($params:tt)*] $map:ty;)*) => {$(
+        impl<K, V, $($params)*> Entries for $map {
+            type Key = K;
+            type Value = V;
+
+            fn each(&self, mut visit: impl FnMut(&K, &V)) {
+                self.iter().for_each(|(key, value)| visit(key, value));
+            }
+        }
+
         impl<K: Trace, V: Trace, $($params)*> Trace for $map {
             const PLAIN: bool = K::PLAIN && V::PLAIN;
 

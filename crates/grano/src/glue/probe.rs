@@ -1,7 +1,8 @@
 //! Chooses, at compile time, between tracing a type and requiring that it holds no references.
 //!
-//! Stable Rust has no auto trait of our own to ask, so [`Ref`](crate::Ref) opts out of two standard ones.
-//! `UnwindSafe` sees through boxes and collections, and `Unpin` through mutexes.
+//! Stable Rust has no auto trait of our own to ask, so two standard ones stand in. `Send` sees through every
+//! container, and a [`Ref`](crate::Ref) lacks it within the functions that the macros write for asking.
+//! `UnwindSafe` turns away closures and trait objects, whose contents no trait can see.
 
 use std::marker::PhantomData;
 use std::panic::UnwindSafe;
@@ -32,6 +33,10 @@ pub trait Untraceable {
 impl<T: ?Sized> Untraceable for Probe<T> {}
 
 impl Traced {
+    pub fn unseen_in_object<T>(self) {}
+
+    pub fn unseen_in_field<T: ?Sized>(self) {}
+
     pub fn object_holds_references<T: Trace>(self) -> bool {
         T::holds_references()
     }
@@ -51,17 +56,25 @@ impl Traced {
 }
 
 impl Untraced {
+    pub fn unseen_in_object<T: PlainObject>(self) -> PhantomData<T> {
+        PhantomData
+    }
+
+    pub fn unseen_in_field<T: PlainField + ?Sized>(self) -> PhantomData<T> {
+        PhantomData
+    }
+
     pub fn object_holds_references<T>(self) -> bool {
         false
     }
 
-    pub fn trace_object<T: PlainObject>(self, _: &T, _: &mut Tracer<'_>) {}
+    pub fn trace_object<T>(self, _: &T, _: &mut Tracer<'_>) {}
 
     pub fn field_holds_references<T: ?Sized>(self) -> bool {
         false
     }
 
-    pub fn trace_field<T: PlainField + ?Sized>(self, _: &T, _: &mut Tracer<'_>) {}
+    pub fn trace_field<T: ?Sized>(self, _: &T, _: &mut Tracer<'_>) {}
 }
 
 #[diagnostic::on_unimplemented(
@@ -72,7 +85,7 @@ impl Untraced {
 pub trait PlainObject {}
 
 #[diagnostic::do_not_recommend]
-impl<T: UnwindSafe + Unpin> PlainObject for T {}
+impl<T: UnwindSafe> PlainObject for T {}
 
 #[diagnostic::on_unimplemented(
     message = "`{Self}` may hold references: derive `grano::Trace` for it, or mark the field `#[trace(skip)]`",
@@ -82,4 +95,35 @@ impl<T: UnwindSafe + Unpin> PlainObject for T {}
 pub trait PlainField {}
 
 #[diagnostic::do_not_recommend]
-impl<T: UnwindSafe + Unpin + ?Sized> PlainField for T {}
+impl<T: UnwindSafe + ?Sized> PlainField for T {}
+
+/// Part of every reference. It is `Send` and `Sync` everywhere but in a function with the bound
+/// `Code: Purpose<Is = P>`, which hides the one impl of [`Purpose`] behind an unknown `P`.
+pub struct Noticed(PhantomData<*const ()>);
+
+// SAFETY: it holds no data.
+unsafe impl Send for Noticed where <Code as Purpose>::Is: MayHoldReferences {}
+// SAFETY: it holds no data.
+unsafe impl Sync for Noticed where <Code as Purpose>::Is: MayHoldReferences {}
+
+pub struct Code;
+pub struct Ordinary;
+
+pub trait Purpose {
+    type Is;
+}
+
+impl Purpose for Code {
+    type Is = Ordinary;
+}
+
+#[diagnostic::on_unimplemented(
+    message = "a type here hides references from grano: put `#[derive(grano::Trace)]` on it, or mark the field `#[trace(skip)]`",
+    label = "objects that refer to each other through this would never be freed",
+    note = "the collector cannot look into shared state, such as an `Arc` or a channel"
+)]
+pub trait MayHoldReferences {}
+
+impl MayHoldReferences for Ordinary {}
+
+pub fn require_no_references(_unseen: impl Send) {}
