@@ -13,7 +13,8 @@ static INSIDE: Barrier = Barrier::new(2);
 struct Slow(u32);
 
 impl Trace for Slow {
-    const PLAIN: bool = false;
+    // Keeps the cycle collector away, whose own visit would wake the write.
+    const PLAIN: bool = true;
 
     fn trace(&self, _: &mut Tracer<'_>) {
         if std::thread::current().name() == Some("inspector") {
@@ -37,8 +38,7 @@ async fn a_write_that_met_an_inspection_runs_after_it() -> grano::Result<()> {
     let peer = node.transient_peer();
     let (slow, other) = (peer.host(Slow(0)), peer.host(Slow(0)));
     let cap = slow.as_cap().clone();
-    // The cycle collector may have the object to itself for a moment.
-    let inspect = move || while cap.inspect().is_none() {};
+    let inspect = move || cap.inspect().unwrap();
     let inspector = std::thread::Builder::new().name("inspector".into()).spawn(inspect).unwrap();
 
     INSIDE.wait();
