@@ -64,8 +64,12 @@ impl Document {
 
     /// Adds a line, and returns its number once it is saved.
     pub fn append(&mut self, line: String) -> Result<u64> {
-        let room = self.room.get_or_insert_with(|| Room::taken_by(self.lines.values().map(String::len)));
-        room.put(None, line.len(), MAX_BYTES)?;
+        let size = |line: &String| line.len() + "\n".len();
+        let room = self.room.get_or_insert_with(|| Room::taken_by(self.lines.values().map(size)));
+        if room.bytes + size(&line) > MAX_BYTES {
+            return Err(Error::failed(format!("the document is full: its text can be {MAX_BYTES} bytes")));
+        }
+        room.put(None, size(&line))?;
         let number = self.lines.len() as u64 + 1;
         self.subscriptions.retain(Subscription::is_live);
         for subscription in &self.subscriptions {

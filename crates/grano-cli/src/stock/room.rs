@@ -19,34 +19,43 @@ pub(crate) fn limit_objects_to(bytes: usize) {
     OBJECT_BYTES.store(bytes, Relaxed);
 }
 
-/// What an object's rows cost. It is not saved, but added up again when the object is loaded.
-#[derive(grano::Trace)]
+/// What an object's rows take. It is not saved, but added up again when the object is loaded.
+#[derive(Clone, Copy, Default, grano::Trace)]
 pub(super) struct Room {
-    used: usize,
+    rows: usize,
+    pub bytes: usize,
 }
 
 impl Room {
     pub fn taken_by(rows: impl Iterator<Item = usize>) -> Self {
-        Self { used: rows.map(|bytes| bytes + ROW_OVERHEAD).sum() }
+        rows.fold(Self::default(), Self::with)
     }
 
     /// Makes room for a row, in place of an `old` one if any. An object that is over the limit may still shrink.
-    pub fn put(&mut self, old: Option<usize>, new: usize, ceiling: usize) -> Result<()> {
+    pub fn put(&mut self, old: Option<usize>, new: usize) -> Result<()> {
         if new > MAX_ROW {
             return Err(Error::failed(format!(
                 "{new} bytes is too much for one write; the most is {MAX_ROW}"
             )));
         }
-        let used = self.used - old.map_or(0, |old| old + ROW_OVERHEAD) + new + ROW_OVERHEAD;
-        let limit = OBJECT_BYTES.load(Relaxed).min(ceiling);
-        if used > limit.max(self.used) {
+        let after = old.map_or(*self, |old| self.without(old)).with(new);
+        let limit = OBJECT_BYTES.load(Relaxed);
+        if after.cost() > limit.max(self.cost()) {
             return Err(Error::failed(format!("the object is full: its host lets it store {limit} bytes")));
         }
-        self.used = used;
+        *self = after;
         Ok(())
     }
 
-    pub fn remove(&mut self, bytes: usize) {
-        self.used -= bytes + ROW_OVERHEAD;
+    fn with(self, row: usize) -> Self {
+        Self { rows: self.rows + 1, bytes: self.bytes + row }
+    }
+
+    pub fn without(self, row: usize) -> Self {
+        Self { rows: self.rows - 1, bytes: self.bytes - row }
+    }
+
+    fn cost(self) -> usize {
+        self.bytes + self.rows * ROW_OVERHEAD
     }
 }

@@ -33,7 +33,7 @@ impl Share {
         let path = checked(&path)?;
         let sizes = self.files.iter().map(|(path, content)| size(path, content));
         let old = self.files.get(path).map(|old| size(path, old));
-        self.room.get_or_insert_with(|| Room::taken_by(sizes)).put(old, size(path, &content), usize::MAX)?;
+        self.room.get_or_insert_with(|| Room::taken_by(sizes)).put(old, size(path, &content))?;
         self.files.insert(path.to_owned(), content);
         Ok(())
     }
@@ -48,9 +48,7 @@ impl Share {
     pub fn remove(&mut self, path: String) -> Result<bool> {
         let path = checked(&path)?;
         let Some(content) = self.files.remove(path) else { return Ok(false) };
-        if let Some(room) = &mut self.room {
-            room.remove(size(path, &content));
-        }
+        self.room = self.room.map(|room| room.without(size(path, &content)));
         Ok(true)
     }
 

@@ -105,6 +105,22 @@ fn a_full_object_refuses_more_and_keeps_what_it_has() {
 }
 
 #[tokio::test]
+async fn a_document_never_outgrows_what_can_be_read() -> Result<()> {
+    let site = Site::running(1);
+    site.furnish("node0", "carol", "document", "plan");
+    let client = Node::builder().threads(1).start().await?;
+    let document = open::<Document>(&client.transient_peer(), &site, "plan").await?;
+
+    let line = "x".repeat((7 << 20) - 1);
+    for _ in 0..9 {
+        document.append(&line).await?;
+    }
+    assert!(document.append("").await.unwrap_err().message().contains("is full"));
+    assert_eq!(document.read().await?.len(), 63 << 20);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_file_too_large_to_save_breaks_nobodys_reference() -> Result<()> {
     let site = Site::running(1);
     site.furnish("node0", "carol", "share", "files");
