@@ -37,9 +37,13 @@ pub(super) fn init(folder: &Path, addresses: Vec<Address>, output: Output) -> Ou
     }
     let several = addresses.len() > 1;
     let folder_of = |index| if several { layout::node_folder(folder, index) } else { PathBuf::from(folder) };
-    // Above every node's own port and each different, so that the nodes can also share one machine.
+    // Nodes that bind the same socket are on different machines, so all can have the usual metrics port.
+    let apart = addresses.iter().all(|address| address.to_bind() == addresses[0].to_bind());
+    // Otherwise above every node's own port and each different, so that they can share one machine.
     let highest = addresses.iter().map(|address| address.port).max().unwrap_or_default();
-    let metrics = |index| u16::try_from(usize::from(highest) + 1 + index).map(Address::loopback).ok();
+    let metrics = |index| {
+        u16::try_from(usize::from(highest) + 1 + index).ok().filter(|_| !apart).map(Address::loopback)
+    };
     let site = |(index, address)| Site { folder: folder_of(index), address, metrics: metrics(index) };
     let sites: Vec<_> = addresses.into_iter().enumerate().map(site).collect();
     let contacts = layout::write(&sites, several, "")?;

@@ -66,6 +66,15 @@ fn a_node_that_others_know_never_makes_up_a_new_identity() {
 }
 
 #[test]
+fn nodes_have_the_same_metrics_port_unless_they_may_share_a_machine() {
+    let site = Site::empty();
+    site.run("init apart -a a.example.com:7100,b.example.com:7100,c.example.com:7100").text();
+    site.run("init together -a a.example.com:7100,a.example.com:7101,a.example.com:7102").text();
+    assert!(site.read("apart/node2/grano.toml").contains("metrics = \"127.0.0.1:7101\""));
+    assert!(site.read("together/node2/grano.toml").contains("metrics = \"127.0.0.1:7105\""));
+}
+
+#[test]
 fn completions_know_the_commands() {
     assert!(Site::empty().run("completions bash").text().contains("retention"));
 }
