@@ -34,6 +34,11 @@ is now one of the scripted races.
 
 ## Wrong guesses
 
+- On many machines a killed node's claims can be lost, so that an object's count of holders reaches zero by accident: the
+  lost share cancels the lost holder. The first answer restarted every object's 60 s at every fault, which let a late free
+  pass. Now a recipient also claims the share, by giver, and only an object whose shares do not match gets that slack.
+- Likewise a peer that stayed slow turned off all counting of leaks. Now each wait for such a peer is claimed, and only
+  an object with a wait still open is excused.
 - The checker first assumed that a share between two peers of one node makes no certificate. It makes one if the host
   is elsewhere. Storm reported 302 late frees, the slowest at 72 s: a 30 s hold for the certificate, then the gifter's
   node failed, then 32.5 s of lingering. The history showed the same-node share behind each of the four that were traced. The clock

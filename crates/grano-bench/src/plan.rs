@@ -69,6 +69,19 @@ impl Plan {
         ((at / SECOND).max(0) as usize).min(self.seconds() - 1)
     }
 
+    /// Whether what `sender` saw of `host`'s objects may never get there. On many machines a kill can
+    /// take the records with it, and a node that is lost for good exchanges no claims.
+    pub fn may_lose_claims(&self, sender: usize, host: usize) -> bool {
+        self.fault_slack > 0
+            && (self.schedule.lives(sender) > 1 || self.workload.loses(sender) || self.workload.loses(host))
+    }
+
+    /// Whether messages may still wait for this peer during the drain.
+    pub fn stays_slow(&self, peer: u32) -> bool {
+        let load_end = f64::from(self.workload.duration_s);
+        self.workload.slow_peers.iter().any(|slow| slow.peer == peer && slow.at_s + slow.for_s > load_end)
+    }
+
     /// The nodes that take part in the end of the run.
     pub fn survivors(&self) -> impl Iterator<Item = usize> {
         (0..self.workload.nodes).filter(|&node| !self.workload.loses(node))

@@ -1,6 +1,6 @@
 //! Judging one node's frees and deliveries against what every node claims, after the drain.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
@@ -39,6 +39,13 @@ struct Audit<'a> {
     objects: Vec<Vec<Biography>>,
     /// Messages delivered after their senders saw a break: sender, number and time of delivery.
     late: HashSet<(usize, u32, Nanos)>,
+    /// By object and giver, the shares claimed less those received, where the giver's claims may be lost.
+    /// Such a loss could leave the count of holders at zero, but not this as well.
+    unmatched: BTreeMap<(u32, usize), i32>,
+    /// By object, the waits for a slow peer that have not ended.
+    stalls: HashMap<u32, i32>,
+    /// The originals of objects that a slow peer made again.
+    originals: HashMap<u32, u32>,
 }
 
 /// Adds to `records` the violations, leaks and reclaim times that follow from the routed claims.
@@ -46,7 +53,9 @@ struct Audit<'a> {
 pub fn audit(plan: &Plan, records: &Records, folder: &Path, end: Nanos, tolerance: Nanos) -> io::Result<()> {
     let blank = Biography { needed_until: UNSET, unneeded_from: UNSET, freed_at: UNSET, holders: Some(1) };
     let objects = records.lives.iter().map(|life| vec![blank.clone(); life.created.load(Relaxed) as usize]);
-    let mut audit = Audit { plan, records, tolerance, objects: objects.collect(), late: HashSet::new() };
+    let (late, unmatched, stalls, originals) = Default::default();
+    let mut audit =
+        Audit { plan, records, tolerance, objects: objects.collect(), late, unmatched, stalls, originals };
     for sender in 0..plan.workload.nodes {
         let path = inbox_path(folder, records.node, sender);
         if path.try_exists()? {
@@ -76,7 +85,21 @@ impl Audit<'_> {
         let (holders, needed) = match claim.kind {
             ClaimKind::Permanent => return object.holders = None,
             ClaimKind::Freed => return object.freed_at = at,
-            ClaimKind::Shared => (1, false),
+            ClaimKind::Received => {
+                return *self.unmatched.entry((claim.subject, claim.name() as usize)).or_default() -= 1;
+            }
+            ClaimKind::Restored => return self.originals.extend([(claim.subject, claim.name())]),
+            ClaimKind::Stalled | ClaimKind::Resumed => {
+                let change = if claim.kind == ClaimKind::Stalled { 1 } else { -1 };
+                *self.stalls.entry(claim.subject).or_default() += change;
+                (0, false)
+            }
+            ClaimKind::Shared => {
+                if self.plan.may_lose_claims(sender, self.records.node) {
+                    *self.unmatched.entry((claim.subject, sender)).or_default() += 1;
+                }
+                (1, false)
+            }
             ClaimKind::Released => (-1, true),
             ClaimKind::Abandoned => (-1, false),
             ClaimKind::Pinned => (0, true),
@@ -146,6 +169,8 @@ impl Audit<'_> {
     /// `stopped` is when the process that made the object was killed or frozen for good.
     fn judge_object(&self, id: ObjectId, object: &Biography, stopped: Option<Nanos>, end: Nanos) {
         let Some(holders) = object.holders else { return };
+        let mut shares = self.unmatched.range((id.serial, 0)..=(id.serial, usize::MAX));
+        let lost_a_holder = holders != 0 || shares.any(|(_, &unmatched)| unmatched != 0);
         let nanos = |millis: i32| Nanos::from(millis) * MILLISECOND;
         let freed = object.freed_at != UNSET;
         let lived_until = if freed { nanos(object.freed_at) } else { stopped.unwrap_or(end) };
@@ -157,18 +182,15 @@ impl Audit<'_> {
                     format!("object {id} was freed at {at:.3} s, though it was held until {until:.3} s")
                 });
             }
-        } else if self.plan.workload.slow_peers.iter().any(|slow| from_seconds(slow.at_s + slow.for_s) > end)
-        {
-            // Messages that a peer has still not taken may hold it.
+        } else if self.is_stalled(id.serial) {
             return;
         } else if stopped.is_none() {
             self.records.count(Count::Leaked);
-        } else if holders != 0 {
+        } else if lost_a_holder {
             return;
         }
         let mut from = nanos(object.unneeded_from).max(self.last_stall_before(lived_until)).max(0);
-        // Where faults come from outside, a machine's claims may be lost with it, and then the count proves nothing.
-        if holders != 0 || self.plan.fault_slack > 0 {
+        if lost_a_holder {
             from = from.max(self.last_forced_release_before(lived_until));
         }
         let wait = lived_until - from;
@@ -181,6 +203,12 @@ impl Audit<'_> {
                 format!("object {id} outlived its last holder, who let go at {from:.3} s, by {wait:.1} s")
             });
         }
+    }
+
+    /// Whether a message that a slow peer has yet to take holds the object, or its sender does.
+    fn is_stalled(&self, serial: u32) -> bool {
+        let known_as = std::iter::once(&serial).chain(self.originals.get(&serial));
+        known_as.filter_map(|serial| self.stalls.get(serial)).any(|&waits| waits > 0)
     }
 
     /// A holder that never said it let go was lost in some fault: the latest, for all we know.

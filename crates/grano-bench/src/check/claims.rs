@@ -30,6 +30,14 @@ pub enum ClaimKind {
     Used,
     /// A hand-off naming the object was neither redeemed nor expired at this time.
     Pinned,
+    /// A holder got it from a node whose claims may be lost. The claim names that node, and has no time.
+    Received,
+    /// Something that holds it began to wait for a peer that stays slow past the load.
+    Stalled,
+    /// One such wait ended at this time.
+    Resumed,
+    /// It was made again for a token. The claim names the original's serial, and has no time.
+    Restored,
     /// The sender was told that the message was not delivered.
     NeverDelivered,
     /// The sender was told at this time that the message's reference had broken.
@@ -44,7 +52,8 @@ pub struct Claim {
     pub node: u16,
     /// An object's serial, or a message's number.
     pub subject: u32,
-    at_ms: i32,
+    /// A time in milliseconds, unless the kind says otherwise.
+    detail: i32,
 }
 
 impl Claim {
@@ -53,11 +62,19 @@ impl Claim {
     }
 
     pub fn on_message(kind: ClaimKind, node: u32, number: u32, at: Nanos) -> Self {
-        Self { kind, node: node as u16, subject: number, at_ms: at.div_euclid(MILLISECOND) as i32 }
+        Self { kind, node: node as u16, subject: number, detail: at.div_euclid(MILLISECOND) as i32 }
+    }
+
+    pub fn naming(kind: ClaimKind, object: ObjectId, name: u32) -> Self {
+        Self { detail: name.cast_signed(), ..Self::on_object(kind, object, 0) }
+    }
+
+    pub fn name(&self) -> u32 {
+        self.detail.cast_unsigned()
     }
 
     pub fn at(&self) -> Nanos {
-        Nanos::from(self.at_ms) * MILLISECOND
+        Nanos::from(self.detail) * MILLISECOND
     }
 }
 

@@ -20,6 +20,7 @@ impl Run {
         let mut stamp = Stamp::new(self.index, label.object());
         stamp.number = self.numbers[stamp.target.node as usize].fetch_add(1, Relaxed) + 1;
         stamp.previous = std::mem::replace(&mut label.previous, stamp.number);
+        stamp.stalled = self.claim_stalled(label.host, stamp.target).into();
         // Broken stays broken.
         if label.is_condemned() && Ref::failure(&held.reference).is_some() {
             stamp = stamp.forbidden(Promise::P2);
@@ -33,6 +34,7 @@ impl Run {
 
     /// Tells the checker what the sender was told of a message's fate.
     pub(super) fn note_fate(&self, stamp: &Stamp, error: Option<&Error>) {
+        self.end_stall_of(stamp);
         self.note(|| {
             json!({"event": "result", "target": stamp.target.to_string(), "number": stamp.number,
                 "error": error.map(|error| format!("{:?}", error.kind()))})

@@ -93,6 +93,9 @@ impl Thing {
         let mut thing = Self::new(run, Role::Ordinary);
         // No slot holds it.
         run.claim(Claim::on_object(ClaimKind::Abandoned, thing.id, run.now()));
+        if id.node == thing.id.node && !run.plan.workload.slow_peers.is_empty() {
+            run.claim(Claim::naming(ClaimKind::Restored, thing.id, id.serial));
+        }
         thing.id = id;
         thing
     }
@@ -143,6 +146,7 @@ impl Thing {
     pub fn tell(&mut self, notice: Padded<Notice>) {
         let run = run();
         let now = self.witness(run, &notice.header.stamp);
+        run.end_stall_of(&notice.header.stamp);
         run.records.count(Count::MessagesDone);
         run.end(&notice.header.operation, Kind::OneWay, None, now);
     }

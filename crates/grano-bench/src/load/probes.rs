@@ -122,7 +122,7 @@ impl Run {
         let redeem = || Ref::<Thing>::from_cap(probe::redeem(self.prober.raw(), &certificate));
         match kind {
             Probe::SpentCertificate => {
-                let first = redeem();
+                let (first, _stall) = (redeem(), self.stall(host, object));
                 let request = Request::small(Stamp::new(self.index, object));
                 self.check_reply(&request.header, first.call(request).await)?;
             }

@@ -106,8 +106,9 @@ impl Run {
         // A send that fails may have got as far as making its certificate.
         let claim = if sent.is_ok() { ClaimKind::Shared } else { ClaimKind::Used };
         self.claim(Claim::on_object(claim, object, now + self.certified_for(object, bob.peer, now)));
-        if let Err(error) = sent {
-            self.end_share(&operation, kind, Some(&error), None, now);
+        match sent {
+            Ok(()) => _ = self.claim_stalled(bob.peer, object),
+            Err(error) => self.end_share(&operation, kind, Some(&error), None, now),
         }
     }
 
@@ -145,6 +146,12 @@ impl Run {
                 .fetch_add(1, Relaxed);
         }
         self.note_link(workload.node_of(alice));
+        if self.plan.stays_slow(bob.index) {
+            self.claim_resumed(gift.object);
+        }
+        if self.plan.may_lose_claims(workload.node_of(alice), gift.object.node as usize) {
+            self.claim(Claim::naming(ClaimKind::Received, gift.object, workload.node_of(alice) as u32));
+        }
 
         let mut holdings = bob.holdings.lock();
         let mean_s = workload.lifetime_mix[self.lifetimes.draw(&mut holdings.random)].mean_s;

@@ -173,6 +173,7 @@ impl Run {
     }
 
     async fn open_and_call(&'static self, peer: &Peer, token: &Token, forbidden: bool) -> Result<()> {
+        let _stall = self.stall(token.host, token.object);
         let live = peer.open::<Thing>(&token.ticket);
         let result = self.call_by_token(&live, token, forbidden).await;
         self.count_drop(self.now());
@@ -227,6 +228,7 @@ impl Run {
         let token = holdings.tokens.swap_remove(index);
         let operation = self.begin_open(&token, scheduled);
         self.work(Work::Call, async move {
+            let _stall = self.stall(token.host, token.object);
             let opened = tenant.peer().open::<Thing>(&token.ticket).await;
             let desk = tenant.holdings.lock().desk_of(token.host).cloned();
             match (opened, desk) {
