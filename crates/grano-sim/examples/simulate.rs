@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
+use clap::builder::ArgPredicate;
 
 #[derive(Parser)]
 struct Options {
@@ -10,17 +11,24 @@ struct Options {
     #[arg(long, default_value_t = 0)]
     from: u64,
     /// How many seeds to run
-    #[arg(long, default_value_t = 10_000)]
+    #[arg(long, default_value_t = 10_000, default_value_if("nodes", ArgPredicate::IsPresent, "1"))]
     seeds: u64,
     /// Run this one seed, printing every event
     #[arg(long)]
     replay: Option<u64>,
+    /// Run one world of this many nodes, in place of many small ones. Give it again to replay
+    #[arg(long, value_parser = clap::value_parser!(u16).range(2..=50_000))]
+    nodes: Option<u16>,
 }
 
 fn main() -> ExitCode {
-    let Options { from, seeds, replay } = Options::parse();
+    let Options { from, seeds, replay, nodes } = Options::parse();
     let range = replay.map_or(from..from + seeds, |seed| seed..seed + 1);
-    match grano_sim::search(range.clone(), |seed| grano_sim::run_seed(seed, replay.is_some())) {
+    let run = |seed| match nodes {
+        Some(nodes) => grano_sim::run_large_seed(seed, nodes.into(), replay.is_some()),
+        None => grano_sim::run_seed(seed, replay.is_some()),
+    };
+    match grano_sim::search(range.clone(), run) {
         Ok(grano_sim::Summary { deliveries, errors, frees, .. }) => {
             println!(
                 "seeds {range:?} kept every promise: {deliveries} deliveries, {errors} errors, {frees} frees"
@@ -30,7 +38,7 @@ fn main() -> ExitCode {
             ExitCode::SUCCESS
         }
         Err(failure) => {
-            println!("{failure}");
+            println!("{failure}{}", nodes.map(|nodes| format!(" --nodes {nodes}")).unwrap_or_default());
             ExitCode::FAILURE
         }
     }

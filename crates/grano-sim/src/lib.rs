@@ -13,7 +13,7 @@ mod thing;
 mod world;
 
 pub use program::{Fraud, Note};
-pub use scenario::{Failure, Summary, run_seed, search};
+pub use scenario::{Failure, Summary, run_large_seed, run_seed, search};
 pub use shadow::{GateId, HandleId, MessageId, Tenant};
 pub use thing::Op;
 pub use world::{Setup, World};

@@ -50,7 +50,8 @@ impl Env for SimEnv {
 /// Keys depend only on position, as a restarted node keeps its own.
 pub fn key(node: usize, peer: Option<usize>) -> SecretKey {
     let mut seed = [1; 32];
-    (seed[0], seed[1]) = (node as u8, peer.map_or(0, |peer| peer as u8 + 1));
+    let [low, high] = u16::try_from(node).expect("at most 65,536 nodes").to_le_bytes();
+    (seed[0], seed[1], seed[2]) = (low, peer.map_or(0, |peer| peer as u8 + 1), high ^ 1);
     SecretKey::from_seed(seed)
 }
 

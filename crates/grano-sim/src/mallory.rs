@@ -10,8 +10,11 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::machine::key;
 use crate::thing::Op;
 
+/// Beyond that of any honest node.
+const POSITION: usize = u16::MAX as usize;
+
 pub fn node_key() -> &'static SecretKey {
-    static KEY: LazyLock<SecretKey> = LazyLock::new(|| key(200, None));
+    static KEY: LazyLock<SecretKey> = LazyLock::new(|| key(POSITION, None));
     &KEY
 }
 
@@ -41,7 +44,7 @@ impl Mallory {
         let mut mallory =
             Mallory { link, cursor, sent: Mark::default(), received: Mark::default(), echo, names: 1 };
 
-        let peer = key(200, Some(0));
+        let peer = key(POSITION, Some(0));
         let mut frames = wire::encode(&Frame::Name { key: peer.public() });
         Frame::Vouch { name: 0, signature: peer.sign("grano/1/speaks-for", &node_key().public().0) }
             .put(&mut frames);

@@ -37,43 +37,87 @@ pub struct Path {
 }
 
 pub struct Network {
-    pub paths: Vec<Vec<Path>>,
+    /// Those that have been changed. The others are `plain`.
+    paths: BTreeMap<(usize, usize), Path>,
+    plain: Path,
     /// The chance that a packet is lost, and so held up, with all behind it, until it is sent again.
     pub loss: f64,
     /// The chance that a flush repeats every unacknowledged batch.
     pub repeats: f64,
+    /// Every connection that there has been. One that no port lists is empty.
     connections: Vec<Connection>,
+    ports: Vec<Port>,
     last_dial: BTreeMap<u64, Duration>,
     rng: fastrand::Rng,
 }
 
+/// One node's share of the network, so that its work does not grow with the world.
+#[derive(Clone, Default)]
+struct Port {
+    /// Its open connections, oldest first, and which end it is.
+    connections: Vec<(usize, usize)>,
+    /// False if nothing is on its way here.
+    expects_packets: bool,
+}
+
 impl Network {
     pub fn new(nodes: usize, delay: Duration, rng: fastrand::Rng) -> Network {
-        let paths = vec![vec![Path { delay, ..Path::default() }; nodes]; nodes];
-        Network { paths, loss: 0.0, repeats: 0.0, connections: Vec::new(), last_dial: BTreeMap::new(), rng }
+        let (paths, connections, last_dial) = Default::default();
+        let (plain, ports) = (Path { delay, ..Path::default() }, vec![Port::default(); nodes]);
+        Network { paths, plain, loss: 0.0, repeats: 0.0, connections, ports, last_dial, rng }
+    }
+
+    fn path(&self, from: usize, to: usize) -> &Path {
+        self.paths.get(&(from, to)).unwrap_or(&self.plain)
+    }
+
+    pub fn path_mut(&mut self, from: usize, to: usize) -> &mut Path {
+        self.paths.entry((from, to)).or_insert_with(|| self.plain.clone())
+    }
+
+    pub fn heal(&mut self) {
+        self.paths.values_mut().for_each(|path| (path.cut_until, path.impersonate) = Default::default());
+    }
+
+    /// The nodes that `node` has a connection with.
+    pub fn neighbours(&self, node: usize) -> Vec<usize> {
+        let other = |&(index, side): &(usize, usize)| self.connections[index].ends[1 - side].node;
+        self.ports[node].connections.iter().map(other).collect()
+    }
+
+    fn close(&mut self, node: usize, is_over: impl Fn(&Connection) -> bool) {
+        let open = self.ports[node].connections.iter().map(|&(index, _)| index);
+        for index in open.filter(|&index| is_over(&self.connections[index])).collect::<Vec<_>>() {
+            for end in &mut self.connections[index].ends {
+                (end.link, end.inbound) = Default::default();
+                self.ports[end.node].connections.retain(|&(other, _)| other != index);
+            }
+        }
     }
 
     /// Loses every connection between two nodes, or all of one node's, with whatever was in flight.
     pub fn reset(&mut self, node: usize, other: Option<usize>) {
-        self.connections.retain(|connection| {
-            let nodes = connection.ends.each_ref().map(|end| end.node);
-            !nodes.contains(&node) || other.is_some_and(|other| !nodes.contains(&other))
+        self.close(node, |connection| {
+            other.is_none_or(|other| connection.ends.iter().any(|end| end.node == other))
         });
     }
 
     /// When the next packet reaches a machine that can read it.
     pub fn next_arrival(&self, machines: &[Machine]) -> Option<Duration> {
-        let ends = self.connections.iter().flat_map(|c| [(&c.ends[0], &c.ends[1]), (&c.ends[1], &c.ends[0])]);
-        ends.filter_map(|(to, from)| {
+        let ends = self.ports.iter().filter(|port| port.expects_packets).flat_map(|port| &port.connections);
+        ends.filter_map(|&(index, side)| {
+            let [to, from] = [side, 1 - side].map(|side| &self.connections[index].ends[side]);
             let (due, _) = to.inbound.front()?;
-            Some(self.paths[from.node][to.node].cut_until.max(*due).max(machines[to.node].paused_until))
+            Some(self.path(from.node, to.node).cut_until.max(*due).max(machines[to.node].paused_until))
         })
         .min()
     }
 
     fn send(&mut self, connection: usize, from: usize, mut bytes: Vec<u8>, now: Duration) {
         let ends = &mut self.connections[connection].ends;
-        let path = &mut self.paths[ends[from].node][ends[1 - from].node];
+        let nodes = (ends[from].node, ends[1 - from].node);
+        let path = self.paths.get_mut(&nodes).unwrap_or(&mut self.plain);
+        self.ports[nodes.1].expects_packets = true;
         if path.impersonate
             && ends[from].cursor.is_some()
             && let Ok(Batch::Frames { previous, acknowledged, stamp, echo, frames: [_, ..], .. }) =
@@ -99,13 +143,13 @@ impl Network {
 
     /// Hands `node` what has arrived. Returns whether there was anything.
     pub fn receive(&mut self, node: usize, machines: &[Machine], now: Duration) -> bool {
+        if !std::mem::take(&mut self.ports[node].expects_packets) {
+            return false;
+        }
         let mut any = false;
-        for index in 0..self.connections.len() {
-            let Some(side) = self.connections[index].ends.iter().position(|end| end.node == node) else {
-                continue;
-            };
+        for (index, side) in self.ports[node].connections.clone() {
             let from = self.connections[index].ends[1 - side].node;
-            while now >= self.paths[from][node].cut_until
+            while now >= self.path(from, node).cut_until
                 && let connection = &mut self.connections[index]
                 && let end = &mut connection.ends[side]
                 && let Some((_, bytes)) = end.inbound.pop_front_if(|(due, _)| *due <= now)
@@ -128,8 +172,9 @@ impl Network {
                     break;
                 }
             }
+            self.ports[node].expects_packets |= !self.connections[index].ends[side].inbound.is_empty();
         }
-        self.connections.retain(|connection| !connection.reset);
+        self.close(node, |connection| connection.reset);
         any
     }
 
@@ -138,10 +183,7 @@ impl Network {
         let mut ready = Vec::new();
         machines[node].core.take_ready_links(&mut ready);
         ready.iter().filter(|link| !link.is_bound()).for_each(|link| self.dial(node, link, machines, now));
-        for index in 0..self.connections.len() {
-            let Some(side) = self.connections[index].ends.iter().position(|end| end.node == node) else {
-                continue;
-            };
+        for (index, side) in self.ports[node].connections.clone() {
             let End { link: Some(link), cursor: Some(cursor), .. } = &mut self.connections[index].ends[side]
             else {
                 continue;
@@ -157,16 +199,15 @@ impl Network {
 
     /// Drops connections that serve nothing any more, and dials for links that need one.
     pub fn maintain(&mut self, node: usize, machines: &[Machine], now: Duration) {
-        self.connections.retain(|connection| {
-            let finished = |end: &End| end.link.as_ref().is_none_or(|link| link.is_fenced());
-            !connection.ends.iter().all(finished)
-        });
+        let finished = |end: &End| end.link.as_ref().is_none_or(|link| link.is_fenced());
+        self.close(node, |connection| connection.ends.iter().all(finished));
         machines[node].core.links().iter().for_each(|link| self.dial(node, link, machines, now));
     }
 
     fn dial(&mut self, node: usize, link: &Arc<Link>, machines: &[Machine], now: Duration) {
         let serves = |end: &End| end.link.as_ref().is_some_and(|served| Arc::ptr_eq(served, link));
-        let newest = self.connections.iter().filter(|c| c.ends.iter().any(serves)).map(|c| c.opened).max();
+        let open = self.ports[node].connections.iter().map(|&(index, _)| &self.connections[index]);
+        let newest = open.filter(|c| c.ends.iter().any(serves)).map(|c| c.opened).max();
         let connected = newest.is_some_and(|opened| now < opened + 6 * REDIAL || !link.is_overdue());
         if link.is_closed()
             || connected
@@ -183,7 +224,10 @@ impl Network {
         };
         let end = |node, link| End { node, link, cursor: None, inbound: VecDeque::new() };
         let ends = [end(node, Some(link.clone())), end(other, None)];
+        let index = self.connections.len();
         self.connections.push(Connection { ends, opened: now, reset: false });
-        self.send(self.connections.len() - 1, 0, link.hello(), now);
+        self.ports[node].connections.push((index, 0));
+        self.ports[other].connections.push((index, 1));
+        self.send(index, 0, link.hello(), now);
     }
 }

@@ -58,6 +58,10 @@ impl World {
         self.shared.hands.lock().handles.keys().copied().collect()
     }
 
+    pub(crate) fn handles_on(&self, node: usize) -> Vec<HandleId> {
+        self.shared.shadow.lock().in_hand[node].clone()
+    }
+
     /// Who holds a handle.
     pub fn holder(&self, handle: HandleId) -> Tenant {
         self.shared.shadow.lock().handles[handle.0].holder
@@ -115,7 +119,7 @@ impl World {
     pub fn release(&mut self, handle: HandleId) {
         let mut shadow = self.shared.shadow.lock();
         shadow.log(format_args!("{handle:?} is dropped"));
-        shadow.handles[handle.0].held = false;
+        shadow.let_go(handle);
         drop(shadow);
         let _cap = self.shared.hands.lock().handles.remove(&handle);
     }
@@ -136,7 +140,7 @@ impl World {
             |h: &HandleId| (shadow.handles[h.0].meaning.clone(), (*h, shadow.handles[h.0].sent.len()));
         let (arguments, position) = (with.iter().map(argument).collect(), shadow.handles[on.0].sent.len());
         let (abandoned, delivered, result, outcome) = (false, false, None, None);
-        shadow.messages.push(Message {
+        shadow.on_send(Message {
             handle: on,
             position,
             arguments,
@@ -147,10 +151,6 @@ impl World {
             delivered,
             outcome,
         });
-        shadow.handles[on.0].sent.push(id);
-        shadow.longest_queue = shadow
-            .longest_queue
-            .max(shadow.messages.iter().filter(|m| !m.delivered && m.outcome.is_none()).count());
         drop(shadow);
         let mut payload = op.payload(id.0 as u64, padding);
         with.iter().for_each(|handle| _ = payload.push_cap(self.cap(*handle)));

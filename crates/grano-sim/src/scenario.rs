@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::ops::Range;
+use std::panic::UnwindSafe;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -39,6 +40,8 @@ struct Run {
     /// The identifiers of dropped handles.
     seen_ids: Vec<(HandleId, u64)>,
     mallory: Option<(usize, Mallory)>,
+    /// In a large world, the node whose handles and connections the next action picks from.
+    focus: Option<usize>,
 }
 
 /// How much a run judged.
@@ -102,9 +105,31 @@ pub fn search(
 
 /// Runs one seed to its end. A panic in the core counts as a failure.
 pub fn run_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
-    let outcome = std::panic::catch_unwind(|| {
+    judge(seed, || {
         let mut run = Run::new(seed, trace);
         run.play();
+        run
+    })
+}
+
+/// Runs one world of many nodes with default settings: 20 s with no fault, and then 30 s with every kind.
+pub fn run_large_seed(seed: u64, nodes: usize, trace: bool) -> Result<Summary, Failure> {
+    judge(seed, || {
+        let (config, delay) = (Config::default(), Duration::from_millis(20));
+        let mut world = World::new(Setup { seed, configs: vec![config; nodes], peers: 2, delay, trace });
+        (world.grain, world.laziness, world.network.loss) = (delay / 4, 0.2, 0.01);
+        let mut run = Run::on(world, Rng::with_seed(seed ^ 0x5eed));
+        // Until the first fault, the shadow accepts no failure that the programs did not ask for.
+        run.play_everywhere(20, &WORK);
+        let work = WORK.map(|(weight, action)| (weight * 8, action));
+        run.play_everywhere(30, &[&work[..], &FAULTS.map(|fault| (1, fault))].concat());
+        run
+    })
+}
+
+fn judge(seed: u64, play: impl FnOnce() -> Run + UnwindSafe) -> Result<Summary, Failure> {
+    let outcome = std::panic::catch_unwind(|| {
+        let mut run = play();
         let violations = run.world.finish();
         let shadow = run.world.shared.shadow.lock();
         let summary = Summary {
@@ -152,7 +177,7 @@ impl Run {
                 config
             })
             .collect();
-        let (nodes, lease) = (configs.len(), configs[0].lease);
+        let nodes = configs.len();
         let mut world =
             World::new(Setup { seed, configs, peers: rng.usize(1..=3), trace, ..Setup::default() });
         for (from, to) in (0..nodes).flat_map(|from| (0..nodes).map(move |to| (from, to))) {
@@ -162,7 +187,32 @@ impl Run {
         world.laziness = [0.0, 0.2, 0.6][rng.usize(..3)];
         world.network.loss = [0.0, 0.0, 0.02][rng.usize(..3)];
         world.network.repeats = [0.0, 0.0, 0.2][rng.usize(..3)];
-        Run { world, rng, lease, notes: Vec::new(), seen_ids: Vec::new(), mallory: None }
+        Run::on(world, rng)
+    }
+
+    fn on(world: World, rng: Rng) -> Run {
+        let lease = world.setup.configs[0].lease;
+        Run { world, rng, lease, notes: Vec::new(), seen_ids: Vec::new(), mallory: None, focus: None }
+    }
+
+    fn act(&mut self, actions: &[(u32, Action)]) {
+        let mut draw = self.rng.u32(..actions.iter().map(|(weight, _)| weight).sum::<u32>());
+        let chosen =
+            actions.iter().find(|(weight, _)| draw.checked_sub(*weight).map(|rest| draw = rest).is_none());
+        chosen.expect("the draw is below the total").1(self);
+    }
+
+    /// Each node acts twice a second on average, in flurries, so that its actions race each other.
+    fn play_everywhere(&mut self, seconds: usize, actions: &[(u32, Action)]) {
+        const FLURRY: usize = 4;
+        let flurries_per_second = self.world.machines.len().div_ceil(2);
+        for _ in 0..seconds * flurries_per_second {
+            self.focus = Some(self.node());
+            (0..FLURRY).for_each(|_| self.act(actions));
+            if self.rng.f64() * (flurries_per_second as f64) < 100.0 {
+                self.world.advance(Duration::from_secs(1) / flurries_per_second.min(100) as u32);
+            }
+        }
     }
 
     fn play(&mut self) {
@@ -172,13 +222,8 @@ impl Run {
         if self.rng.u8(..4) > 0 {
             actions.extend(FAULTS.map(|fault| (self.rng.u32(..5).saturating_sub(2), fault)));
         }
-        let total: u32 = actions.iter().map(|(weight, _)| weight).sum();
         for _ in 0..self.rng.usize(50..400) {
-            let mut draw = self.rng.u32(..total);
-            let chosen = actions
-                .iter()
-                .find(|(weight, _)| draw.checked_sub(*weight).map(|rest| draw = rest).is_none());
-            chosen.expect("the draw is below the total").1(self);
+            self.act(&actions);
             let span = match self.rng.u8(..100) {
                 0..50 => continue,
                 50..90 => Duration::from_micros(self.rng.u64(..10_000)),
@@ -194,7 +239,10 @@ impl Run {
     }
 
     fn two_nodes(&mut self) -> Option<(usize, usize)> {
-        Some((self.node(), self.node())).filter(|(one, other)| one != other)
+        match self.focus {
+            Some(node) => Some((node, self.rng.choice(self.world.network.neighbours(node))?)),
+            None => Some((self.node(), self.node())).filter(|(one, other)| one != other),
+        }
     }
 
     fn tenant(&mut self) -> Option<Tenant> {
@@ -204,7 +252,8 @@ impl Run {
 
     /// Prefers new handles, which are the ones still in races.
     fn handle(&mut self, holder: Option<Tenant>) -> Option<HandleId> {
-        let mut handles = self.world.handles();
+        let node = holder.map(|holder| holder.0).or(self.focus);
+        let mut handles = node.map_or_else(|| self.world.handles(), |node| self.world.handles_on(node));
         handles.retain(|handle| {
             let held_by = self.world.holder(*handle);
             holder.is_none_or(|holder| holder == held_by) && self.world.peer(held_by).is_some()
@@ -317,7 +366,7 @@ impl Run {
                 .filter(|(other, _)| is_alike(self, *other) && self.world.is_freed(*other));
             gone.map(|(_, id)| *id).next_back()
         } else {
-            let others = self.world.handles().into_iter().filter(|other| is_alike(self, *other));
+            let others = self.world.handles_on(holder.0).into_iter().filter(|other| is_alike(self, *other));
             let others =
                 others.filter(|other| self.world.holder(*other) != holder).map(|other| self.world.cap(other));
             others

@@ -76,6 +76,10 @@ pub struct Shadow {
     pub objects: Vec<Object>,
     pub handles: Vec<Handle>,
     pub messages: Vec<Message>,
+    /// For each node, the handles that its peers hold, oldest first.
+    pub in_hand: Vec<Vec<HandleId>>,
+    /// Messages that had neither been delivered nor failed when the latest was sent.
+    pub queued: Vec<MessageId>,
     pub revoked: Vec<bool>,
     /// Nodes that some fault has touched.
     pub disturbed: Vec<bool>,
@@ -141,7 +145,23 @@ impl Shadow {
             next: 0,
             overtaken: 0,
         });
+        self.in_hand[holder.0].push(id);
         id
+    }
+
+    pub fn let_go(&mut self, id: HandleId) {
+        let handle = &mut self.handles[id.0];
+        handle.held = false;
+        self.in_hand[handle.holder.0].retain(|other| *other != id);
+    }
+
+    pub fn on_send(&mut self, message: Message) {
+        let id = MessageId(self.messages.len());
+        self.handles[message.handle.0].sent.push(id);
+        self.messages.push(message);
+        self.queued.push(id);
+        self.queued.retain(|id| !self.messages[id.0].delivered && self.messages[id.0].outcome.is_none());
+        self.longest_queue = self.longest_queue.max(self.queued.len());
     }
 
     /// The object and gates behind a meaning, once every promise on the way has been answered.

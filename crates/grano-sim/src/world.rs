@@ -53,6 +53,8 @@ pub struct World {
     pub(crate) tenures: Vec<Arc<Tenure>>,
     /// The chance that a node stops between reading a packet and running what it holds.
     pub(crate) laziness: f64,
+    /// The least that time moves. Every step visits every node, so a large world needs coarse ones.
+    pub(crate) grain: Duration,
 }
 
 impl World {
@@ -63,6 +65,7 @@ impl World {
         let shadow = Shadow {
             clock: clock.clone(),
             disturbed: vec![false; nodes],
+            in_hand: vec![Default::default(); nodes],
             trace: setup.trace,
             ..Shadow::default()
         };
@@ -76,6 +79,7 @@ impl World {
             gates: Vec::new(),
             tenures: (0..nodes).map(|_| Tenure::new()).collect(),
             laziness: 0.0,
+            grain: Duration::ZERO,
             setup,
             clock,
             rng,
@@ -134,7 +138,11 @@ impl World {
                 let soon = self.now() + Duration::from_micros(200);
                 machine.paused_until.max(if busy { soon } else { machine.next_tick })
             });
-            let next = wakes.chain(self.network.next_arrival(&self.machines)).min().unwrap_or(end);
+            let next = wakes
+                .chain(self.network.next_arrival(&self.machines))
+                .min()
+                .unwrap_or(end)
+                .max(self.now() + self.grain);
             self.clock.set(next.clamp(self.now(), end));
             if next >= end {
                 return;
@@ -168,9 +176,10 @@ impl World {
     /// Looks at a node's references as their holders could.
     fn observe(&self, node: usize) {
         let mut shadow = self.shared.shadow.lock();
-        for (id, cap) in &self.shared.hands.lock().handles {
-            let handle = &mut shadow.handles[id.0];
-            if handle.holder.0 == node && !handle.broken {
+        let hands = self.shared.hands.lock();
+        for id in &shadow.in_hand[node].clone() {
+            let (handle, cap) = (&mut shadow.handles[id.0], &hands.handles[id]);
+            if !handle.broken {
                 handle.settled = !cap.is_pending();
                 if let Some(error) = cap.failure() {
                     shadow.log(format_args!("{id:?} is seen broken: {error}"));
@@ -189,13 +198,13 @@ impl World {
 
     /// Sets the delay from one node to another.
     pub fn set_delay(&mut self, from: usize, to: usize, delay: Duration) {
-        self.network.paths[from][to].delay = delay;
+        self.network.path_mut(from, to).delay = delay;
     }
 
     /// Holds back everything from one node to another for `span`.
     pub fn cut(&mut self, from: usize, to: usize, span: Duration) {
         self.disturb(&[from, to], format_args!("cut for {span:?}"));
-        self.network.paths[from][to].cut_until = self.now() + span;
+        self.network.path_mut(from, to).cut_until = self.now() + span;
     }
 
     /// Loses the connections between two nodes. That alone must break nothing.
@@ -207,7 +216,7 @@ impl World {
     /// Swaps the next batch from one node to another for one that a copy of the sender might have sealed.
     pub fn impersonate(&mut self, from: usize, to: usize) {
         self.disturb(&[from, to], format_args!("a copy speaks"));
-        self.network.paths[from][to].impersonate = true;
+        self.network.path_mut(from, to).impersonate = true;
     }
 
     /// Stops a node for `span`, just after it has read what was waiting.
@@ -268,7 +277,7 @@ impl World {
         let (mut shadow, mut hands) = (self.shared.shadow.lock(), self.shared.hands.lock());
         let handles: Vec<(HandleId, Cap)> =
             hands.handles.extract_if(.., |id, _| whose(shadow.handles[id.0].holder)).collect();
-        handles.iter().for_each(|(id, _)| shadow.handles[id.0].held = false);
+        handles.iter().for_each(|(id, _)| shadow.let_go(*id));
         let unanswered: Vec<_> = hands.unanswered.extract_if(.., |_, (host, _)| whose(*host)).collect();
         drop((shadow, hands));
         drop((handles, unanswered));
@@ -319,11 +328,7 @@ impl World {
     /// promises that were broken at any time.
     pub fn finish(&mut self) -> Vec<String> {
         self.shared.shadow.lock().log(format_args!("HEAL"));
-        self.network
-            .paths
-            .iter_mut()
-            .flatten()
-            .for_each(|path| (path.cut_until, path.impersonate) = Default::default());
+        self.network.heal();
         self.tenures.iter().for_each(|tenure| tenure.extend(Time::NEVER));
         for machine in &mut self.machines {
             machine.paused_until = Duration::ZERO;

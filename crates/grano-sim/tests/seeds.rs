@@ -1,6 +1,6 @@
 //! A fixed set of random runs.
 
-use grano_sim::{run_seed, search};
+use grano_sim::{run_large_seed, run_seed, search};
 
 #[test]
 fn fixed_seeds_keep_every_promise() {
@@ -15,4 +15,10 @@ fn a_seed_replays_exactly() {
         assert_eq!(fingerprint(seed), fingerprint(seed));
         assert_ne!(fingerprint(seed), fingerprint(seed + 1));
     }
+}
+
+#[test]
+fn a_world_of_hundreds_of_nodes_keeps_every_promise() {
+    let summary = run_large_seed(0, 300, false).unwrap_or_else(|failure| panic!("{failure} --nodes 300"));
+    assert!(summary.deliveries > 10_000 && summary.errors > 1000 && summary.frees > 3000, "{summary:?}");
 }
