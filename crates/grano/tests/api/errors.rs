@@ -5,11 +5,14 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use anyhow::Context;
-use grano::testing::{Network, give};
-use grano::{Error, ErrorKind, Fallible, Node, Ref, Reply, Result, SecretKey};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use grano::testing::Network;
+use grano::{Error, ErrorKind, Fallible, Node, NodeBuilder, Peer, Ref, Reply, Result, SecretKey};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 
-use crate::support::{Doc, PATIENCE, eventually, offer, pair};
+use crate::support::{Doc, PATIENCE, Site, eventually, offer, pair};
 
 #[derive(Default)]
 struct Shaky {
@@ -155,34 +158,24 @@ async fn a_call_reported_broken_is_not_delivered_when_its_host_wakes() {
     offer(&carol, Shaky::default(), &alice).await.touch().await.unwrap();
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_holder_paused_through_its_hosts_restart_reaches_nothing() {
-    const IMPORTS: usize = 50_000;
-    let (network, calls) = (Network::new(), Arc::new(AtomicUsize::new(0)));
-    let (holder, newcomer) = (network.peer().await, network.peer().await);
-    let start_host = async || {
-        let node = network.node(Node::builder().key(SecretKey::from_seed([1; 32]))).await.unwrap();
-        let peer = grano::Peer::from_raw(node.raw().add_peer(SecretKey::from_seed([2; 32])));
-        (node, peer)
-    };
-    let import_all = async |host: &grano::Peer, holder| {
-        let source = give(host, &host.host(Shaky { calls: calls.clone() }), holder).await.unwrap();
-        let mut imports = Vec::new();
-        while imports.len() < IMPORTS {
-            imports.extend(source.spawn(1000).await.unwrap());
-        }
-        imports
-    };
+const IMPORTS: usize = 50_000;
 
-    let (node, host) = start_host().await;
-    let stale = import_all(&host, &holder).await;
-    network.pause(&holder);
-    drop((node, host));
-    let (_node, host) = start_host().await;
-    let fresh = import_all(&host, &newcomer).await;
+fn same_host() -> NodeBuilder {
+    Node::builder().key(SecretKey::from_seed([1; 32]))
+}
 
-    // The holder wakes well within its lease, so it still believes in every import.
-    network.heal();
+async fn import_all(host: &Node, calls: &Arc<AtomicUsize>, holder: &Peer) -> Vec<Ref<Shaky>> {
+    let host = Peer::from_raw(host.raw().add_peer(SecretKey::from_seed([2; 32])));
+    let source = offer(&host, Shaky { calls: calls.clone() }, holder).await;
+    let mut imports = Vec::new();
+    while imports.len() < IMPORTS {
+        imports.extend(source.spawn(1000).await.unwrap());
+    }
+    imports
+}
+
+/// The holder must still believe in every stale import.
+async fn assert_only_fresh_imports_work(stale: &[Ref<Shaky>], fresh: &[Ref<Shaky>], calls: &AtomicUsize) {
     assert!(stale.iter().all(|import| Ref::failure(import).is_none()));
     let replies: Vec<_> = stale.iter().map(|import| import.touch()).collect();
     for reply in replies {
@@ -192,4 +185,55 @@ async fn a_holder_paused_through_its_hosts_restart_reaches_nothing() {
     assert_eq!(calls.load(SeqCst), 0);
     fresh[IMPORTS - 1].touch().await.unwrap();
     assert_eq!(calls.load(SeqCst), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_paused_through_its_hosts_restart_reaches_nothing() {
+    let (network, calls) = (Network::new(), Arc::new(AtomicUsize::new(0)));
+    let (holder, newcomer) = (network.peer().await, network.peer().await);
+    let host = network.node(same_host()).await.unwrap();
+    let stale = import_all(&host, &calls, &holder).await;
+    network.pause(&holder);
+    drop(host);
+    let host = network.node(same_host()).await.unwrap();
+    let fresh = import_all(&host, &calls, &newcomer).await;
+
+    // The holder wakes well within its lease.
+    network.heal();
+    assert_only_fresh_imports_work(&stale, &fresh, &calls).await;
+}
+
+/// Passes each connection on to `target`, until the future is dropped.
+async fn relay(listener: &TcpListener, target: &Node) {
+    let mut connections = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            Ok((mut from, _)) = listener.accept() => connections.push(async move {
+                let mut to = TcpStream::connect(target.driver().unwrap().local_addr()).await?;
+                tokio::io::copy_bidirectional(&mut from, &mut to).await
+            }),
+            Some(_) = connections.next() => {}
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_holder_that_slept_through_its_hosts_restart_reaches_nothing_over_sockets() {
+    // The holder reaches either life of the host only through `door`, and neither can dial it back.
+    let (door, unanswered) = (TcpListener::bind("127.0.0.1:0"), TcpListener::bind("127.0.0.1:0"));
+    let (door, unanswered) = (door.await.unwrap(), unanswered.await.unwrap());
+    let holder = Site::with(Node::builder().advertise(unanswered.local_addr().unwrap())).await;
+    let old = Site::with(same_host().advertise(door.local_addr().unwrap())).await.node;
+    let (new, newcomer, calls) = (Site::with(same_host()).await.node, Site::new().await, Arc::default());
+    let fresh = import_all(&new, &calls, &newcomer.peer).await;
+    let stale = tokio::select! {
+        stale = import_all(&old, &calls, &holder.peer) => stale,
+        () = relay(&door, &old) => unreachable!(),
+    };
+    tokio::select! {
+        () = assert_only_fresh_imports_work(&stale, &fresh, &calls) => {}
+        () = relay(&door, &new) => unreachable!(),
+    }
+    let why = Ref::failure(&stale[0]).unwrap();
+    assert!(why.message().contains("restarted"), "the holder never reached the new host: {why}");
 }

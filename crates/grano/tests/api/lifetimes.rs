@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use grano::testing::{Network, give};
 use grano::{Node, Object, Peer, Ref, Trace};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use crate::support::{Bot, Census, Doc, Site, eventually, offer, pair};
+use crate::support::{Bot, Census, Doc, PATIENCE, Site, eventually, offer, pair};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -99,6 +99,25 @@ async fn a_chain_of_a_million_objects_is_freed_while_others_get_their_turns() {
         let now = observer.alive().await.unwrap();
         assert!(alive - now <= LENGTH / 10, "{} objects were freed between two turns", alive - now);
         alive = now;
+    }
+}
+
+#[tokio::test]
+async fn a_release_over_sockets_frees_a_chain_of_a_million_objects_and_breaks_nothing() {
+    const LENGTH: usize = 1_000_000;
+    let ((alice, carol), census) = (pair().await, Census::default());
+    let doc = carol.offer(Doc::default(), &alice).await;
+    let link = |next, _| carol.peer.host(Cell { next: vec![next], _census: census.clone() });
+    let chain = (1..LENGTH).fold(Cell::on(&carol.peer, &census), link);
+    let held = give(&carol.peer, &chain, &alice.peer).await.unwrap();
+    drop(chain);
+    assert_eq!((doc.append("held").await.unwrap(), census.alive()), (1, LENGTH));
+
+    drop(held);
+    let deadline = Instant::now() + PATIENCE;
+    for count in (2..).take_while(|_| census.alive() > 0) {
+        assert_eq!(doc.append("meanwhile").await.unwrap(), count);
+        assert!(Instant::now() < deadline, "{} objects are left", census.alive());
     }
 }
 
