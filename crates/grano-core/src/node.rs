@@ -201,7 +201,10 @@ impl Core {
 
     /// Queues the work that time brings: heartbeats, lapses, expiries and sweeps. Call it every [`TICK`](crate::TICK).
     pub fn tick(self: &Arc<Self>) {
-        self.links().into_iter().for_each(|link| self.scheduler.push(Job::Tick(link)));
+        let now = self.now();
+        let due: Vec<_> =
+            self.links.read().all.values().filter(|link| link.needs_tick(now)).cloned().collect();
+        due.into_iter().for_each(|link| self.scheduler.push(Job::Tick(link)));
         self.scheduler.wake_sleepers();
         self.collector.tick(self);
         self.ticked.notify(usize::MAX);

@@ -145,6 +145,10 @@ impl Flow {
         !self.behind.is_empty() && self.behind.contains_key(&session.pair)
     }
 
+    pub fn has_warnings(&self) -> bool {
+        !self.behind.is_empty()
+    }
+
     pub fn on_chunk(&mut self, lane: u8, first: bool, bytes: &[u8]) -> Result<(), Malformed> {
         let buffer = self.receiving.get_mut(usize::from(lane)).ok_or(Malformed("no such lane"))?;
         if first {

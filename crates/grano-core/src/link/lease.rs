@@ -54,9 +54,9 @@ impl Lease {
     }
 
     /// Echoing half a period after each heartbeat makes the two sides alternate, which keeps both leases fresh.
-    pub fn heartbeat_due(&self, now: Time, period: Duration) -> bool {
-        now - self.last_batch + TICK >= period
-            || self.unechoed_since.is_some_and(|since| now - since >= period / 2)
+    pub fn next_heartbeat(&self, period: Duration) -> Time {
+        let own = self.last_batch + period.saturating_sub(TICK);
+        self.unechoed_since.map_or(own, |since| own.min(since + period / 2))
     }
 
     /// Whether the other side has gone unusually long without an echo, as after an outage.
@@ -74,6 +74,11 @@ impl Link {
     pub(super) fn heartbeat(&self) -> Duration {
         let ours = self.core.config.lease;
         heartbeat(self.terms.get().map_or(ours, |terms| terms.lease.min(ours)))
+    }
+
+    /// How much longer the link may stay silent before it [is overdue](Link::is_overdue).
+    pub fn until_overdue(&self) -> Duration {
+        (self.heartbeat() * 7 / 5).saturating_sub(self.silence())
     }
 
     /// A lapse is final: whoever sees one first makes sure that no late echo revives the lease.

@@ -233,6 +233,7 @@ impl Link {
     pub(super) fn release(self: &Arc<Self>, export: crate::wire::Id) {
         let mut releases = self.releases.lock();
         releases.push(export);
+        self.rest.end();
         if releases.len().is_multiple_of(RELEASES_PER_BATCH) {
             self.want_flush(Urgency::Normal);
         }

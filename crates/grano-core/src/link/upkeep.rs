@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use super::severance::Phase;
 use super::{Link, Locked, Session, Urgency};
-use crate::Time;
 use crate::rules::mark;
 use crate::scheduler::Scheduler;
+use crate::{TICK, Time};
 
 /// Unacknowledged output beyond which the other side is taken to have stopped reading.
 const MAX_BACKLOG: usize = 1 << 30;
@@ -18,7 +19,27 @@ const RELEASE_TICKS: u8 = 3;
 const SESSION_SWEEP_TICKS: usize = 300;
 const SLOTS_PER_SLICE: u32 = 2048;
 
+/// Lets a quiet link skip the ticks between its heartbeats. Most of a large federation's links are quiet.
+#[derive(Default)]
+pub(super) struct Rest {
+    until: AtomicU64,
+    /// Raised by the gates of watched exports.
+    pub gate_changed: Arc<AtomicBool>,
+}
+
+impl Rest {
+    /// To be called under the link's lock, or that of its releases.
+    #[inline]
+    pub fn end(&self) {
+        self.until.store(0, Relaxed);
+    }
+}
+
 impl Link {
+    pub(crate) fn needs_tick(&self, now: Time) -> bool {
+        now.0 >= self.rest.until.load(Relaxed) || self.rest.gate_changed.load(Relaxed)
+    }
+
     pub(crate) fn tick(self: &Arc<Self>) {
         self.with(|link| link.tick(self.core.now()));
         let expired = self.giving.lock().take_expired(self.core.now());
@@ -65,7 +86,7 @@ impl Locked<'_> {
         }
         self.report_closed_gates(now);
         self.expire_warnings(now);
-        self.sweep_sessions();
+        self.sweep_sessions(now);
         self.fail_broken_sessions();
 
         let (sessions, stream) = (&mut self.state.sessions, &mut self.state.stream);
@@ -73,21 +94,41 @@ impl Locked<'_> {
         sessions.empty_since = empty.then(|| sessions.empty_since.unwrap_or(now));
         stream.release_ticks =
             stream.release_ticks.saturating_add((!self.link.releases.lock().is_empty()).into());
+        let heartbeat = self.state.lease.next_heartbeat(self.link.heartbeat());
         if stream.backlog() > MAX_BACKLOG {
             self.sever("the other node is not reading");
         } else if sessions.empty_since.is_some_and(|since| now - since > self.link.core.config.idle_link) {
             self.sever("the link was idle");
-        } else if stream.release_ticks >= RELEASE_TICKS
-            || self.state.lease.heartbeat_due(now, self.link.heartbeat())
-        {
+        } else if stream.release_ticks >= RELEASE_TICKS || now >= heartbeat {
             self.link.want_flush(Urgency::Normal);
+        } else {
+            self.rest_until(heartbeat);
+        }
+    }
+
+    /// Skips ticks until then, unless something else needs them.
+    fn rest_until(&mut self, heartbeat: Time) {
+        let (link, state) = (self.link, &*self.state);
+        let quiet = link.is_bound()
+            && state.redemptions.len() == 0
+            && state.sessions.lingering.is_empty()
+            && state.sessions.rotation.len() <= SESSION_SWEEP_TICKS
+            && !state.flow.has_warnings()
+            && link.giving.lock().holds.is_empty();
+        let releases = link.releases.lock();
+        if quiet && releases.is_empty() {
+            let until = heartbeat.min(state.watched.next_expiry.unwrap_or(Time::NEVER));
+            link.rest.until.store(until.0.min(link.deliver_until.load(Relaxed)), Relaxed);
         }
     }
 
     /// Drops the rows that only the table and the rotation refer to, once both sides' credit is square.
-    fn sweep_sessions(&mut self) {
+    fn sweep_sessions(&mut self, now: Time) {
         let len = self.state.sessions.rotation.len();
-        for _ in 0..len.div_ceil(SESSION_SWEEP_TICKS) {
+        // A link that has rested makes up for the ticks that it skipped.
+        let ticks =
+            (now - std::mem::replace(&mut self.state.last_sweep, now)).div_duration_f32(TICK) as usize;
+        for _ in 0..len.div_ceil(SESSION_SWEEP_TICKS).max(ticks.min(len).min(SESSION_SWEEP_TICKS)) {
             let session = self.state.sessions.rotation.pop_front().expect("counted");
             if !session.is_live() {
                 continue;

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use super::{Locked, Urgency};
@@ -13,8 +12,7 @@ use crate::{Gate, Time};
 #[derive(Default)]
 pub(super) struct Watched {
     pub exports: BTreeSet<Id>,
-    changed: Arc<AtomicBool>,
-    next_expiry: Option<Time>,
+    pub next_expiry: Option<Time>,
 }
 
 impl Watched {
@@ -30,7 +28,7 @@ impl Locked<'_> {
         else {
             return;
         };
-        export.target.gates().iter().for_each(|gate| gate.raise_on_change(&self.state.watched.changed));
+        export.target.gates().iter().for_each(|gate| gate.raise_on_change(&self.link.rest.gate_changed));
         if self.still_works(id) {
             self.state.watched.exports.insert(id);
         }
@@ -49,7 +47,9 @@ impl Locked<'_> {
 
     pub(super) fn report_closed_gates(&mut self, now: Time) {
         let watched = &mut self.state.watched;
-        if watched.changed.swap(false, SeqCst) || watched.next_expiry.is_some_and(|expiry| now >= expiry) {
+        if self.link.rest.gate_changed.swap(false, SeqCst)
+            || watched.next_expiry.is_some_and(|expiry| now >= expiry)
+        {
             watched.next_expiry = None;
             let mut exports = std::mem::take(&mut watched.exports);
             exports.retain(|&id| self.still_works(id));
