@@ -37,6 +37,7 @@ pub(crate) struct Connection {
     pub(crate) address: SocketAddr,
     pub(crate) dialled: bool,
     started: Instant,
+    has_connected: AtomicBool,
     has_opened: AtomicBool,
     is_clean: AtomicBool,
     /// `None` once closed.
@@ -77,12 +78,26 @@ impl Connection {
             lane: Lane::Main,
         };
         let (started, live) = (Instant::now(), Mutex::new(Some(live)));
-        Self { token, address, dialled, started, has_opened: false.into(), is_clean: false.into(), live }
+        Self {
+            token,
+            address,
+            dialled,
+            started,
+            has_connected: false.into(),
+            has_opened: false.into(),
+            is_clean: false.into(),
+            live,
+        }
     }
 
     /// Whether the costly part, the handshake, is behind it.
     pub(crate) fn has_opened(&self) -> bool {
         self.has_opened.load(Relaxed)
+    }
+
+    /// How long a dial has waited for TCP's answer, or zero once that has come.
+    pub(crate) fn unanswered_for(&self, now: Instant) -> Duration {
+        if self.has_connected.load(Relaxed) { Duration::ZERO } else { now - self.started }
     }
 
     /// Whether it has lately sent many packets and lost none.
@@ -99,7 +114,7 @@ impl Connection {
     pub(crate) fn serve(self: &Arc<Self>, network: &Arc<Network>, hung_up: bool, scratch: &mut [u8]) {
         let mut opened = None;
         self.step(network, |live| {
-            let Live { stream, phase, lane, .. } = live;
+            let Live { stream, phase, lane, meter, .. } = live;
             let mut reply = None;
             let length = stream.read(scratch, &network.counters, |remote, record| {
                 phase.receive(network, remote, record, &mut reply)
@@ -107,6 +122,8 @@ impl Connection {
             if let (false, Phase::Open(route, _)) = (self.has_opened(), &phase) {
                 self.has_opened.store(true, Relaxed);
                 *lane = stream.lane();
+                // A dial that began in an outage was retransmitted, which says nothing about the path now.
+                stream.tally()?.map(|so_far| meter.advance(so_far));
                 opened = Some((route.clone(), route.attach(network, self, *lane)));
             }
             if !self.has_opened() && stream.buffered() > MAX_HELLO {
@@ -128,6 +145,7 @@ impl Connection {
             }
             if live.backlogged || opened.is_some() || !matches!(live.phase, Phase::Open(..)) {
                 self.write(network, live)?;
+                self.has_connected.store(live.stream.is_connected(), Relaxed);
             }
             Ok(())
         });

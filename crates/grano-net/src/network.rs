@@ -30,8 +30,8 @@ const MAX_ANSWERING: usize = 1024;
 const MAX_DIALLING: usize = 1024;
 /// A handshake step costs as much as hundreds of messages, so a turn takes only a few.
 const HANDSHAKES_PER_TURN: usize = 2;
-/// Ticks between two looks at one connection's losses.
-const LOSS_TICKS: u64 = 5;
+/// Ticks between two looks at one connection's losses and deadlines. Dials are looked at on every tick.
+const CHECK_TICKS: u64 = 5;
 
 pub(crate) struct Network {
     pub(crate) core: Arc<Core>,
@@ -194,13 +194,16 @@ impl Network {
     /// Enforces deadlines and redials.
     pub(crate) fn tick(self: &Arc<Self>, now: Instant) {
         self.accept();
-        let connections: Vec<_> = self.connections.read().values().cloned().collect();
-        connections.iter().for_each(|connection| connection.enforce_deadline(self, now));
         let tick = self.ticks.fetch_add(1, Relaxed);
-        let due =
-            connections.iter().filter(|connection| (connection.token + tick).is_multiple_of(LOSS_TICKS));
-        due.for_each(|connection| connection.measure_loss(self));
-        let routes: Vec<_> = self.routes.read().values().cloned().collect();
+        let mut due: Vec<_> = self.handshakes.lock().dialling.iter().copied().collect();
+        due.extend(
+            self.connections.read().keys().filter(|&token| (token + tick).is_multiple_of(CHECK_TICKS)),
+        );
+        for connection in due.into_iter().filter_map(|token| self.connection(token)) {
+            connection.enforce_deadline(self, now);
+            connection.measure_loss(self);
+        }
+        let routes: Vec<_> = self.routes.read().values().filter(|route| route.is_due(now)).cloned().collect();
         routes.iter().for_each(|route| route.maintain(self, now));
     }
 

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use grano_core::{Link, PublicKey, Urgency};
@@ -26,6 +27,10 @@ const HEAD_START: Duration = Duration::from_millis(250);
 const PROBATION: Duration = Duration::from_secs(1);
 /// How long a node that was never reached may refuse connections, as one does while it starts.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// A first meeting that TCP has not connected in this time is dialled again. The kernel would wait a second.
+const HEDGE: Duration = Duration::from_millis(150);
+/// Dials under way to one address.
+const MAX_ATTEMPTS: usize = 2;
 /// Open connections that the end which does not choose among them will keep.
 const MAX_OPEN: usize = 3;
 /// Rounds of dialling for a spare. A node that cannot be dialled opens its own.
@@ -37,6 +42,8 @@ pub(crate) struct Route {
     pub(crate) link: Arc<Link>,
     pub(crate) remote: PublicKey,
     created: Instant,
+    /// The age in milliseconds until which it needs no maintenance. Written under the lock.
+    healthy_until: AtomicU64,
     state: Mutex<State>,
 }
 
@@ -49,7 +56,7 @@ struct State {
     /// What the current round dials for.
     lane: Lane,
     last_opened: Instant,
-    /// Dials under way, at most one to each address.
+    /// Dials under way.
     attempts: Connections,
     /// The addresses that this round has yet to try.
     untried: VecDeque<SocketAddr>,
@@ -82,7 +89,13 @@ impl Route {
             timed_out: false,
             held_until: None,
         };
-        Self { remote: link.contact().key, link, created: now, state: Mutex::new(state) }
+        Self {
+            remote: link.contact().key,
+            link,
+            created: now,
+            healthy_until: 0.into(),
+            state: Mutex::new(state),
+        }
     }
 
     /// Sends the link's output now.
@@ -93,7 +106,10 @@ impl Route {
         let at_risk = network.loss.is_lossy() && !open.iter().any(|connection| connection.is_clean());
         // Output can turn urgent before it is sealed, so the core decides what is worth repeating.
         let spare = state.spares.last().filter(|_| at_risk).cloned();
-        state.wants_spare |= at_risk && spare.is_none() && urgency == Some(Urgency::Urgent);
+        if at_risk && spare.is_none() && urgency == Some(Urgency::Urgent) {
+            state.wants_spare = true;
+            self.healthy_until.store(0, Relaxed);
+        }
         drop(state);
         if open.is_empty() || self.link.is_closed() {
             return self.maintain(network, Instant::now());
@@ -159,24 +175,30 @@ impl Route {
         self.maintain(network, now);
     }
 
+    pub(crate) fn is_due(&self, now: Instant) -> bool {
+        (now - self.created).as_millis() as u64 >= self.healthy_until.load(Relaxed)
+    }
+
     /// Does whatever the link needs next: a dial, giving up, or closing.
     pub(crate) fn maintain(self: &Arc<Self>, network: &Arc<Network>, now: Instant) {
         if self.link.is_closed() {
             return self.close(network);
         }
-        let (bound, overdue) = (self.link.is_bound(), self.link.is_overdue());
+        let (bound, until_overdue) = (self.link.is_bound(), self.link.until_overdue());
         let mut state = self.state.lock();
+        self.healthy_until.store(0, Relaxed);
         let lane = if state.open.is_empty() {
             Some(Lane::Main)
         } else if now < state.last_opened + PROBATION {
             None
-        } else if overdue {
+        } else if until_overdue.is_zero() {
             // After an outage TCP's back-off can outlast the lease. A new connection has none.
             Some(Lane::Main)
         } else if state.wants_spare {
             (state.lane == Lane::Main || state.rounds < SPARE_ROUNDS).then_some(Lane::Spare)
         } else {
             state.rounds = 0;
+            self.healthy_until.store((now - self.created + until_overdue).as_millis() as u64, Relaxed);
             None
         };
         let Some(lane) = lane else { return };
@@ -250,11 +272,17 @@ impl Route {
         } else {
             state.next_dial = now + HEAD_START;
         }
-        if state.attempts.iter().any(|attempt| attempt.address == address) {
+        let is_new = !self.link.is_bound();
+        let mut under_way = state.attempts.iter().filter(|attempt| attempt.address == address);
+        let is_slow = |attempt: &Arc<Connection>| is_new && attempt.unanswered_for(now) >= HEDGE;
+        if under_way.clone().count() >= MAX_ATTEMPTS || !under_way.all(is_slow) {
             return;
         }
         match network.dial(address, self, state.lane) {
             Ok(connection) => {
+                if is_new && state.untried.is_empty() && state.rounds == 1 {
+                    state.next_dial = Instant::now() + HEDGE;
+                }
                 state.attempts.push(connection.clone());
                 drop(state);
                 connection.watch(network);
