@@ -115,6 +115,8 @@ impl Runtime {
 /// How a turn left the output.
 struct Sent {
     holding: bool,
+    /// How long output is held because the machine cannot keep up with its packets.
+    strain: Option<Duration>,
     /// When the next turn is due, if nothing happens before.
     wake_by: Instant,
 }
@@ -136,14 +138,16 @@ impl Worker {
         let mut now = Instant::now();
         let mut caught_up = now;
         let mut effort = Effort::default();
-        let mut slice = SHORTEST_SLICE;
+        let (mut slice, mut strained_slice) = (SHORTEST_SLICE, Duration::ZERO);
         let mut last_sleep = Duration::ZERO;
         while !runtime.stopped.load(Relaxed) {
             let more_handshakes = self.receive(now);
             // Reading faster than the jobs can follow would only lengthen the queues.
-            let jobs = self.run_jobs(slice.max(2 * now.elapsed()).min(LONGEST_SLICE));
+            let jobs = self.run_jobs(slice.max(2 * now.elapsed()).min(LONGEST_SLICE).max(strained_slice));
             let jobs_ended = Instant::now();
-            let Sent { holding, wake_by } = self.send(jobs_ended, jobs);
+            let Sent { holding, strain, wake_by } = self.send(jobs_ended, jobs);
+            // Where packets take milliseconds of each turn, a short slice would starve the inboxes.
+            strained_slice = strain.unwrap_or_default();
             let turn_ended = Instant::now();
             slice = (SLICE_PER_SEND * (turn_ended - jobs_ended)).clamp(SHORTEST_SLICE, LONGEST_SLICE);
             let behind = more_handshakes || core.queued_jobs() > 0;
@@ -250,16 +254,25 @@ impl Worker {
         if core.queued_jobs() == 0 {
             return 0;
         }
-        let start = Instant::now();
-        self.runtime.crew.watched(start, || {
-            let mut total = 0;
-            loop {
-                total += core.run(JOBS_PER_CLOCK_CHECK);
-                if core.queued_jobs() == 0 || start.elapsed() > slice {
-                    return total;
+        let (mut start, mut total) = (Instant::now(), 0);
+        let end = start + slice;
+        loop {
+            // A long slice is watched in parts, or it would pass for a stall.
+            let pause = end.min(start + LONGEST_SLICE);
+            let paused_at = self.runtime.crew.watched(start, || {
+                loop {
+                    total += core.run(JOBS_PER_CLOCK_CHECK);
+                    let now = (core.queued_jobs() > 0).then(Instant::now);
+                    if now.is_none_or(|now| now >= pause) {
+                        return now;
+                    }
                 }
+            });
+            match paused_at {
+                Some(now) if now < end => start = now,
+                _ => return total,
             }
-        })
+        }
     }
 
     /// Flushes the links whose output should not wait, urgent ones first.
@@ -278,7 +291,8 @@ impl Worker {
 
         let mut schedule = schedule.lock();
         let holding = schedule.pacer.should_hold(now, jobs, ready);
-        if let Some(hold) = schedule.strain.hold().max(holding.then_some(HOLD)) {
+        let strain = schedule.strain.hold();
+        if let Some(hold) = strain.max(holding.then_some(HOLD)) {
             let newly_held = ordinary.drain(..).filter(|route| route.hold(now + hold));
             schedule.held.extend(newly_held.map(|route| (now + hold, route)));
         }
@@ -296,6 +310,6 @@ impl Worker {
         let wake_by = release.map_or(schedule.next_tick, |release| release.min(schedule.next_tick));
         drop(schedule);
         ordinary.iter().for_each(|route| route.flush(network, Some(Urgency::Normal)));
-        Sent { holding, wake_by }
+        Sent { holding, strain, wake_by }
     }
 }
