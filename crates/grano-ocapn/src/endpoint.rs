@@ -119,7 +119,7 @@ impl Ocapn {
         .unzip();
         let endpoint = Arc::new(Endpoint {
             objects: Objects::new(peer.clone()),
-            gifts: Gifts::new(peer.core().config().cert_ttl),
+            gifts: Gifts::new(peer.core().clone()),
             websocket,
             testing_tcp,
             directory: Mutex::default(),

@@ -3,13 +3,9 @@
 //! Each gift is one small state machine, whichever message comes first. OCapN's certificates have no
 //! expiry, so every state has a deadline of our own.
 
-use std::{
-    collections::HashMap,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use grano::raw::{Cap, Error, ErrorKind, Payload, Responder};
+use grano::raw::{Cap, Core, Error, ErrorKind, Payload, Responder, Time};
 use parking_lot::Mutex;
 
 use crate::{
@@ -23,7 +19,8 @@ use crate::{
 pub(crate) struct Gifts {
     /// By the session that deposits. Identifiers mean nothing outside it.
     gifters: Mutex<HashMap<Id, Gifter>>,
-    lifetime: Duration,
+    /// Its clock, unlike `Instant`, counts time spent suspended.
+    core: Arc<Core>,
 }
 
 struct Gifter {
@@ -36,7 +33,7 @@ struct Gifter {
 
 struct Gift {
     state: State,
-    deadline: Instant,
+    deadline: Time,
     _charge: Charge,
 }
 
@@ -56,12 +53,12 @@ fn gift_key(gift: &Syrup) -> Id {
 }
 
 impl Gifts {
-    pub fn new(lifetime: Duration) -> Self {
-        Self { gifters: Mutex::default(), lifetime }
+    pub fn new(core: Arc<Core>) -> Self {
+        Self { gifters: Mutex::default(), core }
     }
 
     pub fn lifetime(&self) -> Duration {
-        self.lifetime
+        self.core.config().cert_ttl
     }
 
     pub fn session_began(&self, session: Id, key: PublicKey, locator: Locator) {
@@ -77,7 +74,7 @@ impl Gifts {
     }
 
     fn gift(&self, state: State, budget: &Arc<Budget>) -> Gift {
-        Gift { state, deadline: Instant::now() + self.lifetime, _charge: budget.charge(0) }
+        Gift { state, deadline: self.core.now() + self.lifetime(), _charge: budget.charge(0) }
     }
 
     pub fn deposit(
@@ -123,7 +120,7 @@ impl Gifts {
                 Some(Gift { state: State::Awaited(_) | State::Spent, .. }) => {
                     Err("the gift is already claimed")
                 }
-                Some(gift) if gift.deadline <= Instant::now() => Err("the gift has expired"),
+                Some(gift) if gift.deadline <= self.core.now() => Err("the gift has expired"),
                 Some(gift) => match std::mem::replace(&mut gift.state, State::Spent) {
                     State::Deposited(object) => Ok(object),
                     _ => unreachable!("the other states are refused above"),
@@ -136,7 +133,7 @@ impl Gifts {
 
     /// Frees expired gifts, and fails withdrawals that can no longer succeed.
     pub fn sweep(&self) {
-        let now = Instant::now();
+        let now = self.core.now();
         let mut over = Vec::new();
         self.gifters.lock().retain(|_, gifter| {
             let is_hopeless = |gift: &Gift| !gifter.is_connected && matches!(gift.state, State::Awaited(_));
