@@ -257,12 +257,12 @@ pub(crate) enum TicketCommand {
         /// A grant's id, a ticket, a file that holds one, or - for standard input
         grant: String,
     },
-    /// Reopen grants that a restore closed on a node with no keepers
+    /// Reopen grants that a restore or a force closed
     Reopen {
         tenant: String,
-        /// Grant ids. Leave out any that you revoked after the backup
+        /// Grant ids, tickets or their files. Leave out any that you revoked after the backup
         #[arg(required_unless_present = "all")]
-        grants: Vec<grano::GrantId>,
+        grants: Vec<String>,
         /// Every closed grant of the tenant, even any revoked after the backup
         #[arg(long, conflicts_with = "grants")]
         all: bool,

@@ -47,7 +47,9 @@ pub(super) async fn replace_keeper(
 pub(super) async fn force(admin: &Ref<Admin>, home: Option<String>, output: Output) -> Outcome {
     progress("Forcing the ledger", admin.force_ledger(home)).await??;
     output.show(&json!({ "forced": true }), |_| {
-        "The ledger goes on. Look for closed grants with `grano ticket list`, and replace the lost members.".to_owned()
+        "This member goes on. If another is up but still `starting`, force this ledger on that node too.\n\
+         Then look for closed grants with `grano ticket list`, and replace the lost members."
+            .to_owned()
     })
 }
 

@@ -75,20 +75,23 @@ pub(super) async fn ticket(command: TicketCommand, admin: &Ref<Admin>, output: O
             table(["GRANT", "KIND", "NAME", "EXPIRES", "STATE"], grants.iter().map(row))
         }),
         TicketCommand::Revoke { tenant, grant } => {
-            let id = grant
-                .trim()
-                .parse::<GrantId>()
-                .or_else(|_| ticket::read(&grant).map(|ticket| ticket.grant_id()))?;
+            let id = grant_id(&grant)?;
             answer(admin.revoke(tenant, id)).await?;
             output.show(&json!({ "revoked": id.to_string() }), |_| {
                 format!("Revoked {id}. Nothing more gets through it.")
             })
         }
         TicketCommand::Reopen { tenant, grants, all } => {
+            let grants = grants.iter().map(|grant| grant_id(grant)).collect::<Outcome<Vec<_>>>()?;
             let count = answer(admin.reopen(tenant, (!all).then_some(grants))).await?;
             output.show(&json!({ "reopened": count }), |_| format!("Grants reopened: {count}."))
         }
     }
+}
+
+/// A grant is named by its id, or by its ticket in any form.
+fn grant_id(argument: &str) -> Outcome<GrantId> {
+    argument.parse().or_else(|_| ticket::read(argument).map(|ticket| ticket.grant_id()))
 }
 
 async fn ocapn_locator(admin: &Ref<Admin>) -> Outcome<Locator> {

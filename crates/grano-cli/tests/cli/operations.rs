@@ -146,6 +146,22 @@ fn a_node_forced_on_alone_closes_its_grants() {
     assert_eq!(site.run("call plan.ticket read").text(), "kept\n");
 }
 
+#[test]
+fn two_members_that_restart_without_the_third_go_on_once_both_are_forced() {
+    let mut site = Site::running(3);
+    site.furnish("node0", "carol", "document", "plan");
+    site.run("call plan.ticket append kept").text();
+    (0..3).for_each(|node| site.stop(node, Signal::KILL));
+    let force = format!("keeper force --accept-loss {}", &site.run("id").text()[..12]);
+    for node in [0, 1] {
+        site.start(node);
+        eventually("it answers", || site.run(&format!("-c node{node} status")).code == 0);
+    }
+    assert!(site.run(&force).text().contains("on that node too"));
+    site.run(&format!("-c node1 {force}")).text();
+    eventually("it serves", || site.run("call plan.ticket read").stdout == b"kept\n");
+}
+
 /// Backs node 0 up, revokes a ticket and writes a line, then puts the backup in place of its data.
 fn go_back_in_time(site: &mut Site) {
     site.furnish("node0", "carol", "document", "plan");
@@ -177,6 +193,7 @@ fn a_restored_node_with_no_keepers_opens_only_the_grants_that_it_is_told_to() {
     site.run("call plan.ticket read").fails(77, "");
     let grant = site.read("plan.ticket").parse::<Ticket>().unwrap().grant_id();
     site.run(&format!("ticket reopen carol {grant}")).text();
+    site.run("ticket reopen carol plan.ticket").fails(65, &format!("no closed grant {grant}"));
     assert_eq!(site.run("call plan.ticket read").text(), "before\n");
     site.run("call revoked.ticket read").fails(77, "");
 }
