@@ -38,3 +38,9 @@ All 20 rules were caught the first time, 19 of them within 150 seeds. Resending 
 With the narrower excuses, seed 2,738,979 showed a host telling its senders that it was behind when its messages were late but few. It now also needs more than 64 of them queued.
 
 The outside check found one more that the shadow allows: messages that waited for a ledger's lease kept their session's credit, so calls on ungated references behind them were refused. They now give it back as they are set aside.
+
+## Thousands of nodes
+
+Every step visited every node, and every node scanned every connection and handle. Those are now indexed by node, and a large world moves in steps of 5 ms. A queue of wake-ups was not built, because it would have changed what the small seeds do. As it is, 20,000 of them make 4,194,753 deliveries against 4,194,728 before, and all 20 rules are still caught.
+
+The shadow excuses most failures once any node has had a fault, which in a large world is always. So a large run begins with 20 s that have none. Four seeds of 2,000 nodes and one of 5,000 kept every promise. On one thread of a busy machine a seed took 174 s and 582 MiB, and 772 s and 1.4 GiB.

@@ -1,0 +1,17 @@
+//! Any message body is refused, or is a value whose encoding is read back unchanged.
+
+#![no_main]
+
+use grano::Value;
+use grano::codec::{decode, encode};
+use grano::raw::{Cap, Error, Payload};
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let payload = Payload { bytes: input.to_vec(), caps: vec![Cap::broken(Error::failed("broken")); 2] };
+    _ = payload.split_call();
+    if let Ok(value) = decode::<Value>(payload) {
+        let encoded = encode(&value).unwrap();
+        let bytes = encoded.bytes.clone();
+        assert_eq!(encode(&decode::<Value>(encoded).unwrap()).unwrap().bytes, bytes);
+    }
+});
