@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use grano_core::{Link, PublicKey, Urgency};
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
-use tracing::info;
+use tracing::debug;
 
 use crate::connection::Connection;
 use crate::dial;
@@ -216,7 +216,7 @@ impl Route {
         match state.refusal.take() {
             Some(refusal) if hopeless => {
                 drop(state);
-                info!(node = %self.remote, refusal, "cannot reach a node");
+                debug!(node = %self.remote, refusal, "cannot reach a node");
                 self.link.abandon(&format!("cannot reach node {}: {refusal}", self.remote));
             }
             _ => self.start_round(network, state),
