@@ -31,7 +31,7 @@ impl Run {
         tasks.buffer_unordered(WINDOW).map(|result| result?).try_collect().await
     }
 
-    /// Repeats a step that fails while other nodes have yet to start.
+    /// Repeats a step that fails, as it does while other nodes have yet to start.
     async fn patiently<T, F: Future<Output = grano::Result<T>>>(
         &self,
         step: impl Fn() -> F,
@@ -67,9 +67,11 @@ impl Run {
     pub async fn set_up(&'static self) -> Result<()> {
         let (workload, graph) = (&self.plan.workload, &self.plan.graph);
         self.start_peers().await?;
-        self.for_each(self.all_contacts(), |(tenant, contact)| self.set_up_contact(tenant, contact))
-            .await
-            .context("filling the slots")?;
+        self.for_each(self.all_contacts(), |(tenant, contact)| {
+            self.patiently(move || self.set_up_contact(tenant, contact))
+        })
+        .await
+        .context("filling the slots")?;
 
         let hot_places = self.residents().flat_map(|tenant| {
             (0..workload.hot_objects.count)
@@ -87,26 +89,31 @@ impl Run {
             let count = workload.persistent.initial as f64 * graph.weights[tenant.index as usize];
             std::iter::repeat_n(tenant, count.round() as usize)
         });
-        let mint = |tenant| async move {
+        let mint = move |tenant| async move {
             let Some((listed, ..)) = self.start_mint(tenant, self.now()) else { return Ok(()) };
             listed.await
         };
-        self.for_each(mints, mint).await.context("minting the initial tokens")?;
+        self.for_each(mints, |tenant| self.patiently(move || mint(tenant)))
+            .await
+            .context("minting the initial tokens")?;
 
         self.tend_desks();
         self.measure_round_trips().await.context("measuring round trips")
     }
 
+    /// If a try fails, the next replaces its references, and those that broke are reported like any others.
     async fn set_up_contact(&'static self, tenant: &'static Tenant, contact: usize) -> grano::Result<()> {
-        self.patiently(|| self.open_desk(tenant, contact)).await?;
+        self.open_desk(tenant, contact).await?;
         let (host, slots, desk) = {
             let contact = &tenant.holdings.lock().contacts[contact];
             (contact.peer, contact.slots.clone(), contact.desk.clone().expect("just opened").0)
         };
         for start in slots.clone().step_by(CREATE_BATCH) {
-            let created = desk.create_many(CREATE_BATCH.min(slots.end - start) as u32).await?;
+            let created = desk.create_many(CREATE_BATCH.min(slots.end - start) as u32).await;
+            let created = created.inspect_err(|_| self.count_broken([tenant.index, host], 0, self.now()))?;
             let mut holdings = tenant.holdings.lock();
             for (place, (reference, object)) in (start..).zip(created) {
+                holdings.take(place).into_iter().for_each(|old| self.release(tenant.index, old));
                 holdings.put(place, Held { reference, label: Label::new(host, object, 0) });
             }
         }
