@@ -35,7 +35,9 @@ impl Folder {
         let refuse =
             |why: &str| Error::Folder(format!("cannot use the data folder {}: {why}", path.display()));
         let failed = |error: io::Error| refuse(&error.to_string());
+        let missing: Vec<_> = path.ancestors().take_while(|it| *it != "" && !it.exists()).collect();
         DirBuilder::new().recursive(true).mode(0o700).create(&path).map_err(failed)?;
+        missing.into_iter().try_for_each(sync_parent).map_err(failed)?;
         if fs::metadata(&path).map_err(failed)?.permissions().mode() & STICKY != 0 {
             return Err(refuse("it is shared between users; name a folder inside it"));
         }

@@ -42,6 +42,7 @@ impl Candidacy {
 
     /// Returns whether the group has a leader.
     pub(super) async fn step(&mut self, group: &Group, raft: &Raft) -> bool {
+        group.check_on_leader().await;
         let (now, term) = (group.host.now(), group.log.term());
         let vote = group.log.vote();
         let has_leader = vote.is_some_and(|vote| vote.committed);
@@ -72,6 +73,28 @@ impl Candidacy {
 }
 
 impl Group {
+    pub(super) fn note_question(&self, from: MemberId) {
+        let mut state = self.state.lock();
+        if state.heard.is_some_and(|(leader, _)| leader == from) {
+            state.leader_has_asked = true;
+            self.wake();
+        }
+    }
+
+    /// A leader that restarts without the last entry that it sent cannot stand again, so there is
+    /// no point in waiting for it to fall silent.
+    async fn check_on_leader(&self) {
+        let has_asked = std::mem::take(&mut self.state.lock().leader_has_asked);
+        let heard = self.state.lock().heard.filter(|_| has_asked);
+        if let Some((leader, _)) = heard
+            && let Some(leader) = self.members().iter().find(|member| member.id == leader)
+            && let Ok(report) = self.ask(leader, STRAGGLERS).await
+            && report.running.is_some_and(|running| running.floor.is_some())
+        {
+            self.state.lock().heard.take_if(|latest| Some(*latest) == heard);
+        }
+    }
+
     async fn canvass(&self) -> Reports {
         let members = self.members();
         let others = members.iter().filter(|member| member.id != self.me());

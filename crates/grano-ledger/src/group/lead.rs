@@ -99,12 +99,27 @@ impl Group {
     pub(crate) fn acknowledged(&self, by: MemberId, term: u64, sent: Time, stance: Stance) {
         let ack = Ack { term, sent, stance };
         let mut state = self.state.lock();
+        state.favourite.get_or_insert(by);
         let latest = state.acks.entry(by).or_insert(ack);
         if (term, sent) >= (latest.term, latest.sent) {
             *latest = ack;
         }
         drop(state);
         self.renew_lease();
+    }
+
+    pub(crate) fn is_favourite(&self, follower: MemberId) -> bool {
+        self.state.lock().favourite.is_none_or(|favourite| favourite == follower)
+    }
+
+    /// With `None`, every follower is the favourite until one of them has answered.
+    pub(crate) fn favour(&self, follower: Option<MemberId>) {
+        self.state.lock().favourite = follower;
+    }
+
+    /// Any other leader is looking for a successor, who must be kept up to date.
+    pub(crate) fn means_to_stay(&self) -> bool {
+        self.is_home() && !self.host.is_draining()
     }
 
     /// The latest time at which a majority is known to have had this member as leader of `term`.
@@ -193,10 +208,10 @@ impl Group {
 
     /// The member that should lead instead of this one, if it is ready to.
     fn successor(&self, raft: &Raft, term: u64) -> Option<MemberId> {
-        let draining = self.host.is_draining();
-        if self.is_home() && !draining {
+        if self.means_to_stay() {
             return None;
         }
+        let draining = self.host.is_draining();
         let progress = raft.metrics().borrow_watched().replication.clone()?;
         let (now, end) = (self.host.now(), self.log.last().next_index());
         let members = self.members();

@@ -32,6 +32,11 @@ impl Growth {
 }
 
 impl Group {
+    /// Meanwhile a write needs two majorities, which one follower may not complete.
+    pub(crate) fn is_changing_members(&self) -> bool {
+        self.machine.is_joint()
+    }
+
     async fn grow(self: Arc<Self>, raft: Raft) {
         if let [_, goal] = self.membership().get_joint_config().as_slice() {
             let _ = raft.change_membership(ChangeMembers::ReplaceAllVoters(goal.clone()), false).await;

@@ -21,6 +21,7 @@ impl Group {
         match request {
             // Anyone may ask, since a member that lags does not know all the others.
             Request::Report if raft.is_ok() || Rule::AnswerWhileStarting.holds() => {
+                self.note_question(from);
                 Ok(Response::Report(Box::new(self.report())))
             }
             Request::Report => Err("it is starting".into()),

@@ -21,6 +21,8 @@ use crate::{
 
 /// One message carries entries up to this size, or a single larger one.
 const MESSAGE_BYTES: usize = 1 << 20;
+/// How much of the synced log stays in memory, since it is about to be applied or sent.
+const RECENT_BYTES: usize = 32 << 10;
 
 /// A group's Raft log and vote.
 #[derive(Clone)]
@@ -35,8 +37,12 @@ struct State {
     vote: Option<Vote>,
     purged: Option<LogId>,
     last: Option<LogId>,
-    /// The tail that is on its way to the disk, readable so that it can be sent meanwhile.
-    unsynced: VecDeque<Entry>,
+    /// The latest entries. They include all that are on their way to the disk, so that those can
+    /// be sent meanwhile.
+    tail: VecDeque<Entry>,
+    /// How many of the tail's entries are synced, and their size.
+    synced: usize,
+    synced_bytes: usize,
     memberships: Vec<Membership>,
     bytes_appended: u64,
 }
@@ -49,9 +55,22 @@ impl State {
             self.memberships.push(Membership::new(self.last, membership.clone()));
         }
     }
+
+    fn mark_synced(&mut self, count: usize) {
+        self.synced_bytes += self.tail.range(self.synced..).take(count).map(size_of_entry).sum::<usize>();
+        self.synced += count;
+        self.trim_tail(RECENT_BYTES);
+    }
+
+    fn trim_tail(&mut self, keep_bytes: usize) {
+        while let Some(entry) = self.tail.pop_front_if(|_| self.synced_bytes > keep_bytes) {
+            self.synced -= 1;
+            self.synced_bytes -= size_of_entry(&entry);
+        }
+    }
 }
 
-fn size_of_entry(entry: &Entry) -> usize {
+pub(super) fn size_of_entry(entry: &Entry) -> usize {
     match &entry.payload {
         EntryPayload::Normal(Command::Write { changes, .. }) => 64 + changes.len(),
         _ => 256,
@@ -111,9 +130,10 @@ impl Log {
 
     fn read(&self, range: Range<u64>, byte_limit: usize) -> io::Result<Vec<Entry>> {
         let state = self.state.lock();
-        let stored_end = state.unsynced.front().map_or(state.last.next_index(), |entry| entry.log_id.index);
+        let stored_end = state.tail.front().map_or(state.last.next_index(), |entry| entry.log_id.index);
+        let place = |index: u64| index.saturating_sub(stored_end).min(state.tail.len() as u64) as usize;
         let tail: Vec<_> =
-            state.unsynced.iter().filter(|entry| range.contains(&entry.log_id.index)).cloned().collect();
+            state.tail.range(place(range.start.min(range.end))..place(range.end)).cloned().collect();
         drop(state);
         let (mut entries, mut bytes) = (Vec::new(), 0);
         let mut take = |entry: Entry| {
@@ -129,6 +149,13 @@ impl Log {
 
     fn removals(&self, range: Range<u64>) -> Vec<Put> {
         range.map(|index| (keys::entry(self.home, index), None)).collect()
+    }
+
+    /// Earlier appends finish first, so the whole tail is synced by then and can be forgotten.
+    async fn remove(&self, puts: Vec<Put>) -> io::Result<()> {
+        self.store.write(puts, Until::Synced).await?;
+        self.state.lock().trim_tail(0);
+        Ok(())
     }
 }
 
@@ -185,12 +212,12 @@ impl RaftLogStorage<Types> for Log {
             puts.push((keys::entry(self.home, entry.log_id.index), Some(codec::encode(&entry))));
             let mut state = self.state.lock();
             state.push(&entry);
-            state.unsynced.push_back(entry);
+            state.tail.push_back(entry);
         }
         let (state, count) = (self.state.clone(), puts.len());
         let done = move |result: io::Result<()>| {
             if result.is_ok() {
-                state.lock().unsynced.drain(..count);
+                state.lock().mark_synced(count);
             }
             flushed.io_completed(result);
         };
@@ -210,8 +237,7 @@ impl RaftLogStorage<Types> for Log {
             state.memberships.retain(|membership| *membership.log_id() <= last);
             removals
         };
-        // Earlier appends finish first, which leaves no removed entry in the unsynced tail.
-        self.store.write(removals, Until::Synced).await
+        self.remove(removals).await
     }
 
     async fn purge(&mut self, upto: LogId) -> io::Result<()> {
@@ -225,6 +251,6 @@ impl RaftLogStorage<Types> for Log {
             removals
         };
         puts.push((keys::purged(self.home), Some(codec::encode(&upto))));
-        self.store.write(puts, Until::Synced).await
+        self.remove(puts).await
     }
 }

@@ -125,6 +125,10 @@ impl Machine {
         self.state.read().membership.clone()
     }
 
+    pub(crate) fn is_joint(&self) -> bool {
+        self.state.read().membership.get_joint_config().len() > 1
+    }
+
     pub(crate) fn generation(&self) -> u64 {
         self.state.read().generation
     }

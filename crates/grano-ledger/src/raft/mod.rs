@@ -1,5 +1,6 @@
 //! What openraft needs from us: types, a log, a state machine and a network.
 
+mod feed;
 mod log;
 mod machine;
 mod network;

@@ -1,7 +1,9 @@
 use std::{sync::Arc, time::Duration};
 
+use futures_util::{FutureExt, Stream, StreamExt, stream};
 use openraft::{
     AnyError, RaftNetworkFactory, RaftNetworkV2,
+    base::{BoxFuture, BoxStream},
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
     network::RPCOption,
     raft::{
@@ -10,7 +12,7 @@ use openraft::{
     },
 };
 
-use super::{Image, Snapshot, Types, Vote};
+use super::{Image, Snapshot, Types, Vote, feed::Feed};
 use crate::{
     Batch, Member, MemberId,
     group::Group,
@@ -38,6 +40,7 @@ impl RaftNetworkFactory<Types> for Network {
     type Network = Client;
 
     async fn new_client(&mut self, _: MemberId, to: &Member) -> Client {
+        self.0.favour(None);
         Client { group: self.0.clone(), to: to.clone(), timeout: TIMEOUT, is_silent: false }
     }
 
@@ -134,6 +137,31 @@ impl RaftNetworkV2<Types> for Client {
         };
         self.group.acknowledged(self.to.id, term, sent, stance);
         Ok(result)
+    }
+
+    /// One request at a time. Anything but a full acknowledgement ends the stream.
+    fn stream_append<'s, S>(
+        &'s mut self,
+        input: S,
+        option: RPCOption,
+    ) -> BoxFuture<'s, Result<BoxStream<'s, Result<AppendResult<Types>, RPCError<Types>>>, RPCError<Types>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let feed = Feed::new(input.fuse(), self.to.id);
+        let replies = stream::unfold(Some((self, feed, option)), async |state| {
+            let (client, mut feed, option) = state?;
+            let request = feed.next(&client.group).await?;
+            let (last, has_entries, sent) =
+                (request.last_log_id(), !request.entries.is_empty(), tokio::time::Instant::now());
+            let reply = client.append_entries(request, option.clone()).await;
+            if has_entries {
+                feed.record_round_trip(sent.elapsed());
+            }
+            let goes_on = matches!(reply, Ok(Ok(matched)) if matched == last);
+            Some((reply, goes_on.then_some((client, feed, option))))
+        });
+        std::future::ready(Ok(replies.boxed())).boxed()
     }
 
     async fn vote(

@@ -112,13 +112,14 @@ impl Disk {
         finished.into_iter().for_each(|done| done(Ok(())));
     }
 
-    pub(super) fn log_length(&self, home: MemberId) -> usize {
-        let mut length = 0;
-        let scanned = self.scan(&keys::entry(home, 0), &keys::entry(home, u64::MAX), &mut |_, _| {
-            length += 1;
+    /// The keys of a group's log entries, in order.
+    pub(super) fn log(&self, home: MemberId) -> Vec<Vec<u8>> {
+        let mut entries = Vec::new();
+        let scanned = self.scan(&keys::entry(home, 0), &keys::entry(home, u64::MAX), &mut |key, _| {
+            entries.push(key.to_vec());
             true
         });
-        scanned.map(|()| length).unwrap()
+        scanned.map(|()| entries).unwrap()
     }
 
     /// The records of every generation of a group, without their prefixes.

@@ -132,7 +132,7 @@ fn a_dead_keeper_does_not_keep_the_log_from_being_compacted() {
         sim.kill(2);
         sim.checker.writing = true;
         sim.run(60_000);
-        let (length, written) = (sim.computers[HOME].disk.log_length(id(HOME)), sim.checker.proposed());
+        let (length, written) = (sim.computers[HOME].disk.log(id(HOME)).len(), sim.checker.proposed());
         sim.expect(
             length < 100 && written > 300,
             &format!("{length} entries are few after {written} writes"),
@@ -217,4 +217,56 @@ fn an_idle_group_sends_two_heartbeats_a_second_to_each_keeper() {
     let before = sim.net.sent();
     sim.run(10_000);
     assert!((70..=84).contains(&(sim.net.sent() - before)), "{} packets", sim.net.sent() - before);
+}
+
+#[test]
+fn a_home_that_restarts_without_an_entry_that_it_sent_serves_soon() {
+    for_each_seed(true, |sim| {
+        sim.checker.writing = false;
+        sim.run(500);
+        sim.computers[HOME].disk.stall(u32::MAX);
+        sim.checker.writing = true;
+        sim.run(1500);
+        sim.restart(HOME);
+        sim.expect_within(1000, "the home is behind", |sim| sim.phase(HOME) == Some(Phase::CatchingUp));
+        expect_write(sim, 2000, &[HOME]);
+    });
+}
+
+#[test]
+fn a_write_is_followed_by_no_message_about_its_commit() {
+    let mut sim = Sim::new(0, true);
+    let (sent, proposed) = (sim.net.sent(), sim.checker.proposed());
+    sim.run(20_000);
+    let (packets, writes) = (sim.net.sent() - sent, sim.checker.proposed() - proposed);
+    // Four at the most for each write, and few heartbeats.
+    assert!(writes > 100 && packets < 4 * writes + 40, "{packets} packets for {writes} writes");
+}
+
+#[test]
+fn neither_keeper_holds_up_writes_by_falling_silent() {
+    for keeper in [1, 2] {
+        for_each_seed(true, |sim| {
+            expect_write(sim, 2000, &[HOME]);
+            sim.pause(keeper);
+            for _ in 0..5 {
+                sim.checker.writing = true;
+                sim.expect_within(2000, "a write is proposed", |sim| !sim.checker.is_idle());
+                sim.checker.writing = false;
+                sim.expect_within(180, "it commits", |sim| sim.checker.is_idle());
+            }
+        });
+    }
+}
+
+#[test]
+fn both_keepers_hold_a_write_soon_after_it_is_acknowledged() {
+    for_each_seed(true, |sim| {
+        for _ in 0..10 {
+            expect_write(sim, 2000, &[HOME]);
+            let last = |sim: &Sim, node: usize| sim.computers[node].disk.log(id(HOME)).pop();
+            let written = last(sim, HOME);
+            sim.expect_within(300, "both hold it", |sim| last(sim, 1).min(last(sim, 2)) >= written);
+        }
+    });
 }

@@ -10,7 +10,11 @@ use std::{
     io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock, mpsc},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+        mpsc,
+    },
     thread::{self, JoinHandle},
 };
 
@@ -18,7 +22,8 @@ use fjall::{
     Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable,
     config::{PartitioningPolicy, PinningPolicy},
 };
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use rustix::fs::{Advice, fadvise};
 
 use super::{Done, Put, Read, Store, Until, Visit, closed};
 use crate::{Error, Result, keys};
@@ -30,6 +35,8 @@ const SET_ASIDE: &str = "ledger.damaged";
 const CONDEMNED: u64 = u64::MAX;
 const CACHE_BYTES: u64 = 16 << 20;
 const MEMTABLE_BYTES: u64 = 16 << 20;
+/// A write that needs no sync and is no larger than this costs less than waking the disk's thread.
+const SMALL_WRITE_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum OnDamage {
@@ -40,12 +47,11 @@ pub(crate) enum OnDamage {
 }
 
 pub(crate) struct FileStore {
-    open: RwLock<Option<(Tables, mpsc::Sender<Job>)>>,
-    writer: Mutex<Option<JoinHandle<()>>>,
+    open: RwLock<Option<(Arc<Writer>, mpsc::Sender<Job>)>>,
+    thread: Mutex<Option<JoinHandle<()>>>,
     health: Arc<Health>,
 }
 
-#[derive(Clone)]
 struct Tables {
     database: Database,
     keyspace: Keyspace,
@@ -116,9 +122,11 @@ impl FileStore {
         crate::folder::sync_parent(&health.path)?;
         let health = Arc::new(health);
         let (jobs, queue) = mpsc::channel();
-        let writer = Writer { tables: tables.clone(), health: health.clone(), written };
-        let writer = thread::Builder::new().name("ledger-disk".into()).spawn(move || writer.run(&queue))?;
-        Ok(Self { open: RwLock::new(Some((tables, jobs))), writer: Mutex::new(Some(writer)), health })
+        let writer =
+            Arc::new(Writer { tables, health: health.clone(), written: written.into(), queued: 0.into() });
+        let open = RwLock::new(Some((writer.clone(), jobs)));
+        let thread = thread::Builder::new().name("ledger-disk".into()).spawn(move || writer.run(&queue))?;
+        Ok(Self { open, thread: Mutex::new(Some(thread)), health })
     }
 }
 
@@ -211,6 +219,11 @@ impl Health {
 
     fn write_failed(&self, error: fjall::Error) {
         let _ = self.failure.set(self.describe(error).0);
+        // Linux keeps the pages that it failed to write, and calls them clean. A restart would read
+        // them, and go on writing behind a hole that only the next power cut reveals.
+        for entry in fs::read_dir(&self.path).into_iter().flatten().flatten() {
+            let _ = File::open(entry.path()).map(|file| fadvise(file, 0, None, Advice::DontNeed));
+        }
     }
 
     /// With other copies to rely on, the node stops using this one. Without, it serves what it can.
@@ -245,63 +258,86 @@ impl Health {
 struct Writer {
     tables: Tables,
     health: Arc<Health>,
-    written: u64,
+    /// The number of the last write. It is locked for each write and each sync.
+    written: Mutex<u64>,
+    /// How many jobs the thread has been sent and has yet to write.
+    queued: AtomicUsize,
 }
 
 impl Writer {
     /// Everything that queued up during one sync shares the next.
-    fn run(mut self, queue: &mpsc::Receiver<Job>) {
+    fn run(&self, queue: &mpsc::Receiver<Job>) {
+        let finish = |waiting: Vec<Done>| waiting.into_iter().for_each(|done| done(self.health.check()));
         while let Ok(first) = queue.recv() {
             let (mut puts, mut visible, mut synced) = (Vec::new(), Vec::new(), Vec::new());
             for job in [first].into_iter().chain(queue.try_iter()) {
                 puts.extend(job.puts);
                 if job.until == Until::Synced { synced.push(job.done) } else { visible.push(job.done) }
             }
-            self.step(visible, |writer| writer.write(puts));
+            self.attempt(self.written.lock(), |written| self.write(written, puts));
+            self.queued.fetch_sub(visible.len() + synced.len(), SeqCst);
+            finish(visible);
             if !synced.is_empty() {
-                self.step(synced, Self::sync);
+                self.attempt(self.written.lock(), |written| self.sync(*written));
+                finish(synced);
             }
         }
-        self.step(Vec::new(), Self::sync);
+        self.attempt(self.written.lock(), |written| self.sync(*written));
     }
 
-    fn step(&mut self, waiting: Vec<Done>, work: impl FnOnce(&mut Self) -> fjall::Result<()>) {
+    /// Does a small job on the caller's thread, unless it would pass another or wait for a sync.
+    fn try_at_once(&self, job: Job) -> Result<(), Job> {
+        let size = || job.puts.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Vec::len));
+        if job.until == Until::Visible
+            && size().sum::<usize>() <= SMALL_WRITE_BYTES
+            && self.queued.load(SeqCst) == 0
+            && let Some(written) = self.written.try_lock()
+        {
+            self.attempt(written, |written| self.write(written, job.puts));
+            (job.done)(self.health.check());
+            return Ok(());
+        }
+        Err(job)
+    }
+
+    /// A failure is recorded before the lock is given up, so that no write follows it.
+    fn attempt(&self, mut written: MutexGuard<u64>, work: impl FnOnce(&mut u64) -> fjall::Result<()>) {
         if self.health.failure.get().is_none()
-            && let Err(error) = work(self)
+            && let Err(error) = work(&mut written)
         {
             self.health.write_failed(error);
         }
-        waiting.into_iter().for_each(|done| done(self.health.check()));
     }
 
-    fn write(&mut self, mut puts: Vec<Put>) -> fjall::Result<()> {
+    fn write(&self, written: &mut u64, mut puts: Vec<Put>) -> fjall::Result<()> {
         // fjall gives all of a batch one sequence number, so only the last put of a key may go in.
         puts.reverse();
         puts.sort_by(|a, b| a.0.cmp(&b.0));
         puts.dedup_by(|a, b| a.0 == b.0);
         let link = |number: u64| [&[0][..], &number.to_be_bytes()].concat();
-        puts.extend([(link(self.written), None), (link(self.written + 1), Some(Vec::new()))]);
+        puts.extend([(link(*written), None), (link(*written + 1), Some(Vec::new()))]);
         let Tables { database, keyspace } = &self.tables;
-        let mut batch = database.batch();
+        // It stays in fjall's buffer until the next sync, which saves a system call.
+        let mut batch = database.batch().durability(None);
         for (key, value) in puts {
             match value {
                 Some(value) => batch.insert(keyspace, key, value),
                 None => batch.remove(keyspace, key),
             }
         }
-        self.written += 1;
+        *written += 1;
         batch.commit()
     }
 
-    fn sync(&mut self) -> fjall::Result<()> {
+    fn sync(&self, written: u64) -> fjall::Result<()> {
         self.tables.database.persist(PersistMode::SyncData)?;
-        Ok(self.health.record_synced(self.written)?)
+        Ok(self.health.record_synced(written)?)
     }
 }
 
 impl FileStore {
     fn with_tables<T>(&self, read: impl FnOnce(&Tables) -> io::Result<T>) -> io::Result<T> {
-        read(&self.open.read().as_ref().ok_or_else(closed)?.0)
+        read(&self.open.read().as_ref().ok_or_else(closed)?.0.tables)
     }
 }
 
@@ -319,7 +355,10 @@ impl Store for FileStore {
     fn submit(&self, puts: Vec<Put>, until: Until, done: Done) {
         let job = Job { puts, until, done };
         let refused = match &*self.open.read() {
-            Some((_, jobs)) => jobs.send(job).err().map(|refused| refused.0),
+            Some((writer, jobs)) => writer.try_at_once(job).err().and_then(|job| {
+                writer.queued.fetch_add(1, SeqCst);
+                jobs.send(job).err().map(|refused| refused.0)
+            }),
             None => Some(job),
         };
         if let Some(job) = refused {
@@ -340,8 +379,8 @@ impl Store for FileStore {
 
     fn close(&self) {
         drop(self.open.write().take());
-        if let Some(writer) = self.writer.lock().take() {
-            let _ = writer.join();
+        if let Some(thread) = self.thread.lock().take() {
+            let _ = thread.join();
         }
     }
 }

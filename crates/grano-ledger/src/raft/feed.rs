@@ -1,0 +1,120 @@
+//! Which of openraft's requests leave for a follower at once, and which wait to be merged.
+//!
+//! A small write costs what it wakes: each message rouses threads on two nodes, and each append is
+//! a sync. One follower completes a majority, so only the *favourite* gets every write at once. The
+//! other gets them in batches, unless a write is late, and then it becomes the favourite. News of
+//! a commit travels with later writes or a heartbeat, and seldom, so that followers apply in batches.
+//!
+//! Raft allows any message to be delayed, so nothing here bears on safety.
+
+use std::time::Duration;
+
+use futures_util::{Stream, StreamExt};
+use openraft::{EntryPayload, raft::AppendEntriesRequest};
+use tokio::time::Instant;
+
+use super::{Command, Entry, LogId, Types, log::size_of_entry};
+use crate::{MemberId, group::Group, time::ms};
+
+type Append = AppendEntriesRequest<Types>;
+
+/// The longest that entries wait, and the time between two pieces of news about commits.
+const BATCH_TIME: Duration = ms(200);
+/// This much is worth a message of its own.
+const BATCH_BYTES: usize = 64 << 10;
+
+/// One stream of requests on its way to one follower.
+pub(super) struct Feed<S> {
+    input: S,
+    to: MemberId,
+    /// The commit that the follower was last told of, and when. `None` before the first request.
+    announced: Option<(Option<LogId>, Instant)>,
+    bytes_since_announced: usize,
+    /// The latest entry that is no plain write. Nothing waits until its commit has been announced.
+    pressing: Option<LogId>,
+    /// How long the follower has lately taken to acknowledge entries.
+    round_trip: Option<Duration>,
+}
+
+impl<S: Stream<Item = Append> + Unpin> Feed<S> {
+    pub(super) fn new(input: S, to: MemberId) -> Self {
+        Self { input, to, announced: None, bytes_since_announced: 0, pressing: None, round_trip: None }
+    }
+
+    pub(super) fn record_round_trip(&mut self, took: Duration) {
+        // It falls at once and rises slowly, so one slow sync does not make a follower slow to step in.
+        self.round_trip = Some(took.min((self.round_trip.unwrap_or(took) * 7 + took) / 8));
+    }
+
+    /// The next request to send. It covers all that was taken from the input.
+    pub(super) async fn next(&mut self, group: &Group) -> Option<Append> {
+        let mut request = self.input.next().await?;
+        let mut bytes = self.note(&request.entries);
+        // When the oldest and the newest of its entries came.
+        let mut came = (!request.entries.is_empty()).then(|| (Instant::now(), Instant::now()));
+        while bytes < BATCH_BYTES && self.is_routine(group) {
+            let is_committed = request.last_log_id() <= request.leader_commit;
+            let deadline = match came {
+                None => None,
+                Some((oldest, _)) if is_committed => Some(oldest + BATCH_TIME),
+                Some(_) if group.is_favourite(self.to) => break,
+                Some((oldest, newest)) => Some((oldest + BATCH_TIME).min(newest + self.patience())),
+            };
+            let next = match deadline {
+                Some(deadline) => tokio::time::timeout_at(deadline, self.input.next()).await,
+                None => Ok(self.input.next().await),
+            };
+            match next {
+                Ok(Some(next)) => {
+                    bytes += self.note(&next.entries);
+                    if !next.entries.is_empty() {
+                        let now = Instant::now();
+                        came = Some((came.map_or(now, |(oldest, _)| oldest), now));
+                    }
+                    request.entries.extend(next.entries);
+                    request.leader_commit = next.leader_commit;
+                }
+                Ok(None) => break,
+                Err(_) => {
+                    if !is_committed && came.is_some_and(|(_, newest)| newest.elapsed() >= self.patience()) {
+                        group.favour(Some(self.to));
+                    }
+                    break;
+                }
+            }
+        }
+        self.bytes_since_announced += bytes;
+        match self.announced {
+            Some((commit, at))
+                if self.is_routine(group)
+                    && at.elapsed() < BATCH_TIME
+                    && self.bytes_since_announced < BATCH_BYTES =>
+            {
+                request.leader_commit = commit;
+            }
+            _ => {
+                self.announced = Some((request.leader_commit, Instant::now()));
+                self.bytes_since_announced = 0;
+            }
+        }
+        Some(request)
+    }
+
+    /// Returns the size of the entries.
+    fn note(&mut self, entries: &[Entry]) -> usize {
+        let is_write = |entry: &Entry| matches!(entry.payload, EntryPayload::Normal(Command::Write { .. }));
+        self.pressing = entries.iter().rfind(|entry| !is_write(entry)).map(|it| it.log_id).or(self.pressing);
+        entries.iter().map(size_of_entry).sum()
+    }
+
+    fn is_routine(&self, group: &Group) -> bool {
+        self.announced.is_some_and(|(commit, _)| commit >= self.pressing)
+            && group.means_to_stay()
+            && !group.is_changing_members()
+    }
+
+    /// A write that takes longer than this would have been quicker through this follower.
+    fn patience(&self) -> Duration {
+        self.round_trip.unwrap_or_default() * 5 / 4 + ms(1)
+    }
+}
