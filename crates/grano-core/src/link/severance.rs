@@ -9,6 +9,9 @@ use crate::scheduler::Scheduler;
 use crate::wire::{Frame, Malformed, Pair};
 use crate::{Cap, Error, Peer, Time};
 
+/// A break's watchers are woken over this many rounds of the queue of jobs.
+const WAKING_ROUNDS: usize = 256;
+
 #[derive(Default)]
 pub(super) enum Phase {
     #[default]
@@ -55,6 +58,13 @@ impl Link {
             link.free_exports();
             link.forget();
         });
+    }
+
+    /// Each watcher may have much to repair. All at once, they would hold up every other link's messages.
+    fn wake_watchers(self: Arc<Self>, at_a_time: usize) {
+        if self.breaks.notify_additional(at_a_time.max(1)) > 0 {
+            self.core.clone().scheduler.chore(move || self.wake_watchers(at_a_time));
+        }
     }
 
     pub(crate) fn break_sessions_of(self: &Arc<Self>, peer: &Arc<Peer>) {
@@ -150,7 +160,7 @@ impl Locked<'_> {
         self.state.sessions.lingering = sessions.lingering;
         Scheduler::in_slices(core, sessions.rows.into_values().chain(sessions.rotation), drop);
         Scheduler::in_slices(core, std::mem::take(&mut link.giving.lock().holds).into_iter(), drop);
-        link.breaks.notify(usize::MAX);
+        link.clone().wake_watchers(link.breaks.total_listeners().div_ceil(WAKING_ROUNDS));
         link.room.notify(usize::MAX);
         core.link_ready(link);
     }
