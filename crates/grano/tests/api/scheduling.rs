@@ -1,9 +1,10 @@
 //! Turns, threads and tenants.
 
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Barrier};
 use std::time::Duration;
 
+use grano::testing::Network;
 use grano::{ErrorKind, Node, Trace};
 use tokio::time::{sleep, timeout};
 
@@ -127,4 +128,26 @@ async fn removing_a_peer_breaks_and_frees_only_its_objects() {
         assert_eq!(staying.append("unmoved").await.unwrap(), count);
     }
     eventually("the guests' objects were freed", || census.alive() == 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn other_work_goes_on_while_the_watchers_of_a_break_are_told() {
+    const WATCHERS: usize = 2000;
+    let (network, told) = (Network::new(), Arc::new(AtomicUsize::new(0)));
+    let (alice, carol) = (network.peer().await, network.peer().await);
+    let doc = offer(&carol, Doc::default(), &alice).await;
+    let watch = |_| {
+        let (broken, alice, told) = (doc.broken(), alice.clone(), told.clone());
+        alice.clone().spawn(async move {
+            broken.await;
+            let earlier = told.fetch_add(1, SeqCst);
+            alice.spawn(async move { told.load(SeqCst) - earlier }).await.unwrap()
+        })
+    };
+    let watchers: Vec<_> = (0..WATCHERS).map(watch).collect();
+    network.cut(&alice, &carol);
+    for watcher in watchers {
+        let went_first = watcher.await.unwrap();
+        assert!(went_first < 50, "a task waited for {went_first} watchers");
+    }
 }
