@@ -400,3 +400,21 @@ impl Read for View {
         self.health.visit(self.snapshot.range(&self.keyspace, from..to.max(from)), visit)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_write_never_passes_an_earlier_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let store: &dyn Store = &FileStore::open(folder.path(), OnDamage::Fail).unwrap();
+        for round in 0..100 {
+            drop(store.write(vec![(b"key".into(), Some(vec![0; 2 * SMALL_WRITE_BYTES]))], Until::Visible));
+            drop(store.write(vec![(b"key".into(), Some(vec![round]))], Until::Visible));
+            store.write_blocking(Vec::new()).unwrap();
+            assert!(store.get(b"key").unwrap() == Some(vec![round]));
+        }
+        store.close();
+    }
+}
