@@ -66,11 +66,7 @@ impl Ledger {
         let (clock, seed) = (Arc::new(BootClock), fastrand::u64(..));
         let world =
             World { store: store.clone(), transport, clock, seed, site, compact_entries: COMPACT_ENTRIES };
-        let disk = store.clone();
-        let runtime = runtime::Builder::new_current_thread()
-            .enable_all()
-            .on_thread_park(move || disk.work_while_idle())
-            .build()?;
+        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
         let handle = runtime.handle().clone();
         let started = {
             let _context = handle.enter();

@@ -122,13 +122,8 @@ impl FileStore {
         crate::folder::sync_parent(&health.path)?;
         let health = Arc::new(health);
         let (jobs, queue) = mpsc::channel();
-        let writer = Arc::new(Writer {
-            tables,
-            health: health.clone(),
-            written: written.into(),
-            queued: 0.into(),
-            adopted: Mutex::default(),
-        });
+        let writer =
+            Arc::new(Writer { tables, health: health.clone(), written: written.into(), queued: 0.into() });
         let open = RwLock::new(Some((writer.clone(), jobs)));
         let thread = thread::Builder::new().name("ledger-disk".into()).spawn(move || writer.run(&queue))?;
         Ok(Self { open, thread: Mutex::new(Some(thread)), health })
@@ -267,33 +262,27 @@ struct Writer {
     written: Mutex<u64>,
     /// How many jobs the thread has been sent and has yet to write.
     queued: AtomicUsize,
-    /// Once the ledger's thread has been idle, jobs wait here until it is again.
-    adopted: Mutex<Option<Vec<Job>>>,
 }
 
 impl Writer {
     /// Everything that queued up during one sync shares the next.
     fn run(&self, queue: &mpsc::Receiver<Job>) {
+        let finish = |waiting: Vec<Done>| waiting.into_iter().for_each(|done| done(self.health.check()));
         while let Ok(first) = queue.recv() {
-            self.commit([first].into_iter().chain(queue.try_iter()));
+            let (mut puts, mut visible, mut synced) = (Vec::new(), Vec::new(), Vec::new());
+            for job in [first].into_iter().chain(queue.try_iter()) {
+                puts.extend(job.puts);
+                if job.until == Until::Synced { synced.push(job.done) } else { visible.push(job.done) }
+            }
+            self.attempt(self.written.lock(), |written| self.write(written, puts));
+            self.queued.fetch_sub(visible.len() + synced.len(), SeqCst);
+            finish(visible);
+            if !synced.is_empty() {
+                self.attempt(self.written.lock(), |written| self.sync(*written));
+                finish(synced);
+            }
         }
         self.attempt(self.written.lock(), |written| self.sync(*written));
-    }
-
-    fn commit(&self, jobs: impl IntoIterator<Item = Job>) {
-        let finish = |waiting: Vec<Done>| waiting.into_iter().for_each(|done| done(self.health.check()));
-        let (mut puts, mut visible, mut synced) = (Vec::new(), Vec::new(), Vec::new());
-        for job in jobs {
-            puts.extend(job.puts);
-            if job.until == Until::Synced { synced.push(job.done) } else { visible.push(job.done) }
-        }
-        self.attempt(self.written.lock(), |written| self.write(written, puts));
-        self.queued.fetch_sub(visible.len() + synced.len(), SeqCst);
-        finish(visible);
-        if !synced.is_empty() {
-            self.attempt(self.written.lock(), |written| self.sync(*written));
-            finish(synced);
-        }
     }
 
     /// Does a small job on the caller's thread, unless it would pass another or wait for a sync.
@@ -368,27 +357,12 @@ impl Store for FileStore {
         let refused = match &*self.open.read() {
             Some((writer, jobs)) => writer.try_at_once(job).err().and_then(|job| {
                 writer.queued.fetch_add(1, SeqCst);
-                if let Some(adopted) = &mut *writer.adopted.lock() {
-                    adopted.push(job);
-                    return None;
-                }
                 jobs.send(job).err().map(|refused| refused.0)
             }),
             None => Some(job),
         };
         if let Some(job) = refused {
             (job.done)(Err(closed()));
-        }
-    }
-
-    fn work_while_idle(&self) {
-        if let Some((writer, _)) = &*self.open.read() {
-            let mut adopted = writer.adopted.lock();
-            if adopted.is_some() || writer.queued.load(SeqCst) == 0 {
-                let jobs = adopted.replace(Vec::new()).filter(|jobs| !jobs.is_empty());
-                drop(adopted);
-                jobs.into_iter().for_each(|jobs| writer.commit(jobs));
-            }
         }
     }
 

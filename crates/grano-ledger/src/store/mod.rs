@@ -39,8 +39,6 @@ pub(crate) trait Store: Read {
     fn view(&self) -> io::Result<Box<dyn Read>>;
     /// The error that stopped the store, if any. Nothing is written after one.
     fn failure(&self) -> Option<String>;
-    /// Does the queued writes on the caller's thread, which has nothing else to do.
-    fn work_while_idle(&self) {}
     /// Finishes the queued writes and lets go of the disk.
     fn close(&self) {}
 }
