@@ -145,6 +145,10 @@ impl Inbox {
                 return Some((delivery, Ok(())));
             }
             let delivery = self.queue.pop_front()?;
+            if self.queue.is_empty() {
+                // Rewinds the ring, so that the next message goes where the cache is warm.
+                self.queue.clear();
+            }
             if !delivery.object().has(CLAIMED) {
                 delivery.object().set(CLAIMED, true);
                 return Some((delivery, Ok(())));

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use crate::inbox::{Delivery, local};
 use crate::scheduler::contain_panic;
 use crate::turn::Context;
-use crate::{Call, Cap, Error, ErrorKind, Method, Peer};
+use crate::{Call, Cap, Error, ErrorKind, Method, Peer, prefetch};
 
 impl Peer {
     /// Runs a cleared turn. Returns its target if the claim on it can be released.
@@ -19,6 +19,7 @@ impl Peer {
         let reader = writer.is_none().then(|| local(target).servant.read());
         local(target).touch();
         let servant = writer.as_deref().or(reader.as_deref()).and_then(Option::as_deref);
+        servant.into_iter().for_each(|servant| prefetch::line(servant));
         let name = message.payload.split_call().map(|(name, _)| name);
         let method = servant.zip(name).and_then(|(servant, name)| servant.method(name));
 

@@ -9,6 +9,7 @@ use event_listener::Event;
 use foldhash::HashMap;
 use parking_lot::RwLock;
 
+use crate::checks::Checks;
 use crate::cycles::Collector;
 use crate::scheduler::{Job, Scheduler};
 use crate::stats::Totals;
@@ -34,6 +35,7 @@ pub struct Core {
     pub(crate) env: Arc<dyn Env>,
     pub(crate) secret: SecretKey,
     pub(crate) scheduler: Scheduler,
+    pub(crate) checks: Checks,
     pub(crate) collector: Collector,
     pub(crate) ticked: Event,
     pub(crate) totals: Totals,
@@ -53,6 +55,7 @@ impl Core {
             env,
             contact: Contact { key: secret.public(), hints },
             secret,
+            checks: Checks::default(),
             collector: Collector::default(),
             ticked: Event::new(),
             totals: Totals::default(),

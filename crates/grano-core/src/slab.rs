@@ -64,6 +64,11 @@ impl<T> Slab<T> {
         Some((slot.value.as_mut()?, &mut slot.tally))
     }
 
+    /// Starts to load the slot of `id`.
+    pub fn prefetch(&mut self, id: Id) {
+        self.slot(id.0 as u32).into_iter().for_each(|slot| crate::prefetch::value(slot));
+    }
+
     pub fn remove(&mut self, id: Id) -> Option<T> {
         let (index, free) = (id.0 as u32, self.free);
         let slot = self.slot(index).filter(|slot| slot.generation == (id.0 >> 32) as u32)?;

@@ -8,8 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use grano_core::{Cursor, PublicKey};
-use parking_lot::Mutex;
+use grano_core::{BatchMutex, Cursor, PublicKey};
 use smallvec::SmallVec;
 use tracing::{debug, warn};
 
@@ -41,7 +40,7 @@ pub(crate) struct Connection {
     has_opened: AtomicBool,
     is_clean: AtomicBool,
     /// `None` once closed.
-    live: Mutex<Option<Live>>,
+    live: BatchMutex<Option<Live>>,
 }
 
 struct Live {
@@ -77,7 +76,7 @@ impl Connection {
             meter: Meter::default(),
             lane: Lane::Main,
         };
-        let (started, live) = (Instant::now(), Mutex::new(Some(live)));
+        let (started, live) = (Instant::now(), BatchMutex::new(Some(live)));
         Self {
             token,
             address,

@@ -1,15 +1,19 @@
 //! Decides how many workers are awake.
 //!
 //! Waking a thread costs more than a hundred messages, so normally one worker does everything. Another
-//! is called when that one falls behind, or is held up in a long method. A worker that runs out of work
-//! waits on the poller, or parks if another is waiting there already.
+//! is called when that one falls behind, or is held up in a long method, and stays while the load needs it.
+//! A worker that runs out of work rests, or parks if enough others are resting already.
 
 use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use smallvec::SmallVec;
 
+use crate::demand::Demand;
 use crate::poller::Alarm;
+use crate::seat::Seat;
 
 /// Jobs that have run for between one and two of these without a break count as held up.
 const STALL: Duration = Duration::from_millis(2);
@@ -19,42 +23,69 @@ const STAND_INS: usize = 16;
 pub(crate) struct Crew {
     threads: usize,
     state: Mutex<State>,
-    unparked: Condvar,
     /// Workers keep pushing this ahead, so the standby sleeps for as long as they make progress.
     watchdog: Alarm,
 }
 
-#[derive(Default)]
+/// One worker.
+pub(crate) struct Member {
+    pub(crate) seat: Seat,
+    called: Condvar,
+}
+
+impl Member {
+    pub(crate) fn new() -> Arc<Self> {
+        Arc::new(Self { seat: Seat::of_this_thread(), called: Condvar::new() })
+    }
+}
+
 struct State {
+    /// Those that are starting count too.
     workers: usize,
-    parked: usize,
-    /// Parked workers that have been called but have not woken yet.
-    called: usize,
+    awake: Vec<Arc<Member>>,
+    /// The last to park is the first to be called, because its caches are the warmest.
+    parked: Vec<Arc<Member>>,
+    /// Awake workers that nap or wait on the poller.
+    resting: usize,
     /// When each worker that is running jobs began to.
     jobs_started: Vec<Instant>,
-    poller_taken: bool,
+    demand: Demand,
     watchdog_at: Option<Instant>,
     stopped: bool,
 }
 
-/// How much of a core a worker has had while it was behind.
-#[derive(Default)]
-pub(crate) struct Effort(Option<(Instant, Duration)>);
+impl State {
+    fn working(&self) -> usize {
+        self.workers - self.parked.len()
+    }
 
-impl Effort {
-    /// The share of a core used since the last reading, unless this is the first.
-    pub(crate) fn read(&mut self, now: Instant) -> Option<f64> {
-        let used = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
-        let used = Duration::new(used.tv_sec as u64, used.tv_nsec as u32);
-        self.0.replace((now, used)).map(|(then, before)| (used - before).div_duration_f64(now - then))
+    fn cores_of_others(&self, member: &Arc<Member>) -> SmallVec<[usize; 8]> {
+        let others = self.awake.iter().filter(|other| !Arc::ptr_eq(other, member));
+        others.map(|other| other.seat.core()).collect()
     }
 }
 
-/// What a worker that has run out of work does.
+/// A reading of this thread's CPU time.
+#[derive(Clone, Copy)]
+pub(crate) struct Effort {
+    pub(crate) since: Instant,
+    pub(crate) cpu_time: Duration,
+}
+
+impl Effort {
+    pub(crate) fn new(now: Instant) -> Self {
+        let used = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+        Self { since: now, cpu_time: Duration::new(used.tv_sec as u64, used.tv_nsec as u32) }
+    }
+}
+
+/// How a worker that has run out of work waits.
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Rest {
-    /// Waits on the poller, then calls [`Crew::leave_poller`].
+    /// It is woken by the next packet. Only one worker waits this way.
     OnPoller,
-    /// Calls [`Crew::park`].
+    Nap,
+    /// It calls [`Crew::park`].
     Parked,
 }
 
@@ -66,15 +97,47 @@ pub(crate) enum Help {
     Unavailable,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Need {
-    Load,
+    /// Work is waiting now.
+    Backlog,
+    /// Fewer workers are awake than the steady load calls for.
+    Demand,
     Stall,
 }
 
 impl Crew {
     pub(crate) fn new(threads: usize) -> io::Result<Self> {
-        Ok(Self { threads, state: Mutex::default(), unparked: Condvar::new(), watchdog: Alarm::new()? })
+        let state = State {
+            workers: 0,
+            awake: Vec::new(),
+            parked: Vec::new(),
+            resting: 0,
+            jobs_started: Vec::new(),
+            demand: Demand::new(Instant::now()),
+            watchdog_at: None,
+            stopped: false,
+        };
+        let threads = threads.min(crate::knob!("THREADS", 999) as usize);
+        Ok(Self { threads, state: Mutex::new(state), watchdog: Alarm::new()? })
+    }
+
+    /// Enrols this thread, for which [`Self::call_help`] has said [`Help::Spawn`].
+    pub(crate) fn join(&self) -> Arc<Member> {
+        let member = Member::new();
+        self.state.lock().awake.push(member.clone());
+        self.step_aside(&member);
+        member
+    }
+
+    /// Moves this worker to another core, if it shares one.
+    pub(crate) fn step_aside(&self, member: &Arc<Member>) {
+        member.seat.settle();
+        let taken = self.state.lock().cores_of_others(member);
+        if taken.contains(&member.seat.core()) {
+            member.seat.avoid(&taken);
+            member.seat.settle();
+        }
     }
 
     /// Runs `jobs` under the watchdog.
@@ -114,56 +177,81 @@ impl Crew {
         }
     }
 
-    /// `last_sleep` is how long this worker slept last time, as a guess at how long it will now.
-    pub(crate) fn rest(&self, last_sleep: Duration) -> Rest {
+    /// Adds a worker's CPU time. Returns whether the load calls for another, and for the verifier.
+    pub(crate) fn record_use(&self, now: Instant, used: Duration, checks: usize) -> (bool, bool) {
         let mut state = self.state.lock();
-        if !state.poller_taken {
-            state.poller_taken = true;
-            // On a quiet node, a call to clear the watchdog is cheaper than the standby's waking for nothing.
-            if last_sleep > STALL && state.jobs_started.is_empty() && state.watchdog_at.take().is_some() {
-                self.watchdog.clear();
-            }
-            return Rest::OnPoller;
-        }
-        Rest::Parked
+        state.demand.record(now, used, checks);
+        let verifier = self.threads > 1 && state.demand.wants_verifier();
+        (state.working() < state.demand.workers().min(self.threads), verifier)
     }
 
-    /// Blocks until this worker is called, unless the poller has been left meanwhile.
-    pub(crate) fn park(&self) {
+    /// The workers' cores, if the verifier is still wanted.
+    pub(crate) fn verifier_wanted(&self, member: &Arc<Member>) -> Option<SmallVec<[usize; 8]>> {
         let state = self.state.lock();
-        if state.poller_taken {
-            self.await_call(state);
+        (!state.stopped && state.demand.wants_verifier()).then(|| state.cores_of_others(member))
+    }
+
+    /// Chooses how to rest, and calls `wait` unless that is by parking. The first worker to rest does so
+    /// in the way that it `prefers`.
+    ///
+    /// `last_sleep` is how long this worker slept last time, as a guess at how long it will now.
+    pub(crate) fn rest(
+        &self,
+        member: &Arc<Member>,
+        prefers: Rest,
+        last_sleep: Duration,
+        wait: impl FnOnce(Rest),
+    ) -> Rest {
+        let mut state = self.state.lock();
+        let rest = match state.resting {
+            0 => prefers,
+            _ if state.working() <= state.demand.workers() => Rest::Nap,
+            _ => return Rest::Parked,
+        };
+        state.resting += 1;
+        // On a quiet node, a call to clear the watchdog is cheaper than the standby's waking for nothing.
+        if last_sleep > STALL && state.jobs_started.is_empty() && state.watchdog_at.take().is_some() {
+            self.watchdog.clear();
+        }
+        let taken = state.cores_of_others(member);
+        drop(state);
+        member.seat.avoid(&taken);
+        wait(rest);
+        member.seat.settle();
+        self.state.lock().resting -= 1;
+        rest
+    }
+
+    /// Blocks until this worker is called, unless every other has stopped resting meanwhile.
+    pub(crate) fn park(&self, member: &Arc<Member>) {
+        let state = self.state.lock();
+        if state.resting > 0 {
+            Self::await_call(state, member);
         }
     }
 
-    fn await_call(&self, mut state: MutexGuard<'_, State>) {
-        state.parked += 1;
-        self.unparked.wait_while(&mut state, |state| state.called == 0 && !state.stopped);
-        match state.called {
-            0 => state.parked -= 1,
-            _ => state.called -= 1,
-        }
-    }
-
-    pub(crate) fn leave_poller(&self) {
-        self.state.lock().poller_taken = false;
+    fn await_call(mut state: MutexGuard<'_, State>, member: &Arc<Member>) {
+        let is_member = |other: &Arc<Member>| Arc::ptr_eq(other, member);
+        state.awake.retain(|other| !is_member(other));
+        state.parked.push(member.clone());
+        member.called.wait_while(&mut state, |state| !state.stopped && !state.awake.iter().any(is_member));
+        drop(state);
+        member.seat.settle();
     }
 
     /// On [`Help::Spawn`] the new worker is already counted, until [`Self::worker_left`].
     pub(crate) fn call_help(&self, need: Need) -> Help {
         let mut state = self.state.lock();
-        let limit = match need {
-            Need::Load => self.threads,
-            Need::Stall => self.threads + STAND_INS,
-        };
-        if state.poller_taken {
+        let limit = if need == Need::Stall { self.threads + STAND_INS } else { self.threads };
+        if state.resting > 0 && need != Need::Demand {
             Help::RousePoller
-        } else if state.stopped || state.workers - state.parked >= limit {
+        } else if state.stopped || state.working() >= limit {
             Help::Unavailable
-        } else if state.parked > 0 {
-            state.parked -= 1;
-            state.called += 1;
-            self.unparked.notify_one();
+        } else if let Some(member) = state.parked.pop() {
+            member.seat.avoid(&state.cores_of_others(&member));
+            state.awake.push(member.clone());
+            drop(state);
+            member.called.notify_one();
             Help::Unparked
         } else {
             state.workers += 1;
@@ -173,18 +261,27 @@ impl Crew {
 
     /// Parks a busy worker if stand-ins have left more than `threads` of them making progress, or if it is
     /// `in_the_way` of another that is.
-    pub(crate) fn park_if_surplus(&self, now: Instant, in_the_way: bool, hand_over: impl FnOnce()) {
+    pub(crate) fn park_if_surplus(
+        &self,
+        member: &Arc<Member>,
+        now: Instant,
+        in_the_way: bool,
+        hand_over: impl FnOnce(),
+    ) {
         let state = self.state.lock();
         let in_long_jobs = state.jobs_started.iter().filter(|started| **started + STALL < now).count();
-        if state.workers - state.parked - in_long_jobs > if in_the_way { 1 } else { self.threads } {
+        if state.working() - in_long_jobs > if in_the_way { state.demand.workers() } else { self.threads } {
             hand_over();
-            self.await_call(state);
+            Self::await_call(state, member);
         }
     }
 
+    pub(crate) fn beats(&self) -> u32 {
+        if crate::knob!("LONG", 1) == 1 { self.state.lock().demand.workers() as u32 } else { 1 }
+    }
+
     pub(crate) fn has_company(&self) -> bool {
-        let state = self.state.lock();
-        state.workers - state.parked > 1
+        self.state.lock().working() > 1
     }
 
     pub(crate) fn worker_left(&self) {
@@ -196,8 +293,10 @@ impl Crew {
     }
 
     pub(crate) fn stop(&self) {
-        self.state.lock().stopped = true;
-        self.unparked.notify_all();
+        let mut state = self.state.lock();
+        state.stopped = true;
+        state.parked.drain(..).for_each(|member| _ = member.called.notify_one());
+        drop(state);
         self.watchdog.set(Duration::ZERO);
     }
 }

@@ -16,6 +16,8 @@ thread_local! {
     /// The machine that this thread is a worker of. Only ever compared.
     static WORKS_FOR: Cell<*const Machine> = const { Cell::new(std::ptr::null()) };
     static WORKER: Cell<usize> = const { Cell::new(0) };
+    /// This worker has made work for itself since it last looked. That is no news to the others.
+    static OWN_NEWS: Cell<bool> = const { Cell::new(false) };
 }
 
 pub(crate) struct Machine {
@@ -46,11 +48,12 @@ impl Machine {
     }
 
     pub(crate) fn has_news(&self) -> bool {
-        self.has_news.load(SeqCst)
+        OWN_NEWS.get() || self.has_news.load(SeqCst)
     }
 
     /// To be called before looking at the core's queues.
     pub(crate) fn clear_news(&self) {
+        OWN_NEWS.set(false);
         self.has_news.store(false, Relaxed);
         fence(SeqCst);
     }
@@ -92,10 +95,6 @@ impl Env for Machine {
     }
 
     fn wake(&self) {
-        if !self.on_worker() {
-            self.rouse();
-        } else if !self.has_news.load(Relaxed) {
-            self.has_news.store(true, Relaxed);
-        }
+        if self.on_worker() { OWN_NEWS.set(true) } else { self.rouse() }
     }
 }

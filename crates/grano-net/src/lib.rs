@@ -7,15 +7,18 @@ mod address;
 mod config;
 mod connection;
 mod crew;
+mod demand;
 mod dial;
 mod driver;
 mod env;
 mod framing;
 mod loss;
+mod nap;
 mod network;
 mod pacing;
 mod poller;
 mod route;
+mod seat;
 mod stats;
 mod strain;
 mod stream;
@@ -31,3 +34,14 @@ pub use config::NetConfig;
 pub use driver::Driver;
 pub use stats::NetStats;
 pub use timers::Sleep;
+
+/// Reads an experiment's setting from the environment, once.
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var($name).ok().and_then(|value| value.parse().ok()).unwrap_or($default)
+        });
+        *VALUE
+    }};
+}
+pub(crate) use knob;

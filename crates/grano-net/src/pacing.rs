@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 pub(crate) const HOLD: Duration = Duration::from_millis(2);
 /// While output is held, turns start at least this far apart, and packets wake nobody. A share waits for
 /// four turns, so each 100 µs here adds about 0.4 ms to its p99.
-pub(crate) const NAP: Duration = Duration::from_micros(200);
+pub(crate) const NAP: Duration = Duration::from_micros(240);
 const WINDOW: Duration = Duration::from_millis(10);
 /// Below this many packets a second there is too little to save.
 const BUSY_PACKET_RATE: f64 = 4000.0;

@@ -48,6 +48,10 @@ impl Timers {
         due.into_iter().for_each(Waker::wake);
     }
 
+    pub(crate) fn any_due(&self, now: Instant) -> bool {
+        self.state.lock().sleepers.first_key_value().is_some_and(|(key, _)| key.0 <= now)
+    }
+
     /// Makes sure that a worker wakes by `deadline`, and for the first sleeper.
     pub(crate) fn wake_by(&self, deadline: Instant) {
         let mut state = self.state.lock();

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::num::NonZeroU64;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -13,7 +13,8 @@ use smallvec::SmallVec;
 use tokio::runtime::Handle;
 use tracing::warn;
 
-use crate::crew::{Crew, Effort, Help, Need, Rest};
+use crate::crew::{Crew, Effort, Help, Member, Need, Rest};
+use crate::nap::Naps;
 use crate::network::Network;
 use crate::pacing::{HOLD, NAP, Pacer};
 use crate::poller::Events;
@@ -30,6 +31,8 @@ const SLICE_PER_SEND: u32 = 3;
 const JOBS_PER_CLOCK_CHECK: usize = 32;
 /// How long a worker stays behind before it calls another.
 const BEHIND: Duration = Duration::from_millis(1);
+/// How often a worker that keeps up reports its CPU time.
+const REVIEW: Duration = Duration::from_millis(4);
 /// A shorter wait found its events already there.
 const REAL_SLEEP: Duration = Duration::from_micros(10);
 
@@ -39,6 +42,7 @@ pub(crate) struct Runtime {
     pub(crate) crew: Crew,
     tokio: Option<Handle>,
     schedule: Mutex<Schedule>,
+    verifying: AtomicBool,
     stopped: AtomicBool,
 }
 
@@ -64,10 +68,11 @@ impl Runtime {
                 strain: Strain::default(),
                 held: VecDeque::new(),
             }),
+            verifying: false.into(),
             stopped: false.into(),
         });
         runtime.spawn("grano-standby", Worker::stand_by)?;
-        runtime.call_help(Need::Load).inspect_err(|_| runtime.stop())?;
+        runtime.call_help(Need::Demand).inspect_err(|_| runtime.stop())?;
         Ok(runtime)
     }
 
@@ -131,13 +136,15 @@ struct Worker {
 impl Worker {
     fn work(&mut self) {
         let runtime = self.runtime.clone();
-        let Network { core, machine, counters, .. } = &*runtime.network;
+        let Runtime { network, crew, .. } = &*runtime;
+        let Network { core, machine, counters, .. } = &**network;
         machine.enrol_thread();
-        // Or naps would last 50 µs longer.
-        let _ = rustix::thread::set_current_timer_slack(NonZeroU64::new(1));
+        let member = crew.join();
+        // Without descriptors for its alarms, a worker waits on the poller instead.
+        let mut naps = Naps::new(Duration::from_micros(crate::knob!("NAP", NAP.as_micros() as u64))).ok();
         let mut now = Instant::now();
         let mut caught_up = now;
-        let mut effort = Effort::default();
+        let mut effort = Effort::new(now);
         let (mut slice, mut strained_slice) = (SHORTEST_SLICE, Duration::ZERO);
         let mut last_sleep = Duration::ZERO;
         while !runtime.stopped.load(Relaxed) {
@@ -152,53 +159,102 @@ impl Worker {
             slice = (SLICE_PER_SEND * (turn_ended - jobs_ended)).clamp(SHORTEST_SLICE, LONGEST_SLICE);
             let behind = more_handshakes || core.queued_jobs() > 0;
             // Short turns can each end with no job left, while the sockets never run dry.
-            if (behind || self.events.any_sockets()) && turn_ended > caught_up + BEHIND {
-                // A worker that mostly waits, for locks or for a core, shows that there are too many already.
-                let share = effort.read(turn_ended);
-                runtime.crew.park_if_surplus(turn_ended, share.is_some_and(|share| share < 0.5), || {
-                    core.share_jobs();
-                    effort = Effort::default();
-                });
-                if share.is_some_and(|share| share >= 0.9) && self.call_help(Need::Load)
-                    || runtime.crew.has_company()
-                {
-                    self.events.take_few();
-                }
+            let patient = runtime.verifying.load(Relaxed) && crate::knob!("PATIENCE", 3000) > 0;
+            if patient && !behind {
+                caught_up = turn_ended;
+            }
+            let patience =
+                if patient { Duration::from_micros(crate::knob!("PATIENCE", 3000)) } else { BEHIND };
+            let overdue = (behind || self.events.any_sockets()) && turn_ended > caught_up + patience;
+            if overdue || turn_ended > effort.since + REVIEW {
+                self.review(&member, &mut effort, overdue.then_some(caught_up));
+            }
+            if overdue {
                 caught_up = Instant::now();
             }
-            if behind || machine.has_news() {
+            let urgent = behind || machine.has_news();
+            // What arrived during a turn should not wait for the end of a nap.
+            if urgent || holding && crate::knob!("DRY", 1) == 1 {
                 machine.poller.wait(&mut self.events, false);
                 now = Instant::now();
-                continue;
-            }
-            match runtime.crew.rest(last_sleep) {
-                Rest::OnPoller if holding => {
-                    counters.wakeups.add(1);
-                    std::thread::sleep((now + NAP).saturating_duration_since(turn_ended));
-                    runtime.crew.leave_poller();
-                    machine.poller.wait(&mut self.events, false);
+                if urgent || self.events.any_sockets() || machine.timers.any_due(now) {
+                    continue;
                 }
-                Rest::OnPoller => {
-                    counters.wakeups.add(1);
+            }
+            let prefers = if holding { Rest::Nap } else { Rest::OnPoller };
+            let rest = crew.rest(&member, prefers, last_sleep, |rest| {
+                counters.wakeups.add(1);
+                if rest == Rest::OnPoller {
                     machine.timers.wake_by(wake_by);
                     machine.sleep(&mut self.events);
-                    runtime.crew.leave_poller();
+                } else if crate::knob!("BEAT", 1) == 0 {
+                    std::thread::sleep(
+                        (now + Duration::from_micros(crate::knob!("NAP", 200) - 85))
+                            .saturating_duration_since(turn_ended),
+                    );
+                } else if let Some(naps) = &mut naps {
+                    naps.take(crew.beats());
                 }
-                Rest::Parked => {
-                    // The worker on the poller may be waiting for an alarm that this one has used up.
-                    machine.timers.wake_by(wake_by);
-                    runtime.crew.park();
-                    machine.poller.wait(&mut self.events, false);
-                }
+            });
+            if rest == Rest::Parked {
+                // The worker on the poller may be waiting for an alarm that this one has used up.
+                machine.timers.wake_by(wake_by);
+                crew.park(&member);
+            }
+            if rest != Rest::OnPoller {
+                machine.poller.wait(&mut self.events, false);
             }
             now = Instant::now();
             last_sleep = now - turn_ended;
             if last_sleep > REAL_SLEEP {
-                (caught_up, effort) = (now, Effort::default());
+                caught_up = now;
                 self.events.take_all();
             }
         }
-        runtime.crew.worker_left();
+        crew.worker_left();
+    }
+
+    /// Adjusts the crew to the load. If this worker has not slept for long, `behind_since` says since when.
+    fn review(&mut self, member: &Arc<Member>, effort: &mut Effort, behind_since: Option<Instant>) {
+        let Runtime { network, crew, .. } = &*self.runtime;
+        let (now, before) = (Instant::now(), *effort);
+        *effort = Effort::new(now);
+        let used = effort.cpu_time - before.cpu_time;
+        let (worker, verifier) = crew.record_use(now, used, network.core.movable_checks());
+        if worker {
+            self.call_help(Need::Demand);
+        }
+        if verifier && !self.runtime.verifying.swap(true, Relaxed) {
+            let _ = self.runtime.spawn("grano-verifier", Worker::verify);
+        }
+        let Some(behind_since) = behind_since else { return };
+        let patient = self.runtime.verifying.load(Relaxed);
+        // A reading that spans a sleep says nothing of how this worker fares while it is behind.
+        let share = (patient || before.since + REAL_SLEEP * 10 >= behind_since)
+            .then(|| used.div_duration_f64(now - before.since));
+        crew.step_aside(member);
+        // A worker that mostly waits, for locks or for a core, shows that there are too many already.
+        crew.park_if_surplus(member, now, share.is_some_and(|share| share < 0.5), || {
+            network.core.share_jobs();
+            network.machine.rouse();
+        });
+        if share.is_some_and(|share| share >= 0.9) && self.call_help(Need::Backlog) || crew.has_company() {
+            self.events.take_few();
+        }
+    }
+
+    /// Checks signatures for as long as the workers are busy.
+    fn verify(&mut self) {
+        let Runtime { network, crew, verifying, .. } = &*self.runtime;
+        let (member, mut naps) = (Member::new(), Naps::new(Duration::from_micros(crate::knob!("VNAP", 240))));
+        while let (Some(taken), Ok(naps)) = (crew.verifier_wanted(&member), &mut naps) {
+            member.seat.avoid(&taken);
+            naps.take(1);
+            network.core.take_checks(true);
+            member.seat.settle();
+        }
+        network.core.take_checks(false);
+        verifying.store(false, Relaxed);
     }
 
     /// Finds a stand-in whenever a worker is held up. If there is none, it keeps the links alive itself.

@@ -124,7 +124,7 @@ impl Locked<'_> {
                         && Arc::ptr_eq(&export.session.local, &session.local) =>
             {
                 *arrived = arrived.wrapping_add(1);
-                Ok(export.target.clone())
+                Ok(export.target())
             }
             _ if id == Id::ROOT => session.local.root(),
             _ => {

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::session::{Export, Row};
+use super::export::Export;
+use super::session::Row;
 use super::{Effect, Gift, Import, Locked, Session, Urgency};
 use crate::cap::Kind;
 use crate::certificate::{Certificate, Tree};
@@ -105,7 +106,7 @@ impl Locked<'_> {
                 let own = Arc::ptr_eq(host, &session.local);
                 let row = if own { session.clone() } else { self.session(host, session.remote)? };
                 let pair = row.pair;
-                let id = self.state.exports.insert(Export::new(cap.clone(), row));
+                let id = self.state.exports.insert(Export::new(cap, row));
                 described.own_export = own.then_some(id);
                 Descriptor::Export { session: pair, id, object: object.id() }.put(out);
             }
@@ -219,9 +220,9 @@ impl Locked<'_> {
             return Cap::broken(Error::refused("no such export in this session"));
         };
         match barrier.filter(|&needed| !super::gifts::has_passed(arrived, needed)) {
-            None => export.target.clone(),
+            None => export.target(),
             Some(needed) => {
-                let (cap, resolver) = Promise::open(export.target.identity());
+                let (cap, resolver) = Promise::open(export.target().identity());
                 self.await_barrier(id, needed, Time::NEVER, resolver.into());
                 cap
             }

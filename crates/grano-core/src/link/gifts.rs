@@ -10,7 +10,8 @@ use super::lease::Heard;
 use super::outgoing::Outgoing;
 use super::{Effect, Import, Link, Locked, Session, Urgency};
 use crate::cap::Kind;
-use crate::certificate::{Certificate, Digest, Redemption, Tree, verify};
+use crate::certificate::{Certificate, Digest, Redemption, Tree};
+use crate::checks::Check;
 use crate::config::{drift, heartbeat};
 use crate::lanes::SHARED;
 use crate::promise::Promise;
@@ -23,6 +24,8 @@ use crate::{Cap, Core, Error, Payload, Peer, PublicKey, Resolver, Responder, Res
 const MAX_REDEMPTIONS: usize = 1 << 25;
 const MAX_UNCHECKED: usize = 16_384;
 const VERIFIED_ROOTS: usize = 32;
+/// The depth of a tree of up to eight certificates.
+const SMALL_TREE: usize = 3;
 /// Spent certificates are forgotten in buckets of about a quarter of a second.
 const BUCKET_SHIFT: u32 = 28;
 
@@ -206,31 +209,43 @@ impl Session {
 
 impl Claim {
     fn honour(self, core: &Core, mut redemption: &[u8], via: Option<&Arc<Link>>) {
-        let checked = Redemption::take(&mut redemption).map_err(Error::from).and_then(|redemption| {
+        let read = Redemption::take(&mut redemption).map_err(Error::from).and_then(|redemption| {
             let certificate = redemption.certificate();
             let gifter =
                 core.link_named(certificate.link).ok_or_else(|| refuse("the certificate's link is over"))?;
             let first_hand = via.is_some_and(|via| Arc::ptr_eq(via, &gifter));
-            if !first_hand && Rule::CheckSignature.holds() && !gifter.signed(&redemption)? {
-                return Err(refuse("the certificate is not signed by its gifter"));
-            }
-            if certificate.recipient != self.recipient && Rule::CheckRecipient.holds() {
-                return Err(refuse("the certificate names another recipient"));
-            }
-            Ok((gifter, certificate))
+            let needs_check = !first_hand && Rule::CheckSignature.holds();
+            let check = if needs_check { gifter.check_of(&redemption)? } else { None };
+            Ok((gifter, certificate, check, redemption.depth()))
         });
-        match checked {
+        match read {
             Err(error) => self.responder.reply(Err(error)),
-            Ok((gifter, certificate)) => gifter.with(|link| match link.spend(&certificate, self.host) {
-                Err(error) => link.effects.fail(self.responder, error),
-                Ok(()) => link.await_barrier(
-                    certificate.export,
-                    certificate.barrier,
-                    certificate.expiry,
-                    self.responder,
-                ),
-            }),
+            Ok((gifter, certificate, None, _)) => self.spend(&gifter, &certificate),
+            Ok((gifter, certificate, Some(check), depth)) => {
+                let root = check.root;
+                let conclude = move |signed: bool| {
+                    if !signed {
+                        return self.responder.reply(Err(unsigned()));
+                    } else if depth > 0 {
+                        gifter.remember_root(root);
+                    }
+                    self.spend(&gifter, &certificate);
+                };
+                // The other certificates of a large tree are right behind, and should find its root known.
+                if depth > SMALL_TREE { conclude(check.passes()) } else { core.checks.run(check, conclude) }
+            }
         }
+    }
+
+    fn spend(self, gifter: &Arc<Link>, certificate: &Certificate) {
+        if certificate.recipient != self.recipient && Rule::CheckRecipient.holds() {
+            return self.responder.reply(Err(refuse("the certificate names another recipient")));
+        }
+        let Certificate { export, barrier, expiry, .. } = *certificate;
+        gifter.with(|link| match link.spend(certificate, self.host) {
+            Err(error) => link.effects.fail(self.responder, error),
+            Ok(()) => link.await_barrier(export, barrier, expiry, self.responder),
+        });
     }
 }
 
@@ -239,19 +254,24 @@ fn refuse(why: &'static str) -> Error {
     Error::refused(why)
 }
 
+fn unsigned() -> Error {
+    refuse("the certificate is not signed by its gifter")
+}
+
 impl Link {
-    fn signed(&self, redemption: &Redemption<'_>) -> Result<bool> {
-        let (root, shared) = (redemption.root()?, !redemption.path.is_empty());
-        if shared && self.state.lock().redemptions.verified.contains(&root) {
-            return Ok(true);
+    /// The check that would show this link's other end to have signed, unless an earlier one has.
+    fn check_of(&self, redemption: &Redemption<'_>) -> Result<Option<Check>> {
+        let root = redemption.root()?;
+        if redemption.depth() > 0 && self.state.lock().redemptions.verified.contains(&root) {
+            return Ok(None);
         }
-        let signed = redemption.signature.is_some_and(|signature| verify(&self.remote, &root, &signature));
-        if signed && shared {
-            let verified = &mut self.state.lock().redemptions.verified;
-            verified.truncate(VERIFIED_ROOTS - 1);
-            verified.push_front(root);
-        }
-        Ok(signed)
+        Ok(Some(Check { gifter: self.remote, root, signature: redemption.signature.ok_or_else(unsigned)? }))
+    }
+
+    fn remember_root(&self, root: Digest) {
+        let verified = &mut self.state.lock().redemptions.verified;
+        verified.truncate(VERIFIED_ROOTS - 1);
+        verified.push_front(root);
     }
 }
 
@@ -298,8 +318,7 @@ impl Locked<'_> {
         }
         let named = self.state.exports.get(certificate.export).filter(|(export, _)| {
             let local = &export.session.local;
-            local.key() == host
-                && export.target.object().is_some_and(|object| object.id() == certificate.object)
+            local.key() == host && export.object_id() == Some(certificate.object)
         });
         named.ok_or_else(|| refuse("the certificate names no export"))?;
         let redemptions = &mut self.state.redemptions;
@@ -323,7 +342,7 @@ impl Locked<'_> {
     /// The export's object if `needed` messages have arrived on it, or an error if they never will.
     fn pass_barrier(&mut self, id: Id, needed: u32, expired: bool) -> Option<Result<Cap>> {
         match self.state.exports.get(id) {
-            Some((export, arrived)) if has_passed(*arrived, needed) => Some(Ok(export.target.clone())),
+            Some((export, arrived)) if has_passed(*arrived, needed) => Some(Ok(export.target())),
             Some((export, _)) if export.session.is_live() && !expired => None,
             _ => {
                 mark("a barrier failed");

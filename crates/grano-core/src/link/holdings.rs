@@ -36,7 +36,7 @@ impl Link {
             let state = self.state.lock();
             let (exports, rest) = state.exports.scan(from, SLICE);
             let slice: Vec<_> =
-                exports.map(|(_, export)| (export.target.clone(), export.session.clone())).collect();
+                exports.map(|(_, export)| (export.target(), export.session.clone())).collect();
             drop(state);
             next = rest;
             for (target, session) in slice.into_iter().filter(|(target, _)| target.object().is_some()) {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::answers::Arrival;
@@ -11,10 +12,13 @@ use super::{Effect, Link, Locked, Urgency};
 use crate::certificate::Tree;
 use crate::rules::{Rule, mark};
 use crate::wire::{self, Asked, Batch, Body, Field, Frame, Id, MAX_BATCH, Malformed, Mark, Pair, Target};
-use crate::{Payload, Result, Time};
+use crate::{Payload, Result, Time, prefetch};
 
 /// Receiving this much is acknowledged at once, so that the sender can free it and send more.
 const ACKNOWLEDGE_BYTES: usize = 512 << 10;
+
+/// A link with fewer exports than this finds them in the cache.
+const CACHED_EXPORTS: usize = 1024;
 
 impl Link {
     /// Takes a batch from any of this link's connections. Repeats, and batches after a gap, are ignored.
@@ -101,10 +105,38 @@ impl Locked<'_> {
         certificates: &mut Certificates<'_>,
         now: Time,
     ) -> Result<(), Malformed> {
+        self.look_ahead(frames);
         let result = wire::run(frames).try_for_each(|frame| self.on_frame(frame?, certificates, now));
         self.post_arrivals();
         self.fail_broken_sessions();
         result
+    }
+
+    /// Loads what the frames will need a level at a time, so that the cache misses of each level overlap.
+    fn look_ahead(&mut self, frames: &[u8]) {
+        let exports = &mut self.state.exports;
+        if exports.len() < CACHED_EXPORTS {
+            return;
+        }
+        let mut ids = SmallVec::<[Id; 64]>::new();
+        for frame in wire::run(frames).flatten() {
+            match frame {
+                Frame::Call { target: Target::Export { id }, .. } => ids.push(id),
+                Frame::Release { exports } => ids.extend(wire::run::<Id>(exports).flatten()),
+                _ => {}
+            }
+        }
+        ids.iter().for_each(|id| exports.prefetch(*id));
+        for &id in &ids {
+            if let Some((export, _)) = exports.get(id) {
+                export.prefetch();
+            }
+        }
+        for &id in &ids {
+            if let Some((export, _)) = exports.get(id) {
+                prefetch::value(&export.session.local.inbox);
+            }
+        }
     }
 
     #[inline]
@@ -195,7 +227,7 @@ impl Locked<'_> {
     /// A lingering export stays: a release that crossed its session's break must not void certificates.
     fn on_release(&mut self, id: Id) {
         if self.state.exports.get(id).is_some_and(|(export, _)| export.session.is_live())
-            && self.state.exports.remove(id).is_some_and(|export| !export.target.gates().is_empty())
+            && self.state.exports.remove(id).is_some_and(|export| !export.gates().is_empty())
         {
             self.state.watched.exports.remove(&id);
         }

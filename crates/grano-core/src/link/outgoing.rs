@@ -10,7 +10,7 @@ use crate::promise::Route;
 use crate::reply::{Message, Recipient};
 use crate::rules::mark;
 use crate::wire::{Asked, Body, Frame, Id, Target};
-use crate::{Cap, Error, ErrorKind, Payload, Responder, Result, Time};
+use crate::{Cap, Error, ErrorKind, Payload, Responder, Result, Time, prefetch};
 
 const NOT_SENT: u64 = u64::MAX;
 
@@ -70,6 +70,7 @@ impl Import {
     #[inline]
     pub fn send(self: &Arc<Self>, message: Message) -> Result<()> {
         let session = &self.session;
+        prefetch::shared(&**session);
         match session.admit_call(&message) {
             Ok(()) => session.link.with(|link| link.call(self, message)),
             Err(error) => message.responder.refuse(error),

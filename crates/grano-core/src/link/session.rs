@@ -4,12 +4,13 @@
 //! agree on. Each side makes its row on first use and drops it when nothing refers to it.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 
+use super::export::Export;
 use super::{Link, Locked, Urgency};
 use crate::cap::Kind;
 use crate::peer::absent;
@@ -80,27 +81,6 @@ impl Session {
 impl Drop for Session {
     fn drop(&mut self) {
         self.local.usage.sessions.sub(1);
-    }
-}
-
-/// One sending of a reference to a local object. Its slot's tally counts the messages that arrived on it.
-pub(super) struct Export {
-    pub target: Cap,
-    pub session: Arc<Session>,
-}
-
-impl Export {
-    pub fn new(target: Cap, session: Arc<Session>) -> Export {
-        session.local.usage.exports.add(1);
-        session.exports.fetch_add(1, Relaxed);
-        Export { target, session }
-    }
-}
-
-impl Drop for Export {
-    fn drop(&mut self) {
-        self.session.local.usage.exports.sub(1);
-        self.session.exports.fetch_sub(1, Relaxed);
     }
 }
 

@@ -23,12 +23,11 @@ impl Watched {
 
 impl Locked<'_> {
     pub(super) fn on_watch(&mut self, id: Id) {
-        let Some((export, _)) =
-            self.state.exports.get(id).filter(|(export, _)| !export.target.gates().is_empty())
+        let Some((export, _)) = self.state.exports.get(id).filter(|(export, _)| !export.gates().is_empty())
         else {
             return;
         };
-        export.target.gates().iter().for_each(|gate| gate.raise_on_change(&self.link.rest.gate_changed));
+        export.gates().iter().for_each(|gate| gate.raise_on_change(&self.link.rest.gate_changed));
         if self.still_works(id) {
             self.state.watched.exports.insert(id);
         }
@@ -37,8 +36,8 @@ impl Locked<'_> {
     /// Reports the export if it has gone.
     fn still_works(&mut self, id: Id) -> bool {
         let Some((export, _)) = self.state.exports.get(id) else { return false };
-        let Some(error) = export.target.failure() else {
-            self.state.watched.note_expiries(export.target.gates());
+        let Some(error) = export.target().failure() else {
+            self.state.watched.note_expiries(export.gates());
             return true;
         };
         self.write(Frame::Gone { export: id, error }, Urgency::Normal);
