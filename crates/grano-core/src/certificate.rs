@@ -45,10 +45,6 @@ impl Redemption<'_> {
         Certificate::take(&mut &self.certificate[..]).expect("a certificate has a fixed size")
     }
 
-    pub fn depth(&self) -> usize {
-        self.path.len() / size_of::<Digest>()
-    }
-
     pub fn root(&self) -> Result<Digest, Malformed> {
         match self.path.as_chunks() {
             (siblings, []) if siblings.len() <= MAX_DEPTH => {

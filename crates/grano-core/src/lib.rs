@@ -11,7 +11,7 @@
 
 mod cap;
 mod certificate;
-mod checks;
+
 mod config;
 mod cycles;
 mod env;
@@ -49,7 +49,7 @@ pub use error::{Error, ErrorKind, Result};
 pub use gate::{Gate, GateSpec, Tenure};
 pub use keys::{Contact, PublicKey, SecretKey, Signature};
 pub use link::{Accepted, Cursor, Holding, Inspection, Link, Urgency};
-pub use lock::BatchMutex;
+pub use lock::{BatchMutex, time_spun};
 pub use node::Core;
 pub use object::{BoxFuture, Call, Method, Servant};
 pub use payload::Payload;

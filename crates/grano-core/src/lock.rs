@@ -3,26 +3,36 @@
 //! It is held for a whole batch, which is tens of microseconds. An ordinary lock sleeps well before that, and
 //! waking up costs both threads more than the wait did.
 
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
 use parking_lot::lock_api::{self, GuardNoSend, RawMutex};
 
-/// About 50 µs.
-const SPINS: u32 = 2000;
+const LONGEST_SPIN: Duration = Duration::from_micros(50);
+
+thread_local! {
+    static SPUN: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
 
 /// A mutex that spins for about as long as a batch takes, before it sleeps.
 pub type BatchMutex<T> = lock_api::Mutex<Spinning, T>;
 
-#[doc(hidden)]
+/// How long this thread has spun on a [`BatchMutex`]. That is CPU time, but no work.
+pub fn time_spun() -> Duration {
+    SPUN.get()
+}
+
+/// The raw lock of a [`BatchMutex`].
 pub struct Spinning(parking_lot::RawMutex);
 
 impl Spinning {
     #[cold]
     fn wait(&self) {
-        for _ in 0..SPINS {
-            if !self.0.is_locked() && self.0.try_lock() {
-                return;
-            }
+        let start = Instant::now();
+        while self.0.is_locked() && start.elapsed() < LONGEST_SPIN {
             std::hint::spin_loop();
         }
+        SPUN.set(SPUN.get() + start.elapsed().min(LONGEST_SPIN));
         self.0.lock();
     }
 }

@@ -9,7 +9,6 @@ use event_listener::Event;
 use foldhash::HashMap;
 use parking_lot::RwLock;
 
-use crate::checks::Checks;
 use crate::cycles::Collector;
 use crate::scheduler::{Job, Scheduler};
 use crate::stats::Totals;
@@ -35,7 +34,6 @@ pub struct Core {
     pub(crate) env: Arc<dyn Env>,
     pub(crate) secret: SecretKey,
     pub(crate) scheduler: Scheduler,
-    pub(crate) checks: Checks,
     pub(crate) collector: Collector,
     pub(crate) ticked: Event,
     pub(crate) totals: Totals,
@@ -55,7 +53,6 @@ impl Core {
             env,
             contact: Contact { key: secret.public(), hints },
             secret,
-            checks: Checks::default(),
             collector: Collector::default(),
             ticked: Event::new(),
             totals: Totals::default(),

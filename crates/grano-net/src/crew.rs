@@ -29,14 +29,8 @@ pub(crate) struct Crew {
 
 /// One worker.
 pub(crate) struct Member {
-    pub(crate) seat: Seat,
+    seat: Seat,
     called: Condvar,
-}
-
-impl Member {
-    pub(crate) fn new() -> Arc<Self> {
-        Arc::new(Self { seat: Seat::of_this_thread(), called: Condvar::new() })
-    }
 }
 
 struct State {
@@ -65,26 +59,13 @@ impl State {
     }
 }
 
-/// A reading of this thread's CPU time.
-#[derive(Clone, Copy)]
-pub(crate) struct Effort {
-    pub(crate) since: Instant,
-    pub(crate) cpu_time: Duration,
-}
-
-impl Effort {
-    pub(crate) fn new(now: Instant) -> Self {
-        let used = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
-        Self { since: now, cpu_time: Duration::new(used.tv_sec as u64, used.tv_nsec as u32) }
-    }
-}
-
 /// How a worker that has run out of work waits.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Rest {
     /// It is woken by the next packet. Only one worker waits this way.
     OnPoller,
-    Nap,
+    /// For this many beats, so that the node takes as many turns with several workers as with one.
+    Nap(u32),
     /// It calls [`Crew::park`].
     Parked,
 }
@@ -118,13 +99,13 @@ impl Crew {
             watchdog_at: None,
             stopped: false,
         };
-        let threads = threads.min(crate::knob!("THREADS", 999) as usize);
+
         Ok(Self { threads, state: Mutex::new(state), watchdog: Alarm::new()? })
     }
 
     /// Enrols this thread, for which [`Self::call_help`] has said [`Help::Spawn`].
     pub(crate) fn join(&self) -> Arc<Member> {
-        let member = Member::new();
+        let member = Arc::new(Member { seat: Seat::of_this_thread(), called: Condvar::new() });
         self.state.lock().awake.push(member.clone());
         self.step_aside(&member);
         member
@@ -177,36 +158,34 @@ impl Crew {
         }
     }
 
-    /// Adds a worker's CPU time. Returns whether the load calls for another, and for the verifier.
-    pub(crate) fn record_use(&self, now: Instant, used: Duration, checks: usize) -> (bool, bool) {
+    /// Adds the time that a worker has worked. Returns whether the load calls for another.
+    pub(crate) fn record_work(&self, now: Instant, worked: Duration) -> bool {
         let mut state = self.state.lock();
-        state.demand.record(now, used, checks);
-        let verifier = self.threads > 1 && state.demand.wants_verifier();
-        (state.working() < state.demand.workers().min(self.threads), verifier)
+        state.demand.record(now, worked);
+        state.working() < self.wanted(&state)
     }
 
-    /// The workers' cores, if the verifier is still wanted.
-    pub(crate) fn verifier_wanted(&self, member: &Arc<Member>) -> Option<SmallVec<[usize; 8]>> {
-        let state = self.state.lock();
-        (!state.stopped && state.demand.wants_verifier()).then(|| state.cores_of_others(member))
+    fn wanted(&self, state: &State) -> usize {
+        state.demand.workers().min(self.threads)
     }
 
-    /// Chooses how to rest, and calls `wait` unless that is by parking. The first worker to rest does so
-    /// in the way that it `prefers`.
+    /// Chooses how to rest, and calls `wait` unless that is by parking. The first worker to rest waits on the
+    /// poller, unless output is being held.
     ///
     /// `last_sleep` is how long this worker slept last time, as a guess at how long it will now.
     pub(crate) fn rest(
         &self,
         member: &Arc<Member>,
-        prefers: Rest,
+        holding: bool,
         last_sleep: Duration,
         wait: impl FnOnce(Rest),
     ) -> Rest {
         let mut state = self.state.lock();
+        let wanted = self.wanted(&state);
         let rest = match state.resting {
-            0 => prefers,
-            _ if state.working() <= state.demand.workers() => Rest::Nap,
-            _ => return Rest::Parked,
+            0 if !holding => Rest::OnPoller,
+            1.. if state.working() > wanted => return Rest::Parked,
+            _ => Rest::Nap(wanted as u32),
         };
         state.resting += 1;
         // On a quiet node, a call to clear the watchdog is cheaper than the standby's waking for nothing.
@@ -270,14 +249,10 @@ impl Crew {
     ) {
         let state = self.state.lock();
         let in_long_jobs = state.jobs_started.iter().filter(|started| **started + STALL < now).count();
-        if state.working() - in_long_jobs > if in_the_way { state.demand.workers() } else { self.threads } {
+        if state.working() - in_long_jobs > if in_the_way { self.wanted(&state) } else { self.threads } {
             hand_over();
             Self::await_call(state, member);
         }
-    }
-
-    pub(crate) fn beats(&self) -> u32 {
-        if crate::knob!("LONG", 1) == 1 { self.state.lock().demand.workers() as u32 } else { 1 }
     }
 
     pub(crate) fn has_company(&self) -> bool {

@@ -5,11 +5,36 @@
 
 use std::time::{Duration, Instant};
 
+use rustix::time::{ClockId, clock_gettime};
+
 const WINDOW: Duration = Duration::from_millis(10);
 /// The share of a core that each worker may use before another stays awake.
 const BUSY: f64 = 0.8;
 /// A worker leaves once the others would be this busy without it. It takes its own overheads along.
 const RELAXED: f64 = 0.75;
+
+/// Measures how much one thread works. Waits for a lock or a core are no reason for more workers, and do not count.
+pub(crate) struct Effort {
+    pub(crate) since: Instant,
+    /// Whether the thread has slept since then.
+    pub(crate) rested: bool,
+    worked: Duration,
+}
+
+impl Effort {
+    pub(crate) fn start(now: Instant) -> Self {
+        let used = clock_gettime(ClockId::ThreadCPUTime);
+        let used = Duration::new(used.tv_sec as u64, used.tv_nsec as u32);
+        Self { since: now, rested: false, worked: used.saturating_sub(grano_core::time_spun()) }
+    }
+
+    /// Starts afresh. Returns the time worked, and that as a share of a core unless the thread has slept.
+    pub(crate) fn read(&mut self, now: Instant) -> (Duration, Option<f64>) {
+        let before = std::mem::replace(self, Self::start(now));
+        let worked = self.worked.saturating_sub(before.worked);
+        (worked, (!before.rested).then(|| worked.div_duration_f64(now - before.since)))
+    }
+}
 
 pub(crate) struct Demand {
     window_start: Instant,
@@ -17,34 +42,19 @@ pub(crate) struct Demand {
     /// A moving average of the cores used.
     cores: f64,
     workers: usize,
-    checks: usize,
-    checks_per_s: f64,
-    verifier: bool,
 }
 
 impl Demand {
     pub(crate) fn new(now: Instant) -> Self {
-        Self {
-            window_start: now,
-            used: Duration::ZERO,
-            cores: 0.0,
-            workers: 1,
-            checks: 0,
-            checks_per_s: 0.0,
-            verifier: false,
-        }
+        Self { window_start: now, used: Duration::ZERO, cores: 0.0, workers: 1 }
     }
 
     pub(crate) fn workers(&self) -> usize {
         self.workers
     }
 
-    pub(crate) fn wants_verifier(&self) -> bool {
-        self.verifier
-    }
-
-    /// Adds a worker's CPU time. Waits for a lock or a core are no reason for more workers, and do not count.
-    pub(crate) fn record(&mut self, now: Instant, used: Duration, checks: usize) {
+    /// Adds the time that a worker has worked.
+    pub(crate) fn record(&mut self, now: Instant, used: Duration) {
         self.used += used;
         let elapsed = now.saturating_duration_since(self.window_start);
         if elapsed < WINDOW {
@@ -53,14 +63,8 @@ impl Demand {
         let weight = elapsed.div_duration_f64(5 * WINDOW).min(1.0);
         self.cores += weight * (std::mem::take(&mut self.used).div_duration_f64(elapsed) - self.cores);
         self.window_start = now;
-        let checked = checks - std::mem::replace(&mut self.checks, checks);
-        self.checks_per_s += weight * (checked as f64 / elapsed.as_secs_f64() - self.checks_per_s);
-        let ease = if self.verifier { 0.6 } else { 1.0 };
-        self.verifier = self.cores > ease * crate::knob!("VERIFY", 70) as f64 / 100.0
-            && self.checks_per_s > ease * 3000.0;
-        let busy = crate::knob!("BUSY", 80) as f64 / 100.0;
         let needed = |share: f64| ((self.cores / share).ceil() as usize).max(1);
-        self.workers = self.workers.clamp(needed(busy), needed(busy * RELAXED / BUSY));
+        self.workers = self.workers.clamp(needed(BUSY), needed(RELAXED));
     }
 }
 
@@ -75,7 +79,7 @@ mod tests {
         let mut after = |windows: u32, cores: f64| {
             for _ in 0..windows {
                 now += WINDOW;
-                demand.record(now, WINDOW.mul_f64(cores), 0);
+                demand.record(now, WINDOW.mul_f64(cores));
             }
             demand.workers()
         };

@@ -34,14 +34,3 @@ pub use config::NetConfig;
 pub use driver::Driver;
 pub use stats::NetStats;
 pub use timers::Sleep;
-
-/// Reads an experiment's setting from the environment, once.
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var($name).ok().and_then(|value| value.parse().ok()).unwrap_or($default)
-        });
-        *VALUE
-    }};
-}
-pub(crate) use knob;

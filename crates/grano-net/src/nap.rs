@@ -21,16 +21,16 @@ impl Naps {
         Ok(Self { beat, alarms: [(Alarm::new()?, past), (Alarm::new()?, past)] })
     }
 
-    /// Sleeps until the next beat.
+    /// Sleeps until the next alarm, and sets the one after it `beats` later.
     pub(crate) fn take(&mut self, beats: u32) {
-        let beat = self.beat * beats;
+        let period = self.beat * beats;
         let now = Instant::now();
         let [(next, next_at), (after, after_at)] = &mut self.alarms;
         if *next_at <= now {
-            *next_at = now + beat / 2;
-            next.set(beat / 2);
+            *next_at = now + period / 2;
+            next.set(period / 2);
         }
-        *after_at = *next_at + beat;
+        *after_at = *next_at + period;
         after.set(after_at.saturating_duration_since(Instant::now()));
         next.wait();
         self.alarms.swap(0, 1);
@@ -47,7 +47,7 @@ mod tests {
         let mut naps = Naps::new(beat).unwrap();
         for _ in 0..2 {
             let start = Instant::now();
-            (0..6).for_each(|_| naps.take());
+            (0..6).for_each(|_| naps.take(1));
             assert!(start.elapsed() >= 5 * beat / 2);
             std::thread::sleep(3 * beat);
         }

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 /// How long held output waits.
 pub(crate) const HOLD: Duration = Duration::from_millis(2);
-/// While output is held, turns start at least this far apart, and packets wake nobody. A share waits for
-/// four turns, so each 100 µs here adds about 0.4 ms to its p99.
+/// While output is held, an idle worker wakes only on this beat, and packets wake nobody. A share waits for
+/// four turns, so each 100 µs here adds about 0.3 ms to its p99.
 pub(crate) const NAP: Duration = Duration::from_micros(240);
 const WINDOW: Duration = Duration::from_millis(10);
 /// Below this many packets a second there is too little to save.

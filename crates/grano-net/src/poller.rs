@@ -55,6 +55,11 @@ impl Events {
         self.limit = self.buffer.len();
     }
 
+    /// Whether any event is more than a wake-up.
+    pub(crate) fn any_work(&self) -> bool {
+        self.iter().any(|event| event.token != WAKE)
+    }
+
     pub(crate) fn any_sockets(&self) -> bool {
         self.iter().any(|event| event.token >= FIRST_CONNECTION)
     }

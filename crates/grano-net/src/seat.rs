@@ -28,7 +28,7 @@ impl Seat {
 
     /// Keeps the thread off `taken` until [`Self::settle`], if that leaves it a core. A refusal costs only speed.
     pub(crate) fn avoid(&self, taken: &[usize]) {
-        if taken.is_empty() || crate::knob!("AVOID", 1) == 0 {
+        if taken.is_empty() {
             return;
         }
         let Ok(allowed) = sched_getaffinity(Some(self.thread)) else { return };

@@ -13,7 +13,8 @@ use smallvec::SmallVec;
 use tokio::runtime::Handle;
 use tracing::warn;
 
-use crate::crew::{Crew, Effort, Help, Member, Need, Rest};
+use crate::crew::{Crew, Help, Member, Need, Rest};
+use crate::demand::Effort;
 use crate::nap::Naps;
 use crate::network::Network;
 use crate::pacing::{HOLD, NAP, Pacer};
@@ -42,7 +43,7 @@ pub(crate) struct Runtime {
     pub(crate) crew: Crew,
     tokio: Option<Handle>,
     schedule: Mutex<Schedule>,
-    verifying: AtomicBool,
+
     stopped: AtomicBool,
 }
 
@@ -68,7 +69,7 @@ impl Runtime {
                 strain: Strain::default(),
                 held: VecDeque::new(),
             }),
-            verifying: false.into(),
+
             stopped: false.into(),
         });
         runtime.spawn("grano-standby", Worker::stand_by)?;
@@ -83,12 +84,13 @@ impl Runtime {
     }
 
     fn spawn(self: &Arc<Self>, name: &str, role: fn(&mut Worker)) -> io::Result<()> {
-        let runtime = self.clone();
+        let (runtime, naps) = (self.clone(), Naps::new(NAP)?);
         let body = move || {
             let tokio = runtime.tokio.clone();
             let _context = tokio.as_ref().map(Handle::enter);
             role(&mut Worker {
                 runtime,
+                naps,
                 events: Events::new(),
                 scratch: vec![0; READ_SIZE],
                 links: Vec::new(),
@@ -128,6 +130,7 @@ struct Sent {
 
 struct Worker {
     runtime: Arc<Runtime>,
+    naps: Naps,
     events: Events,
     scratch: Vec<u8>,
     links: Vec<Arc<Link>>,
@@ -140,11 +143,9 @@ impl Worker {
         let Network { core, machine, counters, .. } = &**network;
         machine.enrol_thread();
         let member = crew.join();
-        // Without descriptors for its alarms, a worker waits on the poller instead.
-        let mut naps = Naps::new(Duration::from_micros(crate::knob!("NAP", NAP.as_micros() as u64))).ok();
         let mut now = Instant::now();
         let mut caught_up = now;
-        let mut effort = Effort::new(now);
+        let mut effort = Effort::start(now);
         let (mut slice, mut strained_slice) = (SHORTEST_SLICE, Duration::ZERO);
         let mut last_sleep = Duration::ZERO;
         while !runtime.stopped.load(Relaxed) {
@@ -159,41 +160,29 @@ impl Worker {
             slice = (SLICE_PER_SEND * (turn_ended - jobs_ended)).clamp(SHORTEST_SLICE, LONGEST_SLICE);
             let behind = more_handshakes || core.queued_jobs() > 0;
             // Short turns can each end with no job left, while the sockets never run dry.
-            let patient = runtime.verifying.load(Relaxed) && crate::knob!("PATIENCE", 3000) > 0;
-            if patient && !behind {
-                caught_up = turn_ended;
-            }
-            let patience =
-                if patient { Duration::from_micros(crate::knob!("PATIENCE", 3000)) } else { BEHIND };
-            let overdue = (behind || self.events.any_sockets()) && turn_ended > caught_up + patience;
+            let overdue = (behind || self.events.any_sockets()) && turn_ended > caught_up + BEHIND;
             if overdue || turn_ended > effort.since + REVIEW {
-                self.review(&member, &mut effort, overdue.then_some(caught_up));
+                self.review(&member, effort.read(turn_ended), overdue);
             }
             if overdue {
                 caught_up = Instant::now();
             }
-            let urgent = behind || machine.has_news();
+            let more = behind || machine.has_news();
             // What arrived during a turn should not wait for the end of a nap.
-            if urgent || holding && crate::knob!("DRY", 1) == 1 {
+            if more || holding {
                 machine.poller.wait(&mut self.events, false);
                 now = Instant::now();
-                if urgent || self.events.any_sockets() || machine.timers.any_due(now) {
+                if more || self.events.any_work() || machine.timers.any_due(now) {
                     continue;
                 }
             }
-            let prefers = if holding { Rest::Nap } else { Rest::OnPoller };
-            let rest = crew.rest(&member, prefers, last_sleep, |rest| {
+            let rest = crew.rest(&member, holding, last_sleep, |rest| {
                 counters.wakeups.add(1);
-                if rest == Rest::OnPoller {
+                if let Rest::Nap(beats) = rest {
+                    self.naps.take(beats);
+                } else {
                     machine.timers.wake_by(wake_by);
                     machine.sleep(&mut self.events);
-                } else if crate::knob!("BEAT", 1) == 0 {
-                    std::thread::sleep(
-                        (now + Duration::from_micros(crate::knob!("NAP", 200) - 85))
-                            .saturating_duration_since(turn_ended),
-                    );
-                } else if let Some(naps) = &mut naps {
-                    naps.take(crew.beats());
                 }
             });
             if rest == Rest::Parked {
@@ -207,31 +196,23 @@ impl Worker {
             now = Instant::now();
             last_sleep = now - turn_ended;
             if last_sleep > REAL_SLEEP {
-                caught_up = now;
+                (caught_up, effort.rested) = (now, true);
                 self.events.take_all();
             }
         }
         crew.worker_left();
     }
 
-    /// Adjusts the crew to the load. If this worker has not slept for long, `behind_since` says since when.
-    fn review(&mut self, member: &Arc<Member>, effort: &mut Effort, behind_since: Option<Instant>) {
+    /// Adjusts the crew to the load, given what this worker has `worked` and whether it is `overdue` for a rest.
+    fn review(&mut self, member: &Arc<Member>, (worked, share): (Duration, Option<f64>), overdue: bool) {
         let Runtime { network, crew, .. } = &*self.runtime;
-        let (now, before) = (Instant::now(), *effort);
-        *effort = Effort::new(now);
-        let used = effort.cpu_time - before.cpu_time;
-        let (worker, verifier) = crew.record_use(now, used, network.core.movable_checks());
-        if worker {
+        let now = Instant::now();
+        if crew.record_work(now, worked) {
             self.call_help(Need::Demand);
         }
-        if verifier && !self.runtime.verifying.swap(true, Relaxed) {
-            let _ = self.runtime.spawn("grano-verifier", Worker::verify);
+        if !overdue {
+            return;
         }
-        let Some(behind_since) = behind_since else { return };
-        let patient = self.runtime.verifying.load(Relaxed);
-        // A reading that spans a sleep says nothing of how this worker fares while it is behind.
-        let share = (patient || before.since + REAL_SLEEP * 10 >= behind_since)
-            .then(|| used.div_duration_f64(now - before.since));
         crew.step_aside(member);
         // A worker that mostly waits, for locks or for a core, shows that there are too many already.
         crew.park_if_surplus(member, now, share.is_some_and(|share| share < 0.5), || {
@@ -241,20 +222,6 @@ impl Worker {
         if share.is_some_and(|share| share >= 0.9) && self.call_help(Need::Backlog) || crew.has_company() {
             self.events.take_few();
         }
-    }
-
-    /// Checks signatures for as long as the workers are busy.
-    fn verify(&mut self) {
-        let Runtime { network, crew, verifying, .. } = &*self.runtime;
-        let (member, mut naps) = (Member::new(), Naps::new(Duration::from_micros(crate::knob!("VNAP", 240))));
-        while let (Some(taken), Ok(naps)) = (crew.verifier_wanted(&member), &mut naps) {
-            member.seat.avoid(&taken);
-            naps.take(1);
-            network.core.take_checks(true);
-            member.seat.settle();
-        }
-        network.core.take_checks(false);
-        verifying.store(false, Relaxed);
     }
 
     /// Finds a stand-in whenever a worker is held up. If there is none, it keeps the links alive itself.

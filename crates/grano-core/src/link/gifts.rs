@@ -10,8 +10,7 @@ use super::lease::Heard;
 use super::outgoing::Outgoing;
 use super::{Effect, Import, Link, Locked, Session, Urgency};
 use crate::cap::Kind;
-use crate::certificate::{Certificate, Digest, Redemption, Tree};
-use crate::checks::Check;
+use crate::certificate::{Certificate, Digest, Redemption, Tree, verify};
 use crate::config::{drift, heartbeat};
 use crate::lanes::SHARED;
 use crate::promise::Promise;
@@ -24,8 +23,6 @@ use crate::{Cap, Core, Error, Payload, Peer, PublicKey, Resolver, Responder, Res
 const MAX_REDEMPTIONS: usize = 1 << 25;
 const MAX_UNCHECKED: usize = 16_384;
 const VERIFIED_ROOTS: usize = 32;
-/// The depth of a tree of up to eight certificates.
-const SMALL_TREE: usize = 3;
 /// Spent certificates are forgotten in buckets of about a quarter of a second.
 const BUCKET_SHIFT: u32 = 28;
 
@@ -209,43 +206,31 @@ impl Session {
 
 impl Claim {
     fn honour(self, core: &Core, mut redemption: &[u8], via: Option<&Arc<Link>>) {
-        let read = Redemption::take(&mut redemption).map_err(Error::from).and_then(|redemption| {
+        let checked = Redemption::take(&mut redemption).map_err(Error::from).and_then(|redemption| {
             let certificate = redemption.certificate();
             let gifter =
                 core.link_named(certificate.link).ok_or_else(|| refuse("the certificate's link is over"))?;
             let first_hand = via.is_some_and(|via| Arc::ptr_eq(via, &gifter));
-            let needs_check = !first_hand && Rule::CheckSignature.holds();
-            let check = if needs_check { gifter.check_of(&redemption)? } else { None };
-            Ok((gifter, certificate, check, redemption.depth()))
-        });
-        match read {
-            Err(error) => self.responder.reply(Err(error)),
-            Ok((gifter, certificate, None, _)) => self.spend(&gifter, &certificate),
-            Ok((gifter, certificate, Some(check), depth)) => {
-                let root = check.root;
-                let conclude = move |signed: bool| {
-                    if !signed {
-                        return self.responder.reply(Err(unsigned()));
-                    } else if depth > 0 {
-                        gifter.remember_root(root);
-                    }
-                    self.spend(&gifter, &certificate);
-                };
-                // The other certificates of a large tree are right behind, and should find its root known.
-                if depth > SMALL_TREE { conclude(check.passes()) } else { core.checks.run(check, conclude) }
+            if !first_hand && Rule::CheckSignature.holds() && !gifter.signed(&redemption)? {
+                return Err(refuse("the certificate is not signed by its gifter"));
             }
-        }
-    }
-
-    fn spend(self, gifter: &Arc<Link>, certificate: &Certificate) {
-        if certificate.recipient != self.recipient && Rule::CheckRecipient.holds() {
-            return self.responder.reply(Err(refuse("the certificate names another recipient")));
-        }
-        let Certificate { export, barrier, expiry, .. } = *certificate;
-        gifter.with(|link| match link.spend(certificate, self.host) {
-            Err(error) => link.effects.fail(self.responder, error),
-            Ok(()) => link.await_barrier(export, barrier, expiry, self.responder),
+            if certificate.recipient != self.recipient && Rule::CheckRecipient.holds() {
+                return Err(refuse("the certificate names another recipient"));
+            }
+            Ok((gifter, certificate))
         });
+        match checked {
+            Err(error) => self.responder.reply(Err(error)),
+            Ok((gifter, certificate)) => gifter.with(|link| match link.spend(&certificate, self.host) {
+                Err(error) => link.effects.fail(self.responder, error),
+                Ok(()) => link.await_barrier(
+                    certificate.export,
+                    certificate.barrier,
+                    certificate.expiry,
+                    self.responder,
+                ),
+            }),
+        }
     }
 }
 
@@ -254,24 +239,19 @@ fn refuse(why: &'static str) -> Error {
     Error::refused(why)
 }
 
-fn unsigned() -> Error {
-    refuse("the certificate is not signed by its gifter")
-}
-
 impl Link {
-    /// The check that would show this link's other end to have signed, unless an earlier one has.
-    fn check_of(&self, redemption: &Redemption<'_>) -> Result<Option<Check>> {
-        let root = redemption.root()?;
-        if redemption.depth() > 0 && self.state.lock().redemptions.verified.contains(&root) {
-            return Ok(None);
+    fn signed(&self, redemption: &Redemption<'_>) -> Result<bool> {
+        let (root, shared) = (redemption.root()?, !redemption.path.is_empty());
+        if shared && self.state.lock().redemptions.verified.contains(&root) {
+            return Ok(true);
         }
-        Ok(Some(Check { gifter: self.remote, root, signature: redemption.signature.ok_or_else(unsigned)? }))
-    }
-
-    fn remember_root(&self, root: Digest) {
-        let verified = &mut self.state.lock().redemptions.verified;
-        verified.truncate(VERIFIED_ROOTS - 1);
-        verified.push_front(root);
+        let signed = redemption.signature.is_some_and(|signature| verify(&self.remote, &root, &signature));
+        if signed && shared {
+            let verified = &mut self.state.lock().redemptions.verified;
+            verified.truncate(VERIFIED_ROOTS - 1);
+            verified.push_front(root);
+        }
+        Ok(signed)
     }
 }
 
