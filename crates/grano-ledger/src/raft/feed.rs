@@ -20,8 +20,8 @@ type Append = AppendEntriesRequest<Types>;
 
 /// The longest that entries wait, and the time between two pieces of news about commits.
 const BATCH_TIME: Duration = ms(200);
-/// This much is worth a message of its own.
-const BATCH_BYTES: usize = 64 << 10;
+/// This much is worth a message of its own, so a busy group sends to both followers at once.
+const BATCH_BYTES: usize = 16 << 10;
 
 /// One stream of requests on its way to one follower.
 pub(super) struct Feed<S> {
