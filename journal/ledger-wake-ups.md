@@ -38,6 +38,12 @@ Batching for one keeper gives up the faster of two answers, which shows in the t
 In two earlier pairs, with more threads than cores, its p99 was worse than the release's: 10.3 and 7.7 ms against 7.2
 and 5.6. It also delays the third copy by up to 0.2 s, which matters only if two disks are lost in that time.
 
+Those runs batched up to 64 KiB, and over eight pairs their mints a second averaged 13% below the release's. With
+16 KiB a busy group sends to both keepers at once. Five more pairs then gave 66,000 to 78,000 against the release's
+49,000 to 78,000, and a lone p99 of 1.7 to 12.2 ms against 2.2 to 7.1.
+
+Making the idle ticks of a node's groups fall together saved nothing (19 wake-ups a second against 17), and was removed.
+
 ## The miss
 
 The aim was 0.15 cores. The disk's thread alone takes 0.13, for a little over two syncs a write, and two is the least
