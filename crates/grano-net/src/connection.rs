@@ -122,7 +122,7 @@ impl Connection {
                 self.has_opened.store(true, Relaxed);
                 *lane = stream.lane();
                 // A dial that began in an outage was retransmitted, which says nothing about the path now.
-                stream.tally()?.map(|so_far| meter.advance(so_far));
+                stream.reading()?.and_then(|reading| reading.tally).map(|so_far| meter.advance(so_far));
                 opened = Some((route.clone(), route.attach(network, self, *lane)));
             }
             if !self.has_opened() && stream.buffered() > MAX_HELLO {
@@ -203,11 +203,15 @@ impl Connection {
         });
     }
 
-    /// Adds this connection's latest packets to the node's view of loss.
-    pub(crate) fn measure_loss(self: &Arc<Self>, network: &Arc<Network>) {
+    /// Adds this connection's latest packets to the node's view of loss, and its route's view of congestion.
+    pub(crate) fn measure(self: &Arc<Self>, network: &Arc<Network>) {
         self.step(network, |live| {
             let Phase::Open(route, _) = &live.phase else { return Ok(()) };
-            let Some(total) = live.stream.tally()? else { return Ok(()) };
+            let Some(reading) = live.stream.reading()? else { return Ok(()) };
+            if live.lane == Lane::Main {
+                route.note_queueing(reading.queueing);
+            }
+            let Some(total) = reading.tally else { return Ok(()) };
             let before = live.meter.congestion;
             let news = live.meter.advance(total);
             if live.meter.congestion != before && let Err(error) = live.meter.congestion.apply(live.stream.socket()) {

@@ -12,6 +12,7 @@ mod dial;
 mod driver;
 mod env;
 mod framing;
+mod jam;
 mod loss;
 mod nap;
 mod network;

@@ -28,6 +28,8 @@ use crate::tls::{Lane, Tls};
 const MAX_ANSWERING: usize = 1024;
 /// Dials under way. Retries get only half, so unreachable nodes cannot keep a reachable one waiting.
 const MAX_DIALLING: usize = 1024;
+/// A node that meets loss wants a spare on every link at once, and none of them is pressing.
+const MAX_DIALLING_FOR_SPARE: usize = 16;
 /// A handshake step costs as much as hundreds of messages, so a turn takes only a few.
 const HANDSHAKES_PER_TURN: usize = 2;
 /// Ticks between two looks at one connection's losses and deadlines. Dials are looked at on every tick.
@@ -149,8 +151,12 @@ impl Network {
         }
     }
 
-    pub(crate) fn may_dial(&self, is_retry: bool) -> bool {
-        let limit = if is_retry { MAX_DIALLING / 2 } else { MAX_DIALLING };
+    pub(crate) fn may_dial(&self, lane: Lane, is_retry: bool) -> bool {
+        let limit = match lane {
+            Lane::Spare => MAX_DIALLING_FOR_SPARE,
+            Lane::Main if is_retry => MAX_DIALLING / 2,
+            Lane::Main => MAX_DIALLING,
+        };
         self.handshakes.lock().dialling.len() < limit && self.listener.lock().is_some()
     }
 
@@ -201,10 +207,10 @@ impl Network {
         );
         for connection in due.into_iter().filter_map(|token| self.connection(token)) {
             connection.enforce_deadline(self, now);
-            connection.measure_loss(self);
+            connection.measure(self);
         }
         let routes: Vec<_> = self.routes.read().values().filter(|route| route.is_due(now)).cloned().collect();
-        routes.iter().for_each(|route| route.maintain(self, now));
+        routes.iter().for_each(|route| route.tick(self, now));
     }
 
     /// Frees the port, and ends dialling.

@@ -18,6 +18,7 @@ use tracing::debug;
 
 use crate::connection::Connection;
 use crate::dial;
+use crate::jam::Jam;
 use crate::network::Network;
 use crate::tls::Lane;
 
@@ -68,6 +69,7 @@ struct State {
     timed_out: bool,
     /// When output that is waiting for company must leave.
     held_until: Option<Instant>,
+    jam: Jam,
 }
 
 impl Route {
@@ -88,6 +90,7 @@ impl Route {
             refusal: None,
             timed_out: false,
             held_until: None,
+            jam: Jam::default(),
         };
         Self {
             remote: link.contact().key,
@@ -98,12 +101,21 @@ impl Route {
         }
     }
 
-    /// Sends the link's output now.
+    pub(crate) fn note_queueing(&self, queueing: Duration) {
+        self.state.lock().jam.note(queueing);
+    }
+
+    /// Sends the link's output now, or at a later tick if it is ordinary and the path is jammed.
     pub(crate) fn flush(self: &Arc<Self>, network: &Arc<Network>, urgency: Option<Urgency>) {
         let mut state = self.state.lock();
         state.held_until = None;
+        if state.jam.defers(urgency == Some(Urgency::Normal) && !self.link.is_closed(), Instant::now) {
+            return self.healthy_until.store(0, Relaxed);
+        }
         let open = state.open.clone();
-        let at_risk = network.loss.is_lossy() && !open.iter().any(|connection| connection.is_clean());
+        let at_risk = network.loss.is_lossy()
+            && !state.jam.is_on()
+            && !open.iter().any(|connection| connection.is_clean());
         // Output can turn urgent before it is sealed, so the core decides what is worth repeating.
         let spare = state.spares.last().filter(|_| at_risk).cloned();
         if at_risk && spare.is_none() && urgency == Some(Urgency::Urgent) {
@@ -179,8 +191,15 @@ impl Route {
         (now - self.created).as_millis() as u64 >= self.healthy_until.load(Relaxed)
     }
 
+    pub(crate) fn tick(self: &Arc<Self>, network: &Arc<Network>, now: Instant) {
+        self.maintain(network, now);
+        if self.state.lock().jam.has_deferred() {
+            self.flush(network, self.link.urgency());
+        }
+    }
+
     /// Does whatever the link needs next: a dial, giving up, or closing.
-    pub(crate) fn maintain(self: &Arc<Self>, network: &Arc<Network>, now: Instant) {
+    fn maintain(self: &Arc<Self>, network: &Arc<Network>, now: Instant) {
         if self.link.is_closed() {
             return self.close(network);
         }
@@ -198,7 +217,9 @@ impl Route {
             (state.lane == Lane::Main || state.rounds < SPARE_ROUNDS).then_some(Lane::Spare)
         } else {
             state.rounds = 0;
-            self.healthy_until.store((now - self.created + until_overdue).as_millis() as u64, Relaxed);
+            if !state.jam.has_deferred() {
+                self.healthy_until.store((now - self.created + until_overdue).as_millis() as u64, Relaxed);
+            }
             None
         };
         let Some(lane) = lane else { return };
@@ -263,7 +284,7 @@ impl Route {
     }
 
     fn dial_next(self: &Arc<Self>, network: &Arc<Network>, mut state: MutexGuard<'_, State>, now: Instant) {
-        if !network.may_dial(state.rounds > 0 || state.lane == Lane::Spare) {
+        if !network.may_dial(state.lane, state.rounds > 0) {
             return;
         }
         let Some(address) = state.untried.pop_front() else { return };

@@ -7,7 +7,6 @@ use grano_core::PublicKey;
 use socket2::Socket;
 
 use crate::framing::{self, Deframer};
-use crate::loss::Tally;
 use crate::stats::Counters;
 use crate::tcp;
 use crate::tls::{self, Lane};
@@ -18,7 +17,7 @@ pub(crate) struct Stream {
     deframer: Deframer,
     remote: Option<PublicKey>,
     has_written: bool,
-    has_written_since_tally: bool,
+    has_written_since_reading: bool,
 }
 
 impl Stream {
@@ -31,7 +30,7 @@ impl Stream {
             deframer: Deframer::default(),
             remote: None,
             has_written: false,
-            has_written_since_tally: false,
+            has_written_since_reading: false,
         }
     }
 
@@ -49,9 +48,9 @@ impl Stream {
         tls::agreed_lane(&self.tls)
     }
 
-    /// The running totals of packets, if there is news of them.
-    pub(crate) fn tally(&mut self) -> io::Result<Option<Tally>> {
-        if std::mem::take(&mut self.has_written_since_tally) { tcp::tally(&self.socket) } else { Ok(None) }
+    /// The state of the path, if there is news of it.
+    pub(crate) fn reading(&mut self) -> io::Result<Option<tcp::Reading>> {
+        std::mem::take(&mut self.has_written_since_reading).then(|| tcp::reading(&self.socket)).transpose()
     }
 
     /// The bytes of a record that has begun to arrive.
@@ -114,7 +113,7 @@ impl Stream {
         while self.tls.wants_write() {
             match self.tls.write_tls(&mut NoSignal(&self.socket)) {
                 Ok(length) => {
-                    (self.has_written, self.has_written_since_tally) = (true, true);
+                    (self.has_written, self.has_written_since_reading) = (true, true);
                     counters.packets_sent.add(1);
                     counters.bytes_sent.add(length);
                 }

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
+use std::time::Duration;
 
 use socket2::{Domain, Socket, Type};
 
@@ -66,8 +67,15 @@ pub(crate) fn connect(address: SocketAddr) -> io::Result<Socket> {
     }
 }
 
-/// The socket's running totals of packets, or `None` while a retransmission is waiting for its verdict.
-pub(crate) fn tally(socket: &Socket) -> io::Result<Option<Tally>> {
+/// What the kernel has seen of a connection's path.
+pub(crate) struct Reading {
+    /// How much longer round trips have lately been than the shortest.
+    pub(crate) queueing: Duration,
+    /// The running totals of packets, or `None` while a retransmission is waiting for its verdict.
+    pub(crate) tally: Option<Tally>,
+}
+
+pub(crate) fn reading(socket: &Socket) -> io::Result<Reading> {
     // SAFETY: `tcp_info` is plain integers, and the kernel writes at most `length` bytes of it.
     let info = unsafe {
         let mut info: libc::tcp_info = std::mem::zeroed();
@@ -80,9 +88,9 @@ pub(crate) fn tally(socket: &Socket) -> io::Result<Option<Tally>> {
     };
     // A duplicate that the other end reports was late, not lost.
     let lost = info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups);
-    Ok((info.tcpi_retransmits == 0 && info.tcpi_retrans == 0).then_some(Tally {
-        sent: info.tcpi_data_segs_out,
-        lost,
-        queued: info.tcpi_notsent_bytes,
-    }))
+    let tally = Tally { sent: info.tcpi_data_segs_out, lost, queued: info.tcpi_notsent_bytes };
+    Ok(Reading {
+        queueing: Duration::from_micros(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into()),
+        tally: (info.tcpi_retransmits == 0 && info.tcpi_retrans == 0).then_some(tally),
+    })
 }

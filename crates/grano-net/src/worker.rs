@@ -236,6 +236,7 @@ impl Worker {
                 if last_tick.elapsed() >= TICK {
                     last_tick = Instant::now();
                     self.runtime.network.core.keep_links_alive();
+                    self.runtime.network.tick(last_tick);
                 }
                 self.send(Instant::now(), 0);
             }
