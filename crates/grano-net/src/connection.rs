@@ -17,6 +17,7 @@ use crate::network::Network;
 use crate::poller::Token;
 use crate::route::Route;
 use crate::stream::Stream;
+use crate::tcp;
 use crate::tls::Lane;
 
 /// A fresh socket follows sooner than TCP's own back-off would try a third time.
@@ -122,7 +123,7 @@ impl Connection {
                 self.has_opened.store(true, Relaxed);
                 *lane = stream.lane();
                 // A dial that began in an outage was retransmitted, which says nothing about the path now.
-                stream.reading()?.and_then(|reading| reading.tally).map(|so_far| meter.advance(so_far));
+                tcp::reading(stream.socket())?.tally.map(|so_far| meter.advance(so_far));
                 opened = Some((route.clone(), route.attach(network, self, *lane)));
             }
             if !self.has_opened() && stream.buffered() > MAX_HELLO {
@@ -207,11 +208,14 @@ impl Connection {
     pub(crate) fn measure(self: &Arc<Self>, network: &Arc<Network>) {
         self.step(network, |live| {
             let Phase::Open(route, _) = &live.phase else { return Ok(()) };
-            let Some(reading) = live.stream.reading()? else { return Ok(()) };
+            if !live.stream.take_activity() && !live.meter.has_suspicion() {
+                return Ok(());
+            }
+            let reading = tcp::reading(live.stream.socket())?;
             if live.lane == Lane::Main {
                 route.note_queueing(reading.queueing);
             }
-            let Some(total) = reading.tally else { return Ok(()) };
+            let Some(total) = reading.tally.and_then(|total| live.meter.confirm(total)) else { return Ok(()) };
             let before = live.meter.congestion;
             let news = live.meter.advance(total);
             if live.meter.congestion != before && let Err(error) = live.meter.congestion.apply(live.stream.socket()) {

@@ -38,12 +38,31 @@ impl Tally {
 #[derive(Default)]
 pub(crate) struct Meter {
     seen: Tally,
+    /// The total of losses at the last look, if some of them were new.
+    suspected: Option<u32>,
     sent_since_loss: u32,
     /// What suits the path, on the evidence so far.
     pub(crate) congestion: Congestion,
 }
 
 impl Meter {
+    /// Holds a new loss back until the next look. On a path that is only slow, the other end will have
+    /// reported by then that the retransmission was needless.
+    pub(crate) fn confirm(&mut self, total: Tally) -> Option<Tally> {
+        let exceeds = |lost: u32| total.lost.wrapping_sub(lost) as i32 > 0;
+        let earlier = self.suspected.take();
+        let lost = earlier.unwrap_or(self.seen.lost);
+        if !exceeds(lost) {
+            return Some(total);
+        }
+        self.suspected = Some(total.lost);
+        earlier.map(|lost| Tally { lost, ..total })
+    }
+
+    pub(crate) fn has_suspicion(&self) -> bool {
+        self.suspected.is_some()
+    }
+
     pub(crate) fn advance(&mut self, total: Tally) -> Tally {
         // The total of losses falls again when a retransmission proves needless.
         let lost = (total.lost.wrapping_sub(self.seen.lost) as i32).max(0) as u32;
@@ -115,6 +134,16 @@ mod tests {
         let mut meter = Meter::default();
         let lost = [1, 0, 1, 2].map(|lost| meter.advance(Tally { sent: 10, lost, queued: 0 }).lost);
         assert_eq!(lost, [1, 0, 0, 1]);
+    }
+
+    #[test]
+    fn a_loss_counts_once_it_has_stood_for_two_looks() {
+        let mut meter = Meter::default();
+        let lost = [1, 0, 1, 3, 3, 3].map(|lost| {
+            meter.confirm(Tally { sent: 10, lost, queued: 0 }).map_or(0, |total| meter.advance(total).lost)
+        });
+        assert_eq!(lost, [0, 0, 0, 1, 2, 0]);
+        assert!(!meter.has_suspicion());
     }
 
     #[test]

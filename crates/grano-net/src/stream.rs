@@ -8,7 +8,6 @@ use socket2::Socket;
 
 use crate::framing::{self, Deframer};
 use crate::stats::Counters;
-use crate::tcp;
 use crate::tls::{self, Lane};
 
 pub(crate) struct Stream {
@@ -17,7 +16,7 @@ pub(crate) struct Stream {
     deframer: Deframer,
     remote: Option<PublicKey>,
     has_written: bool,
-    has_written_since_reading: bool,
+    is_active: bool,
 }
 
 impl Stream {
@@ -30,7 +29,7 @@ impl Stream {
             deframer: Deframer::default(),
             remote: None,
             has_written: false,
-            has_written_since_reading: false,
+            is_active: false,
         }
     }
 
@@ -48,9 +47,9 @@ impl Stream {
         tls::agreed_lane(&self.tls)
     }
 
-    /// The state of the path, if there is news of it.
-    pub(crate) fn reading(&mut self) -> io::Result<Option<tcp::Reading>> {
-        std::mem::take(&mut self.has_written_since_reading).then(|| tcp::reading(&self.socket)).transpose()
+    /// Whether it has written since this was last asked.
+    pub(crate) fn take_activity(&mut self) -> bool {
+        std::mem::take(&mut self.is_active)
     }
 
     /// The bytes of a record that has begun to arrive.
@@ -113,7 +112,7 @@ impl Stream {
         while self.tls.wants_write() {
             match self.tls.write_tls(&mut NoSignal(&self.socket)) {
                 Ok(length) => {
-                    (self.has_written, self.has_written_since_reading) = (true, true);
+                    (self.has_written, self.is_active) = (true, true);
                     counters.packets_sent.add(1);
                     counters.bytes_sent.add(length);
                 }
