@@ -158,6 +158,10 @@ impl Crew {
         }
     }
 
+    pub(crate) fn is_held_up_for(&self, span: Duration) -> bool {
+        self.state.lock().jobs_started.iter().any(|started| started.elapsed() >= span)
+    }
+
     /// Adds the time that a worker has worked. Returns whether the load calls for another.
     pub(crate) fn record_work(&self, now: Instant, worked: Duration) -> bool {
         let mut state = self.state.lock();

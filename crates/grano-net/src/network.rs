@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use foldhash::HashMap;
@@ -42,6 +42,7 @@ pub(crate) struct Network {
     pub(crate) addresses: AddressBook,
     pub(crate) counters: Counters,
     pub(crate) loss: NodeLoss,
+    pub(crate) is_swamped: AtomicBool,
     ticks: AtomicU64,
     tls: Tls,
     /// `None` once the node has stopped.
@@ -76,6 +77,7 @@ impl Network {
             addresses,
             counters: Counters::default(),
             loss: NodeLoss::default(),
+            is_swamped: false.into(),
             ticks: 0.into(),
             tls,
             listener: Mutex::new(Some(listener)),

@@ -113,9 +113,9 @@ impl Route {
             return self.healthy_until.store(0, Relaxed);
         }
         let open = state.open.clone();
-        let at_risk = network.loss.is_lossy()
-            && !state.jam.is_on()
-            && !open.iter().any(|connection| connection.is_clean());
+        let has_room = !state.jam.is_on() && !network.is_swamped.load(Relaxed);
+        let at_risk =
+            network.loss.is_lossy() && has_room && !open.iter().any(|connection| connection.is_clean());
         // Output can turn urgent before it is sealed, so the core decides what is worth repeating.
         let spare = state.spares.last().filter(|_| at_risk).cloned();
         if at_risk && spare.is_none() && urgency == Some(Urgency::Urgent) {

@@ -11,6 +11,11 @@ const LATE: Duration = Duration::from_millis(3);
 const SHORTEST: Duration = Duration::from_millis(2);
 /// Any longer, and TCP's delayed acknowledgements would leave in packets of their own.
 const LONGEST: Duration = Duration::from_millis(32);
+/// A tick this late means that work is piling up. Calls then wait far longer in queues than in any hold.
+const VERY_LATE: Duration = Duration::from_millis(20);
+const LONGEST_WHEN_SWAMPED: Duration = Duration::from_millis(256);
+/// What a tick that is not very late leaves of such a hold: half after a second and a half.
+const RELIEF_WHEN_SWAMPED: f64 = 0.95;
 /// What a punctual tick leaves of the hold: half after seven seconds.
 const RELIEF: f64 = 0.99;
 /// With fewer ordinary packets than this in a tick, they are not what slows the machine.
@@ -32,6 +37,16 @@ impl Strain {
         self.hold
     }
 
+    /// Whether the machine cannot afford to send anything twice.
+    pub(crate) fn is_swamped(&self) -> bool {
+        self.hold > Some(LONGEST)
+    }
+
+    /// How long jobs may run in one turn. Packets take milliseconds of each, and must not starve the inboxes.
+    pub(crate) fn slice(&self) -> Duration {
+        self.hold.unwrap_or_default().min(LONGEST)
+    }
+
     /// Records a packet of ordinary output.
     pub(crate) fn sent(&mut self, link: u64) {
         self.packets += 1;
@@ -41,11 +56,19 @@ impl Strain {
     pub(crate) fn tick(&mut self, lateness: Duration) {
         let Self { hold, packets, links } = std::mem::take(self);
         let is_spread = links.count_ones() >= MANY_LINKS;
-        self.hold = if is_spread && packets >= MANY_PACKETS && lateness >= LATE {
+        // A long hold leaves few packets in a tick, so they are counted as if it were no longer than usual.
+        let packets =
+            (packets as f64 * hold.map_or(1.0, |hold| hold.div_duration_f64(LONGEST).max(1.0))) as usize;
+        let is_loaded = is_spread && packets >= MANY_PACKETS / 2;
+        self.hold = if is_loaded && hold >= Some(LONGEST) && lateness >= VERY_LATE {
+            hold.map(|hold| (2 * hold).min(LONGEST_WHEN_SWAMPED))
+        } else if is_loaded && hold > Some(LONGEST) {
+            hold.map(|hold| hold.mul_f64(RELIEF_WHEN_SWAMPED))
+        } else if is_spread && packets >= MANY_PACKETS && lateness >= LATE {
             Some(hold.map_or(SHORTEST, |hold| (2 * hold).min(LONGEST)))
         } else {
             // Callers who wait for replies slow down as the hold grows, and this lets go of them quickly.
-            let left = if is_spread && packets >= MANY_PACKETS / 2 { RELIEF } else { 0.5 };
+            let left = if is_loaded { RELIEF } else { 0.5 };
             hold.map(|hold| hold.mul_f64(left)).filter(|&hold| hold >= SHORTEST / 2)
         };
     }
@@ -70,15 +93,26 @@ mod tests {
         assert_eq!(after(&mut Strain::default(), 50, 100, 99, 20), None);
         assert_eq!(after(&mut Strain::default(), 50, 5000, 9, 20), None);
         assert_eq!(after(&mut Strain::default(), 5, 500, 99, 20), Some(LONGEST));
+        assert_eq!(after(&mut Strain::default(), 50, 500, 99, 10), Some(LONGEST));
+    }
+
+    #[test]
+    fn very_late_ticks_hold_for_longer_until_they_end() {
+        let mut strain = Strain::default();
+        assert_eq!(after(&mut strain, 10, 500, 99, 40), Some(LONGEST_WHEN_SWAMPED));
+        assert_eq!(after(&mut strain, 50, 40, 99, 40), Some(LONGEST_WHEN_SWAMPED));
+        assert!(strain.is_swamped() && strain.slice() == LONGEST);
+        after(&mut strain, 45, 200, 99, 0);
+        assert!(!strain.is_swamped());
     }
 
     #[test]
     fn it_eases_slowly_under_load_and_at_once_without() {
         let mut strain = Strain::default();
-        after(&mut strain, 10, 500, 99, 20);
+        after(&mut strain, 10, 500, 99, 10);
         assert!(after(&mut strain, 10, 200, 99, 0) > Some(LONGEST / 2));
         assert_eq!(after(&mut strain, 400, 200, 99, 0), None);
-        after(&mut strain, 10, 500, 99, 20);
+        after(&mut strain, 10, 500, 99, 10);
         assert_eq!(after(&mut strain, 6, 20, 99, 20), None);
     }
 }

@@ -122,8 +122,7 @@ impl Runtime {
 /// How a turn left the output.
 struct Sent {
     holding: bool,
-    /// How long output is held because the machine cannot keep up with its packets.
-    strain: Option<Duration>,
+    least_slice: Duration,
     /// When the next turn is due, if nothing happens before.
     wake_by: Instant,
 }
@@ -153,9 +152,8 @@ impl Worker {
             // Reading faster than the jobs can follow would only lengthen the queues.
             let jobs = self.run_jobs(slice.max(2 * now.elapsed()).min(LONGEST_SLICE).max(strained_slice));
             let jobs_ended = Instant::now();
-            let Sent { holding, strain, wake_by } = self.send(jobs_ended, jobs);
-            // Where packets take milliseconds of each turn, a short slice would starve the inboxes.
-            strained_slice = strain.unwrap_or_default();
+            let Sent { holding, least_slice, wake_by } = self.send(jobs_ended, jobs);
+            strained_slice = least_slice;
             let turn_ended = Instant::now();
             slice = (SLICE_PER_SEND * (turn_ended - jobs_ended)).clamp(SHORTEST_SLICE, LONGEST_SLICE);
             let behind = more_handshakes || core.queued_jobs() > 0;
@@ -228,6 +226,11 @@ impl Worker {
     fn stand_by(&mut self) {
         let mut last_tick = Instant::now();
         while self.runtime.crew.await_stall() {
+            // On a strained machine a worker is mostly held up for want of a core, which a stand-in lacks too.
+            let patience = 4 * self.runtime.schedule.lock().strain.slice();
+            if !patience.is_zero() && !self.runtime.crew.is_held_up_for(patience) {
+                continue;
+            }
             if !self.call_help(Need::Stall) {
                 self.runtime.network.machine.poller.wait(&mut self.events, false);
                 while self.receive(Instant::now()) {
@@ -259,6 +262,7 @@ impl Worker {
         if schedule.next_tick <= now {
             let due = std::mem::replace(&mut schedule.next_tick, now + TICK);
             schedule.strain.tick(now - due);
+            network.is_swamped.store(schedule.strain.is_swamped(), Relaxed);
             drop(schedule);
             network.core.tick();
             network.tick(now);
@@ -315,8 +319,8 @@ impl Worker {
 
         let mut schedule = schedule.lock();
         let holding = schedule.pacer.should_hold(now, jobs, ready);
-        let strain = schedule.strain.hold();
-        if let Some(hold) = strain.max(holding.then_some(HOLD)) {
+        let least_slice = schedule.strain.slice();
+        if let Some(hold) = schedule.strain.hold().max(holding.then_some(HOLD)) {
             let newly_held = ordinary.drain(..).filter(|route| route.hold(now + hold));
             schedule.held.extend(newly_held.map(|route| (now + hold, route)));
         }
@@ -334,6 +338,6 @@ impl Worker {
         let wake_by = release.map_or(schedule.next_tick, |release| release.min(schedule.next_tick));
         drop(schedule);
         ordinary.iter().for_each(|route| route.flush(network, Some(Urgency::Normal)));
-        Sent { holding, strain, wake_by }
+        Sent { holding, least_slice, wake_by }
     }
 }
