@@ -9,7 +9,7 @@ use parking_lot::MutexGuard;
 
 use crate::config::JAM_DEPTH;
 use crate::gate::Entered;
-use crate::lanes::SHARED;
+use crate::lanes::{SHARED, hurry};
 use crate::link::{Session, WINDOW};
 use crate::object::{BACKLOGGED, CLAIMED, Object};
 use crate::peer::absent;
@@ -260,7 +260,9 @@ impl Peer {
     ) {
         let quotas = &self.core().config.quotas;
         let mut inbox = self.inbox.lock();
+        let mut urgent = false;
         for delivery in deliveries {
+            urgent |= delivery.message.is_hand_off();
             let error = if self.is_removed() {
                 absent()
             } else if inbox.bytes >= quotas.inbox_bytes && !delivery.message.must_go() {
@@ -274,7 +276,7 @@ impl Peer {
             };
             refused.push((delivery, error));
         }
-        self.schedule(inbox);
+        hurry(urgent, || self.schedule(inbox));
     }
 
     /// A peer with work is always in the queue, even during a visit, in case that turn takes long.

@@ -1,5 +1,6 @@
 //! Work stays with the thread that made it, whose cache holds its data, unless that thread is held up.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,6 +17,19 @@ pub(crate) const SHARED: usize = 0;
 const LANES: usize = 128;
 /// Others take a lane's work once its thread has been behind for this long.
 const HELD_UP: Duration = Duration::from_micros(250);
+
+thread_local! {
+    static HURRYING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs `work`. If it is a step of a hand-off, the jobs that it queues go ahead of the others.
+#[inline]
+pub(crate) fn hurry<R>(is_hand_off: bool, work: impl FnOnce() -> R) -> R {
+    let outer = HURRYING.replace(is_hand_off);
+    let result = work();
+    HURRYING.set(outer);
+    result
+}
 
 /// A list whose length can be read without its lock.
 struct List<T> {
@@ -61,13 +75,19 @@ struct Lane {
 pub(crate) struct Lanes {
     env: Arc<dyn Env>,
     lanes: Box<[Lane]>,
+    urgent: List<Job>,
     /// One more than the highest lane that has been used.
     used: AtomicUsize,
 }
 
 impl Lanes {
     pub fn new(env: Arc<dyn Env>) -> Lanes {
-        Lanes { env, lanes: (0..LANES).map(|_| Lane::default()).collect(), used: 1.into() }
+        Lanes {
+            env,
+            lanes: (0..LANES).map(|_| Lane::default()).collect(),
+            urgent: List::default(),
+            used: 1.into(),
+        }
     }
 
     #[inline]
@@ -111,25 +131,38 @@ impl Lanes {
 
     #[inline]
     pub fn push(&self, lane: usize, job: Job) {
-        self.lanes[lane].jobs.change(|jobs| jobs.push_back(job));
+        let list = if HURRYING.get() { &self.urgent } else { &self.lanes[lane].jobs };
+        list.change(|jobs| jobs.push_back(job));
         self.env.wake();
     }
 
     /// The caller alternates `shared_first`, so that neither lane starves the other.
     #[inline]
     pub fn pop(&self, own: usize, shared_first: bool) -> Option<Job> {
-        let [first, second] = if shared_first { [SHARED, own] } else { [own, SHARED] };
-        self.lanes[first].jobs.pop().or_else(|| self.lanes[second].jobs.pop())
+        let (own, shared) = (&self.lanes[own].jobs, &self.lanes[SHARED].jobs);
+        let order = if shared_first { [shared, &self.urgent, own] } else { [own, &self.urgent, shared] };
+        order.into_iter().find_map(List::pop)
+    }
+
+    pub fn pop_urgent(&self) -> Option<Job> {
+        self.urgent.pop()
+    }
+
+    pub fn has_urgent(&self) -> bool {
+        self.urgent.len() > 0
     }
 
     pub fn pop_any(&self) -> Option<Job> {
-        self.lanes.iter().find_map(|lane| lane.jobs.pop())
+        self.lanes.iter().find_map(|lane| lane.jobs.pop()).or_else(|| self.pop_urgent())
     }
 
     /// The jobs that this thread would run.
     pub fn queued(&self) -> usize {
         let own = self.own();
-        match self.lanes[SHARED].jobs.len() + if own == SHARED { 0 } else { self.lanes[own].jobs.len() } {
+        match self.urgent.len()
+            + self.lanes[SHARED].jobs.len()
+            + if own == SHARED { 0 } else { self.lanes[own].jobs.len() }
+        {
             0 => self.spare_jobs(own).map(|(_, spare)| spare).sum(),
             queued => queued,
         }

@@ -189,6 +189,16 @@ impl Core {
         self.scheduler.run(max_jobs)
     }
 
+    /// Whether steps of a hand-off wait to be run.
+    pub fn has_urgent_jobs(&self) -> bool {
+        self.scheduler.lanes.has_urgent()
+    }
+
+    /// Like [`Core::run`], but for those steps only.
+    pub fn run_urgent(&self, max_jobs: usize) -> usize {
+        self.scheduler.run_urgent(max_jobs)
+    }
+
     /// How many jobs wait for this thread.
     pub fn queued_jobs(&self) -> usize {
         self.scheduler.lanes.queued()

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use crate::link::Session;
 use crate::wire::Asked;
-use crate::{Error, Payload, Resolver, Result, turn};
+use crate::{Cap, Error, Payload, Resolver, Result, turn};
 
 /// The right to answer one call. Dropping it fails the call.
 #[derive(Default)]
@@ -146,6 +146,13 @@ pub(crate) struct Message {
 impl Message {
     pub fn new(payload: Payload, responder: Responder) -> Message {
         Message { payload, responder, accepted: false }
+    }
+
+    /// Whether it brings a certificate, or was sent on one.
+    #[inline]
+    pub fn is_hand_off(&self) -> bool {
+        matches!(&self.responder.0, Recipient::Remote(_, asked) if asked.urgent)
+            || self.payload.caps.iter().any(Cap::is_pending)
     }
 
     /// Whether refusing it would lose it in silence.

@@ -129,9 +129,17 @@ impl Scheduler {
         if now.0 >= self.next_wake.load(Relaxed) {
             self.wake_sleepers();
         }
+        self.run_each(budget, |done| self.lanes.pop(own, (now.0 as usize / 1024 + done).is_multiple_of(2)))
+    }
+
+    pub fn run_urgent(&self, budget: usize) -> usize {
+        self.run_each(budget, |_| self.lanes.pop_urgent())
+    }
+
+    fn run_each(&self, budget: usize, next: impl Fn(usize) -> Option<Job>) -> usize {
         let mut done = 0;
         while done < budget
-            && let Some(job) = self.lanes.pop(own, (now.0 as usize / 1024 + done).is_multiple_of(2))
+            && let Some(job) = next(done)
         {
             match job {
                 Job::Visit(peer) => {

@@ -149,8 +149,15 @@ impl Worker {
         let mut last_sleep = Duration::ZERO;
         while !runtime.stopped.load(Relaxed) {
             let more_handshakes = self.receive(now);
+            let received = now.elapsed();
+            if core.has_urgent_jobs() {
+                let jobs = crew.watched(now + received, || core.run_urgent(2 * JOBS_PER_CLOCK_CHECK));
+                if !core.has_urgent_jobs() {
+                    self.send(Instant::now(), jobs);
+                }
+            }
             // Reading faster than the jobs can follow would only lengthen the queues.
-            let jobs = self.run_jobs(slice.max(2 * now.elapsed()).min(LONGEST_SLICE).max(strained_slice));
+            let jobs = self.run_jobs(slice.max(2 * received).min(LONGEST_SLICE).max(strained_slice));
             let jobs_ended = Instant::now();
             let Sent { holding, least_slice, wake_by } = self.send(jobs_ended, jobs);
             strained_slice = least_slice;

@@ -12,7 +12,7 @@ use super::{Effect, Import, Link, Locked, Session, Urgency};
 use crate::cap::Kind;
 use crate::certificate::{Certificate, Digest, Redemption, Tree, verify};
 use crate::config::{drift, heartbeat};
-use crate::lanes::SHARED;
+use crate::lanes::{SHARED, hurry};
 use crate::promise::Promise;
 use crate::rules::{Rule, mark};
 use crate::scheduler::Job;
@@ -199,7 +199,7 @@ impl Session {
         if link.unchecked.get() > MAX_UNCHECKED {
             check()
         } else {
-            link.core.scheduler.lanes.push(SHARED, Job::Check(Box::new(check)))
+            hurry(true, || link.core.scheduler.lanes.push(SHARED, Job::Check(Box::new(check))))
         }
     }
 }

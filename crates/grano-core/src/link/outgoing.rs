@@ -208,6 +208,7 @@ impl Locked<'_> {
     pub(super) fn on_result(&mut self, question: Id, adopted: bool, result: Result<Payload>) {
         let Some(question) = self.state.questions.remove(question) else { return };
         question.count_redemption(result.is_ok());
+        let reply = if question.urgent { Effect::UrgentReply } else { Effect::Reply };
         let (responder, piped) = question.close();
         if adopted {
             if let Some(Kind::Import(import)) =
@@ -218,7 +219,7 @@ impl Locked<'_> {
         } else if !piped.is_empty() {
             self.take_back(&responder, piped);
         }
-        self.effects.push(Effect::Reply(responder, result));
+        self.effects.push(reply(responder, result));
     }
 
     /// Returns declined messages to their promise, and likewise all that was piped behind them.
