@@ -195,3 +195,34 @@ impl Lanes {
         self.lanes.iter().for_each(|lane| drop(lane.links.change(std::mem::take)));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Still;
+
+    impl Env for Still {
+        fn now(&self) -> Time {
+            Time(1)
+        }
+        fn random(&self) -> u64 {
+            0
+        }
+        fn wake(&self) {}
+    }
+
+    #[test]
+    fn a_hurried_job_can_be_taken_first_and_is_never_lost() {
+        let lanes = Lanes::new(Arc::new(Still));
+        let push_hurried = || hurry(true, || lanes.push(SHARED, Job::Check(Box::new(|| {}))));
+        lanes.push(SHARED, Job::Bury);
+        push_hurried();
+        lanes.push(SHARED, Job::Bury);
+        assert!(matches!(lanes.pop_urgent(), Some(Job::Check(_))));
+        assert!(!lanes.has_urgent());
+        push_hurried();
+        assert_eq!(lanes.queued(), 3);
+        assert_eq!(std::iter::from_fn(|| lanes.pop(SHARED, true)).count(), 3);
+    }
+}

@@ -5,15 +5,16 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::Poll;
 
+use event_listener::EventListener;
+
 use crate::cap::Kind;
-use crate::link::Session;
-use crate::wire::Id;
+use crate::link::{Fate, Session};
 use crate::{Cap, Error, Gate, Peer};
 
 /// As much of a reference as shows when it breaks, which is less than would keep its object alive.
 enum Watch {
     Local(Option<Arc<Peer>>, Vec<Arc<Gate>>),
-    Remote(Arc<Session>, Id),
+    Remote(Arc<Session>, Arc<Fate>),
     Promised(Cap),
     Broken(Error),
 }
@@ -24,8 +25,7 @@ impl Watch {
         match &cap.0 {
             Kind::Object(_) | Kind::Gated(_) => Watch::Local(cap.local_peer(), cap.gates().to_vec()),
             Kind::Import(import) => {
-                import.session.watch(import.export);
-                Watch::Remote(import.session.clone(), import.export)
+                Watch::Remote(import.session.clone(), import.session.watch(import.export))
             }
             Kind::Promise(_) => Watch::Promised(cap.clone()),
             Kind::Broken(error) => Watch::Broken(error.clone()),
@@ -36,7 +36,7 @@ impl Watch {
         loop {
             self = match self {
                 Watch::Local(peer, gates) => return local_failure(peer, &gates).await,
-                Watch::Remote(session, export) => return session.export_failure(export).await,
+                Watch::Remote(session, fate) => return session.export_failure(&fate).await,
                 Watch::Promised(cap) => cap.settled().await.map_or_else(Watch::Broken, |cap| Watch::of(&cap)),
                 Watch::Broken(error) => return error,
             };
@@ -60,12 +60,16 @@ async fn local_failure(peer: Option<Arc<Peer>>, gates: &[Arc<Gate>]) -> Error {
         if let Some(error) = failure {
             return error;
         }
-        poll_fn(|cx| match changes.iter_mut().any(|change| Pin::new(change).poll(cx).is_ready()) {
-            true => Poll::Ready(()),
-            false => Poll::Pending,
-        })
-        .await;
+        any_change(changes).await;
     }
+}
+
+pub(crate) async fn any_change(mut changes: impl AsMut<[EventListener]>) {
+    poll_fn(|cx| match changes.as_mut().iter_mut().any(|change| Pin::new(change).poll(cx).is_ready()) {
+        true => Poll::Ready(()),
+        false => Poll::Pending,
+    })
+    .await;
 }
 
 impl Cap {

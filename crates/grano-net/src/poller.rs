@@ -55,9 +55,8 @@ impl Events {
         self.limit = self.buffer.len();
     }
 
-    /// Whether any event is more than a wake-up.
-    pub(crate) fn any_work(&self) -> bool {
-        self.iter().any(|event| event.token != WAKE)
+    pub(crate) fn is_empty(&self) -> bool {
+        self.len == 0
     }
 
     pub(crate) fn any_sockets(&self) -> bool {

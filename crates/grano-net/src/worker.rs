@@ -177,7 +177,7 @@ impl Worker {
             if more || holding {
                 machine.poller.wait(&mut self.events, false);
                 now = Instant::now();
-                if more || self.events.any_work() || machine.timers.any_due(now) {
+                if more || !self.events.is_empty() || machine.timers.any_due(now) {
                     continue;
                 }
             }

@@ -185,9 +185,8 @@ impl Locked<'_> {
             Frame::Broken { session } => self.on_broken(self.state.names.translate(session)?)?,
             Frame::Watch { export } => self.on_watch(export),
             Frame::Gone { export, error } => {
-                if let Some(answer) = self.state.watching.get_mut(&export) {
-                    *answer = Some(error);
-                    self.link.breaks.notify(usize::MAX);
+                if let Some(fate) = self.state.watching.get(&export) {
+                    fate.learn(error);
                 }
             }
         }

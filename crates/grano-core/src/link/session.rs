@@ -3,11 +3,13 @@
 //! Identifiers belong to the link and are never reused, so a session with nothing in it has no state to
 //! agree on. Each side makes its row on first use and drops it when nothing refers to it.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, OnceLock};
 
+use event_listener::Event;
 use foldhash::HashMap;
 
 use super::export::Export;
@@ -15,6 +17,7 @@ use super::{Link, Locked, Urgency};
 use crate::cap::Kind;
 use crate::peer::absent;
 use crate::rules::{Rule, mark};
+use crate::watch::any_change;
 use crate::wire::{Frame, Id, Malformed, Pair, Target};
 use crate::{Cap, Error, Peer, PublicKey, Result, Time};
 
@@ -56,25 +59,41 @@ impl Session {
         Some(Error::not_delivered("the session broke"))
     }
 
-    pub fn watch(&self, export: Id) {
-        self.link.with(|link| {
-            if export != Id::ROOT && !link.state.watching.contains_key(&export) {
-                link.state.watching.insert(export, None);
+    /// Asks the host to say when one of the export's gates closes.
+    pub fn watch(&self, export: Id) -> Arc<Fate> {
+        self.link.with(|link| match link.state.watching.entry(export) {
+            _ if export == Id::ROOT => Arc::default(),
+            Entry::Occupied(asked) => asked.get().clone(),
+            Entry::Vacant(place) => {
+                let fate = place.insert(Arc::default()).clone();
                 link.write(Frame::Watch { export }, Urgency::Normal);
+                fate
             }
-        });
+        })
     }
 
-    pub async fn export_failure(&self, export: Id) -> Error {
+    pub async fn export_failure(&self, fate: &Fate) -> Error {
         loop {
-            let change = self.link.breaks.listen();
-            if let Some(error) =
-                self.link.state.lock().watching.get(&export).cloned().flatten().or(self.failure())
-            {
+            let changes = [self.link.breaks.listen(), fate.known.listen()];
+            if let Some(error) = fate.error.get().cloned().or(self.failure()) {
                 return error;
             }
-            change.await;
+            any_change(changes).await;
         }
+    }
+}
+
+/// What the host has said of a watched export. Each has its own, so that a revocation wakes no other's watchers.
+#[derive(Default)]
+pub(crate) struct Fate {
+    error: OnceLock<Error>,
+    known: Event,
+}
+
+impl Fate {
+    pub(super) fn learn(&self, error: Error) {
+        let _ = self.error.set(error);
+        self.known.notify(usize::MAX);
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Barrier};
 use std::time::Duration;
 
-use grano::testing::Network;
+use grano::testing::{Network, give};
 use grano::{ErrorKind, Node, Trace};
 use tokio::time::{sleep, timeout};
 
@@ -150,4 +150,25 @@ async fn other_work_goes_on_while_the_watchers_of_a_break_are_told() {
         let went_first = watcher.await.unwrap();
         assert!(went_first < 50, "a task waited for {went_first} watchers");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revocation_wakes_only_its_own_watchers() {
+    let (network, polls) = (Network::new(), Arc::new(AtomicUsize::new(0)));
+    let (alice, carol) = (network.peer().await, network.peer().await);
+    let doc = carol.host(Doc::default());
+    let ((lent, revoker), (kept, _never)) = (doc.revocable().unwrap(), doc.revocable().unwrap());
+    let (lent, kept) =
+        (give(&carol, &lent, &alice).await.unwrap(), give(&carol, &kept, &alice).await.unwrap());
+    let (mut other, counted) = (Box::pin(kept.broken()), polls.clone());
+    let _other = alice.spawn(std::future::poll_fn(move |cx| {
+        counted.fetch_add(1, SeqCst);
+        other.as_mut().poll(cx)
+    }));
+    let watcher = alice.spawn(lent.broken());
+    sleep(Duration::from_secs(1)).await;
+    revoker.revoke().await;
+    assert_eq!(watcher.await.unwrap().kind(), ErrorKind::Revoked);
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(polls.load(SeqCst), 1);
 }
