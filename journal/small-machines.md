@@ -45,7 +45,4 @@ tickets". A keeper adds a peer and then gives it its root object, and a leaving 
 arrived without a root got a refusal, which is final. It now gets "not delivered", so the opener keeps searching. The
 same workload and seed then passed. Tests on one machine had not hit that window.
 
-## Not done
-
-A run on 1,000 machines was attempted once, and the machines could not be started. A third of the federation returning
-from a cut overloads one-core hosts; `docs/scale.md` has the figures.
+What happens beyond this point is in `swamped-machines.md`.
