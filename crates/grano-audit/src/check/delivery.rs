@@ -19,6 +19,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         }
         count(handle, verdict);
     }
+    verdict.count("deliveries beside another worker's", history.side_by_side);
     for stamp in &history.phantoms {
         verdict.breach(Rule::Authority, format!("{stamp:?} was delivered and never sent"));
     }

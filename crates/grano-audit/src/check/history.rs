@@ -118,6 +118,8 @@ pub struct History {
     pub mishaps: Vec<String>,
     /// Deliveries of messages that nobody sent.
     pub phantoms: Vec<Stamp>,
+    /// Deliveries that came right after one on another thread of the same process.
+    pub side_by_side: usize,
 }
 
 fn keep_earliest(slot: &mut Option<Time>, time: Time) {
@@ -160,6 +162,7 @@ impl History {
                 self.handle(stamp.handle).messages.push(message);
             }
             Event::Delivered { stamp, object, thread } => {
+                self.side_by_side += usize::from(frozen.has_company(by, thread, at));
                 let cleared = frozen.cleared(&self.outages, by, thread, at);
                 match self.message_mut(stamp) {
                     Some(message) => message.deliveries.push(Delivery { at, cleared, object, host: by }),
@@ -231,11 +234,17 @@ impl History {
 
 /// The last delivery on each thread.
 #[derive(Default)]
-struct Frozen(HashMap<(Process, i32), Time>);
+struct Frozen(HashMap<Process, HashMap<i32, Time>>);
 
 impl Frozen {
+    fn has_company(&self, process: Process, thread: i32, at: Time) -> bool {
+        const MOMENT: Time = crate::record::SECOND / 10_000;
+        let mut threads = self.0.get(&process).into_iter().flatten();
+        threads.any(|(&other, &last)| other != thread && at - last < MOMENT)
+    }
+
     fn cleared(&mut self, outages: &[Outage], process: Process, thread: i32, at: Time) -> Time {
-        let previous = self.0.insert((process, thread), at).unwrap_or(0);
+        let previous = self.0.entry(process).or_default().insert(thread, at).unwrap_or(0);
         let mut pauses =
             outages.iter().filter(|outage| outage.process == process && outage.fault == Fault::Pause);
         let just_resumed = |pause: &&Outage| (pause.until..pause.until + crate::record::SECOND).contains(&at);

@@ -105,28 +105,27 @@ pub fn noted<T>(doing: &str, result: grano::Result<T>) -> Option<T> {
     result.map_err(|error| log(Event::Trouble { doing: doing.into(), failure: error.into() })).ok()
 }
 
-pub async fn run() -> Result<()> {
+pub async fn run(hermit: &Peer) -> Result<()> {
     let spec = &client().spec;
     spec.folder.reached(Phase::Load).await;
     let desks = (0..spec.relays.len() * (TENANTS + 1)).map(keep_desk_open);
     tokio::select! {
         _ = futures_util::future::join_all(desks) => {}
         () = start_references() => {}
+        () = super::hermit::run(hermit, spec) => {}
         () = spec.folder.reached(Phase::Rest) => client().is_resting.store(true, Ordering::Relaxed),
     }
     Ok(())
 }
 
 async fn keep_desk_open(slot: usize) {
-    let path = client().spec.folder.desk(slot / (TENANTS + 1), slot % (TENANTS + 1));
+    let (node, place) = (slot / (TENANTS + 1), slot % (TENANTS + 1));
     loop {
-        if let Ok(text) = std::fs::read_to_string(&path) {
-            let (tenant, ticket) = text.split_once(' ').expect("a tenant and a ticket");
-            let (tenant, ticket) = (tenant.parse().expect("an id"), ticket.parse().expect("a ticket"));
-            if let Some(desk) = noted("opening a desk", client().me.open::<Desk>(&ticket).await) {
-                client().counters.lock()[slot] = Some(Counter { desk: desk.clone(), ticket, tenant });
-                noted::<()>("holding a desk", Err(desk.broken().await));
-            }
+        if let Some((tenant, ticket)) = client().spec.folder.read_desk(node, place)
+            && let Some(desk) = noted("opening a desk", client().me.open::<Desk>(&ticket).await)
+        {
+            client().counters.lock()[slot] = Some(Counter { desk: desk.clone(), ticket, tenant });
+            noted::<()>("holding a desk", Err(desk.broken().await));
         }
         sleep(Duration::from_millis(200)).await;
     }
@@ -153,7 +152,7 @@ async fn start_references() {
     }
 }
 
-fn make(counter: &Counter) -> Handle {
+pub fn make(counter: &Counter) -> Handle {
     let object = new_id();
     let authority = Authority { object, is_saved: false, tenant: counter.tenant, gates: Vec::new() };
     Handle::obtain(authority, Origin::Made, true, || counter.desk.make(object).into_ref())

@@ -7,7 +7,7 @@ use grano::{Promise, Ref, Reply};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-use super::client::{self, any_counter, millis_below, noted, roll};
+use super::client::{self, Counter, any_counter, millis_below, noted, roll};
 use super::objects::{Cell, Voucher};
 use crate::record::{Authority, Event, Id, Origin, Seen, Stamp, log, new_id, now};
 
@@ -99,6 +99,11 @@ impl Handle {
             }
             21..45 => (0..=roll(4)).for_each(|_| self.note(false)),
             45..75 => self.note(true),
+            75 if may_branch => self.write_then_share(),
+            76..78 => {
+                let stamp = self.stamp(true);
+                await_answer(stamp, self.cell.toil(stamp));
+            }
             _ => self.peek(),
         }
     }
@@ -110,12 +115,12 @@ impl Handle {
         stamp
     }
 
-    fn peek(&mut self) {
+    pub fn peek(&mut self) {
         let stamp = self.stamp(true);
         await_answer(stamp, self.cell.peek(stamp));
     }
 
-    fn note(&mut self, wants_reply: bool) {
+    pub fn note(&mut self, wants_reply: bool) {
         let stamp = self.stamp(wants_reply);
         // A few are large enough to be sent in chunks, and to use up a session's credit.
         let ballast = vec![stamp.seq as u8; if roll(300) == 0 { roll(1_500_000) as usize } else { 16 }];
@@ -127,7 +132,16 @@ impl Handle {
     }
 
     fn pass_on(&self) {
-        let Some(counter) = any_counter() else { return };
+        any_counter().inspect(|counter| self.pass_to(counter));
+    }
+
+    /// Hands the reference off behind more messages than one turn runs, which the recipient must not pass.
+    fn write_then_share(&mut self) {
+        (0..roll(150)).for_each(|_| self.note(false));
+        self.pass_on();
+    }
+
+    pub fn pass_to(&self, counter: &Counter) {
         let handle = issue(&self.authority, Origin::Passed(self.next));
         let taken = counter.desk.take(&self.cell, handle, self.authority.clone(), self.depth + 1);
         taken.on_reply(|taken| _ = noted("passing a reference", taken));

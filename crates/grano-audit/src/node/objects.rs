@@ -71,6 +71,13 @@ impl Cell {
         self.seen(stamp)
     }
 
+    /// Holds its worker for long enough that the node calls others.
+    pub fn toil(&self, stamp: Stamp) -> Seen {
+        self.witness(stamp);
+        std::thread::sleep(Duration::from_millis(15));
+        self.seen(stamp)
+    }
+
     pub fn notes(&self) -> Vec<Stamp> {
         self.notes.values().copied().collect()
     }
