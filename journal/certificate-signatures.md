@@ -28,3 +28,17 @@ Considered and not built:
 - **A MAC under the link's key.** It would remove that 14%, which is the bound on any gain here. Certificates stay signed.
 
 Two cases need no signature, and get none. When the host is on the gifter's or the recipient's node, the reference is an ordinary export or goes home. When the recipient is on the gifter's node, the link already proves who speaks.
+
+## A faster check
+
+The check, not the signing, is the cost. The best of ten rounds on one core (AMD EPYC, family 26), in µs:
+
+| | Sign | Check |
+|---|---|---|
+| aws-lc-rs, in use | 6.1 | 27.1 |
+| ed25519-dalek 3 | 12.8 | 29.6 |
+| Its batch check, each of 2, 4, 8 and 32 | | 22, 16, 15, 14 |
+| Its precomputed tables for a known key, the scalars split in eight | | 30.1 |
+
+A turn of the main job holds less than one check, so batches would have to wait. A table of our own for each gifter's key would take about 12 µs, by the cost of 64 point additions, and save 0.2 cores.
+That is signature code of our own, for 4%, so it was not written. [A thread for the checks](several-workers.md) was built, and removed.

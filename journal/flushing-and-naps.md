@@ -39,3 +39,27 @@ half the time: 814,000 calls a second, against 1,433,000 with 25 µs (single run
 
 A recipient waits behind the gifter's earlier calls, and those were being held, so writing and then sharing cost the whole
 hold. Making a certificate now flushes the link to the host, if that reference has a call waiting.
+
+## A cheaper nap, and less waiting for it
+
+A test program showed that one 200 µs sleep costs 24 to 26 µs of CPU on these virtual machines, which is most of a core over the main job's ten nodes. A profiler barely sees it.
+Of that, 10 µs is reprogramming the core's clock, which happens only when the new timer is the earliest. With two alarms, each set a beat ahead, a sleep costs 15 µs. So naps now end on a steady beat.
+
+A share waits for four turns. Two changes shorten those waits: a worker polls once more before it naps, and the steps of a hand-off run and leave before a turn's other jobs.
+`brindlewood.toml` cut to 16 s, on an idle machine (AMD EPYC, family 25). Medians and ranges of alternating runs; the two groups ran on different machines.
+
+| | Runs | Share p50, ms | Share p99, ms | Call p50, ms | Cores |
+|---|---|---|---|---|---|
+| Release 0.1.0 | 3 | 1.01 | 1.82 (1.79-1.98) | 2.21 | 6.17 (5.78-6.24) |
+| A cheaper ledger and prefetching, with the old naps | 3 | 1.15 | 2.05 (1.84-2.05) | | 5.51 (5.17-5.71) |
+| A beat of 240 µs, and the extra poll | 3 | 0.80 | 1.73 (1.68-1.76) | | 5.61 (5.57-6.02) |
+| A beat of 140 µs | 3 | 0.66 | 1.42 (1.39-1.60) | | 6.39 (6.31-6.71) |
+| **Chosen: 240 µs, the extra poll, hand-offs first** | 6 | 0.71 | 1.49 (1.38-1.63) | 2.46 | 5.68 (5.57-6.02) |
+| The same, with a second worker from 0.95 of a core and not 0.8 | 6 | 0.74 | 1.62 (1.50-1.79) | 2.50 | 5.99 (5.74-6.13) |
+| That, without hand-offs first | 6 | 0.79 | 1.67 (1.41-1.81) | 2.13 | 5.78 (5.59-6.04) |
+| That, with hand-offs first but no extra poll | 6 | 1.12 | 2.27 (2.05-2.50) | 2.74 | 5.75 (5.62-6.02) |
+
+The extra poll is the clear gain, and it spends most of what the beat saves. Hand-offs first is clear only in the median; its gain in the p99 is inside the noise, and it costs ordinary calls 0.35 ms, as their replies no longer catch the hand-off's packet.
+It stays because the share comes first. A shorter beat buys about 0.4 ms of p99 for each core.
+
+I expected to reach four cores this way, and did not. A worker that polls until it runs dry takes more and smaller turns, so savings turn into latency and not into cores.

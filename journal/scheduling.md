@@ -37,4 +37,4 @@ A queue for each thread, with stealing. A peer's turns stay on one thread unless
 The profile is flat apart from Ed25519, at about 25%; the kernel has 17%. The changes above were the two serious attempts. Scaling the main job's cost linearly gives over 40 cores, so it needs cheaper messages and not a better scheduler.
 
 Four times the main job is carried without errors on 16 cores, but with a p99 of 34 ms and a median of 5 ms. Each node then needs just over one core. My guess, not tested, is that
-a second worker is called too late, after 2 ms of saturation, and parks too soon. That is the first thing to try next.
+a second worker is called too late, after 2 ms of saturation, and parks too soon. [The cause was another](several-workers.md).
