@@ -46,7 +46,7 @@ A test program showed that one 200 µs sleep costs 24 to 26 µs of CPU on these 
 Of that, 10 µs is reprogramming the core's clock, which happens only when the new timer is the earliest. With two alarms, each set a beat ahead, a sleep costs 15 µs. So naps now end on a steady beat.
 
 A share waits for four turns. Two changes shorten those waits: a worker polls once more before it naps, and the steps of a hand-off run and leave before a turn's other jobs.
-`brindlewood.toml` cut to 16 s, on an idle machine (AMD EPYC, family 25). Medians and ranges of alternating runs; the two groups ran on different machines.
+`brindlewood.toml` cut to 16 s, on an idle machine (AMD EPYC, family 25). Medians and ranges of alternating runs; the first four rows and the last four ran on different machines.
 
 | | Runs | Share p50, ms | Share p99, ms | Call p50, ms | Cores |
 |---|---|---|---|---|---|

@@ -36,14 +36,15 @@ Prefetching a batch's exports was worked out and dropped: with about three calls
 ## A smaller export, and prefetching after all
 
 A one-word handle was not needed. Only an export's target had to shrink, since it is always a local object, with or without gates: a tagged pointer from `ptr-union` takes its slot from 32 bytes to 24.
-The structures now add up to 152 bytes. With `MIMALLOC_ALLOW_THP=0`, `hold` gives 89 + 65 = 154. By default it gives 99 + 66, because huge pages make the allocator's unused slack resident too.
+The structures now add up to 152 bytes. With `MIMALLOC_ALLOW_THP=0`, `hold` gives 89 + 65 = 154. By default it gave 99 + 66, because huge pages make the allocator's unused slack resident too: a page of 4,096 slots
+still took 128 KiB. Pages now fill that size. With four million objects, where the 2 MiB steps matter less, the sum fell from 161 and 164 to 156 and 156. With one million it is 159 to 170.
 
 | `brindlewood.toml`, shortened, four alternating runs each on a busy machine | Cores | GiB | Share p99, ms |
 |---|---|---|---|
 | Huge pages | 4.77, 3.78, 4.06, 4.04 | 2.6 to 2.7 | 2.03, 1.33, 1.44, 1.44 |
 | None | 5.22, 5.15, 4.48, 5.00 | 1.9 | 2.37, 1.65, 1.53, 1.61 |
 
-Huge pages stay, as the p99 and the cores come before memory. Their price is that target, and a stall of 4 ms whenever a heap grows by 2 MiB that the hypervisor has not backed yet.
+Huge pages stay, as the p99 and the cores come before memory. Their price is a third more memory, and a stall of 4 ms whenever a heap grows by 2 MiB that the hypervisor has not backed yet.
 
 A cache miss costs about 300 ns here, and a call's host takes four in a row: slot, session, object and state. A batch now prefetches them a level at a time.
 At four times the main job with one worker a node, that took the workers' time outside the kernel and cryptography from 2.53 cores to 2.24, with signatures level as a yardstick (one profile each).

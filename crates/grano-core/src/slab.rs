@@ -3,7 +3,8 @@
 use crate::rules::Rule;
 use crate::wire::Id;
 
-const PAGE: usize = 4096;
+/// Just under a power of two, which an allocator serves without slack.
+const PAGE_BYTES: usize = (128 << 10) - 64;
 const NO_SLOT: u32 = u32::MAX;
 
 struct Slot<T> {
@@ -31,12 +32,14 @@ fn id(index: u32, generation: u32) -> Id {
 }
 
 impl<T> Slab<T> {
+    const PAGE: usize = PAGE_BYTES / size_of::<Slot<T>>();
+
     pub fn len(&self) -> usize {
         self.len
     }
 
     fn slot(&mut self, index: u32) -> Option<&mut Slot<T>> {
-        self.pages.get_mut(index as usize / PAGE)?.get_mut(index as usize % PAGE)
+        self.pages.get_mut(index as usize / Self::PAGE)?.get_mut(index as usize % Self::PAGE)
     }
 
     /// Generations start at one, so no identifier is [`Id::ROOT`].
@@ -51,10 +54,11 @@ impl<T> Slab<T> {
         }
         let index = self.slots;
         self.slots += 1;
-        if (index as usize).is_multiple_of(PAGE) {
-            self.pages.push(Vec::new());
+        if (index as usize).is_multiple_of(Self::PAGE) {
+            // Most links never fill their first page, so it grows as it is needed.
+            self.pages.push(Vec::with_capacity(if index == 0 { 0 } else { Self::PAGE }));
         }
-        self.pages[index as usize / PAGE].push(Slot { generation: 1, tally: 0, value: Some(value) });
+        self.pages[index as usize / Self::PAGE].push(Slot { generation: 1, tally: 0, value: Some(value) });
         id(index, 1)
     }
 
@@ -90,7 +94,7 @@ impl<T> Slab<T> {
     pub fn scan(&self, from: u32, count: u32) -> (impl Iterator<Item = (Id, &T)>, Option<u32>) {
         let end = from.saturating_add(count).min(self.slots);
         let entries = (from..end).filter_map(|index| {
-            let slot = &self.pages[index as usize / PAGE][index as usize % PAGE];
+            let slot = &self.pages[index as usize / Self::PAGE][index as usize % Self::PAGE];
             Some((id(index, slot.generation), slot.value.as_ref()?))
         });
         (entries, (end < self.slots).then_some(end))
