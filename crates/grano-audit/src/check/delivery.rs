@@ -176,7 +176,9 @@ pub fn is_undisturbed(history: &History, handle: &Handle, at: Time) -> bool {
     else {
         return false;
     };
-    let first_failure = handle.failures().map(|(at, _)| at).fold(at, Time::min);
+    // A reference goes on working after it has turned a message away.
+    let endings = handle.failures().filter(|(_, failure)| failure.kind != ErrorKind::Overloaded);
+    let first_failure = endings.map(|(at, _)| at).fold(at, Time::min);
     handle.proven().is_some_and(|proven| proven < first_failure)
         && object.host.is_settled
         && holder.is_settled

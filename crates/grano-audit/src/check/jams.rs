@@ -29,7 +29,9 @@ impl Jams {
             let waited = |message: &&Message| {
                 let delivered = message.deliveries.first().map(|delivery| delivery.at);
                 let ended = delivered.or(message.answer.as_ref().map(|(at, _)| *at));
-                message.sent < outage.until && ended.is_some_and(|ended| ended >= outage.until)
+                // A one-way message on a revoked reference waits like any other, and then vanishes.
+                message.sent < outage.until
+                    && ended.map_or(message.sent > outage.from, |ended| ended >= outage.until)
             };
             let mut queues = HashMap::<_, Vec<Time>>::new();
             for handle in history.handles.values() {
