@@ -9,6 +9,7 @@ use super::objects::mint_desk;
 use super::repair::RETRY;
 use super::tenant::{Held, Label, Tenant};
 use super::{Run, Work};
+use crate::check::Count;
 use crate::clock::{MILLISECOND, SECOND, from_seconds};
 
 /// How many steps of setup a node has under way at once.
@@ -91,7 +92,7 @@ impl Run {
         });
         let mint = move |tenant| async move {
             let Some((listed, ..)) = self.start_mint(tenant, self.now()) else { return Ok(()) };
-            listed.await
+            listed.await.inspect_err(|_| self.records.count(Count::BystanderErrors))
         };
         self.for_each(mints, |tenant| self.patiently(move || mint(tenant)))
             .await
