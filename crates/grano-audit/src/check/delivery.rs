@@ -7,20 +7,15 @@ use super::jams::Jams;
 use super::{Rule, Verdict, seconds};
 use crate::record::{Failure, Id, Origin, Process, Stamp, Time};
 
-pub fn check(history: &History, verdict: &mut Verdict) {
-    let jams = Jams::of(history);
+pub fn check(history: &History, jams: &Jams, verdict: &mut Verdict) {
     for (&id, handle) in &history.handles {
         let mut breach = |rule, what: String| verdict.breach(rule, format!("handle {id}: {what}"));
         each_message(history, id, handle, &mut breach);
         order(history, handle, &mut breach);
         after_the_end(history, handle, &mut breach);
-        let is_jam = |at, failure: &Failure| {
-            failure.kind == ErrorKind::Overloaded && jams.explain(history, handle, at)
-        };
-        if let Some((at, failure)) = handle
-            .failures()
-            .find(|(at, failure)| is_needless(history, handle, *at, failure) && !is_jam(*at, failure))
-        {
+        if let Some((at, failure)) = handle.failures().find(|(at, failure)| {
+            is_needless(history, handle, *at, failure) && !jams.explain(history, handle, *at, failure)
+        }) {
             breach(Rule::NeedlessFailure, format!("{:?}, at {at}: {failure:?}", handle.origin));
         }
         count(handle, verdict);

@@ -2,8 +2,10 @@
 
 use std::collections::HashMap;
 
+use grano::ErrorKind;
+
 use super::history::{Handle, History, Message};
-use crate::record::{Id, Origin, Process, SECOND, Time, span};
+use crate::record::{Failure, Id, Origin, Process, SECOND, Time, span};
 
 /// The limit is 64 messages, but those that pass a reference or open a ticket carry no stamp.
 const DEPTH: usize = 32;
@@ -54,7 +56,11 @@ impl Jams {
     }
 
     /// Whether a jam turned away a message at `at`, or else the call that was to bring the reference.
-    pub fn explain(&self, history: &History, handle: &Handle, at: Time) -> bool {
+    pub fn explain(&self, history: &History, handle: &Handle, at: Time, failure: &Failure) -> bool {
+        failure.kind == ErrorKind::Overloaded && self.touched(history, handle, at)
+    }
+
+    fn touched(&self, history: &History, handle: &Handle, at: Time) -> bool {
         let never_worked = handle.deliveries().next().is_none();
         let since = if never_worked { handle.issued } else { at };
         let is_own = |jam: &Jam| {
@@ -66,7 +72,7 @@ impl Jams {
         self.0.iter().any(is_own)
             || match handle.origin {
                 Origin::Passed(parent) | Origin::Returned(parent) if never_worked => {
-                    self.explain(history, &history.handles[&parent.handle], at)
+                    self.touched(history, &history.handles[&parent.handle], at)
                 }
                 _ => false,
             }
