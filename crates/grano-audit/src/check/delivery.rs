@@ -2,20 +2,19 @@
 
 use grano::ErrorKind;
 
-use super::history::{Delivery, Handle, History, Message, Trouble};
-use super::jams::Jams;
+use super::history::{Delivery, Handle, History, Message};
 use super::{Rule, Verdict, seconds};
 use crate::record::{Failure, Id, Origin, Process, Stamp, Time};
 
-pub fn check(history: &History, jams: &Jams, verdict: &mut Verdict) {
+pub fn check(history: &History, verdict: &mut Verdict) {
     for (&id, handle) in &history.handles {
         let mut breach = |rule, what: String| verdict.breach(rule, format!("handle {id}: {what}"));
         each_message(history, id, handle, &mut breach);
         order(history, handle, &mut breach);
         after_the_end(history, handle, &mut breach);
-        if let Some((at, failure)) = handle.failures().find(|(at, failure)| {
-            is_needless(history, handle, *at, failure) && !jams.explain(history, handle, *at, failure)
-        }) {
+        if let Some((at, failure)) =
+            handle.failures().find(|(at, failure)| is_needless(history, handle, *at, failure))
+        {
             breach(Rule::NeedlessFailure, format!("{:?}, at {at}: {failure:?}", handle.origin));
         }
         count(handle, verdict);
@@ -24,10 +23,8 @@ pub fn check(history: &History, jams: &Jams, verdict: &mut Verdict) {
     for stamp in &history.phantoms {
         verdict.breach(Rule::Authority, format!("{stamp:?} was delivered and never sent"));
     }
-    for Trouble { at, by, doing, failure } in &history.troubles {
-        if history.is_calm(*at) && !(failure.kind == ErrorKind::Overloaded && jams.has_any(*by, *at)) {
-            verdict.breach(Rule::NeedlessFailure, format!("at {at}: {by:?} {doing}: {failure:?}"));
-        }
+    for (at, trouble) in history.troubles.iter().filter(|(at, _)| is_calm(history, *at)) {
+        verdict.breach(Rule::NeedlessFailure, format!("at {at}: {trouble}"));
     }
 }
 
@@ -115,7 +112,7 @@ fn order(history: &History, handle: &Handle, breach: &mut impl FnMut(Rule, Strin
         let holder = &giver.holders[0];
         let is_cut_off = |host: Process| history.was_disturbed([holder.process.node, host.node], first);
         lost.iter().all(|message| message.deliveries.is_empty())
-            && !history.is_calm(first)
+            && !is_calm(history, first)
             && (!holder.is_settled || handle.deliveries().any(|(_, delivery)| is_cut_off(delivery.host)))
     };
     let overtaken = missing(&giver.messages[..given_after.seq as usize], first);
@@ -144,6 +141,10 @@ fn after_the_end(history: &History, handle: &Handle, breach: &mut impl FnMut(Rul
     }
 }
 
+fn is_calm(history: &History, at: Time) -> bool {
+    history.storm.is_none_or(|storm| at < storm)
+}
+
 /// Whether the handle, or the one that it was still waiting on, may have been cut off on purpose.
 fn may_be_closed(history: &History, handle: &Handle, at: Time) -> bool {
     history.may_be_closed(&handle.authority, at)
@@ -161,7 +162,7 @@ fn is_needless(history: &History, handle: &Handle, at: Time, failure: &Failure) 
     {
         return false;
     }
-    history.is_calm(at) || failure.kind == ErrorKind::Revoked || is_undisturbed(history, handle, at)
+    is_calm(history, at) || failure.kind == ErrorKind::Revoked || is_undisturbed(history, handle, at)
 }
 
 /// Whether this is a working reference that no takeover can break, between nodes that have had no fault lately.
@@ -171,9 +172,7 @@ pub fn is_undisturbed(history: &History, handle: &Handle, at: Time) -> bool {
     else {
         return false;
     };
-    // A reference goes on working after it has turned a message away.
-    let endings = handle.failures().filter(|(_, failure)| failure.kind != ErrorKind::Overloaded);
-    let first_failure = endings.map(|(at, _)| at).fold(at, Time::min);
+    let first_failure = handle.failures().map(|(at, _)| at).fold(at, Time::min);
     handle.proven().is_some_and(|proven| proven < first_failure)
         && object.host.is_settled
         && holder.is_settled

@@ -95,14 +95,6 @@ pub struct Outage {
     pub until: Time,
 }
 
-#[derive(Debug)]
-pub struct Trouble {
-    pub at: Time,
-    pub by: Process,
-    pub doing: String,
-    pub failure: Failure,
-}
-
 pub struct Audited {
     pub at: Time,
     pub authority: Authority,
@@ -122,7 +114,7 @@ pub struct History {
     pub outages: Vec<Outage>,
     pub minted: usize,
     pub audited: Vec<Audited>,
-    pub troubles: Vec<Trouble>,
+    pub troubles: Vec<(Time, String)>,
     pub mishaps: Vec<String>,
     /// Deliveries of messages that nobody sent.
     pub phantoms: Vec<Stamp>,
@@ -190,7 +182,9 @@ impl History {
                 self.gates
                     .insert(gate, Gate { closing: Some(earliest), closed: None, expired: Some(latest) });
             }
-            Event::Trouble { doing, failure } => self.troubles.push(Trouble { at, by, doing, failure }),
+            Event::Trouble { doing, failure } => {
+                self.troubles.push((at, format!("{by:?} {doing}: {failure:?}")))
+            }
             Event::Audited { authority, outcome } => self.audited.push(Audited { at, authority, outcome }),
             Event::Began { lease, cert_ttl } => (self.lease, self.cert_ttl) = (lease, cert_ttl),
             Event::Storm => self.storm = Some(at),
@@ -215,10 +209,6 @@ impl History {
     /// The earliest time of some kind among all that can cut a reference off.
     pub fn first(&self, authority: &Authority, time: impl Fn(&Gate) -> Option<Time>) -> Option<Time> {
         authority.closers().filter_map(|gate| time(self.gates.get(&gate)?)).min()
-    }
-
-    pub fn is_calm(&self, at: Time) -> bool {
-        self.storm.is_none_or(|storm| at < storm)
     }
 
     pub fn may_be_closed(&self, authority: &Authority, at: Time) -> bool {

@@ -4,11 +4,10 @@ use std::collections::HashMap;
 
 use super::delivery::is_undisturbed;
 use super::history::{Handle, History, Object};
-use super::jams::Jams;
 use super::{Rule, Verdict, seconds};
 use crate::record::{Fault, Id, Origin, SECOND, Time};
 
-pub fn check(history: &History, jams: &Jams, verdict: &mut Verdict) {
+pub fn check(history: &History, verdict: &mut Verdict) {
     let (mut of_object, mut of_certificate) = (HashMap::<Id, Vec<_>>::new(), HashMap::<Id, Vec<_>>::new());
     for handle in history.handles.values() {
         match handle.origin {
@@ -22,7 +21,7 @@ pub fn check(history: &History, jams: &Jams, verdict: &mut Verdict) {
             _ => of_object.entry(handle.authority.object).or_default().push(handle),
         }
     }
-    let signed = certificates(history, jams, &of_certificate, verdict);
+    let signed = certificates(history, &of_certificate, verdict);
     let mut slowest = 0;
     for (id, object) in &history.objects {
         let handles = of_object.get(id).map_or(&[][..], Vec::as_slice);
@@ -78,7 +77,6 @@ fn time_kept(history: &History, object: &Object, unwanted: Time) -> Time {
 /// Checks each certificate, and returns when each object's last was signed.
 fn certificates(
     history: &History,
-    jams: &Jams,
     attempts: &HashMap<Id, Vec<(&Handle, bool)>>,
     verdict: &mut Verdict,
 ) -> HashMap<Id, Time> {
@@ -116,12 +114,9 @@ fn certificates(
         }
         let failed_in_time = |handle: &Handle| {
             let holder = &handle.holders[0];
-            handle.messages.first().and_then(|message| message.failure()).is_some_and(|(at, failure)| {
+            handle.messages.first().and_then(|message| message.failure()).is_some_and(|(at, _)| {
                 let nodes = [holder.process.node, host.process.node];
-                at < good_until
-                    && holder.is_settled
-                    && !history.was_disturbed(nodes, at)
-                    && !jams.explain(history, handle, at, failure)
+                at < good_until && holder.is_settled && !history.was_disturbed(nodes, at)
             })
         };
         let mut rightful =

@@ -128,6 +128,10 @@ pub(super) struct Flow {
     behind: BTreeMap<Pair, Time>,
     /// Sessions that we have told so since the last tick.
     warned: BTreeSet<Pair>,
+    /// The first tick that found output waiting, since the other side last acknowledged any.
+    awaited_since: Option<Time>,
+    /// When the link last came back from an outage.
+    resumed: Time,
     large: VecDeque<Large>,
     /// Each lane's message, and how much of it has gone.
     sending: [Option<(Large, usize)>; LANES],
@@ -246,6 +250,30 @@ impl Locked<'_> {
         }
     }
 
+    /// A node that is merely slow still acknowledges, within half a heartbeat and a tick.
+    fn is_in_outage(&self, now: Time) -> bool {
+        self.state.flow.awaited_since.is_some_and(|since| now - since > self.link.heartbeat() * 3 / 5)
+    }
+
+    pub(super) fn note_backlog(&mut self, now: Time) {
+        if self.state.stream.backlog() > 0 {
+            self.state.flow.awaited_since.get_or_insert(now);
+        }
+    }
+
+    /// The other side has acknowledged more.
+    pub(super) fn note_progress(&mut self, now: Time) {
+        if self.is_in_outage(now) {
+            self.state.flow.resumed = now;
+        }
+        self.state.flow.awaited_since = None;
+    }
+
+    /// How long the host has kept a call waiting. An outage is no sign that it is behind, and should cost only time.
+    fn host_delay(&self, since: Time, now: Time) -> Duration {
+        if self.is_in_outage(now) { Duration::ZERO } else { now - since.max(self.state.flow.resumed) }
+    }
+
     pub(super) fn check_room(&self, session: &Session, now: Time) -> Result<()> {
         let quotas = &self.link.core.config.quotas;
         session.local.usage.waiting_bytes.check(quotas.waiting_bytes, "bytes waiting for credit")?;
@@ -255,7 +283,7 @@ impl Locked<'_> {
                     || queue
                         .waiters
                         .get(JAM_DEPTH)
-                        .is_some_and(|old| now - old.since > quotas.queue_delay) =>
+                        .is_some_and(|old| self.host_delay(old.since, now) > quotas.queue_delay) =>
             {
                 Err(not_keeping_up())
             }

@@ -65,6 +65,9 @@ impl Link {
                     }
                     self.renew(echo, expected == 0);
                     link.hear(stamp, now);
+                    if acknowledged.number > link.state.stream.acknowledged.number {
+                        link.note_progress(now);
+                    }
                     link.on_frames(frames, &mut certificates, now)?;
                     link.accept(
                         Mark { number: expected + 1, hash: xxh3_64(bytes) },

@@ -86,6 +86,7 @@ impl Locked<'_> {
         }
         self.report_closed_gates(now);
         self.expire_warnings(now);
+        self.note_backlog(now);
         self.sweep_sessions(now);
         self.fail_broken_sessions();
 

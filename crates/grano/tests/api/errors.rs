@@ -144,6 +144,35 @@ async fn four_seconds_of_any_outage_break_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn four_seconds_of_outage_refuse_no_call_of_a_busy_sender() {
+    let network = Network::new();
+    let (alice, carol) = (network.peer().await, network.peer().await);
+    let outages: [&dyn Fn(); 4] = [
+        &|| network.cut(&alice, &carol),
+        &|| network.mute(&alice, &carol),
+        &|| network.mute(&carol, &alice),
+        &|| network.pause(&carol),
+    ];
+    for begin in outages {
+        let doc = offer(&carol, Doc::default(), &alice).await;
+        sleep(Duration::from_millis(7_300)).await;
+        begin();
+        // The first few use up the session's credit.
+        let mut replies: Vec<_> = (0..150).map(|_| doc.append("x".repeat(16 << 10))).collect();
+        for tenth in 1..=50 {
+            sleep(Duration::from_millis(100)).await;
+            if tenth == 40 {
+                network.heal();
+            }
+            replies.push(doc.append("more"));
+        }
+        for (earlier, reply) in replies.into_iter().enumerate() {
+            assert_eq!(reply.await.unwrap(), earlier + 1);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_call_reported_broken_is_not_delivered_when_its_host_wakes() {
     let (network, calls) = (Network::new(), Arc::new(AtomicUsize::new(0)));
     let (alice, carol) = (network.peer().await, network.peer().await);
