@@ -28,3 +28,11 @@ Small one-way sends missed the target. A host never sheds one, since nobody woul
 credit admits about 7,700 of them before the sender starts to refuse. The remedy is the Behind frame: once 64 deliveries in a row have
 waited for half of `queue_delay`, the host tells their senders, who refuse one-way sends for the next 0.2 s. On the simulated clock such a flood now keeps
 over 90% of the capacity, loses nothing that was accepted, and drains within 5 s wherever the load ends. The loopback rows above predate it.
+
+## An outage is not overload
+
+The audit gained bursts of writes, and three of five seeds failed: a sender that was cut off for 4 s filled its credit, its queue passed `queue_delay`, and its calls got `Overloaded`. That was the documented limit, so the first response
+was to teach the audit to accept it (`d0eabe9`). The excuse needed two more corrections, and left the rule looser than before. But an outage should cost only time, and the host was never behind.
+
+The excuse is gone. A link whose output has gone unacknowledged for longer than a slow host could explain is in an outage, and that time does not count towards a call's wait. The quotas on bytes still bound the queue.
+Silence was the first signal tried, and misses a cut in one direction. Sealed bytes were the second, and miss a link with no connection, which seals nothing.
