@@ -26,6 +26,13 @@ One full run each, a few commits before the tag, on a 32-core machine at a load 
 
 Runs 1 and 4 lost their CPUs to other tenants of the host. The later version halves the p99 and the memory, and saves a fifth of the cores. It pays with a median share 0.3 ms slower and a call p99 1 ms slower, which are its naps and its longer hold.
 
+Three full-length runs of each, alternating on the same kind of machine, after the work on naps and workers:
+
+| Commit | Share p50, ms | Share p99, ms | Call p99, ms | Cores | GiB |
+|---|---|---|---|---|---|
+| `baseline` | 0.73, 0.70, 0.66 | 3.14, 3.17, 2.88 | 4.0, 4.0, 3.8 | 7.37, 7.25, 7.09 | 6.09, 5.17, 5.23 |
+| `dd7977e` | 0.73, 0.71, 0.72 | 1.62, 1.50, 1.54 | 5.1, 5.1, 5.1 | 5.93, 5.80, 5.83 | 2.81, 2.78, 2.80 |
+
 ## Known faults in the baseline
 
 Do not run it for real. An open that stalled across a revocation could outlive it; exports could linger past 60 s; one-way sends could be lost at two quotas; and a good ticket could be refused during a takeover.

@@ -30,3 +30,5 @@ overstates the gain.
 Each of the last two runs still had one second over 50 ms: 55 ms in second 123, and 51 ms in second 105. In both, most
 nodes and the relay slowed together for about 100 ms. The first of them had a like event exactly 120 s earlier, before any
 fault, which points to the machine. That is not proven.
+
+On an idle machine with all 32 cores, three later runs had worst seconds of 16, 24 and 18 ms. That build also has [the new scheduling](several-workers.md), so the two causes are not told apart.
