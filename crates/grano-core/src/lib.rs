@@ -11,7 +11,6 @@
 
 mod cap;
 mod certificate;
-
 mod config;
 mod cycles;
 mod env;

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::io;
-
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -43,7 +42,6 @@ pub(crate) struct Runtime {
     pub(crate) crew: Crew,
     tokio: Option<Handle>,
     schedule: Mutex<Schedule>,
-
     stopped: AtomicBool,
 }
 
@@ -69,7 +67,6 @@ impl Runtime {
                 strain: Strain::default(),
                 held: VecDeque::new(),
             }),
-
             stopped: false.into(),
         });
         runtime.spawn("grano-standby", Worker::stand_by)?;
