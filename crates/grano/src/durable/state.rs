@@ -55,6 +55,20 @@ impl Image {
         Ok(Some((state, image)))
     }
 
+    #[allow(dead_code)]
+    pub fn save<T: Serialize + DeserializeOwned>(&mut self, state: &T) -> Result<Vec<Batch>> {
+        Ok(Some(self.update(state)?).filter(|batch| !batch.is_empty()).into_iter().collect())
+    }
+
+    #[allow(dead_code)]
+    pub fn save_if_changed<T: Serialize + DeserializeOwned>(
+        &mut self,
+        state: &T,
+        _others_running: bool,
+    ) -> Result<Vec<Batch>> {
+        self.save(state)
+    }
+
     /// The writes that bring the ledger up to `state`. Unless they commit, this image is useless.
     pub fn update(&mut self, state: &impl Serialize) -> Result<Batch> {
         let before = std::mem::take(&mut self.tables);
@@ -74,6 +88,14 @@ impl Image {
         }
         (self.tables, self.hash) = (after, hash);
         Ok(batch)
+    }
+}
+
+/// Has the rows of a deleted object swept away.
+#[allow(dead_code)]
+pub(super) fn erase(space: Space, _name: &ObjectName, tables: Vec<TableId>, batch: &mut Batch) {
+    for table in tables {
+        batch.put(&records::trash_key(&space.table(table)), &[]);
     }
 }
 
