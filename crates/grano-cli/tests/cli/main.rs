@@ -4,6 +4,7 @@ mod admin;
 mod cluster;
 mod ocapn;
 mod operations;
+mod released;
 mod retention;
 mod shell;
 mod site;

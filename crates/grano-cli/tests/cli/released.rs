@@ -1,0 +1,65 @@
+//! Nodes' folders, a backup and tickets that a released `grano` wrote, by `released/write.sh`.
+
+use std::net::TcpListener;
+use std::process::Command;
+
+use grano::{Any, Node};
+use grano_ocapn::{Config, Ocapn, SturdyRef, Value};
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::site::{Site, eventually};
+
+const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/released/94158cd.tar.gz");
+
+fn start(site: &mut Site) {
+    (0..3).for_each(|index| site.start(index));
+    (0..3).for_each(|index| site.await_ready(index));
+}
+
+fn check(site: &Site, text: &str) {
+    assert_eq!(site.run("call plan.ticket read").text(), text);
+    assert_eq!(site.run("call reader.ticket read").text(), text);
+    let files = json!([{ "path": "raw.bin", "bytes": 2 }, { "path": "reports/may.txt", "bytes": 13 }]);
+    assert_eq!(site.run("call files.ticket list --json").json(), files);
+    assert_eq!(site.run("call files.ticket get raw.bin").stdout, b"\0\xff");
+    assert_eq!(site.run("call reports.ticket get may.txt").stdout, b"A good month.");
+    for ended in ["revoked", "deleted"] {
+        assert_eq!(site.run(&format!("call {ended}.ticket read")).code, 77);
+    }
+    let objects = site.run("object list carol").text();
+    assert!(objects.contains("plan") && objects.contains("files") && !objects.contains("scrap"), "{objects}");
+}
+
+#[tokio::test]
+async fn a_released_cluster_and_its_backup_open_whole() {
+    // Tickets carry the fixture's addresses, so runs of this test take turns at them.
+    let mut turn = None;
+    eventually("the fixture's addresses are free", || {
+        turn = TcpListener::bind("127.41.58.3:7099").ok();
+        turn.is_some()
+    });
+    let mut site = Site::empty();
+    let mut tar = Command::new("tar");
+    assert!(
+        tar.args(["--no-same-owner", "-xzf", ARCHIVE, "-C"]).arg(site.path("")).status().unwrap().success()
+    );
+    (0..3).for_each(|index| site.set(index, "metrics", &format!("\"{}\"", site.metrics_address(index))));
+
+    start(&mut site);
+    let text = "Ship on Friday.\nGrüße\n";
+    check(&site, text);
+    let link: SturdyRef = site.read("plan.link").trim().parse().unwrap();
+    let node = Node::builder().threads(1).start().await.unwrap();
+    let client = Ocapn::start(&node.transient_peer(), Config::default()).await.unwrap();
+    let read = grano_ocapn::call(&client.open::<Any>(&link), vec![Value::symbol("read")]).await;
+    assert_eq!(read.unwrap(), text.into());
+    let review = site.run("call bot.ticket review plan.ticket").text();
+    assert_eq!(review, "Reviewed: lines 2, words 4.\n");
+
+    (0..3).for_each(|index| site.stop(index, Signal::KILL));
+    std::fs::remove_dir_all(site.path("node0/data")).unwrap();
+    site.run("restore node0.backup").text();
+    start(&mut site);
+    check(&site, &format!("{text}{review}"));
+}

@@ -1,0 +1,229 @@
+//! Data folders, backups and tickets that a released version wrote must open whole.
+//!
+//! `write.rs` made the fixtures, and says what is in them.
+
+mod objects;
+mod sites;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::Command;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use grano::{ErrorKind, Node, Peer, Result, Ticket};
+use tempfile::TempDir;
+
+use crate::objects::{Counter, Fields, Fleeting, Keyring, Note, Peephole, Tables, builder};
+use crate::sites::{GROUP, LONE, start_group, start_lone};
+
+/// Tickets that never open again.
+const ENDED: [&str; 5] = ["revoked", "child of revoked", "expired", "deleted", "removed peer"];
+
+/// An unpacked fixture, and a client that holds its tickets.
+struct Release {
+    folder: TempDir,
+    tickets: BTreeMap<String, Ticket>,
+    /// How many times its saved objects have been edited.
+    edits: usize,
+    _client: Node,
+    alice: Peer,
+    /// A fixture's addresses are fixed, so tests take turns at them.
+    _turn: TcpListener,
+}
+
+impl Release {
+    async fn unpack(name: &str, host: &str) -> Result<Self> {
+        let folder = TempDir::new().unwrap();
+        let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/released/94158cd").join(name);
+        let mut tar = Command::new("tar");
+        tar.args(["--no-same-owner", "-xzf"]).arg(archive).arg("-C").arg(folder.path());
+        assert!(tar.status().unwrap().success());
+
+        let texts: BTreeMap<String, String> =
+            serde_json::from_slice(&fs::read(folder.path().join("tickets.json")).unwrap()).unwrap();
+        let tickets =
+            texts.into_iter().map(|(name, text)| Ok((name, text.parse()?))).collect::<Result<_>>()?;
+
+        let deadline = Instant::now() + Duration::from_secs(600);
+        let turn = loop {
+            match TcpListener::bind((host, 7399)) {
+                Ok(turn) => break turn,
+                Err(error) => assert!(Instant::now() < deadline, "{host} is not free: {error}"),
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        };
+        let client = builder().start().await?;
+        Ok(Self { folder, tickets, edits: 1, alice: client.transient_peer(), _client: client, _turn: turn })
+    }
+
+    fn path(&self) -> &Path {
+        self.folder.path()
+    }
+
+    fn restore_backup_as(&self, data: &str) -> Result<()> {
+        fs::remove_dir_all(self.path().join(data)).unwrap();
+        grano::restore_backup(self.path().join("backup"), self.path().join(data))
+    }
+
+    fn open<T: ?Sized>(&self, name: &str) -> grano::Promise<T> {
+        self.alice.open(&self.tickets[name])
+    }
+
+    async fn assert_refused(&self, name: &str) {
+        let error = self.open::<grano::Any>(name).await.expect_err(name);
+        assert_eq!(error.kind(), ErrorKind::Refused, "{name}: {error}");
+    }
+
+    /// What a holder of the tickets sees, wherever they are served.
+    async fn check_tickets(&self) -> Result<()> {
+        let notes = [
+            ("note", "plan"),
+            ("dave's note", "dave's plan"),
+            ("expiring", "expiring"),
+            ("parent", "family"),
+            ("child", "family"),
+            ("grandchild", "family"),
+            ("in hand", "in hand"),
+        ];
+        for (name, key) in notes {
+            assert_eq!(self.open::<Note>(name).key().await?, key);
+        }
+        for name in ENDED {
+            self.assert_refused(name).await;
+        }
+        assert!(self.open::<Fleeting>("fleeting").await.is_err());
+
+        let (mut fields, mut tables) = (Fields::sample(), Tables::sample());
+        assert_eq!(self.open::<Tables>("untouched").contents().await?, tables.contents());
+        for _ in 0..self.edits {
+            fields.edit();
+            tables.edit();
+        }
+        assert_eq!(self.open::<Fields>("fields").contents().await?, fields.contents());
+        assert_eq!(self.open::<Peephole>("peephole").contents().await?, fields.contents());
+        assert_eq!(self.open::<Tables>("tables").contents().await?, tables.contents());
+        assert_eq!(self.open::<dyn Counter>("clicks").add(0).await?, 42);
+        let keyring = self.open::<Keyring>("keyring");
+        assert_eq!(keyring.follow_tickets().await?, ["plan", "dave's plan"]);
+        assert_eq!(keyring.broken_references().await?, 3);
+        assert!(keyring.has_the_rest().await?);
+        Ok(())
+    }
+
+    /// What the home node's own program sees.
+    async fn check_records(&self, node: &Node) -> Result<()> {
+        let ticket = |name: &str| &self.tickets[name];
+        assert_eq!(node.key(), ticket("note").nodes()[0].key);
+        let peers = node.peers().await?;
+        let named: Vec<_> = peers.iter().map(|peer| (peer.name().unwrap(), peer.key())).collect();
+        assert_eq!(named, [("carol", ticket("note").host()), ("dave é", ticket("clicks").host())]);
+
+        let carol = &peers[0];
+        let saved: Vec<_> = carol.saved_objects().await?.into_iter().map(|name| name.key).collect();
+        assert_eq!(saved, ["fields", "keyring", "tables", "untouched"]);
+        assert!(carol.create("deleted", Tables::sample()).await.is_err(), "a deleted key stays taken");
+
+        let grants = [carol.grants().await?, peers[1].grants().await?].concat();
+        let standing = self.tickets.iter().filter(|(name, _)| !ENDED.contains(&name.as_str()));
+        let standing: BTreeSet<_> = standing.map(|(_, ticket)| ticket.grant_id()).collect();
+        assert_eq!(grants.iter().map(|grant| grant.id).collect::<BTreeSet<_>>(), standing);
+        let grant = |name| grants.iter().find(|grant| grant.id == ticket(name).grant_id()).unwrap();
+        assert_eq!(grant("expiring").expires, Some(UNIX_EPOCH + Duration::from_secs(10_000_000_000)));
+        assert_eq!(grant("child").parents, [ticket("parent").grant_id()]);
+        assert_eq!((&*grant("clicks").type_name, &*grant("clicks").key), ("Counter", "clicks"));
+        Ok(())
+    }
+
+    async fn edit(&mut self) -> Result<()> {
+        self.edits += 1;
+        self.open::<Fields>("fields").edit().await?;
+        self.open::<Tables>("tables").edit().await
+    }
+
+    async fn check_that_revoking_reaches_descendants(&self, node: &Node) -> Result<()> {
+        assert!(node.peer("carol").await?.revoke(self.tickets["parent"].grant_id()).await?);
+        for name in ["parent", "child", "grandchild"] {
+            self.assert_refused(name).await;
+        }
+        Ok(())
+    }
+}
+
+async fn close(nodes: Vec<Node>) {
+    futures_util::future::join_all(nodes.iter().map(Node::close)).await;
+}
+
+#[tokio::test]
+async fn a_killed_nodes_folder_opens_whole_and_takes_changes() -> Result<()> {
+    let mut release = Release::unpack("lone.tar.gz", LONE).await?;
+    for _ in 0..2 {
+        let node = start_lone(release.path()).await?;
+        release.check_records(&node).await?;
+        release.check_tickets().await?;
+        release.assert_refused("closed").await;
+        assert_eq!(release.open::<Note>("reopened").key().await?, "reopened");
+        release.edit().await?;
+        node.shutdown().await;
+    }
+    let node = start_lone(release.path()).await?;
+    node.peers().await?;
+    release.check_tickets().await?;
+    release.check_that_revoking_reaches_descendants(&node).await?;
+    node.shutdown().await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_lone_nodes_backup_opens_whole_once_its_grants_are_reopened() -> Result<()> {
+    let release = Release::unpack("lone.tar.gz", LONE).await?;
+    release.restore_backup_as("data")?;
+    let node = start_lone(release.path()).await?;
+    release.check_records(&node).await?;
+    release.assert_refused("note").await;
+    node.reopen_grants().await?;
+    release.check_tickets().await?;
+    node.shutdown().await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_groups_folders_open_whole_at_home_and_at_a_keeper() -> Result<()> {
+    let mut release = Release::unpack("group.tar.gz", GROUP).await?;
+    let nodes = start_group(release.path()).await?;
+    release.check_records(&nodes[0]).await?;
+    release.check_tickets().await?;
+    nodes[0].drain().await?;
+    release.check_tickets().await?;
+    release.edit().await?;
+    close(nodes).await;
+
+    let nodes = start_group(release.path()).await?;
+    release.check_tickets().await?;
+    release.check_that_revoking_reaches_descendants(&nodes[0]).await?;
+    close(nodes).await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_homes_backup_rejoins_its_keepers() -> Result<()> {
+    let release = Release::unpack("group.tar.gz", GROUP).await?;
+    release.restore_backup_as("data0")?;
+    let nodes = start_group(release.path()).await?;
+    release.check_records(&nodes[0]).await?;
+    release.check_tickets().await?;
+    close(nodes).await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_home_that_lost_its_folder_is_refilled_from_its_keepers_folders() -> Result<()> {
+    let release = Release::unpack("group.tar.gz", GROUP).await?;
+    fs::remove_dir_all(release.path().join("data0")).unwrap();
+    let nodes = start_group(release.path()).await?;
+    release.check_records(&nodes[0]).await?;
+    release.check_tickets().await?;
+    close(nodes).await;
+    Ok(())
+}

@@ -1,0 +1,127 @@
+//! Writes the fixtures that `main.rs` opens. Run it at the commit that is being released:
+//!
+//! ```sh
+//! cargo run --example write_release -- crates/grano/tests/released/COMMIT
+//! ```
+
+mod objects;
+mod sites;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use grano::{Bytes, Node, Ticket};
+
+use crate::objects::{Clicker, Counter, Fields, Fleeting, Keyring, Note, Peephole, Tables, anything};
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let out = PathBuf::from(std::env::args().nth(1).context("name a folder for the fixtures")?);
+    fs::create_dir_all(&out)?;
+    write_lone(&out.join("lone.tar.gz")).await?;
+    write_group(&out.join("group.tar.gz")).await
+}
+
+/// It has been restored once before, and is archived while it runs, which is what a kill leaves.
+async fn write_lone(archive: &Path) -> Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let (folder, earlier) = (scratch.path(), tempfile::NamedTempFile::new()?);
+    let node = sites::start_lone(folder).await?;
+    let carol = node.peer("carol").await?;
+    let (closed, reopened) = (carol.mint::<Note>("closed").await?, carol.mint::<Note>("reopened").await?);
+    node.backup(earlier.path()).await?;
+    node.shutdown().await;
+    fs::remove_dir_all(folder.join("data"))?;
+    grano::restore_backup(earlier.path(), folder.join("data"))?;
+
+    let node = sites::start_lone(folder).await?;
+    node.peer("carol").await?.reopen(reopened.id()).await?;
+    let tickets = [("closed", closed.into_ticket()), ("reopened", reopened.into_ticket())];
+    furnish(&node, folder, tickets.into()).await?;
+    pack(folder, archive)
+}
+
+/// It is stopped in good order.
+async fn write_group(archive: &Path) -> Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let nodes = sites::start_group(scratch.path()).await?;
+    furnish(&nodes[0], scratch.path(), BTreeMap::new()).await?;
+    for node in nodes {
+        node.close().await;
+    }
+    pack(scratch.path(), archive)
+}
+
+/// Fills a node, and leaves `tickets.json` and `backup` in `folder`.
+async fn furnish(node: &Node, folder: &Path, mut tickets: BTreeMap<&str, Ticket>) -> Result<()> {
+    let (carol, dave, erin) =
+        (node.peer("carol").await?, node.peer("dave é").await?, node.peer("erin").await?);
+    let mut keep = |name, ticket: &Ticket| {
+        tickets.insert(name, ticket.clone());
+        ticket.clone()
+    };
+    let note = keep("note", carol.mint::<Note>("plan").await?.ticket());
+    let daves = keep("dave's note", dave.mint::<Note>("dave's plan").await?.ticket());
+    keep("removed peer", erin.mint::<Note>("plan").await?.ticket());
+    let far_off = UNIX_EPOCH + Duration::from_secs(10_000_000_000);
+    keep("expiring", carol.mint::<Note>("expiring").expires_at(far_off).await?.ticket());
+    let revoked = keep("revoked", carol.mint::<Note>("plan").await?.ticket());
+    let parent = keep("parent", carol.mint::<Note>("family").await?.ticket());
+    let child = keep("child", &carol.open::<Note>(&parent).mint_again().await?);
+    keep("grandchild", &carol.open::<Note>(&child).mint_again().await?);
+    keep("child of revoked", &carol.open::<Note>(&revoked).mint_again().await?);
+    let (in_hand, fleeting) = (carol.host(Note("in hand".into())), carol.host(Fleeting));
+    keep("in hand", carol.mint_for(&in_hand, "in hand").await?.ticket());
+    keep("fleeting", carol.mint_for(&fleeting, "fleeting").await?.ticket());
+
+    let fields = carol.create("fields", Fields::sample()).await?;
+    keep("fields", carol.mint::<Fields>("fields").await?.ticket());
+    keep("peephole", carol.mint::<Peephole>("fields").await?.ticket());
+    carol.create("untouched", Tables::sample()).await?;
+    keep("untouched", carol.mint::<Tables>("untouched").await?.ticket());
+    let tables = carol.create("tables", Tables::sample()).await?;
+    keep("tables", carol.mint_for(&tables, "tables").await?.ticket());
+    carol.create("deleted", Tables::sample()).await?;
+    keep("deleted", carol.mint::<Tables>("deleted").await?.ticket());
+    let keyring = Keyring {
+        grant: note.grant_id(),
+        ticket: note,
+        tickets: [("dave".to_owned(), daves)].into_iter().collect(),
+        note: Some(in_hand.clone()),
+        notes: [(1, in_hand.clone()), (2, in_hand)].into_iter().collect(),
+        anything: anything(),
+        padding: Bytes::new(),
+    };
+    let keyring = carol.create("keyring", keyring).await?;
+    keep("keyring", carol.mint::<Keyring>("keyring").await?.ticket());
+
+    // Enough to move all of the above out of the journal and into table files.
+    for byte in 0..80 {
+        keyring.pad(byte, 1 << 19).await?;
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    keyring.pad(0, 0).await?;
+
+    fields.edit().await?;
+    tables.edit().await?;
+    carol.revoke(revoked.grant_id()).await?;
+    carol.delete::<Tables>("deleted").await?;
+    node.remove_peer("erin").await?;
+    dave.create("clicks", Clicker(40)).await?.add(2).await?;
+    keep("clicks", dave.mint::<dyn Counter>("clicks").await?.ticket());
+    keep("expired", carol.mint::<Note>("expired").expires_in(Duration::from_millis(1)).await?.ticket());
+
+    node.backup(folder.join("backup")).await?;
+    Ok(fs::write(folder.join("tickets.json"), serde_json::to_string_pretty(&tickets)?)?)
+}
+
+fn pack(folder: &Path, archive: &Path) -> Result<()> {
+    let mut tar = Command::new("tar");
+    tar.args(["--sparse", "--numeric-owner", "-czf"]).arg(archive).arg("-C").arg(folder).arg(".");
+    ensure!(tar.status()?.success(), "tar failed");
+    Ok(())
+}
