@@ -4,10 +4,14 @@ use std::{
     ffi::OsStr,
     fs::{self, File},
     io::{self, BufReader, Read as _, Write},
-    os::unix::ffi::{OsStrExt, OsStringExt},
-    path::Path,
+    os::unix::{
+        ffi::{OsStrExt, OsStringExt},
+        fs::OpenOptionsExt as _,
+    },
+    path::{Path, PathBuf},
 };
 
+use atomic_write_file::{AtomicWriteFile, unix::OpenOptionsExt as _};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -19,6 +23,8 @@ use crate::{
 
 const MAGIC: &[u8; 12] = b"grano backup";
 const PIECE_BYTES: usize = 1 << 20;
+/// What a backup leaves free on its disk, unless that is over a tenth of the disk.
+const SPARE_BYTES: u64 = 256 << 20;
 
 #[derive(Serialize, Deserialize)]
 enum Piece {
@@ -27,39 +33,121 @@ enum Piece {
     End,
 }
 
-pub(crate) fn backup(view: &dyn Read, folder: Option<&Path>, destination: &Path) -> Result<()> {
-    folder::write_atomically(destination, |file| {
-        file.write_all(MAGIC)?;
-        file.write_all(&folder::FORMAT_VERSION.to_be_bytes())?;
-        let mut checksum = 0;
-        let mut write = |piece: Piece| {
-            let bytes = codec::encode(&piece);
-            checksum = xxh3_64_with_seed(&bytes, checksum);
-            file.write_all([bytes.len() as u64, checksum].map(u64::to_be_bytes).as_flattened())?;
-            file.write_all(&bytes)
+/// The parts of a backup, which make up its file when joined. Each is read from the disk when it
+/// is asked for, but all are of one instant. Until it is dropped the store keeps what it needs.
+pub struct Backup {
+    view: Box<dyn Read>,
+    header: Vec<u8>,
+    /// The folder's other files.
+    files: Vec<Piece>,
+    /// The key to go on from, or `None` after the end.
+    from: Option<Vec<u8>>,
+    checksum: u64,
+}
+
+impl Backup {
+    pub(crate) fn begin(view: Box<dyn Read>, folder: Option<&Path>) -> Result<Self> {
+        let files = folder.map(other_files).transpose().map_err(unreadable)?.unwrap_or_default();
+        let header = [&MAGIC[..], &folder::FORMAT_VERSION.to_be_bytes()].concat();
+        Ok(Self { view, header, files, from: Some(keys::FIRST.to_vec()), checksum: 0 })
+    }
+
+    /// Writes it to a [`BackupFile`].
+    pub fn save(mut self, path: &Path) -> Result<()> {
+        let mut file = BackupFile::create(path)?;
+        self.try_for_each(|part| file.append(&part?))?;
+        file.finish()
+    }
+
+    fn next_rows(&mut self, from: &[u8]) -> io::Result<Piece> {
+        let (mut rows, mut size) = (Vec::<(ByteBuf, ByteBuf)>::new(), 0);
+        self.view.scan(from, keys::END, &mut |key, value| {
+            rows.push((key.to_vec().into(), value.to_vec().into()));
+            size += key.len() + value.len();
+            size < PIECE_BYTES
+        })?;
+        self.from = rows.last().map(|(last, _)| keys::after(last));
+        Ok(if rows.is_empty() { Piece::End } else { Piece::Rows(rows) })
+    }
+}
+
+impl Iterator for Backup {
+    type Item = Result<Vec<u8>>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let piece = match self.files.pop() {
+            Some(file) => Ok(file),
+            None => self.from.clone().map(|from| self.next_rows(&from))?,
         };
-        for entry in folder.map(fs::read_dir).transpose()?.into_iter().flatten() {
-            let entry = entry?;
-            let is_partial = entry.path().extension().is_some_and(|extension| extension == "partial");
-            if entry.file_type()?.is_file() && !folder::is_ledgers_own(&entry.file_name()) && !is_partial {
-                let (name, contents) = (entry.file_name().into_vec().into(), fs::read(entry.path())?.into());
-                write(Piece::File { name, contents })?;
-            }
+        Some(piece.map_err(unreadable).map(|piece| {
+            let bytes = codec::encode(&piece);
+            self.checksum = xxh3_64_with_seed(&bytes, self.checksum);
+            let prefix = [bytes.len() as u64, self.checksum].map(u64::to_be_bytes);
+            [&std::mem::take(&mut self.header), prefix.as_flattened(), &bytes].concat()
+        }))
+    }
+}
+
+fn other_files(folder: &Path) -> io::Result<Vec<Piece>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        let is_partial = entry.path().extension().is_some_and(|extension| extension == "partial");
+        if entry.file_type()?.is_file() && !folder::is_ledgers_own(&entry.file_name()) && !is_partial {
+            let (name, contents) = (entry.file_name().into_vec().into(), fs::read(entry.path())?.into());
+            files.push(Piece::File { name, contents });
         }
-        let mut from = keys::FIRST.to_vec();
-        loop {
-            let (mut rows, mut size) = (Vec::<(ByteBuf, ByteBuf)>::new(), 0);
-            view.scan(&from, keys::END, &mut |key, value| {
-                rows.push((key.to_vec().into(), value.to_vec().into()));
-                size += key.len() + value.len();
-                size < PIECE_BYTES
-            })?;
-            let Some((last, _)) = rows.last() else { return write(Piece::End) };
-            from = keys::after(last);
-            write(Piece::Rows(rows))?;
-        }
-    })
-    .map_err(|error| Error::Folder(format!("cannot write the backup {}: {error}", destination.display())))
+    }
+    Ok(files)
+}
+
+fn unreadable(error: io::Error) -> Error {
+    Error::Folder(format!("cannot take a backup: {error}"))
+}
+
+/// A private file for the parts of a [`Backup`]. It has no name until it is finished, so a process
+/// that is killed leaves nothing behind. It never fills its disk, which a ledger may be on.
+pub struct BackupFile {
+    path: PathBuf,
+    file: AtomicWriteFile,
+}
+
+impl BackupFile {
+    /// Starts the file. Any that is at `path` stays until [`finish`](Self::finish).
+    pub fn create(path: &Path) -> Result<Self> {
+        let file =
+            AtomicWriteFile::options().preserve_mode(false).preserve_owner(false).mode(0o600).open(path);
+        Ok(Self { file: file.map_err(|error| unwritable(path, error))?, path: path.to_owned() })
+    }
+
+    /// Adds the next part.
+    pub fn append(&mut self, part: &[u8]) -> Result<()> {
+        let mut append = || {
+            let disk = rustix::fs::fstatvfs(self.file.as_file())?;
+            check_room(part.len() as u64, disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize)?;
+            self.file.write_all(part)
+        };
+        append().map_err(|error| unwritable(&self.path, error))
+    }
+
+    /// Syncs the file and gives it its name.
+    pub fn finish(self) -> Result<()> {
+        self.file.commit().map_err(|error| unwritable(&self.path, error))
+    }
+}
+
+/// A file system that reports no size is not checked.
+fn check_room(wanted: u64, free: u64, size: u64) -> io::Result<()> {
+    let spare = SPARE_BYTES.min(size / 10);
+    if size > 0 && free < wanted + spare {
+        let why = format!("it would leave less than {} MiB free; put it on another disk", spare >> 20);
+        return Err(io::Error::new(io::ErrorKind::StorageFull, why));
+    }
+    Ok(())
+}
+
+fn unwritable(path: &Path, error: io::Error) -> Error {
+    Error::Folder(format!("cannot write the backup {}: {error}", path.display()))
 }
 
 /// Fills a new or empty data folder from a backup.
@@ -71,7 +159,8 @@ pub fn restore(backup: &Path, folder: &Path) -> Result<()> {
         Error::Folder(format!("cannot restore {} into {}: {error}", backup.display(), folder.display()))
     };
     read_pieces(backup, |_| Ok(())).map_err(failed)?;
-    if fs::read_dir(folder).is_ok_and(|mut entries| entries.next().is_some()) {
+    // A new disk that is mounted there comes with a `lost+found`.
+    if fs::read_dir(folder).into_iter().flatten().flatten().any(|entry| entry.file_name() != "lost+found") {
         return Err(failed(io::Error::other("the folder is not empty")));
     }
     let folder = Folder::open(folder)?;
@@ -132,4 +221,19 @@ fn read_pieces(backup: &Path, mut visit: impl FnMut(Piece) -> io::Result<()>) ->
 
 fn damaged() -> io::Error {
     io::Error::other("the backup is damaged or cut short")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backup_leaves_room_for_the_ledger() {
+        const MIB: u64 = 1 << 20;
+        assert!(check_room(MIB, 257 * MIB, 100_000 * MIB).is_ok());
+        assert!(check_room(MIB, 256 * MIB, 100_000 * MIB).is_err());
+        assert!(check_room(MIB, 31 * MIB, 300 * MIB).is_ok());
+        assert!(check_room(MIB, 30 * MIB, 300 * MIB).is_err());
+        assert!(check_room(MIB, 0, 0).is_ok());
+    }
 }

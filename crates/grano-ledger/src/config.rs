@@ -1,4 +1,4 @@
-use std::fmt;
+use std::{fmt, path::PathBuf};
 
 use serde::{Deserialize, Serialize};
 
@@ -46,18 +46,22 @@ pub struct Config {
     /// This node.
     pub me: Member,
     /// None or two. They found this node's group, and let it find the group after losing its disk.
-    /// Once the group has three members, only `replace_keeper` changes who they are.
+    /// Once the group has three members, only `replace_keeper` changes who they are, and the node
+    /// calls them only if at least one is named here.
     pub keepers: Vec<Member>,
     /// The homes whose groups this node may keep. A group costs nothing until it is first used.
     pub keeps_for: Vec<Member>,
     /// Whether a keeper serves this node's group when this node falls silent.
     pub takeover: bool,
+    /// A file outside the data folder, by which the node notices that the folder was lost or rolled
+    /// back. See [`Provenance`](crate::Provenance).
+    pub witness: Option<PathBuf>,
 }
 
 impl Config {
     /// A node with no keepers, which keeps for nobody.
     pub fn new(me: Member) -> Self {
-        Self { me, keepers: Vec::new(), keeps_for: Vec::new(), takeover: true }
+        Self { me, keepers: Vec::new(), keeps_for: Vec::new(), takeover: true, witness: None }
     }
 
     pub(crate) fn validate(&self) -> Result<()> {

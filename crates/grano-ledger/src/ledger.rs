@@ -9,8 +9,9 @@ use tokio::{
 };
 
 use crate::{
-    Config, Error, Folder, GroupStatus, Leadership, Member, MemberId, Result, Transport, backup, codec,
+    Backup, Config, Error, Folder, GroupStatus, Leadership, Member, MemberId, Result, Transport, codec,
     node::{Node, World},
+    seal::Seals,
     store::{FileStore, MemoryStore, OnDamage, Store},
     time::BootClock,
     wire::Reply,
@@ -51,6 +52,7 @@ impl Ledger {
     /// It blocks while the store recovers, but does not wait for other members.
     pub fn open(folder: Option<Folder>, config: Config, transport: Arc<dyn Transport>) -> Result<Self> {
         config.validate()?;
+        let seals = folder.as_ref().map(|folder| Seals::inspect(folder.path(), &config)).transpose()?;
         let (site, store): (_, Arc<dyn Store>) = match &folder {
             Some(folder) => {
                 let on_damage = if config.keepers.is_empty() { OnDamage::Fail } else { OnDamage::Replace };
@@ -70,7 +72,8 @@ impl Ledger {
         let handle = runtime.handle().clone();
         let started = {
             let _context = handle.enter();
-            Node::start(config, world)
+            let sealed = seals.iter().try_for_each(|seals| seals.start(&store, config.me.id));
+            sealed.and_then(|()| Node::start(config, world))
         };
         let (node, leaderships) = match started {
             Ok((node, leaderships)) => (Arc::new(node), Mutex::new(leaderships)),
@@ -94,6 +97,7 @@ impl Ledger {
             node.stop();
             drop(runtime);
             store.close();
+            seals.iter().for_each(Seals::stop);
             drop(folder);
             let _ = lifecycle.stopped.set(());
         })?;
@@ -145,7 +149,12 @@ impl Ledger {
     /// Writes one file that holds the ledger as of one instant, and the folder's other files.
     /// It blocks the caller, but not the ledger.
     pub fn backup(&self, destination: &Path) -> Result<()> {
-        backup::backup(&*self.0.node.host.store.view()?, self.0.folder.as_deref(), destination)
+        self.begin_backup()?.save(destination)
+    }
+
+    /// The same bytes a part at a time, with no copy on this disk.
+    pub fn begin_backup(&self) -> Result<Backup> {
+        Backup::begin(self.0.node.host.store.view()?, self.0.folder.as_deref())
     }
 
     /// Ends every leadership, syncs, and unlocks the folder.

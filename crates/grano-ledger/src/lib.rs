@@ -37,6 +37,7 @@ mod ledger;
 mod node;
 mod raft;
 mod rule;
+mod seal;
 #[cfg(test)]
 mod sim;
 mod status;
@@ -44,12 +45,13 @@ mod store;
 mod time;
 mod wire;
 
-pub use backup::restore;
+pub use backup::{Backup, BackupFile, restore};
 pub use batch::{Batch, MAX_BATCH, MAX_KEY};
 pub use config::{BoxFuture, Config, Member, MemberId, Transport};
 pub use error::{Error, Result};
 pub use folder::Folder;
 pub use leadership::{Commit, Leadership, Lease};
 pub use ledger::Ledger;
+pub use seal::Provenance;
 pub use status::{GroupStatus, Phase};
 pub use wire::MAX_MESSAGE;

@@ -29,6 +29,9 @@ pub enum Phase {
     /// So many members lost their disks that acknowledged writes may be gone. Only a restore or a
     /// force goes on from here.
     Lost,
+    /// Its records name keepers, but its configuration names none of them. It may be a copy made
+    /// for a drill, so it leaves them alone.
+    Estranged(Vec<Member>),
     /// It is not, or is no longer, a member.
     Outside,
     /// Its log is behind the best one that it heard of when it started.
@@ -50,6 +53,11 @@ impl fmt::Display for Phase {
                 silent.iter().try_for_each(|id| write!(f, "{}{id}", separators.next().unwrap_or(" and ")))
             }
             Self::Lost => f.write_str("too many members lost their disks: restore a backup, or force"),
+            Self::Estranged(keepers) => {
+                let keepers = keepers.iter().map(|it| format!("{}@{}", it.id, it.hints.join(",")));
+                let keepers = keepers.collect::<Vec<_>>().join(" and ");
+                write!(f, "kept by {keepers}, which are not configured: name them as keepers, or force")
+            }
             Self::Outside => f.write_str("not a member"),
             Self::CatchingUp => f.write_str("catching up"),
             Self::Following => f.write_str("following"),

@@ -103,14 +103,15 @@ impl Group {
             if silent.is_empty() || out_of_patience || excused {
                 return (reports, forced_at.is_some());
             }
-            for member in &members {
+            let estranged = self.estranged_keepers(&members);
+            for member in if estranged.is_some() { &self.host.config.keepers } else { &members } {
                 if member.id != self.me() && asking.insert(member.id) {
                     let delay = if reports.contains_key(&member.id) { REFRESH } else { Duration::ZERO };
                     answers.push(self.ask_until_answered(member.clone(), delay));
                 }
             }
             self.state.lock().introduced = members;
-            self.set_phase(Phase::Starting(silent));
+            self.set_phase(estranged.map_or(Phase::Starting(silent), Phase::Estranged));
             tokio::select! {
                 biased;
                 Some((id, report)) = answers.next() => {
@@ -120,6 +121,14 @@ impl Group {
                 () = self.pause(ASK_AGAIN) => {}
             }
         }
+    }
+
+    /// The keepers among `members`, if this is their home and is configured with none of them.
+    /// Calling them could take the group from the node that these records were copied from.
+    fn estranged_keepers(&self, members: &[Member]) -> Option<Vec<Member>> {
+        let keepers: Vec<_> = members.iter().filter(|member| member.id != self.me()).cloned().collect();
+        let is_configured = |keeper: &Member| self.host.config.keepers.iter().any(|it| it.id == keeper.id);
+        (self.is_home() && !keepers.iter().any(is_configured)).then_some(keepers)
     }
 
     async fn ask_until_answered(&self, member: Member, delay: Duration) -> (MemberId, Report) {
@@ -241,6 +250,7 @@ fn is_vouched_for(reports: &Reports) -> bool {
 /// Going on from a backup needs no force, since its records are marked stale anyway.
 fn too_much_is_lost(reports: &Reports, members: usize) -> bool {
     let lost = reports.values().filter(|report| report.origin == Origin::Lost).count();
+    let suspect = reports.values().any(|report| report.origin != Origin::Own);
     (lost > members / 2 && is_vouched_for(reports))
-        || (lost > 0 && reports.values().all(|report| report.last_log.is_none()))
+        || (suspect && reports.values().all(|report| report.last_log.is_none()))
 }

@@ -1,8 +1,8 @@
-use std::{fs, os::unix::fs::PermissionsExt};
+use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::Command};
 
-use grano_ledger::{Batch, Config, Folder, restore};
+use grano_ledger::{Batch, Config, Folder, Phase, Provenance, restore};
 
-use crate::cluster::{Cluster, get, member, put};
+use crate::cluster::{Cluster, get, member, put, until};
 
 fn refusal<T>(result: grano_ledger::Result<T>) -> String {
     result.err().expect("it should be refused").to_string()
@@ -89,5 +89,121 @@ async fn a_damaged_backup_is_refused_before_anything_is_written() {
         fs::write(cluster.path("bad"), bytes).unwrap();
         assert!(refusal(restore(&cluster.path("bad"), &cluster.path("new"))).contains(cause));
         assert!(!cluster.path("new").exists());
+    }
+}
+
+#[tokio::test]
+async fn a_backup_in_parts_is_of_one_instant_and_needs_no_room_in_the_folder() {
+    let cluster = Cluster::new(&[]);
+    let ledger = cluster.start(0);
+    let leadership = cluster.leadership(0).await;
+    let write_all = async |fill: &str| {
+        for key in ["a", "b", "c"] {
+            leadership.write(put(key, fill.repeat(1 << 20))).await.unwrap();
+        }
+    };
+    write_all("1").await;
+    let changed = || fs::metadata(cluster.path(0)).unwrap().modified().unwrap();
+    let before = changed();
+    let mut parts = ledger.begin_backup().unwrap().map(Result::unwrap);
+    let first = parts.next().unwrap();
+    write_all("2").await;
+    fs::write(cluster.path("backup"), [first, parts.flatten().collect()].concat()).unwrap();
+    assert_eq!(changed(), before);
+
+    cluster.wipe(0).await;
+    fs::create_dir_all(cluster.path(0).join("lost+found")).unwrap();
+    restore(&cluster.path("backup"), &cluster.path(0)).unwrap();
+    cluster.start(0);
+    let leadership = cluster.leadership(0).await;
+    assert!(["a", "b", "c"].iter().all(|key| get(&leadership, key) == Some("1".repeat(1 << 20))));
+}
+
+/// Writes over the files that are there, as `cp` does.
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
+}
+
+#[tokio::test]
+async fn a_witness_tells_the_latest_folder_from_any_other() {
+    let cluster = Cluster::new(&[]);
+    let (data, witness) = (cluster.path(0), cluster.path("witness"));
+    let run = async || {
+        cluster.open(0, Config { witness: Some(witness.clone()), ..Config::new(member(0)) }).unwrap();
+        let is_stale = cluster.leadership(0).await.may_be_stale();
+        copy(&data, &cluster.path("live"));
+        cluster.stop(0).await;
+        is_stale
+    };
+    let judge = |name: &str| Provenance::of(&cluster.path(name), Some(&witness)).unwrap();
+    assert_eq!(judge("0"), Provenance::Unsealed);
+    assert!(!run().await);
+    assert_eq!(
+        [judge("0"), judge("live"), judge("none")],
+        [Provenance::Latest, Provenance::Copied, Provenance::Lost]
+    );
+
+    // It moves to another disk. The original is then as a snapshot would be: intact, but old.
+    fs::rename(&data, cluster.path("original")).unwrap();
+    copy(&cluster.path("original"), &data);
+    copy(&witness, &cluster.path("old witness"));
+    assert!(!run().await);
+    assert_eq!(judge("original"), Provenance::Copied);
+
+    copy(&cluster.path("original"), &cluster.path("whole"));
+    let whole = Provenance::of(&cluster.path("whole"), Some(&cluster.path("old witness")));
+    assert_eq!(whole.unwrap(), Provenance::Copied, "a witness that was copied along vouches for nothing");
+    fs::write(&witness, "damaged").unwrap();
+    assert!(run().await);
+}
+
+#[tokio::test]
+async fn old_copies_of_every_member_are_stale() {
+    let (cluster, leadership) = Cluster::of_three().await;
+    leadership.write(put("grant", "open")).await.unwrap();
+    for node in 0..3 {
+        until(|| cluster.ledger(node).status().iter().any(|it| it.home == member(0).id && it.applied > 0))
+            .await;
+    }
+    for node in 0..3 {
+        cluster.stop(node).await;
+        fs::rename(cluster.path(node), cluster.path(format!("old{node}"))).unwrap();
+        copy(&cluster.path(format!("old{node}")), &cluster.path(node));
+    }
+    (0..3).for_each(|node| drop(cluster.start(node)));
+    assert!(cluster.leadership(0).await.may_be_stale());
+}
+
+#[tokio::test]
+async fn a_group_whose_folders_all_went_missing_is_not_founded_again_unasked() {
+    let cluster = Cluster::new(&[1, 2]);
+    let start = || {
+        let (keepers, witness) = (vec![member(1), member(2)], Some(cluster.path("witness")));
+        (1..3).for_each(|node| drop(cluster.start(node)));
+        cluster.open(0, Config { keepers, witness, ..Config::new(member(0)) }).unwrap()
+    };
+    start();
+    cluster.leadership(0).await.write(put("grant", "open")).await.unwrap();
+    for node in 0..3 {
+        cluster.wipe(node).await;
+    }
+    let home = start();
+    until(|| home.status()[0].phase == Phase::Lost).await;
+    home.force(member(0).id).await.unwrap();
+    assert_eq!(get(&cluster.leadership(0).await, "grant"), None);
+}
+
+#[tokio::test]
+async fn a_home_calls_no_keeper_that_its_configuration_disowns() {
+    let (mut cluster, leadership) = Cluster::of_three().await;
+    leadership.write(put("grant", "open")).await.unwrap();
+    for (keepers, expected) in [(vec![], None), (vec![3, 4], None), (vec![1, 4], Some("open".into()))] {
+        cluster.stop(0).await;
+        cluster.keepers = keepers;
+        let home = cluster.start(0);
+        match expected {
+            None => until(|| home.status()[0].phase == Phase::Estranged(vec![member(1), member(2)])).await,
+            found => assert_eq!(get(&cluster.leadership(0).await, "grant"), found),
+        }
     }
 }

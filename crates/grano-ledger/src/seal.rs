@@ -1,0 +1,152 @@
+//! Telling a data folder from an old copy of itself, and a lost folder from a new one.
+//!
+//! A *seal* is a small file that records when it was itself created, which no copy can preserve.
+//! It is made anew at every start and stop, so old contents written over it do not fit either.
+//! A *witness* is a second seal, kept outside the folder. It outlives the folder, and shows up a
+//! rollback that keeps files as they were, such as a snapshot's.
+
+use std::{
+    fs::{File, Metadata},
+    io::{self, Read as _, Write as _},
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::UNIX_EPOCH,
+};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Config, Error, MemberId, Result, backup, codec, folder, keys,
+    store::{self, Store},
+};
+
+const SEAL: &str = "ledger.seal";
+const STORE: &str = "ledger";
+
+/// What can be told about a data folder before its node starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Provenance {
+    /// It is new or restored, or an older grano last used it.
+    Unsealed,
+    /// The node last stopped in the state that it holds.
+    Latest,
+    /// It is a copy, so the node may have gone on since.
+    Copied,
+    /// It holds no ledger, but the [witness](Config::witness) has seen one.
+    Lost,
+}
+
+impl Provenance {
+    /// Looks at a folder, which need not exist, and changes nothing.
+    pub fn of(folder: &Path, witness: Option<&Path>) -> Result<Self> {
+        let seal = Found::read(&folder.join(SEAL))?;
+        let witness = witness.map(Found::read).transpose()?.flatten();
+        let is_blank = !folder.join(STORE).try_exists()?;
+        Ok(match (seal, witness) {
+            (_, Some(_)) if is_blank => Self::Lost,
+            (None, None) => Self::Unsealed,
+            (Some(seal), None) if seal.is_original => Self::Latest,
+            (Some(seal), Some(witness)) if witness.vouches_for(&seal) => Self::Latest,
+            _ => Self::Copied,
+        })
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Stamp {
+    token: u64,
+    /// The witness's token when this one was made, in case a crash comes between the two files.
+    previous: Option<u64>,
+    stopped: bool,
+}
+
+struct Found {
+    /// `None` if the file is damaged.
+    stamp: Option<Stamp>,
+    is_original: bool,
+}
+
+impl Found {
+    fn read(path: &Path) -> Result<Option<Self>> {
+        let read = || {
+            let (mut file, mut bytes) = (File::open(path)?, Vec::new());
+            file.read_to_end(&mut bytes)?;
+            let (stamp, born) = codec::decode::<(Stamp, u64)>(&bytes).ok().unzip();
+            io::Result::Ok(Self { stamp, is_original: born == Some(birth(&file.metadata()?)) })
+        };
+        match read() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(Error::Folder(format!("cannot read {}: {error}", path.display()))),
+            Ok(found) => Ok(Some(found)),
+        }
+    }
+
+    fn vouches_for(&self, seal: &Self) -> bool {
+        let Some((witness, stamp)) = self.stamp.zip(seal.stamp) else { return false };
+        if seal.is_original {
+            return witness.token == stamp.token || Some(witness.token) == stamp.previous;
+        }
+        // A copy made since the last stop lacks nothing, as when the folder moves to a larger disk.
+        self.is_original && witness.stopped && witness.token == stamp.token
+    }
+}
+
+/// Inode numbers are reused at once, and some file systems change them at each mount, so they
+/// serve only where there is no time of birth.
+fn birth(file: &Metadata) -> u64 {
+    let born = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    born.map_or(file.ino(), |time| time.as_nanos() as u64)
+}
+
+/// The seal and the witness of a running node.
+pub(crate) struct Seals {
+    seal: PathBuf,
+    witness: Option<PathBuf>,
+    provenance: Provenance,
+}
+
+impl Seals {
+    /// Call this before the store is opened, which creates one where there was none.
+    pub(crate) fn inspect(folder: &Path, config: &Config) -> Result<Self> {
+        let provenance = Provenance::of(folder, config.witness.as_deref())?;
+        Ok(Self { seal: folder.join(SEAL), witness: config.witness.clone(), provenance })
+    }
+
+    /// Casts doubt on records that may be old, and only then replaces the evidence.
+    pub(crate) fn start(&self, store: &Arc<dyn Store>, me: MemberId) -> Result<()> {
+        // Another node's folder is about to be refused.
+        if store::load::<MemberId>(&**store, keys::OWNER)?.is_some_and(|owner| owner != me) {
+            return Ok(());
+        }
+        match self.provenance {
+            Provenance::Unsealed | Provenance::Latest => {}
+            Provenance::Copied => {
+                tracing::warn!("the data folder is a copy, so it may lack the latest writes");
+                store.write_blocking(backup::doubt_every_group(&**store)?)?;
+            }
+            Provenance::Lost => store.write_blocking(vec![(keys::doubt(me), Some(Vec::new()))])?,
+        }
+        self.renew(false)
+    }
+
+    /// Call this once the store is closed.
+    pub(crate) fn stop(&self) {
+        if let Err(error) = self.renew(true) {
+            tracing::warn!(%error, "cannot seal the data folder");
+        }
+    }
+
+    fn renew(&self, stopped: bool) -> Result<()> {
+        let witness = self.witness.as_deref().map(Found::read).transpose()?.flatten();
+        let previous = witness.and_then(|witness| witness.stamp).map(|stamp| stamp.token);
+        let stamp = Stamp { token: fastrand::u64(..), previous, stopped };
+        for path in [&self.seal].into_iter().chain(&self.witness) {
+            folder::write_atomically(path, |file| {
+                file.write_all(&codec::encode(&(stamp, birth(&file.metadata()?))))
+            })
+            .map_err(|error| Error::Folder(format!("cannot write {}: {error}", path.display())))?;
+        }
+        Ok(())
+    }
+}
