@@ -97,12 +97,12 @@ impl Peer {
 impl Tenant {
     /// The reference that a ticket's secret stands for.
     pub async fn open(self: &Arc<Self>, reign: &Arc<Reign>, secret: &Secret) -> Result<Cap> {
-        let (name, gates) = self.gates_for(reign, secret)?;
-        let object = self.object(reign, &name).await?;
+        let (record, gates) = self.gates_for(reign, secret)?;
+        let object = self.object(reign, &record.object).await?;
         gates.iter().try_fold(object, |object, gate| object.through(gate))
     }
 
-    fn gates_for(&self, reign: &Reign, secret: &Secret) -> Result<(ObjectName, Vec<Arc<Gate>>)> {
+    fn gates_for(&self, reign: &Reign, secret: &Secret) -> Result<(GrantRecord, Vec<Arc<Gate>>)> {
         let refused = |why: &'static str| Error::new(ErrorKind::Refused, why);
         let unknown =
             || refused("the host does not know this ticket: it was revoked, has expired or was never minted");
@@ -134,7 +134,7 @@ impl Tenant {
         for parent in record.parents() {
             passed.push(pass(parent, &read(parent)?)?);
         }
-        Ok((record.object, passed))
+        Ok((record, passed))
     }
 
     /// A grant's expiry on the node's monotonic clock.

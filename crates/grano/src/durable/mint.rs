@@ -76,8 +76,14 @@ impl Mint {
 
         let secret = Secret::random();
         let (id, proof) = secret.digest();
-        let record =
-            GrantRecord { proof, object, expires: self.expires, parents, generation: reign.generation };
+        let record = GrantRecord {
+            proof,
+            object,
+            expires: self.expires,
+            parents,
+            generation: reign.generation,
+            instance: None,
+        };
         let mut batch = Batch::new();
         batch.put(&tenant.space.grant(id), &records::to_bytes(&record));
         services.patiently(reign.write(batch)?).await?;

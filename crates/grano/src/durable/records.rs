@@ -118,6 +118,16 @@ pub(super) struct GrantRecord {
     pub parents: Vec<[u8; 16]>,
     /// The grant is closed unless this is the ledger's [`GENERATION`].
     pub generation: u64,
+    /// Set if it was minted for an object that cannot be rebuilt: it opens that one and no other.
+    #[serde(deserialize_with = "absent_in_old_records")]
+    pub instance: Option<u128>,
+}
+
+/// postcard cannot tell that a record has ended, except by failing to read more.
+fn absent_in_old_records<'de, D: serde::Deserializer<'de>>(
+    rest: D,
+) -> std::result::Result<Option<u128>, D::Error> {
+    Ok(Option::deserialize(rest).unwrap_or_default())
 }
 
 impl GrantRecord {
