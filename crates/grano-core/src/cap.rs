@@ -230,6 +230,13 @@ impl Cap {
         self.object().map(|object| WeakCap(Arc::downgrade(object)))
     }
 
+    /// Keeps a value until this hosted local object has been freed, and its own `Drop` has returned.
+    pub fn keep_until_dropped(&self, keepsake: impl Send + 'static) {
+        if let Some(object) = self.object() {
+            object.keep_until_dropped(Box::new(keepsake));
+        }
+    }
+
     pub(crate) fn object(&self) -> Option<&Arc<Object>> {
         match &self.shortest().0 {
             Kind::Object(object) => Some(object),

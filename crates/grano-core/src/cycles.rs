@@ -152,7 +152,7 @@ struct Pass {
     wrappers: BTreeMap<usize, u32>,
     /// Nodes found to be live, whose edges have yet to be followed.
     live: Vec<u32>,
-    garbage: Vec<Box<dyn Servant>>,
+    garbage: Vec<Box<dyn Send>>,
 }
 
 impl Pass {
@@ -315,7 +315,8 @@ impl Pass {
         {
             mark("an object in a cycle was collected");
             object.standing.change(SUSPECT + at as u32, COLLECTED);
-            self.garbage.extend(object.servant.write().take());
+            let servant = object.servant.write().take();
+            self.garbage.extend(object.remains(servant));
         }
     }
 

@@ -62,8 +62,10 @@ fn address(object: &Arc<Object>) -> usize {
 #[derive(Default)]
 struct Backlog {
     messages: VecDeque<Delivery>,
-    /// The first message needs the object to itself, and `&self` methods are still running.
-    awaits_readers: bool,
+    /// The first message was put back: it waits for a pause, or for `&self` methods, to end.
+    is_held: bool,
+    /// A pause is there to slow the senders down, so the delay is no reason to refuse them.
+    was_paused: bool,
 }
 
 /// What waits for a peer's last turns to start.
@@ -154,7 +156,7 @@ impl Inbox {
                 return Some((delivery, Ok(())));
             }
             let backlog = self.backlog(delivery.object());
-            if is_jammed(&backlog.messages, &delivery, now, jam) {
+            if !backlog.was_paused && is_jammed(&backlog.messages, &delivery, now, jam) {
                 return Some((delivery, Err(jammed())));
             }
             backlog.messages.push_back(delivery);
@@ -426,31 +428,49 @@ impl Peer {
         self.schedule(inbox);
     }
 
-    /// Puts a message back, still holding the claim, until the object's `&self` methods have ended.
+    /// Puts a message back until the object's `&self` methods have ended.
     pub(crate) fn await_readers(self: &Arc<Self>, delivery: Delivery) {
         mark("a method waited for readers");
+        self.reader_left(&self.put_back(delivery));
+    }
+
+    pub(crate) fn await_unpause(self: &Arc<Self>, delivery: Delivery) {
+        self.unpause(&self.put_back(delivery));
+    }
+
+    /// The message goes on holding the claim on the object that is returned.
+    fn put_back(&self, delivery: Delivery) -> Arc<Object> {
         let object = delivery.object().clone();
         let mut inbox = self.inbox.lock();
         if self.is_removed() {
             drop(inbox);
-            return delivery.refuse(absent());
+            delivery.refuse(absent());
+            return object;
         }
         inbox.bytes += delivery.cost;
         inbox.delivered -= 1;
         let backlog = inbox.backlog(&object);
         backlog.messages.push_front(delivery);
-        backlog.awaits_readers = true;
-        drop(inbox);
-        self.reader_left(&object);
+        backlog.is_held = true;
+        backlog.was_paused |= object.is_paused();
+        object
     }
 
     /// Must follow the release of any read lock on a servant that was not taken under its claim.
     pub(crate) fn reader_left(self: &Arc<Self>, object: &Arc<Object>) {
+        self.retry_if(object, || !object.servant.is_locked());
+    }
+
+    pub(crate) fn unpause(self: &Arc<Self>, object: &Arc<Object>) {
+        self.retry_if(object, || !object.is_paused());
+    }
+
+    fn retry_if(self: &Arc<Self>, object: &Arc<Object>, is_free: impl FnOnce() -> bool) {
         let mut inbox = self.inbox.lock();
         if object.has(BACKLOGGED)
-            && !object.servant.is_locked()
+            && is_free()
             && let Some(backlog) = inbox.backlogs.get_mut(&address(object))
-            && std::mem::take(&mut backlog.awaits_readers)
+            && std::mem::take(&mut backlog.is_held)
         {
             inbox.resumed.push_back(address(object));
             self.schedule(inbox);

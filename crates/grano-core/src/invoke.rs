@@ -12,6 +12,10 @@ use crate::{Call, Cap, Error, ErrorKind, Method, Peer, prefetch};
 impl Peer {
     /// Runs a cleared turn. Returns its target if the claim on it can be released.
     pub(crate) fn start(self: &Arc<Self>, delivery: Delivery) -> Option<Cap> {
+        if local(&delivery.target).is_paused() {
+            self.await_unpause(delivery);
+            return None;
+        }
         let Delivery { target, message, origin, cost, credit, arrived } = delivery;
         let context = Context::Turn { target, origin };
         let Context::Turn { target, origin } = &context else { unreachable!() };

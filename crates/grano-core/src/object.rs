@@ -3,8 +3,8 @@
 use std::any::Any;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64};
 
 use parking_lot::RwLock;
 
@@ -88,6 +88,10 @@ pub(crate) struct Object {
     /// The random identifier, and flags that change only under the owner's inbox lock.
     word: AtomicU64,
     pub standing: Standing,
+    /// How many [`Pause`](crate::Pause)s hold it.
+    pub pauses: AtomicU16,
+    /// Its owner has an entry for it in `keepsakes`.
+    has_keepsakes: AtomicBool,
     pub servant: RwLock<Option<Box<dyn Servant>>>,
 }
 
@@ -98,6 +102,8 @@ impl Object {
             owner: OnceArc::default(),
             word: AtomicU64::new(random & !FLAGS),
             standing: Standing::of(&*servant),
+            pauses: 0.into(),
+            has_keepsakes: false.into(),
             servant: RwLock::new(Some(servant)),
         });
         if let Some(peer) = owner {
@@ -117,6 +123,25 @@ impl Object {
     pub fn set(&self, flag: u64, on: bool) {
         let word = self.word.load(Relaxed);
         self.word.store(if on { word | flag } else { word & !flag }, Relaxed);
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.pauses.load(SeqCst) > 0
+    }
+
+    pub fn keep_until_dropped(&self, keepsake: Box<dyn Send>) {
+        if let Some(peer) = self.owner() {
+            peer.keepsakes.lock().entry(self.id()).or_default().push(keepsake);
+            self.has_keepsakes.store(true, SeqCst);
+        }
+    }
+
+    /// What is left to drop, in order, now that the servant has been taken out.
+    pub fn remains(&self, servant: Option<Box<dyn Servant>>) -> Option<Box<dyn Send>> {
+        match self.owner().filter(|_| self.has_keepsakes.load(SeqCst)) {
+            Some(peer) => Some(Box::new((servant, peer.keepsakes.lock().remove(&self.id())))),
+            None => Some(servant?),
+        }
     }
 
     pub fn owner(&self) -> Option<&Arc<Peer>> {
@@ -146,8 +171,8 @@ impl Drop for Object {
         match self.owner.get() {
             Some(peer) => {
                 peer.usage.objects.sub(1);
-                if let Some(servant) = servant {
-                    peer.core().scheduler.bury(servant);
+                if let Some(remains) = self.remains(servant) {
+                    peer.core().scheduler.bury(remains);
                 }
             }
             None => flat::run(move || drop(servant)),

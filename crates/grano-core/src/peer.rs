@@ -1,6 +1,7 @@
 //! A tenant of a node.
 
 use std::any::Any;
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -69,6 +70,8 @@ pub struct Peer {
     pub(crate) removal: Event,
     pub(crate) inbox: Mutex<Inbox>,
     pub(crate) usage: Usage,
+    /// See [`Cap::keep_until_dropped`]. Few objects have any, so they are kept here, by object.
+    pub(crate) keepsakes: Mutex<BTreeMap<u64, Vec<Box<dyn Send>>>>,
 }
 
 impl Peer {
@@ -84,6 +87,7 @@ impl Peer {
             removal: Event::new(),
             inbox: Mutex::default(),
             usage: Usage::default(),
+            keepsakes: Mutex::default(),
         })
     }
 

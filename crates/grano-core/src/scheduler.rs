@@ -9,7 +9,7 @@ use async_task::Runnable;
 use parking_lot::Mutex;
 
 use crate::lanes::Lanes;
-use crate::{Core, Env, Link, Peer, Servant, Time, flat};
+use crate::{Core, Env, Link, Peer, Time, flat};
 
 /// Servants dropped by one job.
 const BURIALS_PER_JOB: usize = 64;
@@ -32,7 +32,7 @@ pub(crate) enum Job {
 
 #[derive(Default)]
 struct Graveyard {
-    servants: Vec<Box<dyn Servant>>,
+    servants: Vec<Box<dyn Send>>,
     halted: bool,
 }
 
@@ -80,7 +80,7 @@ impl Scheduler {
         });
     }
 
-    pub fn bury(&self, servant: Box<dyn Servant>) {
+    pub fn bury(&self, servant: Box<dyn Send>) {
         let mut graveyard = self.graveyard.lock();
         if graveyard.halted {
             drop(graveyard);

@@ -54,6 +54,24 @@ impl Cap {
 
     /// Looks inside a hosted local object, unless a method has it to itself just now.
     pub fn inspect(&self) -> Option<Inspection> {
+        let (object, mut holds) = (self.object()?, Vec::new());
+        let type_name = self.trace_object(&mut |cap| {
+            // The cycle collector counts on a touch whenever a reference leaves an object.
+            if cap.object().is_some() && object.touch() {
+                holds.push(cap.clone());
+            }
+        })?;
+        Some(Inspection { type_name, holds })
+    }
+
+    /// Whether a hosted local object holds a reference that works, or is too busy to tell.
+    pub fn may_hold_working_references(&self) -> bool {
+        let mut found = false;
+        self.trace_object(&mut |cap| found = found || cap.failure().is_none()).is_none() || found
+    }
+
+    /// Returns the name of the object's type, unless it could not look.
+    fn trace_object(&self, visit: &mut dyn FnMut(&Cap)) -> Option<&'static str> {
         let object = self.object()?;
         let host = object.owner()?;
         let guard = object.servant.try_read()?;
@@ -63,13 +81,7 @@ impl Cap {
             host.reader_left(object);
         });
         let servant = guard.as_ref()?;
-        let mut holds = Vec::new();
-        servant.trace(&mut |cap| {
-            // The cycle collector counts on a touch whenever a reference leaves an object.
-            if cap.object().is_some() && object.touch() {
-                holds.push(cap.clone());
-            }
-        });
-        Some(Inspection { type_name: servant.type_name(), holds })
+        servant.trace(visit);
+        Some(servant.type_name())
     }
 }
