@@ -74,8 +74,8 @@ pub use tokio;
 pub use crate::arg::Arg;
 pub use crate::describe::{Description, MethodDescription, ParamDescription};
 pub use crate::durable::{
-    Grant, GrantId, GrantInfo, LedgerStatus, Mint, ObjectName, PeerEvent, PeerEvents, Table, Ticket,
-    restore_backup,
+    Grant, GrantId, GrantInfo, LedgerStatus, LoadCheck, LoadFailure, Mint, ObjectName, PeerEvent, PeerEvents,
+    Table, Ticket, restore_backup,
 };
 pub use crate::node::{Node, NodeBuilder};
 pub use crate::object::{Hosted, Interface, Object, this};

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::GrantId;
 use super::group::Tenant;
-use super::objects::Kind;
+use super::kinds::Kind;
 use super::records::{self, GrantRecord, ObjectName, ObjectRecord};
 use super::reign::{PAGE, Reign};
 use super::ticket::Secret;
@@ -98,7 +98,7 @@ impl Tenant {
     /// The reference that a ticket's secret stands for.
     pub async fn open(self: &Arc<Self>, reign: &Arc<Reign>, secret: &Secret) -> Result<Cap> {
         let (record, gates) = self.gates_for(reign, secret)?;
-        let object = self.object(reign, &record.object).await?;
+        let object = self.granted(reign, &record).await?;
         gates.iter().try_fold(object, |object, gate| object.through(gate))
     }
 

@@ -8,7 +8,8 @@ use grano_core::{Cap, Error, ErrorKind, Result};
 use grano_ledger::Batch;
 
 use super::group::Tenant;
-use super::objects::{Kind, Loaded, not_saved};
+use super::kinds::Kind;
+use super::objects::{Loaded, not_saved};
 use super::records::{self, GrantRecord, ObjectName, ObjectRecord};
 use super::reign::Reign;
 use super::ticket::Secret;
@@ -22,14 +23,15 @@ impl Peer {
     /// `T` must be registered with [`restore`](crate::NodeBuilder::restore) or
     /// [`saved`](crate::NodeBuilder::saved).
     pub fn mint<T: Interface + ?Sized>(&self, key: &str) -> Mint {
-        Mint { peer: self.clone(), name: ObjectName::new(T::NAME, key), live: None, expires: None }
+        let name = Tenant::of(self).and_then(|tenant| tenant.services().kinds.name::<T>(key));
+        Mint { peer: self.clone(), name, live: None, expires: None, is_checked: false }
     }
 
     /// Makes a ticket for an object that this peer hosts, and which goes by `key` from now on.
     ///
-    /// The ticket does not keep the object alive. It opens that object while it lives, and
-    /// afterwards whatever `T`'s restore function makes of `key`. If `object` came from a ticket,
-    /// revoking that one revokes this one too.
+    /// The ticket does not keep the object alive. If `T` has no restore function, the ticket opens
+    /// this very object or nothing. If it has one, `key` is the object's identity, and the ticket opens
+    /// whichever instance has that key. If `object` came from a ticket, revoking that one revokes this one too.
     pub fn mint_for<T: Interface + ?Sized>(&self, object: &Ref<T>, key: &str) -> Mint {
         Mint { live: Some(object.as_cap().clone()), ..self.mint::<T>(key) }
     }
@@ -43,6 +45,7 @@ pub struct Mint {
     live: Option<Cap>,
     /// Milliseconds since 1970.
     expires: Option<u64>,
+    is_checked: bool,
 }
 
 impl Mint {
@@ -54,6 +57,11 @@ impl Mint {
     /// Ends the grant, and every reference opened from it, this long from now.
     pub fn expires_in(self, lifetime: Duration) -> Self {
         self.expires_after_epoch(UNIX_EPOCH.elapsed().unwrap_or_default().saturating_add(lifetime))
+    }
+
+    /// Restores or loads the object first, so that there is no ticket for a key that would not open.
+    pub fn checked(self) -> Self {
+        Self { is_checked: true, ..self }
     }
 
     fn expires_after_epoch(self, time: Duration) -> Self {
@@ -69,10 +77,13 @@ impl Mint {
             None => None,
         };
         let reign = tenant.serving().await?;
-        let parents = match &live {
+        let (parents, instance) = match &live {
             Some(live) => bind(&tenant, &reign, &object, live).await?,
-            None => check_restorable(&tenant, &reign, &object).map(|()| Vec::new())?,
+            None => check_restorable(&tenant, &reign, &object).map(|()| (Vec::new(), None))?,
         };
+        if self.is_checked && live.is_none() {
+            tenant.object(&reign, &object).await?;
+        }
 
         let secret = Secret::random();
         let (id, proof) = secret.digest();
@@ -82,11 +93,11 @@ impl Mint {
             expires: self.expires,
             parents,
             generation: reign.generation,
-            instance: None,
+            instance,
         };
         let mut batch = Batch::new();
         batch.put(&tenant.space.grant(id), &records::to_bytes(&record));
-        services.patiently(reign.write(batch)?).await?;
+        services.patiently(reign.write_in_turn(tenant.space, batch)).await?;
 
         // The ledger's hints for this node may date from an earlier start.
         let mut nodes =
@@ -125,8 +136,13 @@ fn check_restorable(tenant: &Tenant, reign: &Reign, name: &ObjectName) -> Result
     }
 }
 
-/// Makes `name` stand for a live object, and returns the grants that the reference came through.
-async fn bind(tenant: &Arc<Tenant>, reign: &Reign, name: &ObjectName, live: &Cap) -> Result<Vec<[u8; 16]>> {
+/// Makes `name` stand for a live object, and returns the grant's parents and instance.
+async fn bind(
+    tenant: &Arc<Tenant>,
+    reign: &Reign,
+    name: &ObjectName,
+    live: &Cap,
+) -> Result<(Vec<[u8; 16]>, Option<u128>)> {
     if let Some(failure) = live.failure() {
         return Err(failure);
     }
@@ -150,9 +166,9 @@ async fn bind(tenant: &Arc<Tenant>, reign: &Reign, name: &ObjectName, live: &Cap
         invalid("this reference is revocable only in memory, and a ticket for it would outlast a restart")
     })?;
     if named.is_none() {
-        *slot = Some(Loaded::new(live)?);
+        tenant.take_in(&mut slot, name, live);
     }
-    Ok(parents)
+    Ok((parents, slot.as_ref().and_then(Loaded::instance)))
 }
 
 /// A saved grant. The host keeps no copy of the ticket, so this is the only chance to read it.

@@ -1,37 +1,22 @@
 //! Finds the object that a grant names: in memory, or else by rebuilding it.
 
-use std::any::TypeId;
 use std::cell::RefCell;
-use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Instant;
 
-use futures_util::future::BoxFuture;
 use grano_core::{Cap, Error, ErrorKind, Gate, Result, WeakCap};
 use tokio::sync::OwnedMutexGuard;
 
 use super::group::Tenant;
+use super::instances::Maker;
+use super::kinds::{Kind, Load, Restore};
 use super::outbox::Outbox;
-use super::records::ObjectName;
+use super::records::{GrantRecord, ObjectName};
 use super::reign::{Reign, moved};
-use crate::Peer;
-
-/// How many sweeps a saved object stays loaded for after it was last asked for, so that a run of
-/// opens does not read it afresh each time.
-const WARM_SWEEPS: u8 = 3;
-
-/// How each registered type comes back, by the name of its interface.
-pub(super) type Kinds = HashMap<&'static str, Kind>;
-
-type Restore = dyn Fn(Peer, String) -> BoxFuture<'static, Result<Cap>> + Send + Sync;
-type Load = fn(Arc<Tenant>, Arc<Reign>, &ObjectName) -> Result<Option<(Cap, Arc<Outbox>)>>;
-
-#[derive(Clone)]
-pub(super) enum Kind {
-    /// The application rebuilds it from its key.
-    Restored(Arc<Restore>),
-    /// Its state is in the ledger.
-    Saved { state: TypeId, load: Load },
-}
+use super::turns::Resident;
+use super::warmth::Warmth;
+use super::{task_error, within};
+use crate::{Peer, Task};
 
 tokio::task_local! {
     /// The gates of the saved objects that the running restore function has loaded.
@@ -44,38 +29,52 @@ pub(super) struct Loaded {
     /// A saved object's own gate, or those of the saved objects that a restored one was built on.
     /// Once one closes, the object is of no more use.
     gates: Vec<Arc<Gate>>,
-    /// Only a saved object has one.
-    outbox: Option<Arc<Outbox>>,
-    warm: Option<(Cap, u8)>,
+    origin: Origin,
+}
+
+enum Origin {
+    Saved(Arc<Outbox>, Warmth),
+    Restorable,
+    /// Nothing can rebuild it, so its grants bear this number, which no later object of its name has.
+    Unique(u128),
+    /// There is no object: its restore ran out of time just then.
+    Abandoned(Instant),
 }
 
 pub(super) type Slot = OwnedMutexGuard<Option<Loaded>>;
 
 impl Loaded {
-    pub fn new(object: &Cap) -> Result<Self> {
-        let object =
-            object.downgrade().ok_or_else(|| Error::failed("the object is not hosted on this node"))?;
-        Ok(Self { object, gates: Vec::new(), outbox: None, warm: None })
-    }
-
-    /// Puts a saved object in its slot, and returns a reference to it.
-    pub fn fill(slot: &mut Slot, (object, outbox): (Cap, Arc<Outbox>)) -> Result<Cap> {
-        let loaded = Self { gates: vec![outbox.gate.clone()], outbox: Some(outbox), ..Self::new(&object)? };
-        slot.insert(loaded).reference().ok_or_else(moved)
-    }
-
     /// A reference to it, if it is still alive and fit to use.
     pub fn reference(&mut self) -> Option<Cap> {
-        let object = self.object.upgrade().filter(|_| !self.gates.iter().any(|gate| gate.is_closed()))?;
-        self.warm = self.outbox.is_some().then(|| (object.clone(), WARM_SWEEPS));
+        let object = self.object.upgrade().filter(|_| self.is_fit())?;
+        if let Origin::Saved(_, warmth) = &self.origin {
+            warmth.warm(object.clone());
+        }
         self.gates.iter().try_fold(object, |object, gate| object.through(gate).ok())
+    }
+
+    fn is_fit(&self) -> bool {
+        self.object.is_alive() && !self.gates.iter().any(|gate| gate.is_closed())
+    }
+
+    /// See [`GrantRecord::instance`].
+    pub fn instance(&self) -> Option<u128> {
+        match self.origin {
+            Origin::Unique(instance) => Some(instance),
+            Origin::Saved(..) | Origin::Restorable | Origin::Abandoned(_) => None,
+        }
     }
 
     /// Counts one sweep, and says whether the slot is still needed.
     pub fn age(slot: &mut Option<Self>) -> bool {
-        slot.as_mut().is_some_and(|loaded| {
-            loaded.warm = loaded.warm.take().and_then(|(object, left)| Some((object, left.checked_sub(1)?)));
-            loaded.object.is_alive() || loaded.outbox.as_ref().is_some_and(|outbox| !outbox.is_idle())
+        slot.as_ref().is_some_and(|loaded| {
+            let Origin::Saved(outbox, warmth) = &loaded.origin else { return loaded.object.is_alive() };
+            if loaded.is_fit() {
+                warmth.age()
+            } else {
+                warmth.let_go()
+            }
+            loaded.object.is_alive() || !outbox.is_idle()
         })
     }
 }
@@ -87,7 +86,7 @@ pub(super) fn build_on(saved: &Cap) {
 
 impl Tenant {
     pub fn kind(&self, name: &ObjectName) -> Option<&Kind> {
-        self.services().kinds.get(name.type_name.as_str())
+        self.services().kinds.get(&name.type_name)
     }
 
     pub async fn slot(&self, reign: &Reign, name: &ObjectName) -> Slot {
@@ -97,41 +96,136 @@ impl Tenant {
         }
     }
 
-    /// The object of this name. Callers who race share one.
+    /// The object that a grant opens.
+    pub async fn granted(self: &Arc<Self>, reign: &Arc<Reign>, grant: &GrantRecord) -> Result<Cap> {
+        if grant.instance.is_none() {
+            return self.object(reign, &grant.object).await;
+        }
+        let mut slot = self.unrestorable.lock(grant.object.clone()).await;
+        let loaded = slot.as_mut().filter(|loaded| loaded.instance() == grant.instance);
+        loaded.and_then(Loaded::reference).ok_or_else(|| gone(&grant.object))
+    }
+
+    /// The saved or restored object of this name. Callers who race share one.
     pub async fn object(self: &Arc<Self>, reign: &Arc<Reign>, name: &ObjectName) -> Result<Cap> {
+        let (kind, asked) = (self.kind(name).ok_or_else(|| gone(name))?, Instant::now());
         let mut slot = self.slot(reign, name).await;
         if let Some(object) = slot.as_mut().and_then(Loaded::reference) {
             return Ok(object);
         }
-        match self.kind(name) {
-            Some(Kind::Restored(restore)) => {
-                let restoring = async {
-                    let object = restore(self.peer()?, name.key.clone()).await?;
-                    Ok((object, FOUNDATIONS.with(RefCell::take)))
-                };
-                let restored: Result<_> = FOUNDATIONS.scope(RefCell::default(), restoring).await;
-                let (object, gates) = restored.map_err(|error| not_restored(name, &error))?;
-                slot.insert(Loaded { gates, ..Loaded::new(&object)? }).reference().ok_or_else(moved)
+        match kind {
+            Kind::Restored(restore) => self.restore(slot, name, restore.clone(), asked).await,
+            &Kind::Saved { load, .. } => {
+                let (mut slot, _held) = self.load(slot, reign, name, load).await?;
+                slot.as_mut().and_then(Loaded::reference).ok_or_else(moved)
             }
-            Some(&Kind::Saved { load, .. }) => {
-                let unloaded = Error::new(ErrorKind::NotDelivered, "the saved object was unloaded");
-                discard(&mut slot, reign, unloaded).await?;
-                let loading = {
-                    let (tenant, reign, name) = (self.clone(), reign.clone(), name.clone());
-                    move || load(tenant, reign, &name)?.ok_or_else(|| not_saved(&name))
-                };
-                Loaded::fill(&mut slot, self.services().blocking(loading).await?)
-            }
-            None => Err(Error::failed(format!(
-                "{name} is no longer in memory, and its host has no `restore` function for that type"
-            ))),
         }
     }
+
+    /// Loads a saved object unless it is in memory, and lets it go again.
+    pub async fn try_loading(self: &Arc<Self>, reign: &Arc<Reign>, name: &ObjectName, load: Load) {
+        let slot = self.slot(reign, name).await;
+        if !slot.as_ref().is_some_and(Loaded::is_fit) {
+            let _ = self.load(slot, reign, name, load).await;
+        }
+    }
+
+    async fn restore(
+        &self,
+        mut slot: Slot,
+        name: &ObjectName,
+        restore: Arc<Restore>,
+        asked: Instant,
+    ) -> Result<Cap> {
+        let services = self.services();
+        let limit = services.kinds.restore_timeout;
+        let late = || Error::failed(format!("cannot restore {name}: it did not finish within {limit:?}"));
+        // Whoever waited for that restore fails with it. Two that need each other would otherwise
+        // go on starting each other for ever.
+        if let Some(Loaded { origin: Origin::Abandoned(when), .. }) = *slot
+            && asked <= when
+        {
+            return Err(late());
+        }
+        self.await_last_instance(name).await?;
+
+        let (peer, key) = (self.peer()?, name.key.clone());
+        // In a task of its own, so that the limit holds even if it blocks its thread.
+        let restoring = peer.clone().spawn(FOUNDATIONS.scope(RefCell::default(), async move {
+            let object = restore(peer, key).await?;
+            Ok((object, FOUNDATIONS.with(RefCell::take)))
+        }));
+        let mut restoring = scopeguard::guard(restoring, Task::cancel);
+        let Some(restored) = within(&services.runtime, limit, &mut *restoring).await else {
+            tracing::warn!(peer = self.name, object = %name, ?limit, "gave up on a restore");
+            let origin = Origin::Abandoned(Instant::now());
+            *slot = Some(Loaded { object: WeakCap::default(), gates: Vec::new(), origin });
+            return Err(late());
+        };
+        let (object, gates) = restored.flatten().map_err(|error| not_restored(name, &error))?;
+        services.instances.enrol(self.space, name, &object, Maker::Node);
+        fill(&mut slot, &object, gates, Origin::Restorable).reference().ok_or_else(moved)
+    }
+
+    /// Reads a saved object into its slot. Only the reference that is returned holds it.
+    async fn load(
+        self: &Arc<Self>,
+        mut slot: Slot,
+        reign: &Arc<Reign>,
+        name: &ObjectName,
+        load: Load,
+    ) -> Result<(Slot, Cap)> {
+        let (tenant, reign, name) = (self.clone(), reign.clone(), name.clone());
+        // A task holds the slot until the load is over, even if the caller gives up.
+        let loading = self.services().runtime.spawn(async move {
+            let unloaded = Error::new(ErrorKind::NotDelivered, "the saved object was unloaded");
+            discard(&mut slot, &reign, unloaded).await?;
+            tenant.await_last_instance(&name).await?;
+            let (outbox, loaded) = (Outbox::new(tenant.clone(), reign.clone())?, name.clone());
+            let resident = tenant.services().blocking(move || load(outbox, loaded)).await;
+            reign.note_load(&tenant, &name, resident.as_ref().err());
+            let object = tenant.settle_in(&mut slot, &name, resident?);
+            Ok((slot, object))
+        });
+        loading.await.map_err(task_error)?
+    }
+
+    async fn await_last_instance(&self, name: &ObjectName) -> Result<()> {
+        let services = self.services();
+        let limit = services.kinds.restore_timeout;
+        within(&services.runtime, limit, services.make_way(self.space, name)).await.unwrap_or_else(|| {
+            Err(Error::failed(format!("the last instance of {name} is still being dropped after {limit:?}")))
+        })
+    }
+
+    /// Puts a saved object in its slot, and returns it without its gate.
+    pub fn settle_in(&self, slot: &mut Slot, name: &ObjectName, resident: Resident) -> Cap {
+        let Resident { object, outbox, warmth } = resident;
+        self.services().instances.enrol(self.space, name, &object, Maker::Node);
+        fill(slot, &object, vec![outbox.gate.clone()], Origin::Saved(outbox, warmth));
+        object
+    }
+
+    /// Puts an object that the program made in an unused slot.
+    pub fn take_in(&self, slot: &mut Slot, name: &ObjectName, object: &Cap) {
+        let origin = match self.kind(name) {
+            Some(_) => {
+                self.services().instances.enrol(self.space, name, object, Maker::Program);
+                Origin::Restorable
+            }
+            None => Origin::Unique(rand::random()),
+        };
+        fill(slot, object, Vec::new(), origin);
+    }
+}
+
+fn fill<'a>(slot: &'a mut Slot, object: &Cap, gates: Vec<Arc<Gate>>, origin: Origin) -> &'a mut Loaded {
+    slot.insert(Loaded { object: object.downgrade().expect("it is hosted on this node"), gates, origin })
 }
 
 /// Shuts out the saved object in this slot, if any, and waits until its last saves can be read.
 pub(super) async fn discard(slot: &mut Slot, reign: &Reign, why: Error) -> Result<()> {
-    if let Some(outbox) = slot.as_ref().and_then(|loaded| loaded.outbox.as_ref()) {
+    if let Some(Loaded { origin: Origin::Saved(outbox, _), .. }) = &**slot {
         outbox.close(why);
         outbox.gate.drained().await;
         if !outbox.is_idle() {
@@ -144,6 +238,12 @@ pub(super) async fn discard(slot: &mut Slot, reign: &Reign, why: Error) -> Resul
 
 pub(super) fn not_saved(name: &ObjectName) -> Error {
     Error::new(ErrorKind::Refused, format!("there is no saved {name}"))
+}
+
+fn gone(name: &ObjectName) -> Error {
+    Error::failed(format!(
+        "{name} is no longer in memory, and its host had no `restore` function for that type"
+    ))
 }
 
 /// Any other kind would tell the opener something untrue about its own call.

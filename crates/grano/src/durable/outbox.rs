@@ -1,17 +1,19 @@
-//! Holds a saved object's messages and replies until the saves before them have committed.
+//! Writes a saved object's changes, and holds its messages and replies until those have committed.
 //!
 //! All its output passes through one queue, so a turn that saves nothing cannot overtake one
-//! that did.
+//! that did. While a save waits for room in the ledger the object is paused, which slows its senders.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use grano_core::turn::{self, Output};
-use grano_core::{Call, Error, ErrorKind, Gate, Responder, Result};
+use grano_core::{Call, Error, ErrorKind, Gate, Pause, Payload, Responder, Result};
 use grano_ledger::Batch;
 use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::oneshot;
 
+use super::admission::{Admission, Place};
 use super::group::Tenant;
 use super::reign::{Commit, Reign};
 use crate::Peer;
@@ -24,8 +26,10 @@ thread_local! {
 pub(super) struct Outbox {
     /// Every reference to the object has this gate, which ties it to its reign.
     pub gate: Arc<Gate>,
-    peer: Peer,
-    tenant: Arc<Tenant>,
+    pub tenant: Arc<Tenant>,
+    pub reign: Arc<Reign>,
+    pub peer: Peer,
+    admission: Admission,
     state: Mutex<State>,
 }
 
@@ -33,29 +37,43 @@ pub(super) struct Outbox {
 struct State {
     steps: VecDeque<Step>,
     flushing: bool,
-    /// While a `&mut self` method runs: replies from other tasks, which may show its changes.
-    behind_turn: Option<Vec<Output>>,
+    /// Writes that wait for room in the ledger, and where each one's commit is awaited.
+    waiting: VecDeque<(Write, oneshot::Sender<Commit>)>,
+    admitting: bool,
+    /// How many methods are running their code right now.
+    turns: usize,
+    /// Replies that other tasks gave meanwhile, which may show those methods' changes.
+    behind_turn: Vec<Output>,
     /// A save failed, so memory is ahead of the ledger and nothing more may leave.
     failure: Option<Error>,
 }
 
+struct Write {
+    batch: Batch,
+    /// Once the first write of a save is queued, the save may take effect.
+    is_first: bool,
+}
+
 enum Step {
+    Admit(oneshot::Receiver<Commit>),
     Wait(Commit),
     Release(Output),
 }
 
 impl State {
     fn is_idle(&self) -> bool {
-        !self.flushing && self.behind_turn.is_none() && self.failure.is_none()
+        !self.flushing && self.steps.is_empty() && self.turns == 0 && self.failure.is_none()
     }
 }
 
 impl Outbox {
-    pub fn new(tenant: Arc<Tenant>, reign: &Reign) -> Result<Arc<Self>> {
+    pub fn new(tenant: Arc<Tenant>, reign: Arc<Reign>) -> Result<Arc<Self>> {
         Ok(Arc::new(Self {
             gate: reign.gate(0, None),
             peer: tenant.peer()?,
+            admission: reign.admission(tenant.space),
             tenant,
+            reign,
             state: Mutex::default(),
         }))
     }
@@ -65,10 +83,25 @@ impl Outbox {
         self.state.lock().is_idle()
     }
 
+    /// Waits until the ledger holds every save made so far.
+    pub async fn settled(self: &Arc<Self>) -> Result<()> {
+        let (responder, reply) = Responder::pair();
+        let (_, output) = turn::hold_output(|| responder.reply(Ok(Payload::default())));
+        self.state.lock().steps.push_back(Step::Release(output));
+        self.flush(self.state.lock());
+        reply.await.map(drop)
+    }
+
     /// Breaks every reference to the object. It saves nothing after this, even in a running turn.
     pub fn close(&self, why: Error) {
         let _no_save_in_between = self.state.lock();
         self.gate.close(why);
+    }
+
+    /// Gives the object up, because its memory can no longer be trusted to match the ledger.
+    pub fn unload(&self, error: &Error) {
+        tracing::warn!(peer = self.tenant.name, error = ?error.message(), "unloaded a saved object");
+        self.close(unloaded());
     }
 
     /// Sends a call's reply through this outbox even if it is given after the turn.
@@ -85,52 +118,91 @@ impl Outbox {
         call
     }
 
-    /// Runs code that cannot change the state.
-    pub fn read<R>(self: &Arc<Self>, work: impl FnOnce() -> R) -> R {
-        if self.is_idle() {
-            return work();
-        }
-        let (result, output) = turn::hold_output(work);
-        self.send(output);
-        result
-    }
-
-    /// Runs code that may change the state. [`Self::end_turn`] must follow.
+    /// Runs a method's code. [`Self::end_turn`] must follow.
     pub fn begin_turn<R>(&self, work: impl FnOnce() -> R) -> (R, Output) {
-        self.state.lock().behind_turn = Some(Vec::new());
+        self.state.lock().turns += 1;
         turn::hold_output(work)
     }
 
-    /// Queues the turn's changes, and its output behind them.
-    pub fn end_turn(self: &Arc<Self>, reign: &Reign, changes: Result<Batch>, output: Output) {
+    /// Queues the turn's changes, and its output behind them. [`Self::release`] must follow.
+    pub fn end_turn(self: &Arc<Self>, changes: Result<Vec<Batch>>, output: Output) {
         let mut state = self.state.lock();
-        let saving = changes.and_then(|batch| match self.gate.is_closed() {
-            true => Err(Error::failed("the object was deleted, or an earlier save failed")),
-            false => (!batch.is_empty()).then(|| reign.write(batch)).transpose(),
-        });
-        let commit = saving.unwrap_or_else(|error| {
-            // At once, because the next turn's save would assume that this one was made.
-            self.gate.close(unloaded());
-            let undone =
-                Error::failed(format!("the change was undone, because it could not be saved: {error}"));
-            Some(Box::pin(std::future::ready(Err(undone))))
-        });
-        let replies = state.behind_turn.take().into_iter().flatten();
-        state.steps.extend(commit.map(Step::Wait));
+        match changes {
+            Ok(batches) => {
+                for (index, batch) in batches.into_iter().enumerate() {
+                    self.save(&mut state, Write { batch, is_first: index == 0 });
+                }
+            }
+            Err(error) => state.steps.push_back(Step::Wait(self.refuse(undone(&error)))),
+        }
+        state.turns -= 1;
+        let replies = std::mem::take(&mut state.behind_turn);
         state
             .steps
             .extend(std::iter::once(output).chain(replies).filter(|it| !it.is_empty()).map(Step::Release));
-        self.flush(state);
+    }
+
+    fn save(self: &Arc<Self>, state: &mut State, write: Write) {
+        if !state.admitting
+            && let Some(place) = self.admission.try_admit(&write.batch)
+        {
+            return state.steps.push_back(Step::Wait(self.write(place, write)));
+        }
+        let (written, commit) = oneshot::channel();
+        state.waiting.push_back((write, written));
+        state.steps.push_back(Step::Admit(commit));
+        if !std::mem::replace(&mut state.admitting, true) {
+            self.peer.spawn(self.clone().admit_waiting(pause_this()));
+        }
+    }
+
+    async fn admit_waiting(self: Arc<Self>, _pause: Pause) {
+        let next = || {
+            let mut state = self.state.lock();
+            state.admitting = !state.waiting.is_empty();
+            state.waiting.pop_front()
+        };
+        while let Some((write, written)) = next() {
+            let place = self.admission.admit(&write.batch).await;
+            let _no_close_in_between = self.state.lock();
+            let _ = written.send(self.write(place, write));
+        }
+    }
+
+    /// The state must be locked.
+    fn write(&self, place: Place, Write { batch, is_first }: Write) -> Commit {
+        let writing = match self.gate.is_closed() {
+            true => Err(Error::failed("the object was deleted, or an earlier save failed")),
+            false => self.reign.write_in(place, batch),
+        };
+        writing.unwrap_or_else(|error| self.refuse(if is_first { undone(&error) } else { cut_short(&error) }))
+    }
+
+    fn refuse(&self, error: Error) -> Commit {
+        // At once, because the next turn's save would assume that this one was made.
+        self.gate.close(unloaded());
+        Box::pin(std::future::ready(Err(error)))
     }
 
     fn send(self: &Arc<Self>, output: Output) {
-        if output.is_empty() {
-            return;
-        }
         let mut state = self.state.lock();
-        match &mut state.behind_turn {
-            Some(replies) => replies.push(output),
-            None => state.steps.push_back(Step::Release(output)),
+        match state.turns {
+            0 => state.steps.push_back(Step::Release(output)),
+            _ => state.behind_turn.push(output),
+        }
+        self.flush(state);
+    }
+
+    /// Sends what has no save ahead of it from this thread, and leaves the rest to a task.
+    pub fn release(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        if !state.flushing
+            && let Some(Step::Release(output)) = state.steps.pop_front_if(|it| matches!(it, Step::Release(_)))
+        {
+            state.flushing = true;
+            let failure = state.failure.clone();
+            MutexGuard::unlocked(&mut state, || self.let_out(output, failure));
+            state.flushing = false;
         }
         self.flush(state);
     }
@@ -145,23 +217,31 @@ impl Outbox {
     async fn take_steps(self: Arc<Self>) {
         while let Some((step, failure)) = self.next_step() {
             match (step, failure) {
-                (Step::Wait(commit), None) => {
-                    if let Err(error) = self.tenant.services().patiently(commit).await {
-                        tracing::warn!(peer = self.tenant.name, %error, "unloaded a saved object after a failed save");
-                        self.close(unloaded());
-                        self.state.lock().failure = Some(error);
-                    }
-                }
-                (Step::Wait(_), Some(_)) => {}
-                (Step::Release(output), failure) => {
-                    let outer = RELEASING.replace(Arc::as_ptr(&self).addr());
-                    scopeguard::defer!(RELEASING.set(outer));
-                    match failure {
-                        None => output.release(),
-                        Some(failure) => output.fail(failure),
-                    }
+                (Step::Release(output), failure) => self.let_out(output, failure),
+                (Step::Admit(_) | Step::Wait(_), Some(_)) => {}
+                (Step::Wait(commit), None) => self.wait_for(commit).await,
+                // No time limit: the writes ahead of this one each have theirs.
+                (Step::Admit(written), None) => {
+                    let stopped = |_| self.refuse(cut_short(&Error::failed("the node has stopped")));
+                    self.wait_for(written.await.unwrap_or_else(stopped)).await;
                 }
             }
+        }
+    }
+
+    async fn wait_for(&self, commit: Commit) {
+        if let Err(error) = self.tenant.services().patiently(commit).await {
+            self.unload(&error);
+            self.state.lock().failure = Some(error);
+        }
+    }
+
+    fn let_out(&self, output: Output, failure: Option<Error>) {
+        let outer = RELEASING.replace(std::ptr::from_ref(self).addr());
+        scopeguard::defer!(RELEASING.set(outer));
+        match failure {
+            None => output.release(),
+            Some(failure) => output.fail(failure),
         }
     }
 
@@ -171,6 +251,19 @@ impl Outbox {
         state.flushing = step.is_some();
         Some((step?, state.failure.clone()))
     }
+}
+
+/// Pauses the object whose method is running.
+pub(super) fn pause_this() -> Pause {
+    turn::this().and_then(|this| this.pause()).expect("a method of a hosted object is running")
+}
+
+fn undone(why: &Error) -> Error {
+    Error::failed(format!("the change was undone, because it could not be saved: {why}"))
+}
+
+fn cut_short(why: &Error) -> Error {
+    Error::new(ErrorKind::OutcomeUnknown, format!("the save was cut short: {why}"))
 }
 
 fn unloaded() -> Error {

@@ -10,6 +10,8 @@ use grano_ledger::{Batch, Leadership, Lease};
 use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 
+use super::admission::{Admission, Budget, Place};
+use super::load_check::Findings;
 use super::objects::Loaded;
 use super::records::{self, Space};
 use super::slots::{Slots, shrink};
@@ -28,15 +30,23 @@ pub(super) struct Reign {
     /// Grants of any other generation are closed.
     pub generation: u64,
     pub tenure: Arc<Tenure>,
+    pub findings: Findings,
+    budget: Budget,
     /// `None` after the end, because loaded objects hold their reign.
     memories: RwLock<Option<HashMap<Space, Arc<Memory>>>>,
 }
 
 /// What one peer has in memory. Nothing here keeps a gate alive, nor an object for long.
-#[derive(Default)]
 pub(super) struct Memory {
     pub gates: Mutex<HashMap<GrantId, Weak<Gate>>>,
     pub objects: Slots<records::ObjectName, Option<Loaded>>,
+    budget: Budget,
+}
+
+impl Default for Memory {
+    fn default() -> Self {
+        Self { gates: Mutex::default(), objects: Slots::default(), budget: Budget::of_a_tenant() }
+    }
 }
 
 impl Reign {
@@ -49,12 +59,16 @@ impl Reign {
                 Lease::Ended(_) => tenure.end(moved()),
             }
         });
-        let mut reign =
-            Self { leadership, generation: 0, tenure, memories: RwLock::new(Some(HashMap::new())) };
+        let mut reign = Self {
+            leadership,
+            generation: 0,
+            tenure,
+            findings: Findings::default(),
+            budget: Budget::of_a_ledger(),
+            memories: RwLock::new(Some(HashMap::new())),
+        };
         reign.generation = reign.read(records::GENERATION)?.unwrap_or(0);
         if reign.leadership.may_be_stale() {
-            let home = reign.leadership.home();
-            tracing::warn!(%home, "the ledger may have missed revocations, so its grants are closed until reopened");
             reign.generation += 1;
             let mut batch = reign.generation_record();
             batch.clear_stale();
@@ -94,6 +108,7 @@ impl Reign {
     pub fn forget(&self, space: Space) {
         let memory = self.memories.write().as_mut().and_then(|memories| memories.remove(&space));
         drop(memory);
+        self.findings.forget(space);
     }
 
     /// Drops the entries of gates and objects that have been freed.
@@ -118,6 +133,21 @@ impl Reign {
             Some(at_once) => at_once.map(|()| std::future::ready(Ok(())).boxed()),
             None => Ok(commit),
         }
+    }
+
+    pub fn admission(&self, space: Space) -> Admission {
+        Admission { tenant: self.memory(space).budget.clone(), ledger: self.budget.clone() }
+    }
+
+    /// Like [`Self::write`], for a write that has been admitted.
+    pub fn write_in(&self, place: Place, batch: Batch) -> Result<Commit> {
+        Ok(self.write(batch)?.inspect(move |_| drop(place)).boxed())
+    }
+
+    /// Waits for a tenant's turn, and then for its write to commit.
+    pub async fn write_in_turn(&self, space: Space, batch: Batch) -> Result<()> {
+        let place = self.admission(space).admit(&batch).await;
+        self.write_in(place, batch)?.await
     }
 
     /// Waits until every write queued so far can be read.

@@ -1,38 +1,37 @@
 //! Objects that keep their state in the ledger.
 
 use std::any::TypeId;
-use std::future::poll_fn;
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::pin::pin;
 use std::sync::Arc;
-use std::task::Poll;
 
-use futures_util::FutureExt;
-use grano_core::turn::Output;
-use grano_core::{BoxFuture, Call, Cap, Error, ErrorKind, Method, Result, Servant};
+use grano_core::{Error, ErrorKind, Result};
 use grano_ledger::Batch;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::group::Tenant;
-use super::objects::{Kind, Loaded, build_on, discard};
+use super::kinds::Kind;
+use super::objects::{Loaded, build_on, discard};
 use super::outbox::Outbox;
 use super::records::{self, ObjectName, ObjectRecord};
-use super::reign::Reign;
-use super::state::Image;
-use crate::{Hosted, Interface, Object, Peer, Ref};
+use super::reign::moved;
+use super::state::{self, Image};
+use super::turns::host;
+use crate::{Interface, Object, Peer, Ref};
 
 impl Peer {
     /// Hosts an object whose state is kept in the ledger under `key`, and saves it.
     ///
     /// Its type must be registered with [`saved`](crate::NodeBuilder::saved). The state is saved
-    /// after each `&mut self` method, and the method's reply and messages leave only once that
+    /// after each method that changes it, and the method's reply and messages leave only once that
     /// has committed. Put large collections in a [`Table`](crate::Table).
     ///
-    /// - References in the state come back broken after it is reloaded. Tickets come back usable.
-    /// - What an `async` method sends before its last `.await` waits only for earlier saves.
-    /// - A change made through `&self`, by interior mutability, is saved only with the next one.
-    pub async fn create<O: Object + Serialize>(&self, key: &str, object: O) -> Result<Ref<O::Interface>> {
+    /// - A method that panics is undone. One that returns an error is saved.
+    /// - References in the state come back broken after a restart. Tickets come back usable.
+    /// - What an `async` `&mut self` method sends before its last `.await` waits only for earlier saves.
+    pub async fn create<O>(&self, key: &str, object: O) -> Result<Ref<O::Interface>>
+    where
+        O: Object + Serialize + DeserializeOwned,
+    {
         let (tenant, name) = self.saved_name::<O::Interface>(key)?;
         tenant.services().check_may_save()?;
         if !matches!(tenant.kind(&name), Some(Kind::Saved { state, .. }) if *state == TypeId::of::<O>()) {
@@ -49,8 +48,12 @@ impl Peer {
                 None => {}
             }
             let mut image = Image::empty(tenant.space, &name);
-            reign.write(image.update(&object)?)?.await?;
-            Loaded::fill(&mut slot, host(tenant, reign, object, image)?)
+            for batch in image.save(&object)? {
+                reign.write_in_turn(tenant.space, batch).await?;
+            }
+            let resident = host(Outbox::new(tenant.clone(), reign)?, name.clone(), object, image);
+            let _held = tenant.settle_in(&mut slot, &name, resident);
+            slot.as_mut().and_then(Loaded::reference).ok_or_else(moved)
         };
         services.finish(creating).await.map(Ref::from_cap)
     }
@@ -82,10 +85,10 @@ impl Peer {
             };
             let mut batch = Batch::new();
             batch.put(&key, &records::to_bytes(&ObjectRecord::Deleted));
-            for table in tables {
-                batch.put(&records::trash_key(&tenant.space.table(table)), &[]);
-            }
-            reign.write(batch)?.await.map(|()| true)
+            state::erase(tenant.space, &name, tables, &mut batch);
+            reign.write(batch)?.await?;
+            reign.note_load(&tenant, &name, None);
+            Ok(true)
         };
         services.finish(deleting).await
     }
@@ -108,7 +111,8 @@ impl Peer {
     }
 
     fn saved_name<T: Interface + ?Sized>(&self, key: &str) -> Result<(Arc<Tenant>, ObjectName)> {
-        let (tenant, name) = (Tenant::of(self)?, ObjectName::new(T::NAME, key)?);
+        let tenant = Tenant::of(self)?;
+        let name = tenant.services().kinds.name::<T>(key)?;
         match tenant.kind(&name) {
             Some(Kind::Saved { .. }) => Ok((tenant, name)),
             _ => Err(not_registered(T::NAME)),
@@ -121,102 +125,4 @@ fn not_registered(type_name: &str) -> Error {
         ErrorKind::Invalid,
         format!("{type_name} is not a saved type: add `.saved::<{type_name}>()` to the node's builder"),
     )
-}
-
-/// Reads a saved object from the ledger and hosts it.
-pub(super) fn load<O: Object + Serialize + DeserializeOwned>(
-    tenant: Arc<Tenant>,
-    reign: Arc<Reign>,
-    name: &ObjectName,
-) -> Result<Option<(Cap, Arc<Outbox>)>> {
-    let loaded = Image::load::<O>(reign.clone(), tenant.space, name)?;
-    loaded.map(|(object, image)| host(tenant, reign, object, image)).transpose()
-}
-
-fn host<O: Object + Serialize>(
-    tenant: Arc<Tenant>,
-    reign: Arc<Reign>,
-    object: O,
-    image: Image,
-) -> Result<(Cap, Arc<Outbox>)> {
-    let peer = tenant.peer()?;
-    let outbox = Outbox::new(tenant, &reign)?;
-    let servant = Saved { object: Hosted(object), image, reign, outbox: outbox.clone() };
-    Ok((peer.raw().host(Box::new(servant)), outbox))
-}
-
-/// Saves an object after each of its exclusive turns.
-struct Saved<O> {
-    object: Hosted<O>,
-    image: Image,
-    reign: Arc<Reign>,
-    outbox: Arc<Outbox>,
-}
-
-impl<O: Object + Serialize> Saved<O> {
-    /// A method that panicked is saved too: later calls will see whatever it had changed.
-    fn save(&mut self, outcome: std::thread::Result<()>, output: Output) {
-        let changes = catch_unwind(AssertUnwindSafe(|| self.image.update(&self.object.0)));
-        let changes = changes.unwrap_or_else(|_| Err(Error::failed("its `Serialize` panicked")));
-        self.outbox.end_turn(&self.reign, changes, output);
-        outcome.unwrap_or_else(|panic| resume_unwind(panic));
-    }
-}
-
-impl<O: Object + Serialize> Servant for Saved<O> {
-    fn method(&self, name: &str) -> Option<Method> {
-        self.object.method(name)
-    }
-
-    fn call(&self, call: Call) {
-        let call = self.outbox.intercept(call);
-        self.outbox.read(|| self.object.call(call));
-    }
-
-    fn call_mut(&mut self, call: Call) {
-        let call = self.outbox.intercept(call);
-        let (outcome, output) =
-            self.outbox.begin_turn(|| catch_unwind(AssertUnwindSafe(|| self.object.call_mut(call))));
-        self.save(outcome, output);
-    }
-
-    fn call_async(&self, call: Call) -> BoxFuture<'_> {
-        let call = self.outbox.intercept(call);
-        Box::pin(async move {
-            let mut turn = pin!(async { self.object.call_async(call).await });
-            poll_fn(|cx| self.outbox.read(|| turn.as_mut().poll(cx))).await;
-        })
-    }
-
-    fn call_async_mut(&mut self, call: Call) -> BoxFuture<'_> {
-        let call = self.outbox.intercept(call);
-        Box::pin(async move {
-            let (outcome, output) = {
-                let mut turn =
-                    pin!(AssertUnwindSafe(async { self.object.call_async_mut(call).await }).catch_unwind());
-                poll_fn(|cx| match self.outbox.begin_turn(|| turn.as_mut().poll(cx)) {
-                    (Poll::Ready(outcome), output) => Poll::Ready((outcome, output)),
-                    // The method still borrows the state, and may be waiting for these very messages.
-                    (Poll::Pending, output) => {
-                        self.outbox.end_turn(&self.reign, Ok(Batch::new()), output);
-                        Poll::Pending
-                    }
-                })
-                .await
-            };
-            self.save(outcome, output);
-        })
-    }
-
-    fn holds_references(&self) -> bool {
-        self.object.holds_references()
-    }
-
-    fn trace(&self, visit: &mut dyn FnMut(&Cap)) {
-        self.object.trace(visit);
-    }
-
-    fn type_name(&self) -> &'static str {
-        O::NAME
-    }
 }

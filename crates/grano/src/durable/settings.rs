@@ -2,15 +2,16 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use grano_core::{Contact, Error, ErrorKind, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::objects::{Kind, Kinds};
-use super::{member, saved};
-use crate::{Interface, NodeBuilder, Object, Peer};
+use super::kinds::{Kind, Kinds};
+use super::{member, turns};
+use crate::{NodeBuilder, Object, Peer};
 
 #[derive(Default)]
 enum Storage {
@@ -27,8 +28,6 @@ pub(crate) struct Settings {
     keeps_for: Vec<Contact>,
     takeover: Option<bool>,
     pub(super) kinds: Kinds,
-    /// A type that was given two ways to come back.
-    conflict: Option<&'static str>,
 }
 
 impl Settings {
@@ -45,11 +44,7 @@ impl Settings {
 
     pub(super) fn ledger_config(&self, me: Contact) -> Result<grano_ledger::Config> {
         let invalid = |why: String| Err(Error::new(ErrorKind::Invalid, why));
-        if let Some(name) = self.conflict {
-            return invalid(format!(
-                "two types named {name} are registered with `restore` or `saved`, and tickets know a type only by name"
-            ));
-        }
+        self.kinds.check()?;
         if self.data_dir().is_none() && !(self.keepers.is_empty() && self.keeps_for.is_empty()) {
             return invalid("a node that has keepers, or is one, needs `.data_dir(path)`".to_owned());
         }
@@ -58,13 +53,6 @@ impl Settings {
         config.keeps_for = self.keeps_for.iter().cloned().map(member).collect();
         config.takeover = self.takeover.unwrap_or(config.takeover);
         Ok(config)
-    }
-
-    fn register<O: Object>(&mut self, kind: Kind) {
-        let name = O::Interface::NAME;
-        if self.kinds.insert(name, kind).is_some() {
-            self.conflict = Some(name);
-        }
     }
 }
 
@@ -119,17 +107,26 @@ impl NodeBuilder {
         O: Object,
         F: Future<Output = Result<O>> + Send + 'static,
     {
-        self.durable.register::<O>(Kind::Restored(Arc::new(move |peer: Peer, key| {
+        self.durable.kinds.register::<O>(Kind::Restored(Arc::new(move |peer: Peer, key| {
             let object = load(peer.clone(), key);
             async move { Ok(peer.host(object.await?).into_cap()) }.boxed()
         })));
         self
     }
 
+    /// Sets how long a restore may take. The default is 25 s.
+    ///
+    /// Then it is cancelled, the opens that wait for it fail, and the next open tries again.
+    pub fn restore_timeout(mut self, limit: Duration) -> Self {
+        self.durable.kinds.restore_timeout = limit;
+        self
+    }
+
     /// Lets objects of this type keep their state in the ledger. See [`Peer::create`].
     pub fn saved<O: Object + Serialize + DeserializeOwned>(mut self) -> Self {
         self.durable
-            .register::<O>(Kind::Saved { state: std::any::TypeId::of::<O>(), load: saved::load::<O> });
+            .kinds
+            .register::<O>(Kind::Saved { state: std::any::TypeId::of::<O>(), load: turns::load::<O> });
         self
     }
 }

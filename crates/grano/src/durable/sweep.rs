@@ -7,6 +7,7 @@ use grano_core::Result;
 use grano_ledger::Batch;
 
 use super::group::{Group, Tenant};
+use super::load_check;
 use super::objects::Loaded;
 use super::records;
 use super::reign::{PAGE, Reign};
@@ -20,13 +21,14 @@ const GRANTS_EVERY: Duration = Duration::from_secs(3600);
 pub(super) async fn run(group: &Arc<Group>, reign: &Arc<Reign>) {
     let memory = every(MEMORY_EVERY, || async {
         reign.sweep_memory();
+        group.services.instances.shrink();
         group.names.sweep(|()| false);
         tenants(group).for_each(|tenant| tenant.unrestorable.sweep(Loaded::age));
         Ok(())
     });
     let trash = every(MEMORY_EVERY, || empty_trash(reign));
     let grants = every(GRANTS_EVERY, || delete_dead_grants(group, reign));
-    tokio::join!(memory, trash, grants);
+    tokio::join!(memory, trash, grants, load_check::run(tenants(group), reign));
 }
 
 async fn every<F: Future<Output = Result<()>>>(period: Duration, work: impl Fn() -> F) {

@@ -1,8 +1,14 @@
 //! Tickets, saved objects and keepers, on running nodes with real disks.
 
+mod bursts;
+mod idling;
+mod instances;
 mod keepers;
+mod names;
 mod objects;
+mod panics;
 mod peers;
 mod saved;
 mod sites;
 mod tickets;
+mod upgrades;

@@ -25,14 +25,14 @@ async fn state_comes_back_after_a_restart() -> Result<()> {
     expected.insert("file 8".into(), "text 8 and more".into());
     assert_eq!(shelf.bump_after_asking(&note).await?, 4);
     assert_eq!(shelf.bump_and_panic().await.unwrap_err().kind(), ErrorKind::Failed);
-    assert_eq!(shelf.count_later().await?, 5);
+    assert_eq!(shelf.count_later().await?, 4);
     host.close().await;
 
     let _host = site.start().await;
     let shelf = alice.open::<Shelf>(grant.ticket()).await?;
     assert_eq!(files_of(&shelf).await?, expected);
-    assert_eq!(shelf.bump().await?, 6);
-    assert_eq!(alice.open::<Reader>(reader.ticket()).count().await?, 6);
+    assert_eq!(shelf.bump().await?, 5);
+    assert_eq!(alice.open::<Reader>(reader.ticket()).count().await?, 5);
     Ok(())
 }
 

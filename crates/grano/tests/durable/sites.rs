@@ -29,11 +29,15 @@ impl Site {
         self.scratch.path().join("data")
     }
 
+    pub fn key(&self) -> SecretKey {
+        self.key.clone()
+    }
+
     pub fn contact(&self) -> Contact {
         Contact { key: self.key.public(), hints: vec![self.address.clone()] }
     }
 
-    fn builder(&self) -> NodeBuilder {
+    pub fn builder(&self) -> NodeBuilder {
         builder().key(self.key.clone()).data_dir(self.data())
     }
 

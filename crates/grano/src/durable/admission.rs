@@ -1,0 +1,71 @@
+//! Shares the ledger's queue among those who write to it, so that a burst waits outside it.
+//!
+//! Writers take turns: first within their tenant, then among tenants. Small writes have a lane of
+//! their own, so they never wait for large ones that have yet to be admitted. Both lanes together
+//! leave room in the queue for revocations and housekeeping, which go straight in.
+
+use std::sync::Arc;
+
+use grano_ledger::{Batch, MAX_BATCH};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// The largest write in the small lane.
+const SMALL: usize = 64 << 10;
+
+/// What the ledger's bookkeeping adds to each write.
+const OVERHEAD: usize = 128;
+
+/// How many bytes may wait in the ledger's queue.
+#[derive(Clone)]
+pub(super) struct Budget {
+    small: Arc<Semaphore>,
+    large: Arc<Semaphore>,
+}
+
+impl Budget {
+    pub fn of_a_ledger() -> Self {
+        Self::new(16 << 20, 3 * MAX_BATCH)
+    }
+
+    pub fn of_a_tenant() -> Self {
+        Self::new(2 << 20, MAX_BATCH)
+    }
+
+    fn new(small: usize, large: usize) -> Self {
+        Self { small: Arc::new(Semaphore::new(small)), large: Arc::new(Semaphore::new(large)) }
+    }
+
+    fn lane(&self, batch: &Batch) -> Arc<Semaphore> {
+        if batch.size() <= SMALL { &self.small } else { &self.large }.clone()
+    }
+}
+
+/// One tenant's way into one ledger.
+pub(super) struct Admission {
+    pub tenant: Budget,
+    pub ledger: Budget,
+}
+
+/// A write's room in the queue. Keep it until the write has committed.
+pub(super) struct Place {
+    _permits: [OwnedSemaphorePermit; 2],
+}
+
+impl Admission {
+    /// A place, if there is room and nobody is waiting for it.
+    pub fn try_admit(&self, batch: &Batch) -> Option<Place> {
+        let take = |budget: &Budget| budget.lane(batch).try_acquire_many_owned(cost(batch)).ok();
+        Some(Place { _permits: [take(&self.tenant)?, take(&self.ledger)?] })
+    }
+
+    pub async fn admit(&self, batch: &Batch) -> Place {
+        let take = async |lane: Arc<Semaphore>| {
+            lane.acquire_many_owned(cost(batch)).await.expect("lanes are never closed")
+        };
+        Place { _permits: [take(self.tenant.lane(batch)).await, take(self.ledger.lane(batch)).await] }
+    }
+}
+
+fn cost(batch: &Batch) -> u32 {
+    (batch.size() + OVERHEAD).min(MAX_BATCH) as u32
+}

@@ -1,0 +1,91 @@
+//! Sees to it that a name's last instance has been dropped before its next is made.
+//!
+//! This belongs to the node rather than to a reign, because an instance can outlast its reign.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use grano_core::{Cap, Pause, Result, WeakCap};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::Services;
+use super::records::{ObjectName, Space};
+use super::slots::shrink;
+
+/// How many milliseconds an eviction waits for running methods.
+const EVICTION_TRIES: usize = 5000;
+
+type Key = (Space, ObjectName);
+
+/// The instances of saved and restored objects whose `Drop` has not returned.
+#[derive(Default)]
+pub(super) struct Instances(Arc<Mutex<HashMap<Key, Vec<Instance>>>>);
+
+#[derive(Clone)]
+struct Instance {
+    object: WeakCap,
+    maker: Maker,
+    /// Closes once it has been dropped.
+    dropped: watch::Receiver<()>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Maker {
+    /// Every reference to it has broken by the time that its name needs another instance.
+    Node,
+    /// It was minted in hand, and the program may go on using it.
+    Program,
+}
+
+impl Instances {
+    pub fn enrol(&self, space: Space, name: &ObjectName, object: &Cap, maker: Maker) {
+        let (key, (alive, dropped)) = ((space, name.clone()), watch::channel(()));
+        let instance = Instance { object: object.downgrade().unwrap_or_default(), maker, dropped };
+        self.0.lock().entry(key.clone()).or_insert_with(|| Vec::with_capacity(1)).push(instance);
+        let all = self.0.clone();
+        object.keep_until_dropped(scopeguard::guard(alive, move |alive| {
+            drop(alive);
+            let mut all = all.lock();
+            if let Some(instances) = all.get_mut(&key) {
+                instances.retain(|instance| instance.dropped.has_changed().is_ok());
+                if instances.is_empty() {
+                    all.remove(&key);
+                }
+            }
+        }));
+    }
+
+    pub fn shrink(&self) {
+        shrink(&mut self.0.lock());
+    }
+}
+
+impl Services {
+    /// Waits for the earlier instances of a name to be dropped. Its slot must be held.
+    pub(super) async fn make_way(&self, space: Space, name: &ObjectName) -> Result<()> {
+        let earlier = self.instances.0.lock().get(&(space, name.clone())).cloned();
+        for mut instance in earlier.into_iter().flatten() {
+            match instance.object.upgrade() {
+                None => _ = instance.dropped.changed().await,
+                // Whoever keeps a broken reference must not keep the state, to be dropped at any time.
+                Some(object) if instance.maker == Maker::Node => {
+                    self.blocking(move || Ok(object.pause().is_some_and(|pause| evict(&pause)))).await?;
+                }
+                Some(_) => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Drops an object's state, unless a method keeps hold of it. This blocks.
+pub(super) fn evict(object: &Pause) -> bool {
+    (0..EVICTION_TRIES).any(|_| {
+        object.empty() || {
+            std::thread::sleep(Duration::from_millis(1));
+            false
+        }
+    })
+}

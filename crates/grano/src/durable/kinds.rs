@@ -1,0 +1,83 @@
+//! The types that a node can bring back, which the ledger knows by name alone.
+
+use std::any::{TypeId, type_name};
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use grano_core::{Cap, Error, ErrorKind, Result};
+
+use super::outbox::Outbox;
+use super::records::ObjectName;
+use super::turns::Resident;
+use crate::{Interface, Object, Peer};
+
+pub(super) type Restore = dyn Fn(Peer, String) -> BoxFuture<'static, Result<Cap>> + Send + Sync;
+pub(super) type Load = fn(Arc<Outbox>, ObjectName) -> Result<Resident>;
+
+/// How a type comes back.
+#[derive(Clone)]
+pub(super) enum Kind {
+    /// The application rebuilds it from its key.
+    Restored(Arc<Restore>),
+    /// Its state is in the ledger.
+    Saved { state: TypeId, load: Load },
+}
+
+pub(super) struct Kinds {
+    /// By the name of each one's interface.
+    registered: HashMap<&'static str, Registered>,
+    /// Why two registrations cannot both stand.
+    conflict: Option<Error>,
+    /// How long a restore may take, and how long the instance before it may take to be dropped.
+    pub restore_timeout: Duration,
+}
+
+struct Registered {
+    kind: Kind,
+    interface: TypeId,
+    path: &'static str,
+}
+
+impl Default for Kinds {
+    fn default() -> Self {
+        Self { registered: HashMap::new(), conflict: None, restore_timeout: Duration::from_secs(25) }
+    }
+}
+
+impl Kinds {
+    pub fn register<O: Object>(&mut self, kind: Kind) {
+        let (name, path) = (O::Interface::NAME, type_name::<O>());
+        let registered = Registered { kind, interface: TypeId::of::<O::Interface>(), path };
+        if let Some(other) = self.registered.insert(name, registered) {
+            self.conflict = Some(clash(name, other.path, path));
+        }
+    }
+
+    pub fn check(&self) -> Result<()> {
+        self.conflict.clone().map_or(Ok(()), Err)
+    }
+
+    pub fn get(&self, type_name: &str) -> Option<&Kind> {
+        self.registered.get(type_name).map(|registered| &registered.kind)
+    }
+
+    /// The name of the `T` that goes by `key`, unless that would stand for an object of another type.
+    pub fn name<T: Interface + ?Sized>(&self, key: &str) -> Result<ObjectName> {
+        match self.registered.get(T::NAME) {
+            Some(other) if other.interface != typeid::of::<T>() => {
+                Err(clash(T::NAME, other.path, type_name::<T>()))
+            }
+            _ => ObjectName::new(T::NAME, key),
+        }
+    }
+}
+
+fn clash(name: &str, registered: &str, other: &str) -> Error {
+    let why = format!(
+        "`{registered}` is already registered under the name {name}, so `{other}` cannot use it: \
+         tickets and saved state know a type only by name"
+    );
+    Error::new(ErrorKind::Invalid, why)
+}

@@ -1,0 +1,54 @@
+//! Saved objects that nobody uses.
+
+use grano::{Node, Ref, Result, Table};
+use serde::{Deserialize, Serialize};
+
+use crate::objects::{Tally, eventually};
+
+#[derive(Default, Serialize, Deserialize, grano::Trace)]
+struct Desk {
+    field: Option<Ref<Tally>>,
+    rows: Table<u32, Ref<Tally>>,
+    #[serde(skip)]
+    unsaved: Option<Ref<Tally>>,
+    owner: Option<Ref<Desk>>,
+}
+
+#[grano::object]
+impl Desk {
+    pub fn add(&self) -> grano::Reply<u64> {
+        let mut held = self.field.iter().chain(self.rows.values()).chain(&self.unsaved);
+        held.next().expect("it holds a tally").add()
+    }
+
+    pub fn own_itself(&mut self) {
+        self.owner = Some(grano::this());
+    }
+
+    pub fn is_its_own(&self) -> bool {
+        self.owner == Some(grano::this())
+    }
+}
+
+#[tokio::test]
+async fn references_in_a_saved_object_outlast_idling() -> Result<()> {
+    let node = Node::builder().threads(2).temporary().saved::<Desk>().start().await?;
+    let (carol, dave) = (node.peer("carol").await?, node.peer("dave").await?);
+    let tally = || Some(carol.host(Tally::default()));
+    carol.create("field", Desk { field: tally(), ..Desk::default() }).await?;
+    carol.create("row", Desk { rows: (0..).zip(tally()).collect(), ..Desk::default() }).await?;
+    carol.create("unsaved", Desk { unsaved: tally(), ..Desk::default() }).await?;
+    carol.create("cycle", Desk::default()).await?.own_itself().await?;
+
+    // This one is used last, and a broken reference is no reason to stay.
+    let (lent, revoker) = carol.host(Tally::default()).revocable()?;
+    dave.create("broken", Desk { field: Some(lent), ..Desk::default() }).await?;
+    revoker.revoke().await;
+    eventually("an idle object leaves memory", async || dave.loaded_objects().is_empty()).await;
+
+    for key in ["field", "row", "unsaved"] {
+        assert_eq!(carol.load::<Desk>(key).await?.add().await?, 1, "{key}");
+    }
+    assert!(carol.load::<Desk>("cycle").await?.is_its_own().await?);
+    Ok(())
+}

@@ -1,0 +1,164 @@
+//! A key has one instance at a time, and no instance blocks its key for good.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use grano::{Node, NodeBuilder, Peer, Result, Ticket};
+use serde::{Deserialize, Serialize};
+
+use crate::objects::eventually;
+
+/// A file that one instance at a time may have open.
+#[derive(Default)]
+struct File {
+    open: AtomicUsize,
+    closing: AtomicUsize,
+    overlaps: AtomicUsize,
+}
+
+impl File {
+    fn open(self: &Arc<Self>) -> Journal {
+        self.overlaps.fetch_add(self.open.fetch_add(1, SeqCst), SeqCst);
+        Journal(self.clone())
+    }
+
+    async fn starts_closing(&self, times: usize) {
+        eventually("an instance is dropped", async || self.closing.load(SeqCst) >= times).await;
+    }
+}
+
+struct Journal(Arc<File>);
+
+#[grano::object]
+impl Journal {}
+
+impl Drop for Journal {
+    fn drop(&mut self) {
+        self.0.closing.fetch_add(1, SeqCst);
+        std::thread::sleep(Duration::from_millis(200));
+        self.0.open.fetch_sub(1, SeqCst);
+    }
+}
+
+fn builder() -> NodeBuilder {
+    Node::builder().threads(2).temporary()
+}
+
+#[tokio::test]
+async fn a_restore_waits_for_the_last_instances_drop() -> Result<()> {
+    let file = Arc::new(File::default());
+    let opened = file.clone();
+    let node = builder().restore(move |_| Ok(opened.open())).start().await?;
+    let carol = node.peer("carol").await?;
+    // The first instance is the program's own, and the others are restored.
+    let grant = carol.mint_for(&carol.host(file.open()), "daily").await?;
+    for times in 1..4 {
+        file.starts_closing(times).await;
+        carol.open::<Journal>(grant.ticket()).await?;
+    }
+    assert_eq!(file.overlaps.load(SeqCst), 0);
+    Ok(())
+}
+
+/// A type for each test, because `Default` can reach only a static.
+macro_rules! diary {
+    () => {
+        static FILE: std::sync::LazyLock<Arc<File>> = std::sync::LazyLock::new(Arc::default);
+
+        #[derive(Default, Serialize, Deserialize)]
+        struct Diary {
+            text: String,
+            #[serde(skip)]
+            journal: Option<Journal>,
+        }
+
+        #[grano::object]
+        impl Diary {
+            pub fn write(&mut self, bytes: usize, panics: bool) {
+                self.journal.get_or_insert_with(|| FILE.open());
+                self.text = "x".repeat(bytes);
+                assert!(!panics, "as the test asked");
+            }
+        }
+    };
+}
+
+#[tokio::test]
+async fn a_load_waits_for_the_drop_of_an_idle_instance() -> Result<()> {
+    diary!();
+    let node = builder().saved::<Diary>().start().await?;
+    let carol = node.peer("carol").await?;
+    carol.create("diary", Diary::default()).await?.write(1, false).await?;
+    FILE.starts_closing(1).await;
+    carol.load::<Diary>("diary").await?.write(2, false).await?;
+    assert_eq!(FILE.overlaps.load(SeqCst), 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_instance_that_is_undone_is_dropped_before_the_next_is_loaded() -> Result<()> {
+    diary!();
+    let node = builder().saved::<Diary>().start().await?;
+    let carol = node.peer("carol").await?;
+    let held = carol.create("diary", Diary::default()).await?;
+    assert!(held.write(1, true).await.is_err());
+    assert!(held.write(9 << 20, false).await.is_err());
+    carol.load::<Diary>("diary").await?.write(2, false).await?;
+    assert_eq!(FILE.overlaps.load(SeqCst), 0);
+    Ok(())
+}
+
+struct Page;
+
+#[grano::object]
+impl Page {}
+
+fn impatient() -> NodeBuilder {
+    builder().restore_timeout(Duration::from_secs(1))
+}
+
+#[tokio::test]
+async fn restores_that_wait_for_each_other_fail_and_stop() -> Result<()> {
+    let (tickets, restores) = (Arc::new(OnceLock::<[Ticket; 2]>::new()), Arc::new(AtomicUsize::new(0)));
+    let (known, counted) = (tickets.clone(), restores.clone());
+    let restore = move |peer: Peer, key: String| {
+        counted.fetch_add(1, SeqCst);
+        let other = peer.open::<Page>(&known.get().unwrap()[usize::from(key == "left")]);
+        async move { other.await.map(|_| Page) }
+    };
+    let node = impatient().restore_with(restore).start().await?;
+    let carol = node.peer("carol").await?;
+    let (left, right) = (carol.mint::<Page>("left").await?, carol.mint::<Page>("right").await?);
+    tickets.set([left.ticket().clone(), right.into_ticket()]).unwrap();
+
+    let error = carol.open::<Page>(left.ticket()).await.unwrap_err();
+    assert!(error.to_string().contains("did not finish within 1s"), "{error}");
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    assert_eq!(restores.load(SeqCst), 2);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_restore_that_hangs_once_frees_its_key() -> Result<()> {
+    for blocks_its_thread in [false, true] {
+        let (has_hung, (_release, released)) = (AtomicBool::new(false), std::sync::mpsc::channel::<()>());
+        let released = std::sync::Mutex::new(released);
+        let restore = move |_, _| {
+            let hangs = !has_hung.swap(true, SeqCst);
+            if hangs && blocks_its_thread {
+                let _ = released.lock().unwrap().recv();
+            }
+            async move { if hangs { std::future::pending().await } else { Ok(Page) } }
+        };
+        let node = impatient().restore_with(restore).start().await?;
+        // Before the node, which waits for its threads.
+        let _release = _release;
+        let carol = node.peer("carol").await?;
+        let grant = carol.mint::<Page>("home").await?;
+        assert!(carol.open::<Page>(grant.ticket()).await.is_err());
+        carol.open::<Page>(grant.ticket()).await?;
+    }
+    Ok(())
+}
