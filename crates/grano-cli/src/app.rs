@@ -13,9 +13,13 @@ use crate::kinds::{Kind, Kinds};
 use crate::output::{self, Output};
 
 /// The `grano` command, with the kinds of object that its nodes can host.
+///
+/// Two kinds cannot share a name, nor can their types, because the ledger knows a type by its name alone.
+/// Such a program refuses to run.
 #[must_use]
 pub struct App {
-    kinds: Kinds,
+    /// Or the first mistake in setting them up.
+    kinds: Result<Kinds, String>,
 }
 
 impl Default for App {
@@ -27,35 +31,47 @@ impl Default for App {
 impl App {
     /// Starts with the [stock](crate::stock) objects.
     pub fn new() -> Self {
-        crate::stock::register(Self { kinds: Kinds::default() })
+        crate::stock::register(Self { kinds: Ok(Kinds::default()) })
     }
 
     /// Adds a kind of object that keeps its state in the ledger. `object create` starts one from its default.
-    pub fn saved<T>(mut self, kind: &'static str) -> Self
+    pub fn saved<T>(self, kind: &'static str) -> Self
     where
         T: Object + Default + Serialize + DeserializeOwned,
     {
-        self.kinds.insert(kind, Kind::saved::<T>());
-        self
+        self.change(|kinds| kinds.insert(kind, Kind::saved::<T>()))
     }
 
     /// Adds a kind of object that `restore` builds, from its tenant and its name, when a ticket is opened.
     /// `ticket mint` calls it too, so that there is no ticket for a name that it rejects.
-    pub fn restored<T, Restoring>(
-        mut self,
-        kind: &'static str,
-        restore: fn(Peer, String) -> Restoring,
-    ) -> Self
+    pub fn restored<T, Restoring>(self, kind: &'static str, restore: fn(Peer, String) -> Restoring) -> Self
     where
         T: Object,
         Restoring: Future<Output = grano::Result<T>> + Send + 'static,
     {
-        self.kinds.insert(kind, Kind::restored(restore));
-        self
+        self.change(|kinds| kinds.insert(kind, Kind::restored(restore)))
+    }
+
+    /// Takes a stock kind out, so that one of yours can have its name or its type's name.
+    ///
+    /// Tickets and saved objects that were made with that type's name then belong to your type.
+    pub fn without(self, kind: &str) -> Self {
+        self.change(|kinds| kinds.remove(kind))
+    }
+
+    fn change(self, change: impl FnOnce(&mut Kinds) -> Result<(), String>) -> Self {
+        Self { kinds: self.kinds.and_then(|mut kinds| change(&mut kinds).map(|()| kinds)) }
     }
 
     /// Runs the command that this process's arguments name.
     pub fn run(self) -> ExitCode {
+        let kinds = match self.kinds {
+            Ok(kinds) => kinds,
+            Err(mistake) => {
+                output::note(format_args!("grano: {mistake}"));
+                return ExitCode::from(Exit::Config as u8);
+            }
+        };
         let parsed =
             Arguments::command().try_get_matches().and_then(|matches| Arguments::from_arg_matches(&matches));
         let Arguments { command, target, json } = match parsed {
@@ -75,8 +91,7 @@ impl App {
                 .build()
                 .map_err(Into::into)
                 .and_then(|runtime| {
-                    let outcome =
-                        runtime.block_on(crate::commands::run(command, &target, self.kinds, output));
+                    let outcome = runtime.block_on(crate::commands::run(command, &target, kinds, output));
                     // A read of standard input cannot be cancelled, so don't wait for one.
                     runtime.shutdown_background();
                     outcome
@@ -89,5 +104,25 @@ impl App {
                 ExitCode::from(failure.exit as u8)
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Default, Serialize, serde::Deserialize)]
+    struct Folder;
+
+    #[grano::object]
+    impl Folder {}
+
+    #[test]
+    fn a_stock_kind_gives_up_its_names_only_when_asked() {
+        let mistake = App::new().saved::<Folder>("tray").kinds.err().unwrap();
+        assert!(mistake.contains(r#".without("folder")"#), "{mistake}");
+        let kinds = App::new().without("folder").saved::<Folder>("folder").kinds.unwrap();
+        assert!(kinds.storage("folder").is_ok());
+        assert!(App::new().without("foldr").kinds.is_err());
     }
 }

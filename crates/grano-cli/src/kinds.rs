@@ -15,7 +15,6 @@ type Action<T> = Box<dyn Fn(Peer, String) -> BoxFuture<'static, Result<T>> + Sen
 pub(crate) struct Kind {
     type_name: &'static str,
     register: Box<dyn Fn(NodeBuilder) -> NodeBuilder + Send + Sync>,
-    check: Action<()>,
     mint: fn(Peer, String, Option<Duration>) -> BoxFuture<'static, Result<Grant>>,
     storage: Option<Storage>,
 }
@@ -32,9 +31,6 @@ impl Kind {
         Self {
             type_name: <T::Interface as Interface>::NAME,
             register: Box::new(NodeBuilder::saved::<T>),
-            check: Box::new(|peer, name| {
-                async move { peer.load::<T::Interface>(&name).await.map(drop) }.boxed()
-            }),
             mint: mint::<T>,
             storage: Some(Storage {
                 create: Box::new(|peer, name| {
@@ -59,7 +55,6 @@ impl Kind {
         Self {
             type_name: <T::Interface as Interface>::NAME,
             register: Box::new(move |builder| builder.restore_with(restore)),
-            check: Box::new(move |peer, name| restore(peer, name).map(|object| object.map(drop)).boxed()),
             mint: mint::<T>,
             storage: None,
         }
@@ -68,11 +63,10 @@ impl Kind {
     /// Mints a ticket, once it is clear that the ticket would open.
     pub(crate) async fn mint(&self, peer: Peer, name: String, lifetime: Option<Duration>) -> Result<Grant> {
         // A missing object is a slip of the operator's, not a want of authority.
-        (self.check)(peer.clone(), name.clone()).await.map_err(|error| match error.kind() {
+        (self.mint)(peer, name, lifetime).await.map_err(|error| match error.kind() {
             ErrorKind::Refused => Error::new(ErrorKind::Invalid, error.message().to_owned()),
             _ => error,
-        })?;
-        (self.mint)(peer, name, lifetime).await
+        })
     }
 }
 
@@ -82,7 +76,7 @@ fn mint<T: Object>(
     lifetime: Option<Duration>,
 ) -> BoxFuture<'static, Result<Grant>> {
     Box::pin(async move {
-        let minting = peer.mint::<T::Interface>(&name);
+        let minting = peer.mint::<T::Interface>(&name).checked();
         match lifetime {
             Some(lifetime) => minting.expires_in(lifetime).await,
             None => minting.await,
@@ -94,11 +88,25 @@ fn mint<T: Object>(
 pub(crate) struct Kinds(BTreeMap<&'static str, Kind>);
 
 impl Kinds {
-    /// A later kind replaces one with the same name, or with a type of the same name: the ledger knows a type
-    /// by its name alone.
-    pub(crate) fn insert(&mut self, name: &'static str, kind: Kind) {
-        self.0.retain(|_, other| other.type_name != kind.type_name);
-        self.0.insert(name, kind);
+    /// Refuses a kind that could be taken for another: the ledger knows a type by its name alone.
+    pub(crate) fn insert(&mut self, name: &'static str, kind: Kind) -> Result<(), String> {
+        let same_type = self.0.iter().find(|(_, other)| other.type_name == kind.type_name);
+        let (clash, other) = match same_type {
+            Some((other, _)) => (
+                format!("the kinds `{other}` and `{name}` both have a type named {}", kind.type_name),
+                *other,
+            ),
+            None if self.0.contains_key(name) => (format!("two kinds are named `{name}`"), name),
+            None => {
+                self.0.insert(name, kind);
+                return Ok(());
+            }
+        };
+        Err(format!("{clash}: rename one, or take the first out with `.without({other:?})`"))
+    }
+
+    pub(crate) fn remove(&mut self, name: &str) -> Result<(), String> {
+        self.0.remove(name).map(drop).ok_or_else(|| format!("there is no kind `{name}` to take out"))
     }
 
     pub(crate) fn register(&self, builder: NodeBuilder) -> NodeBuilder {

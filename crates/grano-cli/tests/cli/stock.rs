@@ -1,6 +1,7 @@
 //! The stock objects, through their Rust interface.
 
 use grano::{ErrorKind, Node, Peer, Ref, Result, Ticket};
+use grano_cli::App;
 use grano_cli::stock::{Bot, Document, Folder, Reader, Share, Subscriber};
 use rustix::process::Signal;
 
@@ -131,5 +132,49 @@ async fn a_file_too_large_to_save_breaks_nobodys_reference() -> Result<()> {
     share.put("a", vec![1; largest]).await?;
     assert!(share.put("a", vec![2; 8 << 20]).await.unwrap_err().message().contains("too much"));
     assert!(share.get("a").await? == vec![1; largest]);
+    Ok(())
+}
+
+#[test]
+fn a_program_whose_kinds_could_be_confused_refuses_to_run() {
+    macro_rules! saved_type {
+        ($module:ident::$name:ident) => {
+            mod $module {
+                #[derive(Default, serde::Serialize, serde::Deserialize)]
+                pub struct $name;
+
+                #[grano::object]
+                impl $name {}
+            }
+        };
+    }
+    saved_type!(pages::Record);
+    saved_type!(invoices::Record);
+    saved_type!(mine::Folder);
+
+    let confused = [
+        App::new().saved::<pages::Record>("page").saved::<invoices::Record>("invoice"),
+        App::new().saved::<pages::Record>("page").restored("invoice", |_, _| async { Ok(invoices::Record) }),
+        App::new().saved::<mine::Folder>("tray"),
+        App::new().saved::<pages::Record>("document"),
+    ];
+    for app in confused {
+        assert_eq!(app.run(), std::process::ExitCode::from(78));
+    }
+}
+
+#[tokio::test]
+async fn a_share_takes_twenty_large_files_at_once() -> Result<()> {
+    let site = Site::running(1);
+    site.furnish("node0", "carol", "share", "files");
+    let client = Node::builder().threads(1).start().await?;
+    let share = open::<Share>(&client.transient_peer(), &site, "files").await?;
+    let (content, mut puts) = (grano::Bytes::from(vec![7; 7_000_000]), Vec::new());
+    for name in 0..20 {
+        share.ready().await;
+        puts.push(share.put(name.to_string(), &content));
+    }
+    futures_util::future::try_join_all(puts).await?;
+    assert_eq!(share.list(None).await?.len(), 20);
     Ok(())
 }
