@@ -13,6 +13,7 @@ pub(crate) const FORMAT_VERSION: u32 = 1;
 const FORMAT: &str = "FORMAT";
 const FORMAT_PREFIX: &str = "grano data folder, format ";
 const LOCK: &str = "LOCK";
+pub(crate) const STORE: &str = "ledger";
 /// The mode bit of folders like `/tmp`, which must not be made private.
 const STICKY: u32 = 0o1000;
 /// Present from the start of a restore to its end.
@@ -47,19 +48,15 @@ impl Folder {
             TryLockError::Error(error) => failed(error),
         })?;
         let folder = Self { path: path.clone(), lock };
-        match fs::read_to_string(path.join(FORMAT)) {
-            Ok(text) => {
-                let version = text.trim().strip_prefix(FORMAT_PREFIX).and_then(|number| number.parse().ok());
-                let version = version.ok_or_else(|| refuse("its FORMAT file is not one that grano wrote"))?;
-                check_format(version).map_err(|why| refuse(&why))?;
+        let has_store = path.join(STORE).try_exists().map_err(failed)?;
+        match folder.format().map_err(failed)? {
+            Some(version) => check_format(version).map_err(|why| refuse(&why))?,
+            // The file is damaged. It is written again once the store has shown that it is of this format.
+            None if has_store => {}
+            None if path.join(FORMAT).exists() => {
+                return Err(refuse("its FORMAT file is not one that grano wrote"));
             }
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                let text = format!("{FORMAT_PREFIX}{FORMAT_VERSION}\n");
-                write_atomically(&path.join(FORMAT), |file| file.write_all(text.as_bytes()))
-                    .map_err(failed)?;
-                sync_parent(&path).map_err(failed)?;
-            }
-            Err(error) => return Err(failed(error)),
+            None => folder.mark_format().and_then(|()| sync_parent(&path)).map_err(failed)?,
         }
         if path.join(RESTORING).exists() {
             return Err(refuse("a restore into it did not finish; empty it and restore again"));
@@ -71,6 +68,25 @@ impl Folder {
     /// Where it is.
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    fn format(&self) -> io::Result<Option<u32>> {
+        match fs::read(self.path.join(FORMAT)) {
+            Ok(text) => {
+                let text = String::from_utf8_lossy(&text);
+                Ok(text.trim().strip_prefix(FORMAT_PREFIX).and_then(|number| number.parse().ok()))
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Records the format, unless that has been done.
+    pub(crate) fn mark_format(&self) -> io::Result<()> {
+        if self.format()?.is_some() {
+            return Ok(());
+        }
+        write_atomically(&self.path.join(FORMAT), |file| writeln!(file, "{FORMAT_PREFIX}{FORMAT_VERSION}"))
     }
 
     /// Names this lock in this boot of this machine. Whoever holds it knows that every earlier

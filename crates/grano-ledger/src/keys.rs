@@ -12,6 +12,8 @@ pub(crate) const OWNER: &[u8] = b"o";
 pub(crate) const REPLACED: &[u8] = b"x";
 /// The prefix of [`vote`] keys. Every group that has ever started has one.
 pub(crate) const VOTES: &[u8] = b"v";
+/// The prefix of the [`records`] of every group.
+pub(crate) const RECORDS: &[u8] = b"r";
 
 pub(crate) fn vote(home: MemberId) -> Vec<u8> {
     [VOTES, &home.0].concat()
@@ -37,12 +39,12 @@ pub(crate) fn entry(home: MemberId, index: u64) -> Vec<u8> {
 
 /// The prefix of a group's records in every generation. Half of the home's key tells groups apart.
 pub(crate) fn generations(home: MemberId) -> Vec<u8> {
-    [b"r", &home.0[..16]].concat()
+    [RECORDS, &home.0[..16]].concat()
 }
 
 /// The prefix of one full copy of a group's records. A snapshot arrives as a new generation.
 pub(crate) fn records(home: MemberId, generation: u64) -> Vec<u8> {
-    [b"r", &home.0[..16], &generation.to_be_bytes()].concat()
+    [RECORDS, &home.0[..16], &generation.to_be_bytes()].concat()
 }
 
 /// The first key after all that start with `prefix`.

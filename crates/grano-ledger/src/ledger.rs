@@ -4,20 +4,16 @@ use std::{
 };
 
 use tokio::{
-    runtime::{self, Handle},
-    sync::{Mutex, Notify, SetOnce, mpsc},
+    sync::{Mutex, mpsc},
+    task::JoinHandle,
 };
 
 use crate::{
     Backup, Config, Error, Folder, GroupStatus, Leadership, Member, MemberId, Result, Transport, codec,
-    node::{Node, World},
-    seal::Seals,
-    store::{FileStore, MemoryStore, OnDamage, Store},
-    time::BootClock,
+    driver::{Driver, Shared},
+    node::Node,
     wire::Reply,
 };
-
-const COMPACT_ENTRIES: u64 = 4096;
 
 /// A node's ledger: its own group and those that it keeps for others.
 ///
@@ -27,88 +23,43 @@ const COMPACT_ENTRIES: u64 = 4096;
 pub struct Ledger(Arc<Inner>);
 
 struct Inner {
-    node: Arc<Node>,
-    runtime: Handle,
+    shared: Arc<Shared>,
     folder: Option<PathBuf>,
     leaderships: Mutex<mpsc::UnboundedReceiver<Leadership>>,
-    lifecycle: Arc<Lifecycle>,
-}
-
-#[derive(Default)]
-struct Lifecycle {
-    stop: Notify,
-    stopped: SetOnce<()>,
 }
 
 impl Drop for Inner {
     fn drop(&mut self) {
-        self.lifecycle.stop.notify_one();
+        let _ = self.shared.stop.set(());
     }
 }
 
 impl Ledger {
     /// Opens the ledger in `folder`, or one in memory that can neither have keepers nor be one.
     ///
-    /// It blocks while the store recovers, but does not wait for other members.
+    /// It blocks while the store recovers, but does not wait for other members. If it refuses the
+    /// store, it has changed nothing in it.
     pub fn open(folder: Option<Folder>, config: Config, transport: Arc<dyn Transport>) -> Result<Self> {
         config.validate()?;
-        let seals = folder.as_ref().map(|folder| Seals::inspect(folder.path(), &config)).transpose()?;
-        let (site, store): (_, Arc<dyn Store>) = match &folder {
-            Some(folder) => {
-                let on_damage = if config.keepers.is_empty() { OnDamage::Fail } else { OnDamage::Replace };
-                (folder.site()?, Arc::new(FileStore::open(folder.path(), on_damage)?))
-            }
-            None if config.keepers.is_empty() && config.keeps_for.is_empty() => {
-                (0, Arc::new(MemoryStore::default()))
-            }
-            None => {
-                return Err(Error::Config("a node needs a data folder to have keepers or to be one".into()));
-            }
-        };
-        let (clock, seed) = (Arc::new(BootClock), fastrand::u64(..));
-        let world =
-            World { store: store.clone(), transport, clock, seed, site, compact_entries: COMPACT_ENTRIES };
-        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
-        let handle = runtime.handle().clone();
-        let started = {
-            let _context = handle.enter();
-            let sealed = seals.iter().try_for_each(|seals| seals.start(&store, config.me.id));
-            sealed.and_then(|()| Node::start(config, world))
-        };
-        let (node, leaderships) = match started {
-            Ok((node, leaderships)) => (Arc::new(node), Mutex::new(leaderships)),
-            Err(error) => {
-                runtime.shutdown_background();
-                store.close();
-                return Err(error);
-            }
-        };
-        let lifecycle = Arc::<Lifecycle>::default();
+        if folder.is_none() && !(config.keepers.is_empty() && config.keeps_for.is_empty()) {
+            return Err(Error::Config("a node needs a data folder to have keepers or to be one".into()));
+        }
         let path = folder.as_ref().map(|folder| folder.path().to_owned());
-        let inner = Inner {
-            node: node.clone(),
-            runtime: handle,
-            folder: path,
-            leaderships,
-            lifecycle: lifecycle.clone(),
-        };
-        std::thread::Builder::new().name("ledger".into()).spawn(move || {
-            runtime.block_on(lifecycle.stop.notified());
-            node.stop();
-            drop(runtime);
-            store.close();
-            seals.iter().for_each(Seals::stop);
-            drop(folder);
-            let _ = lifecycle.stopped.set(());
-        })?;
-        Ok(Self(Arc::new(inner)))
+        let (shared, leaderships) = Driver::spawn(folder, config, transport)?;
+        Ok(Self(Arc::new(Inner { shared, folder: path, leaderships: Mutex::new(leaderships) })))
+    }
+
+    /// Waits until a group has stopped and only a restart can help, as after a failed write.
+    ///
+    /// A shutdown is no failure, and neither is damage that keepers repair.
+    pub async fn failed(&self) -> Error {
+        self.0.shared.failed.wait().await.clone()
     }
 
     /// Answers a request that the [`Transport`] of the authenticated node `from` has delivered.
     /// The work starts when this is called. Calls may overlap.
     pub fn handle(&self, from: MemberId, request: Vec<u8>) -> impl Future<Output = Vec<u8>> + Send + use<> {
-        let node = self.0.node.clone();
-        let reply = self.0.runtime.spawn(async move { node.handle(from, request).await });
+        let reply = self.spawn(move |node| async move { node.handle(from, request).await });
         async { reply.await.unwrap_or_else(|_| codec::encode(&Reply::Err("it has shut down".into()))) }
     }
 
@@ -119,7 +70,7 @@ impl Ledger {
 
     /// Every group that this node takes part in, its own first.
     pub fn status(&self) -> Vec<GroupStatus> {
-        self.0.node.status()
+        self.node().status()
     }
 
     /// Hands every leadership to another member, with no wait for the lease, and takes no more
@@ -130,7 +81,8 @@ impl Ledger {
 
     /// Lets this node serve again, which brings its own group back to it.
     pub fn undrain(&self) {
-        self.0.node.set_draining(false);
+        // The lock keeps a repair from copying the old value meanwhile.
+        self.0.shared.current.read().0.set_draining(false);
     }
 
     /// Replaces a keeper of this node's group, and returns once the new one holds a full copy.
@@ -154,19 +106,31 @@ impl Ledger {
 
     /// The same bytes a part at a time, with no copy on this disk.
     pub fn begin_backup(&self) -> Result<Backup> {
-        Backup::begin(self.0.node.host.store.view()?, self.0.folder.as_deref())
+        Backup::begin(self.node().host.store.view()?, self.0.folder.as_deref())
     }
 
     /// Ends every leadership, syncs, and unlocks the folder.
     pub async fn shutdown(&self) {
-        self.0.lifecycle.stop.notify_one();
-        self.0.lifecycle.stopped.wait().await;
+        let _ = self.0.shared.stop.set(());
+        self.0.shared.stopped.wait().await;
     }
 
     async fn run<F>(&self, work: impl FnOnce(Arc<Node>) -> F) -> Result<()>
     where
         F: Future<Output = Result<()>> + Send + 'static,
     {
-        self.0.runtime.spawn(work(self.0.node.clone())).await.unwrap_or_else(|_| Err(Error::shut_down()))
+        self.spawn(work).await.unwrap_or_else(|_| Err(Error::shut_down()))
+    }
+
+    fn spawn<F>(&self, work: impl FnOnce(Arc<Node>) -> F) -> JoinHandle<F::Output>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let (node, runtime) = self.0.shared.current.read().clone();
+        runtime.spawn(work(node))
+    }
+
+    fn node(&self) -> Arc<Node> {
+        self.0.shared.current.read().0.clone()
     }
 }

@@ -28,6 +28,7 @@ mod backup;
 mod batch;
 mod codec;
 mod config;
+mod driver;
 mod error;
 mod folder;
 mod group;

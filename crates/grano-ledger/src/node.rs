@@ -11,13 +11,13 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{SetOnce, mpsc};
 
 use crate::{
     Config, Error, GroupStatus, Leadership, Member, MemberId, Phase, Result, Transport, codec,
     group::Group,
     keys,
-    store::{self, Store, Until},
+    store::{self, Read, Store, Until},
     time::{BUSY_TICK, Clock, Time, ms},
     wire::{Envelope, Reply},
 };
@@ -43,6 +43,8 @@ pub(crate) struct Host {
     pub site: u128,
     pub compact_entries: u64,
     pub replaced_store: bool,
+    /// Why the first group to stop for good did so.
+    pub failed: SetOnce<Error>,
     clock: Arc<dyn Clock>,
     rng: Mutex<fastrand::Rng>,
     draining: AtomicBool,
@@ -67,6 +69,16 @@ impl Host {
     }
 }
 
+/// Whether the store belongs to `me` yet. It is an error if it belongs to another node.
+pub(crate) fn is_owned(store: &dyn Read, me: MemberId) -> Result<bool> {
+    match store::load::<MemberId>(store, keys::OWNER)? {
+        Some(owner) if owner != me => {
+            Err(Error::Folder(format!("the data folder belongs to node {owner}, not to {me}")))
+        }
+        owner => Ok(owner.is_some()),
+    }
+}
+
 pub(crate) struct Node {
     pub host: Arc<Host>,
     groups: Mutex<BTreeMap<MemberId, Arc<Group>>>,
@@ -76,16 +88,13 @@ impl Node {
     pub(crate) fn start(config: Config, world: World) -> Result<(Self, mpsc::UnboundedReceiver<Leadership>)> {
         let World { store, transport, clock, seed, site, compact_entries } = world;
         let me = config.me.id;
-        match store::load::<MemberId>(&*store, keys::OWNER)? {
-            Some(owner) if owner != me => {
-                return Err(Error::Folder(format!("the data folder belongs to node {owner}, not to {me}")));
-            }
-            Some(_) => {}
-            None => drop(store.write(vec![(keys::OWNER.to_vec(), Some(codec::encode(&me)))], Until::Visible)),
+        if !is_owned(&*store, me)? {
+            drop(store.write(vec![(keys::OWNER.to_vec(), Some(codec::encode(&me)))], Until::Visible));
         }
         let (sender, leaderships) = mpsc::unbounded_channel();
         let host = Arc::new(Host {
             replaced_store: store.get(keys::REPLACED)?.is_some(),
+            failed: SetOnce::new(),
             config,
             store,
             transport,
@@ -171,10 +180,10 @@ impl Node {
     }
 
     /// Ends every leadership. The runtime must not run the groups' tasks after this.
-    pub(crate) fn stop(&self) {
+    pub(crate) fn stop(&self, error: Error) {
         self.host.leaderships.lock().take();
         for group in self.groups() {
-            group.stop(Error::shut_down(), Phase::Failed(Error::shut_down()));
+            group.stop(error.clone(), Phase::Failed(error.clone()));
         }
     }
 }

@@ -16,13 +16,9 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Config, Error, MemberId, Result, backup, codec, folder, keys,
-    store::{self, Store},
-};
+use crate::{Config, Error, MemberId, Result, backup, codec, folder, keys, store::Store};
 
 const SEAL: &str = "ledger.seal";
-const STORE: &str = "ledger";
 
 /// What can be told about a data folder before its node starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,7 +38,7 @@ impl Provenance {
     pub fn of(folder: &Path, witness: Option<&Path>) -> Result<Self> {
         let seal = Found::read(&folder.join(SEAL))?;
         let witness = witness.map(Found::read).transpose()?.flatten();
-        let is_blank = !folder.join(STORE).try_exists()?;
+        let is_blank = !folder.join(folder::STORE).try_exists()?;
         Ok(match (seal, witness) {
             (_, Some(_)) if is_blank => Self::Lost,
             (None, None) => Self::Unsealed,
@@ -115,10 +111,6 @@ impl Seals {
 
     /// Casts doubt on records that may be old, and only then replaces the evidence.
     pub(crate) fn start(&self, store: &Arc<dyn Store>, me: MemberId) -> Result<()> {
-        // Another node's folder is about to be refused.
-        if store::load::<MemberId>(&**store, keys::OWNER)?.is_some_and(|owner| owner != me) {
-            return Ok(());
-        }
         match self.provenance {
             Provenance::Unsealed | Provenance::Latest => {}
             Provenance::Copied => {

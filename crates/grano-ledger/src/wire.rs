@@ -46,10 +46,15 @@ pub(crate) type Reply = Result<Response, String>;
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Response {
     Report(Box<Report>),
-    Append { result: Appended, stance: Stance },
+    Append {
+        result: Appended,
+        stance: Stance,
+    },
     Vote(VoteResponse<Types>),
     Transfer(TransferLeaderResponse<Types>),
     Snapshot(Vote),
+    /// The report of a member whose disk has failed. It takes no part in elections.
+    LastReport(Box<Report>),
 }
 
 /// What a follower tells its leader about itself.

@@ -15,7 +15,12 @@ use crate::{
 impl Group {
     pub(crate) async fn serve(self: Arc<Self>, from: MemberId, request: Request) -> Reply {
         if let Some(why) = self.host.store.failure() {
-            return Err(why);
+            // A report comes from memory, and the others cannot start without it.
+            let is_final = self.raft().is_none() && self.log.is_synced();
+            return match request {
+                Request::Report if is_final => Ok(Response::LastReport(Box::new(self.report()))),
+                _ => Err(why),
+            };
         }
         let raft = self.admit(from);
         match request {

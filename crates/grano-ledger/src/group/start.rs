@@ -135,14 +135,14 @@ impl Group {
         tokio::time::sleep(delay).await;
         let (since, mut warned) = (self.host.now(), false);
         loop {
-            match self.ask(&member, ANSWER_TIMEOUT).await {
-                Ok(report) => return (member.id, report),
+            match self.call(&member, Request::Report, ANSWER_TIMEOUT).await {
+                Ok(Response::Report(report) | Response::LastReport(report)) => return (member.id, *report),
                 Err(why) if !warned && self.host.now() > since + ms(10_000) => {
                     warned = true;
                     let (home, member) = (self.home, member.id);
                     tracing::warn!(%home, %member, ?why, "a ledger group cannot start until this member answers");
                 }
-                Err(_) => {}
+                _ => {}
             }
             tokio::time::sleep(ASK_AGAIN).await;
         }

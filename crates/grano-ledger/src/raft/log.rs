@@ -37,6 +37,7 @@ struct State {
     vote: Option<Vote>,
     purged: Option<LogId>,
     last: Option<LogId>,
+    last_synced: Option<LogId>,
     /// The latest entries. They include all that are on their way to the disk, so that those can
     /// be sent meanwhile.
     tail: VecDeque<Entry>,
@@ -59,7 +60,16 @@ impl State {
     fn mark_synced(&mut self, count: usize) {
         self.synced_bytes += self.tail.range(self.synced..).take(count).map(size_of_entry).sum::<usize>();
         self.synced += count;
+        if let Some(entry) = self.tail.range(..self.synced).next_back() {
+            self.last_synced = Some(entry.log_id);
+        }
         self.trim_tail(RECENT_BYTES);
+    }
+
+    fn truncate_after(&mut self, last: Option<LogId>) {
+        self.last = self.last.min(last).max(self.purged);
+        self.last_synced = self.last_synced.min(self.last);
+        self.memberships.retain(|membership| *membership.log_id() <= last);
     }
 
     fn trim_tail(&mut self, keep_bytes: usize) {
@@ -87,7 +97,7 @@ impl Log {
             state.push(&entry);
             true
         })?;
-        *log.state.lock() = state;
+        *log.state.lock() = State { last_synced: state.last, ..state };
         Ok(log)
     }
 
@@ -102,6 +112,19 @@ impl Log {
     /// Includes entries that are not synced yet, since others may already have acknowledged them.
     pub(crate) fn last(&self) -> Option<LogId> {
         self.state.lock().last
+    }
+
+    pub(crate) fn is_synced(&self) -> bool {
+        let state = self.state.lock();
+        state.last <= state.last_synced.max(state.purged)
+    }
+
+    /// Once Raft has stopped for good, these entries can never count towards a commit. Reporting
+    /// them would make the others wait for a log that nobody can send.
+    pub(crate) fn forget_unsynced(&self) {
+        let mut state = self.state.lock();
+        let last_synced = state.last_synced;
+        state.truncate_after(last_synced);
     }
 
     pub(crate) fn purged(&self) -> Option<LogId> {
@@ -233,8 +256,7 @@ impl RaftLogStorage<Types> for Log {
         let removals = {
             let mut state = self.state.lock();
             let removals = self.removals(last.next_index()..state.last.next_index());
-            state.last = state.last.min(last).max(state.purged);
-            state.memberships.retain(|membership| *membership.log_id() <= last);
+            state.truncate_after(last);
             removals
         };
         self.remove(removals).await

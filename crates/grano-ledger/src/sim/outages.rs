@@ -210,6 +210,23 @@ fn a_failed_disk_gives_a_clear_error_and_a_keeper_takes_over() {
 }
 
 #[test]
+fn a_failed_disk_does_not_stall_another_members_restart() {
+    for (failed, others) in [(HOME, [1, 2]), (2, [HOME, 1])] {
+        for_each_seed(true, |sim| {
+            // A home then holds an entry that it has neither synced nor sent.
+            sim.net.isolate(failed);
+            sim.computers[failed].disk.doom();
+            sim.checker.writing = true;
+            sim.run(300);
+            sim.net.heal();
+            sim.run(1000);
+            sim.restart(1);
+            expect_write(sim, 9000, &others);
+        });
+    }
+}
+
+#[test]
 fn an_idle_group_sends_two_heartbeats_a_second_to_each_keeper() {
     let mut sim = Sim::new(0, true);
     sim.checker.writing = false;

@@ -2,24 +2,14 @@
 
 use std::{fs, path::Path};
 
-use grano_ledger::{Error, Leadership, Phase};
+use grano_ledger::Leadership;
 
-use crate::cluster::{Cluster, get, put, until};
+use crate::{
+    cluster::{Cluster, get, put},
+    files::{contents, copy},
+};
 
 const JOURNAL: &str = "ledger/0.jnl";
-
-fn copy(from: &Path, to: &Path) {
-    let _ = fs::remove_dir_all(to);
-    assert!(
-        std::process::Command::new("cp")
-            .arg("-a")
-            .arg("--sparse=always")
-            .args([from, to])
-            .status()
-            .unwrap()
-            .success()
-    );
-}
 
 fn journal(folder: &Path) -> Vec<u8> {
     let mut bytes = fs::read(folder.join(JOURNAL)).unwrap();
@@ -108,38 +98,64 @@ async fn a_home_that_lost_the_end_of_its_journal_is_repaired_by_its_keepers() {
 }
 
 #[tokio::test]
-async fn a_corrupt_table_stops_the_node_and_a_restart_repairs_it() {
-    let (cluster, leadership) = Cluster::of_three().await;
-    let value = |n: usize| format!("{n:08}").repeat(10_000);
-    for n in 0..150 {
-        leadership.write(put(&format!("key{n}"), value(n))).await.unwrap();
-    }
-    let tables = || fs::read_dir(cluster.path(0).join("ledger/keyspaces/1/tables")).unwrap();
-    let find_record = || {
-        tables().find_map(|table| {
-            let path = table.unwrap().path();
-            let bytes = fs::read(&path).ok()?;
-            Some((path, bytes.windows(5).rposition(|window| window == b"key42")?, bytes))
-        })
-    };
-    until(|| find_record().is_some()).await;
+async fn a_cut_journal_is_noticed_whatever_became_of_the_counts() {
+    let cluster = Cluster::new(&[]);
+    cluster.start(0);
+    write_versions(&cluster.leadership(0).await).await;
     cluster.stop(0).await;
-    let (path, offset, mut bytes) = find_record().unwrap();
-    bytes[offset + 1] ^= 1;
-    fs::write(path, bytes).unwrap();
+    let bytes = journal(&cluster.path(0));
+    fs::write(cluster.path(0).join(JOURNAL), &bytes[..bytes.len() / 2]).unwrap();
+    for count in ["ledger.synced", "ledger/synced"] {
+        fs::write(cluster.path(0).join(count), "").unwrap();
+        let before = contents(&cluster.path(0));
+        let error = cluster.try_start(0).err().expect("writes are missing").to_string();
+        assert!(error.contains("is damaged"), "{error}");
+        assert_eq!(contents(&cluster.path(0)), before);
+    }
+}
 
-    let ledger = cluster.start(0);
-    let leadership = cluster.leadership(0).await;
-    match leadership.get(b"key42") {
-        // The journal still held the record, or the start noticed and has repaired it already.
-        Ok(found) => assert_eq!(found.unwrap(), value(42).as_bytes()),
-        Err(error) => {
-            assert!(matches!(&error, Error::Storage(why) if why.contains("is damaged")), "{error}");
-            until(|| matches!(ledger.status()[0].phase, Phase::Failed(Error::Storage(_)))).await;
-        }
-    }
-    cluster.stop(0).await;
+/// The disk may have written any of the pages that were not synced.
+#[tokio::test]
+async fn a_power_cut_may_lose_any_page_of_an_unsynced_write() {
+    const PAGE: usize = 4096;
+    let cluster = Cluster::new(&[]);
     cluster.start(0);
     let leadership = cluster.leadership(0).await;
-    assert!((0..150).all(|n| get(&leadership, &format!("key{n}")) == Some(value(n))));
+    write_versions(&leadership).await;
+    let synced = journal(&cluster.path(0)).len();
+    copy(&cluster.path(0), &cluster.path("synced"));
+    leadership.write(put("large", [b'x'; 5 * PAGE])).await.unwrap();
+    leadership.write(put("later", "")).await.unwrap();
+    cluster.stop(0).await;
+    let whole = journal(&cluster.path(0));
+
+    for page in synced / PAGE..whole.len().div_ceil(PAGE) {
+        copy(&cluster.path("synced"), &cluster.path(0));
+        let mut torn = whole.clone();
+        torn[synced.max(page * PAGE)..whole.len().min((page + 1) * PAGE)].fill(0);
+        fs::write(cluster.path(0).join(JOURNAL), torn).unwrap();
+        // The second start reads what the first wrote over the torn part.
+        for expected in ["third", "fourth"] {
+            cluster.try_start(0).unwrap_or_else(|error| panic!("page {page}: {error}"));
+            let leadership = cluster.leadership(0).await;
+            assert_eq!(get(&leadership, "grant").unwrap(), expected);
+            match get(&leadership, "large") {
+                Some(large) => assert_eq!(large.as_bytes(), [b'x'; 5 * PAGE]),
+                None => assert_eq!(get(&leadership, "later"), None),
+            }
+            leadership.write(put("grant", "fourth")).await.unwrap();
+            cluster.stop(0).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_missing_lock_file_is_no_damage() {
+    let cluster = Cluster::new(&[]);
+    cluster.start(0);
+    write_versions(&cluster.leadership(0).await).await;
+    cluster.stop(0).await;
+    fs::remove_file(cluster.path(0).join("ledger/lock")).unwrap();
+    cluster.start(0);
+    assert_eq!(get(&cluster.leadership(0).await, "grant").unwrap(), "third");
 }

@@ -2,6 +2,10 @@
 
 mod cluster;
 mod damage;
+mod files;
 mod folder;
 mod group;
 mod records;
+mod repair;
+mod rows;
+mod sweep;

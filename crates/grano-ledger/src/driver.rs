@@ -1,0 +1,186 @@
+//! The ledger's thread. It runs the node, and starts it again on a new store if the old one is damaged.
+
+use std::{future, sync::Arc, thread, time::Duration};
+
+use parking_lot::RwLock;
+use tokio::{
+    runtime::{self, Handle, Runtime},
+    sync::{SetOnce, mpsc},
+};
+
+use crate::{
+    Config, Error, Folder, Leadership, Result, Transport,
+    node::{self, Node, World},
+    seal::Seals,
+    store::{Fault, FileStore, MemoryStore, OnDamage, Store},
+    time::{BootClock, ms},
+};
+
+const COMPACT_ENTRIES: u64 = 4096;
+/// Keeps a disk that damages every store from being filled with them at full speed.
+const BEFORE_REPAIR: Duration = ms(500);
+
+/// What the ledger's handles share with its thread.
+pub(crate) struct Shared {
+    pub current: RwLock<(Arc<Node>, Handle)>,
+    pub stop: SetOnce<()>,
+    pub stopped: SetOnce<()>,
+    pub failed: SetOnce<Error>,
+}
+
+pub(crate) struct Driver {
+    folder: Option<Folder>,
+    site: u128,
+    config: Config,
+    transport: Arc<dyn Transport>,
+    leaderships: mpsc::UnboundedSender<Leadership>,
+}
+
+/// A node on one store.
+struct Run {
+    node: Arc<Node>,
+    runtime: Runtime,
+    disk: Option<Arc<FileStore>>,
+    leaderships: mpsc::UnboundedReceiver<Leadership>,
+}
+
+impl Driver {
+    pub(crate) fn spawn(
+        folder: Option<Folder>,
+        config: Config,
+        transport: Arc<dyn Transport>,
+    ) -> Result<(Arc<Shared>, mpsc::UnboundedReceiver<Leadership>)> {
+        let seals = folder.as_ref().map(|folder| Seals::inspect(folder.path(), &config)).transpose()?;
+        let (sender, leaderships) = mpsc::unbounded_channel();
+        let site = folder.as_ref().map_or(Ok(0), Folder::site)?;
+        let driver = Self { folder, site, config, transport, leaderships: sender };
+        let run = driver.start(seals.as_ref()).map_err(|fault| driver.refusal(fault))?;
+        let current = RwLock::new((run.node.clone(), run.runtime.handle().clone()));
+        let shared = Arc::new(Shared {
+            current,
+            stop: SetOnce::new(),
+            stopped: SetOnce::new(),
+            failed: SetOnce::new(),
+        });
+        let theirs = shared.clone();
+        thread::Builder::new().name("ledger".into()).spawn(move || {
+            driver.drive(run, &theirs);
+            seals.iter().for_each(Seals::stop);
+            drop(driver);
+            let _ = theirs.stopped.set(());
+        })?;
+        Ok((shared, leaderships))
+    }
+
+    fn start(&self, seals: Option<&Seals>) -> Result<Run, Fault> {
+        let (me, on_damage) = (self.config.me.id, self.on_damage());
+        let open = |folder: &Folder| {
+            FileStore::open_if(folder.path(), on_damage, |store| node::is_owned(store, me).map(drop))
+                .map(Arc::new)
+        };
+        let disk = self.folder.as_ref().map(open).transpose()?;
+        let store: Arc<dyn Store> = match &disk {
+            Some(disk) => disk.clone(),
+            None => Arc::new(MemoryStore::default()),
+        };
+        let run = || -> Result<Run, Fault> {
+            self.folder.iter().try_for_each(Folder::mark_format)?;
+            seals.iter().try_for_each(|seals| seals.start(&store, me))?;
+            let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+            let world = World {
+                store: store.clone(),
+                transport: self.transport.clone(),
+                clock: Arc::new(BootClock),
+                seed: fastrand::u64(..),
+                site: self.site,
+                compact_entries: COMPACT_ENTRIES,
+            };
+            let started = {
+                let _context = runtime.enter();
+                Node::start(self.config.clone(), world)
+            };
+            match started {
+                Ok((node, leaderships)) => Ok(Run { node: Arc::new(node), runtime, disk, leaderships }),
+                Err(error) => {
+                    runtime.shutdown_background();
+                    Err(error.into())
+                }
+            }
+        };
+        run().inspect_err(|_| store.close())
+    }
+
+    fn refusal(&self, fault: Fault) -> Error {
+        fault.into_refusal(self.folder.as_ref().map_or("".as_ref(), Folder::path), self.on_damage())
+    }
+
+    fn on_damage(&self) -> OnDamage {
+        if self.config.keepers.is_empty() { OnDamage::Fail } else { OnDamage::Replace }
+    }
+
+    /// Returns once it has been told to stop, and the store is closed.
+    fn drive(&self, mut run: Run, shared: &Shared) {
+        while self.run_until_damaged(run, shared) {
+            let Some(repaired) = self.repair(shared) else { return };
+            let mut current = shared.current.write();
+            repaired.node.set_draining(current.0.host.is_draining());
+            *current = (repaired.node.clone(), repaired.runtime.handle().clone());
+            run = repaired;
+        }
+    }
+
+    /// Stops the node and closes its store, and says whether that was because of damage.
+    fn run_until_damaged(&self, Run { node, runtime, disk, mut leaderships }: Run, shared: &Shared) -> bool {
+        let damage = async {
+            let disk_failed = async {
+                let Some(disk) = &disk else { return future::pending().await };
+                disk.failed().await
+            };
+            let error = tokio::select! {
+                biased;
+                failure = disk_failed => match failure.repairable {
+                    true => return Error::Storage(failure.why.clone()),
+                    false => Error::Storage(failure.why.clone()),
+                },
+                error = node.host.failed.wait() => error.clone(),
+            };
+            let _ = shared.failed.set(error);
+            future::pending().await
+        };
+        let announce = async {
+            while let Some(leadership) = leaderships.recv().await {
+                let _ = self.leaderships.send(leadership);
+            }
+        };
+        let damage = runtime.block_on(async {
+            tokio::select! {
+                biased;
+                _ = shared.stop.wait() => None,
+                error = damage => Some(error),
+                () = announce => None,
+            }
+        });
+        damage.iter().for_each(|error| tracing::error!(%error, "stopping the ledger to repair it"));
+        node.stop(damage.clone().unwrap_or_else(Error::shut_down));
+        drop(runtime);
+        node.host.store.close();
+        damage.is_some()
+    }
+
+    /// `None` once it has been told to stop.
+    fn repair(&self, shared: &Shared) -> Option<Run> {
+        loop {
+            thread::sleep(BEFORE_REPAIR);
+            if shared.stop.initialized() {
+                return None;
+            }
+            if !shared.failed.initialized() {
+                match self.start(None) {
+                    Ok(run) => return Some(run),
+                    Err(Fault::NoDescriptors(_)) => {}
+                    Err(fault) => drop(shared.failed.set(self.refusal(fault))),
+                }
+            }
+        }
+    }
+}

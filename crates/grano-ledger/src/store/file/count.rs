@@ -1,0 +1,79 @@
+//! How many writes the store must hold. A journal that has lost its end looks whole without this.
+//!
+//! The count is kept twice, so that losing one file loses nothing. The copy beside the store also
+//! notices when the whole store is removed or swapped for an older one.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use parking_lot::Mutex;
+
+use super::fault::Fault;
+use crate::folder::sync_parent;
+
+/// In place of a count: damage was found, so the next start must not trust the store.
+pub(super) const CONDEMNED: u64 = u64::MAX;
+
+pub(super) fn beside(store: &Path) -> PathBuf {
+    store.with_added_extension("synced")
+}
+
+pub(super) fn inside(store: &Path) -> PathBuf {
+    store.join("synced")
+}
+
+/// `None` if the file is missing or damaged.
+pub(super) fn read(path: &Path) -> Result<Option<u64>, Fault> {
+    match fs::read(path).map_err(Fault::from) {
+        Ok(bytes) => {
+            let number = bytes.first_chunk().copied().map(u64::from_be_bytes);
+            Ok(number.filter(|&number| bytes.starts_with(encode(number).as_flattened())))
+        }
+        Err(Fault::Damaged(_)) => Ok(None),
+        Err(fault) => Err(fault),
+    }
+}
+
+/// Sets one copy, and syncs it.
+pub(super) fn write(path: &Path, number: u64) -> io::Result<File> {
+    let file = File::options().write(true).create(true).truncate(false).open(path)?;
+    file.write_all_at(encode(number).as_flattened(), 0)?;
+    file.sync_data()?;
+    sync_parent(path)?;
+    Ok(file)
+}
+
+fn encode(number: u64) -> [[u8; 8]; 2] {
+    [number, !number].map(u64::to_be_bytes)
+}
+
+pub(super) struct Count {
+    files: [File; 2],
+    number: Mutex<u64>,
+}
+
+impl Count {
+    pub(super) fn open(store: &Path, number: u64) -> io::Result<Self> {
+        let files = [write(&inside(store), number)?, write(&beside(store), number)?];
+        Ok(Self { files, number: number.into() })
+    }
+
+    /// Not synced itself: after a power cut it may be low, but it is never high.
+    pub(super) fn raise(&self, to: u64) -> io::Result<()> {
+        let mut number = self.number.lock();
+        *number = to.max(*number);
+        self.files.iter().try_for_each(|file| file.write_all_at(encode(*number).as_flattened(), 0))
+    }
+
+    pub(super) fn sync(&self) -> io::Result<()> {
+        self.files.iter().try_for_each(File::sync_data)
+    }
+
+    pub(super) fn condemn(&self) -> io::Result<()> {
+        self.raise(CONDEMNED).and_then(|()| self.sync())
+    }
+}

@@ -1,0 +1,204 @@
+//! The store in a data folder: a journal of the latest writes, and an LSM tree of the rest.
+
+mod count;
+mod fault;
+mod journal;
+mod recover;
+mod tables;
+mod upkeep;
+mod writer;
+
+use std::{
+    io,
+    path::Path,
+    sync::{Arc, Weak, atomic::Ordering::SeqCst, mpsc},
+    thread::{self, JoinHandle},
+};
+
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::SetOnce;
+
+pub(crate) use self::fault::{Failure, Fault};
+use self::{
+    count::Count,
+    fault::Health,
+    tables::{Snapshot, Tables},
+    upkeep::Upkeep,
+    writer::{Job, Writer},
+};
+use super::{Done, Put, Read, Store, Until, Visit, closed};
+use crate::{Error, Result, folder::STORE, keys};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum OnDamage {
+    /// There is no other copy.
+    Fail,
+    /// Set the store aside and start empty, to be refilled by the other members.
+    Replace,
+}
+
+pub(crate) struct FileStore {
+    open: RwLock<Option<(Arc<Writer>, mpsc::Sender<Job>)>>,
+    threads: Mutex<Vec<JoinHandle<()>>>,
+    views: Mutex<Vec<Weak<RwLock<Option<Snapshot>>>>>,
+    health: Arc<Health>,
+}
+
+impl FileStore {
+    pub(crate) fn open(folder: &Path, on_damage: OnDamage) -> Result<Self> {
+        Self::open_if(folder, on_damage, |_| Ok(())).map_err(|fault| fault.into_refusal(folder, on_damage))
+    }
+
+    /// Shows an existing store to `accept` before it changes anything.
+    pub(crate) fn open_if(
+        folder: &Path,
+        on_damage: OnDamage,
+        accept: impl FnOnce(&dyn Read) -> Result<()>,
+    ) -> Result<Self, Fault> {
+        let path = folder.join(STORE);
+        let recovered = match recover::inspect(&path, accept).and_then(|()| recover::open(&path)) {
+            Err(Fault::Damaged(why)) if on_damage == OnDamage::Replace => {
+                let set_aside = recover::replace(&path)?;
+                tracing::error!(why, ?set_aside, "the ledger is damaged; copying it from the other members");
+                recover::open(&path)?
+            }
+            recovered => recovered?,
+        };
+        let count = Count::open(&path, recovered.written)?;
+        let health = Arc::new(Health { path, on_damage, count, failure: SetOnce::new() });
+        let writer = Arc::new(Writer::new(recovered, health.clone()));
+        let (jobs, queue) = mpsc::channel();
+        let open = RwLock::new(Some((writer.clone(), jobs)));
+        let store = Self { open, threads: Mutex::default(), views: Mutex::default(), health };
+
+        let upkeep = Upkeep::new(writer.clone());
+        let upkeep = thread::Builder::new().name("ledger-upkeep".into()).spawn(|| upkeep.run())?;
+        writer.upkeep.get_or_init(|| upkeep.thread().clone());
+        store.threads.lock().push(upkeep);
+        let writing = thread::Builder::new().name("ledger-disk".into()).spawn(move || writer.run(&queue))?;
+        store.threads.lock().push(writing);
+        Ok(store)
+    }
+
+    /// Waits for the store to stop.
+    pub(crate) async fn failed(&self) -> &Failure {
+        self.health.failure.wait().await
+    }
+
+    fn with_tables<T>(&self, read: impl FnOnce(&Tables) -> Result<T, Fault>) -> io::Result<T> {
+        let open = self.open.read();
+        read(&open.as_ref().ok_or_else(closed)?.0.tables).map_err(|fault| self.health.read_failed(fault))
+    }
+}
+
+impl Fault {
+    /// Why the store in `folder` could not be opened.
+    pub(crate) fn into_refusal(self, folder: &Path, on_damage: OnDamage) -> Error {
+        let why = self.describe(&folder.join(STORE));
+        match self {
+            Self::Refused(error) => error,
+            Self::Damaged(_) if on_damage == OnDamage::Fail => {
+                Error::Storage(format!("{why}; it has no keepers to repair it from, so restore a backup"))
+            }
+            Self::Damaged(_) => Error::Storage(format!("{why}, and cannot be replaced")),
+            Self::Io(_) | Self::NoDescriptors(_) => Error::Storage(format!("cannot open {why}")),
+        }
+    }
+}
+
+impl Read for FileStore {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        self.with_tables(|tables| tables.get(key))
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> io::Result<()> {
+        self.with_tables(|tables| tables.snapshot().scan(from, to, visit))
+    }
+}
+
+impl Store for FileStore {
+    fn submit(&self, puts: Vec<Put>, until: Until, done: Done) {
+        let job = Job { puts, until, done };
+        let refused = match &*self.open.read() {
+            Some((writer, jobs)) => writer.try_at_once(job).err().and_then(|job| {
+                writer.queued.fetch_add(1, SeqCst);
+                jobs.send(job).err().map(|refused| refused.0)
+            }),
+            None => Some(job),
+        };
+        if let Some(job) = refused {
+            (job.done)(Err(closed()));
+        }
+    }
+
+    fn view(&self) -> io::Result<Box<dyn Read>> {
+        self.with_tables(|tables| {
+            let snapshot = Arc::new(RwLock::new(Some(tables.snapshot())));
+            let mut views = self.views.lock();
+            views.retain(|view| view.strong_count() > 0);
+            views.push(Arc::downgrade(&snapshot));
+            Ok(Box::new(View { snapshot, health: self.health.clone() }) as Box<dyn Read>)
+        })
+    }
+
+    fn failure(&self) -> Option<String> {
+        self.health.failure.get().map(|failure| failure.why.clone())
+    }
+
+    fn close(&self) {
+        let open = self.open.write().take();
+        open.into_iter().for_each(|(writer, _)| writer.begin_closing());
+        // A snapshot deletes its merged tables when it is dropped, by names that the next store may reuse.
+        self.views.lock().iter().filter_map(Weak::upgrade).for_each(|view| *view.write() = None);
+        self.threads.lock().drain(..).for_each(|thread| drop(thread.join()));
+    }
+}
+
+impl Drop for FileStore {
+    fn drop(&mut self) {
+        self.open.get_mut().iter().for_each(|(writer, _)| writer.begin_closing());
+    }
+}
+
+struct View {
+    snapshot: Arc<RwLock<Option<Snapshot>>>,
+    health: Arc<Health>,
+}
+
+impl Read for View {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        let mut found = None;
+        self.scan(key, &keys::after(key), &mut |_, value| {
+            found = Some(value.to_vec());
+            false
+        })?;
+        Ok(found)
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> io::Result<()> {
+        let snapshot = self.snapshot.read();
+        snapshot
+            .as_ref()
+            .ok_or_else(closed)?
+            .scan(from, to, visit)
+            .map_err(|fault| self.health.read_failed(fault))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{writer::SMALL_WRITE_BYTES, *};
+
+    #[test]
+    fn a_small_write_never_passes_an_earlier_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let store: &dyn Store = &FileStore::open(folder.path(), OnDamage::Fail).unwrap();
+        for round in 0..100 {
+            drop(store.write(vec![(b"key".into(), Some(vec![0; 2 * SMALL_WRITE_BYTES]))], Until::Visible));
+            drop(store.write(vec![(b"key".into(), Some(vec![round]))], Until::Visible));
+            store.write_blocking(Vec::new()).unwrap();
+            assert!(store.get(b"key").unwrap() == Some(vec![round]));
+        }
+        store.close();
+    }
+}

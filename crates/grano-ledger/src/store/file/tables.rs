@@ -1,0 +1,241 @@
+//! The store's LSM tree: the latest writes in memory, and the rest in table files.
+
+use std::{
+    ffi::OsString,
+    fs::{self, File},
+    io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write},
+    ops::Range,
+    os::unix::fs::{FileExt, symlink},
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+};
+
+use lsm_tree::{
+    AbstractTree, AnyTree, Cache, CompressionType, Config, InternalValue, SeqNo, Table, Tree,
+    compaction::Leveled,
+    config::{
+        BloomConstructionPolicy, CompressionPolicy, FilterPolicy, FilterPolicyEntry, PinningPolicy,
+        RestartIntervalPolicy,
+    },
+};
+use xxhash_rust::xxh3::Xxh3Default;
+
+use super::{fault::Fault, journal::Record};
+use crate::{folder::write_atomically, store::Visit};
+
+const CACHE_BYTES: u64 = 16 << 20;
+/// Names the manifest, which lists the tables.
+const CURRENT: &str = "current";
+const TABLES: &str = "tables";
+/// Reads see the newest value, and the tree keeps no older one: a [`Snapshot`] holds its own.
+const NEWEST: SeqNo = SeqNo::MAX;
+
+pub(super) struct Tables {
+    path: PathBuf,
+    tree: AnyTree,
+    /// The sequence number after that of the last whole write.
+    next_seqno: AtomicU64,
+}
+
+impl Tables {
+    /// Opens the tree, which deletes every file that its manifest does not list.
+    pub(super) fn open(path: &Path) -> Result<Self, Fault> {
+        let filters =
+            [BloomConstructionPolicy::FalsePositiveRate(0.0001), BloomConstructionPolicy::BitsPerKey(10.0)];
+        let compression = [CompressionType::None, CompressionType::None, CompressionType::Lz4];
+        let tree = Config::new(path, Default::default(), Default::default())
+            .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)))
+            // Every table stays open, so that no read needs a free descriptor.
+            .use_descriptor_table(None)
+            .data_block_restart_interval_policy(RestartIntervalPolicy::new([10, 16]))
+            .data_block_compression_policy(CompressionPolicy::new(compression))
+            .filter_policy(FilterPolicy::new(filters.map(FilterPolicyEntry::Bloom)))
+            // Filters and indexes take a few bytes a record. Unpinned, they push each other out of the cache.
+            .filter_block_pinning_policy(PinningPolicy::all(true))
+            .index_block_pinning_policy(PinningPolicy::all(true))
+            .filter_block_partitioning_policy(PinningPolicy::all(false))
+            .index_block_partitioning_policy(PinningPolicy::all(false))
+            .open()?;
+        let next_seqno = tree.get_highest_persisted_seqno().map_or(1, |seqno| seqno + 1).into();
+        Ok(Self { path: path.to_owned(), tree, next_seqno })
+    }
+
+    /// Opens the tree through links in the new folder `scratch`, so that its own files stay as they are.
+    pub(super) fn open_untouched(path: &Path, scratch: &Path) -> Result<Self, Fault> {
+        let path = std::path::absolute(path)?;
+        let link = |name: &Path| symlink(path.join(name), scratch.join(name));
+        fs::create_dir_all(scratch.join(TABLES))?;
+        // lsm-tree takes a missing pointer for a new tree, and does not check the manifest.
+        let current = path.join(CURRENT);
+        let pointer = fs::read(&current).map_err(|error| Fault::from(error).at(&current))?;
+        let version = pointer.first_chunk().map_or(0, |&bytes| u64::from_le_bytes(bytes));
+        if pointer != pointer_to(&path, version)? {
+            return Err(Fault::Damaged("it does not match its manifest".into()).at(&current));
+        }
+        link(CURRENT.as_ref())?;
+        link(manifest(version).as_ref())?;
+        for name in table_names(&path)? {
+            let name = Path::new(TABLES).join(name);
+            // A crash leaves unfinished tables. If the manifest lists this one, it will be missed.
+            match check_contents_list(&path.join(&name)) {
+                Ok(()) => link(&name)?,
+                Err(Fault::Damaged(_)) => {}
+                Err(fault) => return Err(fault),
+            }
+        }
+        Self::open(scratch)
+    }
+
+    pub(super) fn next_seqno(&self) -> SeqNo {
+        self.next_seqno.load(SeqCst)
+    }
+
+    /// Only one thread at a time may call this or [`seal`](Self::seal).
+    pub(super) fn apply(&self, Record { seqno, puts }: Record) {
+        for (key, value) in puts {
+            match value {
+                Some(value) => self.tree.insert(key, value, seqno),
+                None => self.tree.remove(key, seqno),
+            };
+        }
+        self.next_seqno.store(seqno + 1, SeqCst);
+    }
+
+    pub(super) fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
+        Ok(self.tree.get(key, NEWEST)?.map(|value| value.to_vec()))
+    }
+
+    pub(super) fn snapshot(&self) -> Snapshot {
+        // In this order, every write in the version's tables is below the sequence number.
+        let version = self.tree.get_version_history_lock().latest_version();
+        let seqno = self.next_seqno();
+        Snapshot(Box::new(move |range| {
+            Box::new(Tree::create_internal_range(version.clone(), &range, seqno, None))
+        }))
+    }
+
+    /// The size of the writes since the last seal.
+    pub(super) fn unsealed_bytes(&self) -> u64 {
+        self.tree.active_memtable().size()
+    }
+
+    /// Sets the writes so far aside for [`flush`](Self::flush).
+    pub(super) fn seal(&self) {
+        self.tree.rotate_memtable();
+    }
+
+    /// Writes what was sealed to a table, and syncs it.
+    pub(super) fn flush(&self) -> Result<(), Fault> {
+        self.tree.flush(&self.tree.get_flush_lock(), NEWEST)?;
+        Ok(())
+    }
+
+    /// How many flushes are waiting to be merged.
+    pub(super) fn unmerged(&self) -> usize {
+        self.tree.l0_run_count()
+    }
+
+    /// Merges some tables, and says whether there were any to merge.
+    pub(super) fn compact(&self) -> Result<bool, Fault> {
+        let before = self.tree.current_version().id();
+        self.tree.compact(Arc::new(Leveled::default()), NEWEST)?;
+        Ok(self.tree.current_version().id() != before)
+    }
+
+    /// Takes back what a failed flush or compaction left on the disk, so that it can be tried again.
+    pub(super) fn undo(&self) -> Result<(), Fault> {
+        let version = self.tree.current_version();
+        let (current, pointer) = (self.path.join(CURRENT), pointer_to(&self.path, version.id())?);
+        if fs::read(&current)? != pointer {
+            write_atomically(&current, |file| file.write_all(&pointer))?;
+        }
+        // An earlier attempt may have put the pointer back without syncing the folder.
+        crate::folder::sync_parent(&current)?;
+        for name in table_names(&self.path)? {
+            if !version.iter_tables().any(|table| table.path.ends_with(&name)) {
+                // A snapshot that still reads it has it open, and deletes it when dropped.
+                let _ = fs::remove_file(self.path.join(TABLES).join(name));
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks the whole of the first table whose id is `from` or more, and returns its id.
+    pub(super) fn verify(&self, from: u64) -> Result<Option<u64>, Fault> {
+        let version = self.tree.current_version();
+        let table = version.iter_tables().filter(|table| table.id() >= from).min_by_key(|table| table.id());
+        let verify = |table: &Table| match checksum(File::open(&*table.path)?)? {
+            found if found == table.checksum().into_u128() => Ok(table.id()),
+            _ => Err(Fault::Damaged("it failed its checksum".into())),
+        };
+        table.map(|table| verify(table).map_err(|fault| fault.at(&table.path))).transpose()
+    }
+}
+
+/// A closure, because lsm-tree does not export the type of the version that it reads.
+type ReadRange =
+    dyn Fn(Range<&[u8]>) -> Box<dyn Iterator<Item = lsm_tree::Result<InternalValue>>> + Send + Sync;
+
+/// The tree as it was at one instant. It keeps only the memory and the files of that instant.
+pub(super) struct Snapshot(Box<ReadRange>);
+
+impl Snapshot {
+    pub(super) fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<(), Fault> {
+        for row in (self.0)(from..to.max(from)) {
+            let row = row?;
+            if !visit(&row.key.user_key, &row.value) {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn manifest(version: u64) -> String {
+    format!("v{version}")
+}
+
+/// What [`CURRENT`] holds: the version, its manifest's checksum, and the kind of checksum.
+fn pointer_to(tree: &Path, version: u64) -> Result<Vec<u8>, Fault> {
+    let path = tree.join(manifest(version));
+    let checksum = File::open(&path).and_then(checksum).map_err(|error| Fault::from(error).at(&path))?;
+    Ok([&version.to_le_bytes()[..], &checksum.to_le_bytes(), &[0]].concat())
+}
+
+fn table_names(tree: &Path) -> io::Result<Vec<OsString>> {
+    match fs::read_dir(tree.join(TABLES)) {
+        Ok(entries) => entries.map(|entry| Ok(entry?.file_name())).collect(),
+        // Some ways of copying a folder leave out the empty ones.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        Err(error) => Err(error),
+    }
+}
+
+/// A table ends with a list of its contents, and then that list's checksum and position. lsm-tree
+/// allocates by a count in the list before it checks it, so one flipped bit would abort the process.
+fn check_contents_list(table: &Path) -> Result<(), Fault> {
+    const TRAILER_BYTES: u64 = 38;
+    let mut file = File::open(table)?;
+    let trailer = file.metadata()?.len().saturating_sub(TRAILER_BYTES);
+    let (mut expected, mut start) = ([0; 16], [0; 8]);
+    file.read_exact_at(&mut expected, trailer + 6)?;
+    file.read_exact_at(&mut start, trailer + 22)?;
+    let start = file.seek(SeekFrom::Start(u64::from_le_bytes(start)))?;
+    if checksum(file.take(trailer.saturating_sub(start)))? != u128::from_le_bytes(expected) {
+        return Err(Fault::Damaged("its list of contents failed its checksum".into()));
+    }
+    Ok(())
+}
+
+fn checksum(source: impl Read) -> io::Result<u128> {
+    let (mut source, mut checksum) = (BufReader::with_capacity(64 << 10, source), Xxh3Default::new());
+    while let bytes @ [_, ..] = source.fill_buf()? {
+        checksum.update(bytes);
+        let length = bytes.len();
+        source.consume(length);
+    }
+    Ok(checksum.digest128())
+}

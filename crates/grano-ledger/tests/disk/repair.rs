@@ -1,0 +1,91 @@
+//! Damage that is found while the node runs.
+
+use std::{
+    fs::{self, File},
+    os::unix::fs::FileExt,
+};
+
+use futures_util::FutureExt;
+use grano_ledger::{Error, Leadership};
+
+use crate::{
+    cluster::{Cluster, eventually, get, put, until},
+    rows::{fill, first_table, read_all, value},
+};
+
+/// Flips a bit of the record `row42`, which comes after its log entry in the table.
+fn damage_a_record(cluster: &Cluster) {
+    let table = first_table(cluster);
+    let bytes = fs::read(&table).unwrap();
+    let offset = bytes.windows(16).rposition(|window| window == &value(42)[..16]).unwrap();
+    File::options().write(true).open(table).unwrap().write_all_at(b"1", offset as u64).unwrap();
+}
+
+async fn expect_repair(cluster: &Cluster, damaged: &Leadership) {
+    let error = eventually(damaged.ended()).await;
+    assert!(matches!(&error, Error::Storage(why) if why.contains("is damaged")), "{error}");
+    // Another member's restart must not have to wait for an operator.
+    cluster.stop(1).await;
+    cluster.start(1);
+    let leadership = cluster.leadership(0).await;
+    read_all(&leadership).unwrap();
+    leadership.write(put("after", "")).await.unwrap();
+    assert!(!leadership.may_be_stale() && cluster.path(0).join("ledger.damaged.1").exists());
+    assert_eq!(cluster.ledger(0).failed().now_or_never(), None);
+}
+
+#[tokio::test]
+async fn keepers_repair_damage_that_a_read_finds_with_no_restart() {
+    let (cluster, leadership) = Cluster::of_three().await;
+    fill(&cluster, &leadership).await;
+    damage_a_record(&cluster);
+    // The table takes over from memory a moment after its manifest is on the disk.
+    until(|| read_all(&leadership).is_err()).await;
+    expect_repair(&cluster, &leadership).await;
+}
+
+#[tokio::test]
+async fn keepers_repair_damage_that_a_compaction_finds_with_no_restart() {
+    let (cluster, leadership) = Cluster::of_three().await;
+    fill(&cluster, &leadership).await;
+    damage_a_record(&cluster);
+    eventually(async { while leadership.write(put("filler", vec![1; 1 << 20])).await.is_ok() {} }).await;
+    expect_repair(&cluster, &leadership).await;
+}
+
+#[tokio::test]
+async fn keepers_repair_damage_that_nothing_reads() {
+    let (cluster, leadership) = Cluster::of_three().await;
+    fill(&cluster, &leadership).await;
+    cluster.stop(0).await;
+    damage_a_record(&cluster);
+    cluster.start(0);
+    until(|| cluster.path(0).join("ledger.damaged.1").exists()).await;
+    while read_all(&cluster.leadership(0).await).is_err() {}
+}
+
+#[tokio::test]
+async fn a_repair_that_a_shutdown_cuts_short_goes_on_at_the_next_start() {
+    let (cluster, leadership) = Cluster::of_three().await;
+    fill(&cluster, &leadership).await;
+    damage_a_record(&cluster);
+    until(|| read_all(&leadership).is_err()).await;
+    cluster.stop(0).await;
+    cluster.start(0);
+    assert!(cluster.path(0).join("ledger.damaged.1").exists());
+    read_all(&cluster.leadership(0).await).unwrap();
+}
+
+#[tokio::test]
+async fn with_no_keepers_damage_that_a_compaction_finds_costs_only_those_records() {
+    let cluster = Cluster::new(&[]);
+    cluster.start(0);
+    let leadership = cluster.leadership(0).await;
+    fill(&cluster, &leadership).await;
+    damage_a_record(&cluster);
+    for _ in 0..80 {
+        leadership.write(put("filler", vec![1; 1 << 20])).await.unwrap();
+    }
+    assert!(leadership.get(b"row42").unwrap_err().to_string().contains("is damaged"));
+    assert_eq!(get(&leadership, "row7").unwrap().as_bytes(), value(7));
+}
