@@ -109,6 +109,9 @@ impl Cap {
             return message.responder.refuse(error);
         }
         if turn::is_holding_output() {
+            if let Some(error) = self.failure().filter(|_| !message.responder.wants_reply()) {
+                return Err(error.for_unsent());
+            }
             turn::hold(turn::Held::Message(self.clone(), message));
             return Ok(());
         }

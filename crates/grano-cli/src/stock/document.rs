@@ -23,34 +23,34 @@ pub trait Subscriber {
 pub struct Document {
     lines: Table<u64, String>,
     #[serde(skip)]
-    subscriptions: Vec<Subscription>,
+    #[trace(skip)]
+    subscriptions: Vec<Weak<Subscription>>,
     #[serde(skip)]
     room: Option<Room>,
 }
 
-#[derive(Trace)]
 struct Subscription {
     subscriber: Ref<dyn Subscriber>,
     /// The reference that the subscriber came through: once that is revoked, it must hear no more.
-    #[trace(skip)]
-    access: Weak<Ref<Document>>,
+    access: Ref<Document>,
 }
 
 impl Subscription {
-    fn start(subscriber: Ref<dyn Subscriber>) -> Self {
-        let access = Arc::new(grano::this::<Document>());
+    /// A task owns it, so that it keeps the document in memory for just as long as it lasts.
+    fn start(subscriber: Ref<dyn Subscriber>) -> Weak<Self> {
+        let access = grano::this::<Document>();
         let ended = futures_util::future::select(Box::pin(access.broken()), Box::pin(subscriber.broken()));
-        let subscription = Self { subscriber, access: Arc::downgrade(&access) };
-        // Subscriptions are not saved, so the document must stay in memory for as long as one lasts.
+        let subscription = Arc::new(Self { subscriber, access });
+        let weak = Arc::downgrade(&subscription);
         Peer::current().expect("methods run as a peer").spawn(async move {
             ended.await;
-            drop(access);
+            drop(subscription);
         });
-        subscription
+        weak
     }
 
-    fn is_live(&self) -> bool {
-        self.access.upgrade().is_some_and(|access| Ref::failure(&access).is_none())
+    fn is_live(subscription: &Weak<Self>) -> bool {
+        subscription.upgrade().is_some_and(|subscription| Ref::failure(&subscription.access).is_none())
     }
 }
 
@@ -72,7 +72,7 @@ impl Document {
         room.put(None, size(&line))?;
         let number = self.lines.len() as u64 + 1;
         self.subscriptions.retain(Subscription::is_live);
-        for subscription in &self.subscriptions {
+        for subscription in self.subscriptions.iter().filter_map(Weak::upgrade) {
             // One subscriber's full queue must not stop the writer; the numbers show it what it missed.
             let _ = subscription.subscriber.oneway().appended(number, &line);
         }

@@ -1,5 +1,8 @@
+use std::sync::Arc;
+
 use grano::{Bytes, Error, Peer, Ref, Reply, Result, Table, Trace};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 
 use super::behind_current_gates;
 use super::room::Room;
@@ -64,25 +67,35 @@ impl Share {
 
     /// A reference to one folder, which reaches nothing outside it.
     pub fn folder(&self, path: String) -> Result<Ref<Folder>> {
-        Ok(Ref::new(Folder { share: grano::this::<Self>(), path: checked(&path)?.to_owned() }))
+        Ok(Ref::new(Folder::new(grano::this::<Self>(), checked(&path)?.to_owned())))
     }
 }
+
+/// How many bytes a folder may have passed on to its share and not yet seen saved.
+const UNSAVED_BYTES: usize = 16 << 20;
 
 /// One folder of a [`Share`], with the same methods.
 #[derive(Trace)]
 pub struct Folder {
     share: Ref<Share>,
     path: String,
+    #[trace(skip)]
+    unsaved: Arc<Semaphore>,
 }
 
 /// One folder of a storage share.
 #[grano::object]
 impl Folder {
+    fn new(share: Ref<Share>, path: String) -> Self {
+        Self { share, path, unsaved: Arc::new(Semaphore::new(UNSAVED_BYTES)) }
+    }
+
     /// `name` is the share's name, then the folder's path: `files/reports`.
     pub(super) async fn restore(peer: Peer, name: String) -> Result<Self> {
         let (share, path) =
             name.split_once('/').ok_or_else(|| Error::failed("a folder is named SHARE/PATH"))?;
-        Ok(Self { path: checked(path)?.to_owned(), share: peer.load::<Share>(share).await? })
+        let path = checked(path)?.to_owned();
+        Ok(Self::new(peer.load::<Share>(share).await?, path))
     }
 
     fn within(&self, path: &str) -> Result<String> {
@@ -90,8 +103,15 @@ impl Folder {
     }
 
     /// Stores a file, in place of any under that path.
-    pub fn put(&self, path: String, content: Bytes) -> Result<Reply<()>> {
-        Ok(behind_current_gates(&self.share)?.put(self.within(&path)?, content))
+    pub async fn put(&mut self, path: String, content: Bytes) -> Result<Reply<()>> {
+        // Waiting here slows the sender. Its files would otherwise pile up in the tenant's inbox.
+        let bytes = size(&path, &content).min(UNSAVED_BYTES) as u32;
+        let room = self.unsaved.clone().acquire_many_owned(bytes).await.expect("it is never closed");
+        let saving = behind_current_gates(&self.share)?.put(self.within(&path)?, content);
+        Ok(Reply::later(async move {
+            let _until_saved = room;
+            saving.await
+        }))
     }
 
     /// A file's content.
@@ -112,7 +132,7 @@ impl Folder {
 
     /// A reference to one folder, which reaches nothing outside it.
     pub fn folder(&self, path: String) -> Result<Ref<Folder>> {
-        Ok(Ref::new(Folder { share: behind_current_gates(&self.share)?, path: self.within(&path)? }))
+        Ok(Ref::new(Folder::new(behind_current_gates(&self.share)?, self.within(&path)?)))
     }
 }
 

@@ -164,17 +164,24 @@ fn a_program_whose_kinds_could_be_confused_refuses_to_run() {
 }
 
 #[tokio::test]
-async fn a_share_takes_twenty_large_files_at_once() -> Result<()> {
-    let site = Site::running(1);
+async fn a_share_and_its_folder_slow_a_sender_of_large_files_down() -> Result<()> {
+    let mut site = Site::running(1);
+    site.stop(0, Signal::INT);
+    site.set(0, "quotas", "{ inbox_bytes = 33554432 }");
+    site.start(0);
+    site.await_ready(0);
     site.furnish("node0", "carol", "share", "files");
+    site.run("ticket mint carol folder files/a --out folder.ticket").text();
     let client = Node::builder().threads(1).start().await?;
-    let share = open::<Share>(&client.transient_peer(), &site, "files").await?;
-    let (content, mut puts) = (grano::Bytes::from(vec![7; 7_000_000]), Vec::new());
-    for name in 0..20 {
-        share.ready().await;
-        puts.push(share.put(name.to_string(), &content));
+    let content = grano::Bytes::from(vec![7; 7_000_000]);
+    for ticket in ["files", "folder"] {
+        let (share, mut puts) = (open::<Share>(&client.transient_peer(), &site, ticket).await?, Vec::new());
+        for name in 0..30 {
+            share.ready().await;
+            puts.push(share.put((name % 10).to_string(), &content));
+        }
+        futures_util::future::try_join_all(puts).await?;
+        assert_eq!(share.list(None).await?.len(), 10);
     }
-    futures_util::future::try_join_all(puts).await?;
-    assert_eq!(share.list(None).await?.len(), 20);
     Ok(())
 }

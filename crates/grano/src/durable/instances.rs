@@ -12,6 +12,7 @@ use tokio::sync::watch;
 
 use super::Services;
 use super::records::{ObjectName, Space};
+use super::reign::{Reign, moved};
 use super::slots::shrink;
 
 /// How many milliseconds an eviction waits for running methods.
@@ -64,8 +65,12 @@ impl Instances {
 
 impl Services {
     /// Waits for the earlier instances of a name to be dropped. Its slot must be held.
-    pub(super) async fn make_way(&self, space: Space, name: &ObjectName) -> Result<()> {
+    pub(super) async fn make_way(&self, reign: &Reign, space: Space, name: &ObjectName) -> Result<()> {
         let earlier = self.instances.0.lock().get(&(space, name.clone())).cloned();
+        // The list could hold a later reign's instance, which is in use.
+        if reign.is_ended() {
+            return Err(moved());
+        }
         for mut instance in earlier.into_iter().flatten() {
             match instance.object.upgrade() {
                 None => _ = instance.dropped.changed().await,

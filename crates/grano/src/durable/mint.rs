@@ -97,7 +97,8 @@ impl Mint {
         };
         let mut batch = Batch::new();
         batch.put(&tenant.space.grant(id), &records::to_bytes(&record));
-        services.patiently(reign.write_in_turn(tenant.space, batch)).await?;
+        let (writer, space) = (reign.clone(), tenant.space);
+        services.finish(async move { writer.write_in_turn(space, batch).await }).await?;
 
         // The ledger's hints for this node may date from an earlier start.
         let mut nodes =

@@ -69,10 +69,10 @@ impl Loaded {
     pub fn age(slot: &mut Option<Self>) -> bool {
         slot.as_ref().is_some_and(|loaded| {
             let Origin::Saved(outbox, warmth) = &loaded.origin else { return loaded.object.is_alive() };
-            if loaded.is_fit() {
-                warmth.age()
-            } else {
-                warmth.let_go()
+            if !loaded.is_fit() {
+                warmth.let_go();
+            } else if !outbox.owes_replies() {
+                warmth.age();
             }
             loaded.object.is_alive() || !outbox.is_idle()
         })
@@ -114,7 +114,7 @@ impl Tenant {
             return Ok(object);
         }
         match kind {
-            Kind::Restored(restore) => self.restore(slot, name, restore.clone(), asked).await,
+            Kind::Restored(restore) => self.restore(slot, reign, name, restore.clone(), asked).await,
             &Kind::Saved { load, .. } => {
                 let (mut slot, _held) = self.load(slot, reign, name, load).await?;
                 slot.as_mut().and_then(Loaded::reference).ok_or_else(moved)
@@ -133,6 +133,7 @@ impl Tenant {
     async fn restore(
         &self,
         mut slot: Slot,
+        reign: &Reign,
         name: &ObjectName,
         restore: Arc<Restore>,
         asked: Instant,
@@ -147,7 +148,7 @@ impl Tenant {
         {
             return Err(late());
         }
-        self.await_last_instance(name).await?;
+        self.await_last_instance(reign, name).await?;
 
         let (peer, key) = (self.peer()?, name.key.clone());
         // In a task of its own, so that the limit holds even if it blocks its thread.
@@ -180,7 +181,7 @@ impl Tenant {
         let loading = self.services().runtime.spawn(async move {
             let unloaded = Error::new(ErrorKind::NotDelivered, "the saved object was unloaded");
             discard(&mut slot, &reign, unloaded).await?;
-            tenant.await_last_instance(&name).await?;
+            tenant.await_last_instance(&reign, &name).await?;
             let (outbox, loaded) = (Outbox::new(tenant.clone(), reign.clone())?, name.clone());
             let resident = tenant.services().blocking(move || load(outbox, loaded)).await;
             reign.note_load(&tenant, &name, resident.as_ref().err());
@@ -190,12 +191,16 @@ impl Tenant {
         loading.await.map_err(task_error)?
     }
 
-    async fn await_last_instance(&self, name: &ObjectName) -> Result<()> {
+    async fn await_last_instance(&self, reign: &Reign, name: &ObjectName) -> Result<()> {
         let services = self.services();
         let limit = services.kinds.restore_timeout;
-        within(&services.runtime, limit, services.make_way(self.space, name)).await.unwrap_or_else(|| {
-            Err(Error::failed(format!("the last instance of {name} is still being dropped after {limit:?}")))
-        })
+        within(&services.runtime, limit, services.make_way(reign, self.space, name)).await.unwrap_or_else(
+            || {
+                Err(Error::failed(format!(
+                    "the last instance of {name} is still being dropped after {limit:?}"
+                )))
+            },
+        )
     }
 
     /// Puts a saved object in its slot, and returns it without its gate.

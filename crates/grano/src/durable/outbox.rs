@@ -6,6 +6,8 @@
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use grano_core::turn::{self, Output};
 use grano_core::{Call, Error, ErrorKind, Gate, Pause, Payload, Responder, Result};
@@ -30,6 +32,7 @@ pub(super) struct Outbox {
     pub reign: Arc<Reign>,
     pub peer: Peer,
     admission: Admission,
+    unanswered: AtomicUsize,
     state: Mutex<State>,
 }
 
@@ -74,6 +77,7 @@ impl Outbox {
             admission: reign.admission(tenant.space),
             tenant,
             reign,
+            unanswered: 0.into(),
             state: Mutex::default(),
         }))
     }
@@ -81,6 +85,11 @@ impl Outbox {
     /// Whether the ledger is known to hold every save made so far.
     pub fn is_idle(&self) -> bool {
         self.state.lock().is_idle()
+    }
+
+    /// Whether a caller is waiting for a late answer.
+    pub fn owes_replies(&self) -> bool {
+        self.unanswered.load(Relaxed) > 0
     }
 
     /// Waits until the ledger holds every save made so far.
@@ -108,7 +117,9 @@ impl Outbox {
     pub fn intercept(self: &Arc<Self>, mut call: Call) -> Call {
         if call.responder.wants_reply() {
             let (outbox, responder) = (self.clone(), call.responder);
+            self.unanswered.fetch_add(1, Relaxed);
             call.responder = Responder::callback(move |result| {
+                outbox.unanswered.fetch_sub(1, Relaxed);
                 if RELEASING.get() == Arc::as_ptr(&outbox).addr() || outbox.is_idle() {
                     return responder.reply(result);
                 }

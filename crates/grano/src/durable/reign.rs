@@ -144,7 +144,8 @@ impl Reign {
         Ok(self.write(batch)?.inspect(move |_| drop(place)).boxed())
     }
 
-    /// Waits for a tenant's turn, and then for its write to commit.
+    /// Waits for a tenant's turn, and then for its write to commit. Run it in a task of its own: a
+    /// future that its owner stopped polling would keep its place for ever.
     pub async fn write_in_turn(&self, space: Space, batch: Batch) -> Result<()> {
         let place = self.admission(space).admit(&batch).await;
         self.write_in(place, batch)?.await

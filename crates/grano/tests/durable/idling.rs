@@ -1,7 +1,8 @@
 //! Saved objects that nobody uses.
 
-use grano::{Node, Ref, Result, Table};
+use grano::{Node, Ref, Reply, Result, Table};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 use crate::objects::{Tally, eventually};
 
@@ -12,13 +13,25 @@ struct Desk {
     #[serde(skip)]
     unsaved: Option<Ref<Tally>>,
     owner: Option<Ref<Desk>>,
+    #[serde(skip)]
+    #[trace(skip)]
+    bell: watch::Sender<()>,
 }
 
 #[grano::object]
 impl Desk {
-    pub fn add(&self) -> grano::Reply<u64> {
+    pub fn add(&self) -> Reply<u64> {
         let mut held = self.field.iter().chain(self.rows.values()).chain(&self.unsaved);
         held.next().expect("it holds a tally").add()
+    }
+
+    pub fn listen(&self) -> Reply<bool> {
+        let mut bell = self.bell.subscribe();
+        Reply::later(async move { Ok(bell.changed().await.is_ok()) })
+    }
+
+    pub fn ring(&self) {
+        self.bell.send_replace(());
     }
 
     pub fn own_itself(&mut self) {
@@ -31,7 +44,7 @@ impl Desk {
 }
 
 #[tokio::test]
-async fn references_in_a_saved_object_outlast_idling() -> Result<()> {
+async fn references_and_late_answers_outlast_idling() -> Result<()> {
     let node = Node::builder().threads(2).temporary().saved::<Desk>().start().await?;
     let (carol, dave) = (node.peer("carol").await?, node.peer("dave").await?);
     let tally = || Some(carol.host(Tally::default()));
@@ -39,6 +52,7 @@ async fn references_in_a_saved_object_outlast_idling() -> Result<()> {
     carol.create("row", Desk { rows: (0..).zip(tally()).collect(), ..Desk::default() }).await?;
     carol.create("unsaved", Desk { unsaved: tally(), ..Desk::default() }).await?;
     carol.create("cycle", Desk::default()).await?.own_itself().await?;
+    let heard = carol.create("awaited", Desk::default()).await?.listen();
 
     // This one is used last, and a broken reference is no reason to stay.
     let (lent, revoker) = carol.host(Tally::default()).revocable()?;
@@ -50,5 +64,7 @@ async fn references_in_a_saved_object_outlast_idling() -> Result<()> {
         assert_eq!(carol.load::<Desk>(key).await?.add().await?, 1, "{key}");
     }
     assert!(carol.load::<Desk>("cycle").await?.is_its_own().await?);
+    carol.load::<Desk>("awaited").await?.ring().await?;
+    assert!(heard.await?);
     Ok(())
 }

@@ -137,3 +137,15 @@ async fn an_unused_object_leaves_memory_and_a_cleared_table_leaves_the_ledger() 
     assert!(std::fs::metadata(backup).unwrap().len() < 3 << 19);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_saved_object_hears_at_once_that_a_send_is_on_a_broken_reference() -> Result<()> {
+    let (_site, _nodes, carol, _) = pair().await?;
+    let shelf = carol.create("shelf", Shelf::default()).await?;
+    let grant = carol.mint::<Note>("log").await?;
+    let note = carol.open::<Note>(grant.ticket()).await?;
+    carol.revoke(grant.id()).await?;
+    assert!(shelf.tell(&note, 1).await.is_err());
+    assert!(shelf.bump_and_tell(&note).await.is_err());
+    Ok(())
+}
