@@ -5,6 +5,7 @@ use std::path::Path;
 use std::process::{Command, Output};
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use grano_bench::conditions::with_namespaces;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -130,16 +131,18 @@ fn catches_a_revocation_that_was_only_acknowledged() {
 
 #[test]
 fn the_promises_hold_through_kills_pauses_and_cuts() {
-    let faults = "faults = [[2, 'kill', [0], 1, 0], [3, 'pause', [3], 13, 0], [4, 'partition', [6], 13, 0], \
+    with_namespaces(|| {
+        let faults = "faults = [[2, 'kill', [0], 1, 0], [3, 'pause', [3], 13, 0], [4, 'partition', [6], 13, 0], \
                   [18, 'restore', [1], 1, 17], [18, 'mute', [4], 2, 0], [19, 'wipe', [7], 1, 0]]";
-    let overrides =
-        ["duration_s = 26", "nodes = 9", "peers = 45", "objects = 6000", "rtt_ms = [[4]]", faults];
-    let folder = TempDir::new().unwrap();
-    let run = report_of(&mut bench(folder.path(), "run", &overrides));
-    assert_clean(&run);
-    for fault in run.0["faults"].as_array().unwrap().iter().filter(|fault| fault["kind"] != "mute") {
-        assert!(number(&fault["broken_refs"]) > 0, "{fault}");
-    }
+        let overrides =
+            ["duration_s = 26", "nodes = 9", "peers = 45", "objects = 6000", "rtt_ms = [[4]]", faults];
+        let folder = TempDir::new().unwrap();
+        let run = report_of(&mut bench(folder.path(), "run", &overrides));
+        assert_clean(&run);
+        for fault in run.0["faults"].as_array().unwrap().iter().filter(|fault| fault["kind"] != "mute") {
+            assert!(number(&fault["broken_refs"]) > 0, "{fault}");
+        }
+    });
 }
 
 #[test]

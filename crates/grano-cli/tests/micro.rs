@@ -2,6 +2,7 @@
 
 use std::process::{Command, Output};
 
+use grano_bench::conditions::with_namespaces;
 use serde_json::Value;
 
 fn bench(args: &str) -> Command {
@@ -52,10 +53,12 @@ fn bad_cores_are_named() {
 
 #[test]
 fn an_echoed_share_takes_three_one_way_trips() {
-    let small =
-        "--set nodes=4 --set duration_s=12 --set msg_rate=200 --set share_rate=200 --set loss_percent=0";
-    let figures = figures(&format!("echo ../../workloads/lossy.toml {small}"));
-    assert!(figures["share_ms"]["count"].as_u64() > Some(0));
-    assert!(figures["share_ms"]["p50"].as_f64() >= Some(60.0), "{figures}");
-    assert!(figures["call_ms"]["p50"].as_f64() >= Some(40.0), "{figures}");
+    with_namespaces(|| {
+        let small =
+            "--set nodes=4 --set duration_s=12 --set msg_rate=200 --set share_rate=200 --set loss_percent=0";
+        let figures = figures(&format!("echo ../../workloads/lossy.toml {small}"));
+        assert!(figures["share_ms"]["count"].as_u64() > Some(0));
+        assert!(figures["share_ms"]["p50"].as_f64() >= Some(60.0), "{figures}");
+        assert!(figures["call_ms"]["p50"].as_f64() >= Some(40.0), "{figures}");
+    });
 }

@@ -8,9 +8,11 @@ mod namespace;
 mod relay;
 mod rules;
 mod stats;
+mod testing;
 #[cfg(test)]
 mod tests;
 
+use std::ffi::OsStr;
 use std::io;
 use std::net::Ipv4Addr;
 use std::os::unix::process::CommandExt;
@@ -22,6 +24,7 @@ use relay::Relay;
 pub use rules::Cut;
 use rules::Rules;
 pub use stats::Stats;
+pub use testing::with_namespaces;
 
 /// Node addresses are loopback addresses, so that even a process left outside its namespace
 /// cannot send anything off this machine.
@@ -62,18 +65,24 @@ pub fn gain_privileges(spec: &Spec) -> io::Result<()> {
     if spec.keys().is_empty() || rustix::process::geteuid().is_root() {
         return Ok(());
     }
-    let unshare = || {
-        let mut command = Command::new("unshare");
-        command.args(["--user", "--map-root-user"]);
-        command
-    };
     // A refusal after `exec` could no longer name the key, so ask first.
-    let trial = unshare().arg("true").output().map_err(|error| spec.cannot_honour(error))?;
-    if !trial.status.success() {
-        return Err(spec.cannot_honour(io::Error::other(String::from_utf8_lossy(&trial.stderr).trim())));
+    may_become_root().map_err(|error| spec.cannot_honour(error))?;
+    Err(spec.cannot_honour(as_root(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec()))
+}
+
+/// Runs `program` as the root of a new user namespace.
+fn as_root(program: impl AsRef<OsStr>) -> Command {
+    let mut command = Command::new("unshare");
+    command.args(["--user", "--map-root-user"]).arg(program);
+    command
+}
+
+fn may_become_root() -> io::Result<()> {
+    let trial = as_root("true").output()?;
+    match trial.status.success() {
+        true => Ok(()),
+        false => Err(io::Error::other(String::from_utf8_lossy(&trial.stderr).trim())),
     }
-    let error = unshare().arg(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec();
-    Err(spec.cannot_honour(error))
 }
 
 /// The network of one run. Dropping it stops all traffic between namespaces.

@@ -75,69 +75,81 @@ fn a_bad_round_trip_names_its_key() {
 
 #[test]
 fn packets_take_half_the_round_trip_between_their_sites() {
-    let network =
-        Network::start(&Spec { rtt_ms: vec![vec![20.0, 4000.0], vec![4000.0, 0.0]], ..spec(3) }).unwrap();
-    let sockets = datagram_sockets(&network, 3);
-    let start = Instant::now();
-    sockets[1].send_to(b"far", sockets[0].local_addr().unwrap()).unwrap();
-    sockets[2].send_to(b"near", sockets[0].local_addr().unwrap()).unwrap();
-    for (text, one_way_ms) in [("near", 10), ("far", 2000)] {
-        assert_eq!(sockets[0].recv(&mut [0; 8]).unwrap(), text.len());
-        assert!(start.elapsed() >= Duration::from_millis(one_way_ms));
-    }
+    with_namespaces(|| {
+        let network =
+            Network::start(&Spec { rtt_ms: vec![vec![20.0, 4000.0], vec![4000.0, 0.0]], ..spec(3) }).unwrap();
+        let sockets = datagram_sockets(&network, 3);
+        let start = Instant::now();
+        sockets[1].send_to(b"far", sockets[0].local_addr().unwrap()).unwrap();
+        sockets[2].send_to(b"near", sockets[0].local_addr().unwrap()).unwrap();
+        for (text, one_way_ms) in [("near", 10), ("far", 2000)] {
+            assert_eq!(sockets[0].recv(&mut [0; 8]).unwrap(), text.len());
+            assert!(start.elapsed() >= Duration::from_millis(one_way_ms));
+        }
+    });
 }
 
 #[test]
 fn cuts_overlap_and_heal() {
-    let network = Network::start(&Spec { cuts: true, ..spec(3) }).unwrap();
-    let sockets = datagram_sockets(&network, 3);
-    let paths = || {
-        [(0, 1), (1, 0), (0, 2), (2, 0), (1, 2)]
-            .map(|(from, to)| arrives(&network, &sockets[from], &sockets[to]))
-    };
-    let partition = network.partition(&[0, 1]);
-    assert_eq!(paths(), [true, true, false, false, false]);
-    let mute = network.mute(&[0]);
-    assert_eq!(paths(), [false, true, false, false, false]);
-    drop(partition);
-    assert_eq!(paths(), [false, true, false, true, true]);
-    drop(mute);
-    assert_eq!(paths(), [true; 5]);
+    with_namespaces(|| {
+        let network = Network::start(&Spec { cuts: true, ..spec(3) }).unwrap();
+        let sockets = datagram_sockets(&network, 3);
+        let paths = || {
+            [(0, 1), (1, 0), (0, 2), (2, 0), (1, 2)]
+                .map(|(from, to)| arrives(&network, &sockets[from], &sockets[to]))
+        };
+        let partition = network.partition(&[0, 1]);
+        assert_eq!(paths(), [true, true, false, false, false]);
+        let mute = network.mute(&[0]);
+        assert_eq!(paths(), [false, true, false, false, false]);
+        drop(partition);
+        assert_eq!(paths(), [false, true, false, true, true]);
+        drop(mute);
+        assert_eq!(paths(), [true; 5]);
+    });
 }
 
 #[test]
 fn loss_begins_when_asked_and_takes_its_share() {
-    let network = Network::start(&Spec { loss_percent: 25.0, ..spec(2) }).unwrap();
-    let sockets = datagram_sockets(&network, 2);
-    let lost_of = |count| (0..count).filter(|_| !arrives(&network, &sockets[0], &sockets[1])).count();
-    assert_eq!(lost_of(50), 0);
-    network.start_loss();
-    assert!((60..140).contains(&lost_of(400)));
+    with_namespaces(|| {
+        let network = Network::start(&Spec { loss_percent: 25.0, ..spec(2) }).unwrap();
+        let sockets = datagram_sockets(&network, 2);
+        let lost_of = |count| (0..count).filter(|_| !arrives(&network, &sockets[0], &sockets[1])).count();
+        assert_eq!(lost_of(50), 0);
+        network.start_loss();
+        assert!((60..140).contains(&lost_of(400)));
+    });
 }
 
 #[test]
 fn tcp_recovers_from_the_loss_of_single_small_packets() {
-    let network = Network::start(&Spec { loss_percent: 2.0, ..spec(2) }).unwrap();
-    network.start_loss();
-    transfer(&network, 3_000_000);
-    let stats = network.stats();
-    assert!(stats.lost > 0 && stats.packets >= 3_000_000 / 1500, "{stats:?}");
-    assert_eq!(stats.overflowed, 0);
+    with_namespaces(|| {
+        let network = Network::start(&Spec { loss_percent: 2.0, ..spec(2) }).unwrap();
+        network.start_loss();
+        transfer(&network, 3_000_000);
+        let stats = network.stats();
+        assert!(stats.lost > 0 && stats.packets >= 3_000_000 / 1500, "{stats:?}");
+        assert_eq!(stats.overflowed, 0);
+    });
 }
 
 #[test]
 fn without_loss_segments_travel_together() {
-    let network = Network::start(&Spec { rtt_ms: vec![vec![1.0]], ..spec(2) }).unwrap();
-    transfer(&network, 20_000_000);
-    let stats = network.stats();
-    assert!(stats.bytes >= 20_000_000 && stats.packets < 20_000_000 / 1500, "{stats:?}");
+    with_namespaces(|| {
+        let network = Network::start(&Spec { rtt_ms: vec![vec![1.0]], ..spec(2) }).unwrap();
+        transfer(&network, 20_000_000);
+        let stats = network.stats();
+        assert!(stats.bytes >= 20_000_000 && stats.packets < 20_000_000 / 1500, "{stats:?}");
+    });
 }
 
 #[test]
 fn an_attached_process_sees_only_its_own_devices() {
-    let network = Network::start(&Spec { cuts: true, ..spec(2) }).unwrap();
-    let mut command = Command::new("cat");
-    network.attach(1, command.arg("/proc/net/fib_trie"));
-    let routes = String::from_utf8(command.output().unwrap().stdout).unwrap();
-    assert!(routes.contains("127.64.0.2") && !routes.contains("127.64.0.1"), "{routes}");
+    with_namespaces(|| {
+        let network = Network::start(&Spec { cuts: true, ..spec(2) }).unwrap();
+        let mut command = Command::new("cat");
+        network.attach(1, command.arg("/proc/net/fib_trie"));
+        let routes = String::from_utf8(command.output().unwrap().stdout).unwrap();
+        assert!(routes.contains("127.64.0.2") && !routes.contains("127.64.0.1"), "{routes}");
+    });
 }
