@@ -9,7 +9,7 @@ use tokio::sync::watch;
 
 use crate::check::ObjectId;
 use crate::clock::{Nanos, SECOND, monotonic};
-use crate::load::run;
+use crate::load::{host_as_root, root_of, run};
 use crate::machines::{Parcel, Reading, Stage};
 
 /// The addresses and keys of a run's nodes.
@@ -68,10 +68,8 @@ pub struct Pong {
 
 impl Harness {
     pub fn new(node: &Node, roster: Roster, index: usize) -> Self {
-        let peer = Peer::from_raw(node.raw().add_peer(roster.key("office", index)));
-        peer.raw().set_root(peer.host(Office).into_cap());
         Self {
-            peer,
+            peer: host_as_root(node, roster.key("office", index), Office),
             indices: roster
                 .contacts
                 .iter()
@@ -90,7 +88,7 @@ impl Harness {
     /// A fresh reference to a node's office.
     pub fn of(&self, node: usize) -> Ref<Office> {
         let key = self.neighbours[node].office_key.get_or_init(|| self.roster.key("office", node).public());
-        Ref::from_cap(self.peer.raw().root_of(&self.roster.contacts[node], *key))
+        root_of(&self.peer, &self.roster.contacts[node], *key)
     }
 
     pub async fn ping(&self, node: usize) -> Result<Pong> {
@@ -166,6 +164,11 @@ impl Office {
     /// A certificate for a probe, and the object that it names.
     pub fn certify(&self, host: u32, recipient: [u8; 32]) -> Reply<(Vec<u8>, ObjectId)> {
         Reply::later(run().certify(host, PublicKey(recipient)))
+    }
+
+    /// When a drill's marked message was delivered here, if it was.
+    pub fn take_mark(&self, mark: u64) -> Option<Nanos> {
+        run().marks.take(mark)
     }
 
     /// The run's time, once this machine knows it.

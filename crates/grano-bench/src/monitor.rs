@@ -39,17 +39,16 @@ pub fn watch(run: &Run) {
             records.add(Count::CpuMicros, ((cpu - last_cpu) / 1000) as u64);
         }
         if tick.div_euclid(SECOND) != last_tick.div_euclid(SECOND) {
-            let stats = run.node.raw().stats();
-            let totals = [stats.releases_sent, stats.release_batches];
+            let (table_entries, totals) = run.runtime_counters();
             let memory = run.must("reading the memory in use", memory());
             if let Some(memory) = &memory {
                 records.board.peak_rss_bytes.fetch_max(memory.peak_bytes, Relaxed);
             }
             if in_load {
-                records.add(Count::Decrements, (totals[0] - last_totals[0]) as u64);
-                records.add(Count::DecrementPackets, (totals[1] - last_totals[1]) as u64);
+                records.add(Count::Decrements, totals[0] - last_totals[0]);
+                records.add(Count::DecrementPackets, totals[1] - last_totals[1]);
                 let second = run.plan.second_of(tick - SECOND);
-                records.sample(second, Sample::TableEntries).store(stats.table_entries as u64, Relaxed);
+                records.sample(second, Sample::TableEntries).store(table_entries, Relaxed);
                 records
                     .sample(second, Sample::RssBytes)
                     .store(memory.map_or(0, |m| m.resident_bytes), Relaxed);

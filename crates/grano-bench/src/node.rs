@@ -8,10 +8,10 @@ use anyhow::{Context, Result, ensure};
 use grano::Node;
 
 use crate::WorkloadArgs;
-use crate::check::{ClaimLog, History, Phase, Promise, Records};
+use crate::check::{ClaimLog, History, Phase, Records};
 use crate::clock::{Clock, MILLISECOND, duration, from_seconds};
 use crate::harness::{Harness, Roster};
-use crate::load::{Parts, Run, TokenLog, register_objects};
+use crate::load::{Parts, Plant, Run, TokenLog, register_objects};
 use crate::plan::Plan;
 
 /// What a supervisor tells the node processes that it starts.
@@ -33,7 +33,7 @@ pub struct Args {
     #[arg(long)]
     history: Option<PathBuf>,
     #[arg(long)]
-    plant: Option<Promise>,
+    plant: Option<Plant>,
 }
 
 /// The file in the shared folder from which the run's keys are derived.
@@ -84,7 +84,7 @@ pub struct Launch<'a> {
     /// Where the checker's files go.
     pub folder: &'a Path,
     pub history: Option<&'a Path>,
-    pub plant: Option<Promise>,
+    pub plant: Option<Plant>,
 }
 
 impl Launch<'_> {

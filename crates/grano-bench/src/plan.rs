@@ -42,9 +42,12 @@ impl Plan {
             offspring(w.reshare.prob * f64::from(w.reshare.fanout), w.reshare.max_depth.max(1) - 1);
         let cascaded: f64 = w.cascades.iter().map(|c| offspring(c.fanout.into(), c.depth)).sum();
         let first_calls = w.share_rate * burst * seconds * reshared + cascaded;
+        let writes = first_calls * w.write_first_prob;
         let longest_train = w.msg_mix.iter().map(|row| f64::from(row.train)).fold(1.0, f64::max);
         // The tables are sparse files, so a generous bound costs only address space.
-        1.5 * (own * self.graph.weight_of_node(w, node) + first_calls) + 100.0 * longest_train + 100_000.0
+        1.5 * (own * self.graph.weight_of_node(w, node) + first_calls + writes)
+            + 100.0 * longest_train
+            + 100_000.0
     }
 
     pub fn message_bound(&self, node: usize) -> u32 {
@@ -88,7 +91,7 @@ impl Plan {
     }
 
     /// The next node that no fault touches, or failing that the next to survive. It keeps copies
-    /// of `node`'s records, and tries its tokens at the end if `node` is lost.
+    /// of `node`'s records, writes its diary, and tries its tokens at the end if `node` is lost.
     pub fn witness_of(&self, node: usize) -> Option<usize> {
         let others = (1..self.workload.nodes).map(|step| (node + step) % self.workload.nodes);
         others

@@ -94,14 +94,21 @@ fn a_calm_run_passes_and_its_history_tells_the_same_story() {
     );
 }
 
-fn catches(promise: &str) {
+/// Runs with a plant, and checks that the run fails and which promises it calls broken.
+fn fails_with(plant: &str, overrides: &[&str], broken: &[&str]) -> Value {
     let folder = TempDir::new().unwrap();
-    let (report, output) = report_of(bench(folder.path(), "run", &[]).args(["--plant", promise]));
+    let (report, output) = report_of(bench(folder.path(), "run", overrides).args(["--plant", plant]));
     for (judged, count) in report["violations"].as_object().unwrap() {
-        assert_eq!(number(count) > 0, judged == promise, "{judged}");
+        assert_eq!(number(count) > 0, broken.contains(&judged.as_str()), "{judged}");
     }
-    assert!(String::from_utf8_lossy(&output.stdout).contains(&format!("{promise} at node")));
-    assert!(!output.status.success());
+    let printed = String::from_utf8_lossy(&output.stdout);
+    assert!(broken.iter().all(|promise| printed.contains(&format!("{promise} at node"))));
+    assert!(printed.contains("FAILED") && !output.status.success());
+    report
+}
+
+fn catches(promise: &str) {
+    fails_with(promise, &[], &[promise]);
 }
 
 #[test]
@@ -127,6 +134,66 @@ fn catches_an_object_freed_while_held() {
 #[test]
 fn catches_a_revocation_that_was_only_acknowledged() {
     catches("P5");
+}
+
+#[test]
+fn catches_one_lost_one_way_message_in_200() {
+    assert!(number(&fails_with("LostOneWay", &["msg_rate = 2000"], &["P2"])["bystander_errors"]) > 0);
+}
+
+#[test]
+fn catches_one_refused_hand_off_in_200() {
+    assert!(number(&fails_with("RefusedHandOff", &[], &[])["bystander_errors"]) > 0);
+}
+
+#[test]
+fn catches_a_call_that_ran_but_was_answered_invalid() {
+    fails_with("FalseInvalid", &[], &["P2"]);
+}
+
+#[test]
+fn catches_a_save_that_was_only_acknowledged() {
+    fails_with("LostSave", &[], &["P5"]);
+}
+
+#[test]
+fn catches_a_recipient_who_misses_the_write_before_a_share() {
+    let report = fails_with(
+        "LostOneWay",
+        &["write_first_prob = 1", "msg_rate = 0", "lifetime_mix = [[1, 0]]"],
+        &["P2"],
+    );
+    assert!(report["first_violations"].to_string().contains("overtook write"));
+}
+
+#[test]
+fn every_share_can_follow_a_write() {
+    let folder = TempDir::new().unwrap();
+    let overrides = ["write_first_prob = 1", "cascades = []", "lifetime_mix = [[1, 0], [1, 2]]"];
+    let run = report_of(&mut bench(folder.path(), "run", &overrides));
+    assert_clean(&run);
+    assert_eq!(run.0["shares_after_writes"], run.0["checked"]["shares"]);
+}
+
+#[test]
+fn a_brief_outage_costs_no_error_and_excuses_none() {
+    let pause = ["faults = [[0, 'pause', [0, 1, 2], 1, 0]]"];
+    assert_clean(&report_of(&mut bench(TempDir::new().unwrap().path(), "run", &pause)));
+    assert!(number(&fails_with("RefusedHandOff", &pause, &[])["bystander_errors"]) > 0);
+}
+
+#[test]
+fn without_keepers_saved_objects_outlast_a_kill_and_a_wipe_is_caught() {
+    let overrides = ["nodes = 2", "duration_s = 5", "faults = [[2, 'kill', [0], 0.5, 0]]"];
+    let (report, _) = report_of(&mut bench(TempDir::new().unwrap().path(), "run", &overrides));
+    assert_eq!(report["violations"]["P5"], 0);
+
+    let overrides =
+        ["nodes = 2", "duration_s = 5", "persistent = [0, 0, 0, 0]", "faults = [[3, 'wipe', [0], 0.5, 0]]"];
+    let (report, output) = report_of(&mut bench(TempDir::new().unwrap().path(), "run", &overrides));
+    assert!(
+        report["first_violations"].to_string().contains("peer 0's saved object") && !output.status.success()
+    );
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Judging one node's frees and deliveries against what every node claims, after the drain.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io;
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
@@ -39,6 +39,10 @@ struct Audit<'a> {
     objects: Vec<Vec<Biography>>,
     /// Messages delivered after their senders saw a break: sender, number and time of delivery.
     late: HashSet<(usize, u32, Nanos)>,
+    /// Messages that the next on their reference went past, by sender and number.
+    gaps: BTreeSet<(usize, u32)>,
+    /// Those of them that their senders have accounted for, and whether that excuses the gap.
+    explained: HashMap<(usize, u32), bool>,
     /// By object and giver, the shares claimed less those received, where the giver's claims may be lost.
     /// Such a loss could leave the count of holders at zero, but not this as well.
     unmatched: BTreeMap<(u32, usize), i32>,
@@ -53,9 +57,19 @@ struct Audit<'a> {
 pub fn audit(plan: &Plan, records: &Records, folder: &Path, end: Nanos, tolerance: Nanos) -> io::Result<()> {
     let blank = Biography { needed_until: UNSET, unneeded_from: UNSET, freed_at: UNSET, holders: Some(1) };
     let objects = records.lives.iter().map(|life| vec![blank.clone(); life.created.load(Relaxed) as usize]);
-    let (late, unmatched, stalls, originals) = Default::default();
-    let mut audit =
-        Audit { plan, records, tolerance, objects: objects.collect(), late, unmatched, stalls, originals };
+    let (late, gaps, explained, unmatched, stalls, originals) = Default::default();
+    let mut audit = Audit {
+        plan,
+        records,
+        tolerance,
+        objects: objects.collect(),
+        late,
+        gaps,
+        explained,
+        unmatched,
+        stalls,
+        originals,
+    };
     for sender in 0..plan.workload.nodes {
         let path = inbox_path(folder, records.node, sender);
         if path.try_exists()? {
@@ -66,15 +80,23 @@ pub fn audit(plan: &Plan, records: &Records, folder: &Path, end: Nanos, toleranc
         }
     }
     audit.judge_late_deliveries();
+    audit.judge_gaps(end);
     audit.judge_objects(end);
     Ok(())
 }
 
 impl Audit<'_> {
     fn hear(&mut self, sender: usize, claim: Claim) {
-        if matches!(claim.kind, ClaimKind::NeverDelivered | ClaimKind::BrokenAt) {
-            return self.hear_of_message(sender, claim);
+        match claim.kind {
+            ClaimKind::Skipped => _ = self.gaps.insert((claim.name() as usize, claim.subject)),
+            ClaimKind::Declined | ClaimKind::NeverDelivered | ClaimKind::BrokenAt => {
+                self.hear_of_message(sender, claim)
+            }
+            _ => self.hear_of_object(sender, claim),
         }
+    }
+
+    fn hear_of_object(&mut self, sender: usize, claim: Claim) {
         let per_life = self.plan.numbers_per_life(self.records.node);
         let life = self.objects.get_mut((claim.subject / per_life) as usize);
         // An object is unknown only if its records were lost with an earlier machine.
@@ -103,7 +125,11 @@ impl Audit<'_> {
             ClaimKind::Released => (-1, true),
             ClaimKind::Abandoned => (-1, false),
             ClaimKind::Pinned => (0, true),
-            ClaimKind::Used | ClaimKind::NeverDelivered | ClaimKind::BrokenAt => (0, false),
+            ClaimKind::Used
+            | ClaimKind::Skipped
+            | ClaimKind::Declined
+            | ClaimKind::NeverDelivered
+            | ClaimKind::BrokenAt => (0, false),
         };
         object.holders = object.holders.map(|count| count.wrapping_add(holders));
         object.unneeded_from = object.unneeded_from.max(at);
@@ -113,15 +139,36 @@ impl Audit<'_> {
     }
 
     fn hear_of_message(&mut self, sender: usize, claim: Claim) {
-        let number = claim.subject;
-        let Some(at) = Deliveries::new(self.plan, self.records).delivered_at(sender, number) else { return };
-        if claim.kind == ClaimKind::NeverDelivered {
+        let (number, deliveries) = (claim.subject, Deliveries::new(self.plan, self.records));
+        if deliveries.is_overtaken(sender, number) {
+            // A break can swallow the word that a call was turned away.
+            *self.explained.entry((sender, number)).or_default() |= claim.kind != ClaimKind::NeverDelivered;
+        }
+        let Some(at) = deliveries.delivered_at(sender, number) else { return };
+        if claim.kind != ClaimKind::BrokenAt {
             self.records.violation(Promise::P2, || {
                 let at = to_seconds(at);
                 format!("message {number} from node {sender} failed as undelivered, but was delivered at {at:.3} s")
             });
         } else if at > claim.at() + MILLISECOND + self.tolerance {
             self.late.insert((sender, number, at));
+        }
+    }
+
+    /// A message may be left out only if its sender is told that it was turned away.
+    fn judge_gaps(&self, end: Nanos) {
+        let (plan, deliveries) = (self.plan, Deliveries::new(self.plan, self.records));
+        // One that came after all has been reported as a swap.
+        for &(sender, number) in self.gaps.iter().filter(|gap| deliveries.is_overtaken(gap.0, gap.1)) {
+            let life = (number / plan.numbers_per_life(sender)) as usize;
+            let was_silenced = life < plan.schedule.life(sender, end)
+                || plan.schedule.is_stopped(sender, end)
+                || plan.may_lose_claims(sender, self.records.node);
+            if !self.explained.get(&(sender, number)).copied().unwrap_or(was_silenced) {
+                self.records.violation(Promise::P2, || {
+                    format!("message {number} from node {sender} was lost, though the next on its reference was delivered")
+                });
+            }
         }
     }
 
@@ -217,8 +264,11 @@ impl Audit<'_> {
             true => fault.at_s,
             false => fault.at_s + BREAK_LIMIT_S,
         };
-        let begun = self.plan.workload.faults.iter().filter(|fault| from_seconds(fault.at_s) <= time);
-        begun.map(|fault| from_seconds(release(fault)) + self.plan.fault_slack).max().unwrap_or(-NEVER)
+        let faults = self.plan.workload.faults.iter().enumerate();
+        let begun = faults.filter(|(index, fault)| {
+            from_seconds(fault.at_s) <= time && !self.plan.schedule.is_harmless(*index)
+        });
+        begun.map(|(_, fault)| from_seconds(release(fault)) + self.plan.fault_slack).max().unwrap_or(-NEVER)
     }
 
     /// A paused host frees nothing, and the messages queued for a slow one hold their targets.

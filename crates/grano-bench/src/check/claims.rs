@@ -38,7 +38,11 @@ pub enum ClaimKind {
     Resumed,
     /// It was made again for a token. The claim names the original's serial, and has no time.
     Restored,
-    /// The sender was told that the message was not delivered.
+    /// The next message on its reference was delivered without it. The host claims this, naming the sender.
+    Skipped,
+    /// The sender was told that this one message was turned away, which leaves its reference working.
+    Declined,
+    /// The sender was told that the message was not delivered, because its reference is of no use.
     NeverDelivered,
     /// The sender was told at this time that the message's reference had broken.
     BrokenAt,
@@ -67,6 +71,10 @@ impl Claim {
 
     pub fn naming(kind: ClaimKind, object: ObjectId, name: u32) -> Self {
         Self { detail: name.cast_signed(), ..Self::on_object(kind, object, 0) }
+    }
+
+    pub fn skipped(host: usize, sender: usize, number: u32) -> Self {
+        Self { detail: sender as i32, ..Self::on_message(ClaimKind::Skipped, host as u32, number, 0) }
     }
 
     pub fn name(&self) -> u32 {

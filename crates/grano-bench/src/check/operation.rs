@@ -1,4 +1,4 @@
-//! Timing an operation, and deciding whether it was a bystander's.
+//! Timing an operation, and deciding whether a fault excuses its failure.
 
 use std::fmt::Display;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,8 +10,8 @@ use crate::clock::{Nanos, SECOND, to_seconds};
 use crate::plan::Plan;
 use crate::workload::WARM_UP_S;
 
-/// An operation that begins this long before any of its peers is affected is a bystander's,
-/// whenever it ends. One that begins later is a bystander's only if it ends before they are.
+/// An operation that begins this long before a fault could excuse it must succeed, whenever it ends.
+/// One that begins later must only if it ends before that.
 const HEAD_START: Nanos = 3 * SECOND;
 /// An operation that takes longer does not show that its peers have recovered.
 const PROMPT: Nanos = 2 * SECOND;
@@ -49,7 +49,7 @@ impl Operation {
     ) -> Self {
         let schedule = &plan.schedule;
         let awaited =
-            !stale && (schedule.is_calm() || !schedule.affects(&peers, scheduled, scheduled + HEAD_START));
+            !stale && (schedule.is_calm() || !schedule.excuses(&peers, scheduled, scheduled + HEAD_START));
         if awaited {
             records.seconds[plan.second_of(scheduled)].begun[kind as usize].fetch_add(1, Relaxed);
         }
@@ -60,8 +60,16 @@ impl Operation {
         self.stale != 0
     }
 
-    pub fn is_bystander(&self, plan: &Plan, now: Nanos) -> bool {
-        self.awaited != 0 || !(self.is_stale() || plan.schedule.affects(&self.peers, self.scheduled, now))
+    /// Whether no fault excuses an error.
+    pub fn must_succeed(&self, plan: &Plan, now: Nanos) -> bool {
+        self.awaited != 0 || !(self.is_stale() || plan.schedule.excuses(&self.peers, self.scheduled, now))
+    }
+
+    /// Whether its time counts. A brief outage excuses a delay, though no error.
+    pub fn is_timed(&self, plan: &Plan, now: Nanos) -> bool {
+        let until = if self.awaited != 0 { now.min(self.scheduled + HEAD_START) } else { now };
+        !self.is_stale()
+            && (plan.schedule.is_calm() || !plan.schedule.affects(&self.peers, self.scheduled, until))
     }
 
     pub fn end(&self, plan: &Plan, records: &Records, kind: Kind, outcome: &Outcome, now: Nanos) {
@@ -74,10 +82,9 @@ impl Operation {
             Outcome::Done => None,
             Outcome::Failed(error) | Outcome::Broken(error) => Some(error),
         };
-        let bystander = self.is_bystander(plan, now);
         if let Some(error) = error {
             records.sample(second, Sample::Errors).fetch_add(1, Relaxed);
-            if bystander {
+            if self.must_succeed(plan, now) {
                 records.count(Count::BystanderErrors);
                 records.board.error_notes.add(|| {
                     let (from, to) = (to_seconds(self.scheduled), to_seconds(now));
@@ -87,9 +94,9 @@ impl Operation {
                 records.blame(fault, FaultCount::Errors);
             }
         }
-        if bystander
-            && second >= WARM_UP_S
+        if second >= WARM_UP_S
             && let Some(latency) = kind.latency()
+            && self.is_timed(plan, now)
         {
             records.board.latencies[latency as usize].record(error.is_none().then_some(now - self.scheduled));
         }
@@ -121,6 +128,7 @@ impl Kind {
         Self::Mint,
         Self::Open,
         Self::Revoke,
+        Self::Save,
         Self::Upkeep,
     ];
 
@@ -131,7 +139,7 @@ impl Kind {
             Self::Mint => Some(Latency::Mint),
             Self::Open => Some(Latency::Open),
             Self::Revoke => Some(Latency::Revoke),
-            Self::NearShare | Self::OneWay | Self::Upkeep => None,
+            Self::NearShare | Self::OneWay | Self::Save | Self::Upkeep => None,
         }
     }
 }

@@ -29,7 +29,9 @@ macro_rules! indices {
 indices! {
     /// Totals that add up across nodes.
     Count {
-        Deliveries, MessagesDone, SharesArrived, Probes, Frees, Revocations, Drops,
+        Deliveries, MessagesDone, SharesArrived, Probes, Frees, Revocations, Saves, Drops,
+        /// Shares whose first call was checked against the write before it.
+        WritesFirst,
         /// Arrivals of running peers.
         Scheduled,
         Issued, NothingEligible, SkippedWhileDown,
@@ -57,7 +59,7 @@ indices! {
     Kind {
         /// A share whose three peers are on three nodes.
         Share,
-        NearShare, Call, OneWay, Mint, Open, Revoke,
+        NearShare, Call, OneWay, Mint, Open, Revoke, Save,
         /// Refills, re-exports and repairs.
         Upkeep,
     }
@@ -166,6 +168,8 @@ pub struct Records {
     pub lives: &'static [Life],
     /// The lowest round trip seen to each site, in microseconds, or 0.
     pub round_trips: &'static [AtomicU64],
+    /// For each node whose diary this one writes, how many entries were acknowledged.
+    pub saves: &'static [AtomicU64],
     /// For each life of each sending node, a cell for every message number.
     pub(super) deliveries: Vec<Vec<&'static [AtomicU16]>>,
 }
@@ -212,6 +216,7 @@ impl Records {
             recovery: carver.take(faults * plan.seconds())?.chunks(plan.seconds()).collect(),
             lives: carver.take(plan.schedule.lives(node))?,
             round_trips: carver.take(plan.workload.rtt_ms.len())?,
+            saves: carver.take(plan.workload.nodes)?,
             deliveries: Vec::new(),
         };
         let mut cells = carver.take(streams.iter().flatten().sum())?;

@@ -5,10 +5,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use grano::{Error, ErrorKind, Ref, Result};
 use serde_json::json;
 
-use super::objects::{Notice, Receipt, Request, SMALL};
+use super::objects::{Notice, Read, Receipt, Request, SMALL, Write};
 use super::padded::Padded;
 use super::tenant::{Held, Tenant};
-use super::{Run, Work};
+use super::{Plant, Run, Work};
 use crate::check::{Claim, ClaimKind, Count, Kind, Promise, Stamp};
 use crate::clock::Nanos;
 use crate::workload::MessageRow;
@@ -40,7 +40,8 @@ impl Run {
                 "error": error.map(|error| format!("{:?}", error.kind()))})
         });
         let kind = match error.map(Error::kind) {
-            None | Some(ErrorKind::Failed | ErrorKind::Invalid) => return,
+            None | Some(ErrorKind::Failed) => return,
+            Some(ErrorKind::Overloaded | ErrorKind::Invalid) => ClaimKind::Declined,
             Some(ErrorKind::OutcomeUnknown) => ClaimKind::BrokenAt,
             Some(_) => ClaimKind::NeverDelivered,
         };
@@ -67,15 +68,42 @@ impl Run {
         Ok(())
     }
 
-    /// Makes a small call now. The future is its checked result.
+    /// Makes a small call now, which must be delivered `after` another peer's write, if any. The future is its checked result.
     pub(super) fn small_call(
         &'static self,
         holder: u32,
         held: &mut Held,
+        after: Option<Write>,
     ) -> impl Future<Output = Result<()>> + use<> {
         let request = Request::small(self.stamp(holder, held));
-        let reply = held.reference.call(request);
+        let reply = match after {
+            None => held.reference.call(request),
+            Some(write) => held
+                .reference
+                .call_after(Padded { header: Read { write, request: request.header }, size: SMALL }),
+        };
         async move { self.check_reply(&request.header, reply.await) }
+    }
+
+    /// Sends a one-way message now. Returns its number, unless it failed at once.
+    pub(super) fn tell(
+        &self,
+        holder: u32,
+        held: &mut Held,
+        size: u32,
+        scheduled: Nanos,
+        is_background: bool,
+    ) -> Option<u32> {
+        let (peers, stale) =
+            ([holder, held.label.host, held.label.host], self.is_stale(holder, &held.label, scheduled));
+        let (operation, stamp) =
+            (self.begin(Kind::OneWay, scheduled, peers, stale), self.stamp(holder, held));
+        let notice =
+            Padded { header: Notice { operation, stamp, is_background: is_background.into() }, size };
+        let Err(error) = held.reference.oneway().tell(notice) else { return Some(stamp.number) };
+        self.note_fate(&stamp, Some(&error));
+        self.end(&operation, Kind::OneWay, Some(&error), self.now());
+        None
     }
 
     /// Sends a train on the reference in `hot`, or else on the ordinary pick. False if there is none.
@@ -94,23 +122,21 @@ impl Run {
         let peers = [tenant.index, held.label.host, held.label.host];
         let stale = self.is_stale(tenant.index, &held.label, scheduled);
         for _ in 0..row.train {
-            let stamp = self.stamp(tenant.index, held);
             let Ok(reply_bytes) = u32::try_from(row.reply_bytes) else {
-                let operation = self.begin(Kind::OneWay, scheduled, peers, stale);
-                let notice =
-                    Padded { header: Notice { operation, stamp, unused: 0 }, size: row.request_bytes };
-                if let Err(error) = held.reference.oneway().tell(notice) {
-                    self.note_fate(&stamp, Some(&error));
-                    self.end(&operation, Kind::OneWay, Some(&error), self.now());
+                if self.tell(tenant.index, held, row.request_bytes, scheduled, true).is_none() {
                     self.condemn_if_broken(tenant, place, held);
                 }
                 continue;
             };
+            let stamp = self.stamp(tenant.index, held);
             let operation = self.begin(Kind::Call, scheduled, peers, stale);
             let request = Request { stamp, reply_bytes };
             let reply = held.reference.call(Padded { header: request, size: row.request_bytes });
             let pending = self.pending(Work::Call);
-            reply.on_reply(move |reply| {
+            reply.on_reply(move |mut reply| {
+                if self.strikes(Plant::FalseInvalid) {
+                    reply = Err(Error::new(ErrorKind::Invalid, "planted"));
+                }
                 let result = self.check_reply(&request, reply);
                 self.end(&operation, Kind::Call, result.as_ref().err(), self.now());
                 match result {

@@ -6,9 +6,11 @@ use bytemuck::{Pod, Zeroable};
 use grano::{Error, GrantId, NodeBuilder, Peer, Ref, Reply, Result, Ticket};
 use serde_json::json;
 
+use super::diaries::{Diary, mint_diary};
+use super::drills::Dummy;
 use super::padded::Padded;
 use super::shares::Gift;
-use super::{Run, run};
+use super::{Plant, Run, run};
 use crate::check::{Claim, ClaimKind, Count, Kind, ObjectId, Operation, Promise, Stamp};
 use crate::clock::Nanos;
 
@@ -41,13 +43,35 @@ pub struct Receipt {
 pub struct Notice {
     pub operation: Operation,
     pub stamp: Stamp,
-    pub unused: u32,
+    /// 1 unless it is the write before a share.
+    pub is_background: u32,
+}
+
+/// The one-way message that Alice sent on a reference just before she shared it.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct Write {
+    pub scheduled: Nanos,
+    pub alice: u32,
+    pub host: u32,
+    pub number: u32,
+    /// 1 if her reference was old enough to have broken.
+    pub stale: u32,
+}
+
+/// Bob's first call after such a write.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct Read {
+    pub write: Write,
+    pub request: Request,
 }
 
 /// Lets tickets bring back objects that are no longer in memory.
 pub fn register_objects(builder: NodeBuilder) -> NodeBuilder {
     let unreadable = |error: &dyn std::fmt::Display| Error::failed(format!("not a bench key: {error}"));
     builder
+        .saved::<Diary>()
         .restore(move |key: &str| Ok(Desk { peer: key.parse().map_err(|error| unreadable(&error))? }))
         .restore(move |key: &str| Ok(Thing::restored(key.parse().map_err(|error| unreadable(&error))?)))
 }
@@ -118,7 +142,9 @@ impl Thing {
 
     fn witness(&self, run: &Run, stamp: &Stamp) -> Nanos {
         let now = run.now();
-        run.deliveries.judge(self.id, stamp, now);
+        if let Some(gap) = run.deliveries.judge(self.id, stamp, now) {
+            run.claim(gap);
+        }
         run.note_link(stamp.sender.into());
         run.note(|| {
             json!({"event": "deliver", "object": self.id.to_string(), "target": stamp.target.to_string(),
@@ -142,12 +168,23 @@ impl Thing {
         self.receipt(&request.header)
     }
 
+    /// `call`, from the recipient of a share that followed a write.
+    pub fn call_after(&mut self, read: Padded<Read>) -> Padded<Receipt> {
+        let (run, Read { write, request }) = (run(), read.header);
+        let now = self.witness(run, &request.stamp);
+        run.judge_write_first(&write, self.id, now);
+        self.receipt(&request)
+    }
+
     /// `call`, one-way.
     pub fn tell(&mut self, notice: Padded<Notice>) {
         let run = run();
+        if run.strikes(Plant::LostOneWay) {
+            return;
+        }
         let now = self.witness(run, &notice.header.stamp);
         run.end_stall_of(&notice.header.stamp);
-        run.records.count(Count::MessagesDone);
+        run.records.add(Count::MessagesDone, notice.header.is_background.into());
         run.end(&notice.header.operation, Kind::OneWay, None, now);
     }
 
@@ -216,7 +253,7 @@ impl Desk {
     pub fn revoke(&self, grant: GrantId) -> Reply<()> {
         let (run, host) = (run(), host());
         Reply::later(async move {
-            if run.plant != Some(Promise::P5) {
+            if run.plant != Some(Plant::P5) {
                 host.revoke(grant).await?;
             }
             run.revoked.lock().insert(grant);
@@ -234,6 +271,14 @@ impl Desk {
     /// `create`, for a probe that must know when the object has been freed.
     pub fn create_watched(&self) -> (Ref<Thing>, ObjectId) {
         Thing::hosted(Role::Watched)
+    }
+
+    pub fn diary(&self) -> Reply<Ticket> {
+        Reply::later(mint_diary(host()))
+    }
+
+    pub fn dummy(&self) -> Ref<Dummy> {
+        Ref::new(Dummy)
     }
 
     pub fn is_alive(&self, object: ObjectId) -> bool {

@@ -1,14 +1,44 @@
 //! Breaking a promise on purpose, as a faulty runtime would, to show that the checker notices.
 //!
-//! P3's plant is in the probes (a certificate that passes for another's), and P5's in the desk (a
-//! revocation that is acknowledged but not made).
+//! Those that need no operation of their own are in the code that they corrupt.
+
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 
 use super::Run;
 use super::objects::Request;
-use crate::check::Promise;
 use crate::clock::{SECOND, from_seconds};
 
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+#[value(rename_all = "verbatim")]
+pub enum Plant {
+    /// A message goes to the wrong object.
+    P1,
+    /// A message is delivered twice.
+    P2,
+    /// A certificate passes for another's.
+    P3,
+    /// An object is freed while its holder believes that it has it.
+    P4,
+    /// A revocation is acknowledged, but not made.
+    P5,
+    /// One in 200 one-way messages is lost.
+    LostOneWay,
+    /// One in 200 hand-offs is refused.
+    RefusedHandOff,
+    /// One in 200 calls runs, but is answered `Invalid`.
+    FalseInvalid,
+    /// A save is acknowledged, but not made.
+    LostSave,
+}
+
 impl Run {
+    /// Whether `plant` was asked for and strikes now: at its first chance, and at every 200th after.
+    pub(super) fn strikes(&self, plant: Plant) -> bool {
+        static CHANCES: AtomicU32 = AtomicU32::new(0);
+        self.plant == Some(plant) && CHANCES.fetch_add(1, Relaxed).is_multiple_of(200)
+    }
+
     pub(super) async fn plant_violation(&'static self) {
         let Some(tenant) = self.residents().next() else { return };
         let take_slot = || {
@@ -17,17 +47,14 @@ impl Run {
         };
         let (Some(mut held), Some(mut other)) = (take_slot(), take_slot()) else { return };
         match self.plant {
-            // A message goes to the wrong object.
-            Some(Promise::P1) => {
+            Some(Plant::P1) => {
                 _ = other.reference.call(Request::small(self.stamp(tenant.index, &mut held))).await
             }
-            // A message is delivered twice.
-            Some(Promise::P2) => {
+            Some(Plant::P2) => {
                 let request = Request::small(self.stamp(tenant.index, &mut held));
                 _ = (held.reference.call(request).await, held.reference.call(request).await);
             }
-            // An object is freed while its holder believes that it has it.
-            Some(Promise::P4) => {
+            Some(Plant::P4) => {
                 other.reference = held.reference.clone();
                 // Long enough for the release, and for any certificate that names the object.
                 self.sleep(from_seconds(self.plan.workload.cert_ttl_s) + 5 * SECOND).await;

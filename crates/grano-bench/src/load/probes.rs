@@ -1,12 +1,14 @@
-//! Invalid requests, which the runtime under test must refuse. Only these go beneath the public API.
+//! Invalid requests, which the runtime under test must refuse, and every other use that a run makes
+//! of the layers beneath the public API.
 
 use fastrand::Rng;
 use grano::raw::probe;
-use grano::{Error, PublicKey, Ref, Result};
+use grano::{Contact, Error, Node, Object, Peer, PublicKey, Ref, Result, SecretKey};
 use serde_json::json;
 
 use super::objects::{Desk, Request, Thing};
-use super::{Run, Work};
+use super::tokens::is_refusal;
+use super::{Plant, Run, Work};
 use crate::check::{Claim, ClaimKind, Count, ObjectId, Promise, Stamp};
 use crate::clock::{SECOND, from_seconds};
 use crate::workload::Weighted;
@@ -116,15 +118,38 @@ impl Run {
             (0..workload.nodes).filter(|&node| node != self.index && node != workload.node_of(host));
         let gifter = random.choice(third_nodes.collect::<Vec<_>>()).unwrap_or(self.index);
         // The other peer is on this very node, so that only the name is wrong.
-        let for_another = kind == Probe::OthersCertificate && self.plant != Some(Promise::P3);
+        let for_another = kind == Probe::OthersCertificate && self.plant != Some(Plant::P3);
         let recipient = if for_another { self.harness.peer.key() } else { self.prober.key() };
-        let (certificate, object) = self.harness.of(gifter).certify(host, recipient.0).await?;
+        let asked = self.now();
+        let (mut certificate, object) = self.harness.of(gifter).certify(host, recipient.0).await?;
+        // Half the thieves write their own name in. The gifter's node is taken at its word.
+        if for_another && gifter != self.index && random.bool() {
+            let at = certificate.windows(32).position(|bytes| bytes == recipient.0);
+            let name = at.map(|at| certificate[at..at + 32].copy_from_slice(&self.prober.key().0));
+            self.must("altering a certificate", name.ok_or("it does not name its recipient"));
+        }
         let redeem = || Ref::<Thing>::from_cap(probe::redeem(self.prober.raw(), &certificate));
         match kind {
             Probe::SpentCertificate => {
+                // The wait lets a fault strike the gifter, which must not void the certificate.
+                let lifetime = from_seconds(workload.cert_ttl_s);
+                self.sleep_until(asked + random.i64(0..lifetime * 3 / 4)).await;
                 let (first, _stall) = (redeem(), self.stall(host, object));
                 let request = Request::small(Stamp::new(self.index, object));
-                self.check_reply(&request.header, first.call(request).await)?;
+                let (result, now) =
+                    (self.check_reply(&request.header, first.call(request).await), self.now());
+                if let Err(error) = &result
+                    && is_refusal(error)
+                    && now < asked + lifetime * 9 / 10
+                    && !self.plan.schedule.excuses(&[host], asked, now)
+                {
+                    self.records.violation(Promise::P4, || {
+                        format!(
+                            "object {object} was not kept for a good certificate from node {gifter}: {error}"
+                        )
+                    });
+                }
+                result?;
             }
             Probe::ExpiredCertificate => self.sleep(from_seconds(workload.cert_ttl_s) + SECOND).await,
             _ => {}
@@ -144,6 +169,32 @@ impl Run {
         });
         Ok((certificate?, object))
     }
+
+    pub(super) fn linked_nodes(&self) -> Vec<PublicKey> {
+        self.node.raw().links().iter().map(|link| link.contact().key).collect()
+    }
+
+    /// For the report, never for a verdict: the entries in the runtime's tables, then the decrements
+    /// that it has sent and the packets that it sent only for those.
+    pub fn runtime_counters(&self) -> (u64, [u64; 2]) {
+        let stats = self.node.raw().stats();
+        (stats.table_entries as u64, [stats.releases_sent as u64, stats.release_batches as u64])
+    }
+}
+
+/// Adds a peer whose `object` anyone can reach with [`root_of`], before there is any ticket to open.
+pub fn host_as_root(node: &Node, key: SecretKey, object: impl Object) -> Peer {
+    let peer = Peer::from_raw(node.raw().add_peer(key));
+    peer.raw().set_root(peer.host(object).into_cap());
+    peer
+}
+
+pub fn root_of<T>(holder: &Peer, node: &Contact, host: PublicKey) -> Ref<T> {
+    Ref::from_cap(holder.raw().root_of(node, host))
+}
+
+pub fn check_cert_ttl(cert_ttl: std::time::Duration) -> Result<()> {
+    grano::raw::Config { cert_ttl, ..Default::default() }.validate()
 }
 
 fn export_id<T>(reference: &Ref<T>) -> Result<u64> {

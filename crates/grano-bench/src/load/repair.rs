@@ -77,7 +77,7 @@ impl Run {
         let Some(mut old) = holdings.take(place) else { return };
         let peers = [tenant.index, old.label.host, old.label.host];
         let operation = self.begin(Kind::Upkeep, self.now(), peers, true);
-        let reply = self.small_call(tenant.index, &mut old);
+        let reply = self.small_call(tenant.index, &mut old, None);
         self.release(tenant.index, old);
         self.work(Work::Call, async move {
             let result = reply.await;

@@ -157,11 +157,12 @@ impl Run {
 
     /// Starts what the load phase needs besides arrivals.
     pub fn begin_load(&'static self) {
-        let links = self.node.raw().links();
-        links
+        self.linked_nodes()
             .iter()
-            .filter_map(|link| self.harness.index_of(&link.contact().key))
+            .filter_map(|key| self.harness.index_of(key))
             .for_each(|node| self.note_link(node));
+        self.start_diaries();
+        self.start_drills();
         let workload = &self.plan.workload;
         for slow in workload.slow_peers.iter().filter(|slow| workload.node_of(slow.peer) == self.index) {
             let (peer, start) = (self.tenant(slow.peer).peer(), from_seconds(slow.at_s));

@@ -3,15 +3,16 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytemuck::{Pod, Zeroable};
-use grano::{Error, Ref};
+use fastrand::Rng;
+use grano::{Error, ErrorKind, Ref};
 use serde_json::json;
 
 use super::agenda::Chore;
-use super::objects::Thing;
+use super::objects::{SMALL, Thing, Write};
 use super::padded::Padded;
 use super::tenant::{Contact, Held, Label, Tenant};
-use super::{Run, Work, exponential};
-use crate::check::{Claim, ClaimKind, Count, Kind, Latency, ObjectId, Operation, Sample};
+use super::{Plant, Run, Work, exponential};
+use crate::check::{Claim, ClaimKind, Count, Kind, Latency, ObjectId, Operation, Promise, Sample};
 use crate::clock::{Nanos, from_seconds};
 use crate::workload::{Cascade, WARM_UP_S, Workload};
 
@@ -23,15 +24,17 @@ pub struct Gift {
     operation: Operation,
     object: ObjectId,
     generation: Generation,
+    /// The number of the write that Alice sent first, or 0.
+    write: u32,
 }
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 struct Generation {
     /// 1 for a root share. In a cascade it is the level, and level 0 is no share.
-    depth: u32,
+    depth: u16,
     /// 0, or one more than the index of the cascade.
-    cascade: u32,
+    cascade: u16,
 }
 
 impl Generation {
@@ -42,7 +45,7 @@ impl Generation {
     }
 
     fn cascade(self, workload: &Workload) -> Option<&Cascade> {
-        workload.cascades.get(self.cascade.checked_sub(1)? as usize)
+        workload.cascades.get(usize::from(self.cascade.checked_sub(1)?))
     }
 
     fn kind(self, workload: &Workload, peers: [u32; 3]) -> Kind {
@@ -76,8 +79,8 @@ impl Run {
         let mut holdings = alice.holdings.lock();
         let place = hot.filter(|&place| holdings.get(place).is_some()).or_else(|| holdings.pick_slot());
         let Some(place) = place else { return false };
-        let Some((held, bob)) = holdings.pick_share(place) else { return false };
-        self.give(alice.index, held, bob, Generation::ROOT, scheduled);
+        let Some((held, bob, random)) = holdings.pick_share(place) else { return false };
+        self.give(alice.index, held, bob, Generation::ROOT, scheduled, random);
         if holdings.is_slot(place)
             && holdings.random.f64() < self.plan.workload.give_away_prob
             && let Some(held) = holdings.take(place)
@@ -88,7 +91,15 @@ impl Run {
         true
     }
 
-    fn give(&self, alice: u32, held: &Held, bob: &Contact, generation: Generation, scheduled: Nanos) {
+    fn give(
+        &self,
+        alice: u32,
+        held: &mut Held,
+        bob: &Contact,
+        generation: Generation,
+        scheduled: Nanos,
+        random: &mut Rng,
+    ) {
         let Some((desk, desk_era)) = &bob.desk else { return };
         let (workload, object) = (&self.plan.workload, held.label.object());
         let peers = [alice, bob.peer, held.label.host];
@@ -96,11 +107,16 @@ impl Run {
         let stale = self.is_stale(alice, &held.label, scheduled)
             || self.is_stale_desk(bob.peer, *desk_era, scheduled);
         let operation = self.begin(kind, scheduled, peers, stale);
+        let writes = workload.write_first_prob > 0.0
+            && kind != Kind::Upkeep
+            && random.f64() < workload.write_first_prob;
+        let write = if writes { self.tell(alice, held, SMALL, scheduled, false) } else { None }.unwrap_or(0);
         self.note(|| {
             json!({"event": "share", "peer": alice, "to": bob.peer, "host": held.label.host,
-                "object": object.to_string(), "scheduled": scheduled, "depth": generation.depth})
+                "object": object.to_string(), "scheduled": scheduled, "depth": generation.depth,
+                "write": write})
         });
-        let gift = Padded { header: Gift { operation, object, generation }, size: 0 };
+        let gift = Padded { header: Gift { operation, object, generation, write }, size: 0 };
         let sent = desk.oneway().accept(&held.reference, gift);
         let now = self.now();
         // A send that fails may have got as far as making its certificate.
@@ -112,6 +128,22 @@ impl Run {
         }
     }
 
+    /// Bob's first call has been delivered. Only a break of Alice's reference excuses a missing write,
+    /// which must then never come.
+    pub(super) fn judge_write_first(&self, write: &Write, object: ObjectId, now: Nanos) {
+        let Write { scheduled, alice, host, number, stale } = *write;
+        let sender = self.plan.workload.node_of(alice);
+        self.records.count(Count::WritesFirst);
+        if self.deliveries.overtakes(sender, number)
+            && stale == 0
+            && !self.plan.schedule.excuses(&[alice, host], scheduled, now)
+        {
+            self.records.violation(Promise::P2, || {
+                format!("the recipient of object {object} overtook write {number} from node {sender}, which came before the share")
+            });
+        }
+    }
+
     /// A certificate is made unless Alice or Bob is on the object's node.
     fn certified_for(&self, object: ObjectId, bob: u32, now: Nanos) -> Nanos {
         let (workload, host) = (&self.plan.workload, object.node as usize);
@@ -119,12 +151,19 @@ impl Run {
         if self.index == host || bob_is_there { 0 } else { from_seconds(workload.cert_ttl_s) }
     }
 
-    fn give_onward(&self, tenant: &Tenant, held: &Held, generation: Generation, scheduled: Nanos) {
-        let mut holdings = tenant.holdings.lock();
+    fn give_onward(&self, tenant: &Tenant, held: &mut Held, generation: Generation, scheduled: Nanos) {
+        let holdings = &mut *tenant.holdings.lock();
         if !self.is_draining(scheduled)
             && let Some(bob) = holdings.pick_recipient(held.label.host)
         {
-            self.give(tenant.index, held, &holdings.contacts[bob], generation, scheduled);
+            self.give(
+                tenant.index,
+                held,
+                &holdings.contacts[bob],
+                generation,
+                scheduled,
+                &mut holdings.random,
+            );
         }
     }
 
@@ -158,9 +197,11 @@ impl Run {
         if mean_s < 0.0 && gift.generation.cascade == 0 {
             let now = self.now();
             self.excuse(&operation, kind, now);
-            return self.disown(bob.index, &label, operation.is_bystander(self.plan, now), now);
+            return self.disown(bob.index, &label, operation.must_succeed(self.plan, now), now);
         }
-        let reply = self.small_call(bob.index, &mut held);
+        let (scheduled, stale) = (operation.scheduled, operation.is_stale().into());
+        let write = (gift.write != 0).then_some(Write { scheduled, alice, host, number: gift.write, stale });
+        let reply = self.small_call(bob.index, &mut held, write);
         let has_desk = holdings.desk_of(host).is_some_and(|(desk, _)| Ref::failure(desk).is_none());
         let arrival = Arrival {
             gift,
@@ -170,7 +211,10 @@ impl Run {
         };
         drop(holdings);
         self.work(Work::FirstCall, async move {
-            let result = reply.await;
+            let mut result = reply.await;
+            if self.strikes(Plant::RefusedHandOff) {
+                result = Err(Error::new(ErrorKind::Refused, "planted"));
+            }
             let now = self.now();
             self.end_share(&operation, kind, result.as_ref().err(), Some(&arrival), now);
             match result {
@@ -189,7 +233,7 @@ impl Run {
         now: Nanos,
     ) {
         self.end(operation, kind, error, now);
-        if kind != Kind::Share || !operation.is_bystander(self.plan, now) {
+        if kind != Kind::Share || !operation.is_timed(self.plan, now) {
             return;
         }
         let workload = &self.plan.workload;
@@ -214,8 +258,8 @@ impl Run {
         let (schedule, sent) = (&self.plan.schedule, operation.scheduled);
         if kind == Kind::Share
             && !operation.is_stale()
-            && !schedule.affects(&operation.peers, sent, sent)
-            && !schedule.affects(&operation.peers[1..], sent, now)
+            && !schedule.excuses(&operation.peers, sent, sent)
+            && !schedule.excuses(&operation.peers[1..], sent, now)
         {
             // The expiry counts from the host's last stamp that Alice saw, which may be a little old.
             let surely_unexpired = sent + from_seconds(self.plan.workload.cert_ttl_s / 2.0);
@@ -225,7 +269,7 @@ impl Run {
         self.disown(bob.index, &held.label, false, now);
     }
 
-    fn after_first_reply(&'static self, bob: &'static Tenant, held: Held, arrival: &Arrival, now: Nanos) {
+    fn after_first_reply(&'static self, bob: &'static Tenant, mut held: Held, arrival: &Arrival, now: Nanos) {
         let (workload, generation) = (&self.plan.workload, arrival.gift.generation);
         self.note_link(arrival.gift.object.node as usize);
         let drop_at = now + arrival.lifetime;
@@ -233,8 +277,8 @@ impl Run {
             return self.work(Work::Call, self.pass_on_cascade(bob, held, cascade, generation, drop_at));
         }
         let reshare = &workload.reshare;
-        if generation.depth < reshare.max_depth.into() && bob.holdings.lock().random.f64() < reshare.prob {
-            (0..reshare.fanout).for_each(|_| self.give_onward(bob, &held, generation.next(), now));
+        if generation.depth < reshare.max_depth && bob.holdings.lock().random.f64() < reshare.prob {
+            (0..reshare.fanout).for_each(|_| self.give_onward(bob, &mut held, generation.next(), now));
         }
         self.keep_until(bob, held, drop_at, now);
     }
@@ -254,19 +298,18 @@ impl Run {
     async fn pass_on_cascade(
         &self,
         bob: &Tenant,
-        held: Held,
+        mut held: Held,
         cascade: &Cascade,
         generation: Generation,
         drop_at: Nanos,
     ) {
-        let (start, fanout) =
-            (self.now(), if generation.depth < cascade.depth.into() { cascade.fanout } else { 0 });
+        let (start, fanout) = (self.now(), if generation.depth < cascade.depth { cascade.fanout } else { 0 });
         let gap = |_| from_seconds(cascade.gap_ms / 1e3 * exponential(&mut bob.holdings.lock().random));
         let mut gaps: Vec<Nanos> = (0..fanout).map(gap).collect();
         gaps.sort_unstable();
         for at in gaps.into_iter().map(|gap| start + gap).take_while(|&at| !self.is_draining(at)) {
             self.sleep_until(at).await;
-            self.give_onward(bob, &held, generation.next(), at);
+            self.give_onward(bob, &mut held, generation.next(), at);
         }
         self.keep_until(bob, held, drop_at, self.now());
     }
@@ -285,16 +328,17 @@ impl Run {
             self.work(Work::Call, async move {
                 self.sleep_until(at).await;
                 let (reference, object) = Thing::hosted_by(host.peer());
-                let held =
+                let mut held =
                     Held { reference, label: Label::new(host.index, object, self.plan.schedule.era(at)) };
-                let holdings = host.holdings.lock();
+                let holdings = &mut *host.holdings.lock();
                 if let Some(first) = holdings.find_contact(self.plan.graph.contacts[host.index as usize][0]) {
                     self.give(
                         host.index,
-                        &held,
+                        &mut held,
                         &holdings.contacts[first],
                         Generation { depth: 0, cascade: number },
                         at,
+                        &mut holdings.random,
                     );
                 }
                 self.release(host.index, held);

@@ -230,9 +230,9 @@ impl Holdings {
     }
 
     /// Picks a contact other than the host of the reference in `place`.
-    pub fn pick_share(&mut self, place: usize) -> Option<(&Held, &Contact)> {
+    pub fn pick_share(&mut self, place: usize) -> Option<(&mut Held, &Contact, &mut Rng)> {
         let contact = self.pick_recipient(self.places[place].as_ref()?.label.host)?;
-        Some((self.places[place].as_ref()?, &self.contacts[contact]))
+        Some((self.places[place].as_mut()?, &self.contacts[contact], &mut self.random))
     }
 
     /// An entry of the contact list other than `host`, as an index into `contacts`.

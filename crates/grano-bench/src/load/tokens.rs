@@ -88,7 +88,7 @@ impl TokenLog {
 }
 
 /// Whether the host has said that the ticket is no good, as opposed to not having been reached.
-fn is_refusal(error: &Error) -> bool {
+pub fn is_refusal(error: &Error) -> bool {
     matches!(error.kind(), ErrorKind::Refused | ErrorKind::Revoked)
 }
 
@@ -311,7 +311,7 @@ impl Run {
             Err(error) if !revoked => {
                 self.records.count(Count::TicketsLost);
                 // Silence from a host that is still cut off is no wrong answer.
-                if !is_refusal(&error) && self.plan.schedule.affects(&[token.host], deadline, deadline) {
+                if !is_refusal(&error) && self.plan.schedule.excuses(&[token.host], deadline, deadline) {
                     return;
                 }
                 self.records.violation(Promise::P5, || {

@@ -99,7 +99,7 @@ impl<'a> Cluster<'a> {
         if let Some(history) = &self.args.history {
             command.arg("--history").arg(std::path::absolute(history)?);
         }
-        command.args(self.args.plant.map(|promise| format!("--plant={promise:?}").to_lowercase()));
+        command.args(self.args.plant.map(|plant| format!("--plant={plant:?}")));
         // Its own group keeps Ctrl-C for the supervisor, which then cleans up.
         command.stdin(self.record_files[node].try_clone()?).stdout(Stdio::null()).process_group(0);
         self.network.attach(node, &mut command);

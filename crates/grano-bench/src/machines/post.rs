@@ -142,7 +142,7 @@ impl Post {
     }
 
     pub async fn send_claims(&self, run: &Run, hosts: Vec<usize>, deadline: Nanos) {
-        let parcel = Parcel::Claims(run.records.board.clock_error_us.load(Relaxed) as Nanos * 1000);
+        let parcel = Parcel::Claims(run.clock_error());
         let send = |host| async move {
             let (path, mut offset) = (inbox_path(&self.folder, host, self.index), 0);
             while let Err(error) = send_file(run, host, parcel, &path, &mut offset).await {

@@ -36,7 +36,9 @@ impl Report {
                 probes: count(Count::Probes),
                 frees: count(Count::Frees),
                 revocations: count(Count::Revocations),
+                saves: count(Count::Saves),
             },
+            shares_after_writes: count(Count::WritesFirst),
             arrivals: Arrivals {
                 scheduled: count(Count::Scheduled),
                 issued: count(Count::Issued),

@@ -31,8 +31,13 @@ impl Display for Report {
         writeln!(f, "cost        {:.2} cores, {} MiB at the peak", self.cores, self.peak_rss_bytes >> 20)?;
         writeln!(
             f,
-            "checked     {} deliveries, {} shares, {} probes, {} frees, {} revocations",
-            checked.deliveries, checked.shares, checked.probes, checked.frees, checked.revocations
+            "checked     {} deliveries, {} shares, {} probes, {} frees, {} revocations, {} saves",
+            checked.deliveries,
+            checked.shares,
+            checked.probes,
+            checked.frees,
+            checked.revocations,
+            checked.saves
         )?;
         writeln!(
             f,
@@ -82,7 +87,11 @@ impl Display for Report {
         writeln!(f, "promises    {}", self.violations.iter().map(verdict).collect::<Vec<_>>().join(", "))?;
         list(f, &self.first_violations)?;
         writeln!(f, "run         {}", if self.valid { "valid" } else { "INVALID" })?;
-        list(f, &self.invalid_because)
+        list(f, &self.invalid_because)?;
+        match &self.failures()[..] {
+            [] => writeln!(f, "result      passed"),
+            failures => writeln!(f, "result      FAILED: {}", failures.join("; ")),
+        }
     }
 }
 

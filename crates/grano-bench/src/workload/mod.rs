@@ -28,6 +28,7 @@ pub struct Workload {
     pub msg_mix: Vec<MessageRow>,
     pub share_rate: f64,
     pub give_away_prob: f64,
+    pub write_first_prob: f64,
     pub reshare: Reshare,
     pub cascades: Vec<Cascade>,
     pub lifetime_mix: Vec<LifetimeRow>,
@@ -144,7 +145,15 @@ impl Fault {
     pub fn end_s(&self) -> f64 {
         self.at_s + self.for_s
     }
+
+    /// Whether, on its own, it is meant to break nothing.
+    pub fn is_brief(&self) -> bool {
+        !self.kind.kills() && self.for_s <= BRIEF_S
+    }
 }
+
+/// A pause or a cut no longer than this may cost time, but nothing else.
+const BRIEF_S: f64 = 4.0;
 
 /// The load phase's first seconds count for correctness but not for latency.
 pub const WARM_UP_S: usize = 10;

@@ -57,6 +57,7 @@ impl Workload {
             msg_mix: keys.or("msg_mix", vec![small_calls])?,
             share_rate,
             give_away_prob: keys.or("give_away_prob", 0.0)?,
+            write_first_prob: keys.or("write_first_prob", 0.0)?,
             reshare: keys.or("reshare", Reshare { prob: 0.0, fanout: 0, max_depth: 1 })?,
             cascades: keys.or("cascades", vec![])?,
             lifetime_mix: keys.or("lifetime_mix", vec![steady_state])?,
@@ -90,9 +91,7 @@ impl Workload {
         ensure!(self.hot_objects.count <= self.peers, "`hot_objects` has more objects than there are peers");
         ensure!(self.cert_ttl_s > 0.0 && self.cert_ttl_s <= 3600.0, "`cert_ttl_s` must be from 0 to 3,600");
         let cert_ttl = std::time::Duration::from_secs_f64(self.cert_ttl_s);
-        grano::raw::Config { cert_ttl, ..Default::default() }
-            .validate()
-            .context("cannot honour `cert_ttl_s`")?;
+        crate::load::check_cert_ttl(cert_ttl).context("cannot honour `cert_ttl_s`")?;
         for (key, rate) in [
             ("msg_rate", self.msg_rate),
             ("share_rate", self.share_rate),
@@ -108,6 +107,7 @@ impl Workload {
             ("community", self.community.locality),
             ("hot_objects", self.hot_objects.prob),
             ("give_away_prob", self.give_away_prob),
+            ("write_first_prob", self.write_first_prob),
             ("reshare", self.reshare.prob),
         ] {
             ensure!((0.0..=1.0).contains(&prob), "`{key}` needs a probability from 0 to 1, not {prob}");
@@ -134,6 +134,7 @@ impl Workload {
                 "`lifetime_mix` needs a mean of at least 0, or -1"
             );
         }
+        ensure!(self.cascades.len() <= 1000, "`cascades` has more than 1,000 rows");
         for cascade in &self.cascades {
             ensure!(self.is_in_load(cascade.at_s), "`cascades` must start within the load phase");
             ensure!(

@@ -2,14 +2,14 @@
 
 use std::ops::Range;
 
-use super::{Fault, Workload};
+use super::{BRIEF_S, Fault, Workload};
 use crate::clock::{Nanos, SECOND, from_seconds};
 
 /// A peer stays affected for this long after its fault or slow interval ends.
 const AFTERMATH: Nanos = 20 * SECOND;
 
-/// A pause or a cut no longer than this is meant to break nothing.
-const HARMLESS_S: f64 = 4.0;
+/// Brief faults with less than this between them can add up to one long outage of a link.
+const RESPITE_S: f64 = 2.0;
 
 /// The age of a reference: how many outages had ended when it was acquired.
 pub type Era = u16;
@@ -21,8 +21,8 @@ struct Outage {
     fault: usize,
     /// References of this era or an earlier one are older than the outage's end.
     last_era: Era,
-    /// Whether references should survive it.
-    is_brief: bool,
+    /// Whether references and operations must survive it.
+    is_harmless: bool,
 }
 
 pub struct Schedule {
@@ -35,6 +35,8 @@ pub struct Schedule {
     kills: Vec<Vec<Nanos>>,
     slow: Vec<(u32, Range<Nanos>)>,
     lost_keepers: Vec<usize>,
+    /// For each fault, whether it excuses no error.
+    harmless: Vec<bool>,
 }
 
 impl Schedule {
@@ -51,11 +53,14 @@ impl Schedule {
             kills: Vec::new(),
             slow: Vec::new(),
             lost_keepers: Vec::new(),
+            harmless: workload.faults.iter().map(|fault| is_harmless(fault, &workload.faults)).collect(),
         };
         for node in 0..workload.nodes {
-            let outage = |fault: usize, span| {
-                let Fault { kind, for_s, .. } = workload.faults[fault];
-                Outage { span, fault, last_era: 0, is_brief: !kind.kills() && for_s <= HARMLESS_S }
+            let outage = |fault: usize, span| Outage {
+                span,
+                fault,
+                last_era: 0,
+                is_harmless: schedule.harmless[fault],
             };
             let mut outages: Vec<_> =
                 faults_on(node).map(|(index, f)| outage(index, span(f.at_s, f.end_s()))).collect();
@@ -94,14 +99,28 @@ impl Schedule {
         self.ends.is_empty() && self.slow.is_empty()
     }
 
+    pub fn is_harmless(&self, fault: usize) -> bool {
+        self.harmless[fault]
+    }
+
     fn outages_of(&self, peer: u32) -> &[Outage] {
         &self.outages[peer as usize % self.outages.len()]
     }
 
     /// Whether any of the peers is affected at any instant from `from` to `to`.
     pub fn affects(&self, peers: &[u32], from: Nanos, to: Nanos) -> bool {
-        self.faults_affecting(peers, from, to).next().is_some()
-            || self.slow.iter().any(|(peer, span)| peers.contains(peer) && lingers(span, from, to))
+        self.faults_affecting(peers, from, to).next().is_some() || self.is_slow(peers, from, to)
+    }
+
+    /// Whether any of them is affected by something that may make an operation fail.
+    pub fn excuses(&self, peers: &[u32], from: Nanos, to: Nanos) -> bool {
+        let mut outages = peers.iter().flat_map(|&peer| self.outages_of(peer));
+        outages.any(|outage| !outage.is_harmless && lingers(&outage.span, from, to))
+            || self.is_slow(peers, from, to)
+    }
+
+    fn is_slow(&self, peers: &[u32], from: Nanos, to: Nanos) -> bool {
+        self.slow.iter().any(|(peer, span)| peers.contains(peer) && lingers(span, from, to))
     }
 
     /// The faults that affect any of the peers at any instant from `from` to `to`, with repeats.
@@ -111,12 +130,12 @@ impl Schedule {
     }
 
     /// The fault most likely to have broken a reference of that era between the peers: the latest
-    /// that could have, passing over brief ones if there is another.
+    /// that could have.
     pub fn blame(&self, peers: &[u32], era: Era, now: Nanos) -> Option<usize> {
-        let outages = peers.iter().flat_map(|&peer| self.outages_of(peer));
+        let outages = peers.iter().flat_map(|&peer| self.outages_of(peer)).filter(|o| !o.is_harmless);
         let suspects =
             outages.filter(|o| o.span.start <= now && (era <= o.last_era || lingers(&o.span, now, now)));
-        let guilt = |outage: &&Outage| (era <= outage.last_era, !outage.is_brief, outage.span.start);
+        let guilt = |outage: &&Outage| (era <= outage.last_era, outage.span.start);
         suspects.max_by_key(guilt).map(|outage| outage.fault)
     }
 
@@ -131,9 +150,9 @@ impl Schedule {
         self.ends.partition_point(|&end| end <= now) as Era
     }
 
-    /// Whether a reference of that era is older than the end of an outage that has struck `node`.
+    /// Whether a reference of that era is older than the end of a harmful outage of `node`.
     pub fn is_stale(&self, node: usize, era: Era, now: Nanos) -> bool {
-        self.outages[node].iter().any(|outage| outage.span.start <= now && era <= outage.last_era)
+        self.outages[node].iter().any(|o| !o.is_harmless && o.span.start <= now && era <= o.last_era)
     }
 
     pub fn is_stopped(&self, node: usize, at: Nanos) -> bool {
@@ -162,6 +181,20 @@ impl Schedule {
 
 fn lingers(span: &Range<Nanos>, from: Nanos, to: Nanos) -> bool {
     span.start <= to && from < span.end + AFTERMATH
+}
+
+/// Whether `fault` is brief, even together with the brief ones around it, and is over before a worse one starts.
+fn is_harmless(fault: &Fault, faults: &[Fault]) -> bool {
+    let (mut from, mut to) = (fault.at_s, fault.end_s());
+    let widens = |other: &Fault, from: f64, to: f64| {
+        let is_near = other.at_s < to + RESPITE_S && from < other.end_s() + RESPITE_S;
+        other.is_brief() && is_near && (other.at_s < from || to < other.end_s())
+    };
+    while let Some(other) = faults.iter().find(|other| widens(other, from, to)) {
+        (from, to) = (from.min(other.at_s), to.max(other.end_s()));
+    }
+    let cuts_in = |other: &Fault| !other.is_brief() && (from..to + RESPITE_S).contains(&other.at_s);
+    to <= from + BRIEF_S && !faults.iter().any(cuts_in)
 }
 
 /// The seconds for which two keepers, struck by one fault each, are both of no use.

@@ -32,6 +32,7 @@ fn errors_name_the_key() {
         "community = [50]",
         "community = [50, 0.5, 1]",
         "give_away_prob = 1.5",
+        "write_first_prob = -1",
         "msg_rate = nan",
         "msg_mix = []",
         "lifetime_mix = [[1, -2]]",
@@ -81,4 +82,20 @@ fn faults_affect_peers_age_references_and_take_keepers() {
     assert_eq!(schedule.lost_keepers(), [0]);
     let stale = |acquired, now| schedule.is_stale(1, schedule.era(acquired * SECOND), now * SECOND);
     assert_eq!([stale(0, 9), stale(0, 50), stale(14, 50), stale(15, 50)], [false, true, true, false]);
+}
+
+#[test]
+fn brief_faults_are_harmless_unless_they_add_up_or_run_into_a_worse_one() {
+    let harmless = |faults: &str| {
+        let workload = with(&format!("faults = [{faults}]")).unwrap();
+        let schedule = Schedule::new(&workload, 0);
+        (0..workload.faults.len()).map(|fault| schedule.is_harmless(fault)).collect::<Vec<_>>()
+    };
+    assert_eq!(harmless("[10, 'mute', [1], 4, 0], [16, 'pause', [2], 4, 0]"), [true, true]);
+    assert_eq!(
+        harmless("[10, 'mute', [1], 2, 0], [12, 'mute', [1], 2, 0], [14, 'mute', [1], 2, 0]"),
+        [false; 3]
+    );
+    assert_eq!(harmless("[10, 'pause', [1], 4, 0], [14, 'kill', [2], 1, 0]"), [false, false]);
+    assert_eq!(harmless("[5, 'kill', [2], 20, 0], [10, 'pause', [1], 4, 0]"), [false, true]);
 }
