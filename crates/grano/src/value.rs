@@ -6,7 +6,7 @@ use bytes::Bytes;
 use grano_core::Cap;
 use ref_cast::RefCast;
 use serde::de::{self, MapAccess, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
 
 use crate::codec::{self, table};
 use crate::glue::Outgoing;
@@ -21,9 +21,11 @@ pub enum Value {
     /// `()` or `None`.
     #[default]
     Null,
+    /// A `Some` around `Null` or around another of these. Any other `Some(x)` is just `x`.
+    Some(Box<Value>),
     /// True or false.
     Bool(bool),
-    /// An integer that fits `i64` or `u64`.
+    /// An integer.
     Int(i128),
     /// A floating-point number.
     Float(f64),
@@ -117,7 +119,7 @@ macro_rules! conversions {
 
 conversions! {
     Bool: bool;
-    Int: i32, i64, u32, u64;
+    Int: i32, i64, i128, u32, u64;
     Float: f64;
     Text: &str, String;
     Bytes: Bytes;
@@ -134,6 +136,10 @@ impl Serialize for Value {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self {
             Self::Null => serializer.serialize_unit(),
+            Self::Some(value) if matches!(**value, Self::Null | Self::Some(_)) => {
+                serializer.serialize_some(value)
+            }
+            Self::Some(_) => Err(ser::Error::custom("`Value::Some` holds only `Null` or another `Some`")),
             Self::Bool(value) => serializer.serialize_bool(*value),
             Self::Int(value) => match (u64::try_from(*value), i64::try_from(*value)) {
                 (Ok(value), _) => serializer.serialize_u64(value),
@@ -177,12 +183,25 @@ impl<'de> Visitor<'de> for ValueVisitor {
         visit_bool(bool);
         visit_i64(i64);
         visit_u64(u64);
+        visit_i128(i128);
         visit_f64(f64);
         visit_str(&str);
     }
 
     fn visit_unit<E>(self) -> Result<Value, E> {
         Ok(Value::Null)
+    }
+
+    fn visit_none<E>(self) -> Result<Value, E> {
+        Ok(Value::Null)
+    }
+
+    fn visit_some<D: Deserializer<'de>>(self, inner: D) -> Result<Value, D::Error> {
+        Value::deserialize(inner).map(|inner| Value::Some(inner.into()))
+    }
+
+    fn visit_u128<E: de::Error>(self, number: u128) -> Result<Value, E> {
+        number.try_into().map(Value::Int).map_err(|_| E::custom("the integer does not fit in an `i128`"))
     }
 
     fn visit_bytes<E>(self, bytes: &[u8]) -> Result<Value, E> {
@@ -197,7 +216,7 @@ impl<'de> Visitor<'de> for ValueVisitor {
         std::iter::from_fn(|| pairs.next_entry().transpose()).collect::<Result<_, _>>().map(Value::Map)
     }
 
-    /// rmp-serde presents an extension this way.
+    /// The decoder presents an extension this way.
     fn visit_newtype_struct<D: Deserializer<'de>>(self, parts: D) -> Result<Value, D::Error> {
         table::look_up(Deserialize::deserialize(parts)?).map(|cap| Value::Ref(Ref::from_cap(cap)))
     }

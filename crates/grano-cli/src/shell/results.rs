@@ -31,6 +31,7 @@ pub(super) fn show(value: Value, output: Output) -> Outcome {
 fn to_json(value: &Value) -> Json {
     match value {
         Value::Null => Json::Null,
+        Value::Some(value) => json!({ "$some": to_json(value) }),
         Value::Bool(value) => json!(value),
         Value::Int(value) => json!(value),
         Value::Float(value) if value.is_finite() => json!(value),

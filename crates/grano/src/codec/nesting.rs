@@ -1,74 +1,43 @@
-//! The limit on nesting, checked before a recursive decoder sees the bytes.
-//!
-//! rmp-serde has a limit of its own, but does not count enums, so a recursive enum would overflow the stack.
+//! The limit on nesting. Writer and reader count alike, so whatever is written can be read.
 
-use rmp::Marker;
-
-use super::invalid;
-use crate::Result;
+use super::Fault;
 
 /// How deeply arrays and maps, and so structs and enums, may nest in one message.
 pub const MAX_DEPTH: usize = 128;
 
-#[inline]
-pub fn check(bytes: &[u8]) -> Result<()> {
-    // Each level takes at least a byte.
-    if bytes.len() <= MAX_DEPTH { Ok(()) } else { scan(bytes) }
+/// `Some` and newtypes take no bytes, but they take stack, and a type can recur through them alone.
+const WRAPPERS_PER_LEVEL: u32 = 4;
+
+/// How much deeper a value may go.
+#[derive(Clone, Copy)]
+pub struct Nesting {
+    levels: u32,
+    wrappers: u32,
 }
 
-fn scan(mut bytes: &[u8]) -> Result<()> {
-    // How many items each open array or map still expects. Level 0 is the value itself.
-    let mut expected = [0u64; MAX_DEPTH + 1];
-    let mut depth = 0;
-    expected[0] = 1;
-    loop {
-        while expected[depth] == 0 {
-            match depth.checked_sub(1) {
-                Some(outer) => depth = outer,
-                None => return Ok(()),
-            }
-        }
-        expected[depth] -= 1;
-        let items = skip_head(&mut bytes).ok_or_else(|| invalid("the value is cut short".into()))?;
-        if items > 0 {
-            depth += 1;
-            let level = expected.get_mut(depth);
-            *level.ok_or_else(|| invalid(format!("the value is nested more than {MAX_DEPTH} deep")))? = items;
-        }
+impl Nesting {
+    pub const VALUE: Self = Self::up_to(MAX_DEPTH as u32);
+    /// The array of arguments is one level.
+    pub const ARGUMENT: Self = Self { levels: Self::VALUE.levels - 1, ..Self::VALUE };
+
+    pub const fn up_to(levels: u32) -> Self {
+        Self { levels, wrappers: levels.saturating_mul(WRAPPERS_PER_LEVEL) }
+    }
+
+    /// What is left inside an array or a map. An empty one is no level.
+    #[inline]
+    pub fn within(self, is_empty: bool) -> Result<Self, Fault> {
+        Ok(Self { levels: self.levels.checked_sub(u32::from(!is_empty)).ok_or_else(too_deep)?, ..self })
+    }
+
+    /// What is left inside a `Some` or a newtype.
+    #[inline]
+    pub fn wrapped(self) -> Result<Self, Fault> {
+        Ok(Self { wrappers: self.wrappers.checked_sub(1).ok_or_else(too_deep)?, ..self })
     }
 }
 
-/// Skips a scalar, or the head of an array or map. Returns how many items belong to it.
-#[inline]
-fn skip_head(bytes: &mut &[u8]) -> Option<u64> {
-    let marker = Marker::from_u8(*bytes.split_off_first()?);
-    let mut length = |width: usize| {
-        Some(bytes.split_off(..width)?.iter().fold(0, |length, &byte| length << 8 | u64::from(byte)))
-    };
-    let size = match marker {
-        Marker::FixArray(items) => return Some(items.into()),
-        Marker::Array16 => return length(2),
-        Marker::Array32 => return length(4),
-        Marker::FixMap(pairs) => return Some(2 * u64::from(pairs)),
-        Marker::Map16 => return Some(2 * length(2)?),
-        Marker::Map32 => return Some(2 * length(4)?),
-        Marker::FixPos(_) | Marker::FixNeg(_) | Marker::Null | Marker::True | Marker::False => 0,
-        Marker::Reserved => 0,
-        Marker::U8 | Marker::I8 => 1,
-        Marker::U16 | Marker::I16 | Marker::FixExt1 => 2,
-        Marker::FixExt2 => 3,
-        Marker::U32 | Marker::I32 | Marker::F32 => 4,
-        Marker::FixExt4 => 5,
-        Marker::U64 | Marker::I64 | Marker::F64 => 8,
-        Marker::FixExt8 => 9,
-        Marker::FixExt16 => 17,
-        Marker::FixStr(size) => size.into(),
-        Marker::Str8 | Marker::Bin8 => length(1)?,
-        Marker::Str16 | Marker::Bin16 => length(2)?,
-        Marker::Str32 | Marker::Bin32 => length(4)?,
-        Marker::Ext8 => length(1)? + 1,
-        Marker::Ext16 => length(2)? + 1,
-        Marker::Ext32 => length(4)? + 1,
-    };
-    bytes.split_off(..usize::try_from(size).ok()?).map(|_| 0)
+#[cold]
+fn too_deep() -> Fault {
+    Fault::new(format_args!("the value is nested more than {MAX_DEPTH} deep"))
 }

@@ -9,7 +9,8 @@ use grano_core::{Cap, Payload};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use serde_bytes::ByteArray;
 
-const EXTENSION_TYPE: i8 = 0;
+use super::head::REFERENCE;
+
 const OUTSIDE_A_CALL: &str = "a reference can only travel in a call; to store one, mint a ticket";
 
 thread_local! {
@@ -17,7 +18,7 @@ thread_local! {
     static TABLE: Cell<Option<NonNull<Vec<Cap>>>> = const { Cell::new(None) };
 }
 
-/// The name tells rmp-serde to write a MessagePack extension.
+/// The name is [`EXTENSION`](super::head::EXTENSION).
 #[derive(Serialize, Deserialize)]
 #[serde(rename = "_ExtStruct", expecting = "a reference")]
 struct Extension((i8, ByteArray<4>));
@@ -55,7 +56,7 @@ pub fn serialize<S: Serializer>(cap: &Cap, serializer: S) -> Result<S::Ok, S::Er
         index
     });
     let index = index.ok_or_else(|| ser::Error::custom(OUTSIDE_A_CALL))?;
-    Extension((EXTENSION_TYPE, ByteArray::new(index.to_be_bytes()))).serialize(serializer)
+    Extension((REFERENCE, ByteArray::new(index.to_be_bytes()))).serialize(serializer)
 }
 
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Cap, D::Error> {
@@ -66,7 +67,7 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Cap, D:
 
 /// The reference that an extension's type and data name.
 pub fn look_up<E: de::Error>((kind, index): (i8, ByteArray<4>)) -> Result<Cap, E> {
-    if kind != EXTENSION_TYPE {
+    if kind != REFERENCE {
         return Err(E::custom(format_args!("unknown extension type {kind}")));
     }
     with_table(|table| table.get(u32::from_be_bytes(*index) as usize).cloned())

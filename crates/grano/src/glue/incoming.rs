@@ -8,7 +8,8 @@ use grano_core::{Call, Error, ErrorKind, Gate, Identity, Payload, Responder, tur
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{self, Decoder, invalid};
+use crate::codec::head::Head;
+use crate::codec::{self, Decoder, Nesting, Spelling, invalid, table};
 use crate::{Reply, Result};
 
 /// A `Vec<u8>` or `&[u8]` argument, read in one piece.
@@ -24,7 +25,7 @@ pub struct Request {
 
 pub struct Arguments<'a, 'de> {
     decoder: &'a mut Decoder<'de>,
-    left: u32,
+    left: usize,
 }
 
 pub struct Answer {
@@ -41,10 +42,10 @@ impl Request {
     #[inline]
     pub fn read<'de, T>(&'de mut self, read: impl FnOnce(&mut Arguments<'_, 'de>) -> Result<T>) -> Result<T> {
         let mut caps = std::mem::take(&mut self.payload.caps);
-        let array = self.payload.split_call().map_or(&[][..], |(_, array)| array);
-        let mut items = array;
-        let arguments = match rmp::decode::read_array_len(&mut items) {
-            Ok(given) => codec::decode_with(array, items, &mut caps, |decoder| {
+        let mut items = self.payload.split_call().map_or(&[][..], |(_, array)| array);
+        let arguments = match Head::read(&mut items) {
+            Ok(Head::List(given)) => table::lend(&mut caps, || {
+                let decoder = &mut Decoder::new(items, Spelling::Readable, Nesting::ARGUMENT);
                 let mut arguments = Arguments { decoder, left: given };
                 let values = read(&mut arguments)?;
                 match arguments.left {
@@ -54,7 +55,7 @@ impl Request {
                     }
                 }
             }),
-            Err(_) => Err(invalid("the arguments are not an array".into())),
+            _ => Err(invalid("the arguments are not an array".into())),
         };
         arguments.map_err(|error| invalid(format!("{}: {}", self.label, error.message())))
     }
@@ -69,12 +70,7 @@ impl<'de> Arguments<'_, 'de> {
             return absent.map_err(|_| invalid(format!("the argument `{name}` is missing")));
         };
         self.left = left;
-        T::deserialize(&mut *self.decoder).map_err(|error| match error {
-            rmp_serde::decode::Error::TypeMismatch(_) => {
-                invalid(format!("bad argument `{name}`: it is not of type {}", std::any::type_name::<T>()))
-            }
-            error => invalid(format!("bad argument `{name}`: {error}")),
-        })
+        T::deserialize(&mut *self.decoder).map_err(|fault| invalid(format!("bad argument `{name}`: {fault}")))
     }
 }
 

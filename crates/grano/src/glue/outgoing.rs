@@ -1,9 +1,13 @@
 //! Builds a call on the caller's side.
 
+use std::marker::PhantomData;
+
 use grano_core::{Cap, Payload};
 use serde::{Serialize, Serializer};
 
-use crate::{Arg, Promise, Reply, Result, codec};
+use crate::codec::head::Head;
+use crate::codec::{self, Nesting, Spelling};
+use crate::{Arg, Promise, Reply, Result};
 
 /// A call under construction, or the reason why it cannot be made.
 pub struct Outgoing(Result<Payload>);
@@ -12,20 +16,25 @@ impl Outgoing {
     #[inline]
     pub fn new(method: &str, arguments: u32) -> Self {
         let mut payload = Payload::call(method);
-        rmp::encode::write_array_len(&mut payload.bytes, arguments).expect("writing to memory cannot fail");
+        Head::List(arguments as usize).write(&mut payload.bytes);
         Self(Ok(payload))
     }
 
     #[inline]
     pub fn arg<T>(mut self, value: &impl Arg<T>) -> Self {
-        struct Written<'a, A, T>(&'a A, std::marker::PhantomData<T>);
+        struct Written<'a, A, T>(&'a A, PhantomData<T>);
         impl<A: Arg<T>, T> Serialize for Written<'_, A, T> {
             fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
                 self.0.write(serializer)
             }
         }
         if let Ok(payload) = &mut self.0
-            && let Err(error) = codec::encode_into(&Written(value, std::marker::PhantomData), payload)
+            && let Err(error) = codec::encode_with(
+                &Written(value, PhantomData),
+                payload,
+                Spelling::Readable,
+                Nesting::ARGUMENT,
+            )
         {
             self.0 = Err(error);
         }

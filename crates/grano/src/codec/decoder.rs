@@ -1,0 +1,338 @@
+//! Reads a serde value from MessagePack.
+
+use rmp::Marker;
+use serde::de::value::{BorrowedBytesDeserializer, SeqAccessDeserializer, SeqDeserializer};
+use serde::de::{self, Deserialize, DeserializeSeed, Deserializer, IntoDeserializer, Visitor};
+
+use super::head::{BIG_INTEGER, EXTENSION, Head, SOME};
+use super::{Fault, Nesting, Spelling};
+
+pub struct Decoder<'de> {
+    input: &'de [u8],
+    spelling: Spelling,
+    nesting: Nesting,
+}
+
+impl<'de> Decoder<'de> {
+    #[inline]
+    pub(crate) fn new(input: &'de [u8], spelling: Spelling, nesting: Nesting) -> Self {
+        Self { input, spelling, nesting }
+    }
+
+    #[inline(always)]
+    fn nested<T>(&mut self, nesting: Nesting, read: impl FnOnce(&mut Self) -> T) -> T {
+        let outer = std::mem::replace(&mut self.nesting, nesting);
+        let value = read(self);
+        self.nesting = outer;
+        value
+    }
+
+    #[inline(always)]
+    fn items<T>(
+        &mut self,
+        count: usize,
+        read: impl FnOnce(&mut Items<'_, 'de>) -> Result<T, Fault>,
+    ) -> Result<T, Fault> {
+        self.nested(self.nesting.within(count == 0)?, |decoder| {
+            let mut items = Items { decoder, left: count };
+            let value = read(&mut items)?;
+            if items.left == 0 { Ok(value) } else { Err(too_many(count, items.left)) }
+        })
+    }
+
+    /// Gives the visitor whatever comes next. The other ways in try the likely case, then fall back on this.
+    #[inline(never)]
+    fn any<V: Visitor<'de>>(&mut self, visitor: V) -> Result<V::Value, Fault> {
+        match Head::read(&mut self.input)? {
+            Head::Nil => visitor.visit_unit(),
+            Head::Bool(truth) => visitor.visit_bool(truth),
+            Head::Unsigned(number) => visitor.visit_u64(number),
+            Head::Signed(number) => visitor.visit_i64(number),
+            Head::F32(number) => visitor.visit_f32(number),
+            Head::F64(number) => visitor.visit_f64(number),
+            Head::Text(text) => visitor.visit_borrowed_str(str::from_utf8(text).map_err(Fault::new)?),
+            Head::Bytes(bytes) => visitor.visit_borrowed_bytes(bytes),
+            Head::List(count) => self.items(count, |items| visitor.visit_seq(items)),
+            Head::Map(count) => self.items(count, |pairs| visitor.visit_map(pairs)),
+            Head::Extension(SOME, inner) => {
+                visitor.visit_some(&mut Self::new(inner, self.spelling, self.nesting.wrapped()?))
+            }
+            Head::Extension(BIG_INTEGER, digits) => big_integer(digits, visitor),
+            Head::Extension(kind, data) => {
+                let parts = ExtensionParts { kind: Some(kind), data: Some(data) };
+                visitor.visit_newtype_struct(SeqAccessDeserializer::new(parts))
+            }
+        }
+    }
+
+    /// Takes the next head if `accept` makes something of it.
+    #[inline(always)]
+    fn take<T>(&mut self, accept: impl FnOnce(Head<'de>) -> Option<T>) -> Result<Option<T>, Fault> {
+        let mut rest = self.input;
+        Ok(accept(Head::read(&mut rest)?).inspect(|_| self.input = rest))
+    }
+
+    #[inline(always)]
+    fn marker(&self) -> Option<Marker> {
+        self.input.first().copied().map(Marker::from_u8)
+    }
+
+    /// Version 0.1.0 wrote every 128-bit integer as its 16 bytes.
+    fn sixteen_bytes(&mut self) -> Result<Option<[u8; 16]>, Fault> {
+        self.take(|head| if let Head::Bytes(bytes) = head { bytes.try_into().ok() } else { None })
+    }
+}
+
+#[cold]
+fn too_many(count: usize, left: usize) -> Fault {
+    Fault::new(format_args!("there are {count} items, and only {} fit", count - left))
+}
+
+fn big_integer<'de, V: Visitor<'de>>(digits: &[u8], visitor: V) -> Result<V::Value, Fault> {
+    let sign = if digits.first().is_some_and(|first| *first >= 0x80) { 0xff } else { 0 };
+    let (high, low) = digits.split_at(digits.len().saturating_sub(16));
+    let mut bytes = [sign; 16];
+    bytes[16 - low.len()..].copy_from_slice(low);
+    let fits = high.iter().all(|byte| *byte == sign);
+    match i128::from_be_bytes(bytes) {
+        number if fits && sign == 0 => visitor.visit_u128(number as u128),
+        number if fits && number < 0 => visitor.visit_i128(number),
+        _ => Err(Fault::new("the integer does not fit in 128 bits")),
+    }
+}
+
+macro_rules! integers {
+    ($($method:ident => $visit:ident;)*) => {$(
+        #[inline]
+        fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Fault> {
+            let number = self.take(|head| match head {
+                Head::Unsigned(number) => number.try_into().ok(),
+                Head::Signed(number) => number.try_into().ok(),
+                _ => None,
+            });
+            match number? {
+                Some(number) => visitor.$visit(number),
+                None => self.any(visitor),
+            }
+        }
+    )*};
+}
+
+impl<'de> Deserializer<'de> for &mut Decoder<'de> {
+    type Error = Fault;
+
+    #[inline]
+    fn is_human_readable(&self) -> bool {
+        self.spelling == Spelling::Readable
+    }
+
+    #[inline]
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Fault> {
+        self.any(visitor)
+    }
+
+    serde::forward_to_deserialize_any! {
+        bool f32 f64 char str string bytes byte_buf unit map struct identifier ignored_any
+    }
+
+    integers! {
+        deserialize_u8 => visit_u8;
+        deserialize_u16 => visit_u16;
+        deserialize_u32 => visit_u32;
+        deserialize_u64 => visit_u64;
+        deserialize_i8 => visit_i8;
+        deserialize_i16 => visit_i16;
+        deserialize_i32 => visit_i32;
+        deserialize_i64 => visit_i64;
+    }
+
+    fn deserialize_u128<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Fault> {
+        match self.sixteen_bytes()? {
+            Some(bytes) => visitor.visit_u128(u128::from_be_bytes(bytes)),
+            None => self.any(visitor),
+        }
+    }
+
+    fn deserialize_i128<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Fault> {
+        match self.sixteen_bytes()? {
+            Some(bytes) => visitor.visit_i128(i128::from_be_bytes(bytes)),
+            None => self.any(visitor),
+        }
+    }
+
+    #[inline]
+    fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Fault> {
+        match self.marker() {
+            Some(Marker::Null) => {
+                self.input = &self.input[1..];
+                visitor.visit_none()
+            }
+            Some(Marker::FixExt1 | Marker::Ext8 | Marker::Ext16) if is_some(self.input) => self.any(visitor),
+            _ => self.nested(self.nesting.wrapped()?, |decoder| visitor.visit_some(decoder)),
+        }
+    }
+
+    /// Version 0.1.0 wrote one as an empty array.
+    fn deserialize_unit_struct<V: Visitor<'de>>(self, _: &str, visitor: V) -> Result<V::Value, Fault> {
+        match self.take(|head| (head == Head::List(0)).then_some(()))? {
+            Some(()) => visitor.visit_unit(),
+            None => self.any(visitor),
+        }
+    }
+
+    #[inline]
+    fn deserialize_newtype_struct<V: Visitor<'de>>(self, name: &str, visitor: V) -> Result<V::Value, Fault> {
+        if name == EXTENSION {
+            return match Head::read(&mut { self.input })? {
+                Head::Extension(..) => self.any(visitor),
+                _ => Err(Fault::new("found plain data")),
+            };
+        }
+        self.nested(self.nesting.wrapped()?, |decoder| visitor.visit_newtype_struct(decoder))
+    }
+
+    /// A byte string will do for a list of numbers.
+    #[inline]
+    fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Fault> {
+        if let Some(Marker::Bin8 | Marker::Bin16 | Marker::Bin32) = self.marker()
+            && let Head::Bytes(bytes) = Head::read(&mut self.input)?
+        {
+            return SeqDeserializer::new(bytes.iter().copied()).deserialize_any(visitor);
+        }
+        self.any(visitor)
+    }
+
+    #[inline]
+    fn deserialize_tuple<V: Visitor<'de>>(self, _: usize, visitor: V) -> Result<V::Value, Fault> {
+        self.deserialize_seq(visitor)
+    }
+
+    #[inline]
+    fn deserialize_tuple_struct<V: Visitor<'de>>(
+        self,
+        _: &str,
+        _: usize,
+        visitor: V,
+    ) -> Result<V::Value, Fault> {
+        self.deserialize_seq(visitor)
+    }
+
+    #[inline]
+    fn deserialize_enum<V: Visitor<'de>>(self, _: &str, _: &[&str], visitor: V) -> Result<V::Value, Fault> {
+        let has_content = self.take(|head| (head == Head::Map(1)).then_some(()))?.is_some();
+        self.nested(self.nesting.within(!has_content)?, |decoder| {
+            visitor.visit_enum(Variant { decoder, has_content })
+        })
+    }
+}
+
+#[cold]
+fn is_some(mut input: &[u8]) -> bool {
+    matches!(Head::read(&mut input), Ok(Head::Extension(SOME, _)))
+}
+
+struct Items<'a, 'de> {
+    decoder: &'a mut Decoder<'de>,
+    left: usize,
+}
+
+impl<'de> de::SeqAccess<'de> for Items<'_, 'de> {
+    type Error = Fault;
+
+    #[inline]
+    fn next_element_seed<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<Option<T::Value>, Fault> {
+        let Some(left) = self.left.checked_sub(1) else { return Ok(None) };
+        self.left = left;
+        seed.deserialize(&mut *self.decoder).map(Some)
+    }
+
+    /// The count is the sender's word, but each item takes at least a byte.
+    #[inline]
+    fn size_hint(&self) -> Option<usize> {
+        Some(self.left.min(self.decoder.input.len()))
+    }
+}
+
+impl<'de> de::MapAccess<'de> for Items<'_, 'de> {
+    type Error = Fault;
+
+    #[inline]
+    fn next_key_seed<K: DeserializeSeed<'de>>(&mut self, seed: K) -> Result<Option<K::Value>, Fault> {
+        de::SeqAccess::next_element_seed(self, seed)
+    }
+
+    #[inline]
+    fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, seed: V) -> Result<V::Value, Fault> {
+        seed.deserialize(&mut *self.decoder)
+    }
+
+    #[inline]
+    fn size_hint(&self) -> Option<usize> {
+        de::SeqAccess::size_hint(self)
+    }
+}
+
+/// A variant's name alone, or a map from the name to its content.
+struct Variant<'a, 'de> {
+    decoder: &'a mut Decoder<'de>,
+    has_content: bool,
+}
+
+impl<'a, 'de> Variant<'a, 'de> {
+    #[inline]
+    fn content(self) -> Result<&'a mut Decoder<'de>, Fault> {
+        if self.has_content { Ok(self.decoder) } else { Err(Fault::new("the variant lacks its content")) }
+    }
+}
+
+impl<'de> de::EnumAccess<'de> for Variant<'_, 'de> {
+    type Error = Fault;
+    type Variant = Self;
+
+    #[inline]
+    fn variant_seed<V: DeserializeSeed<'de>>(self, seed: V) -> Result<(V::Value, Self), Fault> {
+        Ok((seed.deserialize(&mut *self.decoder)?, self))
+    }
+}
+
+impl<'de> de::VariantAccess<'de> for Variant<'_, 'de> {
+    type Error = Fault;
+
+    #[inline]
+    fn unit_variant(self) -> Result<(), Fault> {
+        if self.has_content { <()>::deserialize(self.decoder) } else { Ok(()) }
+    }
+
+    #[inline]
+    fn newtype_variant_seed<T: DeserializeSeed<'de>>(self, seed: T) -> Result<T::Value, Fault> {
+        seed.deserialize(self.content()?)
+    }
+
+    #[inline]
+    fn tuple_variant<V: Visitor<'de>>(self, _: usize, visitor: V) -> Result<V::Value, Fault> {
+        self.content()?.deserialize_seq(visitor)
+    }
+
+    #[inline]
+    fn struct_variant<V: Visitor<'de>>(self, _: &[&str], visitor: V) -> Result<V::Value, Fault> {
+        self.content()?.any(visitor)
+    }
+}
+
+/// An extension as the pair of its type and its data.
+struct ExtensionParts<'de> {
+    kind: Option<i8>,
+    data: Option<&'de [u8]>,
+}
+
+impl<'de> de::SeqAccess<'de> for ExtensionParts<'de> {
+    type Error = Fault;
+
+    #[inline]
+    fn next_element_seed<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<Option<T::Value>, Fault> {
+        if let Some(kind) = self.kind.take() {
+            return seed.deserialize(kind.into_deserializer()).map(Some);
+        }
+        self.data.take().map(|data| seed.deserialize(BorrowedBytesDeserializer::new(data))).transpose()
+    }
+}

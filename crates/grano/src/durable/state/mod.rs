@@ -1,0 +1,200 @@
+//! Turns a saved object's state into ledger records, and back.
+
+mod carry;
+pub(super) mod fingerprint;
+mod loading;
+mod record;
+mod redo;
+mod rows;
+mod salvage;
+mod saving;
+pub(super) mod session;
+pub(super) mod sharing;
+mod tree;
+mod unknown;
+
+use std::collections::BTreeMap;
+use std::mem::take;
+use std::sync::Arc;
+
+use grano_core::{Error, Result};
+use grano_ledger::Batch;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use self::carry::Carrier;
+use self::loading::Loading;
+pub(super) use self::record::Record;
+use self::record::{Depth, Read};
+use self::redo::Log;
+use self::rows::Oddities;
+pub(super) use self::rows::References;
+pub(super) use self::saving::Saving;
+use self::session::{Probing, Session, Trial, during};
+use self::unknown::Unknown;
+use super::records::{self, ObjectName, ObjectRecord, Space, TableId};
+use super::reign::Reign;
+
+/// What the ledger holds of one object, once the saves queued so far have committed.
+pub(super) struct Image {
+    space: Space,
+    key: Vec<u8>,
+    log: Log,
+    depth: Depth,
+    tables: BTreeMap<TableId, Oddities>,
+    pub references: References,
+    /// Of the state as it is encoded.
+    hash: Option<blake3::Hash>,
+    /// Of the state in memory, which is quicker to find.
+    fingerprint: Option<u64>,
+    /// The state's unknown parts, if it or any of its rows has some.
+    unknown: Option<Unknown>,
+}
+
+impl Image {
+    pub fn empty(space: Space, name: &ObjectName) -> Self {
+        Self {
+            space,
+            key: space.object(name),
+            log: Log::of(space, name),
+            depth: Depth::USUAL,
+            tables: BTreeMap::new(),
+            references: References::default(),
+            hash: None,
+            fingerprint: None,
+            unknown: None,
+        }
+    }
+
+    /// Reads an object's state, or `None` if the ledger has no such object. It blocks.
+    ///
+    /// The state's references are broken, but for those in `references`.
+    pub fn load<T: Serialize + DeserializeOwned>(
+        reign: Arc<Reign>,
+        space: Space,
+        name: &ObjectName,
+        references: References,
+    ) -> Result<Option<(T, Self)>> {
+        let mut image = Self::empty(space, name);
+        let Some(ObjectRecord::Saved { state, tables }) = reign.read(&image.key)? else {
+            return Ok(None);
+        };
+        image.log.recover(&reign)?;
+        let (record, live) = (Record::from_ledger(state)?, references.get(&image.key).to_vec());
+        let tables = tables.into_iter().map(|id| (id, Oddities::default())).collect();
+        let loading = Loading { reign, space, tables, references, depth: record.depth, failure: None };
+        let (read, loading) = during!(Loading(loading), || record.read::<T>(&live));
+        loading.failure.map_or(Ok(()), Err)?;
+        let Read { value: state, known, unknown } = read.map_err(|error| {
+            Error::failed(format!("the saved state of {name} does not fit its type: {error}"))
+        })?;
+        (image.tables, image.references, image.depth) = (loading.tables, loading.references, loading.depth);
+        image.hash = Some(blake3::hash(&known.bytes));
+        let in_rows = image.tables.values().any(|odd| !odd.unknown.is_empty());
+        image.unknown = unknown.or(in_rows.then(|| Unknown::none(known)));
+        image.fingerprint = image.probe(&state, false);
+        Ok(Some((state, image)))
+    }
+
+    /// The writes that bring the ledger up to `state`. Unless they all commit, this image is useless.
+    ///
+    /// They must be written in order. If only some are, the object loads with all of the save or none of it.
+    pub fn save<T: Serialize + DeserializeOwned>(&mut self, state: &T) -> Result<Vec<Batch>> {
+        self.depth.with_stack(|| self.write(state, false))
+    }
+
+    /// The same after a `&self` method, which can change only what is in a lock or an atomic, and seldom does.
+    pub fn save_if_changed<T: Serialize + DeserializeOwned>(
+        &mut self,
+        state: &T,
+        others_running: bool,
+    ) -> Result<Vec<Batch>> {
+        if self.probe(state, others_running).is_some_and(|now| Some(now) == self.fingerprint) {
+            return Ok(Vec::new());
+        }
+        self.depth.with_stack(|| self.write(state, others_running))
+    }
+
+    /// The state's fingerprint, if it has one and no row has changed.
+    fn probe(&self, state: &impl Serialize, rows_are_out: bool) -> Option<u64> {
+        let probe = || self.depth.with_stack(|| fingerprint::exact(state, self.depth.nesting()));
+        let (fingerprint, probing) = during!(Probing(Probing { rows_are_out, rows_changed: false }), probe);
+        fingerprint.ok().filter(|_| !probing.rows_changed)
+    }
+
+    fn write<T: Serialize + DeserializeOwned>(
+        &mut self,
+        state: &T,
+        rows_are_out: bool,
+    ) -> Result<Vec<Batch>> {
+        let saving = Saving {
+            space: self.space,
+            depth: self.depth,
+            rows_are_out,
+            before: take(&mut self.tables),
+            after: BTreeMap::new(),
+            references: Vec::new(),
+            carrier: self.unknown.as_ref().map(|_| Carrier::default()),
+            changes: Vec::new(),
+        };
+        let spelling = Unknown::spelling(self.unknown.as_ref());
+        let (encoded, saving) = during!(Saving(saving), || Record::encode(state, spelling, self.depth));
+        let (mut record, caps) = encoded?;
+        let Saving { before: mut dropped, after: mut tables, references, carrier, changes, .. } = saving;
+        let hash = Some(blake3::hash(&record.bytes));
+        if let (Some(mut carrier), Some(unknown)) = (carrier, &mut self.unknown) {
+            *unknown = carrier.state(unknown, record);
+            record = unknown.full.clone();
+            if !dropped.is_empty() {
+                let unknown_tables = unknown.numbers();
+                tables.extend(dropped.extract_if(.., |id, _| unknown_tables.contains(id)));
+            }
+            dropped.values().flat_map(|odd| odd.unknown.values()).for_each(|row| carrier.removed_row(row));
+            carrier.finish()?;
+        }
+        let mut head = Batch::new();
+        if hash != self.hash || !dropped.is_empty() {
+            self.check(state, &record, &tables)?;
+            let record =
+                ObjectRecord::Saved { state: record.for_ledger(), tables: tables.keys().copied().collect() };
+            head.put(&self.key, &records::to_bytes(&record));
+        }
+        dropped.keys().for_each(|&id| head.put(&records::trash_key(&self.space.table(id)), &[]));
+        let batches = self.log.batches(head, &changes)?;
+
+        // Only now, so that a refused save leaves the references of the last good one.
+        dropped.keys().for_each(|&id| self.references.forget_under(&self.space.table(id)));
+        references.into_iter().for_each(|(key, caps)| self.references.set(&key, caps));
+        self.references.set(&self.key, caps);
+        (self.tables, self.hash, self.fingerprint) = (tables, hash, self.probe(state, rows_are_out));
+        Ok(batches)
+    }
+
+    /// Refuses a state that would not come back from its record. Rows are checked as they are written, so the
+    /// copy gets them only if it fails without, as when its `Deserialize` counts them.
+    fn check<T: Serialize + DeserializeOwned>(
+        &self,
+        state: &T,
+        record: &Record,
+        tables: &BTreeMap<TableId, Oddities>,
+    ) -> Result<()> {
+        let mut outcome = Ok(());
+        for most_rows in [0, 1, usize::MAX] {
+            let rows = tables.keys().map(|&id| (id, Vec::new())).collect();
+            let trial = Trial { most_rows, depth: self.depth, rows, is_partial: false };
+            let (checked, trial) = during!(Trial(trial), || record.check::<T>(state));
+            outcome = checked.map(drop);
+            if outcome.is_ok() || !trial.is_partial {
+                break;
+            }
+        }
+        outcome
+    }
+}
+
+/// Has the rows of a deleted object swept away.
+pub(super) fn erase(space: Space, name: &ObjectName, tables: Vec<TableId>, batch: &mut Batch) {
+    for prefix in tables.into_iter().map(|id| space.table(id)).chain([Log::of(space, name).prefix]) {
+        batch.put(&records::trash_key(&prefix), &[]);
+    }
+}

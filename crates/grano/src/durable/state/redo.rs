@@ -1,0 +1,109 @@
+//! Makes a save that is too large for one batch atomic.
+//!
+//! Its rows are first written to a log. One batch then writes the object's record and seals the log. The rows
+//! follow, and last the log is deleted. Whoever loads the object finishes a sealed log, and discards any other.
+
+use bytes::Bytes;
+use grano_core::{Error, Result};
+use grano_ledger::{Batch, MAX_BATCH};
+use serde::{Deserialize, Serialize};
+
+use crate::durable::records::{self, ObjectName, Space, TableId};
+use crate::durable::reign::Reign;
+
+/// Small enough that other objects' saves get their turn in between.
+const PIECE: usize = 1 << 20;
+
+/// More than a change takes beside its key and value, in a batch or in the log.
+const OVERHEAD: usize = 16;
+
+/// A row's new value, or its removal.
+#[derive(Serialize, Deserialize)]
+pub struct Change(pub Bytes, pub Option<Bytes>);
+
+impl Change {
+    fn size(&self) -> usize {
+        OVERHEAD + self.0.len() + self.1.as_ref().map_or(0, Bytes::len)
+    }
+}
+
+/// One object's log. Its pieces are numbered, and the prefix alone is the key of its seal.
+pub struct Log {
+    pub prefix: Vec<u8>,
+}
+
+impl Log {
+    /// It lies among the tables, at an id that follows from the object's name.
+    pub fn of(space: Space, name: &ObjectName) -> Self {
+        let hash = blake3::hash(&space.object(name));
+        Self { prefix: space.table(TableId::from_be_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))) }
+    }
+
+    /// The batches that make `head` and `rows` take effect together, if written in order and however many fail.
+    pub fn batches(&self, mut head: Batch, rows: &[Change]) -> Result<Vec<Batch>> {
+        let batches = if head.size() + rows.iter().map(Change::size).sum::<usize>() <= MAX_BATCH {
+            apply(rows, &mut head);
+            Vec::from_iter((!head.is_empty()).then_some(head))
+        } else {
+            let mut room = PIECE;
+            let fits = |_: &Change, next: &Change| {
+                let left = room.checked_sub(next.size());
+                room = left.unwrap_or(PIECE.saturating_sub(next.size()));
+                left.is_some()
+            };
+            let pieces: Vec<_> = rows.chunk_by(fits).collect();
+            let logged = pieces.iter().zip(0..).map(|(piece, number)| {
+                batch(|batch| batch.put(&self.piece(number), &records::to_bytes(piece)))
+            });
+            head.put(&self.prefix, &records::to_bytes(&(pieces.len() as u32)));
+            let applied = pieces.iter().map(|piece| batch(|batch| apply(piece, batch)));
+            let cleared = self.clear((0..pieces.len() as u32).map(|number| self.piece(number)));
+            logged.chain([head]).chain(applied).chain([cleared]).collect()
+        };
+        match batches.iter().map(Batch::size).find(|size| *size > MAX_BATCH) {
+            None => Ok(batches),
+            Some(size) => Err(Error::failed(format!(
+                "{size} bytes in one row, or outside tables, are over the ledger's limit of {MAX_BATCH}"
+            ))),
+        }
+    }
+
+    /// Deals with the log of a save that was cut short, if there is one. It blocks.
+    pub fn recover(&self, reign: &Reign) -> Result<()> {
+        let write = |batch| tokio::runtime::Handle::current().block_on(reign.write(batch)?);
+        let sealed: u32 = reign.read(&self.prefix)?.unwrap_or(0);
+        let mut pieces = Vec::new();
+        // One that was never sealed may have left more pieces than the sealed one has.
+        for number in 0.. {
+            let Some(piece) = reign.read::<Vec<Change>>(&self.piece(number))? else { break };
+            if number < sealed {
+                write(batch(|batch| apply(&piece, batch)))?;
+            }
+            pieces.push(self.piece(number));
+        }
+        if pieces.is_empty() { Ok(()) } else { write(self.clear(pieces.into_iter())) }
+    }
+
+    fn piece(&self, number: u32) -> Vec<u8> {
+        [&self.prefix[..], &number.to_be_bytes()].concat()
+    }
+
+    fn clear(&self, pieces: impl Iterator<Item = Vec<u8>>) -> Batch {
+        batch(|batch| pieces.chain([self.prefix.clone()]).for_each(|key| batch.delete(&key)))
+    }
+}
+
+fn batch(fill: impl FnOnce(&mut Batch)) -> Batch {
+    let mut batch = Batch::new();
+    fill(&mut batch);
+    batch
+}
+
+fn apply(changes: &[Change], batch: &mut Batch) {
+    for Change(key, value) in changes {
+        match value {
+            Some(value) => batch.put(key, value),
+            None => batch.delete(key),
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! Arguments and results.
+
+use grano::testing::give;
+use grano::{Any, ErrorKind, Node, Ref, Result, Value};
+use serde::ser::SerializeSeq;
+use serde::{Serialize, Serializer};
+
+use crate::shapes::{Level, Newtype, Sample, samples};
+
+#[derive(Default)]
+struct Desk(Vec<usize>);
+
+#[grano::object]
+impl Desk {
+    pub fn echo(&self, sample: Sample) -> (String, Sample) {
+        (format!("{sample:?}"), sample)
+    }
+
+    pub fn forward(&self, value: Option<Value>) -> Option<Value> {
+        value
+    }
+
+    pub fn take(&mut self, depth: usize, _value: Level) {
+        self.0.push(depth);
+    }
+
+    pub fn taken(&self) -> &[usize] {
+        &self.0
+    }
+
+    pub fn nested(&self, depth: usize) -> Level {
+        Level::nested(depth)
+    }
+
+    pub fn chain(&self, _chain: Newtype) {}
+}
+
+async fn desk() -> Result<([Node; 2], Ref<Desk>)> {
+    let start = || Node::builder().threads(2).listen("127.0.0.1:0");
+    let nodes = [start().await?, start().await?];
+    let (carol, alice) = (nodes[0].transient_peer(), nodes[1].transient_peer());
+    Ok((nodes, give(&carol, &carol.host(Desk::default()), &alice).await?))
+}
+
+#[tokio::test]
+async fn every_shape_crosses_a_call_both_ways() -> Result<()> {
+    let (_nodes, desk) = desk().await?;
+    for sample in samples(1000) {
+        let (arrived, returned) = desk.echo(&sample).await?;
+        assert_eq!(arrived, format!("{sample:?}"));
+        assert_eq!(format!("{returned:?}"), arrived);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_dynamic_value_keeps_what_a_typed_one_does() -> Result<()> {
+    let (_nodes, desk) = desk().await?;
+    for value in [Value::Null, Value::of(&Some(()))?, Value::Int(i128::MIN), Value::Int(i128::MAX)] {
+        assert_eq!(desk.forward(Some(value.clone())).await?, Some(value));
+    }
+    let typed = (Some(None::<u8>), Some(Some(())), -1i128 << 100, f32::from_bits(0x7fc0_0001));
+    let back: (Option<Option<u8>>, Option<Option<()>>, i128, f32) = Value::of(&typed)?.to()?;
+    assert_eq!((back.0, back.1, back.2, back.3.to_bits()), (typed.0, typed.1, typed.2, typed.3.to_bits()));
+    Ok(())
+}
+
+#[test]
+fn a_number_that_does_not_fit_is_refused() {
+    assert!(Value::from(-1).to::<u128>().is_err());
+    assert!(Value::of(&u128::MAX).and_then(|value| value.to::<i128>()).is_err());
+}
+
+#[test]
+fn a_length_that_was_announced_wrongly_is_put_right() -> Result<()> {
+    struct Miscounted(usize);
+    impl Serialize for Miscounted {
+        fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+            let mut list = serializer.serialize_seq(Some(self.0))?;
+            (0..20).try_for_each(|item| list.serialize_element(&item))?;
+            list.end()
+        }
+    }
+    for announced in [0, 19, 21, 70_000] {
+        assert_eq!(Value::of(&(Miscounted(announced), 7))?.to::<(Vec<u8>, u8)>()?, ((0..20).collect(), 7));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_send_that_is_nested_too_deep_is_refused_at_its_sender() -> Result<()> {
+    let (_nodes, desk) = desk().await?;
+    let send = |depth| desk.oneway().take(depth, Level::nested(depth));
+    assert_eq!(Vec::from_iter((126..=130).filter(|&depth| send(depth).is_ok())), [126, 127]);
+    assert_eq!(desk.taken().await?, [126, 127]);
+    assert_eq!(send(128).unwrap_err().kind(), ErrorKind::Invalid);
+
+    desk.nested(128).await?;
+    assert_eq!(desk.nested(129).await.unwrap_err().kind(), ErrorKind::Failed);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_type_that_recurs_without_reading_does_not_overflow_the_stack() -> Result<()> {
+    let (_nodes, desk) = desk().await?;
+    let error = desk.cast::<Any>().call("chain", &[1.into()]).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::Invalid);
+    Ok(())
+}

@@ -1,0 +1,144 @@
+//! Changes made through a shared borrow.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, RwLock};
+
+use grano::{Ref, Result, Table};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+use crate::support::{Disk, accepted};
+
+/// Nothing in its name or in what it writes shows the lock.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(transparent)]
+struct Count(Mutex<u64>);
+
+impl Count {
+    fn raise(&self) {
+        *self.0.lock().unwrap() += 1;
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Tally {
+    count: Count,
+    hits: AtomicU64,
+    order: RwLock<Vec<u8>>,
+    locked: Mutex<Table<u8, u8>>,
+    rows: Table<u8, Count>,
+}
+
+static BORROWED: Notify = Notify::const_new();
+static GO_ON: Notify = Notify::const_new();
+
+impl Tally {
+    fn new() -> Self {
+        Self {
+            order: vec![1, 2].into(),
+            rows: (0..3).map(|key| (key, Count::default())).collect(),
+            ..Self::default()
+        }
+    }
+}
+
+const WAYS: u8 = 13;
+
+#[grano::object]
+impl Tally {
+    pub fn change(&self, way: u8) -> String {
+        match way {
+            0 => self.count.raise(),
+            1 => _ = self.hits.fetch_add(1, Relaxed),
+            2 => self.order.write().unwrap().reverse(),
+            3 => _ = self.locked.lock().unwrap().insert(1, self.hits.load(Relaxed) as u8),
+            4 => self.rows.get(&1).unwrap().raise(),
+            5 => self.rows[&2].raise(),
+            6 => self.rows.values().for_each(Count::raise),
+            7 => self.rows.iter().last().unwrap().1.raise(),
+            8 => self.rows.range(1..).next().unwrap().1.raise(),
+            9 => self.rows.first_key_value().unwrap().1.raise(),
+            10 => self.rows.last_key_value().unwrap().1.raise(),
+            11 => (&self.rows).into_iter().nth(1).unwrap().1.raise(),
+            _ => BTreeMap::get(&self.rows, &0).unwrap().raise(),
+        }
+        self.show()
+    }
+
+    pub fn change_mut(&mut self, way: u8) -> String {
+        if way < WAYS {
+            return self.change(way);
+        }
+        self.rows.retain(|_, count| {
+            count.raise();
+            true
+        });
+        self.show()
+    }
+
+    pub async fn change_later(&self) -> String {
+        let count = &self.rows[&1];
+        BORROWED.notify_one();
+        GO_ON.notified().await;
+        count.raise();
+        self.show()
+    }
+
+    pub fn ping(&self) {}
+
+    /// Lends no rows, which would hide a failure to notice those that were lent before.
+    pub fn show(&self) -> String {
+        serde_json::to_string(self).unwrap()
+    }
+}
+
+async fn restarted(disk: &mut Disk, acknowledged: String, way: u8) -> Result<Ref<Tally>> {
+    let tally = disk.restart::<Tally>().await?;
+    assert_eq!(tally.show().await?, acknowledged, "after change {way}");
+    Ok(tally)
+}
+
+#[tokio::test]
+async fn a_change_behind_a_shared_self_is_saved() -> Result<()> {
+    let mut disk = Disk::new();
+    let mut tally = disk.create(Tally::new()).await?;
+    for way in 0..WAYS {
+        tally = restarted(&mut disk, tally.change(way).await?, way).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_change_in_a_borrowed_row_is_saved() -> Result<()> {
+    let mut disk = Disk::new();
+    let mut tally = disk.create(Tally::new()).await?;
+    for way in 4..=WAYS {
+        tally = restarted(&mut disk, tally.change_mut(way).await?, way).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_row_that_is_borrowed_across_other_calls_is_saved() -> Result<()> {
+    let mut disk = Disk::new();
+    let tally = disk.create(Tally::new()).await?;
+    let later = tally.change_later();
+    BORROWED.notified().await;
+    tally.ping().await?;
+    tally.change(4).await?;
+    GO_ON.notify_one();
+    restarted(&mut disk, later.await?, 4).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_lock_that_a_task_could_share_is_refused() -> Result<()> {
+    #[derive(Debug, Default, Serialize, Deserialize)]
+    struct Inner {
+        hits: AtomicU64,
+    }
+    assert_eq!(accepted([Arc::new(Mutex::new(0))]).await?, [false]);
+    assert_eq!(accepted([Table::from_iter([(1, Arc::new(Inner::default()))])]).await?, [false]);
+    assert_eq!(accepted([BTreeMap::from([(Arc::<str>::from("name"), Mutex::new(0))])]).await?, [true]);
+    Ok(())
+}

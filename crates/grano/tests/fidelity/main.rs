@@ -1,0 +1,11 @@
+//! A value comes back as it went in, or is refused before it is acknowledged.
+
+mod calls;
+mod cells;
+mod keys;
+mod large;
+mod released;
+mod saves;
+mod shapes;
+mod support;
+mod versions;

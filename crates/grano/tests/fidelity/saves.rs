@@ -1,0 +1,142 @@
+//! Fields and rows, across a restart.
+
+use std::collections::{BinaryHeap, HashMap, HashSet};
+
+use grano::{Result, Table};
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::shapes::{Level, samples};
+use crate::support::{Disk, Holder, accepted, accepted_anywhere};
+
+#[tokio::test]
+async fn every_shape_is_saved_as_a_field_and_as_a_row() -> Result<()> {
+    assert_eq!(accepted_anywhere(&samples(300)).await?, [true; 300]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn state_that_is_too_deep_to_load_is_refused() -> Result<()> {
+    // The object is one level, as a row is.
+    let outcomes = accepted_anywhere(&[126, 127, 128, 129, 1000].map(Level::nested)).await?;
+    assert_eq!(outcomes, [true, true, false, false, false]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_value_that_would_not_load_is_refused() -> Result<()> {
+    #[derive(Clone, Debug, Serialize, Deserialize)]
+    enum Awkward {
+        NoDefault {
+            #[serde(skip_serializing_if = "Vec::is_empty")]
+            tags: Vec<u8>,
+        },
+        Wide(Tagged),
+        Checked(Even),
+        #[serde(skip_deserializing)]
+        WriteOnly,
+    }
+    #[derive(Clone, Debug, Serialize, Deserialize)]
+    #[serde(tag = "type")]
+    enum Tagged {
+        Count { count: u128 },
+    }
+    #[derive(Clone, Debug, Serialize, Deserialize)]
+    #[serde(try_from = "u8")]
+    struct Even(u8);
+    impl TryFrom<u8> for Even {
+        type Error = &'static str;
+        fn try_from(number: u8) -> Result<Self, Self::Error> {
+            if number.is_multiple_of(2) { Ok(Self(number)) } else { Err("odd") }
+        }
+    }
+    use Awkward::*;
+    let good = [NoDefault { tags: vec![1] }, Checked(Even(2))];
+    let bad =
+        [NoDefault { tags: vec![] }, Wide(Tagged::Count { count: u128::MAX }), Checked(Even(3)), WriteOnly];
+    assert_eq!(
+        (accepted_anywhere(&good).await?, accepted_anywhere(&bad).await?),
+        (vec![true; 2], vec![false; 4])
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_value_that_would_load_as_another_is_refused() -> Result<()> {
+    #[derive(Clone, Debug, Serialize, Deserialize)]
+    enum Awkward {
+        OtherDefault {
+            #[serde(default = "five", skip_serializing_if = "Option::is_none")]
+            limit: Option<u8>,
+        },
+        Trimmed(#[serde(deserialize_with = "trimmed")] String),
+        Unread {
+            #[serde(skip_deserializing)]
+            count: u8,
+        },
+        Overlapping(Number),
+    }
+    #[derive(Clone, Debug, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Number {
+        Small(u8),
+        Large(u64),
+    }
+    fn five() -> Option<u8> {
+        Some(5)
+    }
+    fn trimmed<'de, D: Deserializer<'de>>(text: D) -> Result<String, D::Error> {
+        String::deserialize(text).map(|text| text.trim().into())
+    }
+    use Awkward::*;
+    let of = |limit, text: &str, count, number| {
+        [OtherDefault { limit }, Trimmed(text.into()), Unread { count }, Overlapping(Number::Large(number))]
+    };
+    assert_eq!(accepted_anywhere(&of(Some(1), "a", 0, 1000)).await?, [true; 4]);
+    assert_eq!(accepted_anywhere(&of(None, " a", 1, 1)).await?, [false; 4]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn collections_without_an_order_are_accepted() -> Result<()> {
+    type Bags = (HashMap<u32, HashSet<String>>, BinaryHeap<u32>);
+    let sets = (0..50).map(|key| (key, (0..key).map(|item| item.to_string()).collect()));
+    let bags: Bags = (sets.collect(), (0..50).collect());
+    let mut disk = Disk::new();
+    disk.create(Holder { value: (bags.clone(), Table::from_iter([(1, bags)])) }).await?;
+    disk.restart::<Holder<(Bags, Table<i32, Bags>)>>().await?.touch().await
+}
+
+#[tokio::test]
+async fn state_whose_loading_looks_at_its_rows_is_accepted() -> Result<()> {
+    #[derive(Debug, Serialize, Deserialize)]
+    #[serde(from = "Table<u8, u8>")]
+    struct Counted(#[serde(serialize_with = "checked")] (Table<u8, u8>, usize));
+    impl From<Table<u8, u8>> for Counted {
+        fn from(rows: Table<u8, u8>) -> Self {
+            let count = rows.len();
+            Self((rows, count))
+        }
+    }
+    fn checked<S: serde::Serializer>(
+        (rows, count): &(Table<u8, u8>, usize),
+        to: S,
+    ) -> Result<S::Ok, S::Error> {
+        if *count == 3 { rows.serialize(to) } else { Err(serde::ser::Error::custom("rows are missing")) }
+    }
+    let rows = Table::from_iter([(1, 1), (2, 2), (3, 3)]);
+    assert_eq!(accepted([Counted::from(rows)]).await?, [true]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_number_is_not_taken_for_a_table() -> Result<()> {
+    #[derive(Debug, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Either {
+        Rows(Table<u8, u8>),
+        Count(u64),
+    }
+    let outcomes = accepted([Either::Rows(Table::from_iter([(1, 1)])), Either::Count(7)]).await?;
+    assert_eq!(outcomes, [true, true]);
+    Ok(())
+}
