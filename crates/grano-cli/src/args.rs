@@ -15,7 +15,7 @@ Start here:
 
 Exit codes:
   0 done   1 failed   2 wrong usage   65 damaged ticket or unfit arguments
-  69 not delivered (safe to retry)   74 file error   76 outcome unknown
+  69 not delivered (safe to retry)   74 file, disk or port error   76 outcome unknown
   77 refused or revoked   78 wrong configuration";
 
 /// Share objects between machines, with no authority beyond the references given.
@@ -90,7 +90,11 @@ pub(crate) enum Command {
     /// Put a backup in the data folder of a stopped node
     Restore {
         /// A file written by `grano backup`
-        file: PathBuf,
+        #[arg(required_unless_present = "empty")]
+        file: Option<PathBuf>,
+        /// Let a node whose data is lost start with none, and so with no tenants
+        #[arg(long, conflicts_with = "file")]
+        empty: bool,
     },
     /// Generate load, inject faults and check the five promises
     #[command(subcommand)]
@@ -257,13 +261,14 @@ pub(crate) enum TicketCommand {
         /// A grant's id, a ticket, a file that holds one, or - for standard input
         grant: String,
     },
-    /// Reopen grants that a restore or a force closed
+    /// Reopen grants that a restore, a copied data folder or a force closed
     Reopen {
-        tenant: String,
+        #[arg(required_unless_present = "all")]
+        tenant: Option<String>,
         /// Grant ids, tickets or their files. Leave out any that you revoked after the backup
         #[arg(required_unless_present = "all")]
         grants: Vec<String>,
-        /// Every closed grant of the tenant, even any revoked after the backup
+        /// Every closed grant of the tenant, or else of the node, even any revoked after the backup
         #[arg(long, conflicts_with = "grants")]
         all: bool,
     },

@@ -17,7 +17,7 @@ pub(crate) enum Exit {
     BadInput = 65,
     /// The request was certainly not delivered, so it is safe to send again.
     NotDelivered = 69,
-    /// A file could not be read or written.
+    /// A file, the ledger's disk or a port could not be used.
     Io = 74,
     /// The request may or may not have taken effect.
     OutcomeUnknown = 76,

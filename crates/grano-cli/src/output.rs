@@ -24,6 +24,37 @@ impl Output {
         print(&shown)
     }
 
+    /// Prints a listing as its pages come, until an empty one: as one JSON array, or else as a table.
+    pub(crate) async fn show_pages<T: Serialize, const N: usize>(
+        self,
+        heading: [&str; N],
+        row: impl Fn(&T) -> [String; N],
+        mut next_page: impl AsyncFnMut() -> Outcome<Vec<T>>,
+    ) -> Outcome {
+        let mut is_first = true;
+        while !reader_has_gone() {
+            let page = next_page().await?;
+            if self.json {
+                let array = serde_json::to_string(&page).map_err(io::Error::from)?;
+                let (start, end) = match (is_first, page.is_empty()) {
+                    (true, true) => ("[", "]\n"),
+                    (true, false) => ("[", ""),
+                    (false, false) => (",", ""),
+                    (false, true) => ("", "]\n"),
+                };
+                write([start, &harmless(&array[1..array.len() - 1]), end].concat().as_bytes())?;
+            } else {
+                let text = table(heading, page.iter().map(&row));
+                print(if is_first { &text } else { text.split_once('\n').unwrap_or_default().1 })?;
+            }
+            if page.is_empty() {
+                break;
+            }
+            is_first = false;
+        }
+        Ok(())
+    }
+
     pub(crate) fn report(self, failure: &Failure) {
         let message = redact(&failure.message);
         let line = if self.json {

@@ -43,16 +43,8 @@ impl<'a> PrivateFile<'a> {
 
     /// Like `stage`, for a file that must not exist yet.
     pub(crate) fn stage_new(path: &'a Path) -> Outcome<Self> {
-        if path.exists() {
-            let message =
-                "exists, and may be the only copy of what it holds. Fix: remove it, or choose another name";
-            return Err(Failure::new(Exit::Io, format_args!("{} {message}", path.display())));
-        }
+        check_absent(path)?;
         Self::stage(path)
-    }
-
-    pub(crate) fn append(&mut self, content: &[u8]) -> Outcome {
-        self.staged.write_all(content).map_err(Failure::io("write", self.path))
     }
 
     /// Writes the file, unless it exists.
@@ -78,6 +70,15 @@ impl<'a> PrivateFile<'a> {
         };
         write().map_err(Failure::io("write", self.path))
     }
+}
+
+pub(crate) fn check_absent(path: &Path) -> Outcome {
+    if path.symlink_metadata().is_ok() {
+        let message =
+            "exists, and may be the only copy of what it holds. Fix: remove it, or choose another name";
+        return Err(Failure::new(Exit::Io, format_args!("{} {message}", path.display())));
+    }
+    Ok(())
 }
 
 /// Reads a secret, and refuses one that other users could have read too.

@@ -3,6 +3,7 @@
 use std::io::IsTerminal;
 use std::sync::Arc;
 
+use futures_util::future::OptionFuture;
 use grano::raw::SecretKey;
 use grano::{Node, NodeBuilder, Peer};
 use grano_ocapn::Ocapn;
@@ -16,7 +17,7 @@ use crate::config::{LogFormat, NodeConfig, format_contact};
 use crate::failure::{Exit, Failure, Outcome};
 use crate::kinds::Kinds;
 use crate::monitor::{self, Monitor};
-use crate::output::Output;
+use crate::output::{Output, shell_word};
 use crate::secrets;
 
 /// How a node was asked to stop.
@@ -52,17 +53,20 @@ pub(crate) async fn run(config: NodeConfig, kinds: Kinds, supervised: bool, outp
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).map_err(std::io::Error::from)?;
     crate::stock::limit_objects_to(config.object_bytes);
+    check_data_is_there(&config)?;
     let key = node_key(&config)?;
     let listening = kinds.register(builder(&config, key.clone())).listen(config.listen.to_string()).await;
     let node = listening.map_err(|error| {
         Failure::from(error).context(format_args!("cannot start {}", config.path.display()))
     })?;
+    admin::remove_staged_copies(&config.data_dir);
     let monitor = Arc::new(Monitor::new(node.clone()));
     let ocapn = start_ocapn(&node, &key, &config).await?;
     let host = Arc::new(Host { node, config, kinds, monitor, ocapn });
 
     let stop = tokio::select! {
         failure = serve(&host, &key, output) => Err(failure),
+        error = host.node.ledger_failure() => Err(Failure::new(Exit::Io, error)),
         stop = signals.next() => Ok(stop),
         () = supervisor_gone(), if supervised => Ok(Stop::Now),
     };
@@ -88,15 +92,16 @@ pub(crate) async fn run(config: NodeConfig, kinds: Kinds, supervised: bool, outp
 async fn serve(host: &Arc<Host>, key: &SecretKey, output: Output) -> Failure {
     let open = async {
         let Host { node, config, monitor, .. } = &**host;
+        let binding = config.metrics.as_ref().map(|address| TcpListener::bind(address.to_string()));
+        let listener = OptionFuture::from(binding).await.transpose();
+        let listener = listener.map_err(|error| config.cannot_serve_metrics(&error))?;
+        admin::install(node, key, &config.admin_file, Admin(host.clone()))?;
+        // Only now, so that a node that says it is ready can be administered.
         let mut metrics = None;
-        if let Some(address) = &config.metrics {
-            let listener = TcpListener::bind(address.to_string())
-                .await
-                .map_err(|error| config.cannot_serve_metrics(&error))?;
+        if let Some(listener) = listener {
             metrics = Some(listener.local_addr()?.to_string());
             tokio::spawn(monitor::serve_http(listener, monitor.clone()));
         }
-        admin::install(node, key, &config.admin_file, Admin(host.clone()))?;
         let id = format_contact(&node.contact());
         tracing::info!(
             id,
@@ -130,7 +135,7 @@ fn builder(config: &NodeConfig, key: SecretKey) -> NodeBuilder {
     let mut builder =
         Node::builder().key(key).data_dir(&config.data_dir).lease(config.lease).cert_ttl(config.cert_ttl);
     builder = builder.keepers(config.keepers.clone()).keeps_for(config.keeps_for.clone());
-    builder = builder.dial_policy(config.dial).quotas(config.quotas.clone());
+    builder = builder.witness(config.witness()).dial_policy(config.dial).quotas(config.quotas.clone());
     for address in &config.advertise {
         builder = builder.advertise(address.to_string());
     }
@@ -141,6 +146,20 @@ fn builder(config: &NodeConfig, key: SecretKey) -> NodeBuilder {
         builder = builder.threads(threads.get());
     }
     builder
+}
+
+/// The node would refuse too, but could not name the commands. A disk that is mounted late is worth a retry.
+fn check_data_is_there(config: &NodeConfig) -> Outcome {
+    if !config.keepers.is_empty() || !config.has_lost_its_data()? {
+        return Ok(());
+    }
+    let (data_dir, path) = (config.data_dir.display(), shell_word(&config.path));
+    let message = format!(
+        "{data_dir} is missing or empty, but this node has run before and has no keepers to get its data from.\n\
+         Fix: mount it or put it back, or `grano restore FILE`. To go on with no tenants: \
+         grano restore --empty --config {path}"
+    );
+    Err(Failure::new(Exit::Io, message))
 }
 
 fn node_key(config: &NodeConfig) -> Outcome<SecretKey> {

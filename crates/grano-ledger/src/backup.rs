@@ -1,7 +1,7 @@
 //! A backup is one file: a header, then checksummed pieces, the last of which marks the end.
 
 use std::{
-    ffi::OsStr,
+    ffi::{OsStr, OsString},
     fs::{self, File},
     io::{self, BufReader, Read as _, Write},
     os::unix::{
@@ -159,8 +159,9 @@ pub fn restore(backup: &Path, folder: &Path) -> Result<()> {
         Error::Folder(format!("cannot restore {} into {}: {error}", backup.display(), folder.display()))
     };
     read_pieces(backup, |_| Ok(())).map_err(failed)?;
-    // A new disk that is mounted there comes with a `lost+found`.
-    if fs::read_dir(folder).into_iter().flatten().flatten().any(|entry| entry.file_name() != "lost+found") {
+    // A new disk comes with the first, and a start that failed early leaves the others.
+    let holds_nothing = |name: OsString| ["lost+found", "FORMAT", "LOCK"].iter().any(|it| name == *it);
+    if !fs::read_dir(folder).into_iter().flatten().flatten().all(|entry| holds_nothing(entry.file_name())) {
         return Err(failed(io::Error::other("the folder is not empty")));
     }
     let folder = Folder::open(folder)?;

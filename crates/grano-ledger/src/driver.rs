@@ -85,7 +85,7 @@ impl Driver {
         };
         let run = || -> Result<Run, Fault> {
             self.folder.iter().try_for_each(Folder::mark_format)?;
-            seals.iter().try_for_each(|seals| seals.start(&store, me))?;
+            seals.zip(disk.as_deref()).map_or(Ok(()), |(seals, disk)| seals.start(disk, &self.config))?;
             let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
             let world = World {
                 store: store.clone(),

@@ -3,27 +3,32 @@
 //! A *seal* is a small file that records when it was itself created, which no copy can preserve.
 //! It is made anew at every start and stop, so old contents written over it do not fit either.
 //! A *witness* is a second seal, kept outside the folder. It outlives the folder, and shows up a
-//! rollback that keeps files as they were, such as a snapshot's.
+//! rollback that keeps files as they were, such as a snapshot's. It starts with the store's [`Count`],
+//! which does the same for a snapshot of a running node that is put back after a crash.
 
 use std::{
     fs::{File, Metadata},
     io::{self, Read as _, Write as _},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::Arc,
     time::UNIX_EPOCH,
 };
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Config, Error, MemberId, Result, backup, codec, folder, keys, store::Store};
+use crate::{
+    Config, Error, Result, backup, codec, folder, keys,
+    store::{Count, FileStore, Store},
+};
 
 const SEAL: &str = "ledger.seal";
 
 /// What can be told about a data folder before its node starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Provenance {
-    /// It is new or restored, or an older grano last used it.
+    /// It holds no ledger, and there is no sign that it ever did.
+    New,
+    /// It was restored, or an older grano last used it.
     Unsealed,
     /// The node last stopped in the state that it holds.
     Latest,
@@ -41,6 +46,7 @@ impl Provenance {
         let is_blank = !folder.join(folder::STORE).try_exists()?;
         Ok(match (seal, witness) {
             (_, Some(_)) if is_blank => Self::Lost,
+            (None, None) if is_blank => Self::New,
             (None, None) => Self::Unsealed,
             (Some(seal), None) if seal.is_original => Self::Latest,
             (Some(seal), Some(witness)) if witness.vouches_for(&seal) => Self::Latest,
@@ -68,7 +74,8 @@ impl Found {
         let read = || {
             let (mut file, mut bytes) = (File::open(path)?, Vec::new());
             file.read_to_end(&mut bytes)?;
-            let (stamp, born) = codec::decode::<(Stamp, u64)>(&bytes).ok().unzip();
+            let (stamp, born) =
+                codec::decode::<(Stamp, u64)>(bytes.get(Count::BYTES..).unwrap_or_default()).ok().unzip();
             io::Result::Ok(Self { stamp, is_original: born == Some(birth(&file.metadata()?)) })
         };
         match read() {
@@ -110,16 +117,19 @@ impl Seals {
     }
 
     /// Casts doubt on records that may be old, and only then replaces the evidence.
-    pub(crate) fn start(&self, store: &Arc<dyn Store>, me: MemberId) -> Result<()> {
-        match self.provenance {
-            Provenance::Unsealed | Provenance::Latest => {}
-            Provenance::Copied => {
-                tracing::warn!("the data folder is a copy, so it may lack the latest writes");
-                store.write_blocking(backup::doubt_every_group(&**store)?)?;
-            }
-            Provenance::Lost => store.write_blocking(vec![(keys::doubt(me), Some(Vec::new()))])?,
+    pub(crate) fn start(&self, disk: &FileStore, config: &Config) -> Result<()> {
+        // A store with keepers may be replaced by one that counts from the start.
+        let counter = self.witness.as_deref().filter(|_| config.keepers.is_empty());
+        let is_behind = counter.is_some_and(|witness| disk.count().is_behind(witness));
+        let store: &dyn Store = disk;
+        if self.provenance == Provenance::Lost {
+            store.write_blocking(vec![(keys::doubt(config.me.id), Some(Vec::new()))])?;
+        } else if self.provenance == Provenance::Copied || is_behind {
+            tracing::warn!("the data folder is a copy, so it may lack the latest writes");
+            store.write_blocking(backup::doubt_every_group(store)?)?;
         }
-        self.renew(false)
+        self.renew(false)?;
+        Ok(counter.map_or(Ok(()), |witness| disk.count().copy_to(witness))?)
     }
 
     /// Call this once the store is closed.
@@ -130,11 +140,14 @@ impl Seals {
     }
 
     fn renew(&self, stopped: bool) -> Result<()> {
-        let witness = self.witness.as_deref().map(Found::read).transpose()?.flatten();
-        let previous = witness.and_then(|witness| witness.stamp).map(|stamp| stamp.token);
-        let stamp = Stamp { token: fastrand::u64(..), previous, stopped };
+        let last = Found::read(self.witness.as_ref().unwrap_or(&self.seal))?;
+        let previous = last.and_then(|last| last.stamp).map(|stamp| stamp.token);
+        // A tool that opens the folder without its witness must not set the two apart.
+        let token = previous.filter(|_| self.witness.is_none()).unwrap_or_else(|| fastrand::u64(..));
+        let stamp = Stamp { token, previous, stopped };
         for path in [&self.seal].into_iter().chain(&self.witness) {
             folder::write_atomically(path, |file| {
+                file.write_all(&[0; Count::BYTES])?;
                 file.write_all(&codec::encode(&(stamp, birth(&file.metadata()?))))
             })
             .map_err(|error| Error::Folder(format!("cannot write {}: {error}", path.display())))?;

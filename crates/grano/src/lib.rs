@@ -63,6 +63,7 @@ pub use bytes::Bytes;
 /// The untyped runtime underneath this crate.
 pub use grano_core as raw;
 pub use grano_core::{Contact, Error, ErrorKind, PublicKey, Quotas, SecretKey};
+pub use grano_ledger::Provenance;
 pub use grano_macros::Trace;
 #[doc = include_str!("object.md")]
 pub use grano_macros::object;
@@ -74,8 +75,8 @@ pub use tokio;
 pub use crate::arg::Arg;
 pub use crate::describe::{Description, MethodDescription, ParamDescription};
 pub use crate::durable::{
-    Grant, GrantId, GrantInfo, LedgerStatus, LoadCheck, LoadFailure, Mint, ObjectName, PeerEvent, PeerEvents,
-    Table, Ticket, restore_backup,
+    Backup, BackupFile, Grant, GrantId, GrantInfo, LedgerStatus, LoadCheck, LoadFailure, Mint, ObjectName,
+    PeerEvent, PeerEvents, Table, Ticket, restore_backup,
 };
 pub use crate::node::{Node, NodeBuilder};
 pub use crate::object::{Hosted, Interface, Object, this};

@@ -129,6 +129,7 @@ impl NodeBuilder {
     ///
     /// It listens on a free loopback port. The nodes that it dials can call its objects over the same link.
     pub async fn start(self) -> Result<Node> {
+        self.durable.refuse_twin(self.key.as_ref(), &self.net).await?;
         self.start_on(|net, config, key| {
             let driver = Driver::start(net, config, key).map_err(|error| Error::failed(error.to_string()))?;
             Ok(Transport::Sockets(driver))

@@ -1,39 +1,41 @@
 //! A backup on its way to the operator, who may be on another machine.
 
-use std::fs::File;
-use std::io::Read;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
 
-use grano::Bytes;
+use grano::{Bytes, Error, Reply};
 
-use super::Host;
-use crate::failure::{Failure, Outcome};
-
-const CHUNK: u64 = 256 << 10;
-
-/// An unlinked file, so its space returns when the operator's reference goes.
-pub(crate) struct Backup {
-    file: File,
-}
+/// Read from the ledger as it is asked for, so it takes no room on the node's disk.
+#[derive(grano::Trace)]
+pub(crate) struct Backup(#[trace(skip)] Arc<Mutex<grano::Backup>>);
 
 #[grano::object]
 impl Backup {
-    pub(super) async fn take(host: &Host) -> Outcome<Self> {
-        let data_dir = &host.config.data_dir;
-        let folder = tempfile::tempdir_in(data_dir).map_err(Failure::io("write in", data_dir))?;
-        let path = folder.path().join("backup");
-        host.node.backup(&path).await?;
-        tracing::info!("backup taken");
-        Ok(Self { file: File::open(&path).map_err(Failure::io("read", &path))? })
-    }
-
-    pub fn size(&self) -> std::io::Result<u64> {
-        Ok(self.file.metadata()?.len())
+    pub(super) fn new(parts: grano::Backup) -> Self {
+        Self(Arc::new(Mutex::new(parts)))
     }
 
     /// The next part, which is empty at the end.
-    pub fn next(&mut self) -> std::io::Result<Bytes> {
-        let mut part = Vec::new();
-        (&self.file).take(CHUNK).read_to_end(&mut part)?;
-        Ok(part.into())
+    pub fn next(&self) -> Reply<Bytes> {
+        let parts = self.0.clone();
+        let reading = tokio::task::spawn_blocking(move || {
+            let part = parts.lock().map_err(|error| Error::failed(error.to_string()))?.next();
+            Ok(part.transpose()?.unwrap_or_default().into())
+        });
+        Reply::later(async move { reading.await.map_err(|error| Error::failed(error.to_string()))? })
+    }
+}
+
+/// The first release staged each backup in the data folder, and left it there if it was killed.
+pub(crate) fn remove_staged_copies(data_dir: &Path) {
+    let entries = |folder: &Path| std::fs::read_dir(folder).into_iter().flatten().flatten();
+    let is_named =
+        |entry: &std::fs::DirEntry, start: &str| entry.file_name().to_string_lossy().starts_with(start);
+    for folder in entries(data_dir).filter(|entry| is_named(entry, ".tmp")).map(|entry| entry.path()) {
+        if entries(&folder).all(|entry| is_named(&entry, "backup"))
+            && std::fs::remove_dir_all(&folder).is_ok()
+        {
+            tracing::info!(?folder, "removed what an interrupted backup had left");
+        }
     }
 }

@@ -3,7 +3,7 @@
 //! Administration does not go through the ledger, as tickets do, because an operator needs it most when the
 //! ledger is down.
 
-use std::net::{Ipv4Addr, Ipv6Addr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::Path;
 
 use grano::raw::{Contact, PublicKey, SecretKey};
@@ -11,7 +11,7 @@ use grano::{Node, Peer, Ref};
 use serde::{Deserialize, Serialize};
 
 use super::Admin;
-use crate::config::{format_contact, parse_contact, parse_public_key};
+use crate::config::{Address, format_contact, parse_contact, parse_public_key};
 use crate::failure::{Exit, Failure, Outcome};
 use crate::secrets::{self, PrivateFile};
 
@@ -63,6 +63,15 @@ impl AdminCapability {
             .replace(format!("# Whoever can read this file administers the node.\n{text}").as_bytes())
     }
 
+    /// Dials only the socket in a configuration. A copy of a node's folder advertises the original,
+    /// and holds a secret that opens it, but a command about the copy must never reach it.
+    pub(crate) fn confine_to(&mut self, listen: &Address) {
+        if listen.port != 0 {
+            let address = listen.to_string();
+            self.node.hints = vec![address.parse().map_or(address, |socket| from_here(socket).to_string())];
+        }
+    }
+
     /// Asks the node for its [`Admin`] object.
     pub(crate) async fn open(&self, client: &Peer) -> Outcome<Ref<Admin>> {
         let door = Ref::<Door>::from_cap(client.raw().root_of(&self.node, self.peer));
@@ -89,14 +98,18 @@ pub(crate) fn install(node: &Node, node_key: &SecretKey, path: &Path, admin: Adm
 
 /// The node's contact, then its own socket: behind a router, the advertised address may not work from within.
 fn contact_from_here(node: &Node) -> Contact {
-    let (mut contact, mut local) = (node.contact(), node.local_addr());
-    if local.ip().is_unspecified() {
-        local.set_ip(if local.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() });
-    }
+    let (mut contact, local) = (node.contact(), from_here(node.local_addr()));
     if !contact.hints.contains(&local.to_string()) {
         contact.hints.push(local.to_string());
     }
     contact
+}
+
+fn from_here(mut socket: SocketAddr) -> SocketAddr {
+    if socket.ip().is_unspecified() {
+        socket.set_ip(if socket.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() });
+    }
+    socket
 }
 
 #[derive(grano::Trace)]

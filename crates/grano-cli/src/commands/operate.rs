@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
-use grano::Ref;
 use grano::raw::Contact;
+use grano::{BackupFile, Ref};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 
@@ -11,7 +11,7 @@ use crate::admin::Admin;
 use crate::config::{NodeConfig, format_contact};
 use crate::failure::{Exit, Failure, Outcome};
 use crate::output::{Output, progress, short};
-use crate::secrets::PrivateFile;
+use crate::secrets;
 
 pub(super) async fn drain(admin: &Ref<Admin>, output: Output) -> Outcome {
     progress("Handing the tenants to a keeper", admin.drain()).await??;
@@ -54,22 +54,24 @@ pub(super) async fn force(admin: &Ref<Admin>, home: Option<String>, output: Outp
 }
 
 pub(super) async fn backup(admin: &Ref<Admin>, path: &Path, output: Output) -> Outcome {
-    let mut file = PrivateFile::stage_new(path)?;
-    let backup = progress("Taking the backup", admin.backup()).await??;
-    let size = backup.size().await?;
-    let style =
-        ProgressStyle::with_template("Copying {wide_bar} {bytes}/{total_bytes}").expect("a valid template");
-    let bar = ProgressBar::new(size).with_style(style).with_finish(ProgressFinish::AndClear);
-    while bar.position() < size {
+    let unwritable = |error| Failure::new(Exit::Io, error);
+    secrets::check_absent(path)?;
+    let mut file = BackupFile::create(path).map_err(unwritable)?;
+    let backup = progress("Starting the backup", admin.backup()).await??;
+    let style = ProgressStyle::with_template("Copying: {bytes} ({elapsed})").expect("a valid template");
+    let bar = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
+    loop {
         let part = backup.next().await?;
         if part.is_empty() {
-            return Err(Failure::new(Exit::Io, "the backup ended early, so nothing was written"));
+            break;
         }
-        file.append(&part)?;
+        file.append(&part).map_err(unwritable)?;
         bar.inc(part.len() as u64);
     }
+    let size = bar.position();
     drop(bar);
-    file.create(&[])?;
+    secrets::check_absent(path)?;
+    file.finish().map_err(unwritable)?;
     let path = path.display().to_string();
     output.show(&json!({ "file": path, "bytes": size }), |_| {
         format!(
@@ -85,10 +87,25 @@ pub(super) async fn restore(config: &NodeConfig, file: &Path, output: Output) ->
     let data_dir = config.data_dir.display().to_string();
     output.show(&json!({ "data_dir": data_dir }), |_| {
         let next = if config.keepers.is_empty() {
-            "A ticket may have been revoked since, so every grant is closed until `grano ticket reopen`."
+            "A ticket may have been revoked since, so every grant is closed until `grano ticket reopen`.\n\
+             If the backup is of a node with keepers, this one leaves them alone, and serves only after \
+             `grano keeper force --accept-loss`."
         } else {
             "The node will catch up from its keepers before it serves."
         };
         format!("Restored into {data_dir}. {next}")
     })
+}
+
+pub(super) fn go_on_empty(config: &NodeConfig, output: Output) -> Outcome {
+    let (data_dir, witness) = (config.data_dir.display().to_string(), config.witness());
+    if !config.has_lost_its_data()? {
+        return Err(Failure::new(
+            Exit::Failed,
+            format_args!("{data_dir} has not been lost; nothing was changed"),
+        ));
+    }
+    std::fs::remove_file(&witness).map_err(Failure::io("remove", &witness))?;
+    output
+        .show(&json!({ "data_dir": data_dir }), |_| format!("The node will start with an empty {data_dir}."))
 }

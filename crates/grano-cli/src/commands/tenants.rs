@@ -52,12 +52,11 @@ pub(super) async fn object(command: ObjectCommand, admin: &Ref<Admin>, output: O
             answer(admin.delete_object(&object)).await?;
             done("Deleted", &object)
         }
-        ObjectCommand::List { tenant } => output.show(&answer(admin.objects(tenant)).await?, |objects| {
-            table(
-                ["KIND", "NAME"],
-                objects.iter().map(|ObjectRow { kind, name }| [kind.clone(), name.clone()]),
-            )
-        }),
+        ObjectCommand::List { tenant } => {
+            let rows = answer(admin.objects(tenant)).await?;
+            let row = |ObjectRow { kind, name }: &ObjectRow| [kind.clone(), name.clone()];
+            output.show_pages(["KIND", "NAME"], row, async || Ok(rows.next().await?)).await
+        }
     }
 }
 
@@ -67,13 +66,19 @@ pub(super) async fn ticket(command: TicketCommand, admin: &Ref<Admin>, output: O
             let locator = if ocapn { Some(ocapn_locator(admin).await?) } else { None };
             mint(admin, object, expires_in, out.as_deref(), locator, output).await
         }
-        TicketCommand::List { tenant } => output.show(&answer(admin.grants(tenant)).await?, |grants| {
+        TicketCommand::List { tenant } => {
+            let mut after = None;
+            let next = async || {
+                let page = answer(admin.grants(&tenant, after)).await?;
+                after = page.last().map(|grant| grant_id(&grant.id)).transpose()?;
+                Ok(page)
+            };
             let row = |grant: &GrantRow| {
                 let expires = grant.expires.clone().unwrap_or_else(|| "never".to_owned());
                 [grant.id.clone(), grant.kind.clone(), grant.name.clone(), expires, grant.state.clone()]
             };
-            table(["GRANT", "KIND", "NAME", "EXPIRES", "STATE"], grants.iter().map(row))
-        }),
+            output.show_pages(["GRANT", "KIND", "NAME", "EXPIRES", "STATE"], row, next).await
+        }
         TicketCommand::Revoke { tenant, grant } => {
             let id = grant_id(&grant)?;
             answer(admin.revoke(tenant, id)).await?;
@@ -83,7 +88,10 @@ pub(super) async fn ticket(command: TicketCommand, admin: &Ref<Admin>, output: O
         }
         TicketCommand::Reopen { tenant, grants, all } => {
             let grants = grants.iter().map(|grant| grant_id(grant)).collect::<Outcome<Vec<_>>>()?;
-            let count = answer(admin.reopen(tenant, (!all).then_some(grants))).await?;
+            let count = match tenant {
+                Some(tenant) if !all => answer(admin.reopen(tenant, grants)).await?,
+                tenant => answer(admin.reopen_all(tenant)).await?,
+            };
             output.show(&json!({ "reopened": count }), |_| format!("Grants reopened: {count}."))
         }
     }

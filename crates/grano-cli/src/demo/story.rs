@@ -45,7 +45,7 @@ pub(super) async fn tell(alice: &Peer, root: &Path, narrator: &Narrator) -> Outc
 }
 
 async fn admin(alice: &Peer, node: &NodeProcess) -> Outcome<Ref<Admin>> {
-    connect(alice, &node.folder().join("admin.cap")).await
+    connect(alice, &node.folder().join("admin.cap"), None).await
 }
 
 async fn furnish(alice: &Peer, node: &NodeProcess, tenant: &str, kind: &str, name: &str) -> Outcome<Ticket> {

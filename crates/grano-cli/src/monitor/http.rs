@@ -1,5 +1,6 @@
 //! Serves metrics and health checks. Nothing here can change the node.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use hyper::server::conn::http1;
 use hyper::{Request, Response, StatusCode, header};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
+use tokio::task::AbortHandle;
 
 use super::{Monitor, prometheus};
 
@@ -18,8 +19,8 @@ const MAX_CONNECTIONS: usize = 32;
 const REQUEST_DEADLINE: Duration = Duration::from_secs(10);
 
 pub(crate) async fn serve(listener: TcpListener, monitor: Arc<Monitor>) {
-    let slots = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(slot) = slots.clone().acquire_owned().await {
+    let mut connections = VecDeque::<AbortHandle>::new();
+    loop {
         let stream = match listener.accept().await {
             Ok((stream, _)) => stream,
             Err(error) => {
@@ -29,14 +30,21 @@ pub(crate) async fn serve(listener: TcpListener, monitor: Arc<Monitor>) {
             }
         };
         let monitor = monitor.clone();
-        tokio::spawn(async move {
+        let task = tokio::spawn(async move {
             let service = hyper::service::service_fn(|request| respond(&monitor, request));
             let connection =
                 http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), service);
             // A scraper that hangs up or stalls harms only itself.
             let _ = tokio::time::timeout(REQUEST_DEADLINE, connection).await;
-            drop(slot);
         });
+        // The oldest makes way, so that idle connections neither pile up nor keep a health check waiting.
+        connections.retain(|connection| !connection.is_finished());
+        connections.push_back(task.abort_handle());
+        if connections.len() > MAX_CONNECTIONS {
+            connections.pop_front().inspect(AbortHandle::abort);
+        }
+        // An aborted task keeps its socket until it is next run.
+        tokio::task::yield_now().await;
     }
 }
 

@@ -2,10 +2,14 @@
 
 mod admin;
 mod cluster;
+mod copies;
+mod listings;
 mod ocapn;
 mod operations;
 mod released;
 mod retention;
 mod shell;
+mod shortages;
 mod site;
 mod stock;
+mod upgrades;

@@ -8,8 +8,11 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use grano::{Node, NodeBuilder, SecretKey};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
+
+pub const GRANO: &str = env!("CARGO_BIN_EXE_grano");
 
 pub struct Site {
     folder: tempfile::TempDir,
@@ -95,8 +98,13 @@ impl Site {
 
     /// `line` is split as a shell would. It is about node 0 unless it says otherwise.
     pub fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_grano"));
-        command.args(shlex::split(line).unwrap()).current_dir(self.folder.path());
+        let mut command = Command::new(GRANO);
+        command.args(shlex::split(line).unwrap());
+        self.inside(command)
+    }
+
+    fn inside(&self, mut command: Command) -> Command {
+        command.current_dir(self.folder.path());
         command.env("GRANO_CONFIG", "node0").env_remove("GRANO_ADMIN").env_remove("GRANO_LOG");
         command.stdin(Stdio::piped()).stdout(Stdio::piped());
         command
@@ -122,10 +130,50 @@ impl Site {
     }
 
     pub fn start(&mut self, index: usize) {
+        self.start_after("true", index);
+    }
+
+    /// Starts a node from a shell that has run `prelude`, such as a `ulimit`.
+    pub fn start_after(&mut self, prelude: &str, index: usize) {
         let log =
             File::options().create(true).append(true).open(self.path(&format!("node{index}.log"))).unwrap();
-        let child = self.command(&format!("node --supervised -c node{index}")).stderr(log).spawn().unwrap();
+        let mut shell = Command::new("sh");
+        shell.arg("-c").arg(format!("{prelude} && exec \"$0\" node --supervised -c node{index}")).arg(GRANO);
+        let child = self.inside(shell).stderr(log).spawn().unwrap();
         assert!(self.nodes.insert(index, child).is_none());
+    }
+
+    pub fn pid(&self, index: usize) -> Pid {
+        Pid::from_child(&self.nodes[&index])
+    }
+
+    /// Waits for a node to end by itself. Its `stderr` is its whole log.
+    pub fn await_exit(&mut self, index: usize) -> Ran {
+        let mut status = None;
+        eventually("the node exits", || {
+            status = self.nodes.get_mut(&index).unwrap().try_wait().unwrap();
+            status.is_some()
+        });
+        self.nodes.remove(&index);
+        let stderr = self.read(&format!("node{index}.log"));
+        Ran { code: status.unwrap().code().unwrap(), stdout: Vec::new(), stderr }
+    }
+
+    /// Runs a line of shell.
+    pub fn sh(&self, line: &str) {
+        assert!(self.inside(Command::new("sh")).args(["-c", line]).status().unwrap().success(), "{line}");
+    }
+
+    /// Works on the folder of node 0, which is stopped, as a program with other types would.
+    pub fn with_library(&self, builder: NodeBuilder, work: impl AsyncFnOnce(&Node) -> grano::Result<()>) {
+        let seed = hex::decode(self.read("node0/node.key").trim()).unwrap();
+        let key = SecretKey::from_seed(seed.try_into().unwrap());
+        let builder = builder.threads(2).key(key).data_dir(self.path("node0/data"));
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let node = builder.listen(self.address(0)).await.unwrap();
+            work(&node).await.unwrap();
+            node.close().await;
+        });
     }
 
     pub fn await_ready(&self, index: usize) {

@@ -71,7 +71,13 @@ impl Group {
                 self.status().phase
             )));
         };
-        let answer = self.ask(&new, ANSWER_TIMEOUT).await;
+        // A keeper that was started a moment ago listens before its ledger is open.
+        let deadline = self.host.now() + ANSWER_TIMEOUT;
+        let mut answer = self.ask(&new, ANSWER_TIMEOUT).await;
+        while answer.is_err() && self.host.now() < deadline {
+            tokio::time::sleep(TRY_AGAIN).await;
+            answer = self.ask(&new, ANSWER_TIMEOUT).await;
+        }
         answer.map_err(|why| Error::Unavailable(format!("{} cannot become a keeper: {why}", new.id)))?;
         let voters = membership.voter_ids().filter(|&id| id != old).chain([new.id]).collect();
         let change = ChangeMembers::Batch(vec![

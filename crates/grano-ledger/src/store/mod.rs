@@ -8,7 +8,7 @@ use std::io;
 use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
 
-pub(crate) use file::{Fault, FileStore, OnDamage};
+pub(crate) use file::{Count, Fault, FileStore, OnDamage};
 pub(crate) use memory::MemoryStore;
 
 use crate::codec;

@@ -136,7 +136,7 @@ async fn a_witness_tells_the_latest_folder_from_any_other() {
         is_stale
     };
     let judge = |name: &str| Provenance::of(&cluster.path(name), Some(&witness)).unwrap();
-    assert_eq!(judge("0"), Provenance::Unsealed);
+    assert_eq!(judge("0"), Provenance::New);
     assert!(!run().await);
     assert_eq!(
         [judge("0"), judge("live"), judge("none")],

@@ -2,12 +2,14 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use data_encoding::HEXLOWER_PERMISSIVE;
 use grano_core::{Error, Result, SecretKey};
+use grano_ledger::Provenance;
 
 use super::{Settings, ledger_error};
+use crate::NodeBuilder;
 
 const KEY_FILE: &str = "node.key";
 
@@ -16,7 +18,17 @@ pub(crate) struct Folder(Option<grano_ledger::Folder>);
 
 impl Folder {
     pub fn open(settings: &Settings) -> Result<Self> {
-        settings.data_dir().map(grano_ledger::Folder::open).transpose().map(Self).map_err(ledger_error)
+        let Some(path) = settings.data_dir() else { return Ok(Self(None)) };
+        if let Some(witness) = &settings.witness
+            && settings.keepers.is_empty()
+            && settings.provenance(path)? == Provenance::Lost
+        {
+            return Err(Error::failed(format!(
+                "{path:?} holds no ledger, but this node has had one and has no keepers to get it from. \
+                 Put the folder back or restore a backup. To start with nothing, delete {witness:?}"
+            )));
+        }
+        grano_ledger::Folder::open(path).map(|folder| Self(Some(folder))).map_err(ledger_error)
     }
 
     /// The key saved in the folder, made on first use. Without a folder, a new key.
@@ -25,10 +37,12 @@ impl Folder {
             return Ok(SecretKey::from_seed(rand::random()));
         };
         let path = folder.path().join(KEY_FILE);
+        let is_new = Provenance::of(folder.path(), None).map_err(ledger_error)? == Provenance::New;
         let seed = match fs::read_to_string(&path) {
             Ok(text) => parse_seed(&text),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => create_seed(folder.path()),
-            Err(error) => Err(error),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            Err(_) if is_new => create_seed(folder.path()),
+            Err(_) => Err(io::Error::other("it is missing; put it back, or give the key with `.key(..)`")),
         };
         seed.map(SecretKey::from_seed).map_err(|error| Error::failed(format!("node key {path:?}: {error}")))
     }
@@ -36,6 +50,30 @@ impl Folder {
     pub(super) fn into_inner(self) -> Option<grano_ledger::Folder> {
         self.0
     }
+}
+
+impl NodeBuilder {
+    /// Keeps a small file at `path`, outside the data folder, by which the node notices that the
+    /// folder has gone missing or was rolled back to a snapshot.
+    ///
+    /// Without keepers, it then refuses to start on a missing folder until the file is deleted, and
+    /// closes every grant in an old one until they are [reopened](crate::Node::reopen_grants).
+    pub fn witness(mut self, path: impl Into<PathBuf>) -> Self {
+        self.durable.witness = Some(path.into());
+        self
+    }
+}
+
+impl Settings {
+    pub(super) fn provenance(&self, data_dir: &Path) -> Result<Provenance> {
+        Provenance::of(data_dir, self.witness.as_deref()).map_err(ledger_error)
+    }
+}
+
+/// The key in a folder that is not open yet. Opening it says what is wrong with one that is damaged.
+pub(super) fn saved_key(folder: &Path) -> Option<SecretKey> {
+    let seed = fs::read_to_string(folder.join(KEY_FILE)).and_then(|text| parse_seed(&text));
+    seed.ok().map(SecretKey::from_seed)
 }
 
 fn parse_seed(text: &str) -> io::Result<[u8; 32]> {

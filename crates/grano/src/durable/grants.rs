@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::GrantId;
 use super::group::Tenant;
-use super::kinds::Kind;
-use super::records::{self, GrantRecord, ObjectName, ObjectRecord};
+use super::listing::Listed;
+use super::records::{self, GrantRecord, ObjectName};
 use super::reign::{PAGE, Reign};
 use super::ticket::Secret;
 use crate::Peer;
@@ -64,22 +64,25 @@ impl Peer {
 
     /// Every grant of this peer that is neither revoked nor expired, in order of id.
     pub async fn grants(&self) -> Result<Vec<GrantInfo>> {
+        self.grants_after(None, usize::MAX).await
+    }
+
+    /// One page of [`grants`](Self::grants): up to `limit` of those whose ids come after `after`.
+    pub async fn grants_after(&self, after: Option<GrantId>, limit: usize) -> Result<Vec<GrantInfo>> {
         let tenant = Tenant::of(self)?;
         let reign = tenant.serving().await?;
         let listing = {
             let tenant = tenant.clone();
             move || {
-                let mut grants = Vec::new();
-                for grant in tenant.grant_records(&reign) {
-                    let (id, record) = grant?;
-                    if tenant.stands(&reign, &record)? {
-                        let (expires, parents) = (record.expiry(), record.parents().collect());
-                        let closed = record.generation != reign.generation;
-                        let ObjectName { type_name, key } = record.object;
-                        grants.push(GrantInfo { id, type_name, key, expires, parents, closed });
-                    }
-                }
-                Ok(grants)
+                let describe = |Listed { id, record, .. }| {
+                    let (expires, parents) = (record.expiry(), record.parents().collect());
+                    let closed = record.generation != reign.generation;
+                    let ObjectName { type_name, key } = record.object;
+                    GrantInfo { id, type_name, key, expires, parents, closed }
+                };
+                let all = tenant.list_grants(&reign, after);
+                let standing = all.filter(|grant| grant.as_ref().map_or(true, |grant| grant.stands));
+                standing.take(limit).map(|grant| grant.map(describe)).collect()
             }
         };
         tenant.services().blocking(listing).await
@@ -91,6 +94,18 @@ impl Peer {
     /// it closes every grant. Reopen those that you know were not revoked since the backup.
     pub async fn reopen(&self, id: GrantId) -> Result<bool> {
         Ok(Tenant::of(self)?.reopen(&[id]).await? > 0)
+    }
+
+    /// [Reopens](Self::reopen) every closed grant of this peer, and returns how many.
+    pub async fn reopen_all(&self) -> Result<usize> {
+        let (mut reopened, mut after) = (0, None);
+        loop {
+            let page = self.grants_after(after, 16 * PAGE).await?;
+            let Some(last) = page.last() else { return Ok(reopened) };
+            after = Some(last.id);
+            let closed: Vec<_> = page.iter().filter(|grant| grant.closed).map(|grant| grant.id).collect();
+            reopened += Tenant::of(self)?.reopen(&closed).await?;
+        }
     }
 }
 
@@ -117,7 +132,7 @@ impl Tenant {
             }
             if record.generation != reign.generation {
                 return Err(refused(
-                    "this ticket is closed until its host reopens it, after a restore from a backup",
+                    "this ticket is closed until its host reopens it, because the host's data was restored or copied",
                 ));
             }
             let gate = gate_of(&mut gates, id, || reign.gate(tag(id), self.deadline(record)));
@@ -148,32 +163,6 @@ impl Tenant {
         let id = GrantId::of_gate_tag(gate.spec().tag)?;
         let is_ours = reign.memory(self.space).gates.lock().get(&id)?.as_ptr() == Arc::as_ptr(gate);
         is_ours.then_some(id)
-    }
-
-    pub fn grant_records(
-        &self,
-        reign: &Reign,
-    ) -> impl Iterator<Item = Result<(GrantId, GrantRecord)>> + use<> {
-        reign.scan(self.space.grants()).map(|record| {
-            let (id, value) = record?;
-            Ok((
-                GrantId(id.try_into().map_err(|_| records::unreadable("a grant's id"))?),
-                records::from_bytes(&value)?,
-            ))
-        })
-    }
-
-    /// False once a grant can never open again: it has expired, or lost a parent or its object.
-    pub fn stands(&self, reign: &Reign, record: &GrantRecord) -> Result<bool> {
-        for parent in record.parents() {
-            if reign.read::<GrantRecord>(&self.space.grant(parent))?.is_none_or(|parent| parent.is_expired())
-            {
-                return Ok(false);
-            }
-        }
-        let deleted = matches!(self.kind(&record.object), Some(Kind::Saved { .. }))
-            && matches!(reign.read(&self.space.object(&record.object))?, Some(ObjectRecord::Deleted));
-        Ok(!deleted && !record.is_expired())
     }
 
     /// Returns how many of these grants were closed.

@@ -35,6 +35,13 @@ async fn serve(group: Arc<Group>, leadership: Leadership) {
 
 /// Returns only if it cannot begin.
 async fn reign(group: &Arc<Group>, leadership: &Leadership) -> Result<()> {
+    if leadership.may_be_stale() {
+        tracing::warn!(
+            home = %group.home,
+            "the ledger is a copy or was forced, and may lack revocations, so every grant is closed. \
+             Revoke again any that it lacks, then run `grano ticket reopen --all` (`Node::reopen_grants`)"
+        );
+    }
     let reign = Arc::new(Reign::begin(leadership.clone(), &group.services.core).await?);
     group.install(reign.clone())?;
     tracing::info!(home = %group.home, term = leadership.term(), "serving a ledger");

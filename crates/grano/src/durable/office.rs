@@ -1,5 +1,5 @@
-//! The root object of a node's own peer. It carries the ledger's messages between members, and
-//! tells openers whether a peer is gone for good.
+//! The root object of a node's own peer. It carries the ledger's messages between members, tells
+//! openers whether a peer is gone for good, and tells a node that is starting where it is known to be.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -10,20 +10,26 @@ use grano_core::{
 use grano_ledger::{Ledger, Member, MemberId, Transport};
 
 use super::group::Group;
-use super::{Ticket, contact};
+use super::{Ticket, contact, peers};
 use crate::codec;
 
 const LEDGER: &str = "ledger";
 const IS_REMOVED: &str = "is_removed";
-const METHODS: [&str; 2] = [LEDGER, IS_REMOVED];
+const ADDRESSES: &str = "addresses";
+const METHODS: [&str; 3] = [LEDGER, IS_REMOVED, ADDRESSES];
 
 pub(super) fn install(system: &Arc<Peer>, ledger: Ledger, groups: Arc<HashMap<PublicKey, Arc<Group>>>) {
     system.set_root(system.host(Box::new(Office { ledger, groups })));
 }
 
-/// Asks a node whether it serves a ticket's ledger, and finds no such peer there. Replies a `bool`.
+/// Asks a node whether it serves a ticket's ledger, and knows its peer to be removed. Replies a `bool`.
 pub(super) fn is_removed_call(ticket: &Ticket) -> Payload {
     request(IS_REMOVED, &[&ticket.nodes()[0].key.0, &ticket.host().0])
+}
+
+/// Asks a node where it dials a member of its ledgers. Replies a `Vec<String>`.
+pub(super) fn addresses_call(member: PublicKey) -> Payload {
+    request(ADDRESSES, &[&member.0])
 }
 
 struct Office {
@@ -44,11 +50,20 @@ impl Office {
         let [home, peer] = arguments(call)?;
         let (home, peer) = (PublicKey(fixed(home)?), PublicKey(fixed(peer)?));
         let removed = self.groups.get(&home).is_some_and(|group| {
-            group
-                .leased()
-                .is_some_and(|reign| group.services.core.peer(&peer).is_none() && group.is_leased(&reign))
+            group.leased().is_some_and(|reign| {
+                group.services.core.peer(&peer).is_none()
+                    && peers::was_removed(&reign, &peer).is_ok_and(|removed| removed)
+                    && group.is_leased(&reign)
+            })
         });
         codec::encode(&removed)
+    }
+
+    fn addresses(&self, call: &Payload) -> Result<Payload> {
+        let [key] = arguments(call)?;
+        let id = MemberId(fixed(key)?);
+        let mut members = self.ledger.status().into_iter().flat_map(|group| group.members);
+        codec::encode(&members.find(|member| member.id == id).unwrap_or_default().hints)
     }
 }
 
@@ -64,6 +79,7 @@ impl Servant for Office {
         Box::pin(async move {
             call.responder.reply(match METHODS[call.method as usize] {
                 LEDGER => self.ledger(from, call.payload).await,
+                ADDRESSES => self.addresses(&call.payload),
                 _ => self.is_removed(&call.payload),
             });
         })

@@ -1,11 +1,8 @@
 //! What an operator can ask of a node's ledger.
 
-use std::path::Path;
-
-use grano_core::{Contact, PublicKey, Result};
+use grano_core::{Contact, Error, PublicKey, Result};
 use grano_ledger::{MemberId, Phase};
 
-use super::group::Tenant;
 use super::{contact, ledger_error, member};
 use crate::{Node, Peer};
 
@@ -59,6 +56,13 @@ impl Node {
         all
     }
 
+    /// Waits until the ledger has stopped and only a restart can help, as after a write to a full disk.
+    ///
+    /// The node then serves no ticket and keeps nobody's ledger, so a program under a supervisor should exit.
+    pub async fn ledger_failure(&self) -> Error {
+        Error::failed(self.durable().services.ledger.failed().await.to_string())
+    }
+
     /// The named peers that are here right now, taken-over ones included. This never waits.
     pub fn hosted_peers(&self) -> Vec<Peer> {
         self.durable().groups.values().flat_map(|group| group.peers()).collect()
@@ -97,31 +101,14 @@ impl Node {
             .await
     }
 
-    /// Writes this running node's key and ledger to one file, which is as secret as they are.
-    pub async fn backup(&self, file: impl AsRef<Path>) -> Result<()> {
-        let services = &self.durable().services;
-        let (ledger, file) = (services.ledger.clone(), file.as_ref().to_owned());
-        services.blocking(move || ledger.backup(&file).map_err(ledger_error)).await
-    }
-
     /// [Reopens](Peer::reopen) every closed grant of this node's peers, and returns how many.
     ///
     /// That includes any that was revoked after the backup was made, so revoke those again first.
     pub async fn reopen_grants(&self) -> Result<usize> {
         let mut reopened = 0;
         for peer in self.peers().await? {
-            let closed: Vec<_> =
-                peer.grants().await?.into_iter().filter(|grant| grant.closed).map(|grant| grant.id).collect();
-            reopened += Tenant::of(&peer)?.reopen(&closed).await?;
+            reopened += peer.reopen_all().await?;
         }
         Ok(reopened)
     }
-}
-
-/// Fills an empty data folder from a [backup](Node::backup). This blocks.
-///
-/// A node that starts on it catches up from its keepers. If it has none, it cannot know what was
-/// revoked since the backup, so it closes every grant until they are [reopened](Peer::reopen).
-pub fn restore_backup(file: impl AsRef<Path>, data_dir: impl AsRef<Path>) -> Result<()> {
-    grano_ledger::restore(file.as_ref(), data_dir.as_ref()).map_err(ledger_error)
 }

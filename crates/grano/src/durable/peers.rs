@@ -7,9 +7,10 @@ use grano_core::{PublicKey, Result, SecretKey};
 use grano_ledger::Batch;
 use tokio::sync::mpsc;
 
-use super::Services;
 use super::group::Tenant;
 use super::records::{self, Space};
+use super::reign::Reign;
+use super::{Services, ledger_error};
 use crate::{Node, Peer};
 
 impl Node {
@@ -32,6 +33,9 @@ impl Node {
             if stored.is_none() {
                 let mut batch = Batch::new();
                 batch.put(&key, &records::to_bytes(&seed));
+                if !has_peers(&reign)? {
+                    batch.put(records::RECORDS_REMOVALS, &[]);
+                }
                 reign.write(batch)?.await?;
             }
             group.adopt(&reign, name, SecretKey::from_seed(seed))
@@ -69,9 +73,11 @@ impl Node {
             let Some(seed) = reign.read(&key)? else {
                 return Ok(false);
             };
-            let space = Space::of(&SecretKey::from_seed(seed).public());
+            let public = SecretKey::from_seed(seed).public();
+            let space = Space::of(&public);
             let mut batch = Batch::new();
             batch.delete(&key);
+            batch.put(&records::tombstone_key(&public), &[]);
             batch.put(&records::trash_key(space.all()), &[]);
             reign.write(batch)?.await?;
             let peer = group.peer(&name);
@@ -96,6 +102,21 @@ impl Node {
         let earlier = self.hosted_peers();
         PeerEvents { earlier, changes, present: HashSet::new() }
     }
+}
+
+/// Whether a peer that this ledger does not hold is known to be gone for good. One that it never
+/// heard of may come back, along with the data that the node is missing.
+pub(super) fn was_removed(reign: &Reign, peer: &PublicKey) -> Result<bool> {
+    let has = |key: &[u8]| reign.read::<()>(key).map(|record| record.is_some());
+    if has(&records::tombstone_key(peer))? {
+        return Ok(true);
+    }
+    // In a ledger from before tombstones, absence is the only sign.
+    Ok(!has(records::RECORDS_REMOVALS)? && has_peers(reign)?)
+}
+
+fn has_peers(reign: &Reign) -> Result<bool> {
+    Ok(!reign.leadership.scan(records::PEERS, None, 1).map_err(ledger_error)?.is_empty())
 }
 
 impl Peer {

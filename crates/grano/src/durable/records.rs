@@ -6,6 +6,8 @@
 //! | `d` peer `g` grant id | [`GrantRecord`] |
 //! | `d` peer `o` type `\0` key | [`ObjectRecord`] |
 //! | `d` peer `r` table id, row hash | one row of a [`Table`](super::Table) |
+//! | `t` peer's public key | nothing: that peer was removed |
+//! | `u` | nothing: every removal has left a `t`, which in the first release none did |
 //! | `x` prefix | nothing: every key under that prefix is yet to be deleted |
 //! | `n` | how many times the ledger was restored with nobody to vouch for it |
 
@@ -18,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use super::GrantId;
 
 pub(super) const PEERS: &[u8] = b"p";
+pub(super) const RECORDS_REMOVALS: &[u8] = b"u";
 pub(super) const TRASH: &[u8] = b"x";
 pub(super) const GENERATION: &[u8] = b"n";
 
@@ -34,6 +37,10 @@ pub(super) fn check_name(what: &str, name: &str) -> Result<()> {
 
 pub(super) fn peer_key(name: &str) -> Vec<u8> {
     [PEERS, name.as_bytes()].concat()
+}
+
+pub(super) fn tombstone_key(peer: &PublicKey) -> Vec<u8> {
+    [b"t", &peer.0[..]].concat()
 }
 
 pub(super) fn trash_key(prefix: &[u8]) -> Vec<u8> {

@@ -24,8 +24,9 @@ enum Storage {
 #[derive(Default)]
 pub(crate) struct Settings {
     storage: Storage,
-    keepers: Vec<Contact>,
-    keeps_for: Vec<Contact>,
+    pub(super) witness: Option<PathBuf>,
+    pub(super) keepers: Vec<Contact>,
+    pub(super) keeps_for: Vec<Contact>,
     takeover: Option<bool>,
     pub(super) kinds: Kinds,
 }
@@ -51,6 +52,7 @@ impl Settings {
         let mut config = grano_ledger::Config::new(member(me));
         config.keepers = self.keepers.iter().cloned().map(member).collect();
         config.keeps_for = self.keeps_for.iter().cloned().map(member).collect();
+        config.witness = self.witness.clone();
         config.takeover = self.takeover.unwrap_or(config.takeover);
         Ok(config)
     }

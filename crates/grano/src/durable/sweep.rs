@@ -59,10 +59,10 @@ async fn delete_dead_grants(group: &Group, reign: &Arc<Reign>) -> Result<()> {
             let reign = reign.clone();
             move || {
                 let mut dead = Vec::new();
-                for grant in tenant.grant_records(&reign) {
-                    let (id, record) = grant?;
-                    if !tenant.stands(&reign, &record)? {
-                        dead.push(tenant.space.grant(id));
+                for grant in tenant.list_grants(&reign, None) {
+                    let grant = grant?;
+                    if !grant.stands {
+                        dead.push(tenant.space.grant(grant.id));
                     }
                 }
                 Ok(dead)

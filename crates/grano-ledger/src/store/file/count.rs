@@ -8,6 +8,7 @@ use std::{
     io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::OnceLock,
 };
 
 use parking_lot::Mutex;
@@ -51,22 +52,39 @@ fn encode(number: u64) -> [[u8; 8]; 2] {
     [number, !number].map(u64::to_be_bytes)
 }
 
-pub(super) struct Count {
+pub(crate) struct Count {
     files: [File; 2],
+    /// A copy outside the data folder, which a rollback of the folder leaves ahead.
+    witness: OnceLock<File>,
     number: Mutex<u64>,
 }
 
 impl Count {
+    /// How much of a file it takes.
+    pub(crate) const BYTES: usize = 16;
+
     pub(super) fn open(store: &Path, number: u64) -> io::Result<Self> {
         let files = [write(&inside(store), number)?, write(&beside(store), number)?];
-        Ok(Self { files, number: number.into() })
+        Ok(Self { files, witness: OnceLock::new(), number: number.into() })
+    }
+
+    /// Whether the copy at the start of the file `witness` has counted writes that the store lacks.
+    pub(crate) fn is_behind(&self, witness: &Path) -> bool {
+        read(witness).is_ok_and(|seen| seen > Some(*self.number.lock()))
+    }
+
+    /// Keeps a copy there from now on.
+    pub(crate) fn copy_to(&self, witness: &Path) -> io::Result<()> {
+        let _ = self.witness.set(File::options().write(true).open(witness)?);
+        Ok(())
     }
 
     /// Not synced itself: after a power cut it may be low, but it is never high.
     pub(super) fn raise(&self, to: u64) -> io::Result<()> {
         let mut number = self.number.lock();
         *number = to.max(*number);
-        self.files.iter().try_for_each(|file| file.write_all_at(encode(*number).as_flattened(), 0))
+        let mut files = self.files.iter().chain(self.witness.get());
+        files.try_for_each(|file| file.write_all_at(encode(*number).as_flattened(), 0))
     }
 
     pub(super) fn sync(&self) -> io::Result<()> {

@@ -18,9 +18,11 @@ use std::{
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::SetOnce;
 
-pub(crate) use self::fault::{Failure, Fault};
-use self::{
+pub(crate) use self::{
     count::Count,
+    fault::{Failure, Fault},
+};
+use self::{
     fault::Health,
     tables::{Snapshot, Tables},
     upkeep::Upkeep,
@@ -78,6 +80,10 @@ impl FileStore {
         let writing = thread::Builder::new().name("ledger-disk".into()).spawn(move || writer.run(&queue))?;
         store.threads.lock().push(writing);
         Ok(store)
+    }
+
+    pub(crate) fn count(&self) -> &Count {
+        &self.health.count
     }
 
     /// Waits for the store to stop.

@@ -1,0 +1,221 @@
+//! Drills, copied folders and missing ones, and backups.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::site::{Site, eventually, get};
+
+/// Makes folder 3 from node 0's key, configuration and admin file, with ports of its own.
+fn copy_of_node_0(site: &Site) {
+    site.sh("rm -rf node3* && mkdir node3 && cp -p node0/node.key node0/grano.toml node0/admin.cap node3");
+    site.set(3, "listen", &format!("\"{}\"", site.address(3)));
+    site.set(3, "metrics", &format!("\"{}\"", site.metrics_address(3)));
+}
+
+/// The terms of the three ledgers, which any contest for node 0's place would raise.
+fn terms(site: &Site) -> Vec<serde_json::Value> {
+    let status = site.run("status --json").json();
+    status["ledgers"].as_array().unwrap().iter().map(|ledger| ledger["term"].clone()).collect()
+}
+
+fn assert_undisturbed(site: &Site) {
+    site.run("call plan.ticket append later").text();
+    assert_eq!(site.run("call plan.ticket read").text(), "before\nlater\n");
+    assert_eq!(site.run("status --json").json()["ledgers"][0]["serving_here"], true);
+    let home = site.run("id").text();
+    for keeper in ["node1.log", "node2.log"] {
+        let log = site.read(keeper);
+        assert!(!log.lines().any(|line| line.contains("link") && line.contains(&home[..12])), "{log}");
+    }
+}
+
+#[test]
+fn a_restore_drill_leaves_the_real_keepers_alone() {
+    let mut site = Site::running(3);
+    site.furnish("node0", "carol", "document", "plan");
+    site.run("call plan.ticket append before").text();
+    site.run("backup drill.backup").text();
+    let before = terms(&site);
+    copy_of_node_0(&site);
+    site.set(3, "keepers", "[]");
+    site.set(3, "keeps_for", "[]");
+    // It advertises the real node and holds its admin secret, but commands about it go nowhere else.
+    site.run("-c node3 tenant remove carol --force").fails(69, &site.address(3));
+
+    site.run("-c node3 restore drill.backup").text();
+    site.start(3);
+    eventually("the drill says what it needs", || {
+        get(&site.metrics_address(3), "/readyz").is_some_and(|page| page.1.contains("not configured"))
+    });
+    eventually("it may be forced", || site.run("-c node3 keeper force --accept-loss").code == 0);
+    site.await_ready(3);
+    assert_eq!(site.run("-c node3 object list carol --json").json()[0]["name"], "plan");
+    site.run("-c node3 tenant remove carol --force").text();
+
+    assert!(!site.read("node3.log").contains(&site.address(1)));
+    assert_eq!(terms(&site), before);
+    assert_undisturbed(&site);
+}
+
+#[test]
+fn a_second_node_with_the_key_of_a_running_one_is_refused() {
+    let mut site = Site::running(3);
+    site.furnish("node0", "carol", "document", "plan");
+    site.run("call plan.ticket append before").text();
+    site.run("backup drill.backup").text();
+    let elsewhere = format!("[\"{}\"]", site.address(3));
+    let restore = |site: &Site| drop(site.run("-c node3 restore drill.backup").text());
+    let mistakes: [&dyn Fn(&Site); 5] = [
+        &|_| (),
+        &|site| site.sh("cp -a node0/data node3"),
+        &restore,
+        &|site| site.set(3, "advertise", &elsewhere),
+        &|site| {
+            site.set(3, "advertise", &elsewhere);
+            site.set(3, "keepers", "[]");
+            restore(site);
+        },
+    ];
+    for mistake in mistakes {
+        copy_of_node_0(&site);
+        mistake(&site);
+        site.start(3);
+        site.await_exit(3).fails(1, &format!("already running at \"{}\"", site.address(0)));
+    }
+    assert_undisturbed(&site);
+}
+
+#[test]
+fn a_folder_that_was_copied_back_by_hand_revives_no_ticket() {
+    let ways = [
+        ("cp -a node0/data old", "rm -r node0/data && cp -a old node0/data"),
+        ("cp -a node0/data old", "rm -r node0/data && mv old node0/data"),
+        ("cp -a node0/data old", "cp -a old/. node0/data"),
+        ("mv node0/data old && cp -a old node0/data", "rm -r node0/data && mv old node0/data"),
+        ("cp -a node0 old", "rm -r node0 && cp -a old node0"),
+    ];
+    for (set_aside, put_back) in ways {
+        let mut site = Site::running(1);
+        site.furnish("node0", "carol", "document", "plan");
+        site.furnish("node0", "dave", "document", "notes");
+        site.run("ticket mint carol document plan --out revoked.ticket").text();
+        site.stop(0, Signal::TERM);
+        site.sh(set_aside);
+        site.start(0);
+        site.await_ready(0);
+        site.run("call revoked.ticket append before").text();
+        site.run("ticket revoke carol revoked.ticket").text();
+        site.stop(0, Signal::KILL);
+        site.sh(put_back);
+
+        site.start(0);
+        site.await_ready(0);
+        site.run("call revoked.ticket read").fails(77, "");
+        site.run("call plan.ticket read").fails(77, "closed");
+        assert!(site.read("node0.log").contains("`grano ticket reopen --all`"));
+        site.run("ticket revoke carol revoked.ticket").text();
+        assert_eq!(site.run("ticket reopen --all --json").json()["reopened"], 2);
+        site.stop(0, Signal::KILL);
+        site.start(0);
+        site.await_ready(0);
+        site.run("call plan.ticket read").text();
+        site.run("call notes.ticket read").text();
+        site.run("call revoked.ticket read").fails(77, "revoked");
+    }
+}
+
+#[test]
+fn a_snapshot_of_a_running_node_that_is_put_back_after_a_crash_revives_no_ticket() {
+    let mut site = Site::running(1);
+    site.furnish("node0", "carol", "document", "plan");
+    site.sh("cp -a node0/data old");
+    site.run("ticket revoke carol plan.ticket").text();
+    site.stop(0, Signal::KILL);
+    // Writing over the files leaves them the same files, as a snapshot does.
+    site.sh("cp -a old/. node0/data");
+    site.start(0);
+    site.await_ready(0);
+    site.run("call plan.ticket read").fails(77, "closed");
+}
+
+#[test]
+fn a_folder_that_was_only_moved_keeps_its_tickets() {
+    let mut site = Site::running(1);
+    site.furnish("node0", "carol", "document", "plan");
+    let moves = [
+        (Signal::TERM, "cp -a node0/data new && rm -r node0/data && mv new node0/data"),
+        (Signal::KILL, "mv node0 away && chmod -R u+w away && find away -exec touch {} + && mv away node0"),
+        (Signal::KILL, "rm node0/admin.*"),
+    ];
+    for (signal, moving) in moves {
+        site.stop(0, signal);
+        site.sh(moving);
+        site.start(0);
+        site.await_ready(0);
+        site.run("call plan.ticket read").text();
+    }
+}
+
+#[test]
+fn a_node_whose_data_is_missing_starts_only_when_told_to() {
+    let mut site = Site::running(1);
+    site.furnish("node0", "carol", "document", "plan");
+    site.run("restore --empty").fails(1, "has not been lost");
+    site.stop(0, Signal::KILL);
+    for (mistake, is_there) in [("mv node0/data away", false), ("mkdir -p node0/data/lost+found", true)] {
+        site.sh(mistake);
+        site.start(0);
+        site.await_exit(0).fails(74, "grano restore --empty --config node0/grano.toml");
+        assert_eq!(fs::read_dir(site.path("node0/data")).map(Iterator::count).ok(), is_there.then_some(1));
+    }
+    site.sh("rm -r node0/data && mv away node0/data");
+    site.start(0);
+    site.await_ready(0);
+    site.run("call plan.ticket read").text();
+
+    site.stop(0, Signal::TERM);
+    site.sh("rm -r node0/data");
+    site.run("restore --empty").text();
+    site.start(0);
+    site.await_ready(0);
+    assert_eq!(site.run("tenant list --json").json(), serde_json::json!([]));
+}
+
+#[test]
+fn a_backup_takes_no_room_in_the_data_folder_and_leaves_nothing_when_killed() {
+    let mut site = Site::running(1);
+    site.furnish("node0", "carol", "share", "files");
+    let content: Vec<u8> = (0..3 << 20).map(|n: u32| (n % 251) as u8).collect();
+    site.pipe(&content, "call files.ticket put big @-").text();
+    let changed = || fs::metadata(site.path("node0/data")).unwrap().modified().unwrap();
+    let before = changed();
+    site.sh("mkdir out");
+    // It is killed by its first write past 512 KiB, or 1 MiB where a shell's blocks are larger.
+    site.sh(&format!(
+        "(ulimit -c 0; ulimit -f 1024; '{}' backup out/killed); [ $? -gt 128 ]",
+        crate::site::GRANO
+    ));
+    assert_eq!(fs::read_dir(site.path("out")).unwrap().count(), 0);
+    site.run("backup out/whole").text();
+    site.run("backup out/whole").fails(74, "only copy");
+    assert_eq!(changed(), before);
+
+    site.stop(0, Signal::KILL);
+    site.sh("rm -r node0/data");
+    site.run("restore out/whole").text();
+    site.start(0);
+    site.await_ready(0);
+    site.run("ticket reopen --all").text();
+    assert!(site.run("call files.ticket get big").stdout == content);
+}
+
+#[test]
+fn copies_that_the_first_release_staged_are_removed() {
+    let mut site = Site::running(1);
+    site.stop(0, Signal::KILL);
+    site.sh("cd node0/data && mkdir .tmpAb12Cd .tmpmine && touch .tmpAb12Cd/backup.0badf00d.partial .tmpmine/notes");
+    site.start(0);
+    site.await_ready(0);
+    assert!(!site.path("node0/data/.tmpAb12Cd").exists() && site.path("node0/data/.tmpmine/notes").exists());
+}

@@ -1,0 +1,38 @@
+//! A program that cannot load what the one before it saved.
+
+use grano::Node;
+use rustix::process::Signal;
+use serde::{Deserialize, Serialize};
+
+use crate::site::{Site, eventually, get};
+
+/// Not the shape that the stock document has.
+#[derive(Serialize, Deserialize)]
+struct Document {
+    lines: bool,
+}
+
+#[grano::object]
+impl Document {}
+
+#[test]
+fn a_node_that_cannot_load_its_objects_is_not_ready() {
+    let mut site = Site::running(1);
+    site.furnish("node0", "carol", "document", "fine");
+    site.stop(0, Signal::TERM);
+    site.with_library(Node::builder().saved::<Document>(), async |node| {
+        node.peer("carol").await?.create("plan", Document { lines: true }).await.map(drop)
+    });
+    site.start(0);
+    eventually("it says why it is not ready", || {
+        let Some((status, body)) = get(&site.metrics_address(0), "/readyz") else { return false };
+        assert_eq!(status, 503);
+        body.contains("cannot be loaded, such as Document \"plan\" of \"carol\"")
+    });
+    assert!(site.read("node0.log").lines().any(|line| line.contains("ERROR") && line.contains("plan")));
+    assert!(get(&site.metrics_address(0), "/metrics").unwrap().1.contains("\ngrano_ready 0\n"));
+    site.run("call fine.ticket append served").text();
+
+    site.run("object delete carol document plan").text();
+    site.await_ready(0);
+}

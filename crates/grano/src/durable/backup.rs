@@ -1,0 +1,65 @@
+//! Backing a node up, and restoring it.
+
+use std::path::Path;
+
+use grano_core::Result;
+
+use super::ledger_error;
+use crate::Node;
+
+impl Node {
+    /// Writes this running node's key and ledger to one file, which is as secret as they are.
+    pub async fn backup(&self, file: impl AsRef<Path>) -> Result<()> {
+        let services = &self.durable().services;
+        let (ledger, file) = (services.ledger.clone(), file.as_ref().to_owned());
+        services.blocking(move || ledger.backup(&file).map_err(ledger_error)).await
+    }
+
+    /// The same backup a part at a time, for sending elsewhere. It takes no room on this node's disk.
+    pub async fn begin_backup(&self) -> Result<Backup> {
+        let services = &self.durable().services;
+        let ledger = services.ledger.clone();
+        services.blocking(move || ledger.begin_backup().map(Backup).map_err(ledger_error)).await
+    }
+}
+
+/// The parts of a backup, all as of the instant that it [began](Node::begin_backup). Each blocks
+/// while it is read.
+pub struct Backup(grano_ledger::Backup);
+
+impl Iterator for Backup {
+    type Item = Result<Vec<u8>>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.0.next().map(|part| part.map_err(ledger_error))
+    }
+}
+
+/// A private file for the parts of a [`Backup`]. It appears whole or not at all, even if the
+/// process is killed, and it fails rather than fill its disk. Its methods block.
+pub struct BackupFile(grano_ledger::BackupFile);
+
+impl BackupFile {
+    /// Starts the file. Any that is at `path` stays until [`finish`](Self::finish).
+    pub fn create(path: impl AsRef<Path>) -> Result<Self> {
+        grano_ledger::BackupFile::create(path.as_ref()).map(Self).map_err(ledger_error)
+    }
+
+    /// Adds the next part.
+    pub fn append(&mut self, part: &[u8]) -> Result<()> {
+        self.0.append(part).map_err(ledger_error)
+    }
+
+    /// Syncs the file and gives it its name.
+    pub fn finish(self) -> Result<()> {
+        self.0.finish().map_err(ledger_error)
+    }
+}
+
+/// Fills an empty data folder from a [backup](Node::backup). This blocks.
+///
+/// A node that starts on it catches up from its keepers. If it has none, it cannot know what was
+/// revoked since the backup, so it closes every grant until they are [reopened](Peer::reopen).
+pub fn restore_backup(file: impl AsRef<Path>, data_dir: impl AsRef<Path>) -> Result<()> {
+    grano_ledger::restore(file.as_ref(), data_dir.as_ref()).map_err(ledger_error)
+}
