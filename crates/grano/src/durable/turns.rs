@@ -20,7 +20,7 @@ use super::instances::evict;
 use super::objects::not_saved;
 use super::outbox::{Outbox, pause_this};
 use super::records::ObjectName;
-use super::state::Image;
+use super::state::{Image, References};
 use super::warmth::{Warmer, Warmth};
 use crate::{Hosted, Object};
 
@@ -38,7 +38,7 @@ pub(super) struct Resident {
 
 /// Reads a saved object from the ledger and hosts it. This blocks.
 pub(super) fn load<O: Savable>(outbox: Arc<Outbox>, name: ObjectName) -> Result<Resident> {
-    let (object, image) = read::<O>(&outbox, &name)?;
+    let (object, image) = read::<O>(&outbox, &name, References::default())?;
     Ok(host(outbox, name, object, image))
 }
 
@@ -48,8 +48,8 @@ pub(super) fn host<O: Savable>(outbox: Arc<Outbox>, name: ObjectName, object: O,
     Resident { object: outbox.peer.raw().host(Saved::boxed(object, image, home)), outbox, warmth }
 }
 
-fn read<O: Savable>(outbox: &Outbox, name: &ObjectName) -> Result<(O, Image)> {
-    let loading = || Image::load(outbox.reign.clone(), outbox.tenant.space, name, Default::default());
+fn read<O: Savable>(outbox: &Outbox, name: &ObjectName, references: References) -> Result<(O, Image)> {
+    let loading = || Image::load(outbox.reign.clone(), outbox.tenant.space, name, references);
     contain("Deserialize", loading)?.ok_or_else(|| not_saved(name))
 }
 
@@ -103,7 +103,9 @@ impl<O: Savable> Saved<O> {
             outbox.end_turn(contain("Serialize", || save(&mut image)), output);
             drop(image);
         } else {
-            let is_unchanged = contain("Serialize", || save(&mut image)).is_ok_and(|it| it.is_empty());
+            let references = image.references.clone();
+            let is_unchanged = contain("Serialize", || save(&mut image)).is_ok_and(|it| it.is_empty())
+                && exactly(&references).eq(exactly(&image.references));
             let panicked = Error::failed("the method panicked");
             if is_unchanged {
                 outbox.end_turn(Ok(Vec::new()), Output::default());
@@ -112,7 +114,7 @@ impl<O: Savable> Saved<O> {
                 outbox.end_turn(Err(panicked.clone()), Output::default());
             } else {
                 outbox.end_turn(Ok(Vec::new()), Output::default());
-                outbox.peer.spawn(roll_back::<O>(self.home.clone(), pause_this()));
+                outbox.peer.spawn(roll_back::<O>(self.home.clone(), references, pause_this()));
             }
             drop(image);
             output.fail(panicked);
@@ -122,15 +124,20 @@ impl<O: Savable> Saved<O> {
     }
 }
 
+/// Unlike `==`, this tells apart references to one object that came through different gates.
+fn exactly(references: &References) -> impl Iterator<Item = impl PartialEq> {
+    references.iter().map(|cap| (cap.address(), Vec::from_iter(cap.gates().iter().map(Arc::as_ptr))))
+}
+
 /// Replaces the state with the last one saved. References to the object, and those in it, go on working.
-async fn roll_back<O: Savable>(home: Home, pause: Pause) {
+async fn roll_back<O: Savable>(home: Home, references: References, pause: Pause) {
     let (outbox, pause) = (home.outbox.clone(), Arc::new(pause));
     let paused = pause.clone();
     let reloading = move || {
         if !evict(&paused) {
             return Err(Error::failed("a method panicked, and another would not end"));
         }
-        let (object, image) = read::<O>(&home.outbox, &home.name)?;
+        let (object, image) = read::<O>(&home.outbox, &home.name, references)?;
         paused.fill(Saved::boxed(object, image, home));
         Ok(())
     };
@@ -189,6 +196,7 @@ impl<O: Savable> Servant for Saved<O> {
 
     fn trace(&self, visit: &mut dyn FnMut(&Cap)) {
         self.object.trace(visit);
+        self.image.lock().references.iter().for_each(visit);
     }
 
     fn type_name(&self) -> &'static str {

@@ -12,6 +12,8 @@ struct Desk {
     rows: Table<u32, Ref<Tally>>,
     #[serde(skip)]
     unsaved: Option<Ref<Tally>>,
+    #[trace(skip)]
+    untraced: Option<Ref<Tally>>,
     owner: Option<Ref<Desk>>,
     #[serde(skip)]
     #[trace(skip)]
@@ -21,7 +23,7 @@ struct Desk {
 #[grano::object]
 impl Desk {
     pub fn add(&self) -> Reply<u64> {
-        let mut held = self.field.iter().chain(self.rows.values()).chain(&self.unsaved);
+        let mut held = self.field.iter().chain(self.rows.values()).chain(&self.unsaved).chain(&self.untraced);
         held.next().expect("it holds a tally").add()
     }
 
@@ -51,6 +53,7 @@ async fn references_and_late_answers_outlast_idling() -> Result<()> {
     carol.create("field", Desk { field: tally(), ..Desk::default() }).await?;
     carol.create("row", Desk { rows: (0..).zip(tally()).collect(), ..Desk::default() }).await?;
     carol.create("unsaved", Desk { unsaved: tally(), ..Desk::default() }).await?;
+    carol.create("untraced", Desk { untraced: tally(), ..Desk::default() }).await?;
     carol.create("cycle", Desk::default()).await?.own_itself().await?;
     let heard = carol.create("awaited", Desk::default()).await?.listen();
 
@@ -60,7 +63,7 @@ async fn references_and_late_answers_outlast_idling() -> Result<()> {
     revoker.revoke().await;
     eventually("an idle object leaves memory", async || dave.loaded_objects().is_empty()).await;
 
-    for key in ["field", "row", "unsaved"] {
+    for key in ["field", "row", "unsaved", "untraced"] {
         assert_eq!(carol.load::<Desk>(key).await?.add().await?, 1, "{key}");
     }
     assert!(carol.load::<Desk>("cycle").await?.is_its_own().await?);

@@ -8,7 +8,8 @@ use std::time::Duration;
 use grano::{Node, NodeBuilder, Peer, Result, Ticket};
 use serde::{Deserialize, Serialize};
 
-use crate::objects::eventually;
+use crate::objects::{Shelf, Tally, eventually};
+use crate::sites::Cluster;
 
 /// A file that one instance at a time may have open.
 #[derive(Default)]
@@ -107,6 +108,22 @@ async fn an_instance_that_is_undone_is_dropped_before_the_next_is_loaded() -> Re
     assert!(held.write(9 << 20, false).await.is_err());
     carol.load::<Diary>("diary").await?.write(2, false).await?;
     assert_eq!(FILE.overlaps.load(SeqCst), 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_broken_reference_keeps_no_instance_from_before_a_takeover() -> Result<()> {
+    let cluster = Cluster::in_memory(true).await;
+    let (carol, tally) = (cluster.carol().await, Tally::default());
+    let (count, tally) = (Arc::downgrade(&tally.0), carol.host(tally));
+    let broken = carol.create("shelf", Shelf { held: vec![tally.cast()], ..Shelf::default() }).await?;
+    cluster.node(0).drain().await?;
+    cluster.await_takeover().await;
+    cluster.node(0).undrain();
+    cluster.await_home().await;
+    assert_eq!(carol.load::<Shelf>("shelf").await?.count().await?, 0);
+    eventually("the old state is dropped", async || count.strong_count() == 0).await;
+    assert!(broken.count().await.unwrap_err().is_broken());
     Ok(())
 }
 

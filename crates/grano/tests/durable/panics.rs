@@ -1,5 +1,7 @@
 //! A method that panics leaves no trace in a saved object.
 
+use std::sync::Mutex;
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 
 use futures_util::future::join_all;
@@ -62,7 +64,8 @@ impl Bank {
 }
 
 async fn start(site: &Site) -> Result<(Node, Peer)> {
-    let node = Node::builder().threads(2).data_dir(site.data()).saved::<Bank>().start().await?;
+    let node =
+        Node::builder().threads(2).data_dir(site.data()).saved::<Bank>().saved::<Holder>().start().await?;
     let carol = node.peer("carol").await?;
     Ok((node, carol))
 }
@@ -112,5 +115,70 @@ async fn a_panic_that_changed_nothing_keeps_unsaved_fields() -> Result<()> {
     bank.deposit(1, 100).await?;
     assert!(bank.transfer(7, 1, carol.host(Tally::default())).await.is_err());
     assert_eq!(bank.visits().await?, 1);
+    Ok(())
+}
+
+#[derive(Default, Serialize, Deserialize, grano::Trace)]
+struct Holder {
+    field: Option<Ref<Tally>>,
+    rows: Table<u32, Ref<Tally>>,
+    #[trace(skip)]
+    locked: Mutex<u32>,
+    atomic: AtomicU32,
+}
+
+#[grano::object]
+impl Holder {
+    pub fn hold(&mut self, tally: Ref<Tally>, in_a_row: bool, panics: bool) {
+        match in_a_row {
+            true => self.rows.insert(0, tally),
+            false => self.field.replace(tally),
+        };
+        assert!(!panics, "as the test asked");
+    }
+
+    pub fn held(&self) -> Vec<Ref<Tally>> {
+        self.field.iter().chain(self.rows.values()).cloned().collect()
+    }
+
+    pub fn bump(&self, locks: bool, panics: bool) -> (u32, u32) {
+        let mut locked = locks.then(|| self.locked.lock().unwrap());
+        locked.iter_mut().for_each(|locked| **locked += 1);
+        let atomic = self.atomic.fetch_add(1, SeqCst) + 1;
+        assert!(!panics, "as the test asked");
+        (locked.map_or(0, |locked| *locked), atomic)
+    }
+
+    pub async fn bump_slowly(&self, panics: bool) -> (u32, u32) {
+        tokio::task::yield_now().await;
+        self.bump(true, panics)
+    }
+}
+
+#[tokio::test]
+async fn a_panic_puts_the_saved_references_back() -> Result<()> {
+    let site = Site::new();
+    let (_node, carol) = start(&site).await?;
+    let holder = carol.create("holder", Holder::default()).await?;
+    let [field, row, stray] = [(); 3].map(|()| carol.host(Tally::default()));
+    holder.hold(&field, false, false).await?;
+    holder.hold(&row, true, false).await?;
+    for in_a_row in [false, true] {
+        assert!(holder.hold(&stray, in_a_row, true).await.is_err());
+        assert_eq!(holder.held().await?, [field.clone(), row.clone()]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_panic_behind_a_shared_borrow_is_rolled_back() -> Result<()> {
+    let site = Site::new();
+    let (_node, carol) = start(&site).await?;
+    let holder = carol.create("holder", Holder::default()).await?;
+    assert_eq!(holder.bump(true, false).await?, (1, 1));
+    assert!(holder.bump(false, true).await.is_err());
+    assert!(holder.bump(true, true).await.is_err());
+    assert!(holder.bump_slowly(true).await.is_err());
+    assert_eq!(holder.bump_slowly(false).await?, (2, 2));
     Ok(())
 }

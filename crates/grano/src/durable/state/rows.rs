@@ -33,7 +33,6 @@ pub struct Oddities {
 pub struct References(BTreeMap<Vec<u8>, Vec<Cap>>);
 
 impl References {
-    #[allow(dead_code)]
     pub fn iter(&self) -> impl Iterator<Item = &Cap> {
         self.0.values().flatten()
     }
