@@ -174,14 +174,14 @@ async fn another_nodes_folder_is_refused_untouched() {
     assert_eq!(contents(&cluster.path(0)), before);
 }
 
-/// Read as it stands, a count there asks for more memory than the machine has.
+/// Read as it stands, it asks for more memory than the machine has.
 #[tokio::test]
-async fn a_flipped_bit_in_a_tables_list_of_contents_does_not_abort_the_process() {
+async fn a_damaged_count_in_a_tables_list_of_contents_does_not_abort_the_process() {
     let cluster = Cluster::new(&[]);
     cluster.start(0);
     prepare(&cluster).await;
     let table = first_table(&cluster);
     let list = fs::read(&table).unwrap().windows(4).rposition(|bytes| bytes == b"TOC!").unwrap();
-    flip(&table, list as u64 + 7);
+    File::options().write(true).open(table).unwrap().write_all_at(&[0xff; 4], list as u64 + 4).unwrap();
     assert!(is_whole_or_refused_untouched(&cluster, "a table's list of contents").await);
 }

@@ -42,10 +42,14 @@ pub(super) fn read(path: &Path) -> Result<Option<u64>, Fault> {
 /// Sets one copy, and syncs it.
 pub(super) fn write(path: &Path, number: u64) -> io::Result<File> {
     let file = File::options().write(true).create(true).truncate(false).open(path)?;
-    file.write_all_at(encode(number).as_flattened(), 0)?;
+    overwrite(&file, number)?;
     file.sync_data()?;
     sync_parent(path)?;
     Ok(file)
+}
+
+fn overwrite(file: &File, number: u64) -> io::Result<()> {
+    file.write_all_at(encode(number).as_flattened(), 0)
 }
 
 fn encode(number: u64) -> [[u8; 8]; 2] {
@@ -53,10 +57,12 @@ fn encode(number: u64) -> [[u8; 8]; 2] {
 }
 
 pub(crate) struct Count {
-    files: [File; 2],
+    inside: File,
+    beside: File,
     /// A copy outside the data folder, which a rollback of the folder leaves ahead.
     witness: OnceLock<File>,
-    number: Mutex<u64>,
+    at_open: u64,
+    is_condemned: Mutex<bool>,
 }
 
 impl Count {
@@ -64,13 +70,13 @@ impl Count {
     pub(crate) const BYTES: usize = 16;
 
     pub(super) fn open(store: &Path, number: u64) -> io::Result<Self> {
-        let files = [write(&inside(store), number)?, write(&beside(store), number)?];
-        Ok(Self { files, witness: OnceLock::new(), number: number.into() })
+        let (inside, beside) = (write(&inside(store), number)?, write(&beside(store), number)?);
+        Ok(Self { inside, beside, witness: OnceLock::new(), at_open: number, is_condemned: false.into() })
     }
 
-    /// Whether the copy at the start of the file `witness` has counted writes that the store lacks.
+    /// Whether the copy at the start of the file `witness` has counted writes that the store lacked.
     pub(crate) fn is_behind(&self, witness: &Path) -> bool {
-        read(witness).is_ok_and(|seen| seen > Some(*self.number.lock()))
+        read(witness).is_ok_and(|seen| seen > Some(self.at_open))
     }
 
     /// Keeps a copy there from now on.
@@ -80,18 +86,19 @@ impl Count {
     }
 
     /// Not synced itself: after a power cut it may be low, but it is never high.
-    pub(super) fn raise(&self, to: u64) -> io::Result<()> {
-        let mut number = self.number.lock();
-        *number = to.max(*number);
-        let mut files = self.files.iter().chain(self.witness.get());
-        files.try_for_each(|file| file.write_all_at(encode(*number).as_flattened(), 0))
+    pub(super) fn set(&self, number: u64) -> io::Result<()> {
+        let is_condemned = self.is_condemned.lock();
+        overwrite(&self.beside, if *is_condemned { CONDEMNED } else { number })?;
+        [&self.inside].into_iter().chain(self.witness.get()).try_for_each(|file| overwrite(file, number))
     }
 
     pub(super) fn sync(&self) -> io::Result<()> {
-        self.files.iter().try_for_each(File::sync_data)
+        self.inside.sync_data().and_then(|()| self.beside.sync_data())
     }
 
+    /// The store itself is not marked, so that an operator who has nothing better can put it back.
     pub(super) fn condemn(&self) -> io::Result<()> {
-        self.raise(CONDEMNED).and_then(|()| self.sync())
+        *self.is_condemned.lock() = true;
+        overwrite(&self.beside, CONDEMNED).and_then(|()| self.beside.sync_data())
     }
 }

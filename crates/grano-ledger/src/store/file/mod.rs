@@ -207,4 +207,40 @@ mod tests {
         }
         store.close();
     }
+
+    /// Whatever only a journal holds is also held in memory.
+    #[test]
+    fn small_writes_at_full_speed_keep_being_flushed() {
+        let folder = tempfile::tempdir().unwrap();
+        let store: &dyn Store = &FileStore::open(folder.path(), OnDamage::Fail).unwrap();
+        for write in 0..80_000u32 {
+            let key = [b"key", &(write % 5000).to_le_bytes()[..]].concat();
+            drop(store.write(vec![(key, Some(vec![1; 4096]))], Until::Visible));
+            if write % 1000 == 0 {
+                store.write_blocking(Vec::new()).unwrap();
+            }
+        }
+        let files = std::fs::read_dir(folder.path().join("ledger")).unwrap().map(Result::unwrap);
+        let journals = files.filter(|file| file.path().extension().is_some_and(|it| it == "jnl"));
+        let bytes: u64 = journals.flat_map(|journal| journal.metadata()).map(|it| it.len()).sum();
+        assert!(bytes < 220 << 20, "the journals hold {bytes} bytes");
+        store.close();
+    }
+
+    #[test]
+    fn the_files_are_those_of_a_fjall_database() {
+        let folder = tempfile::tempdir().unwrap();
+        let store: &dyn Store = &FileStore::open(folder.path(), OnDamage::Fail).unwrap();
+        for key in 1..=20 {
+            store.write_blocking(vec![(vec![key], Some(vec![key; 1 << 20]))]).unwrap();
+        }
+        store.write_blocking(vec![(vec![1], None)]).unwrap();
+        store.close();
+
+        let database = fjall::Database::builder(folder.path().join(STORE)).open().unwrap();
+        let keyspace = database.keyspace("ledger", Default::default).unwrap();
+        assert_eq!(keyspace.get([1]).unwrap(), None);
+        assert!((2..=20).all(|key| keyspace.get([key]).unwrap().unwrap() == vec![key; 1 << 20]));
+        assert_eq!(keyspace.prefix([journal::LINK]).count(), 1);
+    }
 }
