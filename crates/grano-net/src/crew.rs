@@ -214,6 +214,10 @@ impl Crew {
     }
 
     fn await_call(mut state: MutexGuard<'_, State>, member: &Arc<Member>) {
+        // Nobody empties `parked` after the stop, so this worker would stay on it after it had left.
+        if state.stopped {
+            return;
+        }
         let is_member = |other: &Arc<Member>| Arc::ptr_eq(other, member);
         state.awake.retain(|other| !is_member(other));
         state.parked.push(member.clone());
@@ -277,5 +281,27 @@ impl Crew {
         state.parked.drain(..).for_each(|member| _ = member.called.notify_one());
         drop(state);
         self.watchdog.set(Duration::ZERO);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_that_parks_as_the_node_stops_is_not_counted_as_parked() {
+        let crew = Crew::new(2).unwrap();
+        let [resting, parking] = [(); 2].map(|()| {
+            assert!(matches!(crew.call_help(Need::Demand), Help::Spawn));
+            crew.join()
+        });
+        crew.rest(&resting, false, Duration::ZERO, |_| {
+            crew.stop();
+            crew.park(&parking);
+            crew.worker_left();
+        });
+        assert_eq!(crew.state.lock().working(), 1);
+        crew.worker_left();
+        assert!(!crew.has_company());
     }
 }
