@@ -3,6 +3,10 @@
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 
+/// Domains that the internet's DNS does not serve.
+const INSIDE_DOMAINS: [&str; 8] =
+    ["corp", "home", "home.arpa", "internal", "lan", "local", "localdomain", "test"];
+
 /// Which addresses a hint may lead to. Strangers choose hints, so without a policy they could make a
 /// node knock on doors that only it can reach.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -81,14 +85,39 @@ impl Scope {
         }
     }
 
-    /// The widest scope among a node's own hints. A name that does not resolve here counts as public,
-    /// which is the strict reading.
+    /// The widest scope among a node's own hints.
     pub(crate) fn of_node(hints: &[String]) -> Self {
-        let widest = |hint: &String| match hint.to_socket_addrs() {
-            Ok(addresses) => addresses.filter_map(|address| Self::of(address.ip())).max(),
-            Err(_) => Some(Self::Public),
-        };
-        hints.iter().filter_map(widest).max().unwrap_or(Self::Public)
+        let resolve =
+            |host: &str| (host, 0).to_socket_addrs().into_iter().flatten().map(|it| it.ip()).collect();
+        let interfaces = || if_addrs::get_if_addrs().into_iter().flatten().map(|each| each.ip()).collect();
+        hints.iter().filter_map(|hint| Self::of_hint(hint, resolve, interfaces)).max().unwrap_or(Self::Public)
+    }
+
+    /// How far a hint of this node's reaches. In doubt it is public, which is the strict reading.
+    fn of_hint(
+        hint: &str,
+        resolve: impl Fn(&str) -> Vec<IpAddr>,
+        interfaces: impl Fn() -> Vec<IpAddr>,
+    ) -> Option<Self> {
+        let host = hint.rsplit_once(':').map_or(hint, |(host, _port)| host).trim_matches(['[', ']']);
+        // A link-local address may name its interface after a `%`.
+        if let Ok(ip) = host.split_once('%').map_or(host, |(ip, _)| ip).parse() {
+            return Self::of(ip);
+        }
+        let widest = |addresses: Vec<IpAddr>| addresses.into_iter().filter_map(Self::of).max();
+        let name = host.trim_end_matches('.').to_ascii_lowercase();
+        let is_under = |domain: &str| name.strip_suffix(domain).is_some_and(|rest| rest.ends_with('.'));
+        match widest(resolve(host)) {
+            Some(Self::Loopback) if name == "localhost" || is_under("localhost") => Some(Self::Loopback),
+            // Many systems map their own name to loopback, which says nothing of what it means to others.
+            Some(Self::Loopback | Self::LinkLocal)
+                if !name.contains('.') || INSIDE_DOMAINS.into_iter().any(is_under) =>
+            {
+                widest(interfaces()).max(Some(Self::Private))
+            }
+            None | Some(Self::Loopback | Self::LinkLocal) => Some(Self::Public),
+            scope => scope,
+        }
     }
 }
 
@@ -177,6 +206,38 @@ mod tests {
     fn one_public_hint_makes_a_node_public() {
         assert_eq!(Scope::of_node(&["10.0.0.1:1".into(), "203.0.113.7:1".into()]), Scope::Public);
         assert_eq!(Scope::of_node(&["10.0.0.1:1".into(), "127.0.0.1:1".into()]), Scope::Private);
+    }
+
+    /// The scope of a node that advertises `name`, which resolves to `resolved` on a machine at `interface`.
+    fn scope(name: &str, resolved: &[&str], interface: &str) -> Scope {
+        let parse = |ips: &[&str]| ips.iter().map(|ip| ip.parse().unwrap()).collect();
+        Scope::of_hint(&format!("{name}:1"), |_| parse(resolved), || parse(&["127.0.0.1", interface]))
+            .unwrap()
+    }
+
+    #[test]
+    fn a_public_name_stays_public_when_its_own_machine_maps_it_to_loopback() {
+        for resolved in
+            [&["127.0.1.1"][..], &["127.0.0.1", "::1"], &["127.0.1.1", "fe80::1"], &["0.0.0.0"], &[]]
+        {
+            // Behind NAT, the machine's own address is private.
+            assert_eq!(scope("a.example.com", resolved, "10.0.0.1"), Scope::Public, "{resolved:?}");
+            assert_eq!(scope("a", resolved, "203.0.113.7"), Scope::Public, "{resolved:?}");
+        }
+        assert_eq!(scope("localhost.example.com", &["127.0.0.1"], "10.0.0.1"), Scope::Public);
+    }
+
+    #[test]
+    fn an_inside_name_stays_inside() {
+        for name in ["a", "a.internal", "A.Local."] {
+            assert_eq!(scope(name, &["127.0.1.1"], "10.0.0.1"), Scope::Private, "{name}");
+            assert_eq!(scope(name, &["fe80::1"], "fe80::1"), Scope::Private, "{name}");
+        }
+        assert_eq!(scope("a.example.com", &["10.0.0.1", "127.0.1.1"], "10.0.0.1"), Scope::Private);
+        for name in ["localhost", "a.localhost", "127.0.1.1", "[::1]"] {
+            assert_eq!(scope(name, &["127.0.0.1"], "203.0.113.7"), Scope::Loopback, "{name}");
+        }
+        assert_eq!(scope("[fe80::1%2]", &[], "fe80::1"), Scope::LinkLocal);
     }
 
     #[test]
