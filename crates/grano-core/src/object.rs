@@ -159,9 +159,7 @@ impl Object {
 }
 
 fn random_without_a_node() -> u64 {
-    let mut bytes = [0; 8];
-    aws_lc_rs::rand::fill(&mut bytes).expect("the system has randomness");
-    u64::from_le_bytes(bytes)
+    getrandom::u64().expect("the system has randomness")
 }
 
 impl Drop for Object {

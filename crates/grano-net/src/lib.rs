@@ -18,6 +18,7 @@ mod nap;
 mod network;
 mod pacing;
 mod poller;
+mod randomness;
 mod route;
 mod seat;
 mod stats;

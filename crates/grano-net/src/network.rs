@@ -10,6 +10,7 @@ use std::time::Instant;
 use foldhash::HashMap;
 use grano_core::{Core, Link, PublicKey};
 use parking_lot::{Mutex, RwLock};
+use rustix::process::{Resource, getrlimit};
 use socket2::Socket;
 use tracing::warn;
 
@@ -26,6 +27,8 @@ use crate::tls::{Lane, Tls};
 
 /// Accepted connections that have not opened yet. One more ends the oldest, so idlers cannot lock others out.
 const MAX_ANSWERING: usize = 1024;
+/// Accepted connections leave this many descriptors, or half of a small limit, to the rest of the process.
+const RESERVED_DESCRIPTORS: usize = 1024;
 /// Dials under way. Retries get only half, so unreachable nodes cannot keep a reachable one waiting.
 const MAX_DIALLING: usize = 1024;
 /// A node that meets loss wants a spare on every link at once, and none of them is pressing.
@@ -43,6 +46,8 @@ pub(crate) struct Network {
     pub(crate) counters: Counters,
     pub(crate) loss: NodeLoss,
     pub(crate) is_swamped: AtomicBool,
+    /// The process's limit on open files. Strangers' connections must leave some for the ledger.
+    descriptors: usize,
     ticks: AtomicU64,
     tls: Tls,
     /// `None` once the node has stopped.
@@ -78,6 +83,7 @@ impl Network {
             counters: Counters::default(),
             loss: NodeLoss::default(),
             is_swamped: false.into(),
+            descriptors: getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize),
             ticks: 0.into(),
             tls,
             listener: Mutex::new(Some(listener)),
@@ -143,21 +149,24 @@ impl Network {
                 // Out of descriptors, most likely. The next tick tries again.
                 Err(error) => return warn!(%error, "cannot accept a connection"),
             }
+            let most_connections = self.descriptors - RESERVED_DESCRIPTORS.min(self.descriptors / 2);
+            let is_full = self.connections.read().len() > most_connections;
             let mut handshakes = self.handshakes.lock();
-            let oldest =
-                (handshakes.answering.len() > MAX_ANSWERING).then(|| handshakes.answering.pop_first());
+            let is_crowded = handshakes.answering.len() > MAX_ANSWERING.min(self.descriptors / 4);
+            let oldest = (is_full || is_crowded).then(|| handshakes.answering.pop_first());
             drop(handshakes);
             if let Some(oldest) = oldest.flatten().and_then(|token| self.connection(token)) {
-                oldest.close(self, "too many handshakes at once");
+                oldest.close(self, "too many connections at once");
             }
         }
     }
 
     pub(crate) fn may_dial(&self, lane: Lane, is_retry: bool) -> bool {
+        let most = MAX_DIALLING.min(self.descriptors / 8);
         let limit = match lane {
             Lane::Spare => MAX_DIALLING_FOR_SPARE,
-            Lane::Main if is_retry => MAX_DIALLING / 2,
-            Lane::Main => MAX_DIALLING,
+            Lane::Main if is_retry => most / 2,
+            Lane::Main => most,
         };
         self.handshakes.lock().dialling.len() < limit && self.listener.lock().is_some()
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use grano_core::{PublicKey, SecretKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
-use rustls::crypto::aws_lc_rs::{self, cipher_suite, kx_group};
+use rustls::crypto::aws_lc_rs::{self, cipher_suite};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
@@ -16,6 +16,8 @@ use rustls::{
     CertificateError, ClientConfig, ClientConnection, Connection, DigitallySignedStruct, DistinguishedName,
     Error, PeerIncompatible, ServerConfig, ServerConnection, SignatureScheme,
 };
+
+use crate::randomness::{KernelRandom, KernelSeededX25519};
 
 /// What a connection is for. The dialler says so in its choice of application protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,13 +55,18 @@ impl Tls {
                 cipher_suite::TLS13_AES_128_GCM_SHA256,
                 cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
             ],
-            kx_groups: vec![kx_group::X25519],
+            kx_groups: vec![&KernelSeededX25519],
+            secure_random: &KernelRandom,
             ..aws_lc_rs::default_provider()
         });
         let secret = PrivateKeyDer::Pkcs8([SECRET_KEY_PREFIX, &key.seed()[..]].concat().into());
         let public = CertificateDer::from([PUBLIC_KEY_PREFIX, &key.public().0].concat());
         let identity =
             Arc::new(CertifiedKey::new(vec![public], provider.key_provider.load_private_key(secret)?));
+        Self::presenting(identity, provider)
+    }
+
+    fn presenting(identity: Arc<CertifiedKey>, provider: Arc<CryptoProvider>) -> Result<Self, Error> {
         let verifier = Arc::new(ProofOfKey(provider.signature_verification_algorithms));
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
@@ -110,10 +117,10 @@ pub(crate) fn agreed_lane(connection: &Connection) -> Lane {
 
 fn parse_key(der: &[u8]) -> Result<PublicKey, Error> {
     let bytes = der.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|bytes| bytes.try_into().ok());
-    bytes.map(PublicKey).ok_or(CertificateError::BadEncoding.into())
+    bytes.map(PublicKey).filter(|key| !key.is_weak()).ok_or(CertificateError::BadEncoding.into())
 }
 
-/// Accepts any Ed25519 key whose holder signs the handshake. A dialler then compares it with the key
+/// Accepts any sound Ed25519 key whose holder signs the handshake. A dialler then compares it with the key
 /// that it wanted, before it sends its own.
 #[derive(Debug)]
 struct ProofOfKey(WebPkiSupportedAlgorithms);
@@ -178,5 +185,62 @@ impl ClientCertVerifier for ProofOfKey {
         _: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
         parse_key(key).map(|_| ClientCertVerified::assertion())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::SignatureAlgorithm;
+    use rustls::sign::{Signer, SigningKey};
+
+    use super::*;
+
+    /// The curve's neutral point. With it as the key, this point and a zero sign every message.
+    const NEUTRAL: [u8; 32] = *b"\x01\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0";
+
+    #[derive(Debug)]
+    struct NoSecret;
+
+    impl SigningKey for NoSecret {
+        fn choose_scheme(&self, _: &[SignatureScheme]) -> Option<Box<dyn Signer>> {
+            Some(Box::new(Self))
+        }
+
+        fn algorithm(&self) -> SignatureAlgorithm {
+            SignatureAlgorithm::ED25519
+        }
+    }
+
+    impl Signer for NoSecret {
+        fn sign(&self, _: &[u8]) -> Result<Vec<u8>, Error> {
+            Ok([NEUTRAL, [0; 32]].concat())
+        }
+
+        fn scheme(&self) -> SignatureScheme {
+            SignatureScheme::ED25519
+        }
+    }
+
+    fn handshake(client: &Tls, server: &Tls) -> Result<(), Error> {
+        let mut ends = [client.client(Lane::Main)?, server.server()?];
+        while ends.iter().any(|end| end.is_handshaking()) {
+            let mut bytes = Vec::new();
+            ends[0].write_tls(&mut bytes).unwrap();
+            ends[1].read_tls(&mut &bytes[..]).unwrap();
+            ends[1].process_new_packets()?;
+            ends.reverse();
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn a_key_that_anyone_can_sign_for_is_refused_at_either_end() {
+        let honest = Tls::new(&SecretKey::from_seed([1; 32])).unwrap();
+        let public = CertificateDer::from([PUBLIC_KEY_PREFIX, &NEUTRAL].concat());
+        let identity = CertifiedKey::new(vec![public], Arc::new(NoSecret));
+        let weak = Tls::presenting(identity.into(), honest.server.crypto_provider().clone()).unwrap();
+        handshake(&honest, &honest).unwrap();
+        assert!(handshake(&weak, &honest).is_err());
+        assert!(handshake(&honest, &weak).is_err());
     }
 }

@@ -68,7 +68,9 @@ pub(crate) fn parse_public_key(text: &str) -> Result<PublicKey, String> {
     // The text is not repeated: it could be a secret key pasted by mistake.
     hex::decode_to_slice(text.trim(), &mut key)
         .map_err(|_| "a node's key is 64 hexadecimal digits, as `grano id` prints it".to_owned())?;
-    Ok(PublicKey(key))
+    Some(PublicKey(key))
+        .filter(|key| !key.is_weak())
+        .ok_or("anyone can sign for that key, so it names no node".into())
 }
 
 /// Reads `KEY@HOST:PORT`, with further addresses after commas.
