@@ -18,7 +18,7 @@ const MAX_NODES: usize = 8;
 /// A persistent reference: whoever knows this text can open the object, until it is revoked.
 ///
 /// A ticket is a secret. `Display` and serde give its text, and `Debug` does not. Parsing ignores
-/// white space anywhere and quotes around the text, and detects damage by a checksum.
+/// case, white space and punctuation, such as mail quoting and markup, and detects damage by a checksum.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Ticket {
     host: PublicKey,
@@ -118,38 +118,38 @@ impl FromStr for Ticket {
     // No error here may quote the text: even a damaged ticket holds most of a secret.
     fn from_str(pasted: &str) -> Result<Self> {
         let invalid = |why: &str| Error::new(ErrorKind::Invalid, why.to_owned());
-        let mut joined: String = pasted.chars().filter(|&c| !is_layout(c)).collect();
-        joined.make_ascii_lowercase();
-        let text = joined.trim_matches(is_wrapping);
+        // Terminals, mail and chat put all sorts of marks around a long word and inside it.
+        let mut text: String = pasted.chars().filter(|c| c.is_alphanumeric()).collect();
+        text.make_ascii_lowercase();
         if text.is_empty() {
             return Err(invalid("the ticket is empty"));
         }
+        // Base32 has no 1, so the prefix cannot occur inside a ticket.
+        let starts = text.matches(&format!("{SCHEME}{VERSION}")).count();
+        if starts > 1 {
+            return Err(invalid("this text holds more than one ticket"));
+        }
         let Some(versioned) = text.strip_prefix(SCHEME) else {
-            return Err(invalid(
-                "this is not a ticket, or its start is missing: tickets begin with `grano1`",
-            ));
+            return Err(invalid(match starts {
+                0 => "this is not a ticket, or its start is missing: tickets begin with `grano1`",
+                _ => "there is other text before the ticket, which begins with `grano1`",
+            }));
         };
         if versioned.starts_with(|c: char| c.is_ascii_digit() && c != VERSION) {
             return Err(invalid("the ticket is damaged, or was made by a newer version of grano"));
         }
-        versioned
+        let ticket = versioned
             .strip_prefix(VERSION)
             .and_then(|body| BASE32_NOPAD_NOCASE.decode(body.as_bytes()).ok())
             .and_then(|bytes| Self::from_bytes(&bytes))
             .ok_or_else(|| {
-                invalid("the ticket is damaged: part of it is missing or changed, so copy all of it again")
-            })
+                invalid("the ticket is damaged: part of it is missing or changed, or other text follows it, so copy it again")
+            })?;
+        if ticket.host.is_weak() || ticket.nodes.iter().any(|node| node.key.is_weak()) {
+            return Err(invalid("the ticket names a key that anyone can sign for, so no grano node made it"));
+        }
+        Ok(ticket)
     }
-}
-
-/// What terminals, mail and chat programs insert when they wrap a long word.
-fn is_layout(c: char) -> bool {
-    c.is_whitespace() || matches!(c, '\u{ad}' | '\u{200b}' | '\u{feff}')
-}
-
-/// What people put around a word, or after it at the end of a sentence.
-fn is_wrapping(c: char) -> bool {
-    "\"'`“”‘’«»<>().,;".contains(c)
 }
 
 impl Serialize for Ticket {
@@ -200,7 +200,8 @@ impl FromStr for GrantId {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let bytes = HEXLOWER_PERMISSIVE.decode(text.trim().trim_matches(is_wrapping).as_bytes()).ok();
+        let digits = text.trim_matches(|c: char| !c.is_alphanumeric());
+        let bytes = HEXLOWER_PERMISSIVE.decode(digits.as_bytes()).ok();
         bytes
             .and_then(|bytes| bytes.try_into().ok())
             .map(Self)
@@ -238,6 +239,17 @@ mod tests {
                 Ticket::new(PublicKey(host), Secret(secret), home, keepers.into_iter())
             },
         )
+    }
+
+    #[test]
+    fn a_ticket_that_names_a_weak_key_is_refused() {
+        let (weak, sound) = (PublicKey([0; 32]), crate::node::random_key().public());
+        for [host, home, keeper] in [[weak, sound, sound], [sound, weak, sound], [sound, sound, weak]] {
+            let contact = |key| Contact { key, hints: Vec::new() };
+            let ticket = Ticket::new(host, Secret::random(), contact(home), [contact(keeper)].into_iter());
+            let error = ticket.to_string().parse::<Ticket>().unwrap_err();
+            assert!(error.message().contains("anyone can sign"), "{error}");
+        }
     }
 
     proptest! {

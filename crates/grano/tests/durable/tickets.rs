@@ -239,3 +239,32 @@ async fn a_peer_without_its_door_refuses_nothing() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_ticket_and_its_grants_id_survive_chat_mail_and_markup() -> Result<()> {
+    let node = builder().temporary().start().await?;
+    let grant = node.peer("carol").await?.mint::<Note>("plan").await?;
+    let (ticket, id) = (grant.ticket().to_string(), grant.id().to_string());
+    let forms = "X! X? X: X?! X… X。 [X] {X} **X** *X* _X_ __X__ ~~X~~ ||X|| ```X``` „X“ 「X」 ([X]). **X**! \u{200e}X\u{200f}";
+    for form in forms.split(' ').chain(["> X", "> > X", "- X", "• X", "# X", "| X |", "X 👍"]) {
+        assert_eq!(
+            form.replace('X', &ticket).parse::<Ticket>().as_ref().ok(),
+            Some(grant.ticket()),
+            "{form}"
+        );
+        assert_eq!(form.replace('X', &id).parse().ok(), Some(grant.id()), "{form}");
+    }
+    let lines: Vec<_> = ticket.as_bytes().chunks(60).map(String::from_utf8_lossy).collect();
+    for gap in
+        ["\n> ", "\r\n>> ", " \n> > ", "\n| ", "\n# ", "\n// ", " \\\n", "=\r\n", "-\n", " │\n│ ", "\u{2060}"]
+    {
+        let pasted = format!("> {}", lines.join(gap));
+        assert_eq!(pasted.parse::<Ticket>().as_ref().ok(), Some(grant.ticket()), "{gap:?}");
+    }
+
+    let why = |text: String| text.parse::<Ticket>().unwrap_err().to_string();
+    assert!(why(format!("> {}\n> {}", lines[0], lines[2])).contains("damaged"));
+    assert!(why(format!("{ticket}\n{ticket}")).contains("more than one ticket"));
+    assert!(why(format!("Here it is: {ticket}")).contains("other text"));
+    Ok(())
+}
