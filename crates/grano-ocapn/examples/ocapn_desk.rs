@@ -8,8 +8,9 @@ use std::{
 };
 
 use futures_util::future::try_join_all;
-use grano::{Bytes, Error, Node, Ref, Result};
-use grano_ocapn::{Config, Ocapn, Stats};
+use grano::{Any, Bytes, Error, Node, Ref, Result};
+use grano_ocapn::{Config, Ocapn, Stats, Value};
+use percent_encoding::percent_decode_str;
 
 struct Doc {
     lines: Vec<String>,
@@ -64,6 +65,22 @@ impl Desk {
 
     pub fn echo(&self, data: Bytes) -> Bytes {
         data
+    }
+
+    /// A function that returns its second argument, percent-decoded, as a struct's `key`, a `symbol`, a `tag` or a `string`.
+    pub fn shaper(&self) -> Ref<Any> {
+        self.ocapn.function(|args| {
+            let [Value::String(shape), Value::String(text)] = &args[..] else {
+                return Err(Error::failed("give a shape and a text"));
+            };
+            let text = percent_decode_str(text).decode_utf8().map_err(Error::failed)?.into_owned();
+            Ok(match shape.as_str() {
+                "key" => Value::Struct([(text, Value::int(1)), ("z".into(), Value::Null)].into()),
+                "symbol" => Value::symbol(text),
+                "tag" => Value::Tagged(text, Value::Null.into()),
+                _ => Value::String(text),
+            })
+        })
     }
 
     /// Keeps `callers` calls to `other.echo` in flight, checks each reply, and returns calls a second.

@@ -30,7 +30,8 @@ pub struct Config {
     pub testing_tcp: Option<SocketAddr>,
     pub testing_framing: Framing,
     pub dialect: Dialect,
-    /// How many connections may be open or opening, in each direction.
+    /// How many connections may be open or opening, in each direction. At most an eighth of the limit on
+    /// open files is used.
     pub max_connections: usize,
     /// The memory that one session may hold in tables and queues. It is aborted beyond that.
     pub session_bytes: usize,

@@ -13,6 +13,7 @@ use grano::{
     raw::{self, Cap, Responder},
 };
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use serde::Serialize;
 use tokio::{
     runtime,
@@ -101,9 +102,18 @@ impl Ocapn {
     /// Starts an endpoint that acts as `peer`: foreign objects' proxies live there, under its quotas.
     ///
     /// Its designator derives from the peer's key, so its locators last as long as the peer does.
-    pub async fn start(peer: &Peer, config: Config) -> io::Result<Self> {
+    pub async fn start(peer: &Peer, mut config: Config) -> io::Result<Self> {
         if !(1..=1 << 20).contains(&config.max_connections) {
             return Err(problem("max_connections must be between 1 and 1048576"));
+        }
+        // The two directions together leave most descriptors to the node's links and its ledger.
+        let affordable = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize / 8);
+        if affordable < config.max_connections {
+            tracing::warn!(
+                affordable,
+                "the limit on open files allows fewer OCapN connections than max_connections"
+            );
+            config.max_connections = affordable;
         }
         let peer = peer.raw().clone();
         let key = KeyPair::from_seed(&peer.derive_secret("grano OCapN designator"));

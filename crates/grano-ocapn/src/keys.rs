@@ -12,7 +12,7 @@ pub(crate) type Id = [u8; 32];
 
 pub(crate) fn random_bytes() -> [u8; 32] {
     let mut bytes = [0; 32];
-    aws_lc_rs::rand::fill(&mut bytes).expect("the system has a source of randomness");
+    getrandom::fill(&mut bytes).expect("the system has a source of randomness");
     bytes
 }
 
@@ -66,8 +66,13 @@ impl PublicKey {
         double_sha256(&self.to_syrup().to_bytes())
     }
 
+    pub fn is_weak(&self) -> bool {
+        grano::PublicKey(self.0).is_weak()
+    }
+
     pub fn has_signed(&self, value: &Syrup, signature: &Signature) -> bool {
-        UnparsedPublicKey::new(&ED25519, self.0).verify(&value.to_bytes(), &signature.0).is_ok()
+        !self.is_weak()
+            && UnparsedPublicKey::new(&ED25519, self.0).verify(&value.to_bytes(), &signature.0).is_ok()
     }
 
     pub fn to_syrup(self) -> Syrup {
@@ -85,7 +90,7 @@ impl PublicKey {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Signature([u8; 64]);
+pub(crate) struct Signature(pub [u8; 64]);
 
 impl Signature {
     pub fn to_syrup(self) -> Syrup {

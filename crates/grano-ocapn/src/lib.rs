@@ -40,6 +40,7 @@ mod netlayer;
 mod objects;
 mod op;
 mod payload;
+mod portable;
 mod session;
 pub mod syrup;
 #[cfg(test)]

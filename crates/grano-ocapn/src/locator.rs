@@ -1,6 +1,10 @@
 //! Where a peer is, and where an object is: as `ocapn://` text and as Syrup.
 
-use std::{collections::BTreeMap, fmt, str::FromStr};
+use std::{
+    collections::BTreeMap,
+    fmt::{self, Write},
+    str::FromStr,
+};
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 
@@ -76,14 +80,18 @@ impl Locator {
 
     fn write(&self, f: &mut fmt::Formatter<'_>, swiss: Option<&[u8]>) -> fmt::Result {
         let escape = |text| percent_encode(str::as_bytes(text), ESCAPED);
-        write!(f, "ocapn://{}.{}", escape(&self.designator), escape(&self.transport))?;
+        let mut text = format!("ocapn://{}.{}", escape(&self.designator), escape(&self.transport));
         if let Some(swiss) = swiss {
-            write!(f, "/s/{}", percent_encode(swiss, ESCAPED))?;
+            write!(text, "/s/{}", percent_encode(swiss, ESCAPED))?;
         }
         for (index, (key, value)) in self.hints.iter().enumerate() {
-            write!(f, "{}{}={}", if index == 0 { '?' } else { '&' }, escape(key), escape(value))?;
+            write!(text, "{}{}={}", if index == 0 { '?' } else { '&' }, escape(key), escape(value))?;
         }
-        Ok(())
+        // A last dot would be read as the end of a sentence.
+        match text.strip_suffix('.') {
+            Some(start) => write!(f, "{start}%2E"),
+            None => f.write_str(&text),
+        }
     }
 }
 
@@ -113,9 +121,20 @@ fn unescape(text: &str) -> Result<String, LocatorError> {
     Ok(text.map_err(|_| LocatorError("a % escape is not UTF-8"))?.into_owned())
 }
 
-/// Reads a locator as people paste it, with space, quotes or angle brackets around it.
-fn parse(text: &str) -> Result<(Locator, Option<Vec<u8>>), LocatorError> {
-    let text = text.trim_matches(|c: char| c.is_whitespace() || "\u{feff}\"'<>".contains(c));
+/// Takes off what chat, mail and markup put around a link. A link has no checksum, so a last character
+/// that could be part of it stays, unless it closes something that came before the link.
+fn unwrap(pasted: &str) -> &str {
+    let (before, text) = pasted.split_at(pasted.find(char::is_alphanumeric).unwrap_or_default());
+    text.trim_end_matches(|c: char| match c {
+        '_' | '~' => before.contains(c),
+        ']' => before.contains('['),
+        '-' | '/' | '=' | '+' | '%' => false,
+        _ => !c.is_alphanumeric(),
+    })
+}
+
+fn parse(pasted: &str) -> Result<(Locator, Option<Vec<u8>>), LocatorError> {
+    let text = unwrap(pasted);
     let rest = match text.split_once("://") {
         Some((scheme, rest)) if scheme.eq_ignore_ascii_case("ocapn") => rest,
         _ => return Err(LocatorError("it must start with ocapn://")),

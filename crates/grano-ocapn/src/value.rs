@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use grano::{Any, Error, ErrorKind, Ref, Result};
 use num_bigint::BigInt;
 
-use crate::{SturdyRef, op::Selector};
+use crate::{SturdyRef, op::Selector, portable};
 
 /// Anything that can be passed over OCapN.
 #[derive(Clone, Debug, PartialEq, grano::Trace)]
@@ -33,6 +33,9 @@ pub enum Value {
 
 /// The core's errors are text. A symbol given as a reason is kept behind these words, to come out as it went in.
 const SYMBOL_REASON: &str = "rejected with the symbol ";
+
+/// Longer reasons are cut, so that a rejection always fits in a message.
+const MAX_REASON: usize = 1 << 20;
 
 pub(crate) fn invalid(problem: impl Into<String>) -> Error {
     Error::new(ErrorKind::Invalid, problem.into())
@@ -73,10 +76,11 @@ impl Value {
     }
 
     pub(crate) fn from_error(error: &Error) -> Self {
-        match error.message().strip_prefix(SYMBOL_REASON) {
-            Some(name) => Self::symbol(name),
-            None => Self::Error(error.to_string()),
-        }
+        let symbol = error.message().strip_prefix(SYMBOL_REASON).filter(|name| name.len() <= MAX_REASON);
+        symbol.map(Self::symbol).filter(|symbol| portable::check(symbol).is_ok()).unwrap_or_else(|| {
+            let text = error.to_string();
+            Self::Error(text[..text.floor_char_boundary(MAX_REASON)].into())
+        })
     }
 }
 

@@ -137,3 +137,24 @@ fn locators_are_read_as_people_paste_them() {
         assert!(error.contains(problem), "{error} should mention {problem}");
     }
 }
+
+#[test]
+fn a_link_survives_chat_mail_and_markup() {
+    let forms = "X. X! X? X: X… [X] (X). **X** _X_ ~~X~~ `X` “X” X) **X**!";
+    for link in [
+        "ocapn://a.websocket/s/x?url=ws%3A%2F%2Fh%3A1",
+        "ocapn://a.websocket/s/x?url=ws://h/",
+        "ocapn://a.b/s/x-",
+    ] {
+        let sturdy: SturdyRef = link.parse().unwrap();
+        for form in forms.split(' ').chain(["> X", "> > X", "- X"]) {
+            assert_eq!(form.replace('X', link).parse().as_ref(), Ok(&sturdy), "{form}");
+        }
+    }
+    // What could belong to the link stays in it.
+    let sturdy: SturdyRef = "ocapn://a.websocket/s/x?url=ws://[::1]".parse().unwrap();
+    assert_eq!(sturdy.peer.hints["url"], "ws://[::1]");
+    assert_eq!("ocapn://a.b/s/x_".parse::<SturdyRef>().unwrap().swiss, b"x_");
+    let dotted = SturdyRef { swiss: b"x.".into(), .."ocapn://a.b/s/x".parse().unwrap() };
+    assert_eq!(dotted.to_string().parse(), Ok(dotted));
+}

@@ -4,42 +4,37 @@
 //! The dialler proves nothing.
 
 use std::{
-    future::ready,
     io,
     net::{IpAddr, SocketAddr},
-    time::Duration,
 };
 
 use data_encoding::BASE32_NOPAD;
-use futures_util::{SinkExt, StreamExt, stream};
-use tokio::{
-    io::{AsyncRead, AsyncWrite},
-    net::{TcpListener, TcpStream},
-    time::timeout,
-};
+use futures_util::SinkExt;
+use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector, rustls::pki_types::ServerName};
 use tokio_tungstenite::{
-    WebSocketStream, accept_hdr_async_with_config, client_async_with_config,
+    accept_hdr_async_with_config, client_async_with_config,
     tungstenite::{
-        Message,
         handshake::server::{Request, Response},
         http::Uri,
-        protocol::WebSocketConfig,
     },
 };
 use tokio_util::either::Either;
 
-use super::{Connection, Frame, Heard, MAX_MESSAGE, problem, tls};
+use super::{
+    Connection, Frame,
+    exit::{self, unless_exiting},
+    frames, problem, tls,
+    watched::Watched,
+};
 use crate::{
     Config, Locator,
     keys::{Envelope, KeyPair, PublicKey, random_bytes},
-    syrup::{self, Syrup},
+    syrup::Syrup,
 };
 
 pub(crate) const TRANSPORT: &str = "websocket";
 const CHALLENGE: &str = "init:peer-auth";
-/// A peer that answers no ping for this long is gone, and what it held is freed.
-const SILENCE: Duration = Duration::from_secs(30);
 /// Marks the URL of [`WebSocket::alias`].
 const ALIAS_QUERY: &str = "alias";
 
@@ -80,11 +75,6 @@ impl Url {
     }
 }
 
-fn limits() -> Option<WebSocketConfig> {
-    let config = WebSocketConfig::default().read_buffer_size(16 << 10);
-    Some(config.max_message_size(Some(MAX_MESSAGE)).max_frame_size(Some(MAX_MESSAGE)))
-}
-
 fn permit_plaintext(allowed: bool, address: SocketAddr) -> io::Result<()> {
     if allowed || address.ip().is_loopback() {
         return Ok(());
@@ -101,6 +91,7 @@ impl WebSocket {
         key: KeyPair,
         mut hints: Vec<String>,
     ) -> io::Result<(Self, Option<TcpListener>)> {
+        exit::watch();
         let acceptor = tls::acceptor(config)?;
         let designator = BASE32_NOPAD.encode(&key.public().0).to_lowercase();
         let mut locator = Locator { designator, transport: TRANSPORT.into(), hints: Default::default() };
@@ -137,7 +128,7 @@ impl WebSocket {
     /// Also returns the spelling of our location that was dialled, which our hello must repeat.
     pub async fn accept(&self, stream: TcpStream) -> io::Result<(Connection, &Locator)> {
         let stream = match &self.acceptor {
-            Some(acceptor) => Either::Left(acceptor.accept(stream).await?),
+            Some(acceptor) => Either::Left(unless_exiting(|| acceptor.accept(stream)).await?),
             None => Either::Right(stream),
         };
         let mut dialled = &self.locator;
@@ -147,8 +138,10 @@ impl WebSocket {
             }
             Ok(response)
         };
-        let socket = accept_hdr_async_with_config(stream, inspect, limits()).await.map_err(problem)?;
-        let mut connection = frame(socket);
+        let socket = accept_hdr_async_with_config(Watched::new(stream), inspect, frames::limits())
+            .await
+            .map_err(problem)?;
+        let mut connection = frames::connection(socket);
         let challenge = receive(&mut connection).await?;
         // Signing anything but a labelled challenge could forge some other statement.
         challenge.fields::<1>(CHALLENGE).ok_or_else(|| problem("the first message is no challenge"))?;
@@ -158,8 +151,13 @@ impl WebSocket {
 
     pub async fn dial(&self, peer: &Locator) -> io::Result<Connection> {
         let key = BASE32_NOPAD.decode(peer.designator.to_uppercase().as_bytes()).ok();
-        let key =
-            key.and_then(|key| key.try_into().ok()).ok_or_else(|| problem("its designator is not a key"))?;
+        let key = key
+            .and_then(|key| key.try_into().ok())
+            .map(PublicKey)
+            .ok_or_else(|| problem("its designator is not a key"))?;
+        if key.is_weak() {
+            return Err(problem("its designator is a key that anyone can sign for"));
+        }
         let text = peer.hints.get("url").ok_or_else(|| problem("it has no url hint"))?;
         let url = Url::parse(text)?;
         let permit = |address: SocketAddr| match (self.may_dial)(address.ip()) {
@@ -169,16 +167,17 @@ impl WebSocket {
         let stream = super::connect(&url.host, url.port, permit).await?;
         let stream = if url.secure {
             let name = ServerName::try_from(url.host).map_err(problem)?;
-            Either::Left(self.connector.connect(name, stream).await?)
+            Either::Left(unless_exiting(|| self.connector.connect(name, stream)).await?)
         } else {
             Either::Right(stream)
         };
-        let (socket, _) = client_async_with_config(text, stream, limits()).await.map_err(problem)?;
-        let mut connection = frame(socket);
+        let (socket, _) =
+            client_async_with_config(text, Watched::new(stream), frames::limits()).await.map_err(problem)?;
+        let mut connection = frames::connection(socket);
         let challenge = Syrup::record(CHALLENGE, [Syrup::Bytes(random_bytes().into())]);
         send(&mut connection, challenge.clone()).await?;
         match Envelope::from_syrup(&receive(&mut connection).await?) {
-            Some(answer) if PublicKey(key).has_signed(&challenge, &answer.signature) => Ok(connection),
+            Some(answer) if key.has_signed(&challenge, &answer.signature) => Ok(connection),
             _ => Err(problem("whoever answered does not hold its key")),
         }
     }
@@ -190,31 +189,4 @@ async fn send(connection: &mut Connection, value: Syrup) -> io::Result<()> {
 
 async fn receive(connection: &mut Connection) -> io::Result<Syrup> {
     connection.receive().await?.ok_or_else(|| problem("the connection closed"))
-}
-
-fn frame(socket: WebSocketStream<impl AsyncRead + AsyncWrite + Unpin + Send + 'static>) -> Connection {
-    let (writer, reader) = socket.split();
-    let incoming = stream::unfold(reader, |mut reader| async {
-        loop {
-            let message = match timeout(SILENCE, reader.next()).await {
-                Ok(Some(Ok(Message::Binary(bytes)))) => {
-                    syrup::decode(&bytes).map(|value| Heard::Message(value, bytes.len())).map_err(problem)
-                }
-                Ok(Some(Ok(Message::Pong(_)))) => Ok(Heard::Pong),
-                Ok(Some(Ok(Message::Text(_)))) => Err(problem("messages must be binary")),
-                Ok(Some(Ok(Message::Close(_))) | None) => return None,
-                Ok(Some(Ok(_))) => continue,
-                Ok(Some(Err(error))) => Err(problem(error)),
-                Err(_) => Err(problem("the peer has stopped answering")),
-            };
-            return Some((message, reader));
-        }
-    });
-    let outgoing = writer.sink_map_err(problem).with(|frame| {
-        ready(Ok(match frame {
-            Frame::Message(bytes) => Message::Binary(bytes),
-            Frame::Ping => Message::Ping(Default::default()),
-        }))
-    });
-    Connection { incoming: incoming.fuse().boxed(), outgoing: Box::pin(outgoing), has_pings: true }
 }

@@ -11,7 +11,7 @@ use crate::{
     Value,
     budget::Charge,
     op::{BOOTSTRAP, Op, Position, Selector, Target},
-    payload,
+    payload, portable,
     syrup::Syrup,
     value::invalid,
 };
@@ -189,7 +189,8 @@ impl Session {
             answer.resolve(outcome.as_ref().map_or_else(|error| Cap::broken(error.clone()), keep));
         }
         if let Some(resolver) = reply.resolver {
-            let args = match outcome.and_then(|value| payload::to_value(&value)) {
+            let value = outcome.and_then(|value| payload::to_value(&value));
+            let args = match value.and_then(|value| portable::check(&value).map(|()| value)) {
                 Ok(value) => [Value::symbol("fulfill"), value],
                 Err(error) => [Value::symbol("break"), Value::from_error(&error)],
             };

@@ -17,6 +17,7 @@ use crate::{
     keys::random_bytes,
     objects::{Origin, after_earlier_messages},
     op::{self, IMPORT_OBJECT, IMPORT_PROMISE, Op, Position, Target},
+    portable,
     syrup::Syrup,
     value::invalid,
 };
@@ -72,7 +73,10 @@ impl Session {
     /// Whether the other side can be expected to dial `exporter`. If not, its messages go through us.
     fn can_introduce(&self, exporter: &Handle) -> bool {
         let (receiver, exporter) = (&self.handle.locator, &exporter.locator);
-        receiver.transport == exporter.transport && !receiver.is_same_peer(exporter) && exporter.has_address()
+        receiver.transport == exporter.transport
+            && !receiver.is_same_peer(exporter)
+            && exporter.has_address()
+            && portable::check_locator(exporter).is_ok()
     }
 
     /// The gifter's part. The deposit follows our earlier messages, so the receiver sees their effect.

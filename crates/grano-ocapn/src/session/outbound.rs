@@ -10,7 +10,7 @@ use crate::{
     certificate::Receive,
     dynamic::ResolverObject,
     op::{BOOTSTRAP, Op, Position, Target},
-    payload,
+    payload, portable,
     syrup::Syrup,
 };
 
@@ -63,12 +63,17 @@ impl Session {
 
     fn call(&mut self, to: Position, payload: &Payload, responder: Responder, room: OwnedSemaphorePermit) {
         // All that can fail comes before any reference is counted.
-        match payload::to_args(payload) {
+        match payload::to_args(payload)
+            .and_then(|args| args.iter().try_for_each(portable::check).map(|()| args))
+        {
             Ok(args) => {
                 let args = self.marshal_all(args);
                 self.ask(to, args, responder, Some(room));
             }
-            Err(error) => responder.reply(Err(error)),
+            Err(error) if responder.wants_reply() => responder.reply(Err(error)),
+            Err(error) => {
+                tracing::warn!(peer = %self.handle.locator, %error, "a one-way message was not sent")
+            }
         }
     }
 

@@ -4,7 +4,7 @@ use futures_util::SinkExt;
 use grano::ErrorKind;
 
 use super::*;
-use crate::netlayer::Frame;
+use crate::{keys::Signature, netlayer::Frame};
 
 #[tokio::test]
 async fn a_bad_hello_is_aborted_with_its_reason() {
@@ -26,6 +26,26 @@ async fn a_bad_hello_is_aborted_with_its_reason() {
     let mut wire = site.session(&host).await;
     wire.send_hello().await;
     wire.expect_abort("already started").await;
+}
+
+#[tokio::test]
+async fn a_key_that_anyone_can_sign_for_starts_no_session() {
+    let (host, site) = (Host::start().await, Site::new("a").await);
+    // With the neutral point as the key, that point and a zero sign every message.
+    let neutral = std::array::from_fn(|i| u8::from(i == 0));
+    let forged = Hello {
+        key: PublicKey(neutral),
+        signature: Signature(std::array::from_fn(|i| u8::from(i == 0))),
+        ..Hello::new(&KeyPair::generate(), &site.tcp.locator)
+    };
+    let mut wire = site.dial(&host).await;
+    wire.send(Op::Hello(forged.into())).await;
+    wire.expect_abort("signature").await;
+
+    let designator = data_encoding::BASE32_NOPAD.encode(&neutral);
+    let link = format!("ocapn://{designator}.websocket/s/x?url=ws://{}", site.listener.local_addr().unwrap());
+    let error = host.ocapn.open::<Any>(&link.parse().unwrap()).await.unwrap_err();
+    assert!(error.message().contains("anyone can sign"), "{error}");
 }
 
 #[tokio::test]

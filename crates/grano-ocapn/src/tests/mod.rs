@@ -4,6 +4,8 @@ mod calls;
 mod handoffs;
 mod hellos;
 mod payloads;
+mod portability;
+mod websockets;
 
 use std::time::Duration;
 

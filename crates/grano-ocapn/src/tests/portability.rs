@@ -1,0 +1,103 @@
+//! Values that Endo cannot read fail one call, and never reach the wire.
+
+use grano::ErrorKind;
+
+use super::*;
+
+fn map_with(key: &str) -> Value {
+    Value::Struct([(key.into(), Value::Null)].into())
+}
+
+fn unreadable() -> Vec<Value> {
+    let sturdy = |link: &str| Value::Sturdy(Box::new(link.parse().unwrap()));
+    vec![
+        map_with("constructor"),
+        map_with("__proto__"),
+        map_with("isPrototypeOf"),
+        map_with("\u{feff}name"),
+        "\u{feff}text".into(),
+        Value::symbol("@@iterator"),
+        Value::symbol("\u{feff}name"),
+        Value::Tagged("\u{feff}tag".into(), Value::Null.into()),
+        Value::Error("\u{feff}text".into()),
+        sturdy("ocapn://a.websocket/s/x?constructor=1"),
+        sturdy("ocapn://%EF%BB%BFa.websocket/s/x"),
+        Value::List(vec![Value::Tagged("tag".into(), map_with("constructor").into())]),
+        Value::Struct([("inner".into(), Value::symbol("@@"))].into()),
+    ]
+}
+
+#[tokio::test]
+async fn an_unreadable_result_breaks_only_its_call() {
+    let (host, site) = (Host::start().await, Site::new("a").await);
+    let mut wire = site.session(&host).await;
+    for value in unreadable() {
+        host.ocapn.publish_as("give", &host.ocapn.function(move |_| Ok(value.clone())));
+        let give = wire.fetch("give").await;
+        assert_broken(wire.call(give, vec![]).await, "cannot go over OCapN");
+    }
+    let echo = wire.fetch("echo").await;
+    let near_misses = ["Constructor", "then", "@@key", "a\u{feff}"].map(|key| (key.into(), text("@@text")));
+    let args = vec![Syrup::structure(near_misses), Syrup::symbol("@name")];
+    assert_eq!(wire.call(echo, args.clone()).await, Ok(Syrup::List(args)));
+}
+
+#[tokio::test]
+async fn an_unreadable_argument_fails_only_its_call() {
+    let (host, site) = (Host::start().await, Site::new("a").await);
+    let mut wire = site.session(&host).await;
+    let object = host.import_from(&site, &mut wire).await;
+    let calls: Vec<_> = unreadable().into_iter().map(|value| crate::call(&object, vec![value])).collect();
+    crate::send(&object, vec!["sound".into()]).unwrap();
+    assert!(matches!(wire.next_call().await, Op::Deliver { args, .. } if args == [text("sound")]));
+    for call in calls {
+        assert_eq!(call.await.unwrap_err().kind(), ErrorKind::Invalid);
+    }
+}
+
+#[tokio::test]
+async fn an_unreadable_one_way_message_is_left_out() {
+    let (host, site) = (Host::start().await, Site::new("a").await);
+    let mut wire = site.session(&host).await;
+    let object = host.import_from(&site, &mut wire).await;
+    crate::send(&object, vec![map_with("constructor")]).unwrap();
+    crate::send(&object, vec!["later".into()]).unwrap();
+    assert!(matches!(wire.next_call().await, Op::Deliver { args, .. } if args == [text("later")]));
+}
+
+#[tokio::test]
+async fn an_unreadable_reason_goes_as_text() {
+    let (host, site) = (Host::start().await, Site::new("a").await);
+    host.ocapn.publish_as("fail", &host.ocapn.function(|_| Err(Value::symbol("@@why").into_error())));
+    let mut wire = site.session(&host).await;
+    let fail = wire.fetch("fail").await;
+    assert_broken(wire.call(fail, vec![]).await, "desc:error");
+
+    let long = |_| Err(grano::Error::failed("é".repeat(crate::MAX_MESSAGE)));
+    host.ocapn.publish_as("ramble", &host.ocapn.function(long));
+    let ramble = wire.fetch("ramble").await;
+    assert!(wire.call(ramble, vec![]).await.unwrap_err().len() < crate::MAX_MESSAGE);
+}
+
+#[tokio::test]
+async fn what_endo_cannot_read_is_still_accepted_from_others() {
+    let (host, site) = (Host::start().await, Site::new("a").await);
+    let is_whole = |args: Vec<Value>| Ok(Value::Bool(args == [map_with("constructor")]));
+    host.ocapn.publish_as("take", &host.ocapn.function(is_whole));
+    let mut wire = site.session(&host).await;
+    let take = wire.fetch("take").await;
+    let map = Syrup::structure([("constructor".into(), Syrup::record("null", []))]);
+    assert_eq!(wire.call(take, vec![map]).await, Ok(Syrup::Bool(true)));
+}
+
+#[tokio::test]
+async fn an_object_whose_hosts_location_is_unreadable_is_relayed() {
+    let (host, mut odd) = (Host::start().await, Site::new("odd").await);
+    odd.tcp.locator.hints.insert("constructor".into(), String::new());
+    let mut exporter = odd.session(&host).await;
+    let object = Value::from(host.import_from(&odd, &mut exporter).await);
+    host.ocapn.publish_as("give", &host.ocapn.function(move |_| Ok(object.clone())));
+    let mut receiver = Site::new("a").await.session(&host).await;
+    let give = receiver.fetch("give").await;
+    assert!(op::position(&receiver.call(give, vec![]).await.unwrap(), IMPORT_OBJECT).is_some());
+}
