@@ -49,6 +49,9 @@ impl Settings {
         if self.data_dir().is_none() && !(self.keepers.is_empty() && self.keeps_for.is_empty()) {
             return invalid("a node that has keepers, or is one, needs `.data_dir(path)`".to_owned());
         }
+        if let Some(node) = self.keepers.iter().chain(&self.keeps_for).find(|node| node.key.is_weak()) {
+            return invalid(format!("anyone can sign for the key {}, so it names no node", node.key));
+        }
         let mut config = grano_ledger::Config::new(member(me));
         config.keepers = self.keepers.iter().cloned().map(member).collect();
         config.keeps_for = self.keeps_for.iter().cloned().map(member).collect();
