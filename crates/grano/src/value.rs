@@ -197,7 +197,10 @@ impl<'de> Visitor<'de> for ValueVisitor {
     }
 
     fn visit_some<D: Deserializer<'de>>(self, inner: D) -> Result<Value, D::Error> {
-        Value::deserialize(inner).map(|inner| Value::Some(inner.into()))
+        Ok(match Value::deserialize(inner)? {
+            inner @ (Value::Null | Value::Some(_)) => Value::Some(inner.into()),
+            inner => inner,
+        })
     }
 
     fn visit_u128<E: de::Error>(self, number: u128) -> Result<Value, E> {

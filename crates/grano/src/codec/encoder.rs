@@ -3,7 +3,7 @@
 use rmp::Marker;
 use serde::ser::{self, Serialize};
 
-use super::head::{BIG_INTEGER, EXTENSION, Head, SOME};
+use super::head::{BIG_INTEGER, EXTENSION, Head, REFERENCE, SOME};
 use super::{Fault, Nesting, Spelling};
 
 type Done = Result<(), Fault>;
@@ -64,20 +64,22 @@ impl<'a> Encoder<'a> {
     }
 
     /// Writes `parts` as the pair that it is, then moves the data behind an extension's head.
+    #[inline]
     fn extension<T: Serialize + ?Sized>(&mut self, parts: &T) -> Done {
         let start = self.out.len();
         self.nested(Nesting::up_to(1), parts)?;
-        let pair = &mut &self.out[start..];
-        let (kind, length) = match (Head::read(pair)?, Head::read(pair)?, Head::read(pair)?) {
-            (Head::List(2), Head::Unsigned(kind), Head::Bytes(data)) => (kind as i8, data.len()),
-            (Head::List(2), Head::Signed(kind), Head::Bytes(data)) => (kind as i8, data.len()),
+        // A reference: an array of 0 and a byte string of four.
+        if let [0x92, 0, 0xc4, 4, a, b, c, d] = self.out[start..] {
+            self.out.truncate(start);
+            return self.put(Head::Extension(REFERENCE, &[a, b, c, d]));
+        }
+        let pair = self.out.split_off(start);
+        let pair = &mut &pair[..];
+        self.put(match (Head::read(pair)?, Head::read(pair)?, Head::read(pair)?) {
+            (Head::List(2), Head::Unsigned(kind), Head::Bytes(data)) => Head::Extension(kind as i8, data),
+            (Head::List(2), Head::Signed(kind), Head::Bytes(data)) => Head::Extension(kind as i8, data),
             _ => return Err(Fault::new("an extension is a type and bytes")),
-        };
-        let end = self.out.len();
-        rmp::encode::write_ext_meta(self.out, length as u32, kind).map_err(Fault::new)?;
-        self.out.extend_from_within(end - length..end);
-        self.out.drain(start..end);
-        Ok(())
+        })
     }
 }
 
@@ -154,7 +156,7 @@ impl<'a> ser::Serializer for &'a mut Encoder<'_> {
     fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Done {
         let start = self.out.len();
         self.nested(self.nesting.wrapped()?, value)?;
-        // A wrapper has one of these heads: its length is 1, then 3, then 6, and on in steps of 3 or 4.
+        // A wrapper has one of these heads: its length is 1, or else a multiple of 3, or over 255.
         let first = self.out.get(start).copied().map(Marker::from_u8);
         if let Some(Marker::Null | Marker::FixExt1 | Marker::Ext8 | Marker::Ext16) = first {
             self.mark_some(start);

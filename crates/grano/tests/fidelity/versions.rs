@@ -233,3 +233,50 @@ async fn a_row_is_found_after_its_key_gains_a_field() -> Result<()> {
     assert_eq!(disk.restart::<wide::Index>().await?.set(9, None).await?, [21, 3]);
     Ok(())
 }
+
+/// Declares an `Account` that has only these fields.
+macro_rules! account {
+    ($name:ident { $($fields:tt)* }) => {
+        mod $name {
+            #[derive(Default, serde::Serialize, serde::Deserialize)]
+            pub struct Account {
+                $($fields)*
+            }
+
+            #[grano::object]
+            impl Account {
+                pub fn show(&mut self) -> String {
+                    serde_json::to_string(self).unwrap()
+                }
+            }
+        }
+    };
+}
+
+#[tokio::test]
+async fn a_table_survives_code_that_gathers_unknown_fields_in_a_map() -> Result<()> {
+    account!(gathering {
+        #[serde(default)]
+        added: u8,
+        #[serde(flatten)]
+        rest: serde_json::Value
+    });
+    let mut disk = saved_by_newer().await?;
+    disk.restart::<gathering::Account>().await?.show().await?;
+    assert_eq!(seen_by_newer(&mut disk).await?, account());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_default_that_was_made_up_at_a_load_is_kept_by_the_next_save() -> Result<()> {
+    account!(bare {});
+    account!(numbered {
+        #[serde(default = "rand::random")]
+        id: u64
+    });
+    let mut disk = Disk::new();
+    disk.create(bare::Account::default()).await?;
+    let shown = disk.restart::<numbered::Account>().await?.show().await?;
+    assert_eq!(disk.restart::<numbered::Account>().await?.show().await?, shown);
+    Ok(())
+}

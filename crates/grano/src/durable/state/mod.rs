@@ -31,9 +31,12 @@ use self::rows::Oddities;
 pub(super) use self::rows::References;
 pub(super) use self::saving::Saving;
 use self::session::{Probing, Session, Trial, during};
+use self::tree::Tree;
 use self::unknown::Unknown;
 use super::records::{self, ObjectName, ObjectRecord, Space, TableId};
 use super::reign::Reign;
+use crate::codec::Spelling;
+use crate::codec::head::Head;
 
 /// What the ledger holds of one object, once the saves queued so far have committed.
 pub(super) struct Image {
@@ -81,6 +84,7 @@ impl Image {
         };
         image.log.recover(&reign)?;
         let (record, live) = (Record::from_ledger(state)?, references.get(&image.key).to_vec());
+        image.hash = (record.spelling == Spelling::Readable).then(|| blake3::hash(&record.bytes));
         let tables = tables.into_iter().map(|id| (id, Oddities::default())).collect();
         let loading = Loading { reign, space, tables, references, depth: record.depth, failure: None };
         let (read, loading) = during!(Loading(loading), || record.read::<T>(&live));
@@ -89,7 +93,6 @@ impl Image {
             Error::failed(format!("the saved state of {name} does not fit its type: {error}"))
         })?;
         (image.tables, image.references, image.depth) = (loading.tables, loading.references, loading.depth);
-        image.hash = Some(blake3::hash(&known.bytes));
         let in_rows = image.tables.values().any(|odd| !odd.unknown.is_empty());
         image.unknown = unknown.or(in_rows.then(|| Unknown::none(known)));
         image.fingerprint = image.probe(&state, false);
@@ -140,15 +143,21 @@ impl Image {
         let spelling = Unknown::spelling(self.unknown.as_ref());
         let (encoded, saving) = during!(Saving(saving), || Record::encode(state, spelling, self.depth));
         let (mut record, caps) = encoded?;
-        let Saving { before: mut dropped, after: mut tables, references, carrier, changes, .. } = saving;
+        let Saving { before: mut dropped, after: mut tables, references, mut carrier, changes, .. } = saving;
         let hash = Some(blake3::hash(&record.bytes));
-        if let (Some(mut carrier), Some(unknown)) = (carrier, &mut self.unknown) {
+        if let (Some(carrier), Some(unknown)) = (&mut carrier, &mut self.unknown) {
             *unknown = carrier.state(unknown, record);
             record = unknown.full.clone();
-            if !dropped.is_empty() {
-                let unknown_tables = unknown.numbers();
-                tables.extend(dropped.extract_if(.., |id, _| unknown_tables.contains(id)));
-            }
+        }
+        if !dropped.is_empty() {
+            // A table that this program does not know stays for as long as its id does.
+            Tree::parse(&record.bytes).walk(&mut |part| {
+                if let Head::Unsigned(id) = part.head {
+                    tables.extend(dropped.remove_entry(&id));
+                }
+            });
+        }
+        if let Some(mut carrier) = carrier {
             dropped.values().flat_map(|odd| odd.unknown.values()).for_each(|row| carrier.removed_row(row));
             carrier.finish()?;
         }

@@ -29,6 +29,7 @@ impl Change {
 
 /// One object's log. Its pieces are numbered, and the prefix alone is the key of its seal.
 pub struct Log {
+    space: Space,
     pub prefix: Vec<u8>,
 }
 
@@ -36,7 +37,10 @@ impl Log {
     /// It lies among the tables, at an id that follows from the object's name.
     pub fn of(space: Space, name: &ObjectName) -> Self {
         let hash = blake3::hash(&space.object(name));
-        Self { prefix: space.table(TableId::from_be_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))) }
+        Self {
+            space,
+            prefix: space.table(TableId::from_be_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))),
+        }
     }
 
     /// The batches that make `head` and `rows` take effect together, if written in order and however many fail.
@@ -70,7 +74,8 @@ impl Log {
 
     /// Deals with the log of a save that was cut short, if there is one. It blocks.
     pub fn recover(&self, reign: &Reign) -> Result<()> {
-        let write = |batch| tokio::runtime::Handle::current().block_on(reign.write(batch)?);
+        let write =
+            |batch| tokio::runtime::Handle::current().block_on(reign.write_in_turn(self.space, batch));
         let sealed: u32 = reign.read(&self.prefix)?.unwrap_or(0);
         let mut pieces = Vec::new();
         // One that was never sealed may have left more pieces than the sealed one has.

@@ -13,7 +13,6 @@ use super::record::Record;
 use super::tree::Tree;
 use crate::codec::Spelling;
 use crate::codec::head::Head;
-use crate::durable::records::TableId;
 
 /// A record with its unknown parts, and without. Their lists are in the same order.
 pub struct Unknown {
@@ -78,20 +77,6 @@ impl Unknown {
         unknown
             .filter(|unknown| unknown.is_some())
             .map_or(Spelling::Readable, |unknown| unknown.full.spelling)
-    }
-
-    /// The numbers in the unknown parts, any of which may be the id of a table.
-    pub fn numbers(&self) -> HashSet<TableId> {
-        let numbers = |record: &Record| {
-            let mut numbers = HashSet::new();
-            Tree::parse(&record.bytes).walk(&mut |part| {
-                if let Head::Unsigned(number) = part.head {
-                    numbers.insert(number);
-                }
-            });
-            numbers
-        };
-        &numbers(&self.full) - &numbers(&self.known)
     }
 }
 
