@@ -98,6 +98,10 @@ struct PersistenceManual;
 struct ConceptsManual;
 
 #[cfg(doctest)]
+#[doc = include_str!("../../../docs/values.md")]
+struct ValuesManual;
+
+#[cfg(doctest)]
 #[doc = include_str!("../../../README.md")]
 struct Readme;
 
