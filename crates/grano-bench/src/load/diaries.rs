@@ -94,15 +94,18 @@ impl Writer {
     /// Adds an entry, and says whether the host gave an answer.
     async fn append(&mut self) -> bool {
         let Self { run, host, .. } = *self;
-        let operation = run.begin(Kind::Save, run.now(), [run.index as u32, host, host], false);
-        let result = self.send().await;
-        run.end(&operation, Kind::Save, result.as_ref().err(), run.now());
+        if self.ticket.is_none() {
+            self.ticket = self.ask(Kind::Upkeep, self.fetch_ticket()).await.ok();
+        }
+        let Some(ticket) = &self.ticket else { return false };
+        let result = self.ask(Kind::Save, run.harness.peer.open::<Diary>(ticket).append()).await;
         let violation = |what: String| {
             run.records.violation(Promise::P5, || format!("peer {host}'s saved object {what}"))
         };
         let (entries, is_whole) = match result {
             Ok(answer) => answer,
-            Err(error) if is_refusal(&error) && self.ticket.take().is_some() => {
+            Err(error) if is_refusal(&error) => {
+                self.ticket = None;
                 violation(format!("is gone: {error}"));
                 return true;
             }
@@ -126,15 +129,17 @@ impl Writer {
         true
     }
 
-    async fn send(&mut self) -> Result<(u64, bool)> {
+    /// Runs one exchange with the host, as an operation that only a fault may make fail.
+    async fn ask<T>(&self, kind: Kind, exchange: impl Future<Output = Result<T>>) -> Result<T> {
+        let Self { run, host, .. } = *self;
+        let operation = run.begin(kind, run.now(), [run.index as u32, host, host], false);
+        let result = exchange.await;
+        run.end(&operation, kind, result.as_ref().err(), run.now());
+        result
+    }
+
+    async fn fetch_ticket(&self) -> Result<Ticket> {
         let harness = &self.run.harness;
-        let ticket = match &self.ticket {
-            Some(ticket) => ticket,
-            None => {
-                let desk = harness.peer.open::<Desk>(&harness.desk_ticket(self.host).await?);
-                self.ticket.insert(desk.diary().await?)
-            }
-        };
-        harness.peer.open::<Diary>(ticket).append().await
+        harness.peer.open::<Desk>(&harness.desk_ticket(self.host).await?).diary().await
     }
 }
