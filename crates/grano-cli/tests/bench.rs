@@ -183,13 +183,18 @@ fn a_brief_outage_costs_no_error_and_excuses_none() {
 }
 
 #[test]
-fn without_keepers_saved_objects_outlast_a_kill_and_a_wipe_is_caught() {
+fn without_keepers_saved_objects_outlast_a_kill_and_an_old_disk_is_caught() {
     let overrides = ["nodes = 2", "duration_s = 5", "faults = [[2, 'kill', [0], 0.5, 0]]"];
     let (report, _) = report_of(&mut bench(TempDir::new().unwrap().path(), "run", &overrides));
-    assert_eq!(report["violations"]["P5"], 0);
+    assert_eq!((number(&report["violations"]["P5"]), number(&report["bystander_errors"])), (0, 0));
+    assert!(number(&report["checked"]["saves"]) > 0);
 
-    let overrides =
-        ["nodes = 2", "duration_s = 5", "persistent = [0, 0, 0, 0]", "faults = [[3, 'wipe', [0], 0.5, 0]]"];
+    let overrides = [
+        "nodes = 2",
+        "duration_s = 5",
+        "persistent = [0, 0, 0, 0]",
+        "faults = [[3, 'restore', [0], 0.5, 1]]",
+    ];
     let (report, output) = report_of(&mut bench(TempDir::new().unwrap().path(), "run", &overrides));
     assert!(
         report["first_violations"].to_string().contains("peer 0's saved object") && !output.status.success()

@@ -78,9 +78,21 @@ impl Writer {
             run.sleep_until(end.min(run.now() + rest)).await;
         }
         // The last entry reads back all the others.
-        while !self.append().await && !run.plan.workload.loses(self.host as usize) {
-            run.sleep(RETRY).await;
+        let deadline = run.last_verdict() - SECOND;
+        let keep_trying = async {
+            while !self.append().await {
+                run.sleep(RETRY).await;
+            }
+        };
+        let unanswered =
+            tokio::time::timeout_at(run.clock.instant(deadline).into(), keep_trying).await.is_err();
+        if unanswered && !run.plan.schedule.excuses(&[run.index as u32, self.host], deadline, deadline) {
+            self.violation("is unusable at the end".into());
         }
+    }
+
+    fn violation(&self, what: String) {
+        self.run.records.violation(Promise::P5, || format!("peer {}'s saved object {what}", self.host));
     }
 
     fn rest(&self, now: Nanos) -> Nanos {
@@ -99,14 +111,11 @@ impl Writer {
         }
         let Some(ticket) = &self.ticket else { return false };
         let result = self.ask(Kind::Save, run.harness.peer.open::<Diary>(ticket).append()).await;
-        let violation = |what: String| {
-            run.records.violation(Promise::P5, || format!("peer {host}'s saved object {what}"))
-        };
         let (entries, is_whole) = match result {
             Ok(answer) => answer,
             Err(error) if is_refusal(&error) => {
                 self.ticket = None;
-                violation(format!("is gone: {error}"));
+                self.violation(format!("is gone: {error}"));
                 return true;
             }
             Err(error) => {
@@ -118,13 +127,13 @@ impl Writer {
         run.records.count(Count::Saves);
         let acknowledged = run.records.saves[host as usize].swap(entries + 1, Relaxed);
         if entries < acknowledged {
-            violation(format!("has {entries} entries, though {acknowledged} were acknowledged"));
+            self.violation(format!("has {entries} entries, though {acknowledged} were acknowledged"));
         }
         if let Some(most) = self.most.replace(entries + 1).filter(|&most| entries > most) {
-            violation(format!("has {entries} entries, though at most {most} can have been made"));
+            self.violation(format!("has {entries} entries, though at most {most} can have been made"));
         }
         if !is_whole {
-            violation(format!("has rows that do not match its {entries} entries"));
+            self.violation(format!("has rows that do not match its {entries} entries"));
         }
         true
     }

@@ -19,10 +19,14 @@ impl Run {
         self.pending[work as usize].load(Relaxed)
     }
 
+    /// Verdicts must be on record by then, before the run is stopped.
+    pub(super) fn last_verdict(&self) -> Nanos {
+        from_seconds(self.plan.workload.deadline_s()) - 3 * SECOND
+    }
+
     pub async fn drain(&'static self) {
         let workload = &self.plan.workload;
-        // The verdicts below must be on record before the run is stopped.
-        let deadline = from_seconds(workload.deadline_s()) - 3 * SECOND;
+        let deadline = self.last_verdict();
         let calls_ended = || self.unfinished(Work::Call) + self.unfinished(Work::FirstCall) == 0;
 
         self.wait_for(self.now() + 2 * SECOND, calls_ended).await;
