@@ -2,6 +2,7 @@
 
 use std::io::IsTerminal;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::OptionFuture;
 use grano::raw::SecretKey;
@@ -19,6 +20,9 @@ use crate::kinds::Kinds;
 use crate::monitor::{self, Monitor};
 use crate::output::{Output, shell_word};
 use crate::secrets;
+
+/// A node that does not serve after this long says why.
+const SLOW_START: Duration = Duration::from_secs(5);
 
 /// How a node was asked to stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,7 +114,10 @@ async fn serve(host: &Arc<Host>, key: &SecretKey, output: Output) -> Failure {
             version = env!("CARGO_PKG_VERSION"),
             "listening"
         );
-        monitor.until_serving().await;
+        if tokio::time::timeout(SLOW_START, monitor.until_serving()).await.is_err() {
+            tracing::warn!(why = monitor.trouble(), "not serving yet");
+            monitor.until_serving().await;
+        }
         tracing::info!("serving");
         output.show(&json!({ "id": id, "metrics": metrics }), |_| format!("Serving as {id}"))
     };

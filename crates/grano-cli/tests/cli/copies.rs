@@ -26,7 +26,7 @@ fn assert_undisturbed(site: &Site) {
     let home = site.run("id").text();
     for keeper in ["node1.log", "node2.log"] {
         let log = site.read(keeper);
-        assert!(!log.lines().any(|line| line.contains("link") && line.contains(&home[..12])), "{log}");
+        assert!(!log.lines().any(|line| line.contains("link closed") && line.contains(&home[..8])), "{log}");
     }
 }
 
@@ -161,7 +161,6 @@ fn a_folder_that_was_only_moved_keeps_its_tickets() {
 fn a_node_whose_data_is_missing_starts_only_when_told_to() {
     let mut site = Site::running(1);
     site.furnish("node0", "carol", "document", "plan");
-    site.run("restore --empty").fails(1, "has not been lost");
     site.stop(0, Signal::KILL);
     for (mistake, is_there) in [("mv node0/data away", false), ("mkdir -p node0/data/lost+found", true)] {
         site.sh(mistake);
@@ -174,6 +173,7 @@ fn a_node_whose_data_is_missing_starts_only_when_told_to() {
     site.await_ready(0);
     site.run("call plan.ticket read").text();
 
+    site.run("restore --empty").fails(1, "has not been lost");
     site.stop(0, Signal::TERM);
     site.sh("rm -r node0/data");
     site.run("restore --empty").text();

@@ -4,7 +4,9 @@ use std::io::Read;
 use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
 
-use rustix::process::{Resource, Rlimit, Signal, prlimit};
+use futures_util::future::join_all;
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, prlimit, setrlimit};
+use tokio::time::timeout;
 
 use crate::site::{Ran, Site, get};
 
@@ -66,6 +68,32 @@ fn a_node_whose_ledger_has_failed_exits() {
     site.start(0);
     site.await_ready(0);
     assert_eq!(site.run("call files.ticket get small").text(), "kept");
+}
+
+#[test]
+fn idle_connections_take_neither_the_descriptors_nor_the_ports() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let (mut site, ports) = site_with_ocapn();
+    site.start_after("ulimit -n 1024", 0);
+    site.await_ready(0);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let descriptors = format!("/proc/{}/fd", site.pid(0).as_raw_nonzero());
+    for port in ports {
+        let mut idle = Vec::new();
+        for _ in 0..17 {
+            // In waves that fit a listener's backlog. A port that takes no more leaves them waiting.
+            let connect =
+                async |_| timeout(Duration::from_millis(100), tokio::net::TcpStream::connect(&port)).await;
+            idle.extend(runtime.block_on(join_all((0..60).map(connect))));
+            std::thread::sleep(Duration::from_millis(20));
+            let open = std::fs::read_dir(&descriptors).unwrap().count();
+            assert!(open < 768, "{open} descriptors are open after {} connections to {port}", idle.len());
+        }
+        site.run("call plan.ticket append line").text();
+        site.run("status").text();
+        assert_eq!(get(&site.metrics_address(0), "/readyz").unwrap().0, 200);
+    }
 }
 
 #[test]
