@@ -26,7 +26,10 @@ fn assert_undisturbed(site: &Site) {
     let home = site.run("id").text();
     for keeper in ["node1.log", "node2.log"] {
         let log = site.read(keeper);
-        assert!(!log.lines().any(|line| line.contains("link closed") && line.contains(&home[..8])), "{log}");
+        let mut closings =
+            log.lines().filter(|line| line.contains("link closed") && line.contains(&home[..8]));
+        // A keeper that starts asks the home about itself, and closes that link from its own side.
+        assert!(closings.all(|line| line.contains("reason=\"the node shut down\"")), "{log}");
     }
 }
 

@@ -75,6 +75,7 @@ impl Scout {
 /// Boxed, because it is a start within a start. Every address that it dials was written by the
 /// operator of this node or of a member.
 fn start_scout() -> future::BoxFuture<'static, Result<Node>> {
+    tracing::info!("starting a temporary node, to ask whether this one is already running");
     Node::builder().threads(1).dial_policy(DialPolicy::Anywhere).start().boxed()
 }
 
