@@ -1,0 +1,141 @@
+//! A node's timing and limits.
+
+use std::time::Duration;
+
+use grano_wire::{Error, ErrorKind, Result};
+
+/// How often a driver calls [`Endpoint::tick`](crate::Endpoint::tick).
+pub const TICK: Duration = Duration::from_millis(100);
+
+/// An object that nobody holds is freed within this time.
+const RECLAIM_BOUND: Duration = Duration::from_secs(60);
+/// The part of that bound left for sweeping tables.
+const SWEEP_ALLOWANCE: Duration = Duration::from_secs(2);
+
+/// The longest pause between the cycle collector's passes.
+const COLLECTION_PAUSE: Duration = Duration::from_secs(10);
+
+/// The settings of one node.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// How long a link may be silent before its references break.
+    pub lease: Duration,
+    /// How long a certificate for one of this node's objects can be redeemed.
+    pub cert_ttl: Duration,
+    /// How long a link with no sessions stays open for the next stranger.
+    pub idle_link: Duration,
+    /// The bytes that all tables and queued messages may use together.
+    ///
+    /// Half is for tables and half for messages. A peer may grow only while it uses less of a half than is
+    /// still free there, so one peer gets at most a quarter of this, and many leave room for one more.
+    pub memory_budget: usize,
+    /// Further limits on each peer.
+    pub quotas: Quotas,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config {
+            lease: Duration::from_secs(10),
+            cert_ttl: Duration::from_secs(30),
+            idle_link: Duration::from_secs(600),
+            memory_budget: 1 << 31,
+            quotas: Quotas::default(),
+        }
+    }
+}
+
+impl Config {
+    /// Checks that these settings can keep the promises.
+    pub fn validate(&self) -> Result<()> {
+        check_timing(self.lease, self.cert_ttl)
+    }
+
+    /// The pause between the cycle collector's passes: what a dead holder's exports leave of the bound.
+    pub fn collection_pause(&self) -> Duration {
+        let spare = (RECLAIM_BOUND - SWEEP_ALLOWANCE).saturating_sub(longest_hold(self.lease, self.cert_ttl));
+        (spare + SWEEP_ALLOWANCE / 4).min(COLLECTION_PAUSE)
+    }
+}
+
+/// Also applied to what another node announces, because its terms decide how long we wait and hold.
+pub(crate) fn check_timing(lease: Duration, cert_ttl: Duration) -> Result<()> {
+    let problem = if lease < 10 * TICK {
+        "the lease must be at least 1 s"
+    } else if cert_ttl < TICK {
+        "the certificate lifetime must be at least 0.1 s"
+    } else if longest_hold(lease, cert_ttl) > RECLAIM_BOUND - SWEEP_ALLOWANCE {
+        "1.25 leases plus the certificate lifetime must be at most 58 s, so that objects are freed within 60 s"
+    } else {
+        return Ok(());
+    };
+    Err(Error::new(ErrorKind::Invalid, problem))
+}
+
+/// How long after a holder's death its exports can still be kept.
+fn longest_hold(lease: Duration, cert_ttl: Duration) -> Duration {
+    lease.saturating_add(heartbeat(lease)).saturating_add(cert_ttl)
+}
+
+/// The longest that a healthy link stays quiet.
+pub(crate) fn heartbeat(lease: Duration) -> Duration {
+    lease / 4
+}
+
+/// How much two clocks may disagree about `span`.
+pub(crate) fn drift(span: Duration) -> Duration {
+    span / 100
+}
+
+/// What one peer may use. Whatever would pass a limit fails with [`ErrorKind::Overloaded`].
+#[derive(Clone, Debug)]
+pub struct Quotas {
+    /// References to its objects that other nodes hold.
+    pub exports: usize,
+    /// The part of those that one other peer may hold.
+    pub exports_per_session: usize,
+    /// Its calls to other nodes that await a reply.
+    pub questions: usize,
+    /// Peers on other nodes with which it has a session.
+    pub sessions: usize,
+    /// Unexpired certificates that it has issued.
+    pub certificates: usize,
+    /// Its async methods that have started and not finished.
+    pub running_methods: usize,
+    /// Bytes of messages waiting to be delivered to it.
+    pub inbox_bytes: usize,
+    /// Bytes of its messages waiting for credit.
+    pub waiting_bytes: usize,
+    /// The part of those that may wait for one other peer.
+    pub waiting_bytes_per_session: usize,
+    /// A queue in which more than 64 messages have waited this long takes no more calls.
+    pub queue_delay: Duration,
+}
+
+impl Default for Quotas {
+    fn default() -> Quotas {
+        Quotas {
+            exports: 50_000_000,
+            exports_per_session: 10_000_000,
+            questions: 1_000_000,
+            sessions: 1_000_000,
+            certificates: 20_000_000,
+            running_methods: 1_000_000,
+            inbox_bytes: 1 << 30,
+            waiting_bytes: 1 << 30,
+            waiting_bytes_per_session: 128 << 20,
+            // At twice the capacity a queue grows to twice this, and must drain within 5 s.
+            queue_delay: Duration::from_millis(1750),
+        }
+    }
+}
+
+/// The message whose age decides whether a queue is jammed. A few slow messages are not an overload.
+pub const JAM_DEPTH: usize = 64;
+
+/// A session may start a message while less than this much of its messages is uncredited. So may a lane,
+/// while less than this waits at its object.
+pub const WINDOW: usize = 1 << 20;
+
+/// A promise that waits through this many others, on any nodes, is taken to be in a cycle.
+pub const MAX_HOPS: u8 = 128;

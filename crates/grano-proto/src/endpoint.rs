@@ -1,0 +1,280 @@
+//! A node's tables, and the rules for making and dropping their rows.
+
+use std::collections::VecDeque;
+
+use grano_wire::{After, ExportId, Frame, Pair, PublicKey, Result, Time};
+
+use crate::accounts::{Accounts, Resource};
+use crate::claims::Claims;
+use crate::config::Config;
+use crate::errors::absent;
+use crate::host::{Host, Origin};
+use crate::ids::{LinkId, PeerId, SessionId};
+use crate::link::lanes::Line;
+use crate::link::log::Urgency;
+use crate::link::state::Link;
+use crate::rules::Rule;
+use crate::session::{Parties, Session};
+use crate::slab::{Hasher, Map, Slab};
+use crate::stats::Stats;
+
+/// Output beyond this is worth a packet of its own.
+const PLENTY_BYTES: usize = 32 << 10;
+
+/// The CapTP state of one node.
+///
+/// Inside the crate, `l` is the slot of a link and `s` that of a session.
+pub struct Endpoint<H: Host> {
+    pub host: H,
+    /// The host charges its own queues here too.
+    pub accounts: Accounts,
+    pub(crate) config: Config,
+    pub(crate) key: PublicKey,
+    pub(crate) hints: String,
+    pub(crate) hasher: Hasher,
+    pub(crate) peers: Map<PublicKey, PeerId>,
+    pub(crate) peer_keys: Map<PeerId, PublicKey>,
+    pub(crate) links: Slab<Link<H>>,
+    /// The open link to each node.
+    pub(crate) current: Map<PublicKey, u32>,
+    pub(crate) by_nonce: Map<u128, u32>,
+    pub(crate) sessions: Slab<Session<H::Session>>,
+    pub(crate) claims: Claims<H>,
+    /// Links that the transport should look at.
+    pub(crate) ready: VecDeque<LinkId>,
+    /// Lines whose first message may be able to go on. Empty between calls of the endpoint.
+    pub(crate) lines: VecDeque<(LinkId, Line)>,
+    /// Redemptions that have yet to be looked at: the question, and its body.
+    pub(crate) redemptions: VecDeque<(LinkId, u64, Vec<u8>)>,
+    /// Links with lingering exports to free.
+    pub(crate) sweeps: VecDeque<LinkId>,
+    pub(crate) totals: Stats,
+    pub(crate) last_tick: Time,
+    /// No more links are made, and no new messages taken.
+    pub(crate) is_closing: bool,
+}
+
+impl<H: Host> Endpoint<H> {
+    /// A node with no peers or links, which tells others to find it at `hints`.
+    pub fn new(mut host: H, config: Config, key: PublicKey, hints: &[String]) -> Self {
+        let hasher = Hasher::with_seed(host.random());
+        Endpoint {
+            accounts: Accounts::new(&config),
+            last_tick: host.now(),
+            host,
+            config,
+            key,
+            hints: hints.join(" "),
+            peers: Map::with_hasher(hasher.clone()),
+            peer_keys: Map::with_hasher(hasher.clone()),
+            links: Slab::default(),
+            current: Map::with_hasher(hasher.clone()),
+            by_nonce: Map::with_hasher(hasher.clone()),
+            sessions: Slab::default(),
+            claims: Claims::new(hasher.clone()),
+            ready: VecDeque::new(),
+            lines: VecDeque::new(),
+            redemptions: VecDeque::new(),
+            sweeps: VecDeque::new(),
+            totals: Stats::default(),
+            is_closing: false,
+            hasher,
+        }
+    }
+
+    /// Adds a peer, in place of any other with its key.
+    pub fn add_peer(&mut self, key: PublicKey) -> PeerId {
+        let peer = self.accounts.open();
+        self.peers.insert(key, peer);
+        self.peer_keys.insert(peer, key);
+        peer
+    }
+
+    /// The peer with this key, unless it has been removed.
+    pub fn peer(&self, key: &PublicKey) -> Option<PeerId> {
+        self.peers.get(key).copied()
+    }
+
+    /// Lets the peer open no more sessions.
+    pub fn unlist_peer(&mut self, peer: PeerId) {
+        if let Some(key) = self.peer_keys.remove(&peer).filter(|key| self.peer(key) == Some(peer)) {
+            self.peers.remove(&key);
+        }
+    }
+
+    /// Frees the number of a peer that has no session left.
+    pub fn forget_peer(&mut self, peer: PeerId) {
+        self.unlist_peer(peer);
+        self.accounts.close(peer);
+    }
+
+    #[inline]
+    pub(crate) fn link_id(&self, l: u32) -> LinkId {
+        LinkId(self.links.id(l))
+    }
+
+    #[inline]
+    pub(crate) fn session_id(&self, s: u32) -> SessionId {
+        SessionId(self.sessions.id(s))
+    }
+
+    #[inline]
+    pub(crate) fn live_session(&self, id: SessionId) -> Option<u32> {
+        self.sessions.find(id.0).filter(|&s| self.sessions[s].is_live())
+    }
+
+    /// The live session between a local peer and a remote one, which is made if need be.
+    pub(crate) fn session_with(&mut self, l: u32, peer: PeerId, remote: PublicKey) -> Result<u32> {
+        let local = *self.peer_keys.get(&peer).ok_or_else(absent)?;
+        let names = &mut self.links[l].names;
+        let parties = Parties { local: names.intern(local), remote: names.intern(remote) };
+        names.hold(parties);
+        let session = self.session_of(l, parties);
+        self.links[l].names.let_go(parties, self.last_tick);
+        session
+    }
+
+    pub(crate) fn session_of(&mut self, l: u32, parties: Parties) -> Result<u32> {
+        let id = self.link_id(l);
+        let link = &mut self.links[l];
+        if let Some(&s) = link.sessions.get(&parties) {
+            return Ok(s);
+        } else if let Some(ending) = &link.ending {
+            return Err(ending.error.clone());
+        }
+        let peer = *self.peers.get(link.names.key(parties.local)).ok_or_else(absent)?;
+        self.accounts.admit(peer, Resource::Sessions, 0)?;
+        let origin = Origin { peer, link: id, node: &link.remote, remote: *link.names.key(parties.remote) };
+        let shared = self.host.open_session(SessionId(self.sessions.next_id()), origin).ok_or_else(absent)?;
+        let s = self.sessions.insert(Session::new(shared, l, peer, parties)).slot;
+        self.accounts.add(peer, Resource::Sessions, 1);
+        link.names.hold(parties);
+        link.sessions.insert(parties, s);
+        self.list_if_idle(s);
+        Ok(s)
+    }
+
+    /// Counts a row that names the session.
+    #[inline]
+    pub(crate) fn hold(&mut self, s: u32) {
+        self.sessions[s].rows += 1;
+    }
+
+    #[inline]
+    pub(crate) fn let_go(&mut self, s: u32) {
+        self.sessions[s].rows -= 1;
+        self.list_if_idle(s);
+    }
+
+    #[inline]
+    pub(crate) fn list_if_idle(&mut self, s: u32) {
+        let session = &mut self.sessions[s];
+        if session.rows == 0 && !std::mem::replace(&mut session.is_listed, true) {
+            self.links[session.link].idle.push(s);
+        }
+    }
+
+    /// Counts a new row of the session, and charges its local peer.
+    #[inline]
+    pub(crate) fn add_row(&mut self, s: u32, resource: Resource) {
+        let session = &mut self.sessions[s];
+        session.rows += 1;
+        session.count(resource, 1);
+        self.accounts.add(session.peer, resource, 1);
+    }
+
+    #[inline]
+    pub(crate) fn remove_row(&mut self, s: u32, resource: Resource) {
+        let session = &mut self.sessions[s];
+        session.count(resource, -1);
+        self.accounts.sub(session.peer, resource, 1);
+        self.let_go(s);
+    }
+
+    pub(crate) fn remove_export(&mut self, l: u32, id: ExportId) {
+        let link = &mut self.links[l];
+        let Some(s) = link.exports.get(id).map(|export| export.session()) else { return };
+        link.exports.remove(id);
+        if !link.watched.is_empty() {
+            link.watched.remove(&id);
+        }
+        self.remove_row(s, Resource::Exports);
+    }
+
+    /// Our names for a session, which a frame that is written next may use. Also returns whether that frame
+    /// must be ordered.
+    #[inline]
+    pub(crate) fn pair(&mut self, s: u32) -> (Pair, bool) {
+        let session = &self.sessions[s];
+        let link = &mut self.links[session.link];
+        let pair =
+            link.names.pair(session.parties, &mut link.log, Some(&|| self.host.vouch(&session.shared)));
+        (pair, self.follows_break(s))
+    }
+
+    /// Whether a session's frames must be ordered, so as not to overtake the end of the last one.
+    #[inline]
+    pub(crate) fn follows_break(&self, s: u32) -> bool {
+        let (session, link) = (&self.sessions[s], &self.links[self.sessions[s].link]);
+        !link.recent_breaks.is_empty()
+            && link.recent_breaks.get(&session.parties).is_some_and(|&batch| batch > link.log.acknowledged)
+            && Rule::FollowBreak.holds()
+    }
+
+    /// Writes a frame. With no `urgency` it waits a few ticks for a batch that is going anyway.
+    #[inline]
+    pub(crate) fn write(
+        &mut self,
+        l: u32,
+        frame: &Frame<'_>,
+        is_ordered: bool,
+        urgency: Option<Urgency>,
+    ) -> After {
+        let link = &mut self.links[l];
+        if !link.is_open() {
+            return After::Nothing;
+        }
+        let place = link.log.write(frame, is_ordered || frame.is_ordered());
+        if urgency == Some(Urgency::Urgent) {
+            link.log.mark_hand_off(place.batch());
+        }
+        let plenty = (link.log.has_full() || link.log.open_len() >= PLENTY_BYTES).then_some(Urgency::Plenty);
+        if let Some(urgency) = urgency.max(plenty) {
+            self.want_flush(l, urgency);
+        }
+        place
+    }
+
+    /// Writes a frame that is in no hurry, and that may not wait for company either.
+    pub(crate) fn tell(&mut self, l: u32, frame: &Frame<'_>) {
+        self.write(l, frame, false, Some(Urgency::Normal));
+    }
+
+    /// Writes a frame about two peers, who need have no session.
+    pub(crate) fn write_about<'a>(
+        &mut self,
+        l: u32,
+        parties: Parties,
+        urgency: Option<Urgency>,
+        frame: impl FnOnce(Pair) -> Frame<'a>,
+    ) -> After {
+        let link = &mut self.links[l];
+        link.names.hold(parties);
+        let pair = link.names.pair(parties, &mut link.log, None);
+        link.names.let_go(parties, self.last_tick);
+        self.write(l, &frame(pair), false, urgency)
+    }
+
+    #[inline]
+    pub(crate) fn want_flush(&mut self, l: u32, urgency: Urgency) {
+        if self.links[l].urgency < Some(urgency) {
+            self.links[l].urgency = Some(urgency);
+            self.announce(l);
+        }
+    }
+
+    pub(crate) fn announce(&mut self, l: u32) {
+        self.ready.push_back(self.link_id(l));
+        self.host.wake();
+    }
+}

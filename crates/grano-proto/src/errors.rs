@@ -1,0 +1,23 @@
+//! Errors that read the same whether the other party is on this node or another.
+
+use grano_wire::{Error, ErrorKind};
+
+/// For a message to a peer that is not there.
+pub fn absent() -> Error {
+    Error::not_delivered("the peer is not on that node")
+}
+
+/// For a call that was cancelled in time.
+pub fn cancelled() -> Error {
+    Error::new(ErrorKind::Cancelled, "the caller withdrew the call before it started")
+}
+
+/// For a call whose deadline passed while it waited.
+pub fn too_late() -> Error {
+    Error::new(ErrorKind::Cancelled, "the call's deadline passed before it started")
+}
+
+/// For a method whose call was cancelled while it ran.
+pub fn withdrawn() -> Error {
+    Error::new(ErrorKind::Cancelled, "the caller no longer wants the answer")
+}

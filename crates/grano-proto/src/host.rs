@@ -1,0 +1,158 @@
+//! What an endpoint needs from whatever owns it: objects, promises, a clock and keys.
+
+use grano_wire::{
+    CallOptions, Error, ExportId, Identity, ObjectId, Payload, PublicKey, Result, Signature, Time,
+};
+
+use crate::ids::{Import, LinkId, PeerId, SessionId};
+
+/// The owner of an [`Endpoint`](crate::Endpoint). It is called in the middle of the endpoint's work, so a
+/// method only records what must be done, and runs no user code.
+pub trait Host: Sized {
+    /// A reference of any kind.
+    type Cap: Clone;
+    /// Whoever waits for one result. The endpoint gives each to [`Host::complete`], or back to its sender.
+    type Caller;
+    /// The host's own record of a session, which keeps the local peer from being forgotten.
+    type Session;
+    /// Work that [`Host::watch`] or [`Host::follow`] started. Dropping it stops that.
+    type Watcher;
+
+    fn now(&self) -> Time;
+    /// Bits that nobody can guess.
+    fn random(&mut self) -> u64;
+    /// A link has output, or a signature waits to be checked.
+    fn wake(&mut self);
+
+    /// Signs as the node.
+    fn sign(&self, domain: &str, message: &[u8]) -> Signature;
+    fn verify(&self, key: &PublicKey, domain: &str, message: &[u8], signature: &Signature) -> bool;
+    /// The local peer's signature of the node's key, in [`VOUCH_DOMAIN`](grano_wire::VOUCH_DOMAIN).
+    fn vouch(&self, session: &Self::Session) -> Signature;
+
+    /// `None` if the peer is going away.
+    fn open_session(&mut self, id: SessionId, origin: Origin<'_>) -> Option<Self::Session>;
+    /// The session's references are broken, and their holders may know it.
+    fn session_broke(&mut self, session: &Self::Session, error: &Error);
+    /// Some lane of the session has room again.
+    fn has_room(&mut self, session: &Self::Session);
+    /// The local peer's root object.
+    fn root(&self, session: &Self::Session) -> Result<Self::Cap>;
+
+    /// What a reference is, now that the session's local peer sends it.
+    fn describe(&mut self, cap: &Self::Cap, sender: &Self::Session) -> Described<Self::Cap>;
+    /// Whether two described references are one object behind the same gates, or one promise.
+    fn is_same(one: &Self::Cap, other: &Self::Cap) -> bool;
+    /// `Some` only for what was described as an object.
+    fn object_id(cap: &Self::Cap) -> Option<ObjectId>;
+    /// A new handle. When it is dropped, the host calls [`Endpoint::drop_import`](crate::Endpoint).
+    fn import(&mut self, session: &Self::Session, import: Import) -> Self::Cap;
+    fn broken(error: Error) -> Self::Cap;
+
+    /// A promise, which completing the caller resolves.
+    fn promise(&mut self, claim: Option<Identity>) -> (Self::Cap, Self::Caller);
+    /// The promise is the object that it claims to be.
+    fn confirm(&mut self, promise: &Self::Cap);
+    /// Messages on a new promise can be piped on this question.
+    fn route(&mut self, promise: &Self::Cap, session: &Self::Session, question: u64);
+    /// An imported promise waits through this many others.
+    fn lengthen(&mut self, promise: &Self::Cap, hops: u8);
+    /// Whether nothing but the endpoint's `copies` and its caller refers to the promise, or waits on it.
+    fn is_forgotten(promise: &Self::Cap, copies: usize) -> bool;
+    /// Starts to call [`Endpoint::lengthen`](crate::Endpoint) and then `resolve`, as an exported promise moves on.
+    fn follow(
+        &mut self,
+        promise: &Self::Cap,
+        session: &Self::Session,
+        at: (LinkId, ExportId),
+    ) -> Self::Watcher;
+    /// Arranges to call [`Endpoint::gone`](crate::Endpoint) when a gate of the export closes, if it has any.
+    fn watch(&mut self, cap: &Self::Cap, at: (LinkId, ExportId)) -> Option<Self::Watcher>;
+
+    /// Queues a message. The messages of one session to one object come in order.
+    fn deliver(&mut self, session: &Self::Session, message: Incoming<Self::Cap>);
+    /// Messages for this peer that got [`Verdict::Wait`](crate::Verdict) may now get another.
+    fn resume(&mut self, peer: PeerId);
+    /// A result. `declined` is present if the other side ran nothing that was piped on it.
+    fn complete(
+        &mut self,
+        caller: Self::Caller,
+        result: Result<Payload<Self::Cap>>,
+        declined: Option<Vec<Declined<Self>>>,
+    );
+}
+
+/// The ends of a session.
+pub struct Origin<'a> {
+    pub peer: PeerId,
+    pub link: LinkId,
+    pub node: &'a PublicKey,
+    pub remote: PublicKey,
+}
+
+/// See [`Host::describe`].
+pub enum Described<C> {
+    /// An object on this node. `path` is a hash of the object and its gates.
+    Object {
+        cap: C,
+        host: PeerId,
+        object: ObjectId,
+        path: u64,
+    },
+    Import(Import),
+    /// `path` is a hash of the promise.
+    Promise {
+        cap: C,
+        claim: Option<Identity>,
+        hops: u8,
+        path: u64,
+    },
+    Broken(Error),
+}
+
+/// A message on its way out.
+pub struct Message<H: Host> {
+    pub payload: Payload<H::Cap>,
+    /// Absent for a one-way message.
+    pub caller: Option<H::Caller>,
+    /// Messages may be piped on the answer.
+    pub pipelined: bool,
+    /// Its sender was told that it is queued, so a busy host is no reason to refuse it now.
+    pub accepted: bool,
+    pub options: CallOptions,
+}
+
+/// A piped message that did not run, and must be sent again to whatever its promise resolves to.
+///
+/// In a list of these, messages that were piped on one promise are in order, and after that promise's own call.
+pub struct Declined<H: Host> {
+    pub message: Message<H>,
+    /// The index of the declined call that it was piped on. `None` stands for the call that has completed.
+    pub parent: Option<usize>,
+}
+
+/// A message that has arrived, and whose predecessors have been queued.
+pub struct Incoming<C> {
+    pub target: C,
+    pub payload: Payload<C>,
+    pub receipt: Receipt,
+}
+
+/// The endpoint's hold on a queued message. It goes back through [`Endpoint::consume`](crate::Endpoint).
+#[derive(Debug)]
+pub struct Receipt {
+    pub session: SessionId,
+    /// For [`Endpoint::answer`](crate::Endpoint).
+    pub number: u64,
+    /// It wants an answer.
+    pub is_call: bool,
+    /// It is a step of a hand-off.
+    pub is_urgent: bool,
+    /// The deadline is on this node's clock.
+    pub options: Option<Box<CallOptions>>,
+    pub(crate) peer: PeerId,
+    pub(crate) object: ObjectId,
+    pub(crate) cost: u32,
+    /// It counts in its lane's backlog, and no longer in its session's window.
+    pub(crate) in_backlog: bool,
+}

@@ -1,0 +1,32 @@
+//! The names by which a host refers to an endpoint's rows.
+
+use grano_wire::{ExportId, ObjectId};
+
+use crate::slab::Id;
+
+/// A link. The name is never used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub(crate) Id);
+
+/// A session. The name is never used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SessionId(pub(crate) Id);
+
+/// A local peer. These are small numbers, and are used again after [`Endpoint::forget_peer`](crate::Endpoint).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PeerId(pub u32);
+
+/// What a handle to another node's object holds. It is enough to send with, so a send reads no import row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Import {
+    pub session: SessionId,
+    pub export: ExportId,
+    pub object: ObjectId,
+}
+
+/// One session's messages to one object, which keep their order. Different lanes commute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Lane {
+    pub session: u32,
+    pub object: ObjectId,
+}

@@ -1,0 +1,39 @@
+//! The CapTP protocol of one node, as plain tables behind `&mut self`.
+//!
+//! An [`Endpoint`] has no locks, clock, randomness or threads. Packets and its [`Host`]'s messages go in.
+//! Packets come out when the transport asks for them, and everything else is a call on the host.
+//! `docs/protocol.md` specifies what it does.
+//!
+//! `session` and `link` hold the tables, and `endpoint` owns them. Each module in `steps` is one part of the
+//! protocol, written as methods of the endpoint.
+
+mod accounts;
+mod claims;
+mod config;
+mod endpoint;
+mod errors;
+mod host;
+mod ids;
+mod link;
+pub mod rules;
+mod session;
+mod slab;
+mod stats;
+mod steps;
+
+pub use accounts::{Accounts, Resource};
+pub use config::{Config, JAM_DEPTH, MAX_HOPS, Quotas, TICK, WINDOW};
+pub use endpoint::Endpoint;
+pub use errors::{absent, cancelled, too_late, withdrawn};
+pub use host::{Declined, Described, Host, Incoming, Message, Origin, Receipt};
+pub use ids::{Import, LinkId, PeerId, SessionId};
+pub use link::log::{Cursor, Transmit, Urgency};
+pub use session::exports::{Export, Exports};
+pub use session::imports::Imports;
+pub use slab::Hasher;
+pub use stats::{LinkStats, Stats, Waits};
+pub use steps::delivery::Verdict;
+pub use steps::handoff::Check;
+pub use steps::handshake::Accepted;
+pub use steps::inspect::{Holding, LinkStatus};
+pub use steps::watch::WatchId;

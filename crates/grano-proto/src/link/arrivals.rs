@@ -1,0 +1,85 @@
+//! Which of the other side's batches have arrived.
+
+use std::collections::BTreeMap;
+
+use grano_wire::{After, Run};
+
+use crate::link::lease::Heard;
+
+/// An acknowledgement lists every gap, so a batch that would make more is treated as lost.
+const MAX_RUNS: usize = 64;
+/// What the record of an early batch takes, besides its bytes.
+const EARLY_COST: usize = 64;
+
+/// What is left to do for a batch that came before an earlier one.
+pub struct Early {
+    pub stamp: Heard,
+    /// The whole packet, if it has ordered frames.
+    pub packet: Vec<u8>,
+}
+
+impl Early {
+    pub fn cost(&self) -> usize {
+        self.packet.len() + EARLY_COST
+    }
+}
+
+#[derive(Default)]
+pub struct Arrivals {
+    /// Every batch up to this has taken effect.
+    pub through: u64,
+    /// The later ones whose unordered frames have.
+    pub beyond: Vec<Run>,
+    pub digest: u64,
+    early: BTreeMap<u64, Early>,
+}
+
+impl Arrivals {
+    #[inline]
+    pub fn has(&self, number: u64) -> bool {
+        number <= self.through || self.beyond.iter().any(|run| (run.first..=run.last).contains(&number))
+    }
+
+    #[inline]
+    pub fn has_passed(&self, after: After) -> bool {
+        match after {
+            After::Nothing => true,
+            After::Batch(number) => self.has(number),
+            After::Through(number) => number <= self.through,
+        }
+    }
+
+    pub fn has_room_for(&self, number: u64) -> bool {
+        let adjoins = |run: &Run| run.last + 1 == number || run.first - 1 == number;
+        number < u64::MAX && (self.beyond.len() < MAX_RUNS || self.beyond.iter().any(adjoins))
+    }
+
+    /// Records a batch whose unordered frames have taken effect.
+    pub fn insert(&mut self, number: u64, hash: u64, early: Option<Early>) {
+        self.digest ^= hash;
+        self.early.extend(early.map(|early| (number, early)));
+        let place = self.beyond.partition_point(|run| run.last < number);
+        self.beyond.insert(place, Run { first: number, last: number });
+        self.beyond.dedup_by(|later, earlier| {
+            let adjoins = earlier.last + 1 == later.first;
+            if adjoins {
+                earlier.last = later.last;
+            }
+            adjoins
+        });
+    }
+
+    /// Records that the ordered frames of the next batch have taken effect too.
+    pub fn advance(&mut self) {
+        self.through += 1;
+        self.beyond[0].first += 1;
+        if self.beyond[0].first > self.beyond[0].last {
+            self.beyond.remove(0);
+        }
+    }
+
+    /// The next batch, if it came early.
+    pub fn take_next(&mut self) -> Option<Early> {
+        self.early.remove(&(self.through + 1))
+    }
+}

@@ -1,0 +1,106 @@
+//! Leases: how long we may deliver, and how long the other side still might.
+
+use std::time::Duration;
+
+use grano_wire::Time;
+
+use crate::config::{TICK, drift};
+
+/// What the other side announced when the link was made.
+#[derive(Clone, Copy)]
+pub struct Terms {
+    pub nonce: u128,
+    pub lease: Duration,
+    pub cert_ttl: Duration,
+}
+
+/// A reading of the other side's clock, and when it reached us.
+#[derive(Clone, Copy, Default)]
+pub struct Heard {
+    pub stamp: Time,
+    pub at: Time,
+}
+
+impl Heard {
+    /// The least that their clock can show once ours has run on for `elapsed`.
+    pub fn plus(&self, elapsed: Duration) -> Time {
+        self.stamp + (elapsed - drift(elapsed))
+    }
+}
+
+#[derive(Default)]
+pub struct Lease {
+    /// The end of the lease. Before the first echo it is only a deadline for that echo.
+    pub deliver_until: Time,
+    has_echo: bool,
+    /// The latest stamp that counts.
+    pub latest: Heard,
+    /// The stamp that was least delayed, which says most about their clock.
+    quickest: Option<Heard>,
+    pub last_heard: Time,
+    /// The latest of our stamps that can have left.
+    pub last_stamp: Time,
+    last_batch: Time,
+    echoed: Option<Heard>,
+    unechoed_since: Option<Time>,
+}
+
+impl Lease {
+    pub fn new(now: Time, lease: Duration) -> Lease {
+        Lease { last_heard: now, deliver_until: now + lease, ..Lease::default() }
+    }
+
+    /// Any sign of life.
+    #[inline]
+    pub fn hear(&mut self, stamp: Time, now: Time) {
+        self.last_heard = now;
+        if stamp > self.their_clock(now) {
+            self.quickest = Some(Heard { stamp, at: now });
+        }
+    }
+
+    /// The least that their clock can show.
+    #[inline]
+    pub fn their_clock(&self, now: Time) -> Time {
+        self.quickest.map_or(Time(0), |heard| heard.plus(now - heard.at))
+    }
+
+    /// A stamp with nothing missing before it, which we will echo.
+    #[inline]
+    pub fn count(&mut self, heard: Heard) {
+        if heard.stamp > self.latest.stamp {
+            self.latest = heard;
+            self.unechoed_since.get_or_insert(heard.at);
+        }
+    }
+
+    #[inline]
+    pub fn renew(&mut self, echo: Time, lease: Duration) {
+        let floor = if std::mem::replace(&mut self.has_echo, true) { self.deliver_until } else { Time(0) };
+        self.deliver_until = floor.max(echo + lease);
+    }
+
+    /// The echo for a batch that is sealed `now`. It lets the other side deliver for one more lease.
+    pub fn echo(&mut self, now: Time) -> Time {
+        (self.last_stamp, self.last_batch) = (now, now);
+        (self.echoed, self.unechoed_since) = (Some(self.latest), None);
+        self.latest.stamp
+    }
+
+    /// Echoing half a period after each heartbeat makes the two sides alternate, which keeps both leases fresh.
+    pub fn next_heartbeat(&self, period: Duration) -> Time {
+        let own = self.last_batch + period.saturating_sub(TICK);
+        self.unechoed_since.map_or(own, |since| own.min(since + period / 2))
+    }
+
+    /// Whether the other side has gone unusually long without an echo, as after an outage.
+    #[inline]
+    pub fn is_echo_overdue(&self, period: Duration) -> bool {
+        self.echoed.is_none_or(|echoed| self.latest.stamp - echoed.stamp > period * 5 / 4)
+    }
+
+    /// When the other side can deliver no more, if we echo nothing further.
+    pub fn fence(&self, their_lease: Duration) -> Time {
+        self.echoed.map_or(Time(0), |echoed| echoed.at + their_lease + drift(their_lease))
+    }
+}

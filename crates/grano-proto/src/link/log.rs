@@ -1,0 +1,216 @@
+//! A link's output: frames gather in batches, and each batch is kept until it is acknowledged.
+
+use std::collections::VecDeque;
+
+use grano_wire::{Acknowledgement, After, Bytes, Certificate, Frame, Malformed, Run, each, encode, put};
+
+use crate::rules::Rule;
+
+/// A batch takes no further frame once it is this long.
+const BATCH_BYTES: usize = 60 << 10;
+/// A prompt acknowledgement is asked for each time this much has been sealed.
+const PROMPT_BYTES: usize = 256 << 10;
+
+/// How soon a link's output should leave.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// It may wait a moment for company.
+    Normal,
+    /// There is enough to fill a packet.
+    Plenty,
+    /// It holds a step of a hand-off, or the link has ended.
+    Urgent,
+}
+
+/// How far one connection has got through a link's batches. The default starts at the first that is
+/// unacknowledged.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cursor {
+    /// The last batch that it has sent.
+    pub sent: u64,
+    pub(crate) said_goodbye: bool,
+}
+
+/// A packet to send. Sending the same bytes again, on any connection, does no harm.
+#[derive(Clone, Debug)]
+pub struct Transmit {
+    /// The batch's number, or zero for a goodbye.
+    pub number: u64,
+    pub bytes: bytes::Bytes,
+    /// A hand-off waits for it, so it is worth repeating.
+    pub is_hand_off: bool,
+}
+
+/// A batch that has its number and frames, but no header yet.
+#[derive(Default)]
+pub struct Draft {
+    pub frames: Vec<u8>,
+    pub ordered: Vec<u8>,
+    pub certificates: Vec<u8>,
+    pub certificate_count: u32,
+    pub is_hand_off: bool,
+}
+
+impl Draft {
+    pub fn len(&self) -> usize {
+        self.frames.len() + self.ordered.len() + self.certificates.len()
+    }
+}
+
+#[derive(Default)]
+pub struct Log {
+    open: Draft,
+    /// Full batches before the open one.
+    full: VecDeque<Draft>,
+    /// Each with the XOR of the hashes of every batch up to it.
+    unacknowledged: VecDeque<(Transmit, u64)>,
+    pub acknowledged: u64,
+    acknowledged_digest: u64,
+    pub sealed: u64,
+    /// The bytes in `full` and `unacknowledged`.
+    pub backlog: usize,
+    unprompted: usize,
+}
+
+impl Log {
+    /// The number of the batch that takes the next frame.
+    #[inline]
+    pub fn open_number(&self) -> u64 {
+        self.sealed + self.full.len() as u64 + 1
+    }
+
+    pub fn open_len(&self) -> usize {
+        self.open.len()
+    }
+
+    pub fn has_full(&self) -> bool {
+        !self.full.is_empty()
+    }
+
+    pub fn has_unsealed(&self) -> bool {
+        !self.full.is_empty() || self.open.len() > 0
+    }
+
+    /// Writes a frame that the next one depends on, so that both are in one batch.
+    #[inline]
+    pub fn prepare(&mut self, frame: &Frame<'_>) {
+        put(frame, &mut self.open.frames);
+    }
+
+    /// Returns its index in the open batch.
+    pub fn add_certificate(&mut self, certificate: &Certificate) -> u32 {
+        put(&Bytes::from(&encode(certificate)[..]), &mut self.open.certificates);
+        self.open.certificate_count += 1;
+        self.open.certificate_count - 1
+    }
+
+    /// Returns where the frame is.
+    #[inline]
+    pub fn write(&mut self, frame: &Frame<'_>, is_ordered: bool) -> After {
+        let number = self.open_number();
+        put(frame, if is_ordered { &mut self.open.ordered } else { &mut self.open.frames });
+        if self.open.len() >= BATCH_BYTES {
+            self.backlog += self.open.len();
+            self.full.push_back(std::mem::take(&mut self.open));
+        }
+        if is_ordered { After::Through(number) } else { After::Batch(number) }
+    }
+
+    /// Notes that a hand-off waits for a batch. Returns whether that has yet to be sealed.
+    pub fn mark_hand_off(&mut self, number: u64) -> bool {
+        let Some(index) = number.checked_sub(self.sealed + 1) else { return false };
+        self.full.get_mut(index as usize).unwrap_or(&mut self.open).is_hand_off = true;
+        true
+    }
+
+    /// What a frame that is written now must say, to follow one that was written at `last`. If it must
+    /// itself be ordered, it need say nothing.
+    #[inline]
+    pub fn follow(&self, last: After) -> (After, bool) {
+        match last {
+            _ if last.batch() <= self.acknowledged => (After::Nothing, false),
+            _ if last.batch() < self.open_number() => (last, false),
+            _ => (After::Nothing, matches!(last, After::Through(_))),
+        }
+    }
+
+    /// Seals the next batch. `header` is given its number, and whether it is time to ask for an acknowledgement.
+    pub fn seal(&mut self, header: impl FnOnce(u64, &Draft, bool) -> Vec<u8>) -> Transmit {
+        let full = self.full.pop_front();
+        self.backlog -= full.as_ref().map_or(0, Draft::len);
+        let draft = full.as_ref().unwrap_or(&self.open);
+        self.sealed += 1;
+        self.unprompted += draft.len();
+        let prompt = self.unprompted >= PROMPT_BYTES;
+        let bytes = header(self.sealed, draft, prompt);
+        let digest = self.digest_through(self.sealed - 1) ^ hash(&bytes);
+        let batch = Transmit { number: self.sealed, bytes: bytes.into(), is_hand_off: draft.is_hand_off };
+        if prompt {
+            self.unprompted = 0;
+        }
+        if full.is_none() {
+            let Draft { frames, ordered, certificates, certificate_count, is_hand_off } = &mut self.open;
+            for buffer in [frames, ordered, certificates] {
+                buffer.clear();
+                // A thousand quiet links must not each keep the room for a full batch.
+                buffer.shrink_to(8 << 10);
+            }
+            (*certificate_count, *is_hand_off) = (0, false);
+        }
+        self.backlog += batch.bytes.len();
+        self.unacknowledged.push_back((batch.clone(), digest));
+        batch
+    }
+
+    /// The first unacknowledged batch after `sent`.
+    pub fn after(&self, sent: u64) -> Option<&Transmit> {
+        let index = usize::try_from(sent.saturating_sub(self.acknowledged)).ok()?;
+        self.unacknowledged.get(index).map(|(batch, _)| batch)
+    }
+
+    fn digest_through(&self, number: u64) -> u64 {
+        match number - self.acknowledged {
+            0 => self.acknowledged_digest,
+            later => self.unacknowledged[later as usize - 1].1,
+        }
+    }
+
+    /// Forgets the batches that the other side has taken in, after checking that they are the ones we sent.
+    pub fn acknowledge(&mut self, ack: &Acknowledgement<'_>) -> Result<(), Malformed> {
+        const DIVERGED: Malformed = Malformed("it has accepted batches that this process did not send");
+        // An older acknowledgement covers less than one that has been checked.
+        if ack.through < self.acknowledged {
+            return Ok(());
+        } else if ack.through > self.sealed {
+            return Err(DIVERGED);
+        }
+        let (mut digest, mut highest) = (self.digest_through(ack.through), ack.through);
+        for run in each(ack.beyond) {
+            let Run { first, last } = run?;
+            if first <= highest || last < first || last > self.sealed {
+                return Err(DIVERGED);
+            }
+            digest ^= self.digest_through(first - 1) ^ self.digest_through(last);
+            highest = last;
+        }
+        if digest != ack.digest && Rule::CheckDigest.holds() {
+            return Err(DIVERGED);
+        }
+        for (batch, digest) in self.unacknowledged.drain(..(ack.through - self.acknowledged) as usize) {
+            self.backlog -= batch.bytes.len();
+            self.acknowledged_digest = digest;
+        }
+        self.acknowledged = ack.through;
+        Ok(())
+    }
+
+    /// Frees the output of a link that has ended.
+    pub fn discard(&mut self) {
+        *self = Log { sealed: self.sealed, acknowledged: self.sealed, ..Log::default() };
+    }
+}
+
+/// What a packet adds to a digest. It guards against accidents, since its sender could send anything.
+pub fn hash(packet: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(packet)
+}

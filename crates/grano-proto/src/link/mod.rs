@@ -1,0 +1,11 @@
+//! A link joins two nodes, and carries the sessions of all their peers. It outlives any one connection, but
+//! not a lapse of its lease.
+
+pub mod arrivals;
+pub mod gifts;
+pub mod lanes;
+pub mod lease;
+pub mod log;
+pub mod names;
+pub mod state;
+pub mod uploads;

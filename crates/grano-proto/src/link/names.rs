@@ -1,0 +1,186 @@
+//! Short names for the peers at both ends of a link. Each side makes its own, and forgets those it stops using.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use grano_wire::{Frame, Malformed, Pair, PublicKey, Signature, Time};
+
+use crate::link::log::Log;
+use crate::rules::Rule;
+use crate::session::Parties;
+use crate::slab::{Hasher, Id, Map, Slab};
+
+/// How long an unused name is kept for the next session, and how many are.
+const IDLE_NAME: Duration = Duration::from_secs(30);
+const IDLE_NAMES: usize = 4096;
+/// About what a party and its names take.
+const PARTY_BYTES: usize = 192;
+
+struct Party {
+    key: PublicKey,
+    /// Its sessions, and whatever else needs our name for it.
+    uses: u32,
+    /// How many names the other side has for it.
+    theirs: u32,
+    ours: Option<OurName>,
+    /// It has signed that the other node speaks for it.
+    is_vouched: bool,
+    /// It is in the queue of idle parties.
+    is_listed: bool,
+}
+
+struct OurName {
+    name: u32,
+    /// The first and the latest batch that define it.
+    defined: u64,
+    repeated: u64,
+    has_vouch: bool,
+}
+
+pub struct Names {
+    parties: Slab<Party>,
+    by_key: Map<PublicKey, u32>,
+    theirs: Map<u32, u32>,
+    idle: VecDeque<(Time, Id)>,
+    next_name: u32,
+    /// Forgotten names, each with the batch that must be acknowledged before it is used again.
+    forgotten: VecDeque<(u64, u32)>,
+}
+
+impl Names {
+    pub fn new(hasher: Hasher) -> Names {
+        Names {
+            parties: Slab::default(),
+            by_key: Map::with_hasher(hasher.clone()),
+            theirs: Map::with_hasher(hasher),
+            idle: VecDeque::new(),
+            next_name: 0,
+            forgotten: VecDeque::new(),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.parties.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.parties.len().max(self.theirs.len()) * PARTY_BYTES
+    }
+
+    pub fn key(&self, party: u32) -> &PublicKey {
+        &self.parties[party].key
+    }
+
+    pub fn is_vouched(&self, party: u32) -> bool {
+        self.parties[party].is_vouched
+    }
+
+    /// The party with this key. Unless it is then held or named, [`Self::let_go`] must follow.
+    pub fn intern(&mut self, key: PublicKey) -> u32 {
+        let party = || Party { key, uses: 0, theirs: 0, ours: None, is_vouched: false, is_listed: false };
+        *self.by_key.entry(key).or_insert_with(|| self.parties.insert(party()).slot)
+    }
+
+    pub fn hold(&mut self, Parties { local, remote }: Parties) {
+        self.parties[local].uses += 1;
+        self.parties[remote].uses += 1;
+    }
+
+    pub fn let_go(&mut self, Parties { local, remote }: Parties, now: Time) {
+        for slot in [local, remote] {
+            self.parties[slot].uses -= 1;
+            self.review(slot, now);
+        }
+    }
+
+    fn review(&mut self, slot: u32, now: Time) {
+        let party = &mut self.parties[slot];
+        if party.uses > 0 {
+            return;
+        }
+        if party.ours.is_some() {
+            if !std::mem::replace(&mut party.is_listed, true) {
+                self.idle.push_back((now, self.parties.id(slot)));
+            }
+        } else if party.theirs == 0 {
+            self.by_key.remove(&self.parties.remove(slot).key);
+        }
+    }
+
+    /// Our names for a session's peers, defined in the open batch unless the other side is known to have them.
+    #[inline]
+    pub fn pair(&mut self, parties: Parties, log: &mut Log, vouch: Option<&dyn Fn() -> Signature>) -> Pair {
+        Pair { from: self.name(parties.local, log, vouch), to: self.name(parties.remote, log, None) }
+    }
+
+    #[inline]
+    fn name(&mut self, slot: u32, log: &mut Log, vouch: Option<&dyn Fn() -> Signature>) -> u32 {
+        let (party, open) = (&mut self.parties[slot], log.open_number());
+        let ours = party.ours.get_or_insert_with(|| {
+            let reusable = self.forgotten.pop_front_if(|(batch, _)| *batch <= log.acknowledged);
+            let name = reusable.map_or(self.next_name, |(_, name)| name);
+            self.next_name += u32::from(reusable.is_none());
+            OurName { name, defined: open, repeated: 0, has_vouch: false }
+        });
+        if vouch.is_some() && !ours.has_vouch {
+            (ours.defined, ours.repeated, ours.has_vouch) = (open, 0, true);
+        }
+        let is_due = ours.repeated < open && (ours.repeated == 0 || Rule::RepeatNames.holds());
+        if ours.defined > log.acknowledged && is_due {
+            // A definition without the vouch does not stand in for one with it.
+            if vouch.is_some() || !ours.has_vouch {
+                ours.repeated = open;
+            }
+            let vouch = vouch.map(|vouch| vouch().into());
+            log.prepare(&Frame::Name { name: ours.name, key: party.key, vouch });
+        }
+        ours.name
+    }
+
+    /// The next of our names that has been idle for long enough. The caller sends Forget in the open batch.
+    pub fn next_to_forget(&mut self, now: Time, open: u64) -> Option<u32> {
+        loop {
+            let is_crowded = self.idle.len() > IDLE_NAMES;
+            let (_, id) = self.idle.pop_front_if(|(since, _)| is_crowded || now - *since >= IDLE_NAME)?;
+            let party = &mut self.parties[id.slot];
+            party.is_listed = false;
+            if let Some(ours) = party.ours.take_if(|_| party.uses == 0) {
+                self.forgotten.push_back((open, ours.name));
+                self.review(id.slot, now);
+                return Some(ours.name);
+            }
+        }
+    }
+
+    /// Takes a Name, which may be a repeat. Returns the party.
+    pub fn learn(&mut self, name: u32, key: PublicKey) -> Result<u32, Malformed> {
+        match self.theirs.get(&name) {
+            Some(&party) if self.parties[party].key == key => Ok(party),
+            Some(_) => Err(Malformed("a name that is in use for another key")),
+            None => {
+                let party = self.intern(key);
+                self.parties[party].theirs += 1;
+                self.theirs.insert(name, party);
+                Ok(party)
+            }
+        }
+    }
+
+    pub fn set_vouched(&mut self, party: u32) {
+        self.parties[party].is_vouched = true;
+    }
+
+    pub fn unlearn(&mut self, name: u32, now: Time) {
+        if let Some(party) = self.theirs.remove(&name) {
+            self.parties[party].theirs -= 1;
+            self.review(party, now);
+        }
+    }
+
+    /// The peers that one of their frames names.
+    #[inline]
+    pub fn parties(&self, pair: Pair) -> Result<Parties, Malformed> {
+        let party = |name| self.theirs.get(&name).copied().ok_or(Malformed("an unknown name"));
+        Ok(Parties { local: party(pair.to)?, remote: party(pair.from)? })
+    }
+}

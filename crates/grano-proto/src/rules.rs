@@ -1,0 +1,135 @@
+//! Hooks with which a test takes out one protocol rule, and sees which rare branches ran.
+//!
+//! Without the `sabotage` feature there is no switch: every rule holds, and marks compile to nothing.
+
+macro_rules! rules {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        /// A rule that some promise depends on.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Rule { $($(#[$doc])* $name,)* }
+
+        impl Rule {
+            /// Every rule.
+            pub const ALL: &[Rule] = &[$(Rule::$name,)*];
+        }
+    };
+}
+
+rules! {
+    /// An identifier is never issued twice in a link's life.
+    FreshIds,
+    /// An identifier works only in the session that it was issued to.
+    IdsBelongToSession,
+    /// The lease is checked when a method is about to start.
+    LeaseAtDelivery,
+    /// A link's break is reported only after its fence.
+    Fence,
+    /// A session's break is reported only once the other side confirms it.
+    ConfirmSessionBreak,
+    /// Frames of a broken session are dropped.
+    DropStaleFrames,
+    /// Queued messages of a broken session are not delivered.
+    PurgeQueues,
+    /// A batch is accepted once.
+    DropDuplicateBatches,
+    /// An acknowledgement must match the hashes of the batches that it covers.
+    CheckDigest,
+    /// A gifter holds its import until the certificate has expired.
+    HoldUntilExpiry,
+    /// A broken session's exports stay redeemable for a certificate's lifetime.
+    Linger,
+    /// A certificate is spent when it is redeemed.
+    SpendOnce,
+    /// Only the named recipient redeems.
+    CheckRecipient,
+    /// An expired certificate is refused.
+    CheckExpiry,
+    /// A certificate's signature is checked.
+    CheckSignature,
+    /// A recipient gets through only behind the gifter's earlier messages.
+    Barrier,
+    /// Declined messages are sent again ahead of newer ones.
+    ResendInOrder,
+    /// A call never overtakes one that waits for credit.
+    WaitInOrder,
+    /// Gates are checked at delivery.
+    GateAtDelivery,
+    /// A reference that an object gives to itself keeps the gates of the message being served.
+    SelfKeepsGates,
+    /// An export stays until every sending of it has been released.
+    CountReleases,
+    /// A message waits for its predecessor.
+    AwaitPredecessor,
+    /// Ordered frames wait for every earlier batch.
+    OrderedFrames,
+    /// Messages on an adopted answer's object go behind those that were piped on the answer.
+    FollowPiped,
+    /// A reference is not passed on ahead of its giver's messages that wait for credit.
+    PassInTurn,
+    /// A new session's frames go behind the end of the last one between the same peers.
+    FollowBreak,
+    /// A stamp counts only once every earlier batch has arrived.
+    StampsInOrder,
+    /// A name is repeated in each batch that uses it, until it is acknowledged.
+    RepeatNames,
+    /// A call that is cancelled or late does not start.
+    CheckCancelled,
+    /// A reference that claims an identity equals no other until its host confirms it.
+    ConfirmIdentity,
+    /// A message waits for that confirmation if its receiver could see the difference.
+    AwaitConfirmation,
+    /// Promises that wait for each other break.
+    BreakPromiseCycles,
+}
+
+#[cfg(feature = "sabotage")]
+mod switch {
+    use std::cell::{Cell, RefCell};
+    use std::collections::BTreeMap;
+    use std::sync::LazyLock;
+
+    use super::Rule;
+
+    /// The rule that `GRANO_REMOVE_RULE` takes out of the whole process.
+    static NAMED: LazyLock<Option<Rule>> = LazyLock::new(|| {
+        let name = std::env::var("GRANO_REMOVE_RULE").ok()?;
+        let rule = Rule::ALL.iter().find(|rule| format!("{rule:?}") == name);
+        Some(*rule.expect("GRANO_REMOVE_RULE names a rule"))
+    });
+
+    thread_local! {
+        pub(super) static REMOVED: Cell<Option<Rule>> = Cell::new(*NAMED);
+        pub(super) static MARKS: RefCell<BTreeMap<&'static str, u64>> = RefCell::default();
+    }
+
+    /// Takes `rule` out on this thread, and puts back any other.
+    pub fn remove(rule: Option<Rule>) {
+        REMOVED.set(rule);
+    }
+
+    /// How often each rare branch ran on this thread since the last call.
+    pub fn take_marks() -> BTreeMap<&'static str, u64> {
+        MARKS.take()
+    }
+}
+
+#[cfg(feature = "sabotage")]
+pub use switch::{remove, take_marks};
+
+impl Rule {
+    /// False only while a test has taken it out.
+    #[inline(always)]
+    pub fn holds(self) -> bool {
+        #[cfg(feature = "sabotage")]
+        return switch::REMOVED.get() != Some(self);
+        #[cfg(not(feature = "sabotage"))]
+        true
+    }
+}
+
+/// Counts a rare branch, for a test that checks its own reach.
+#[inline(always)]
+pub fn mark(_branch: &'static str) {
+    #[cfg(feature = "sabotage")]
+    switch::MARKS.with_borrow_mut(|marks| *marks.entry(_branch).or_default() += 1);
+}

@@ -1,0 +1,24 @@
+//! Their calls that we have yet to answer, or whose answer may still have messages piped on it.
+
+use grano_wire::{Asked, ObjectId};
+
+use crate::host::Host;
+
+pub struct Answer<H: Host> {
+    pub session: u32,
+    pub asked: Asked,
+    /// What was called. `None` for a redemption, which runs no method.
+    pub object: Option<ObjectId>,
+    pub progress: Progress<H>,
+}
+
+/// A call that has no row is over, and whatever is piped on it is declined.
+pub enum Progress<H: Host> {
+    Queued,
+    /// With whoever wants to know if the caller goes.
+    Running(Option<H::Caller>),
+    /// It was running when it was cancelled, and still owes an answer.
+    Cancelled,
+    /// The result is this export of the same session, and piped messages go to it.
+    Adopted(H::Cap, ObjectId),
+}

@@ -1,0 +1,159 @@
+//! The export table: what other peers hold, and how often each was sent.
+
+use std::hash::BuildHasher;
+
+use grano_wire::{ExportId, Malformed};
+use hashbrown::HashTable;
+
+use crate::rules::Rule;
+use crate::slab::{Hasher, Pages, widen};
+
+/// One object behind one set of gates, or one promise, as one session holds it.
+pub struct Export<T> {
+    target: Option<T>,
+    session: u32,
+    /// Sendings that have not been released.
+    count: u32,
+    generation: u32,
+    /// Kept so that the index can grow without visiting every object.
+    hash: u32,
+}
+
+impl<T> Export<T> {
+    #[inline]
+    pub fn target(&self) -> &T {
+        self.target.as_ref().expect("only exports in use are handed out")
+    }
+
+    #[inline]
+    pub fn session(&self) -> u32 {
+        self.session
+    }
+}
+
+/// The exports of any number of sessions, which are told apart by a number. No identifier is issued twice.
+pub struct Exports<T> {
+    rows: Pages<Export<T>>,
+    free: Vec<u32>,
+    index: HashTable<u32>,
+    hasher: Hasher,
+}
+
+impl<T> Exports<T> {
+    pub fn new(hasher: Hasher) -> Self {
+        Exports { rows: Pages::default(), free: Vec::new(), index: HashTable::new(), hasher }
+    }
+
+    pub fn len(&self) -> usize {
+        self.index.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.index.is_empty()
+    }
+
+    /// Zero is left for the root.
+    fn id(&self, slot: u32) -> ExportId {
+        ExportId(u64::from(self.rows[slot].generation) << 32 | u64::from(slot + 1))
+    }
+
+    #[inline]
+    fn slot(&self, id: ExportId) -> Option<u32> {
+        let slot = (id.0 as u32).checked_sub(1)?;
+        let row = self.rows.get(slot)?;
+        (row.generation == (id.0 >> 32) as u32 && row.target.is_some()).then_some(slot)
+    }
+
+    #[inline]
+    pub fn get(&self, id: ExportId) -> Option<&Export<T>> {
+        self.slot(id).map(|slot| &self.rows[slot])
+    }
+
+    /// The session's export whose target `is_same`. `path` is any hash that such targets share.
+    pub fn find(&self, session: u32, path: u64, is_same: impl Fn(&T) -> bool) -> Option<ExportId> {
+        let hash = self.hasher.hash_one((session, path)) as u32;
+        let matches = |&slot: &u32| {
+            let row = &self.rows[slot];
+            row.hash == hash && row.session == session && is_same(row.target())
+        };
+        self.index.find(widen(hash), matches).map(|&slot| self.id(slot))
+    }
+
+    /// Counts one more sending of `target`. Also returns whether that made a row.
+    pub fn send(
+        &mut self,
+        session: u32,
+        path: u64,
+        target: T,
+        is_same: impl Fn(&T, &T) -> bool,
+    ) -> (ExportId, bool) {
+        if let Some(id) = self.find(session, path, |known| is_same(known, &target)) {
+            let count = &mut self.rows[id.0 as u32 - 1].count;
+            *count = count.saturating_add(1);
+            return (id, false);
+        }
+        let hash = self.hasher.hash_one((session, path)) as u32;
+        let mut row = Export { target: Some(target), session, count: 1, generation: 0, hash };
+        let slot = match self.free.pop() {
+            Some(slot) => {
+                row.generation = self.rows[slot].generation;
+                self.rows[slot] = row;
+                slot
+            }
+            None => self.rows.push(row),
+        };
+        self.index.insert_unique(widen(hash), slot, |&slot| widen(self.rows[slot].hash));
+        (self.id(slot), true)
+    }
+
+    /// Takes `count` sendings off an export that is there. Returns whether none is left.
+    pub fn release(&mut self, id: ExportId, count: u32) -> Result<bool, Malformed> {
+        let slot = self.slot(id).ok_or(Malformed("released something that is not exported"))?;
+        let row = &mut self.rows[slot];
+        row.count = row.count.checked_sub(count).ok_or(Malformed("released more than was sent"))?;
+        Ok(row.count == 0 || !Rule::CountReleases.holds())
+    }
+
+    /// Ends an export, whatever its count.
+    pub fn remove(&mut self, id: ExportId) -> Option<T> {
+        let slot = self.slot(id)?;
+        let row = &mut self.rows[slot];
+        self.index
+            .find_entry(widen(row.hash), |&other| other == slot)
+            .expect("every row is indexed")
+            .remove();
+        row.generation += u32::from(Rule::FreshIds.holds());
+        // A slot whose generations are used up is retired.
+        if row.generation < u32::MAX {
+            self.free.push(slot);
+        }
+        row.target.take()
+    }
+
+    /// The exports among `count` slots, and where to go on from.
+    pub fn scan(&self, from: u32, count: u32) -> (impl Iterator<Item = (ExportId, &Export<T>)>, Option<u32>) {
+        let end = from.saturating_add(count).min(self.rows.len());
+        let used = (from..end).filter(|&slot| self.rows[slot].target.is_some());
+        (used.map(|slot| (self.id(slot), &self.rows[slot])), (end < self.rows.len()).then_some(end))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_release_that_crosses_a_new_sending_frees_nothing() {
+        let mut exports = Exports::new(Hasher::default());
+        let mut send = |session| exports.send(session, 7, "doc", |a, b| a == b);
+        let ((id, is_new), again, elsewhere) = (send(1), send(1), send(2));
+        assert_eq!((is_new, again), (true, (id, false)));
+        assert_ne!(elsewhere.0, id);
+        assert_eq!(exports.release(id, 1), Ok(false));
+        assert!(exports.release(id, 2).is_err());
+        assert_eq!(exports.release(id, 1), Ok(true));
+        assert_eq!(exports.remove(id), Some("doc"));
+        assert_ne!(exports.send(1, 7, "doc", |a, b| a == b).0, id);
+        assert!(exports.get(id).is_none());
+    }
+}

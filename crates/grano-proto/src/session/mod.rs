@@ -1,0 +1,117 @@
+//! A session joins one local peer to one remote peer. Its rows are in tables that its link shares out.
+
+pub mod answers;
+pub mod exports;
+pub mod imports;
+pub mod questions;
+
+use grano_wire::{Error, Time};
+
+use crate::accounts::Resource;
+use crate::ids::PeerId;
+
+/// The two peers of a session, as rows of its link's table of names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Parties {
+    pub local: u32,
+    pub remote: u32,
+}
+
+pub enum State {
+    Live,
+    /// Nothing more is delivered here, but the other side might still deliver, so nobody has been told.
+    Breaking(Error),
+    /// Its exports stay until `linger_until`, for certificates that name them.
+    Broken {
+        error: Error,
+        linger_until: Time,
+    },
+}
+
+pub struct Session<S> {
+    pub shared: S,
+    pub state: State,
+    pub link: u32,
+    pub peer: PeerId,
+    pub parties: Parties,
+    /// Every row that names it. It needs no opening or closing: with no rows and square credit, it goes.
+    pub rows: u32,
+    pub exports: u32,
+    pub imports: u32,
+    pub answers: u32,
+    /// It is in its link's list of sessions that may be empty.
+    pub is_listed: bool,
+    /// Our messages in its window that the other side has not credited.
+    pub outstanding: u32,
+    /// Our messages that wait at their objects over there.
+    pub backlog: usize,
+    /// Our messages that wait here.
+    pub waiting: usize,
+    /// Our replies that wait here.
+    pub unsent_replies: usize,
+    /// Their messages that have arrived and not been delivered.
+    pub undelivered: usize,
+    /// Credit that we have yet to send.
+    pub owed: u32,
+}
+
+impl<S> Session<S> {
+    pub fn new(shared: S, link: u32, peer: PeerId, parties: Parties) -> Self {
+        Session {
+            shared,
+            state: State::Live,
+            link,
+            peer,
+            parties,
+            rows: 0,
+            exports: 0,
+            imports: 0,
+            answers: 0,
+            is_listed: false,
+            outstanding: 0,
+            backlog: 0,
+            waiting: 0,
+            unsent_replies: 0,
+            undelivered: 0,
+            owed: 0,
+        }
+    }
+
+    #[inline]
+    pub fn count(&mut self, resource: Resource, change: i32) {
+        let count = match resource {
+            Resource::Exports => &mut self.exports,
+            Resource::Imports => &mut self.imports,
+            Resource::Answers => &mut self.answers,
+            _ => return,
+        };
+        *count = count.strict_add_signed(change);
+    }
+
+    #[inline]
+    pub fn is_live(&self) -> bool {
+        matches!(self.state, State::Live)
+    }
+
+    /// The error that its holders may be given.
+    #[inline]
+    pub fn reported(&self) -> Option<&Error> {
+        match &self.state {
+            State::Broken { error, .. } => Some(error),
+            _ => None,
+        }
+    }
+
+    /// Why it is not live, whether or not that has been reported.
+    #[inline]
+    pub fn failure(&self) -> Option<&Error> {
+        match &self.state {
+            State::Live => None,
+            State::Breaking(error) | State::Broken { error, .. } => Some(error),
+        }
+    }
+
+    pub fn has_lingered(&self, now: Time) -> bool {
+        matches!(self.state, State::Broken { linger_until, .. } if now >= linger_until)
+    }
+}

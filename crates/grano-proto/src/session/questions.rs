@@ -1,0 +1,52 @@
+//! Our calls that await an answer, and promises that the other side has yet to resolve.
+
+use grano_wire::{After, CallOptions, ObjectId, Payload, Time};
+
+use crate::host::Host;
+use crate::slab::Id;
+
+pub struct Question<H: Host> {
+    pub session: u32,
+    pub caller: H::Caller,
+    /// The batch that carries it, or zero while it waits.
+    pub batch: u64,
+    /// Where it waits, until it has a batch.
+    pub object: ObjectId,
+    /// It was cancelled while it was going out in chunks.
+    pub is_cancelled: bool,
+    /// Present if messages may be piped on the answer.
+    pub pipe: Option<Box<Pipe<H>>>,
+}
+
+pub struct Pipe<H: Host> {
+    /// Where the question is, or the last message that was piped on it.
+    pub last: After,
+    /// Kept until the answer says whether they ran.
+    pub messages: Vec<Piped<H>>,
+    /// It is a step of a hand-off, and so are they.
+    pub is_urgent: bool,
+    /// For a redemption: what it will confirm, and when the certificate came.
+    pub gift: Option<(Option<Id>, Time)>,
+}
+
+impl<H: Host> Pipe<H> {
+    pub fn new(is_urgent: bool) -> Box<Self> {
+        Box::new(Pipe { last: After::Nothing, messages: Vec::new(), is_urgent, gift: None })
+    }
+}
+
+pub struct Piped<H: Host> {
+    pub payload: Payload<H::Cap>,
+    pub options: CallOptions,
+    /// Absent for a one-way message.
+    pub question: Option<u64>,
+}
+
+pub struct ImportedPromise<H: Host> {
+    pub session: u32,
+    pub cap: H::Cap,
+    pub resolver: H::Caller,
+    /// Sendings that have arrived and not been released.
+    pub received: u32,
+    pub claim: Option<Id>,
+}

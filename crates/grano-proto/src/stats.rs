@@ -1,0 +1,111 @@
+//! Counters for operators.
+
+use std::time::Duration;
+
+use grano_wire::PublicKey;
+
+/// The upper bounds of the buckets in which waits are counted, in microseconds.
+const WAIT_BOUNDS: [u64; 18] = [
+    50, 100, 200, 350, 500, 750, 1_000, 2_000, 5_000, 10_000, 20_000, 50_000, 100_000, 200_000, 500_000,
+    1_000_000, 3_000_000, 10_000_000,
+];
+
+/// A histogram of waits.
+#[derive(Clone, Debug)]
+pub struct Waits {
+    /// Rising bounds, each with how many waits were no longer.
+    pub at_most: Vec<(Duration, usize)>,
+    /// How many waits there were.
+    pub count: usize,
+    /// Their sum.
+    pub total: Duration,
+}
+
+impl Default for Waits {
+    fn default() -> Waits {
+        let at_most = WAIT_BOUNDS.map(|bound| (Duration::from_micros(bound), 0)).into();
+        Waits { at_most, count: 0, total: Duration::ZERO }
+    }
+}
+
+impl Waits {
+    pub(crate) fn record(&mut self, wait: Duration) {
+        self.at_most.iter_mut().for_each(|(bound, count)| *count += usize::from(wait <= *bound));
+        self.count += 1;
+        self.total += wait;
+    }
+}
+
+/// A node's tables now, and its totals since it started.
+#[derive(Clone, Debug, Default)]
+#[non_exhaustive]
+pub struct Stats {
+    /// Peers on this node.
+    pub peers: usize,
+    /// Open links.
+    pub links: usize,
+    /// Objects that its peers host.
+    pub objects: usize,
+    /// Sessions on all links.
+    pub sessions: usize,
+    /// References held by other nodes, or lingering after a break.
+    pub exports: usize,
+    /// References to other nodes' objects.
+    pub imports: usize,
+    /// Calls that await a reply.
+    pub questions: usize,
+    /// Every row of every link's tables.
+    pub table_entries: usize,
+    /// What counts against [`Config::memory_budget`](crate::Config).
+    pub budget_bytes: usize,
+    /// Batches sealed.
+    pub batches_sent: usize,
+    /// Bytes in those batches.
+    pub bytes_sent: usize,
+    /// Bytes in batches accepted.
+    pub bytes_received: usize,
+    /// Imports released.
+    pub releases_sent: usize,
+    /// Batches that were sent only to carry releases.
+    pub release_batches: usize,
+    /// Certificates issued.
+    pub certificates_issued: usize,
+    /// Signatures made over them.
+    pub signatures_made: usize,
+    /// Links that ended.
+    pub links_broken: usize,
+    /// Sessions that broke on a healthy link.
+    pub sessions_broken: usize,
+    /// Certificates for this node's objects that were redeemed.
+    pub certificates_redeemed: usize,
+    /// Certificates received here whose host, on another node, refused them or never answered.
+    pub shares_failed: usize,
+    /// For the others, the time from their arrival to the host's answer.
+    pub share_waits: Waits,
+}
+
+/// One link's tables.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct LinkStats {
+    /// The other node.
+    pub remote: PublicKey,
+    /// False once it has broken.
+    pub open: bool,
+    /// Time since the last batch arrived.
+    pub silence: Duration,
+    /// Pairs of peers that use it.
+    pub sessions: usize,
+    /// References that the other node holds.
+    pub exports: usize,
+    /// References to the other node's objects and promises.
+    pub imports: usize,
+    /// Calls that await a reply.
+    pub questions: usize,
+    /// Answers, queues, watches, and certificates that are held or spent.
+    pub other_entries: usize,
+    /// Peers, on either side, that have a short name.
+    pub names: usize,
+    /// Bytes of output that the other node has not acknowledged.
+    pub unacknowledged_bytes: usize,
+}

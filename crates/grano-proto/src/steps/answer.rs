@@ -1,0 +1,204 @@
+//! The host's side of a call once it has started: replying, and keeping unsent replies within bounds.
+
+use grano_wire::{Body, Content, Error, Frame, Payload, Result};
+
+use crate::accounts::Resource;
+use crate::endpoint::Endpoint;
+use crate::errors::{cancelled, withdrawn};
+use crate::host::Host;
+use crate::ids::{Lane, SessionId};
+use crate::link::lanes::Line;
+use crate::link::log::Urgency;
+use crate::link::uploads::{Large, Upload};
+use crate::rules::mark;
+use crate::session::answers::{Answer, Progress};
+use crate::steps::credit::INLINE_BYTES;
+
+/// Calls wait while their lane, or their session, has this many bytes of replies unsent.
+const LANE_REPLIES: usize = 4 << 20;
+const SESSION_REPLIES: usize = 64 << 20;
+/// On a congested link a longer reply waits like a large one, so that it is charged to its peer.
+const SMALL_REPLY: usize = 1024;
+
+impl<H: Host> Endpoint<H> {
+    /// Answers a call. Nothing happens if it is over.
+    #[inline]
+    pub fn answer(&mut self, session: SessionId, question: u64, result: Result<Payload<H::Cap>>) {
+        if let Some(s) = self.live_session(session) {
+            self.reply(self.sessions[s].link, question, result);
+            self.settle();
+        }
+    }
+
+    #[inline]
+    pub(crate) fn reply(&mut self, l: u32, question: u64, result: Result<Payload<H::Cap>>) {
+        let Some(answer) = self.close_answer(l, question, None) else { return };
+        let s = answer.session;
+        let urgency = if answer.asked.urgent { Urgency::Urgent } else { Urgency::Normal };
+        let limit = if self.links[l].is_congested() { SMALL_REPLY } else { INLINE_BYTES };
+        let admitted = result.and_then(|payload| {
+            self.admit_reply(s, &payload, limit).map(|()| payload).map_err(|error| match answer.object {
+                // Any other kind would say that the method did not run.
+                Some(_) => Error::failed(format_args!("the reply cannot be sent: {}", error.message())),
+                None => error,
+            })
+        });
+        match (admitted, answer.object) {
+            (Err(error), _) => {
+                self.links[l].last_message = self.links[l].log.open_number();
+                self.write(l, &Frame::Fail { question, fault: (&error).into() }, false, Some(urgency));
+            }
+            (Ok(payload), Some(object)) if payload.bytes.len() > limit => {
+                let (lane, session) = (Lane { session: s, object }, &mut self.sessions[s]);
+                session.unsent_replies += payload.cost();
+                self.accounts.add(session.peer, Resource::WaitingBytes, payload.cost());
+                *self.links[l].unsent_replies.entry(lane).or_default() += payload.cost();
+                self.upload(l, Upload { lane, large: Large::Reply { question, payload }, sent: 0 });
+            }
+            (Ok(payload), _) => self.write_return(s, question, &payload, Some(answer), None, urgency),
+        }
+    }
+
+    #[inline]
+    fn admit_reply(&mut self, s: u32, payload: &Payload<H::Cap>, inline: usize) -> Result<()> {
+        payload.check_size()?;
+        if payload.bytes.len() > inline {
+            let session = &self.sessions[s];
+            self.accounts.admit(session.peer, Resource::WaitingBytes, session.unsent_replies)?;
+        }
+        self.admit_references(s, payload)
+    }
+
+    /// If `answer` is pipelined and the result is one export of its session, it stays until Finish.
+    #[inline]
+    pub(crate) fn write_return(
+        &mut self,
+        s: u32,
+        question: u64,
+        payload: &Payload<H::Cap>,
+        answer: Option<Answer<H>>,
+        upload: Option<u8>,
+        urgency: Urgency,
+    ) {
+        let l = self.sessions[s].link;
+        let described = self.describe(s, &payload.caps, u64::MAX);
+        let answer = answer.filter(|answer| answer.asked.pipelined && payload.as_cap().is_some());
+        let adoption = answer.zip(described.own_export);
+        let adopted = adoption.is_some();
+        if let Some((answer, (cap, object))) = adoption {
+            self.links[l]
+                .answers
+                .insert(question, Answer { progress: Progress::Adopted(cap, object), ..answer });
+            self.add_row(s, Resource::Answers);
+        }
+        let link = &mut self.links[l];
+        link.last_message = link.log.open_number();
+        // Its references may belong to the session, so it follows a break as a call would.
+        let follows_break = !payload.caps.is_empty() && self.follows_break(s);
+        let body = upload.map_or(Body::Inline(payload.bytes[..].into()), Body::Uploaded);
+        let content = Content { compared: payload.compared, references: described.bytes[..].into(), body };
+        let urgency = if described.is_hand_off { Urgency::Urgent } else { urgency };
+        let is_ordered = follows_break || described.is_ordered || upload.is_some();
+        self.write(l, &Frame::Return { question, adopted, content }, is_ordered, Some(urgency));
+    }
+
+    /// Removes an answer's row. Whoever watches its caller hears `gone`, or else that it was answered.
+    #[inline]
+    pub(crate) fn close_answer(&mut self, l: u32, question: u64, gone: Option<&Error>) -> Option<Answer<H>> {
+        let link = &mut self.links[l];
+        let mut answer = link.answers.remove(&question)?;
+        if answer.asked.pipelined && !link.parked.is_empty() {
+            self.lines.push_back((self.link_id(l), Line::Answer { session: answer.session, question }));
+        }
+        if let Progress::Running(Some(watcher)) = std::mem::replace(&mut answer.progress, Progress::Queued) {
+            self.host.complete(watcher, gone.cloned().map_or(Ok(Payload::default()), Err), None);
+        }
+        self.remove_row(answer.session, Resource::Answers);
+        Some(answer)
+    }
+
+    /// Completes `watcher` with an error if the caller of a running call cancels it or is cut off, and with an
+    /// empty payload once the call has been answered.
+    pub fn watch_caller(&mut self, session: SessionId, question: u64, watcher: H::Caller) {
+        let answers = self.live_session(session).map(|s| &mut self.links[self.sessions[s].link].answers);
+        let (watcher, result) =
+            match answers.map(|answers| answers.get_mut(&question).map(|it| &mut it.progress)) {
+                None => (Some(watcher), Err(Error::not_delivered("the caller's session has broken"))),
+                Some(Some(Progress::Cancelled)) => (Some(watcher), Err(withdrawn())),
+                Some(Some(Progress::Running(slot))) => (slot.replace(watcher), Ok(Payload::default())),
+                Some(_) => (Some(watcher), Ok(Payload::default())),
+            };
+        if let Some(watcher) = watcher {
+            self.host.complete(watcher, result, None);
+        }
+    }
+
+    pub(crate) fn on_cancel(&mut self, l: u32, question: u64) {
+        let Some(answer) = self.links[l].answers.get_mut(&question).filter(|it| it.object.is_some()) else {
+            return;
+        };
+        match &mut answer.progress {
+            Progress::Queued => self.reply(l, question, Err(cancelled())),
+            Progress::Running(watcher) => {
+                mark("a running call was cancelled");
+                let watcher = watcher.take();
+                answer.progress = Progress::Cancelled;
+                watcher.into_iter().for_each(|watcher| self.host.complete(watcher, Err(withdrawn()), None));
+            }
+            Progress::Cancelled | Progress::Adopted(..) => {}
+        }
+    }
+
+    pub(crate) fn on_finish(&mut self, l: u32, question: u64) {
+        if let Some(Answer { progress: Progress::Adopted(..), .. }) = self.links[l].answers.get(&question) {
+            self.close_answer(l, question, None);
+        }
+    }
+
+    /// Whether a call should wait, because its reply would join too many that have not left.
+    #[inline]
+    pub(crate) fn is_choked(&self, lane: Lane, number: u64) -> bool {
+        let session = &self.sessions[lane.session];
+        let link = &self.links[session.link];
+        let is_full = link.is_congested()
+            || session.unsent_replies >= SESSION_REPLIES
+            || session.unsent_replies >= LANE_REPLIES
+                && link.unsent_replies.get(&lane).is_some_and(|&unsent| unsent >= LANE_REPLIES);
+        is_full && link.exempt.get(&lane).is_none_or(|&below| number >= below)
+    }
+
+    /// Someone has been let in behind a lane's messages, so those may no longer be passed over.
+    pub(crate) fn exempt(&mut self, lane: Lane, below: u64) {
+        let session = &self.sessions[lane.session];
+        if session.undelivered > 0 {
+            let link = &mut self.links[session.link];
+            let exempt = link.exempt.entry(lane).or_default();
+            *exempt = below.max(*exempt);
+            if link.choked.remove(&session.peer) {
+                self.host.resume(session.peer);
+            }
+        }
+    }
+
+    /// A large reply has gone, or never will.
+    pub(crate) fn end_reply(&mut self, lane: Lane, cost: usize) {
+        let session = &mut self.sessions[lane.session];
+        let link = &mut self.links[session.link];
+        session.unsent_replies -= cost;
+        self.accounts.sub(session.peer, Resource::WaitingBytes, cost);
+        let unsent = link.unsent_replies.get_mut(&lane).expect("unsent replies are counted");
+        *unsent -= cost;
+        // Resuming looks at every waiting call, so it is done only when several can go.
+        let has_room = *unsent < LANE_REPLIES / 2 && session.unsent_replies < SESSION_REPLIES / 2;
+        if *unsent == 0 {
+            link.unsent_replies.remove(&lane);
+        }
+        if has_room && link.choked.remove(&session.peer) {
+            self.host.resume(session.peer);
+        }
+    }
+
+    pub(crate) fn resume_choked(&mut self, l: u32) {
+        std::mem::take(&mut self.links[l].choked).into_iter().for_each(|peer| self.host.resume(peer));
+    }
+}

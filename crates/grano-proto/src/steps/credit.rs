@@ -1,0 +1,309 @@
+//! Flow control.
+//!
+//! A message counts in its session's window until the host starts it. If its object is busy, the host moves
+//! it to its lane's backlog instead, so that one object cannot use up the window. Large messages count there
+//! from the start.
+
+use std::time::Duration;
+
+use grano_wire::{Error, Frame, ObjectId, Payload, Result};
+
+use crate::accounts::Resource;
+use crate::config::{JAM_DEPTH, WINDOW};
+use crate::endpoint::Endpoint;
+use crate::host::{Host, Message, Receipt};
+use crate::ids::{Import, Lane};
+use crate::link::lanes::{Outgoing, Queue, Waiter};
+use crate::link::log::Urgency;
+use crate::link::uploads::{Large, Upload};
+use crate::rules::{Rule, mark};
+use crate::session::Parties;
+
+/// A longer body travels in chunks.
+pub(crate) const INLINE_BYTES: usize = 32 << 10;
+/// Credit goes back in lumps of this size, so a quiet session sends none.
+const LUMP: usize = WINDOW / 8;
+/// A lane may start a large message while less than this waits at its object.
+const LARGE_WINDOW: usize = 8 << 20;
+/// A session may start a message while less than this waits at all its objects. The host moves half as much.
+const SESSION_BACKLOG: usize = 128 << 20;
+/// How long a host's word that it is behind stands.
+const BEHIND: Duration = Duration::from_millis(200);
+
+fn is_large<C>(payload: &Payload<C>) -> bool {
+    payload.bytes.len() > INLINE_BYTES
+}
+
+fn not_keeping_up() -> Error {
+    Error::overloaded("the host is not keeping up; `ready` waits until it does")
+}
+
+fn can_start<H: Host>(queue: &Queue<H>) -> bool {
+    queue.uploading.is_none()
+        && queue.waiters.front().is_some_and(|waiter| match waiter {
+            Waiter::Message { message, .. } if is_large(&message.payload) => queue.backlog < LARGE_WINDOW,
+            Waiter::Message { .. } => queue.backlog < WINDOW,
+            Waiter::Pass { .. } | Waiter::HandOver { .. } => true,
+        })
+}
+
+/// The sender's side.
+impl<H: Host> Endpoint<H> {
+    #[inline]
+    fn has_credit(&self, s: u32) -> bool {
+        let session = &self.sessions[s];
+        (session.outstanding as usize) < WINDOW
+            && session.backlog < SESSION_BACKLOG
+            && !self.links[session.link].is_congested()
+    }
+
+    #[inline]
+    pub(crate) fn queue(&self, lane: Lane) -> Option<&Queue<H>> {
+        let queues = &self.links[self.sessions[lane.session].link].queues;
+        if queues.is_empty() { None } else { queues.get(&lane) }
+    }
+
+    #[inline]
+    pub(crate) fn must_wait(&self, lane: Lane, payload: &Payload<H::Cap>) -> bool {
+        let is_held =
+            |queue: &Queue<H>| queue.is_waiting() && Rule::WaitInOrder.holds() || queue.backlog >= WINDOW;
+        is_large(payload) || !self.has_credit(lane.session) || self.queue(lane).is_some_and(is_held)
+    }
+
+    /// Piped messages may wait at the host for a long time, so they leave room for the call that frees them.
+    pub(crate) fn may_pipe(&self, s: u32, payload: &Payload<H::Cap>) -> bool {
+        let fits = self.sessions[s].outstanding as usize + payload.cost() <= WINDOW / 2;
+        fits && !is_large(payload) && self.has_credit(s)
+    }
+
+    #[inline]
+    fn is_behind(&self, Lane { session: s, object }: Lane) -> bool {
+        let behind = &self.links[self.sessions[s].link].behind;
+        !behind.is_empty() && (behind.contains_key(&(s, None)) || behind.contains_key(&(s, Some(object))))
+    }
+
+    #[inline]
+    pub(crate) fn admit_to_lane(&self, lane: Lane, message: &Message<H>, must_wait: bool) -> Result<()> {
+        if message.accepted {
+            return Ok(());
+        } else if message.caller.is_none() && self.is_behind(lane) {
+            return Err(not_keeping_up());
+        } else if !must_wait {
+            return Ok(());
+        }
+        let (session, quotas) = (&self.sessions[lane.session], &self.config.quotas);
+        self.accounts.admit(session.peer, Resource::WaitingBytes, session.waiting)?;
+        let link = &self.links[session.link];
+        let is_old = |waiter: Option<&Waiter<H>>| match waiter {
+            Some(Waiter::Message { since, .. }) => link.served - *since > quotas.queue_delay,
+            _ => false,
+        };
+        // The wait may be for this object, or for a turn at the session's credit.
+        let in_lane = self.queue(lane).and_then(|queue| queue.waiters.get(JAM_DEPTH));
+        let in_rotation = link.rotations.get(&lane.session).and_then(|rotation| rotation.get(JAM_DEPTH));
+        let in_rotation =
+            in_rotation.and_then(|&object| self.queue(Lane { object, ..lane })?.waiters.front());
+        if session.waiting >= quotas.waiting_bytes_per_session || is_old(in_lane) || is_old(in_rotation) {
+            return Err(not_keeping_up());
+        }
+        Ok(())
+    }
+
+    /// Whether a message that is sent now would not join a queue, or the reference has broken.
+    pub fn has_room(&self, import: Import) -> bool {
+        let Some(s) = self.sessions.find(import.session.0) else { return true };
+        let (session, lane) = (&self.sessions[s], Lane { session: s, object: import.object });
+        let flows = !self.queue(lane).is_some_and(Queue::is_waiting) && !self.is_behind(lane);
+        session.reported().is_some() || session.is_live() && flows
+    }
+
+    pub(crate) fn wait(&mut self, lane: Lane, message: Outgoing<H>, target: H::Cap) {
+        mark("a message waited for credit");
+        let session = &mut self.sessions[lane.session];
+        session.waiting += message.payload.cost();
+        self.accounts.add(session.peer, Resource::WaitingBytes, message.payload.cost());
+        let since = self.links[session.link].served;
+        self.queue_mut(lane).waiters.push_back(Waiter::Message { message, _target: target, since });
+        self.review(lane);
+        self.pump(lane.session);
+    }
+
+    pub(crate) fn end_wait(&mut self, s: u32, payload: &Payload<H::Cap>) {
+        let session = &mut self.sessions[s];
+        session.waiting -= payload.cost();
+        self.accounts.sub(session.peer, Resource::WaitingBytes, payload.cost());
+    }
+
+    /// Takes a message out of its queue, unless it has begun to leave.
+    pub(crate) fn withdraw(&mut self, lane: Lane, number: u64) -> bool {
+        let waiters = &mut self.queue_mut(lane).waiters;
+        let is_it = |waiter: &Waiter<H>| matches!(waiter, Waiter::Message { message, .. } if message.number == number);
+        let found = waiters.iter().position(is_it).and_then(|place| waiters.remove(place));
+        if let Some(Waiter::Message { message, .. }) = &found {
+            self.end_wait(lane.session, &message.payload);
+        }
+        self.review(lane);
+        self.pump(lane.session);
+        found.is_some()
+    }
+
+    /// [`Self::review`] must follow.
+    pub(crate) fn queue_mut(&mut self, lane: Lane) -> &mut Queue<H> {
+        let session = &mut self.sessions[lane.session];
+        self.links[session.link].queues.entry(lane).or_insert_with(|| {
+            session.rows += 1;
+            Queue::default()
+        })
+    }
+
+    /// Gives a lane a turn if it could use one, or drops its queue if that is empty.
+    pub(crate) fn review(&mut self, lane: Lane) {
+        let session = &self.sessions[lane.session];
+        let link = &mut self.links[session.link];
+        let Some(queue) = link.queues.get_mut(&lane).filter(|queue| !queue.has_turn) else { return };
+        if can_start(queue) {
+            queue.has_turn = true;
+            link.rotations.entry(lane.session).or_default().push_back(lane.object);
+        } else if !queue.is_waiting() {
+            self.host.has_room(&session.shared);
+            if queue.backlog == 0 {
+                link.queues.remove(&lane);
+                self.let_go(lane.session);
+            }
+        }
+    }
+
+    /// Sends waiting messages while the session has credit, one from each lane in turn.
+    pub(crate) fn pump(&mut self, s: u32) {
+        let l = self.sessions[s].link;
+        while self.has_credit(s)
+            && let Some(rotation) = self.links[l].rotations.get_mut(&s)
+        {
+            let lane = Lane { session: s, object: rotation.pop_front().expect("no rotation is empty") };
+            if rotation.is_empty() {
+                self.links[l].rotations.remove(&s);
+            }
+            let queue = self.queue_mut(lane);
+            queue.has_turn = false;
+            if can_start(queue) {
+                let waiter = queue.waiters.pop_front().expect("it can start");
+                self.start(l, lane, waiter);
+            }
+            self.review(lane);
+        }
+    }
+
+    fn start(&mut self, l: u32, lane: Lane, waiter: Waiter<H>) {
+        match waiter {
+            Waiter::Message { message, _target: target, .. } if is_large(&message.payload) => {
+                let cost = message.payload.cost();
+                self.sessions[lane.session].backlog += cost;
+                let queue = self.queue_mut(lane);
+                (queue.uploading, queue.backlog) = (Some(message.number), queue.backlog + cost);
+                self.upload(l, Upload { lane, large: Large::Message(message, target), sent: 0 });
+            }
+            Waiter::Message { message, .. } => {
+                self.end_wait(lane.session, &message.payload);
+                self.write_to_lane(l, lane, &message, None);
+            }
+            Waiter::Pass { link, promise } => self.write_resolve(link, promise),
+            Waiter::HandOver { import, to, resolver, .. } => _ = self.finish_hand_over(import, to, resolver),
+        }
+    }
+
+    /// The live session that one of their frames is about.
+    fn named_session(&self, l: u32, parties: Parties) -> Option<u32> {
+        let link = &self.links[l];
+        link.sessions.get(&parties).copied().filter(|_| !link.is_stale(parties))
+    }
+
+    pub(crate) fn on_credit(&mut self, l: u32, parties: Parties, amount: u32) {
+        if let Some(s) = self.named_session(l, parties) {
+            self.sessions[s].outstanding = self.sessions[s].outstanding.saturating_sub(amount);
+            self.pump(s);
+            self.list_if_idle(s);
+        }
+    }
+
+    pub(crate) fn on_backlog(&mut self, l: u32, parties: Parties, object: ObjectId, change: i64) {
+        let Some(s) = self.named_session(l, parties) else { return };
+        // A host can make up any number of objects, but only a lane with a large share is worth a row.
+        if change > 0 && (self.sessions[s].backlog >= SESSION_BACKLOG || (change as usize) < LUMP) {
+            return;
+        }
+        let lane = Lane { session: s, object };
+        let backlog = &mut self.queue_mut(lane).backlog;
+        let before = *backlog;
+        *backlog = before.saturating_add_signed(change.clamp(i32::MIN.into(), i32::MAX.into()) as isize);
+        self.sessions[s].backlog = self.sessions[s].backlog + self.queue_mut(lane).backlog - before;
+        self.review(lane);
+        self.pump(s);
+    }
+
+    pub(crate) fn on_behind(&mut self, l: u32, parties: Parties, object: Option<ObjectId>) {
+        if let Some(s) = self.named_session(l, parties) {
+            let (until, behind) = (self.host.now() + BEHIND, &mut self.links[l].behind);
+            behind.insert((s, object.filter(|_| behind.len() < 4096)), until);
+        }
+    }
+}
+
+/// The host's side.
+impl<H: Host> Endpoint<H> {
+    /// Says that a queued message waits at its object, and no longer for its peer.
+    pub fn set_aside(&mut self, receipt: &mut Receipt) {
+        let has_room = |&s: &u32| self.sessions[s].undelivered < SESSION_BACKLOG / 2;
+        if let Some(s) = self.live_session(receipt.session).filter(has_room).filter(|_| !receipt.in_backlog) {
+            mark("a message moved to its lane's backlog");
+            receipt.in_backlog = true;
+            self.change_backlog(Lane { session: s, object: receipt.object }, receipt.cost as isize, 0);
+            self.owe(s, receipt.cost);
+        }
+    }
+
+    /// `assumed` is the part of the change that the sender has counted by itself.
+    pub(crate) fn change_backlog(&mut self, lane: Lane, change: isize, assumed: usize) {
+        let (l, parties) = (self.sessions[lane.session].link, self.sessions[lane.session].parties);
+        let backlog = self.links[l].backlogs.entry(lane).or_default();
+        backlog.waiting = backlog.waiting.strict_add_signed(change);
+        backlog.reported += assumed;
+        let (waiting, change) = (backlog.waiting, backlog.waiting as i64 - backlog.reported as i64);
+        if change.unsigned_abs() as usize >= LUMP || waiting == 0 && change != 0 {
+            backlog.reported = waiting;
+            let frame = |session| Frame::Backlog { session, object: lane.object, change };
+            self.write_about(l, parties, Some(Urgency::Normal), frame);
+        }
+        if waiting == 0 {
+            self.links[l].backlogs.remove(&lane);
+        }
+    }
+
+    #[inline]
+    pub(crate) fn owe(&mut self, s: u32, cost: u32) {
+        self.sessions[s].owed += cost;
+        if self.sessions[s].owed as usize >= LUMP {
+            self.pay(s, Some(Urgency::Normal));
+        }
+    }
+
+    pub(crate) fn pay(&mut self, s: u32, urgency: Option<Urgency>) {
+        let session = &mut self.sessions[s];
+        let (l, parties, amount) = (session.link, session.parties, std::mem::take(&mut session.owed));
+        if amount > 0 {
+            self.write_about(l, parties, urgency, |session| Frame::Credit { session, amount });
+        }
+    }
+
+    /// Tells the sender of a queued message to hold off, from its object or else from the whole peer.
+    ///
+    /// Credit alone admits thousands of one-way messages, which a host cannot shed, as nobody would hear of it.
+    pub fn warn_behind(&mut self, receipt: &Receipt) {
+        let Some(s) = self.live_session(receipt.session) else { return };
+        let (l, parties) = (self.sessions[s].link, self.sessions[s].parties);
+        let object = receipt.in_backlog.then_some(receipt.object);
+        if self.links[l].warned.insert((s, object)) {
+            mark("a host said that it was behind");
+            self.write_about(l, parties, Some(Urgency::Normal), |session| Frame::Behind { session, object });
+        }
+    }
+}

@@ -1,0 +1,486 @@
+//! From a message's arrival to the moment at which it may start.
+//!
+//! Order belongs to a lane. A message whose predecessor is missing is parked, and so is whatever follows it in
+//! its lane. Everything else goes straight to the host.
+
+use grano_wire::{
+    After, Asked, Barrier, Body, CallOptions, Content, Descriptor, Error, ErrorKind, ExportId, Frame,
+    Malformed, ObjectId, Pair, Payload, Result, Target, Time, cost, each,
+};
+
+use crate::accounts::Resource;
+use crate::claims::Waiter;
+use crate::endpoint::Endpoint;
+use crate::errors::{cancelled, too_late};
+use crate::host::{Host, Incoming, Receipt};
+use crate::ids::Lane;
+use crate::link::lanes::{Arrived, Item, Line, Parked, Recipient};
+use crate::link::log::Urgency;
+use crate::rules::{Rule, mark};
+use crate::session::Parties;
+use crate::session::answers::{Answer, Progress};
+use crate::steps::references::Context;
+
+const MAX_REDEMPTION_BYTES: usize = 1024;
+
+/// Whether a queued message may start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Run,
+    /// Its session has too many replies unsent. Ask again after [`Host::resume`].
+    Wait,
+    /// It must never run. Its caller, if it is still there, has been answered.
+    Drop,
+}
+
+/// The fields of a [`Frame::Call`], besides its content.
+pub(crate) struct Call {
+    pub session: Pair,
+    pub number: u64,
+    pub after: After,
+    pub target: Target,
+    pub asked: Option<Asked>,
+    pub options: CallOptions,
+}
+
+fn barrier_failed() -> Error {
+    mark("a barrier failed");
+    Error::not_delivered("the giver's earlier messages on this reference never arrived")
+}
+
+/// Arrival.
+impl<H: Host> Endpoint<H> {
+    #[inline]
+    pub(crate) fn on_call(
+        &mut self,
+        context: &Context<'_>,
+        call: Call,
+        content: Content<'_>,
+    ) -> Result<(), Malformed> {
+        let l = context.link;
+        let body = self.take_body(l, content.body)?;
+        let link = &self.links[l];
+        let parties = link.names.parties(call.session)?;
+        if !link.names.is_vouched(parties.remote) {
+            return Err(Malformed("a call from a peer that has not vouched"));
+        } else if call.after.batch() >= context.batch {
+            return Err(Malformed("a predecessor in a later batch"));
+        } else if link.is_stale(parties) {
+            mark("a frame of a broken session was dropped");
+            return self.discard(l, content.references);
+        }
+        let is_large = matches!(content.body, Body::Uploaded(_));
+        let (s, target) = match self.admit_call(l, parties, &call, &content, body.bytes.len() == body.len) {
+            Ok(admitted) => admitted,
+            Err(error) => return self.turn_away(l, parties, &call, &content, body.len, &error),
+        };
+        if call.target == Target::Redeem {
+            let is_plain = content.references.is_empty() && !is_large && body.len <= MAX_REDEMPTION_BYTES;
+            let asked = call.asked.filter(|_| is_plain).ok_or(Malformed("a redemption of the wrong form"))?;
+            self.open_answer(s, call.number, asked, None)?;
+            self.redemptions.push_back((self.link_id(l), call.number, body.bytes));
+            self.host.wake();
+            return Ok(());
+        }
+
+        let read = self.read(context, s, content, body.bytes)?;
+        let object = target.as_ref().map_or(ObjectId::ROOT, |(_, object)| *object);
+        if let Some(asked) = call.asked {
+            self.open_answer(s, call.number, asked, Some(object))?;
+        }
+        let receipt = self.receipt(s, &call, object, read.payload.cost(), is_large);
+        let line = match call.target {
+            Target::Answer(question) => Line::Answer { session: s, question },
+            _ => Line::Object(Lane { session: s, object }),
+        };
+        let target = target.map(|(cap, _)| cap);
+        self.line_up(
+            l,
+            line,
+            call.after,
+            Arrived { target, payload: read.payload, receipt, waits: read.waits },
+        );
+        Ok(())
+    }
+
+    /// The session, and the object unless the target is an answer or the host itself.
+    #[inline]
+    #[expect(clippy::type_complexity)]
+    fn admit_call(
+        &mut self,
+        l: u32,
+        parties: Parties,
+        call: &Call,
+        content: &Content<'_>,
+        is_whole: bool,
+    ) -> Result<(u32, Option<(H::Cap, ObjectId)>)> {
+        let export = match call.target {
+            Target::Export(id) => self.links[l].exports.get(id),
+            _ => None,
+        };
+        let export =
+            export.and_then(|row| Some((row.session(), row.target().clone(), H::object_id(row.target())?)));
+        let s = match &export {
+            Some((s, ..)) if self.sessions[*s].parties == parties && self.sessions[*s].is_live() => *s,
+            _ => self.session_of(l, parties)?,
+        };
+        let session = &self.sessions[s];
+        let target = match (call.target, export) {
+            (Target::Answer(_), _) if matches!(content.body, Body::Uploaded(_)) => {
+                return Err(Error::refused("a large message cannot be piped"));
+            }
+            (Target::Answer(_) | Target::Redeem, _) => None,
+            // So a stranger who has no ticket can cause no import, and no dial.
+            (Target::Export(ExportId::ROOT), _) if !content.references.is_empty() => {
+                return Err(Error::refused("a call to a root carries no references"));
+            }
+            (Target::Export(ExportId::ROOT), _) => Some((self.host.root(&session.shared)?, ObjectId::ROOT)),
+            (_, Some((owner, cap, object))) if owner == s || !Rule::IdsBelongToSession.holds() => {
+                Some((cap, object))
+            }
+            _ => {
+                mark("an unknown export was refused");
+                return Err(Error::refused("no such export in this session"));
+            }
+        };
+        self.accounts.admit(session.peer, Resource::InboxBytes, session.undelivered)?;
+        if call.asked.is_some() {
+            self.accounts.admit(
+                session.peer,
+                Resource::Answers,
+                Resource::Answers.bytes(session.answers as usize),
+            )?;
+        }
+        self.admit_content(s, content, is_whole)?;
+        Ok((s, target))
+    }
+
+    /// Fails a message on arrival, and gives its credit back.
+    #[cold]
+    fn turn_away(
+        &mut self,
+        l: u32,
+        parties: Parties,
+        call: &Call,
+        content: &Content<'_>,
+        bytes: usize,
+        error: &Error,
+    ) -> Result<(), Malformed> {
+        self.discard(l, content.references)?;
+        let session = self.links[l].sessions.get(&parties).copied();
+        match (call.asked, session) {
+            // What is piped on a call to an absent peer is declined with that call.
+            (Some(_), None) if matches!(call.target, Target::Answer(_)) => {}
+            (Some(_), _) => self.tell(l, &Frame::Fail { question: call.number, fault: error.into() }),
+            // Nobody would hear of the gap.
+            (None, Some(s)) if error.kind() == ErrorKind::Overloaded => {
+                self.break_sessions(
+                    l,
+                    &[s],
+                    &format!("a one-way message was turned away: {}", error.message()),
+                );
+                return Ok(());
+            }
+            (None, _) => {}
+        }
+        let (cost, urgency) =
+            (cost(bytes, each::<Descriptor<'_>>(content.references).count()), Some(Urgency::Normal));
+        match (call.target, content.body) {
+            (Target::Export(id), Body::Uploaded(_)) => {
+                let object = self.links[l].exports.get(id).and_then(|export| H::object_id(export.target()));
+                let (object, change) = (object.unwrap_or(ObjectId::ROOT), -(cost as i64));
+                self.write_about(l, parties, urgency, |session| Frame::Backlog { session, object, change });
+            }
+            (Target::Redeem, _) => {}
+            _ => {
+                _ = self.write_about(l, parties, urgency, |session| Frame::Credit {
+                    session,
+                    amount: cost as u32,
+                })
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn open_answer(
+        &mut self,
+        s: u32,
+        number: u64,
+        asked: Asked,
+        object: Option<ObjectId>,
+    ) -> Result<(), Malformed> {
+        let answer = Answer { session: s, asked, object, progress: Progress::Queued };
+        match self.links[self.sessions[s].link].answers.try_insert(number, answer) {
+            Ok(_) => self.add_row(s, Resource::Answers),
+            Err(_) if Rule::DropDuplicateBatches.holds() => return Err(Malformed("a question asked twice")),
+            Err(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Charges a message until it is consumed.
+    #[inline]
+    fn receipt(&mut self, s: u32, call: &Call, object: ObjectId, cost: usize, is_large: bool) -> Receipt {
+        let session = &mut self.sessions[s];
+        let (link, peer) = (&mut self.links[session.link], session.peer);
+        (session.undelivered, session.rows) = (session.undelivered + cost, session.rows + 1);
+        link.undelivered += 1;
+        self.accounts.add(peer, Resource::InboxBytes, cost);
+        let options = (call.options != CallOptions::default()).then(|| {
+            let now = self.host.now();
+            let deadline = call.options.deadline.filter(|_| call.asked.is_some());
+            let deadline = deadline.map(|deadline| now + (deadline - link.lease.their_clock(now)));
+            Box::new(CallOptions { deadline, ..call.options })
+        });
+        if is_large {
+            self.change_backlog(Lane { session: s, object }, cost as isize, cost);
+        }
+        Receipt {
+            session: self.session_id(s),
+            number: call.number,
+            is_call: call.asked.is_some(),
+            is_urgent: call.asked.is_some_and(|asked| asked.urgent),
+            options,
+            peer,
+            object,
+            cost: cost as u32,
+            in_backlog: is_large,
+        }
+    }
+}
+
+/// Order.
+impl<H: Host> Endpoint<H> {
+    #[inline]
+    fn line_up(&mut self, l: u32, line: Line, after: After, mut message: Arrived<H>) {
+        let link = &self.links[l];
+        if let Line::Object(lane) = line {
+            let is_first = link.parked.is_empty() || !link.parked.contains_key(&line);
+            if is_first && message.waits.is_empty() && link.arrivals.has_passed(after) {
+                return self.deliver(lane.session, message);
+            }
+            mark("a message was parked");
+            self.set_aside(&mut message.receipt);
+        }
+        let place = u128::from(message.receipt.number) * 2 + 1;
+        self.park(l, line, Parked { place, after, item: Item::Message(message) });
+    }
+
+    #[inline]
+    fn deliver(&mut self, s: u32, Arrived { target, payload, receipt, .. }: Arrived<H>) {
+        let target = target.expect("a message in an object's line has its target");
+        self.host.deliver(&self.sessions[s].shared, Incoming { target, payload, receipt });
+    }
+
+    fn park(&mut self, l: u32, line: Line, parked: Parked<H>) {
+        let queue = self.links[l].parked.entry(line).or_default();
+        let place = queue.partition_point(|other| other.place <= parked.place);
+        queue.insert(place, parked);
+        if place == 0 {
+            self.lines.push_back((self.link_id(l), line));
+        }
+    }
+
+    /// Whether all the messages under a barrier have been queued. It is an error if they never will be.
+    pub(crate) fn pass_barrier(&mut self, lane: Lane, barrier: Barrier) -> Result<bool> {
+        let session = &self.sessions[lane.session];
+        let link = &self.links[session.link];
+        let first = link.parked.get(&Line::Object(lane)).and_then(|queue| queue.front());
+        if link.arrivals.has_passed(barrier.after)
+            && first.is_none_or(|first| first.place / 2 >= barrier.number.into())
+        {
+            self.exempt(lane, barrier.number);
+            Ok(true)
+        } else if session.is_live() {
+            Ok(false)
+        } else {
+            Err(barrier_failed())
+        }
+    }
+
+    pub(crate) fn await_barrier(
+        &mut self,
+        lane: Lane,
+        barrier: Barrier,
+        cap: H::Cap,
+        recipient: Recipient<H>,
+    ) {
+        mark("a recipient waited at a barrier");
+        self.hold(lane.session);
+        let (place, item) = (u128::from(barrier.number) * 2, Item::Barrier(cap, recipient));
+        self.park(
+            self.sessions[lane.session].link,
+            Line::Object(lane),
+            Parked { place, after: barrier.after, item },
+        );
+    }
+
+    fn end_barrier(&mut self, s: u32, recipient: Recipient<H>, result: Result<H::Cap>) {
+        self.let_go(s);
+        let result = result.map(|cap| Payload { compared: false, ..Payload::of_cap(cap) });
+        match recipient {
+            Recipient::Home(resolver) => self.host.complete(resolver, result, None),
+            Recipient::Redemption { link, question, .. } => {
+                if let Some(l) = self.links.find(link.0) {
+                    self.reply(l, question, result);
+                }
+            }
+        }
+    }
+
+    /// Moves on every line that may be able to. It works from a list, since one line can set off a long chain.
+    #[inline]
+    pub(crate) fn settle(&mut self) {
+        while let Some((link, line)) = self.lines.pop_front() {
+            if let Some(l) = self.links.find(link.0) {
+                while self.advance(l, line).is_some() {}
+            }
+        }
+    }
+
+    /// Gives the lines that wait for a batch another look.
+    #[inline]
+    pub(crate) fn unblock(&mut self, l: u32) {
+        if !self.links[l].blocked.is_empty() {
+            let link = self.link_id(l);
+            self.lines
+                .extend(std::mem::take(&mut self.links[l].blocked).into_iter().map(|line| (link, line)));
+            self.settle();
+        }
+    }
+
+    /// Takes the first item out of a line, unless it must go on waiting.
+    fn advance(&mut self, l: u32, line: Line) -> Option<()> {
+        let (id, s) = (self.link_id(l), line.session());
+        let link = &mut self.links[l];
+        let queue = link.parked.get_mut(&line)?;
+        let first = queue.front_mut().expect("no line is empty");
+        if !link.arrivals.has_passed(first.after) {
+            link.blocked.insert(line);
+            return None;
+        }
+        let mut adopted = None;
+        if let Line::Answer { question, .. } = line {
+            adopted = match link.answers.get(&question).filter(|answer| answer.session == s) {
+                Some(Answer { progress: Progress::Adopted(cap, object), .. }) => Some((cap.clone(), *object)),
+                Some(_) => return None,
+                None => None,
+            };
+        } else if let Item::Message(message) = &mut first.item
+            && let Some(claim) = self.claims.awaited(&mut message.waits)
+        {
+            if !matches!(claim.waiters.last(), Some(Waiter::Line(a, b)) if (*a, *b) == (id, line)) {
+                claim.waiters.push(Waiter::Line(id, line));
+            }
+            return None;
+        }
+        let Parked { place, item, .. } = queue.pop_front().expect("no line is empty");
+        if queue.is_empty() {
+            link.parked.remove(&line);
+        }
+        match (line, item, adopted) {
+            (Line::Object(_), Item::Message(message), _) => self.deliver(s, message),
+            (_, Item::Message(mut message), Some((cap, object))) => {
+                (message.target, message.receipt.object) = (Some(cap), object);
+                self.line_up(l, Line::Object(Lane { session: s, object }), After::Nothing, message);
+            }
+            // Its sender kept it, and will send it to the real target.
+            (_, Item::Message(Arrived { receipt, .. }), None) => {
+                if receipt.is_call {
+                    self.close_answer(l, receipt.number, None);
+                }
+                self.consume(receipt);
+            }
+            (_, Item::Barrier(cap, recipient), _) => {
+                let object = H::object_id(&cap).expect("a barrier is for an object");
+                self.exempt(Lane { session: s, object }, (place / 2) as u64);
+                self.end_barrier(s, recipient, Ok(cap));
+            }
+        }
+        Some(())
+    }
+
+    /// Fails the redemptions whose certificates have expired at their barriers.
+    pub(crate) fn expire_barriers(&mut self, l: u32, now: Time) {
+        let (id, mut expired) = (self.link_id(l), Vec::new());
+        let has_expired = |parked: &Parked<H>| matches!(parked.item, Item::Barrier(_, Recipient::Redemption { expiry, .. }) if now >= expiry);
+        self.links[l].parked.retain(|&line, queue| {
+            if matches!(line, Line::Object(_)) && queue.iter().any(has_expired) {
+                let (over, rest): (Vec<_>, Vec<_>) = queue.drain(..).partition(has_expired);
+                expired.extend(over.into_iter().map(|parked| (line, parked)));
+                *queue = rest.into();
+                self.lines.push_back((id, line));
+            }
+            !queue.is_empty()
+        });
+        expired.into_iter().for_each(|(line, parked)| self.abandon_parked(line, parked));
+    }
+
+    pub(crate) fn abandon_parked(&mut self, line: Line, parked: Parked<H>) {
+        match parked.item {
+            Item::Message(message) => self.consume(message.receipt),
+            Item::Barrier(_, recipient) => self.end_barrier(line.session(), recipient, Err(barrier_failed())),
+        }
+    }
+}
+
+/// The moment of delivery.
+impl<H: Host> Endpoint<H> {
+    /// Judges a queued message just before it would start. `now` must be a fresh reading of the clock.
+    #[inline]
+    pub fn clear(&mut self, receipt: &Receipt, now: Time) -> Verdict {
+        let Some(s) = self.sessions.find(receipt.session.0) else { return Verdict::Drop };
+        let l = self.sessions[s].link;
+        if Rule::LeaseAtDelivery.holds() {
+            self.check_lease(l, now);
+        }
+        if !self.sessions[s].is_live() {
+            mark("a queued message of a broken session was dropped");
+            return if Rule::PurgeQueues.holds() { Verdict::Drop } else { Verdict::Run };
+        } else if !receipt.is_call {
+            return Verdict::Run;
+        }
+        let is_late =
+            receipt.options.as_ref().and_then(|options| options.deadline).is_some_and(|end| now >= end);
+        let is_choked = self.is_choked(Lane { session: s, object: receipt.object }, receipt.number);
+        let error = match self.links[l].answers.get_mut(&receipt.number) {
+            _ if !Rule::CheckCancelled.holds() => return Verdict::Run,
+            None => return Verdict::Drop,
+            Some(Answer { progress: Progress::Cancelled, .. }) => cancelled(),
+            Some(_) if is_late => too_late(),
+            Some(_) if is_choked => {
+                mark("a call waited for its session's replies to leave");
+                self.links[l].choked.insert(receipt.peer);
+                return Verdict::Wait;
+            }
+            Some(answer) => {
+                (answer.progress, answer.object) = (Progress::Running(None), Some(receipt.object));
+                return Verdict::Run;
+            }
+        };
+        mark("a cancelled or late call was dropped");
+        self.answer(receipt.session, receipt.number, Err(error));
+        Verdict::Drop
+    }
+
+    /// A message has started, or never will.
+    #[inline]
+    pub fn consume(&mut self, receipt: Receipt) {
+        let Receipt { session, peer, object, cost, in_backlog, .. } = receipt;
+        self.accounts.sub(peer, Resource::InboxBytes, cost as usize);
+        let Some(s) = self.sessions.find(session.0) else { return };
+        let l = self.sessions[s].link;
+        self.sessions[s].undelivered -= cost as usize;
+        self.links[l].undelivered -= 1;
+        match (self.sessions[s].is_live(), in_backlog) {
+            (true, true) => self.change_backlog(Lane { session: s, object }, -(cost as isize), 0),
+            (true, false) => self.owe(s, cost),
+            (false, _) => {}
+        }
+        self.let_go(s);
+        if self.links[l].draining.is_some() {
+            self.note_drained(l);
+        }
+    }
+}

@@ -1,0 +1,369 @@
+//! Hand-offs in all three roles: the giver certifies, the recipient redeems, and the host honours.
+
+use grano_wire::{
+    After, Barrier, CERTIFICATE_DOMAIN, Certificate, Digest, Error, ExportId, Frame, Identity, Malformed,
+    ObjectId, Payload, PublicKey, Redemption, Result, Signature, Target, Time, Tree, decode, encode,
+};
+
+use crate::accounts::Resource;
+use crate::config::{drift, heartbeat};
+use crate::endpoint::Endpoint;
+use crate::host::Host;
+use crate::ids::{Import, Lane, LinkId, PeerId, SessionId};
+use crate::link::lanes::{Recipient, Waiter};
+use crate::link::log::Urgency;
+use crate::rules::{Rule, mark};
+use crate::session::exports::Export;
+use crate::session::questions::Pipe;
+use crate::slab::Id;
+use crate::steps::references::{Context, Received};
+use crate::steps::send::plain;
+
+/// A node, where to find it, and one of its peers.
+type Place<'a> = (PublicKey, &'a str, PublicKey);
+
+/// A signature that a redemption waits for. Checking costs as much as a hundred messages, so the host does
+/// it without holding the endpoint, and brings the verdict to [`Endpoint::checked`].
+pub struct Check {
+    pub key: PublicKey,
+    pub root: Digest,
+    pub signature: Signature,
+    certificate: Certificate,
+    /// Other certificates are under the same root.
+    is_shared: bool,
+    link: LinkId,
+    question: u64,
+}
+
+impl Check {
+    /// What the root was signed for.
+    pub const DOMAIN: &str = CERTIFICATE_DOMAIN;
+}
+
+fn refuse(why: &'static str) -> Error {
+    mark(why);
+    Error::refused(why)
+}
+
+/// The giver.
+impl<H: Host> Endpoint<H> {
+    /// Covers everything that has been written in the lane.
+    pub(crate) fn barrier(&self, lane: Lane) -> Barrier {
+        let link = &self.links[self.sessions[lane.session].link];
+        if Rule::Barrier.holds() {
+            Barrier { after: link.last_in(lane), number: link.next_number }
+        } else {
+            Barrier { after: After::Nothing, number: 0 }
+        }
+    }
+
+    /// Makes a certificate, and keeps the import until that has expired.
+    pub(crate) fn certify(&mut self, import: Import, recipient: PublicKey) -> Result<Certificate> {
+        let lane = self.lane_of(import)?;
+        let (l, now, barrier) = (self.sessions[lane.session].link, self.host.now(), self.barrier(lane));
+        let row = self.import_row(lane.session, import).filter(|_| import.export != ExportId::ROOT);
+        let (link, unknown) =
+            (&mut self.links[l], || Error::refused("the host did not export this reference"));
+        let (row, terms) = row.zip(link.terms).ok_or_else(unknown)?;
+        // The host allows for its clock having run on by up to one heartbeat since its stamp.
+        let latest = link.lease.latest;
+        let expiry = latest.plus((now - latest.at).min(heartbeat(terms.lease))) + terms.cert_ttl;
+        if Rule::HoldUntilExpiry.holds() {
+            link.imports.add_handle(row);
+            link.holds.push_back((now + terms.cert_ttl + drift(terms.cert_ttl), row));
+            self.accounts.add(self.sessions[lane.session].peer, Resource::Certificates, 1);
+        }
+        if link.log.mark_hand_off(barrier.after.batch()) {
+            self.want_flush(l, Urgency::Urgent);
+        }
+        self.totals.certificates_issued += 1;
+        let Import { export, object, .. } = import;
+        Ok(Certificate {
+            link: terms.nonce,
+            export,
+            object,
+            barrier,
+            recipient,
+            gift: self.host.random(),
+            expiry,
+        })
+    }
+
+    pub(crate) fn end_holds(&mut self, l: u32, now: Time) {
+        let link = &mut self.links[l];
+        while let Some((_, row)) = link.holds.pop_front_if(|(until, _)| *until <= now) {
+            self.accounts.sub(self.sessions[link.imports.session(row)].peer, Resource::Certificates, 1);
+            link.imports.drop_handle(row);
+        }
+    }
+
+    /// Hands an import to another peer on this node, so that it uses that peer's session and outlives the
+    /// giver. `None` means that `cap`, a handle to the import, is as good as it will get.
+    pub fn hand_over(&mut self, import: Import, cap: &H::Cap, to: PeerId) -> Option<H::Cap> {
+        // One that is about to break must not say so before its fence.
+        let lane = self.lane_of(import).ok().filter(|lane| self.sessions[lane.session].peer != to)?;
+        mark("a hand-off within a node");
+        let giver = &self.sessions[lane.session];
+        let link = &self.links[giver.link];
+        let (identity, host) = (Identity { node: link.remote, object: import.object }, giver.parties.remote);
+        let admitted = self.accounts.admit(giver.peer, Resource::Certificates, 0);
+        let (l, host) = (giver.link, *link.names.key(host));
+        let s = match admitted.and_then(|()| self.session_with(l, to, host)) {
+            Ok(s) => s,
+            Err(error) => return Some(H::broken(error)),
+        };
+        let (promise, resolver) = self.host.promise(Some(identity));
+        self.host.confirm(&promise);
+        self.hold(s);
+        let to = self.session_id(s);
+        if self.queue(lane).is_some_and(|queue| queue.has_before(u64::MAX)) && Rule::PassInTurn.holds() {
+            self.queue_mut(lane).waiters.push_back(Waiter::HandOver {
+                import,
+                _target: cap.clone(),
+                to,
+                resolver,
+            });
+        } else if let Some(question) = self.finish_hand_over(import, to, resolver) {
+            self.host.route(&promise, &self.sessions[s].shared, question);
+        }
+        Some(promise)
+    }
+
+    /// Returns the redemption's question.
+    pub(crate) fn finish_hand_over(
+        &mut self,
+        import: Import,
+        to: SessionId,
+        resolver: H::Caller,
+    ) -> Option<u64> {
+        let s = self.sessions.find(to.0).expect("a hand-over holds its session");
+        self.let_go(s);
+        let session = &self.sessions[s];
+        let (recipient, failure) =
+            (*self.links[session.link].names.key(session.parties.local), session.failure());
+        match failure.cloned().map_or_else(|| self.certify(import, recipient), Err) {
+            Err(error) => {
+                self.host.complete(resolver, Err(error), None);
+                None
+            }
+            Ok(certificate) => {
+                let (certificate, path) = (&encode(&certificate)[..], Default::default());
+                let redemption = Redemption { certificate: certificate.into(), signature: None, path };
+                Some(self.redeem(s, encode(&redemption), resolver, None))
+            }
+        }
+    }
+
+    /// A signed certificate for anyone, as the body of a redemption, with where to present it. For testing
+    /// that a host refuses what no honest program sends.
+    pub fn sign_certificate(&mut self, import: Import, recipient: PublicKey) -> Result<Vec<u8>> {
+        let certificate = encode(&self.certify(import, recipient)?);
+        let run = encode(&grano_wire::Bytes::from(&certificate[..]));
+        let tree = Tree::new(&run)?;
+        let signature = tree.root().map(|root| self.host.sign(CERTIFICATE_DOMAIN, root).into());
+        let session = &self.sessions[self.lane_of(import)?.session];
+        let link = &self.links[session.link];
+        let place: Place<'_> = (link.remote, &link.hints, *link.names.key(session.parties.remote));
+        Ok(encode(&(place, tree.redemption(0, signature))))
+    }
+}
+
+/// The recipient.
+impl<H: Host> Endpoint<H> {
+    /// Redeems a certificate on receipt, so that the recipient's first call can go in the same packet.
+    pub(crate) fn receive_gift(
+        &mut self,
+        context: &Context<'_>,
+        s: u32,
+        index: usize,
+        place: Place<'_>,
+    ) -> Result<Received<H>, Malformed> {
+        let certificate = context.certificates.certificate(index).ok_or(Malformed("no such certificate"))?;
+        let identity = Identity { node: place.0, object: decode::<Certificate>(certificate)?.object };
+        let redemption = context.certificates.redemption(index, context.signature.map(Into::into));
+        let received =
+            self.present(self.sessions[s].peer, place, Some(context.link), redemption, Some(identity));
+        Ok(received.unwrap_or_else(|error| {
+            self.totals.shares_failed += 1;
+            Received::broken(error)
+        }))
+    }
+
+    /// Presents what [`Self::sign_certificate`] made, as `holder`, whoever it names.
+    pub fn present_certificate(&mut self, holder: PeerId, bytes: &[u8]) -> Result<H::Cap> {
+        let (place, redemption) = decode(bytes)?;
+        Ok(self.present(holder, place, None, redemption, None)?.cap)
+    }
+
+    fn present(
+        &mut self,
+        holder: PeerId,
+        (node, hints, host): Place<'_>,
+        sponsor: Option<u32>,
+        redemption: Vec<u8>,
+        identity: Option<Identity>,
+    ) -> Result<Received<H>> {
+        let l = self.link_to(node, hints, sponsor)?;
+        let s = self.session_with(l, holder, host)?;
+        let (cap, resolver) = self.host.promise(identity);
+        let claim = identity.map(|identity| self.claim(s, &cap, identity, None));
+        let question = self.redeem(s, redemption, resolver, claim);
+        self.host.route(&cap, &self.sessions[s].shared, question);
+        Ok(Received { cap, identity, claim })
+    }
+
+    fn redeem(&mut self, s: u32, redemption: Vec<u8>, resolver: H::Caller, claim: Option<Id>) -> u64 {
+        let (number, mut pipe) = (self.links[self.sessions[s].link].take_number(), Pipe::new(true));
+        pipe.gift = Some((claim, self.host.now()));
+        self.ask(s, number, resolver, ObjectId::ROOT, Some(pipe));
+        self.write_call(s, &plain(number, redemption), Target::Redeem, After::Nothing, None, true);
+        number
+    }
+
+    pub(crate) fn on_confirm(&mut self, l: u32, question: u64) {
+        let gift = self.links[l].questions.get(&question).and_then(|question| question.pipe.as_ref()?.gift);
+        if let Some((Some(claim), _)) = gift {
+            let identity = self.claims.get_mut(claim).map(|claim| claim.identity);
+            self.settle_claim(claim, identity);
+        }
+    }
+
+    /// For any pipelined question that has ended, with what its result is.
+    pub(crate) fn end_redemption(&mut self, pipe: &Pipe<H>, result: Option<Identity>) {
+        let Some((claim, since)) = pipe.gift else { return };
+        claim.into_iter().for_each(|claim| self.settle_claim(claim, result));
+        match result {
+            Some(_) => self.totals.share_waits.record(self.host.now() - since),
+            None => self.totals.shares_failed += 1,
+        }
+    }
+}
+
+/// The host.
+impl<H: Host> Endpoint<H> {
+    /// Whether [`Self::next_check`] has anything to do.
+    pub fn has_checks(&self) -> bool {
+        !self.redemptions.is_empty()
+    }
+
+    /// Looks at the next redemption. If its signature must be checked, that is left to the host.
+    pub fn next_check(&mut self) -> Option<Check> {
+        let (link, question, bytes) = self.redemptions.pop_front()?;
+        let l = self.links.find(link.0)?;
+        let check = self.examine(l, question, &bytes).unwrap_or_else(|error| {
+            self.reply(l, question, Err(error));
+            None
+        });
+        self.settle();
+        check
+    }
+
+    fn examine(&mut self, l: u32, question: u64, bytes: &[u8]) -> Result<Option<Check>> {
+        let redemption: Redemption<'_> = decode(bytes)?;
+        let certificate: Certificate = decode(redemption.certificate)?;
+        let giver = self.giver(l, question, &certificate)?;
+        let root = redemption.root()?;
+        if giver == l || self.links[giver].verified.contains(&root) || !Rule::CheckSignature.holds() {
+            return self.honour(l, question, &certificate).map(|()| None);
+        }
+        let signature = redemption.signature.ok_or_else(unsigned)?.into_array();
+        let (key, is_shared) = (self.links[giver].remote, !redemption.path.is_empty());
+        Ok(Some(Check { key, root, signature, certificate, is_shared, link: self.link_id(l), question }))
+    }
+
+    /// Goes on with a redemption whose signature has been checked.
+    pub fn checked(&mut self, check: Check, is_signed: bool) {
+        let Some(l) = self.links.find(check.link.0) else { return };
+        if let Some(&giver) =
+            self.by_nonce.get(&check.certificate.link).filter(|_| is_signed && check.is_shared)
+        {
+            self.links[giver].verified.insert(check.root);
+        }
+        let honoured =
+            if is_signed { self.honour(l, check.question, &check.certificate) } else { Err(unsigned()) };
+        if let Err(error) = honoured {
+            self.reply(l, check.question, Err(error));
+        }
+        self.settle();
+    }
+
+    /// The giver's link, if the certificate would be good for this redemption once its signature is.
+    fn giver(&self, l: u32, question: u64, certificate: &Certificate) -> Result<u32> {
+        let link = &self.links[l];
+        let answer = link.answers.get(&question).ok_or_else(|| refuse("the recipient's session is over"))?;
+        let session = &self.sessions[answer.session];
+        let giver =
+            *self.by_nonce.get(&certificate.link).ok_or_else(|| refuse("the certificate's link is over"))?;
+        let is_named = |export: &&Export<H::Cap>| {
+            self.sessions[export.session()].peer == session.peer
+                && H::object_id(export.target()) == Some(certificate.object)
+        };
+        if certificate.recipient != *link.names.key(session.parties.remote) && Rule::CheckRecipient.holds() {
+            Err(refuse("the certificate names another recipient"))
+        } else if self.host.now() >= certificate.expiry && Rule::CheckExpiry.holds() {
+            Err(refuse("the certificate has expired"))
+        } else if certificate.expiry > self.latest_expiry(giver) {
+            Err(refuse("the certificate lasts too long"))
+        } else if self.links[giver].exports.get(certificate.export).filter(is_named).is_none() {
+            Err(refuse("the certificate names no export"))
+        } else {
+            Ok(giver)
+        }
+    }
+
+    /// No certificate that names an export of this link can last longer.
+    pub(crate) fn latest_expiry(&self, l: u32) -> Time {
+        self.links[l].lease.last_stamp + heartbeat(self.config.lease) + self.config.cert_ttl
+    }
+
+    /// Checks the expiry and spends in one step, by the clock that evicts.
+    fn honour(&mut self, l: u32, question: u64, certificate: &Certificate) -> Result<()> {
+        let giver = self.giver(l, question, certificate)?;
+        let Certificate { export, barrier, gift, expiry, .. } = *certificate;
+        self.accounts.admit(self.links[giver].account, Resource::LinkRows, 0)?;
+        if !self.links[giver].spent.spend(gift, expiry) && Rule::SpendOnce.holds() {
+            return Err(refuse("the certificate is already spent"));
+        }
+        self.totals.certificates_redeemed += 1;
+        let (lane, cap) = self.exported_object(giver, export).expect("just found");
+        if self.pass_barrier(lane, barrier)? {
+            self.reply(l, question, Ok(Payload { compared: false, ..Payload::of_cap(cap) }));
+        } else {
+            // Otherwise two messages could each wait for a confirmation that is behind the other.
+            self.tell(l, &Frame::Confirm { question });
+            let recipient = Recipient::Redemption { link: self.link_id(l), question, expiry };
+            self.await_barrier(lane, barrier, cap, recipient);
+        }
+        Ok(())
+    }
+
+    fn exported_object(&self, l: u32, export: ExportId) -> Option<(Lane, H::Cap)> {
+        let export = self.links[l].exports.get(export)?;
+        Some((
+            Lane { session: export.session(), object: H::object_id(export.target())? },
+            export.target().clone(),
+        ))
+    }
+
+    /// One of our objects has been passed back to this node.
+    pub(crate) fn come_home(&mut self, l: u32, export: ExportId, barrier: Barrier) -> Received<H> {
+        let Some((lane, cap)) = self.exported_object(l, export) else {
+            return Received::broken(refuse("a reference that was passed back names no export"));
+        };
+        let identity = Some(Identity { node: self.key, object: lane.object });
+        match self.pass_barrier(lane, barrier) {
+            Err(error) => Received::broken(error),
+            Ok(true) => Received { cap, identity, claim: None },
+            Ok(false) => {
+                let (promise, resolver) = self.host.promise(identity);
+                self.host.confirm(&promise);
+                self.await_barrier(lane, barrier, cap, Recipient::Home(resolver));
+                Received { cap: promise, identity, claim: None }
+            }
+        }
+    }
+}
+
+fn unsigned() -> Error {
+    refuse("the certificate is not signed by its giver")
+}

@@ -1,0 +1,182 @@
+//! Making links, and attaching an authenticated connection to one.
+//!
+//! A link is a pair of nonces. Two dials that cross carry the same pair, so they serve the same link.
+
+use grano_wire::{Error, Hello, PublicKey, Result, Time};
+
+use crate::config::check_timing;
+use crate::endpoint::Endpoint;
+use crate::host::Host;
+use crate::ids::LinkId;
+use crate::link::lease::{Heard, Lease, Terms};
+use crate::link::log::{Cursor, Urgency};
+use crate::link::state::Link;
+use crate::rules::mark;
+
+/// Links, live or lingering, beyond which an idle one must make room.
+const MAX_LINKS: usize = 16_384;
+/// One node's certificates may cause unanswered dials up to this part of the room that is left.
+const DIAL_SHARE: usize = 8;
+
+/// The outcome of a hello from a node that dialled us.
+pub struct Accepted {
+    /// What to send back first.
+    pub reply: Vec<u8>,
+    /// The link that the connection now serves. If there is none, close the connection after the reply.
+    pub link: Option<(LinkId, Cursor)>,
+}
+
+fn parse(bytes: &[u8]) -> Result<Hello<'_>> {
+    let hello = Hello::parse(bytes)?;
+    check_timing(hello.lease, hello.cert_ttl)?;
+    Ok(hello)
+}
+
+impl<H: Host> Endpoint<H> {
+    /// The open link to `node`. A new one takes frames at once, and the transport is asked to dial it.
+    pub(crate) fn link_to(&mut self, node: PublicKey, hints: &str, sponsor: Option<u32>) -> Result<u32> {
+        if let Some(&l) = self.current.get(&node) {
+            let link = &mut self.links[l];
+            if link.terms.is_none() && link.learn_hints(hints) {
+                // A new address gets its own time, so that a stranger's bad hint cannot use up an honest one's.
+                let lease = self.config.lease;
+                link.lease.deliver_until = self.host.now().min(link.lease.last_heard + 2 * lease) + lease;
+            }
+            return Ok(l);
+        }
+        if self.is_closing {
+            return Err(Error::not_delivered("this node has shut down"));
+        } else if node == self.key {
+            return Err(Error::refused("a node does not link to itself"));
+        } else if self.links.len() >= MAX_LINKS && !self.evict_idle_link() {
+            return Err(Error::overloaded(format_args!("this node has {MAX_LINKS} links")));
+        } else if sponsor.is_some_and(|l| self.links[l].dials * DIAL_SHARE >= MAX_LINKS - self.links.len()) {
+            mark("a giver named too many nodes that have not answered");
+            return Err(Error::overloaded("the giver has named too many nodes that have not answered"));
+        }
+        let nonce = (u128::from(self.host.random()) << 64 | u128::from(self.host.random())).max(1);
+        let lease = Lease::new(self.host.now(), self.config.lease);
+        let mut link = Link::new(node, nonce, self.accounts.open(), lease, &self.hasher);
+        link.learn_hints(hints);
+        if let Some(sponsor) = sponsor {
+            self.links[sponsor].dials += 1;
+            link.sponsor = Some(self.links.id(sponsor));
+        }
+        let l = self.links.insert(link).slot;
+        self.current.insert(node, l);
+        self.by_nonce.insert(nonce, l);
+        self.announce(l);
+        Ok(l)
+    }
+
+    /// Drops the link that has been empty for longest. It has no rows, so nobody waits for its fence.
+    fn evict_idle_link(&mut self) -> bool {
+        let is_idle =
+            |link: &Link<H>| link.sessions.is_empty() && link.ended.is_empty() && link.sponsor.is_none();
+        let idle = self.links.iter().filter(|(_, link)| is_idle(link));
+        let Some((l, _)) = idle.min_by_key(|(_, link)| link.empty_since) else { return false };
+        self.sever(l, "the link was idle, and its room was needed");
+        self.remove_link(l);
+        true
+    }
+
+    pub(crate) fn end_sponsorship(&mut self, l: u32) {
+        if let Some(sponsor) = self.links[l].sponsor.take().and_then(|sponsor| self.links.find(sponsor)) {
+            self.links[sponsor].dials -= 1;
+        }
+    }
+
+    fn hello_with(&self, nonce: u128, knows: u128, received: u64, stamp: Time) -> Vec<u8> {
+        let (lease, cert_ttl) = (self.config.lease, self.config.cert_ttl);
+        Hello { nonce, knows, received, stamp, lease, cert_ttl, hints: &self.hints }.to_bytes()
+    }
+
+    /// What to send first on a connection that we dialled.
+    pub fn hello(&mut self, link: LinkId) -> Option<Vec<u8>> {
+        let l = self.links.find(link.0)?;
+        if self.links[l].is_open() {
+            self.links[l].lease.last_stamp = self.host.now();
+        }
+        let link = &self.links[l];
+        let knows = link.terms.map_or(0, |terms| terms.nonce);
+        Some(self.hello_with(link.nonce, knows, link.arrivals.through, link.lease.last_stamp))
+    }
+
+    /// Answers the hello of node `remote`, whose key the connection has proved.
+    pub fn accept(&mut self, remote: PublicKey, hello: &[u8]) -> Accepted {
+        let attached = parse(hello).and_then(|hello| self.attach(remote, &hello));
+        self.settle();
+        match attached {
+            Ok((link, cursor)) => {
+                Accepted { reply: self.hello(link).expect("just bound"), link: Some((link, cursor)) }
+            }
+            Err(error) => {
+                tracing::debug!(node = ?remote, %error, "refused a hello");
+                Accepted { reply: self.hello_with(0, 0, 0, Time(0)), link: None }
+            }
+        }
+    }
+
+    fn attach(&mut self, remote: PublicKey, hello: &Hello<'_>) -> Result<(LinkId, Cursor)> {
+        let current = self.current.get(&remote).copied();
+        let l = if hello.nonce == 0 {
+            return Err(Error::refused("a hello without a nonce"));
+        } else if hello.knows != 0 {
+            mark("a hello resumed a link");
+            let known = current.filter(|&l| self.links[l].nonce == hello.knows);
+            known.ok_or_else(|| Error::refused("that link is over"))?
+        } else {
+            if let Some(old) =
+                current.filter(|&l| self.links[l].terms.is_some_and(|it| it.nonce != hello.nonce))
+            {
+                mark("a fresh hello replaced a link");
+                self.sever(old, "the other node started afresh");
+            }
+            self.link_to(remote, "", None)?
+        };
+        Ok((self.link_id(l), self.bind(l, hello)?))
+    }
+
+    /// Takes the reply to our hello. After an error, drop the connection.
+    pub fn confirm(&mut self, link: LinkId, reply: &[u8]) -> Result<Cursor> {
+        let l = self.links.find(link.0).ok_or_else(|| Error::not_delivered("the link is over"))?;
+        let hello = parse(reply).inspect_err(|error| self.abandon(link, error.message()))?;
+        if hello.nonce == 0 && self.links[l].terms.is_none() {
+            return Err(Error::not_delivered("the other node takes no link just now"));
+        } else if hello.knows != self.links[l].nonce || hello.nonce == 0 {
+            // No proof that the old process is gone, so the fence still applies.
+            mark("a redial found the link forgotten");
+            let why = "the other node has restarted, or given this link up";
+            self.abandon(link, why);
+            return Err(Error::not_delivered(why));
+        }
+        let cursor = self.bind(l, &hello);
+        self.settle();
+        cursor
+    }
+
+    fn bind(&mut self, l: u32, hello: &Hello<'_>) -> Result<Cursor> {
+        let (now, Hello { nonce, lease, cert_ttl, stamp, .. }) = (self.host.now(), *hello);
+        self.check_lease(l, now);
+        let link = &mut self.links[l];
+        if link.terms.is_none() && link.is_open() {
+            // The first echo gets a whole lease, however long the dialling took.
+            link.lease.deliver_until = now + self.config.lease;
+            link.terms = Some(Terms { nonce, lease, cert_ttl });
+            // Later stamps count only in batches, behind all that was sent before them.
+            link.lease.count(Heard { stamp, at: now });
+            self.end_sponsorship(l);
+        } else if link.terms.is_some_and(|terms| terms.nonce != nonce) {
+            self.sever(l, "the other node started afresh");
+        }
+        let link = &mut self.links[l];
+        if let Some(ending) = &link.ending {
+            return Err(ending.error.clone());
+        }
+        link.lease.hear(stamp, now);
+        link.learn_hints(hello.hints);
+        let cursor = Cursor { sent: hello.received.min(link.log.sealed), said_goodbye: false };
+        self.want_flush(l, Urgency::Normal);
+        Ok(cursor)
+    }
+}

@@ -1,0 +1,98 @@
+//! An orderly shutdown, which first gets what has been accepted to where it was going.
+
+use std::time::Duration;
+
+use grano_wire::{Frame, Time};
+
+use crate::endpoint::Endpoint;
+use crate::host::Host;
+use crate::link::lanes::Queue;
+use crate::link::log::Urgency;
+use crate::link::state::{Leaving, Link};
+use crate::rules::mark;
+
+/// How long a leaving node waits for a silent link: briefly, or through an outage if messages are at stake.
+const BRIEF_SILENCE: Duration = Duration::from_secs(1);
+const OUTAGE: Duration = Duration::from_secs(5);
+/// How long the other side waits for one more of the leaver's messages to start.
+const STALL: Duration = Duration::from_secs(5);
+const LONGEST_LEAVE: Duration = Duration::from_secs(60);
+
+/// Whether anything that was accepted has yet to be written, or might be declined and written again.
+fn has_unwritten<H: Host>(link: &Link<H>) -> bool {
+    let mut piped =
+        link.questions.values().filter_map(|question| question.pipe.as_ref()).flat_map(|pipe| &pipe.messages);
+    !link.uploads.is_empty()
+        || link.queues.values().any(Queue::is_waiting)
+        || piped.any(|it| it.question.is_none())
+}
+
+/// The node that leaves.
+impl<H: Host> Endpoint<H> {
+    /// Takes no new messages, and ends each link once the other side has started all those sent to it.
+    pub fn leave(&mut self) {
+        self.is_closing = true;
+        let since = self.host.now();
+        for l in self.links.slots() {
+            let link = &mut self.links[l];
+            if link.sessions.is_empty() && link.last_message <= link.log.acknowledged {
+                self.sever(l, "the node shut down");
+            } else {
+                link.leaving.get_or_insert(Leaving { since, is_announced: false });
+                self.go_on_leaving(l);
+            }
+        }
+        self.settle();
+    }
+
+    /// Whether every link has ended.
+    pub fn has_left(&self) -> bool {
+        self.current.is_empty()
+    }
+
+    #[inline]
+    pub(crate) fn go_on_leaving(&mut self, l: u32) {
+        let link = &self.links[l];
+        if link.leaving.as_ref().is_some_and(|leaving| !leaving.is_announced) && !has_unwritten(link) {
+            self.links[l].leaving.as_mut().expect("just seen").is_announced = true;
+            self.write(l, &Frame::Leaving, false, Some(Urgency::Plenty));
+        }
+    }
+
+    pub(crate) fn on_drained(&mut self, l: u32) {
+        if self.links[l].leaving.is_some() {
+            mark("a node left in good order");
+            self.sever(l, "the node shut down");
+        }
+    }
+
+    pub(crate) fn tick_leaving(&mut self, l: u32, now: Time) {
+        let link = &mut self.links[l];
+        if link.draining.is_some_and(|last| now - last > STALL) {
+            link.draining = None;
+            self.tell(l, &Frame::Drained);
+        }
+        let link = &mut self.links[l];
+        let Some(since) = link.leaving.as_ref().map(|leaving| leaving.since) else { return };
+        let is_at_stake = link.last_message > link.log.acknowledged || has_unwritten(link);
+        let patience = if is_at_stake { OUTAGE } else { BRIEF_SILENCE };
+        if now - since.max(link.lease.last_heard) > patience || now - since > LONGEST_LEAVE {
+            return self.sever(l, "the node shut down");
+        }
+        link.wants_prompt = true;
+        self.want_flush(l, Urgency::Normal);
+        self.go_on_leaving(l);
+    }
+}
+
+/// The node that stays.
+impl<H: Host> Endpoint<H> {
+    /// One of the leaver's messages has started, or it has just said that it is leaving.
+    pub(crate) fn note_drained(&mut self, l: u32) {
+        let link = &mut self.links[l];
+        link.draining = (link.undelivered > 0).then(|| self.host.now());
+        if link.draining.is_none() {
+            self.tell(l, &Frame::Drained);
+        }
+    }
+}

@@ -1,0 +1,21 @@
+//! The protocol, one part to a module. In the order in which a share meets them:
+//!
+//! `send` numbers a message and `references` describes what it carries; `credit` holds it back if it must wait;
+//! `transmit` seals it into a batch. On the other side `receive` reads the batch, `delivery` puts the message
+//! in order, and `answer` replies. `handoff` is all three roles of a hand-off.
+
+pub mod answer;
+pub mod credit;
+pub mod delivery;
+pub mod handoff;
+pub mod handshake;
+pub mod inspect;
+pub mod leave;
+pub mod promises;
+pub mod receive;
+pub mod references;
+pub mod send;
+pub mod severance;
+pub mod transmit;
+pub mod upkeep;
+pub mod watch;

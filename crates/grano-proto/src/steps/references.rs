@@ -1,0 +1,329 @@
+//! References as they cross a link, in each direction. This is where exports and imports are counted.
+
+use grano_wire::{
+    Barrier, Content, Descriptor, Error, ExportId, Frame, Identity, MAX_REFERENCES, Malformed, ObjectId,
+    Payload, Result, Tree, each, put,
+};
+
+use crate::accounts::Resource;
+use crate::claims::Waits;
+use crate::endpoint::Endpoint;
+use crate::host::{Described, Host};
+use crate::ids::{Import, Lane};
+use crate::link::lanes::Waiter;
+use crate::rules::{Rule, mark};
+use crate::slab::Id;
+
+/// Descriptors for the frame that is written next.
+pub(crate) struct Written<H: Host> {
+    pub bytes: Vec<u8>,
+    pub is_hand_off: bool,
+    pub is_ordered: bool,
+    /// The last one that was an export in the frame's own session.
+    pub own_export: Option<(H::Cap, ObjectId)>,
+}
+
+/// The batch that a frame came in.
+pub(crate) struct Context<'a> {
+    pub link: u32,
+    pub batch: u64,
+    pub certificates: Tree<'a>,
+    pub signature: Option<[u8; 64]>,
+}
+
+/// One reference that has arrived.
+pub(crate) struct Received<H: Host> {
+    pub cap: H::Cap,
+    pub identity: Option<Identity>,
+    /// Present while the identity is only claimed.
+    pub claim: Option<Id>,
+}
+
+impl<H: Host> Received<H> {
+    pub fn broken(error: Error) -> Self {
+        Received { cap: H::broken(error), identity: None, claim: None }
+    }
+}
+
+/// A payload that has arrived.
+pub(crate) struct Read<H: Host> {
+    pub payload: Payload<H::Cap>,
+    pub waits: Waits,
+    /// What its last reference is known to be.
+    pub confirmed: Option<Identity>,
+}
+
+/// Sending.
+impl<H: Host> Endpoint<H> {
+    /// Checks the quotas that sending these references would use. Describing them later cannot fail.
+    #[inline]
+    pub(crate) fn admit_references(&mut self, s: u32, payload: &Payload<H::Cap>) -> Result<()> {
+        let session = &self.sessions[s];
+        for cap in &payload.caps {
+            let (cap, host, path) = match self.host.describe(cap, &session.shared) {
+                Described::Object { cap, host, path, .. } => (cap, host, path),
+                Described::Promise { cap, path, .. } => (cap, session.peer, path),
+                Described::Import(import) => {
+                    let giver = self.live_session(import.session).map(|giver| &self.sessions[giver]);
+                    if let Some(giver) = giver.filter(|giver| giver.link != session.link) {
+                        self.accounts.admit(giver.peer, Resource::Certificates, 0)?;
+                    }
+                    continue;
+                }
+                Described::Broken(_) => continue,
+            };
+            let held = session.exports as usize;
+            let admitted = match self.config.quotas.exports_per_session {
+                quota if held < quota => self.accounts.admit(host, Resource::Exports, 0),
+                quota => {
+                    Err(Error::overloaded(format_args!("the other peer holds its quota of {quota} exports")))
+                }
+            };
+            let is_held = || self.links[session.link].exports.find(s, path, |old| H::is_same(old, &cap));
+            admitted.or_else(|error| is_held().map(drop).ok_or(error))?;
+        }
+        Ok(())
+    }
+
+    /// Describes the references of a frame. None of them may overtake a message numbered below `number`.
+    #[inline]
+    pub(crate) fn describe(&mut self, s: u32, caps: &[H::Cap], number: u64) -> Written<H> {
+        let mut out = Written { bytes: Vec::new(), is_hand_off: false, is_ordered: false, own_export: None };
+        out.bytes.reserve(96 * caps.len());
+        for cap in caps {
+            if let Err(error) = self.describe_one(s, cap, number, &mut out) {
+                put(&Descriptor::Broken((&error.for_unsent()).into()), &mut out.bytes);
+            }
+        }
+        out
+    }
+
+    fn describe_one(&mut self, s: u32, cap: &H::Cap, number: u64, out: &mut Written<H>) -> Result<()> {
+        let l = self.sessions[s].link;
+        match self.host.describe(cap, &self.sessions[s].shared) {
+            Described::Object { cap, host, object, path } => {
+                let holder = if host == self.sessions[s].peer {
+                    out.own_export = Some((cap.clone(), object));
+                    s
+                } else {
+                    self.session_with(l, host, *self.links[l].names.key(self.sessions[s].parties.remote))?
+                };
+                let (export, _) = self.export(holder, path, cap, H::is_same);
+                let (session, follows_break) = self.pair(holder);
+                out.is_ordered |= follows_break;
+                put(&Descriptor::SenderHosted { session, export, object }, &mut out.bytes);
+            }
+            Described::Import(import) => return self.describe_import(s, cap, import, number, out),
+            Described::Promise { cap, claim, hops, path } => {
+                mark("a promise was exported");
+                let (promise, is_new) = self.export(s, path, cap.clone(), H::is_same);
+                if is_new {
+                    let watcher =
+                        self.host.follow(&cap, &self.sessions[s].shared, (self.link_id(l), promise));
+                    self.links[l].watched.insert(promise, watcher);
+                }
+                put(&Descriptor::SenderPromise { promise, claim, hops }, &mut out.bytes);
+            }
+            Described::Broken(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn describe_import(
+        &mut self,
+        s: u32,
+        cap: &H::Cap,
+        import: Import,
+        number: u64,
+        out: &mut Written<H>,
+    ) -> Result<()> {
+        let (l, lane) = (self.sessions[s].link, self.lane_of(import)?);
+        let host_link = self.sessions[lane.session].link;
+        if self.queue(lane).is_some_and(|queue| queue.has_before(number)) && Rule::PassInTurn.holds() {
+            // A barrier cannot name messages that have no batch yet.
+            mark("a reference waited behind its giver's messages");
+            let path = self.links[l].take_number();
+            let (promise, _) = self.export(s, path, cap.clone(), |_, _| false);
+            let link = self.link_id(l);
+            self.queue_mut(lane).waiters.push_back(Waiter::Pass { link, promise });
+            let claim = Some(Identity { node: self.links[host_link].remote, object: import.object });
+            put(&Descriptor::SenderPromise { promise, claim, hops: 0 }, &mut out.bytes);
+        } else if host_link == l {
+            let barrier = self.barrier(lane);
+            let (after, is_ordered) = self.links[l].log.follow(barrier.after);
+            out.is_ordered |= is_ordered;
+            let barrier = Barrier { after, ..barrier };
+            put(&Descriptor::ReceiverHosted { export: import.export, barrier }, &mut out.bytes);
+        } else {
+            let recipient = *self.links[l].names.key(self.sessions[s].parties.remote);
+            let certificate = self.certify(import, recipient)?;
+            let certificate = self.links[l].log.add_certificate(&certificate);
+            let link = &self.links[host_link];
+            let host = *link.names.key(self.sessions[lane.session].parties.remote);
+            put(
+                &Descriptor::ThirdPartyHosted { certificate, node: link.remote, hints: &link.hints, host },
+                &mut out.bytes,
+            );
+            out.is_hand_off = true;
+        }
+        Ok(())
+    }
+
+    /// The lane of an import that can be passed on.
+    pub(crate) fn lane_of(&self, import: Import) -> Result<Lane> {
+        let s = self.sessions.find(import.session.0);
+        let s = s.ok_or_else(|| Error::not_delivered("the link to that node has ended"))?;
+        self.sessions[s].failure().cloned().map_or(Ok(Lane { session: s, object: import.object }), Err)
+    }
+
+    fn export(
+        &mut self,
+        s: u32,
+        path: u64,
+        cap: H::Cap,
+        is_same: fn(&H::Cap, &H::Cap) -> bool,
+    ) -> (ExportId, bool) {
+        let (export, is_new) = self.links[self.sessions[s].link].exports.send(s, path, cap, is_same);
+        if is_new {
+            self.add_row(s, Resource::Exports);
+        }
+        (export, is_new)
+    }
+
+    pub(crate) fn on_release(&mut self, l: u32, export: ExportId, count: u32) -> Result<(), Malformed> {
+        // A promise's export ends with its Resolve, and a broken session's exports end by lingering.
+        let exports = &mut self.links[l].exports;
+        let is_live = exports.get(export).is_some_and(|row| self.sessions[row.session()].is_live());
+        if is_live && exports.release(export, count)? {
+            self.remove_export(l, export);
+        }
+        Ok(())
+    }
+}
+
+/// Receiving.
+impl<H: Host> Endpoint<H> {
+    /// Whether the session's local peer has room for a message's references, and its body came whole.
+    #[inline]
+    pub(crate) fn admit_content(&self, s: u32, content: &Content<'_>, is_whole: bool) -> Result<()> {
+        let session = &self.sessions[s];
+        if !is_whole {
+            Err(Error::overloaded("the node's memory budget has no more room for large messages"))
+        } else if content.references.is_empty() {
+            Ok(())
+        } else {
+            self.accounts.admit(session.peer, Resource::Imports, 0)
+        }
+    }
+
+    /// Resolves a message's references for the local peer of session `s`.
+    #[inline]
+    pub(crate) fn read(
+        &mut self,
+        context: &Context<'_>,
+        s: u32,
+        content: Content<'_>,
+        bytes: Vec<u8>,
+    ) -> Result<Read<H>, Malformed> {
+        let payload = Payload { bytes, caps: Vec::new(), compared: content.compared };
+        let mut read = Read { payload, waits: Waits::new(), confirmed: None };
+        for descriptor in each(content.references) {
+            if read.payload.caps.len() == MAX_REFERENCES {
+                return Err(Malformed("too many references"));
+            }
+            let received = self.read_one(context, s, descriptor?)?;
+            if content.compared {
+                self.note_waits(s, &received, &mut read.waits);
+            }
+            read.confirmed = received.identity.filter(|_| received.claim.is_none());
+            read.payload.caps.push(received.cap);
+        }
+        Ok(read)
+    }
+
+    pub(crate) fn read_one(
+        &mut self,
+        context: &Context<'_>,
+        s: u32,
+        descriptor: Descriptor<'_>,
+    ) -> Result<Received<H>, Malformed> {
+        let l = context.link;
+        Ok(match descriptor {
+            Descriptor::SenderHosted { session, export, object } => {
+                let link = &self.links[l];
+                let (parties, own) = (link.names.parties(session)?, self.sessions[s].parties);
+                if parties.local != own.local
+                    || !link.names.is_vouched(parties.remote)
+                    || export == ExportId::ROOT
+                {
+                    return Err(Malformed("an export to another peer, or from one that has not vouched"));
+                }
+                let identity = Some(Identity { node: link.remote, object });
+                let holder = if parties == own {
+                    Ok(s)
+                } else if link.is_stale(parties) {
+                    Err(Error::not_delivered("the session with the object's host has broken"))
+                } else {
+                    self.session_of(l, parties)
+                };
+                match holder {
+                    Ok(holder) => {
+                        Received { cap: self.import(holder, export, object), identity, claim: None }
+                    }
+                    Err(error) => {
+                        self.write(l, &Frame::Release { export, count: 1 }, false, None);
+                        Received::broken(error)
+                    }
+                }
+            }
+            Descriptor::ReceiverHosted { barrier, .. } if barrier.after.batch() >= context.batch => {
+                return Err(Malformed("a barrier that names a later batch"));
+            }
+            Descriptor::ReceiverHosted { export, barrier } => self.come_home(l, export, barrier),
+            Descriptor::ThirdPartyHosted { certificate, node, hints, host } => {
+                self.receive_gift(context, s, certificate as usize, (node, hints, host))?
+            }
+            Descriptor::SenderPromise { promise, claim, hops } => {
+                self.import_promise(s, promise, claim, hops)?
+            }
+            Descriptor::Broken(fault) => Received::broken(fault.into()),
+        })
+    }
+
+    /// Gives back what was counted for a frame that goes unread. Nothing is redeemed.
+    pub(crate) fn discard(&mut self, l: u32, references: &[u8]) -> Result<(), Malformed> {
+        for descriptor in each(references) {
+            if let Descriptor::SenderHosted { export, .. }
+            | Descriptor::SenderPromise { promise: export, .. } = descriptor?
+            {
+                mark("an unread export was released");
+                self.write(l, &Frame::Release { export, count: 1 }, false, None);
+            }
+        }
+        Ok(())
+    }
+
+    /// A new handle, for an export that has just been sent or for a root.
+    pub(crate) fn import(&mut self, s: u32, export: ExportId, object: ObjectId) -> H::Cap {
+        let session = &self.sessions[s];
+        let sendings = u32::from(export != ExportId::ROOT);
+        if self.links[session.link].imports.receive(s, session.peer.0, (export, object), sendings).1 {
+            self.add_row(s, Resource::Imports);
+        }
+        let import = Import { session: self.session_id(s), export, object };
+        self.host.import(&self.sessions[s].shared, import)
+    }
+
+    pub(crate) fn import_row(&self, s: u32, import: Import) -> Option<u32> {
+        let session = &self.sessions[s];
+        self.links[session.link].imports.find(s, session.peer.0, import.export, import.object)
+    }
+
+    /// One handle from [`Host::import`] has been dropped.
+    pub fn drop_import(&mut self, import: Import) {
+        let Some(s) = self.sessions.find(import.session.0) else { return };
+        if let Some(row) = self.import_row(s, import) {
+            self.links[self.sessions[s].link].imports.drop_handle(row);
+        }
+    }
+}

@@ -1,0 +1,304 @@
+//! The caller's side of a message: sending, piping, cancelling, and taking the answer.
+
+use std::collections::VecDeque;
+
+use grano_wire::{
+    After, Asked, Body, Contact, Content, Error, ExportId, Fault, Frame, Malformed, ObjectId, Payload,
+    PublicKey, Result, Target,
+};
+
+use crate::accounts::Resource;
+use crate::claims::HeldReply;
+use crate::endpoint::Endpoint;
+use crate::errors::cancelled;
+use crate::host::{Declined, Host, Message};
+use crate::ids::{Import, Lane, PeerId, SessionId};
+use crate::link::lanes::Outgoing;
+use crate::link::log::Urgency;
+use crate::rules::{Rule, mark};
+use crate::session::questions::{Pipe, Piped, Question};
+use crate::steps::references::{Context, Read};
+
+impl<H: Host> Endpoint<H> {
+    /// A handle to the root object of peer `host` on `node`, which is dialled if need be.
+    pub fn root_of(&mut self, peer: PeerId, node: &Contact, host: PublicKey) -> Result<H::Cap> {
+        let l = self.link_to(node.key, &node.hints.join(" "), None)?;
+        let s = self.session_with(l, peer, host)?;
+        Ok(self.import(s, ExportId::ROOT, ObjectId::ROOT))
+    }
+
+    /// Sends a message to an import, of which `target` is a handle. Returns its number, or gives it back.
+    pub fn send(
+        &mut self,
+        import: Import,
+        target: &H::Cap,
+        message: Message<H>,
+    ) -> Result<u64, (Message<H>, Error)> {
+        let Some(s) = self.sessions.find(import.session.0) else {
+            return Err((message, Error::not_delivered("the link to that node has ended")));
+        };
+        let (l, lane) = (self.sessions[s].link, Lane { session: s, object: import.object });
+        let must_wait = self.must_wait(lane, &message.payload);
+        if let Err(error) =
+            self.admit(s, &message).and_then(|()| self.admit_to_lane(lane, &message, must_wait))
+        {
+            return Err((message, error));
+        }
+        let message = self.number(s, import, message);
+        let number = message.number;
+        // In a session that is breaking it goes nowhere, and a call fails at the same moment as the rest.
+        if self.sessions[s].is_live() {
+            if must_wait {
+                self.wait(lane, message, target.clone());
+            } else {
+                self.write_to_lane(l, lane, &message, None);
+            }
+        }
+        Ok(number)
+    }
+
+    /// Sends a message to the answer of a question. It is given back if it must wait for that answer instead.
+    pub fn pipe(
+        &mut self,
+        session: SessionId,
+        question: u64,
+        message: Message<H>,
+    ) -> Result<u64, Message<H>> {
+        let Some(s) = self.live_session(session) else { return Err(message) };
+        let l = self.sessions[s].link;
+        let asked = self.links[l].questions.get(&question).filter(|asked| asked.batch > 0);
+        let Some((last, is_urgent)) =
+            asked.and_then(|asked| asked.pipe.as_ref()).map(|p| (p.last, p.is_urgent))
+        else {
+            return Err(message);
+        };
+        if !self.may_pipe(s, &message.payload) || self.admit(s, &message).is_err() {
+            return Err(message);
+        }
+        let unknown = Import { session, export: ExportId::ROOT, object: ObjectId::ROOT };
+        let message = self.number(s, unknown, message);
+        let last = self.write_call(s, &message, Target::Answer(question), last, None, is_urgent);
+        let Outgoing { number, payload, options, is_call, .. } = message;
+        let asked = self.links[l].questions.get_mut(&question);
+        let pipe = asked.and_then(|asked| asked.pipe.as_mut()).expect("just found");
+        pipe.last = last;
+        pipe.messages.push(Piped { payload, options, question: is_call.then_some(number) });
+        Ok(number)
+    }
+
+    #[inline]
+    fn admit(&mut self, s: u32, message: &Message<H>) -> Result<()> {
+        let session = &self.sessions[s];
+        if let Some(error) = session.reported() {
+            return Err(error.clone());
+        } else if self.is_closing && !message.accepted {
+            return Err(Error::not_delivered("this node is shutting down"));
+        } else if message.caller.is_some() {
+            self.accounts.admit(session.peer, Resource::Questions, 0)?;
+        }
+        // Nobody would hear that an accepted one-way message was refused.
+        let must_go = message.accepted && message.caller.is_none();
+        self.admit_references(s, &message.payload).or_else(|error| if must_go { Ok(()) } else { Err(error) })
+    }
+
+    #[inline]
+    fn number(&mut self, s: u32, to: Import, message: Message<H>) -> Outgoing<H> {
+        let Message { payload, caller, pipelined, options, .. } = message;
+        let (number, is_call) = (self.links[self.sessions[s].link].take_number(), caller.is_some());
+        if let Some(caller) = caller {
+            self.ask(s, number, caller, to.object, pipelined.then(|| Pipe::new(false)));
+        }
+        Outgoing { number, export: to.export, payload, options, is_call }
+    }
+
+    #[inline]
+    pub(crate) fn ask(
+        &mut self,
+        s: u32,
+        number: u64,
+        caller: H::Caller,
+        object: ObjectId,
+        pipe: Option<Box<Pipe<H>>>,
+    ) {
+        let question = Question { session: s, caller, batch: 0, object, is_cancelled: false, pipe };
+        self.links[self.sessions[s].link].questions.insert(number, question);
+        self.add_row(s, Resource::Questions);
+    }
+
+    pub(crate) fn remove_question(&mut self, l: u32, number: u64) -> Option<Question<H>> {
+        let question = self.links[l].questions.remove(&number)?;
+        self.remove_row(question.session, Resource::Questions);
+        Some(question)
+    }
+
+    /// Writes a message behind the last one to its object. With `upload`, its body has gone ahead in chunks.
+    #[inline]
+    pub(crate) fn write_to_lane(&mut self, l: u32, lane: Lane, message: &Outgoing<H>, upload: Option<u8>) {
+        let (target, last) = (Target::Export(message.export), self.links[l].last_in(lane));
+        let place = self.write_call(lane.session, message, target, last, upload, false);
+        self.links[l].set_last(lane, place);
+    }
+
+    #[inline]
+    pub(crate) fn write_call(
+        &mut self,
+        s: u32,
+        message: &Outgoing<H>,
+        target: Target,
+        last: After,
+        upload: Option<u8>,
+        is_urgent: bool,
+    ) -> After {
+        let Outgoing { number, ref payload, options, is_call, .. } = *message;
+        let l = self.sessions[s].link;
+        let described = self.describe(s, &payload.caps, number);
+        let (session, follows_break) = self.pair(s);
+        if upload.is_none() && target != Target::Redeem {
+            self.sessions[s].outstanding += payload.cost() as u32;
+        }
+        let link = &mut self.links[l];
+        let (after, follows_ordered) = link.log.follow(last);
+        let after = if Rule::AwaitPredecessor.holds() { after } else { After::Nothing };
+        let is_ordered = follows_break || follows_ordered || described.is_ordered || upload.is_some();
+        let batch = link.log.open_number();
+        link.last_message = batch;
+
+        let (mut asked, mut is_cancelled) = (None, false);
+        if is_call && let Some(question) = link.questions.get_mut(&number) {
+            (question.batch, is_cancelled) = (batch, question.is_cancelled);
+            asked = Some(Asked { pipelined: question.pipe.is_some(), urgent: is_urgent });
+            if let Some(pipe) = &mut question.pipe {
+                pipe.last = if is_ordered { After::Through(batch) } else { After::Batch(batch) };
+            }
+        }
+        let body = upload.map_or(Body::Inline(payload.bytes[..].into()), Body::Uploaded);
+        let content = Content { compared: payload.compared, references: described.bytes[..].into(), body };
+        let urgency = if is_urgent || described.is_hand_off { Urgency::Urgent } else { Urgency::Normal };
+        let call = Frame::Call { session, number, after, target, asked, options, content };
+        let place = self.write(l, &call, is_ordered, Some(urgency));
+        if is_cancelled {
+            self.tell(l, &Frame::Cancel { question: number });
+        }
+        place
+    }
+
+    /// Asks that a call not run. Its answer says whether that was in time.
+    pub fn cancel(&mut self, session: SessionId, number: u64) {
+        let Some(s) = self.live_session(session) else { return };
+        let l = self.sessions[s].link;
+        let Some(question) = self.links[l].questions.get_mut(&number) else { return };
+        let (lane, is_written) = (Lane { session: s, object: question.object }, question.batch > 0);
+        if std::mem::replace(&mut question.is_cancelled, true) {
+            return;
+        }
+        if is_written {
+            self.tell(l, &Frame::Cancel { question: number });
+        } else if self.withdraw(lane, number) {
+            mark("a call was cancelled before it left");
+            let caller = self.remove_question(l, number).expect("just found").caller;
+            self.host.complete(caller, Err(cancelled()), Some(Vec::new()));
+        }
+        self.settle();
+    }
+
+    /// The question that an answer is for, unless its session has broken or it was taken back.
+    fn answered(&mut self, l: u32, number: u64) -> Option<Question<H>> {
+        let question = self.links[l].questions.get(&number)?;
+        (question.batch > 0 && self.sessions[question.session].is_live()).then_some(())?;
+        self.remove_question(l, number)
+    }
+
+    pub(crate) fn on_fail(&mut self, l: u32, number: u64, fault: Fault<'_>) {
+        if let Some(question) = self.answered(l, number) {
+            self.complete(l, number, question, Err(fault.into()), false);
+        }
+    }
+
+    pub(crate) fn on_return(
+        &mut self,
+        context: &Context<'_>,
+        number: u64,
+        adopted: bool,
+        content: Content<'_>,
+    ) -> Result<(), Malformed> {
+        let l = context.link;
+        let body = self.take_body(l, content.body)?;
+        let question = self.links[l].questions.get(&number).filter(|question| question.batch > 0);
+        let Some(s) = question.map(|question| question.session).filter(|&s| self.sessions[s].is_live())
+        else {
+            return self.discard(l, content.references);
+        };
+        let result = match self.admit_content(s, &content, body.bytes.len() == body.len) {
+            Ok(()) => Ok(self.read(context, s, content, body.bytes)?),
+            Err(error) => {
+                self.discard(l, content.references)?;
+                Err(Error::failed(format_args!("the reply was dropped: {}", error.message())))
+            }
+        };
+        if let Some(question) = self.answered(l, number) {
+            self.complete(l, number, question, result, adopted);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn complete(
+        &mut self,
+        l: u32,
+        number: u64,
+        question: Question<H>,
+        result: Result<Read<H>>,
+        adopted: bool,
+    ) {
+        let Question { session: s, caller, batch, pipe, .. } = question;
+        let mut declined = None;
+        if let Some(pipe) = pipe {
+            let identity = result.as_ref().ok().and_then(|read| read.confirmed);
+            self.end_redemption(&pipe, identity);
+            if adopted {
+                self.write(l, &Frame::Finish { question: number }, false, None);
+                // What came in the question's own batch was there before the answer left.
+                let may_trail = !pipe.messages.is_empty() && pipe.last != After::Batch(batch);
+                if let Some(identity) = identity.filter(|_| may_trail && Rule::FollowPiped.holds()) {
+                    mark("piped messages trailed their answer");
+                    let (link, lane) = (&mut self.links[l], Lane { session: s, object: identity.object });
+                    link.set_last(lane, After::Through(pipe.last.batch().max(link.last_in(lane).batch())));
+                }
+            } else {
+                declined = Some(self.take_back(l, pipe.messages));
+            }
+        }
+        match result {
+            Ok(Read { payload, waits, .. }) if !waits.is_empty() => {
+                self.hold_reply(Box::new(HeldReply { caller, result: Ok(payload), declined, waits }));
+            }
+            result => self.host.complete(caller, result.map(|read| read.payload), declined),
+        }
+    }
+
+    /// Messages that were piped on a call whose result was no export of its session, and all piped behind them.
+    fn take_back(&mut self, l: u32, messages: Vec<Piped<H>>) -> Vec<Declined<H>> {
+        let (mut declined, mut pipes) = (Vec::new(), VecDeque::from([(None, messages)]));
+        while let Some((parent, messages)) = pipes.pop_front() {
+            for Piped { payload, options, question } in messages {
+                mark("a piped message was declined");
+                let (caller, pipe) = match question.map(|number| self.remove_question(l, number)) {
+                    None => (None, None),
+                    Some(Some(question)) => (Some(question.caller), question.pipe),
+                    // The host refused it on arrival.
+                    Some(None) => continue,
+                };
+                let message = Message { payload, caller, pipelined: pipe.is_some(), accepted: true, options };
+                pipes.extend(pipe.map(|pipe| (Some(declined.len()), pipe.messages)));
+                declined.push(Declined { message, parent });
+            }
+        }
+        declined
+    }
+}
+
+/// A message of the endpoint's own.
+pub(crate) fn plain<H: Host>(number: u64, bytes: Vec<u8>) -> Outgoing<H> {
+    let (payload, options) = (Payload::of_bytes(bytes), Default::default());
+    Outgoing { number, export: ExportId::ROOT, payload, options, is_call: true }
+}

@@ -1,0 +1,159 @@
+//! Sealing batches for the transport, which pulls them when it has room.
+
+use grano_wire::{
+    Acknowledgement, Batch, CERTIFICATE_DOMAIN, ExportId, Frame, Packet, Time, Tree, clip, encode, put,
+};
+
+use crate::accounts::Resource;
+use crate::endpoint::Endpoint;
+use crate::host::Host;
+use crate::ids::LinkId;
+use crate::link::log::{Cursor, Transmit, Urgency};
+use crate::link::uploads::{Large, Upload};
+
+const CHUNK_BYTES: usize = 48 << 10;
+/// No chunk is made while this much is unacknowledged.
+const CHUNKS_IN_FLIGHT: usize = 8 << 20;
+const RELEASES_PER_BATCH: usize = 4096;
+
+impl<H: Host> Endpoint<H> {
+    /// A link that is new, has new or more urgent output, or has ended. One may come twice.
+    pub fn next_ready_link(&mut self) -> Option<LinkId> {
+        self.ready.pop_front()
+    }
+
+    /// The next packet for a connection: an unacknowledged batch that it has not sent, or else a new one.
+    pub fn transmit(&mut self, link: LinkId, cursor: &mut Cursor) -> Option<Transmit> {
+        let l = self.links.find(link.0).filter(|&l| self.links[l].terms.is_some())?;
+        let link = &self.links[l];
+        let is_due = link.urgency.is_some() || self.has_chunk(l);
+        if link.is_open() && link.log.after(cursor.sent).is_none() && is_due {
+            let now = self.host.now();
+            // An echo after a lapse would revive the other side's lease.
+            self.check_lease(l, now);
+            if self.links[l].is_open() {
+                self.seal(l, now);
+            }
+        }
+        let link = &mut self.links[l];
+        if let Some(ending) = &link.ending {
+            link.urgency = None;
+            let goodbye = || encode(&Packet::Goodbye { reason: clip(ending.error.message()) }).into();
+            let is_first = !std::mem::replace(&mut cursor.said_goodbye, true);
+            return is_first.then(|| Transmit { number: 0, bytes: goodbye(), is_hand_off: false });
+        }
+        let batch = link.log.after(cursor.sent)?;
+        cursor.sent = batch.number;
+        Some(batch.clone())
+    }
+
+    fn seal(&mut self, l: u32, now: Time) {
+        let link = &mut self.links[l];
+        let (is_lazy, was_empty) = (link.lazy_ticks > 1, !link.log.has_unsealed());
+        // Chunks and other frames take turns, so that neither waits long for the other.
+        link.uploads.is_due = !link.uploads.is_due;
+        let mut released = 0;
+        if !link.log.has_full() {
+            if (was_empty || link.uploads.is_due) && self.has_chunk(l) {
+                self.write_chunk(l);
+            }
+            released = self.write_releases(l);
+        }
+
+        let (link, totals) = (&mut self.links[l], &mut self.totals);
+        let (echo, wants_prompt) = (link.lease.echo(now), std::mem::take(&mut link.wants_prompt));
+        let mut beyond = Vec::new();
+        link.arrivals.beyond.iter().for_each(|run| put(run, &mut beyond));
+        let (through, digest) = (link.arrivals.through, link.arrivals.digest);
+        let batch = link.log.seal(|number, draft, is_time| {
+            let tree = Tree::new(&draft.certificates).expect("a batch's own certificates parse");
+            let signature = tree.root().map(|root| self.host.sign(CERTIFICATE_DOMAIN, root).into());
+            totals.signatures_made += usize::from(signature.is_some());
+            let batch = Batch {
+                number,
+                acknowledgement: Acknowledgement { through, beyond: beyond[..].into(), digest },
+                prompt: wants_prompt || is_time,
+                stamp: now,
+                echo,
+                certificates: draft.certificates[..].into(),
+                signature,
+                frames: draft.frames[..].into(),
+                ordered: draft.ordered[..].into(),
+            };
+            let mut packet = Vec::with_capacity(draft.len() + beyond.len() + 128);
+            put(&Packet::Batch(batch), &mut packet);
+            packet
+        });
+        totals.batches_sent += 1;
+        totals.bytes_sent += batch.bytes.len();
+        totals.release_batches += usize::from(is_lazy && was_empty && released > 0);
+        link.lazy_ticks = 0;
+        if !link.log.has_unsealed() && released < RELEASES_PER_BATCH {
+            link.urgency = None;
+        }
+    }
+
+    /// Returns how many dropped imports it dealt with.
+    pub(crate) fn write_releases(&mut self, l: u32) -> usize {
+        for done in 0..RELEASES_PER_BATCH {
+            let link = &mut self.links[l];
+            let Some((s, export, count, is_gone)) = link.imports.next_release() else { return done };
+            if self.sessions[s].is_live() && export != ExportId::ROOT {
+                link.log.write(&Frame::Release { export, count }, true);
+                self.totals.releases_sent += 1;
+            }
+            if is_gone {
+                self.remove_row(s, Resource::Imports);
+            }
+        }
+        RELEASES_PER_BATCH
+    }
+
+    pub(crate) fn upload(&mut self, l: u32, upload: Upload<H>) {
+        self.hold(upload.lane.session);
+        self.links[l].uploads.push(upload);
+        self.want_flush(l, Urgency::Plenty);
+    }
+
+    pub(crate) fn has_chunk(&self, l: u32) -> bool {
+        let link = &self.links[l];
+        link.log.backlog < CHUNKS_IN_FLIGHT && !link.uploads.is_empty()
+    }
+
+    /// Writes a chunk of the next upload in turn, and the frame that uses it if it was the last.
+    fn write_chunk(&mut self, l: u32) {
+        let link = &mut self.links[l];
+        let Some((index, mut upload)) = link.uploads.next() else { return };
+        let (bytes, sent) = (&upload.payload().bytes, upload.sent);
+        let end = bytes.len().min(sent + CHUNK_BYTES);
+        link.log
+            .write(&Frame::Chunk { upload: index, first: sent == 0, bytes: bytes[sent..end].into() }, true);
+        link.last_message = link.log.open_number();
+        if end < bytes.len() {
+            upload.sent = end;
+            return link.uploads.put_back(upload);
+        }
+        let lane = upload.lane;
+        match &upload.large {
+            Large::Message(message, _) => {
+                self.write_to_lane(l, lane, message, Some(index));
+                self.queue_mut(lane).uploading = None;
+                self.review(lane);
+            }
+            Large::Reply { question, payload } => {
+                self.write_return(lane.session, *question, payload, None, Some(index), Urgency::Normal);
+            }
+        }
+        self.end_upload(upload);
+        self.pump(lane.session);
+        self.go_on_leaving(l);
+    }
+
+    pub(crate) fn end_upload(&mut self, Upload { lane, large, .. }: Upload<H>) {
+        match large {
+            Large::Message(message, _) => self.end_wait(lane.session, &message.payload),
+            Large::Reply { payload, .. } => self.end_reply(lane, payload.cost()),
+        }
+        self.let_go(lane.session);
+    }
+}

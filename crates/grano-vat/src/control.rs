@@ -1,0 +1,80 @@
+//! Cancelling a call, and giving up on one.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use event_listener::Event;
+use grano_proto::rules::Rule;
+use grano_proto::{cancelled, too_late};
+use grano_wire::{Error, ErrorKind, Result};
+use parking_lot::Mutex;
+
+use crate::model::{Control, Controlled, Payload, Responder, Stage};
+use crate::wait::until;
+
+impl Control {
+    pub(crate) fn new(responder: Responder, deadline: Option<Instant>) -> Arc<Control> {
+        let promise = responder.promise().cloned();
+        let state =
+            Mutex::new(Controlled { responder: Some(responder), stage: Stage::Queued, is_cancelled: false });
+        Arc::new(Control { deadline, promise, state, changed: Event::new() })
+    }
+
+    /// Asks that the call not run. It fails with [`ErrorKind::Cancelled`] if that was in time. Otherwise its
+    /// method is told, and the caller gets whatever that answers.
+    pub fn cancel(&self) {
+        let mut state = self.state.lock();
+        state.is_cancelled = true;
+        let (sent, unsent) = match &state.stage {
+            Stage::Queued => (None, state.responder.take()),
+            Stage::Sent(session, number) => (Some((session.clone(), *number)), None),
+            Stage::Running => (None, None),
+        };
+        drop(state);
+        if let Some((session, number)) = sent {
+            session.local.vat.lock().cancel(session.id, number);
+        }
+        unsent.into_iter().for_each(|responder| responder.reply(Err(cancelled())));
+        self.changed.notify(usize::MAX);
+    }
+
+    /// Cancels the call, and does not wait to hear whether that was in time.
+    pub fn give_up(&self) {
+        self.cancel();
+        self.finish(Err(Error::new(ErrorKind::TimedOut, "no answer came by the deadline")));
+    }
+
+    /// Whether the caller has its result.
+    pub fn is_finished(&self) -> bool {
+        self.state.lock().responder.is_none()
+    }
+
+    /// Completes once the caller has its result.
+    pub async fn finished(&self) {
+        self.until(|state| state.responder.is_none()).await;
+    }
+
+    pub(crate) async fn until(&self, holds: impl Fn(&Controlled) -> bool) {
+        until(&self.changed, || holds(&self.state.lock())).await;
+    }
+
+    pub(crate) fn finish(&self, result: Result<Payload>) {
+        let responder = self.state.lock().responder.take();
+        if let Some(responder) = responder {
+            responder.reply(result);
+            self.changed.notify(usize::MAX);
+        }
+    }
+
+    /// For a call to a local object, which is about to start.
+    pub(crate) fn begin(&self, now: Instant) -> Result<()> {
+        let mut state = self.state.lock();
+        if state.is_cancelled && Rule::CheckCancelled.holds() {
+            return Err(cancelled());
+        } else if self.deadline.is_some_and(|deadline| now >= deadline) && Rule::CheckCancelled.holds() {
+            return Err(too_late());
+        }
+        state.stage = Stage::Running;
+        Ok(())
+    }
+}

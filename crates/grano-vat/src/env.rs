@@ -1,0 +1,25 @@
+//! What a vat needs from the world.
+
+use std::time::Instant;
+
+use grano_wire::Time;
+
+/// The clock, randomness and threads of a driver. Each method may be called under the vat's lock.
+pub trait Env: Send + Sync + 'static {
+    /// The present.
+    fn now(&self) -> Time;
+    /// The same moment, as callers' deadlines count it.
+    fn instant(&self) -> Instant;
+    /// Bits that nobody can guess.
+    fn random(&self) -> u64;
+    /// A job or a link became ready.
+    fn wake(&self);
+    /// [`Vat::run`](crate::Vat::run) has work at `time`. If this is ignored, the next tick finds it.
+    fn wake_at(&self, _time: Time) {}
+    /// This thread is about to run a job of a peer whose last job was slow, so another should mind the node.
+    fn expect_slow_job(&self) {}
+    /// How many threads may be in [`Vat::run`](crate::Vat::run) at once. No peer gets them all.
+    fn max_threads(&self) -> usize {
+        1
+    }
+}

@@ -1,0 +1,215 @@
+//! What the protocol asks of the vat, under its lock.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
+
+use async_task::Task;
+use event_listener::Event;
+use grano_proto::{Declined, Described, Host, Import, Incoming, LinkId, Origin, PeerId, SessionId, absent};
+use grano_wire::{
+    Error, ErrorKind, ExportId, Identity, ObjectId, PublicKey, Result, Signature, Time, VOUCH_DOMAIN,
+};
+
+use crate::flat;
+use crate::model::{
+    Cap, Delivery, Effect, Kind, Payload, Promise, Remote, Responder, Route, Session, Source, Tables, Tenant,
+};
+
+fn as_promise(cap: &Cap) -> &Arc<Promise> {
+    match &cap.0 {
+        Kind::Promise(promise) => promise,
+        _ => unreachable!("the endpoint was given this as a promise"),
+    }
+}
+
+impl Host for Tables {
+    type Cap = Cap;
+    type Caller = Responder;
+    type Session = Arc<Session>;
+    type Watcher = Task<()>;
+
+    #[inline]
+    fn now(&self) -> Time {
+        self.env.now()
+    }
+
+    fn random(&mut self) -> u64 {
+        self.env.random()
+    }
+
+    #[inline]
+    fn wake(&mut self) {
+        self.env.wake();
+    }
+
+    fn sign(&self, domain: &str, message: &[u8]) -> Signature {
+        self.secret.sign(domain, message)
+    }
+
+    fn verify(&self, key: &PublicKey, domain: &str, message: &[u8], signature: &Signature) -> bool {
+        key.verify(domain, message, signature)
+    }
+
+    fn vouch(&self, session: &Arc<Session>) -> Signature {
+        *session.local.vouch.get_or_init(|| session.local.secret.sign(VOUCH_DOMAIN, &self.key.0))
+    }
+
+    fn open_session(&mut self, id: SessionId, origin: Origin<'_>) -> Option<Arc<Session>> {
+        let (local, node, remote) = (self.tenant(origin.peer).peer.upgrade()?, *origin.node, origin.remote);
+        Some(Arc::new(Session { id, local, node, remote, failure: OnceLock::new(), room: Event::new() }))
+    }
+
+    fn session_broke(&mut self, session: &Arc<Session>, error: &Error) {
+        let _ = session.failure.set(error.clone());
+        self.has_room(session);
+    }
+
+    fn has_room(&mut self, session: &Arc<Session>) {
+        // A waiter listens before it looks under the lock.
+        if session.room.total_listeners() > 0 {
+            let session = session.clone();
+            self.push(Effect::Chore(Box::new(move || _ = session.room.notify(usize::MAX))));
+        }
+    }
+
+    fn root(&self, session: &Arc<Session>) -> Result<Cap> {
+        session.local.root()
+    }
+
+    #[inline]
+    fn describe(&mut self, cap: &Cap, sender: &Arc<Session>) -> Described<Cap> {
+        let cap = cap.shortest();
+        let foreign = || {
+            let why = "the reference belongs to another node; it must arrive in a message";
+            Described::Broken(Error::new(ErrorKind::Invalid, why))
+        };
+        match (&cap.0, cap.object()) {
+            (_, Some(object)) => {
+                let host = object.adopt(&sender.local);
+                if !Arc::ptr_eq(&host.vat, &sender.local.vat) {
+                    return foreign();
+                }
+                Described::Object {
+                    cap: cap.clone(),
+                    host: host.id,
+                    object: object.id(),
+                    path: cap.path_hash(),
+                }
+            }
+            (Kind::Remote(remote), _) if !Arc::ptr_eq(&remote.session.local.vat, &sender.local.vat) => {
+                foreign()
+            }
+            (Kind::Remote(remote), _) => Described::Import(remote.import()),
+            (Kind::Promise(promise), _) => {
+                let (hops, path) =
+                    (promise.hops.load(SeqCst).saturating_add(1), Arc::as_ptr(promise).addr() as u64);
+                Described::Promise { cap: cap.clone(), claim: promise.claim, hops, path }
+            }
+            (_, None) => Described::Broken(cap.failure().expect("nothing else is left")),
+        }
+    }
+
+    fn is_same(one: &Cap, other: &Cap) -> bool {
+        match (&one.0, &other.0) {
+            (Kind::Promise(one), Kind::Promise(other)) => Arc::ptr_eq(one, other),
+            (Kind::Promise(_), _) | (_, Kind::Promise(_)) => false,
+            _ => one.has_same_path(other),
+        }
+    }
+
+    #[inline]
+    fn object_id(cap: &Cap) -> Option<ObjectId> {
+        match &cap.0 {
+            Kind::Object(object) => Some(object.id()),
+            Kind::Gated(gated) => Some(gated.object.id()),
+            _ => None,
+        }
+    }
+
+    fn import(&mut self, session: &Arc<Session>, Import { export, object, .. }: Import) -> Cap {
+        Cap(Kind::Remote(triomphe::Arc::new(Remote { session: session.clone(), export, object })))
+    }
+
+    fn broken(error: Error) -> Cap {
+        Cap::broken(error)
+    }
+
+    fn promise(&mut self, claim: Option<Identity>) -> (Cap, Responder) {
+        let (promise, resolver) = Promise::open(claim);
+        (promise, resolver.into())
+    }
+
+    fn confirm(&mut self, promise: &Cap) {
+        as_promise(promise).is_confirmed.store(true, SeqCst);
+    }
+
+    fn route(&mut self, promise: &Cap, session: &Arc<Session>, question: u64) {
+        // Nobody else has it yet, so its lock can be taken out of order.
+        as_promise(promise).pending.lock().route = Some(Route::Question(session.clone(), question));
+    }
+
+    fn lengthen(&mut self, promise: &Cap, hops: u8) {
+        let promise = as_promise(promise).clone();
+        flat::run(move || promise.lengthen(hops));
+    }
+
+    fn is_forgotten(promise: &Cap, copies: usize) -> bool {
+        let promise = as_promise(promise);
+        Arc::strong_count(promise) == copies + 1
+            && promise.pending.try_lock().is_some_and(|it| it.parked.is_empty())
+    }
+
+    fn follow(
+        &mut self,
+        promise: &Cap,
+        session: &Arc<Session>,
+        (link, export): (LinkId, ExportId),
+    ) -> Task<()> {
+        let (promise, vat) = (promise.clone(), session.local.vat.clone());
+        session.local.spawn(async move {
+            promise.follow(|hops| vat.lock().lengthen(link, export, hops)).await;
+            // In a cycle it is the importer who breaks it.
+            if !promise.is_pending() {
+                vat.lock().resolve(link, export);
+            }
+        })
+    }
+
+    fn watch(&mut self, cap: &Cap, (link, export): (LinkId, ExportId)) -> Option<Task<()>> {
+        let host = cap.hosted().filter(|_| !cap.gates().is_empty())?.1;
+        let (failure, vat) = (cap.when_broken(), host.vat.clone());
+        Some(host.spawn(async move {
+            let error = failure.await;
+            vat.lock().gone(link, export, &error);
+        }))
+    }
+
+    #[inline]
+    fn deliver(&mut self, session: &Arc<Session>, Incoming { target, payload, receipt }: Incoming<Cap>) {
+        let (peer, is_urgent) =
+            (session.local.id, receipt.is_urgent || payload.caps.iter().any(Cap::is_pending));
+        let source = Source::Remote(session.clone(), receipt);
+        let delivery = Delivery { target, payload, source, is_urgent, arrived: self.awake };
+        // A refusal is a break, which must wait for the turns that are starting.
+        if matches!(self.tenant(peer), Tenant { ending: Some(_), starting: 0, .. }) {
+            self.refused.push_back((peer, delivery, absent()));
+            self.env.wake();
+        } else {
+            self.post(peer, delivery);
+        }
+    }
+
+    fn resume(&mut self, peer: PeerId) {
+        self.wake_tenant(peer);
+    }
+
+    #[inline]
+    fn complete(
+        &mut self,
+        caller: Responder,
+        result: Result<Payload>,
+        declined: Option<Vec<Declined<Self>>>,
+    ) {
+        self.push(Effect::Complete(caller, result, declined));
+    }
+}

@@ -1,0 +1,125 @@
+//! What operators can see: counters, and who keeps objects alive.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use grano_proto::{LinkId, LinkStats, Resource, Stats};
+
+use crate::model::{Cap, Peer, Vat};
+
+/// One reference that a peer on another node holds to an object here.
+pub type Holding = grano_proto::Holding<Cap>;
+
+/// What one peer uses.
+#[derive(Clone, Debug, Default)]
+#[non_exhaustive]
+pub struct PeerStats {
+    /// Objects that it hosts.
+    pub objects: usize,
+    /// References to them that other nodes hold.
+    pub exports: usize,
+    /// Its calls that await a reply.
+    pub questions: usize,
+    /// Its sessions.
+    pub sessions: usize,
+    /// Its unexpired certificates.
+    pub certificates: usize,
+    /// Its unfinished async methods.
+    pub running_methods: usize,
+    /// Messages in its inbox.
+    pub inbox_messages: usize,
+    /// Bytes in its inbox.
+    pub inbox_bytes: usize,
+    /// Bytes of its messages that wait for credit.
+    pub waiting_bytes: usize,
+    /// Messages delivered to it so far.
+    pub delivered: u64,
+}
+
+/// What a local object is, and what it keeps alive.
+#[derive(Clone, Debug)]
+pub struct Inspection {
+    /// [`Servant::type_name`](crate::Servant::type_name).
+    pub type_name: &'static str,
+    /// Its references to local objects.
+    pub holds: Vec<Cap>,
+}
+
+impl Vat {
+    /// The node's tables and totals.
+    pub fn stats(&self) -> Stats {
+        let mut stats = self.lock().stats();
+        stats.objects = self.peers().iter().map(|peer| peer.objects.load(Relaxed)).sum();
+        stats
+    }
+
+    /// The sizes of each link's tables.
+    pub fn link_stats(&self) -> Vec<LinkStats> {
+        self.lock().link_stats()
+    }
+
+    /// Visits what the node at the other end of a link holds. Traffic goes on meanwhile, so this is not of one instant.
+    pub fn holdings(&self, link: LinkId, mut visit: impl FnMut(Holding)) {
+        let mut next = Some(0);
+        while let Some(from) = next {
+            let slice;
+            (slice, next) = self.lock().holdings(link, from);
+            slice.into_iter().for_each(&mut visit);
+        }
+    }
+}
+
+impl Peer {
+    /// What the peer uses.
+    pub fn stats(&self) -> PeerStats {
+        let mut state = self.vat.lock();
+        state.obey(&self.vat);
+        let mailbox = &state.host.tenant(self.id).mailbox;
+        let (inbox_messages, delivered) = (mailbox.len(), mailbox.delivered);
+        let used = |resource| state.accounts.used(self.id, resource);
+        PeerStats {
+            objects: self.objects.load(Relaxed),
+            exports: used(Resource::Exports),
+            questions: used(Resource::Questions),
+            sessions: used(Resource::Sessions),
+            certificates: used(Resource::Certificates),
+            running_methods: used(Resource::RunningMethods),
+            inbox_messages,
+            inbox_bytes: used(Resource::InboxBytes),
+            waiting_bytes: used(Resource::WaitingBytes),
+            delivered,
+        }
+    }
+}
+
+impl Cap {
+    /// The number by which reports name a local object. It grants nothing.
+    pub fn object_id(&self) -> Option<u64> {
+        self.object().map(|object| object.id().0)
+    }
+
+    /// Looks inside a hosted local object, unless a method has it to itself just now.
+    pub fn inspect(&self) -> Option<Inspection> {
+        let (object, mut holds) = (self.object()?, Vec::new());
+        let type_name = self.trace_object(&mut |cap| {
+            // The cycle collector counts on a touch whenever a reference leaves an object.
+            if cap.object().is_some() && object.touch() {
+                holds.push(cap.clone());
+            }
+        })?;
+        Some(Inspection { type_name, holds })
+    }
+
+    /// Whether a hosted local object holds a reference that works, or is too busy to tell.
+    pub fn may_hold_working_references(&self) -> bool {
+        let mut found = false;
+        self.trace_object(&mut |cap| found = found || cap.failure().is_none()).is_none() || found
+    }
+
+    /// Returns the name of the object's type, unless it could not look.
+    fn trace_object(&self, visit: &mut dyn FnMut(&Cap)) -> Option<&'static str> {
+        let servant = self.hosted()?.0.servant.try_read()?;
+        let servant = servant.as_ref()?;
+        servant.trace(visit);
+        Some(servant.type_name())
+    }
+}

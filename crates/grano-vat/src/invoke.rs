@@ -1,0 +1,143 @@
+//! Running the method of a message that has been cleared.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+
+use grano_proto::Resource;
+use grano_wire::{Error, ErrorKind, Result};
+
+use crate::flat::contain_panic;
+use crate::mailbox::Cleared;
+use crate::model::{Call, Command, Method, Object, Peer};
+use crate::object::READ;
+use crate::turn::{Context, Origin};
+
+/// Counts a method that has started and not ended against its peer, however it ends.
+pub(crate) struct Running(Arc<Peer>, usize, Option<(Arc<Object>, Method)>);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.vat.command(Command::MethodEnded(self.0.clone(), self.1, self.2.take()));
+    }
+}
+
+impl Peer {
+    /// Counts a method that answers later against [`Quotas::running_methods`](crate::Quotas), until the
+    /// result is dropped.
+    pub fn count_late_answer(self: &Arc<Self>) -> Result<impl Send + use<>> {
+        self.count_method(0, None, false)
+    }
+
+    fn count_method(
+        self: &Arc<Self>,
+        bytes: usize,
+        method: Option<(Arc<Object>, Method)>,
+        must_run: bool,
+    ) -> Result<Running> {
+        let mut state = self.vat.lock();
+        // Methods that have just ended may still be counted.
+        state.obey(&self.vat);
+        for resource in [Resource::RunningMethods, Resource::RunningBytes].into_iter().filter(|_| !must_run) {
+            state.accounts.admit(self.id, resource, 0)?;
+        }
+        state.accounts.add(self.id, Resource::RunningMethods, 1);
+        state.accounts.add(self.id, Resource::RunningBytes, bytes);
+        if let Some((object, Method { exclusive: false, .. })) = &method {
+            *state.host.tenant(self.id).mailbox.readers.entry(object.id()).or_default() += 1;
+            object.set(READ, true);
+        }
+        Ok(Running(self.clone(), bytes, method))
+    }
+}
+
+impl Cleared {
+    /// Runs the turn. Returns its object, unless an async method goes on holding that.
+    #[inline]
+    pub fn start(self) -> Option<Arc<Object>> {
+        let Cleared { turn, payload, responder, _entered } = self;
+        let object = turn.target.object().expect("only local objects have turns").clone();
+        if let Origin::Local(_, Some(control)) = &turn.origin
+            && let Err(error) = control.begin(object.owner().expect("it is hosted").vat.env.instant())
+        {
+            contain_panic(|| responder.reply(Err(error)));
+            return Some(object);
+        }
+        // Nothing else holds the lock for long, except async `&self` methods.
+        let mut writer = if object.has(READ) { None } else { Some(object.servant.write()) };
+        let reader = writer.is_none().then(|| object.servant.read());
+        object.touch();
+        let servant = writer.as_deref().or(reader.as_deref()).and_then(Option::as_deref);
+        let name = payload.split_call().map(|(name, _)| name);
+        let Some(method) = servant.zip(name).and_then(|(servant, name)| servant.method(name)) else {
+            let (name, kind) = (name.unwrap_or_default(), servant.map_or("the object", |it| it.type_name()));
+            let error = Error::new(ErrorKind::Invalid, format_args!("{kind} has no method {name:?}"));
+            drop((writer, reader));
+            contain_panic(|| responder.reply(Err(error)));
+            return Some(object);
+        };
+        let (context, call) = (Context::Turn(turn), Call { method: method.index, payload, responder });
+        if method.is_async {
+            drop((writer, reader));
+            let mut is_held = false;
+            contain_panic(|| is_held = start_async(context, &object, method, call));
+            return (!is_held).then_some(object);
+        }
+        contain_panic(|| {
+            context.enter(|| match (writer.as_deref_mut(), reader.as_deref()) {
+                (Some(Some(servant)), _) if method.exclusive => servant.call_mut(call),
+                (Some(Some(servant)), _) => servant.call(call),
+                (_, Some(Some(servant))) => servant.call(call),
+                _ => {}
+            })
+        });
+        drop((writer, reader));
+        Some(object)
+    }
+}
+
+/// Polls an async method once. Returns whether its task keeps the object to itself.
+#[expect(
+    clippy::await_holding_lock,
+    reason = "the object's flags keep other turns from waiting for this lock"
+)]
+fn start_async(context: Context, object: &Arc<Object>, method: Method, call: Call) -> bool {
+    let peer = object.owner().expect("it is hosted");
+    let origin = &context.turn().expect("it is a turn").origin;
+    // The sender of a one-way message would never hear of the gap. One on this node has no session to break,
+    // and is trusted, so its message runs.
+    let must_run = !call.responder.wants_reply() && matches!(origin, Origin::Local(..));
+    let running = match peer.count_method(call.payload.cost(), Some((object.clone(), method)), must_run) {
+        Ok(running) => running,
+        Err(error) => {
+            if let Origin::Remote(session, None, _) = origin {
+                peer.vat.lock().break_session(
+                    session.id,
+                    "a one-way message found the host at its quota of running methods",
+                );
+            }
+            call.responder.reply(Err(error));
+            return false;
+        }
+    };
+    let (first_poll, task) = peer.task(async move {
+        let running = running;
+        let (object, _) = running.2.as_ref().expect("it is a method");
+        let mut turn = pin!(async {
+            if method.exclusive {
+                let mut servant = object.servant.write();
+                object.touch();
+                servant.as_mut()?.call_async_mut(call).await;
+            } else {
+                let servant = object.servant.read();
+                object.touch();
+                servant.as_ref()?.call_async(call).await;
+            }
+            Some(())
+        });
+        poll_fn(|cx| context.enter(|| turn.as_mut().poll(cx))).await;
+    });
+    task.detach();
+    first_poll.run();
+    method.exclusive
+}

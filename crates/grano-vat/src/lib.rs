@@ -1,0 +1,60 @@
+//! One node's objects, references, promises and mailboxes, around the protocol's [`Endpoint`](grano_proto::Endpoint).
+//!
+//! It has no sockets, clock or threads. A driver supplies an [`Env`], carries the packets of [`Vat::links`], and
+//! calls [`Vat::run`] and [`Vat::tick`]. One thread with a seeded `Env` replays exactly. Programs use the typed
+//! layer in the `grano` crate.
+//!
+//! # One owner
+//!
+//! Every table and mailbox of a node is behind one lock, which a thread holds only between jobs or for one
+//! send. User code never runs under it. What may happen at any moment, such as a drop or a wake-up, goes
+//! through one queue instead. A promise has a lock of its own, since it need not belong to any node. That one
+//! is taken first.
+//!
+//! The types refer to each other in a circle, so `model` defines them all, and the other modules give them
+//! their methods.
+
+#![allow(clippy::result_large_err, reason = "a message that is refused is given back to its sender")]
+
+mod cap;
+mod control;
+mod cycles;
+mod env;
+mod equality;
+mod flat;
+mod gate;
+mod host;
+mod inspect;
+mod invoke;
+mod mailbox;
+mod model;
+mod object;
+mod once_arc;
+mod peer;
+pub mod probe;
+mod promise;
+mod reply;
+mod schedule;
+mod send;
+pub mod turn;
+mod vat;
+mod wait;
+mod watch;
+
+pub use async_task::Task;
+pub use env::Env;
+pub use gate::{Gate, GateSpec, Tenure};
+pub use grano_proto::{
+    Accepted, Config, Cursor, LinkId, LinkStats, LinkStatus, Quotas, Stats, TICK, Transmit, Urgency, Waits,
+    rules,
+};
+pub use grano_wire as wire;
+pub use grano_wire::{
+    Contact, Error, ErrorKind, Identity, MAX_BATCH, PublicKey, Result, SecretKey, Signature, Time,
+    TraceContext,
+};
+pub use inspect::{Holding, Inspection, PeerStats};
+pub use model::{BoxFuture, Call, Cap, Control, Method, Payload, Peer, Resolver, Responder, Servant, Vat};
+pub use object::{Pause, WeakCap};
+pub use reply::Reply;
+pub use vat::Links;

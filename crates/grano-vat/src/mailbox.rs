@@ -1,0 +1,381 @@
+//! A peer's undelivered messages, and the choice of the next.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use grano_proto::rules::{Rule, mark};
+use grano_proto::{JAM_DEPTH, PeerId, Resource, Verdict, WINDOW, absent};
+use grano_wire::{Error, ObjectId, Result, Time, TraceContext};
+
+use crate::gate::Entered;
+use crate::model::{
+    Backlog, Cap, Delivery, Effect, Mailbox, Object, Payload, Recipient, Responder, Sender, Source, State,
+    Tables,
+};
+use crate::object::{BACKLOGGED, BUSY, PAUSED, READ};
+use crate::turn::{Origin, Turn};
+
+/// A message that has been cleared to start. Its object is [`BUSY`].
+pub(crate) struct Cleared {
+    pub turn: Turn,
+    pub payload: Payload,
+    pub responder: Responder,
+    pub _entered: Entered,
+}
+
+impl Delivery {
+    #[inline]
+    fn object(&self) -> &Arc<Object> {
+        self.target.object().expect("only local objects have messages queued")
+    }
+
+    fn lane(&self) -> (Sender, ObjectId) {
+        let sender = match &self.source {
+            Source::Remote(session, _) => Sender::Remote(session.id),
+            Source::Local { sender, .. } => Sender::Local(*sender),
+        };
+        (sender, self.object().id())
+    }
+
+    #[inline]
+    fn is_call(&self) -> bool {
+        match &self.source {
+            Source::Remote(_, receipt) => receipt.is_call,
+            Source::Local { responder, .. } => responder.wants_reply(),
+        }
+    }
+
+    /// Whether its object is free for it.
+    #[inline]
+    fn can_start(&self) -> bool {
+        let object = self.object();
+        // Only a `&self` method may join those that are running.
+        let is_shared = || {
+            let (servant, name) = (object.servant.try_read()?, self.payload.split_call());
+            let method = servant.as_ref().zip(name).and_then(|(servant, (name, _))| servant.method(name));
+            Some(method.is_none_or(|method| !method.exclusive))
+        };
+        !object.has(BUSY | PAUSED | READ) || !object.has(BUSY | PAUSED) && is_shared() == Some(true)
+    }
+}
+
+/// Nobody would hear that a one-way message was shed, so only calls are. The others are held back at the sender.
+#[inline]
+fn is_jammed(queue: &VecDeque<Delivery>, newcomer: &Delivery, now: Duration, limit: Duration) -> bool {
+    queue.get(JAM_DEPTH).is_some_and(|old| now.saturating_sub(old.arrived) > limit) && newcomer.is_call()
+}
+
+fn jammed() -> Error {
+    mark("a jammed queue refused a call");
+    Error::overloaded("the host is too far behind with its messages")
+}
+
+/// Counts down, and returns whether that was the last.
+fn count_down(counts: &mut BTreeMap<ObjectId, usize>, object: ObjectId) -> bool {
+    let count = counts.get_mut(&object).expect("it was counted up");
+    *count -= 1;
+    *count == 0 && counts.remove(&object).is_some()
+}
+
+impl Mailbox {
+    #[inline]
+    pub fn has_work(&self) -> bool {
+        !self.queue.is_empty() || !self.resumed.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.queue.len()
+            + self.aside.len()
+            + self.backlogs.values().map(|it| it.messages.len()).sum::<usize>()
+    }
+
+    /// Whether a message to this object would not join a long queue.
+    pub fn has_room(&self, object: ObjectId) -> bool {
+        self.queue_bytes < WINDOW && self.backlogs.get(&object).is_none_or(|backlog| backlog.bytes < WINDOW)
+    }
+
+    /// Clears a flag that held the object's messages back.
+    #[inline]
+    pub fn release(&mut self, object: &Object, flag: u64) {
+        let is_last = match flag {
+            READ => count_down(&mut self.readers, object.id()),
+            PAUSED => count_down(&mut self.pauses, object.id()),
+            _ => true,
+        };
+        if is_last {
+            object.set(flag, false);
+            if object.has(BACKLOGGED) {
+                self.list(object.id());
+            }
+        }
+    }
+
+    fn list(&mut self, object: ObjectId) {
+        if self
+            .backlogs
+            .get_mut(&object)
+            .is_some_and(|backlog| !std::mem::replace(&mut backlog.is_listed, true))
+        {
+            self.resumed.push_back(object);
+        }
+    }
+
+    /// Where a message goes whose object is not free. The caller puts it in.
+    fn backlog_for(&mut self, delivery: &Delivery) -> &mut Backlog {
+        let object = delivery.object();
+        object.set(BACKLOGGED, true);
+        let backlog = self.backlogs.entry(object.id()).or_default();
+        backlog.was_paused |= object.has(PAUSED);
+        backlog.bytes += delivery.payload.cost();
+        backlog
+    }
+
+    #[inline]
+    fn pop_queue(&mut self) -> Option<Delivery> {
+        let delivery = self.queue.pop_front()?;
+        self.queue_bytes -= delivery.payload.cost();
+        self.urgent -= usize::from(delivery.is_urgent);
+        if self.queue.is_empty() {
+            // Rewinds the ring, so that the next message goes where the cache is warm.
+            self.queue.clear();
+            self.queue.shrink_to(1024);
+        }
+        Some(delivery)
+    }
+
+    /// The first message of a backlog that may go on, and how many are behind it.
+    fn pop_backlog(&mut self) -> Option<(Delivery, usize)> {
+        let id = self.resumed.pop_front()?;
+        let backlog = self.backlogs.get_mut(&id).expect("a listed backlog exists");
+        backlog.is_listed = false;
+        let Some(delivery) = backlog.messages.pop_front_if(|first| first.can_start()) else {
+            backlog.was_paused |= backlog.messages[0].object().has(PAUSED);
+            return None;
+        };
+        backlog.bytes -= delivery.payload.cost();
+        let behind = backlog.messages.len();
+        if behind == 0 {
+            self.backlogs.remove(&id);
+            delivery.object().set(BACKLOGGED, false);
+        }
+        Some((delivery, behind))
+    }
+
+    /// Gives the messages that were set aside another chance. They are older than any others for their objects.
+    pub fn put_back(&mut self) {
+        (self.awaits_lease, self.aside_lanes) = Default::default();
+        while let Some(delivery) = self.aside.pop_back() {
+            let object = delivery.object().id();
+            self.backlog_for(&delivery).messages.push_front(delivery);
+            self.list(object);
+        }
+    }
+}
+
+impl Tables {
+    /// Queues a message that has been charged to its peer.
+    #[inline]
+    pub(crate) fn post(&mut self, peer: PeerId, delivery: Delivery) {
+        let (limit, now) = (self.queue_delay, self.awake);
+        let mailbox = &mut self.tenant(peer).mailbox;
+        if is_jammed(&mailbox.queue, &delivery, now, limit) {
+            self.refused.push_back((peer, delivery, jammed()));
+            return self.env.wake();
+        }
+        mailbox.queue_bytes += delivery.payload.cost();
+        mailbox.urgent += usize::from(delivery.is_urgent);
+        mailbox.queue.push_back(delivery);
+        self.list(peer);
+    }
+
+    fn offer_room(&mut self, peer: PeerId) {
+        let tenant = self.tenant(peer);
+        tenant.mailbox.wants_room = false;
+        if let Some(peer) = tenant.peer.upgrade() {
+            self.push(Effect::Chore(Box::new(move || _ = peer.room.notify(usize::MAX))));
+        }
+    }
+}
+
+/// The steps that need the protocol's tables as well as the mailbox.
+pub(crate) trait Deliver {
+    /// Looks at a peer's next message. The moment of delivery is here: all that could forbid a turn is checked.
+    fn clear_next(&mut self, peer: PeerId, now: Time) -> Option<Cleared>;
+    /// Takes a message off its peer's account, and returns whom to answer.
+    fn open(
+        &mut self,
+        peer: PeerId,
+        source: Source,
+        cost: usize,
+    ) -> (Responder, Origin, Option<Box<TraceContext>>);
+    fn refuse(&mut self, peer: PeerId, delivery: Delivery, error: Option<Error>);
+    /// Refuses all of a peer's messages.
+    fn empty_mailbox(&mut self, peer: PeerId);
+}
+
+impl Deliver for State {
+    #[inline]
+    fn clear_next(&mut self, peer: PeerId, now: Time) -> Option<Cleared> {
+        let (limit, awake) = (self.host.queue_delay, self.host.awake);
+        let (mut delivery, behind) = next_free(self, peer)?;
+        let object = delivery.object().clone();
+        let mailbox = &mut self.host.tenant(peer).mailbox;
+        mailbox.late = if awake.saturating_sub(delivery.arrived) > limit / 2 { mailbox.late + 1 } else { 0 };
+        let is_behind = mailbox.late > JAM_DEPTH && behind > JAM_DEPTH;
+        if mailbox.wants_room && mailbox.has_room(object.id()) {
+            self.host.offer_room(peer);
+        }
+
+        let entered = Entered::new(delivery.target.gates());
+        match judge(self, peer, &delivery, now) {
+            Ok(true) => {
+                if let Source::Remote(_, receipt) = &delivery.source
+                    && is_behind
+                {
+                    self.warn_behind(receipt);
+                }
+                object.set(BUSY, true);
+                let Delivery { target, payload, source, .. } = delivery;
+                let (responder, origin, trace) = self.open(peer, source, payload.cost());
+                return Some(Cleared {
+                    turn: Turn { target, origin, trace },
+                    payload,
+                    responder,
+                    _entered: entered,
+                });
+            }
+            Ok(false) => {
+                // Such a wait is no sign that the host is behind, and must not use up the session's credit.
+                if let Source::Remote(_, receipt) = &mut delivery.source {
+                    self.set_aside(receipt);
+                }
+                let mailbox = &mut self.host.tenant(peer).mailbox;
+                mailbox.aside_lanes.insert(delivery.lane());
+                mailbox.aside.push_back(Delivery { arrived: Duration::MAX, ..delivery });
+            }
+            Err(error) => self.refuse(peer, delivery, error),
+        }
+        if object.has(BACKLOGGED) {
+            self.host.tenant(peer).mailbox.list(object.id());
+        }
+        crate::flat::run(move || drop(entered));
+        None
+    }
+
+    #[inline]
+    fn open(
+        &mut self,
+        peer: PeerId,
+        source: Source,
+        cost: usize,
+    ) -> (Responder, Origin, Option<Box<TraceContext>>) {
+        match source {
+            Source::Remote(session, receipt) => {
+                let question = receipt.is_call.then_some(receipt.number);
+                let trace = receipt.options.as_ref().and_then(|options| options.trace).map(Box::new);
+                self.consume(receipt);
+                let recipient = question.map(|question| Recipient::Remote(session.clone(), question));
+                (
+                    Responder(recipient.unwrap_or_default()),
+                    Origin::Remote(session, question, Default::default()),
+                    trace,
+                )
+            }
+            Source::Local { responder, trace, .. } => {
+                self.accounts.sub(peer, Resource::InboxBytes, cost);
+                let caller = match &responder.0 {
+                    Recipient::Peer(caller) => Some(caller.0.clone()),
+                    _ => None,
+                };
+                let origin = Origin::Local(caller, responder.control().cloned());
+                (responder, origin, trace)
+            }
+        }
+    }
+
+    fn refuse(&mut self, peer: PeerId, delivery: Delivery, error: Option<Error>) {
+        let (mut responder, ..) = self.open(peer, delivery.source, delivery.payload.cost());
+        match (std::mem::take(&mut responder.0), error) {
+            (Recipient::Nobody, _) | (_, None) => {}
+            (Recipient::Remote(session, question), Some(error)) => {
+                self.answer(session.id, question, Err(error))
+            }
+            (local, Some(error)) => self.host.push(Effect::Complete(Responder(local), Err(error), None)),
+        }
+    }
+
+    fn empty_mailbox(&mut self, peer: PeerId) {
+        let mailbox = &mut self.host.tenant(peer).mailbox;
+        let mut messages = std::mem::take(&mut mailbox.aside);
+        for (_, backlog) in std::mem::take(&mut mailbox.backlogs) {
+            backlog.messages[0].object().set(BACKLOGGED, false);
+            messages.extend(backlog.messages);
+        }
+        messages.append(&mut mailbox.queue);
+        (mailbox.queue_bytes, mailbox.urgent, mailbox.resumed) = Default::default();
+        messages.into_iter().for_each(|delivery| self.refuse(peer, delivery, Some(absent())));
+        self.host.offer_room(peer);
+    }
+}
+
+/// The next message if its object is free, and how many are behind it. If not, it joins the object's backlog.
+#[inline]
+fn next_free(state: &mut State, peer: PeerId) -> Option<(Delivery, usize)> {
+    let (limit, awake) = (state.host.queue_delay, state.host.awake);
+    let mailbox = &mut state.host.tenant(peer).mailbox;
+    mailbox.backlog_next = !mailbox.backlog_next;
+    if !mailbox.resumed.is_empty() && (mailbox.backlog_next || mailbox.queue.is_empty()) {
+        return mailbox.pop_backlog();
+    }
+    let mut delivery = mailbox.pop_queue()?;
+    if !delivery.object().has(BACKLOGGED) && delivery.can_start() {
+        return Some((delivery, mailbox.queue.len()));
+    }
+    let backlog = mailbox.backlogs.get(&delivery.object().id()).filter(|backlog| !backlog.was_paused);
+    if backlog.is_some_and(|backlog| is_jammed(&backlog.messages, &delivery, awake, limit)) {
+        state.refuse(peer, delivery, Some(jammed()));
+        return None;
+    }
+    if mailbox.wants_room && mailbox.queue.is_empty() {
+        state.host.offer_room(peer);
+    }
+    if let Source::Remote(_, receipt) = &mut delivery.source {
+        state.set_aside(receipt);
+    }
+    state.host.tenant(peer).mailbox.backlog_for(&delivery).messages.push_back(delivery);
+    None
+}
+
+/// Whether a message may start now, or must be set aside. An error says that it never may, and what its caller
+/// has yet to be told.
+#[inline]
+fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Result<bool, Option<Error>> {
+    let mailbox = &state.host.tenant(peer).mailbox;
+    let (follows_aside, awaits_lease) =
+        (!mailbox.aside.is_empty() && mailbox.aside_lanes.contains(&delivery.lane()), mailbox.awaits_lease);
+    let may_start = match &delivery.source {
+        Source::Remote(_, receipt) => match state.clear(receipt, now) {
+            Verdict::Drop => return Err(None),
+            verdict => verdict == Verdict::Run,
+        },
+        Source::Local { awaits_confirmation, .. } => {
+            !(*awaits_confirmation
+                && delivery.payload.caps.iter().any(|cap: &Cap| cap.unconfirmed_claim().is_some()))
+        }
+    };
+    let gates = delivery.target.gates();
+    // A recipient must not pass its giver's message, which may be waiting for the lease.
+    if gates.iter().any(|gate| gate.awaits_lease(now) || awaits_lease && gate.spec().tenure.is_some()) {
+        mark("a message waited for a ledger's lease");
+        state.host.tenant(peer).mailbox.awaits_lease = true;
+        state.host.sleepers.insert(peer);
+        return Ok(false);
+    } else if follows_aside || !may_start {
+        return Ok(false);
+    }
+    match gates.iter().find_map(|gate| gate.failure(now)).filter(|_| Rule::GateAtDelivery.holds()) {
+        Some(error) => Err(Some(error)),
+        None => Ok(true),
+    }
+}

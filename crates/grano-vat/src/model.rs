@@ -1,0 +1,419 @@
+//! The types that refer to each other in a circle: a reference leads to an object, that to its peer and vat,
+//! and those to messages, which hold references. Their methods are in the modules named here.
+
+use std::any::Any;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock, Weak};
+use std::task::Waker;
+use std::time::{Duration, Instant};
+
+use async_task::Runnable;
+use crossbeam_queue::SegQueue;
+use event_listener::Event;
+use grano_proto::{Config, Declined, Endpoint, Import, PeerId, Receipt, SessionId, WatchId};
+use grano_wire::{
+    Contact, Error, ExportId, Identity, ObjectId, PublicKey, Result, SecretKey, Signature, Time, TraceContext,
+};
+use parking_lot::{Mutex, RwLock};
+
+use crate::env::Env;
+use crate::gate::Gate;
+use crate::once_arc::OnceArc;
+
+// References: see `cap`, `equality` and `send`.
+
+/// MessagePack bytes, and the references that they name by index.
+pub type Payload = grano_wire::Payload<Cap>;
+
+/// A reference to an object: local, remote, promised or broken. Dropping the last copy releases it.
+#[derive(Clone)]
+pub struct Cap(pub(crate) Kind);
+
+#[derive(Clone)]
+pub(crate) enum Kind {
+    Object(Arc<Object>),
+    Gated(Arc<Gated>),
+    /// There are millions of these, so they do without a weak count.
+    Remote(triomphe::Arc<Remote>),
+    Promise(Arc<Promise>),
+    Broken(Error),
+}
+
+pub(crate) struct Gated {
+    pub object: Arc<Object>,
+    pub gates: Vec<Arc<Gate>>,
+}
+
+/// One handle to a row of the import table.
+pub(crate) struct Remote {
+    pub session: Arc<Session>,
+    pub export: ExportId,
+    pub object: ObjectId,
+}
+
+/// As much of a session as its handles need without the vat's lock.
+pub struct Session {
+    pub(crate) id: SessionId,
+    pub(crate) local: Arc<Peer>,
+    pub(crate) node: PublicKey,
+    pub(crate) remote: PublicKey,
+    pub(crate) failure: OnceLock<Error>,
+    pub(crate) room: Event,
+}
+
+// Objects: see `object` and `cycles`.
+
+/// The rest of an async method.
+pub type BoxFuture<'a> = Pin<Box<dyn Future<Output = ()> + Send + 'a>>;
+
+/// How to run one of a servant's methods.
+#[derive(Clone, Copy, Debug)]
+pub struct Method {
+    /// The servant's own number for it.
+    pub index: u32,
+    /// It takes `&mut self`, so nothing else runs on the object until it ends.
+    pub exclusive: bool,
+    /// It is started by [`Servant::call_async`] or [`Servant::call_async_mut`].
+    pub is_async: bool,
+}
+
+/// A message that is being delivered.
+pub struct Call {
+    /// [`Method::index`].
+    pub method: u32,
+    /// The method's name, the arguments and their references.
+    pub payload: Payload,
+    /// Where the result goes. It may be kept and used later.
+    pub responder: Responder,
+}
+
+/// The state and behaviour of an object. Methods start one at a time, in order.
+///
+/// A servant implements those of the four entry points that its [`Method`]s name.
+pub trait Servant: Any + Send + Sync {
+    /// Looks a method up.
+    fn method(&self, name: &str) -> Option<Method>;
+
+    /// Runs a synchronous `&self` method.
+    fn call(&self, call: Call) {
+        drop(call);
+    }
+
+    /// Runs a synchronous `&mut self` method.
+    fn call_mut(&mut self, call: Call) {
+        self.call(call);
+    }
+
+    /// Runs an async `&self` method. Other `&self` methods may start while it waits.
+    fn call_async(&self, call: Call) -> BoxFuture<'_> {
+        Box::pin(async move { self.call(call) })
+    }
+
+    /// Runs an async `&mut self` method.
+    fn call_async_mut(&mut self, call: Call) -> BoxFuture<'_> {
+        self.call_async(call)
+    }
+
+    /// Whether [`Servant::trace`] can ever find a reference.
+    fn holds_references(&self) -> bool {
+        false
+    }
+
+    /// Visits each reference that this servant alone owns, once.
+    fn trace(&self, _visit: &mut dyn FnMut(&Cap)) {}
+
+    /// A name for reports.
+    fn type_name(&self) -> &'static str {
+        std::any::type_name::<Self>()
+    }
+}
+
+pub(crate) struct Object {
+    pub owner: OnceArc<Peer>,
+    /// The random identifier, and flags that change only under the vat's lock.
+    pub word: AtomicU64,
+    /// Its place in the cycle collector's books.
+    pub standing: AtomicU32,
+    pub servant: RwLock<Option<Box<dyn Servant>>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Books {
+    pub listed: Vec<Weak<Object>>,
+    /// Suspects that were touched.
+    pub touched: Vec<u32>,
+    /// The current pass has decided that all remaining suspects are garbage.
+    pub condemned: bool,
+    /// [`Time::NEVER`] during a pass.
+    pub next_pass: Time,
+}
+
+// Promises and replies: see `promise`, `reply` and `control`.
+
+pub(crate) struct Promise {
+    /// Set only once every parked message has gone ahead.
+    pub resolution: OnceLock<Cap>,
+    /// The object that this will be, according to whoever sent it.
+    pub claim: Option<Identity>,
+    /// That object's host has said so too.
+    pub is_confirmed: AtomicBool,
+    /// What its hash is made from, once it has been hashed.
+    pub hashed_by: AtomicU8,
+    /// How many promises on other nodes, or of other peers, it waits through.
+    pub hops: AtomicU8,
+    /// It has resolved, its hops have grown, or a message has come to wait on it.
+    pub changed: Event,
+    pub pending: Mutex<Pending>,
+}
+
+#[derive(Default)]
+pub(crate) struct Pending {
+    pub parked: VecDeque<Message>,
+    pub parked_bytes: usize,
+    pub route: Option<Route>,
+    /// Messages have gone ahead on the route, and have not been declined.
+    pub has_piped: bool,
+    pub is_resolving: bool,
+    /// See [`Cap::call_for_cap_or`].
+    pub recover: Option<Box<dyn FnOnce(Error) -> Cap + Send>>,
+}
+
+/// Where a promise's messages can go before it has resolved.
+pub(crate) enum Route {
+    Question(Arc<Session>, u64),
+    /// See [`Responder::pipeline`].
+    Object(Cap),
+}
+
+/// The right to say what a promise stands for. Dropping it breaks the promise.
+pub struct Resolver(pub(crate) Option<Arc<Promise>>);
+
+/// The right to answer one call. Dropping it fails the call.
+#[derive(Default)]
+pub struct Responder(pub(crate) Recipient);
+
+#[derive(Default)]
+pub(crate) enum Recipient {
+    #[default]
+    Nobody,
+    Future(Arc<Mutex<Slot>>),
+    Promise(Resolver),
+    Remote(Arc<Session>, u64),
+    Callback(Box<dyn FnOnce(Result<Payload>) + Send + Sync>),
+    Controlled(Arc<Control>),
+    /// A peer on this node, which takes over the references in the result.
+    Peer(Box<(Arc<Peer>, Responder)>),
+}
+
+#[derive(Default)]
+pub(crate) struct Slot {
+    pub result: Option<Result<Payload>>,
+    pub waker: Option<Waker>,
+}
+
+/// A call that can be cancelled or given up, from [`turn::with_options`](crate::turn::with_options).
+pub struct Control {
+    pub(crate) deadline: Option<Instant>,
+    pub(crate) promise: Option<Arc<Promise>>,
+    pub(crate) state: Mutex<Controlled>,
+    pub(crate) changed: Event,
+}
+
+pub(crate) struct Controlled {
+    /// Taken by whatever ends the caller's wait.
+    pub responder: Option<Responder>,
+    pub stage: Stage,
+    pub is_cancelled: bool,
+}
+
+pub(crate) enum Stage {
+    /// It is in a queue of this process, or on a promise.
+    Queued,
+    Sent(Arc<Session>, u64),
+    Running,
+}
+
+/// A payload on its way to an object.
+pub(crate) struct Message {
+    pub payload: Payload,
+    pub responder: Responder,
+    /// The peer whose method or task sent it, if that may matter.
+    pub sender: Option<Arc<Peer>>,
+    pub trace: Option<Box<TraceContext>>,
+    /// Its sender was told that it is queued, so a busy host is no reason to refuse it now.
+    pub accepted: bool,
+}
+
+// Peers and their work: see `peer`, `mailbox` and `schedule`.
+
+/// A tenant: an identity that hosts objects and holds references. It is freed once nothing refers to it.
+pub struct Peer {
+    pub(crate) vat: Arc<Vat>,
+    pub(crate) id: PeerId,
+    pub(crate) key: PublicKey,
+    pub(crate) secret: SecretKey,
+    pub(crate) vouch: OnceLock<Signature>,
+    pub(crate) is_removed: AtomicBool,
+    pub(crate) removal: Event,
+    pub(crate) room: Event,
+    pub(crate) root: Mutex<Option<Cap>>,
+    pub(crate) extension: OnceLock<Box<dyn Any + Send + Sync>>,
+    pub(crate) objects: AtomicUsize,
+    /// See [`Cap::keep_until_dropped`]. Few objects have any, so they are kept here.
+    pub(crate) keepsakes: Mutex<BTreeMap<ObjectId, Vec<Box<dyn Send>>>>,
+}
+
+/// A message in a mailbox.
+pub(crate) struct Delivery {
+    /// A local object, with its gates.
+    pub target: Cap,
+    pub payload: Payload,
+    pub source: Source,
+    pub is_urgent: bool,
+    /// On [`Tables::awake`].
+    pub arrived: Duration,
+}
+
+pub(crate) enum Source {
+    Remote(Arc<Session>, Receipt),
+    Local {
+        responder: Responder,
+        sender: Option<PeerId>,
+        trace: Option<Box<TraceContext>>,
+        /// It has a reference that its receiver could not yet compare rightly.
+        awaits_confirmation: bool,
+    },
+}
+
+/// Whose messages keep their order among themselves.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Sender {
+    Remote(SessionId),
+    Local(Option<PeerId>),
+}
+
+/// The messages of an object that was busy when their turn came.
+#[derive(Default)]
+pub(crate) struct Backlog {
+    pub messages: VecDeque<Delivery>,
+    pub bytes: usize,
+    /// It is in [`Mailbox::resumed`].
+    pub is_listed: bool,
+    /// A pause is there to slow the senders down, so the delay is no reason to refuse them.
+    pub was_paused: bool,
+}
+
+/// A peer's undelivered messages.
+#[derive(Default)]
+pub(crate) struct Mailbox {
+    pub queue: VecDeque<Delivery>,
+    pub queue_bytes: usize,
+    /// How many in the queue are steps of hand-offs.
+    pub urgent: usize,
+    pub backlogs: BTreeMap<ObjectId, Backlog>,
+    /// Objects whose backlog may go on.
+    pub resumed: VecDeque<ObjectId>,
+    /// Alternates, so that neither backlogs nor the queue starve.
+    pub backlog_next: bool,
+    /// Messages that wait for something other than their object, and the lanes that they hold up.
+    pub aside: VecDeque<Delivery>,
+    pub aside_lanes: BTreeSet<(Sender, ObjectId)>,
+    /// Some of those wait for a ledger's lease.
+    pub awaits_lease: bool,
+    /// How many async `&self` methods, and how many pauses, each object has.
+    pub readers: BTreeMap<ObjectId, usize>,
+    pub pauses: BTreeMap<ObjectId, usize>,
+    /// The least time between deliveries, and when the next is due.
+    pub throttle: Option<(Duration, Time)>,
+    /// How many messages in a row have waited long.
+    pub late: usize,
+    pub delivered: u64,
+    /// Somebody waits in [`Cap::ready`].
+    pub wants_room: bool,
+}
+
+/// The part of a peer that is behind the vat's lock.
+#[derive(Default)]
+pub(crate) struct Tenant {
+    pub peer: Weak<Peer>,
+    pub mailbox: Mailbox,
+    pub tasks: VecDeque<Runnable>,
+    /// What freed objects have left to drop.
+    pub remains: Vec<Box<dyn Send>>,
+    /// Whether it is in each of [`Tables::runnable`].
+    pub is_listed: [bool; 2],
+    /// Takes its kinds of work in turn.
+    pub rotation: u8,
+    /// Threads that are running its jobs, and how many of those jobs are turns.
+    pub running: usize,
+    pub starting: usize,
+    pub was_slow: bool,
+    /// Set when no more turns are cleared: what waits for the last ones to start.
+    pub ending: Option<Vec<Box<dyn FnOnce() + Send>>>,
+    /// The peer has been freed, and this goes once it has no work left.
+    pub is_dropped: bool,
+}
+
+// The node: see `vat` and `host`.
+
+/// A node's whole CapTP state.
+pub struct Vat {
+    pub(crate) config: Config,
+    pub(crate) contact: Contact,
+    pub(crate) env: Arc<dyn Env>,
+    pub(crate) state: Mutex<State>,
+    pub(crate) commands: SegQueue<Command>,
+    pub(crate) books: Mutex<Books>,
+    pub(crate) ticked: Event,
+    pub(crate) is_halted: AtomicBool,
+}
+
+pub(crate) type State = Endpoint<Tables>;
+
+/// What the vat keeps beside the protocol's tables.
+pub struct Tables {
+    pub(crate) env: Arc<dyn Env>,
+    pub(crate) secret: SecretKey,
+    pub(crate) key: PublicKey,
+    pub(crate) queue_delay: Duration,
+    /// By [`PeerId`].
+    pub(crate) tenants: Vec<Option<Box<Tenant>>>,
+    /// Peers with work: those with steps of hand-offs, and all.
+    pub(crate) runnable: [VecDeque<PeerId>; 2],
+    /// When the peer at the front of each has had its share.
+    pub(crate) visit_ends: [Option<Time>; 2],
+    pub(crate) effects: VecDeque<Effect>,
+    /// Messages that were turned away on arrival.
+    pub(crate) refused: VecDeque<(PeerId, Delivery, Error)>,
+    /// Peers whose messages wait for a throttle or a ledger's lease, and when the first of them may go on.
+    pub(crate) sleepers: BTreeSet<PeerId>,
+    pub(crate) next_wake: Time,
+    pub(crate) step: usize,
+    pub(crate) running: usize,
+    /// How long the process has been awake, as of `last_seen`. Queues do not age while it stands still.
+    pub(crate) awake: Duration,
+    pub(crate) last_seen: Time,
+    pub(crate) is_closed: bool,
+}
+
+/// Work that may run user code, and so waits until the lock is released.
+pub(crate) enum Effect {
+    Complete(Responder, Result<Payload>, Option<Vec<Declined<Tables>>>),
+    Chore(Box<dyn FnOnce() + Send>),
+}
+
+/// What may be asked of the vat at any moment, even under its lock.
+pub(crate) enum Command {
+    DropImport(Import),
+    Unwatch(WatchId),
+    Task(PeerId, Runnable),
+    /// What a freed object has left to drop.
+    Dispose(PeerId, Box<dyn Send>),
+    /// An async method or a late answer has ended, with this many bytes of arguments.
+    MethodEnded(Arc<Peer>, usize, Option<(Arc<Object>, Method)>),
+    Unpause(Arc<Object>),
+    ForgetPeer(PeerId),
+    Chore(Box<dyn FnOnce() + Send>),
+}

@@ -1,0 +1,182 @@
+//! Hosted objects: their host, their flags, and their end.
+
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU64, fence};
+use std::sync::{Arc, Weak};
+
+use grano_wire::ObjectId;
+use parking_lot::RwLock;
+
+use crate::cycles::standing_of;
+use crate::flat::{self, contain_panic};
+use crate::model::{Cap, Command, Kind, Object, Peer, Servant};
+use crate::once_arc::OnceArc;
+
+/// A turn is starting, or an async `&mut self` method is running.
+pub(crate) const BUSY: u64 = 1;
+/// Async `&self` methods are running.
+pub(crate) const READ: u64 = 2;
+pub(crate) const PAUSED: u64 = 4;
+/// The mailbox has a backlog for it.
+pub(crate) const BACKLOGGED: u64 = 8;
+/// Its owner has keepsakes for it.
+const KEEPSAKES: u64 = 16;
+const FLAGS: u64 = 31;
+
+impl Object {
+    pub fn new(servant: Box<dyn Servant>, owner: Option<&Arc<Peer>>) -> Arc<Object> {
+        let from_the_system = || getrandom::u64().expect("the system has randomness");
+        let random = owner.map_or_else(from_the_system, |peer| peer.vat.env.random());
+        let object = Arc::new(Object {
+            owner: OnceArc::default(),
+            word: AtomicU64::new(random & !FLAGS),
+            standing: standing_of(&*servant),
+            servant: RwLock::new(Some(servant)),
+        });
+        if let Some(peer) = owner {
+            object.adopt(peer);
+        }
+        object
+    }
+
+    #[inline]
+    pub fn id(&self) -> ObjectId {
+        ObjectId(self.word.load(Relaxed) & !FLAGS)
+    }
+
+    /// Whether it has any of `flags`.
+    #[inline]
+    pub fn has(&self, flags: u64) -> bool {
+        self.word.load(Relaxed) & flags != 0
+    }
+
+    /// Only under the vat's lock.
+    #[inline]
+    pub fn set(&self, flag: u64, on: bool) {
+        let word = self.word.load(Relaxed);
+        self.word.store(if on { word | flag } else { word & !flag }, Relaxed);
+    }
+
+    #[inline]
+    pub fn owner(&self) -> Option<&Arc<Peer>> {
+        self.owner.get()
+    }
+
+    /// The host, which is `peer` unless the object has one already.
+    #[inline]
+    pub fn adopt<'a>(self: &'a Arc<Self>, peer: &Arc<Peer>) -> &'a Arc<Peer> {
+        if self.owner.get().is_none() && self.owner.set(peer) {
+            peer.objects.fetch_add(1, Relaxed);
+            peer.vat.enrol(self);
+        }
+        self.owner.get().expect("just set")
+    }
+
+    /// What is left to drop, in order, now that the servant has been taken out.
+    pub fn remains(&self, servant: Option<Box<dyn Servant>>) -> Option<Box<dyn Send>> {
+        match self.owner().filter(|_| self.has(KEEPSAKES)) {
+            Some(peer) => Some(Box::new((servant, peer.keepsakes.lock().remove(&self.id())))),
+            None => Some(servant?),
+        }
+    }
+}
+
+impl Drop for Object {
+    /// The last reference may go under the lock, and a servant may own a long chain, so a job drops it.
+    fn drop(&mut self) {
+        let servant = self.servant.get_mut().take();
+        match self.owner.get() {
+            Some(peer) => {
+                peer.objects.fetch_sub(1, Relaxed);
+                if let Some(remains) = self.remains(servant) {
+                    peer.vat.command(Command::Dispose(peer.id, remains));
+                }
+            }
+            None => flat::run(move || drop(servant)),
+        }
+    }
+}
+
+impl Cap {
+    pub(crate) fn hosted(&self) -> Option<(&Arc<Object>, &Arc<Peer>)> {
+        let object = self.object()?;
+        Some((object, object.owner()?))
+    }
+
+    /// A pointer to the local object that does not keep it alive, and carries no gates.
+    pub fn downgrade(&self) -> Option<WeakCap> {
+        self.object().map(|object| WeakCap(Arc::downgrade(object)))
+    }
+
+    /// Keeps a value until this hosted local object has been freed, and its own `Drop` has returned.
+    pub fn keep_until_dropped(&self, keepsake: impl Send + 'static) {
+        if let Some((object, host)) = self.hosted() {
+            host.keepsakes.lock().entry(object.id()).or_default().push(Box::new(keepsake));
+            let _state = host.vat.lock();
+            object.set(KEEPSAKES, true);
+        }
+    }
+
+    /// Pauses a hosted local object.
+    pub fn pause(&self) -> Option<Pause> {
+        let (object, host) = self.hosted()?;
+        let mut state = host.vat.lock();
+        *state.host.tenant(host.id).mailbox.pauses.entry(object.id()).or_default() += 1;
+        object.set(PAUSED, true);
+        Some(Pause(object.clone()))
+    }
+}
+
+/// See [`Cap::downgrade`].
+#[derive(Clone, Default)]
+pub struct WeakCap(Weak<Object>);
+
+impl WeakCap {
+    /// Whether the object still exists. Unlike an upgrade, asking does not put off the cycle collector.
+    pub fn is_alive(&self) -> bool {
+        self.0.strong_count() > 0
+    }
+
+    /// A reference with no gates, if the object is still alive.
+    pub fn upgrade(&self) -> Option<Cap> {
+        let object = self.0.upgrade()?;
+        // Either the cycle collector sees the new count, or the touch sees that the object is a suspect.
+        fence(SeqCst);
+        object.touch().then_some(Cap(Kind::Object(object)))
+    }
+}
+
+/// While this lasts, no further method of an object starts. Its messages wait, and slow their senders.
+pub struct Pause(Arc<Object>);
+
+impl Pause {
+    fn host(&self) -> &Arc<Peer> {
+        self.0.owner().expect("only a hosted object is paused")
+    }
+
+    /// Drops the object's state on this thread. Returns false, and does nothing, while a method is running.
+    pub fn empty(&self) -> bool {
+        let mut state = self.host().vat.lock();
+        state.obey(&self.host().vat);
+        let is_running = self.0.has(BUSY | READ);
+        drop(state);
+        if !is_running {
+            let servant = self.0.servant.write().take();
+            contain_panic(|| drop(servant));
+        }
+        !is_running
+    }
+
+    /// Gives an emptied object a new state, of the same type.
+    pub fn fill(&self, servant: Box<dyn Servant>) {
+        *self.0.servant.write() = Some(servant);
+    }
+}
+
+impl Drop for Pause {
+    fn drop(&mut self) {
+        // The cycle collector counts on a touch whenever a reference leaves an object.
+        self.0.touch();
+        self.host().vat.command(Command::Unpause(self.0.clone()));
+    }
+}

@@ -1,0 +1,166 @@
+//! A tenant of a node.
+
+use std::any::Any;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use async_task::{Runnable, Task};
+use grano_proto::absent;
+use grano_wire::{Contact, Error, PublicKey, Result, Time};
+
+use crate::gate::Gate;
+use crate::mailbox::Deliver;
+use crate::model::{Cap, Command, Kind, Object, Peer, Servant, Vat};
+use crate::turn::Context;
+
+impl Peer {
+    /// The peer's identity.
+    pub fn key(&self) -> PublicKey {
+        self.key
+    }
+
+    /// A secret for one purpose, which lasts as long as the peer's key and reveals nothing of it.
+    pub fn derive_secret(&self, purpose: &str) -> [u8; 32] {
+        blake3::derive_key(purpose, &self.secret.seed())
+    }
+
+    /// The node that it lives on.
+    pub fn vat(&self) -> &Arc<Vat> {
+        &self.vat
+    }
+
+    /// A place for the layer above to keep its own state for this peer.
+    pub fn extension(&self) -> &OnceLock<Box<dyn Any + Send + Sync>> {
+        &self.extension
+    }
+
+    /// Whether it has left the node, which broke every reference to and from it.
+    #[inline]
+    pub fn is_removed(&self) -> bool {
+        self.is_removed.load(SeqCst)
+    }
+
+    /// Completes when it has left the node. None of its methods starts after that.
+    pub async fn removed(&self) {
+        let removal = self.removal.listen();
+        if !self.is_removed() {
+            removal.await;
+        }
+    }
+
+    /// A new object hosted by this peer.
+    pub fn host(self: &Arc<Self>, servant: Box<dyn Servant>) -> Cap {
+        Cap(Kind::Object(Object::new(servant, Some(self))))
+    }
+
+    /// Runs `future` on the node's threads, as this peer. Dropping the task cancels it.
+    pub fn spawn<T: Send + 'static>(
+        self: &Arc<Self>,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        let context = Context::Task(self.clone());
+        let (runnable, task) = self.task(async move {
+            let mut future = pin!(future);
+            poll_fn(|cx| context.enter(|| future.as_mut().poll(cx))).await
+        });
+        runnable.schedule();
+        task
+    }
+
+    pub(crate) fn task<T: Send + 'static>(
+        self: &Arc<Self>,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> (Runnable, Task<T>) {
+        let peer = self.clone();
+        let schedule = move |runnable| peer.vat.command(Command::Task(peer.id, runnable));
+        async_task::Builder::new().propagate_panic(true).spawn(|()| future, schedule)
+    }
+
+    /// Sets the one object that anybody may call, which is how tickets are opened. It must be local. A peer
+    /// that has a root stays until it is removed.
+    pub fn set_root(self: &Arc<Self>, root: Cap) {
+        root.object().expect("a root is a local object").adopt(self);
+        let _old = self.root.lock().replace(root.shortest().clone());
+        if self.is_removed() {
+            self.clear_root();
+        }
+    }
+
+    /// Lets nobody call it without a reference.
+    pub fn clear_root(&self) {
+        let _old = self.root.lock().take();
+    }
+
+    /// A peer that is arriving or leaving has no root for a moment. A refusal would be taken as the
+    /// last word on a good ticket, so this only says that the call was not delivered here.
+    pub(crate) fn root(&self) -> Result<Cap> {
+        self.root.lock().clone().ok_or_else(|| Error::not_delivered("the peer opens no tickets on that node"))
+    }
+
+    /// The root object of peer `host` on `node`, which is dialled if need be. Calls to it carry no references.
+    pub fn root_of(self: &Arc<Self>, node: &Contact, host: PublicKey) -> Cap {
+        let root = if node.key == self.vat.key() {
+            self.vat.peer(&host).ok_or_else(absent).and_then(|host| host.root())
+        } else {
+            self.vat.lock().root_of(self.id, node, host)
+        };
+        root.unwrap_or_else(Cap::broken)
+    }
+
+    /// Limits deliveries to this many a second, evenly spaced, or lifts the limit. Senders wait for credit.
+    pub fn throttle(&self, per_second: Option<f64>) {
+        let throttle = per_second.map(|rate| match Duration::try_from_secs_f64(rate.recip()) {
+            Ok(gap) => (gap, self.vat.now()),
+            Err(_) => (Duration::MAX, Time::NEVER),
+        });
+        let mut state = self.vat.lock();
+        state.host.tenant(self.id).mailbox.throttle = throttle;
+        state.host.list(self.id);
+    }
+
+    /// Why a reference to one of this peer's objects, through `gates`, is broken.
+    #[inline]
+    pub(crate) fn failure_through(&self, gates: &[Arc<Gate>]) -> Option<Error> {
+        let closed = gates.iter().find_map(|gate| gate.visible_failure(self.vat.now()));
+        closed.or_else(|| self.is_removed().then(absent))
+    }
+
+    /// Clears no more turns, and runs `then` once those already cleared have started. A holder who heard
+    /// of a break any sooner could see a method begin after it.
+    pub(crate) fn stop_turns(&self, then: impl FnOnce() + Send + 'static) {
+        let mut state = self.vat.lock();
+        let tenant = state.host.tenant(self.id);
+        let ending = tenant.ending.get_or_insert_default();
+        if tenant.starting > 0 {
+            ending.push(Box::new(then));
+        } else {
+            drop(state);
+            then();
+        }
+    }
+
+    /// Breaks every reference to and from it.
+    pub(crate) fn retire(&self) {
+        let mut state = self.vat.lock();
+        self.is_removed.store(true, SeqCst);
+        state.host.tenant(self.id).ending.get_or_insert_default();
+        // First, so that each waiting call is told for certain that it did not run.
+        state.empty_mailbox(self.id);
+        state.remove_peer(self.id);
+        drop(state);
+        self.clear_root();
+        self.removal.notify(usize::MAX);
+    }
+}
+
+impl Drop for Peer {
+    fn drop(&mut self) {
+        self.vat.command(Command::ForgetPeer(self.id));
+        // The layer above may keep anything here, and this may be under the lock.
+        let extension = self.extension.take();
+        crate::flat::run(move || drop(extension));
+    }
+}

@@ -1,0 +1,52 @@
+//! Requests that no honest program makes, for testing that a host refuses them.
+//!
+//! They grant nothing: any node could put the same bytes on its own links.
+
+use std::sync::Arc;
+
+use grano_wire::{Error, ErrorKind, ExportId, Identity, ObjectId, PublicKey, Result};
+
+use crate::model::{Cap, Kind, Peer, Promise, Remote, Resolver};
+
+fn remote(cap: &Cap) -> Result<&Remote> {
+    match &cap.shortest().0 {
+        Kind::Remote(remote) => Ok(remote),
+        _ => Err(Error::new(ErrorKind::Invalid, "not a settled reference to another node")),
+    }
+}
+
+/// The number by which this reference is known on the wire.
+pub fn export_id(cap: &Cap) -> Option<u64> {
+    remote(cap).ok().map(|remote| remote.export.0)
+}
+
+/// Whether two references to another node use one session.
+pub fn same_session(one: &Cap, other: &Cap) -> bool {
+    remote(one).is_ok_and(|one| remote(other).is_ok_and(|other| one.session.id == other.session.id))
+}
+
+/// A reference that claims export `id` in the session of `sibling`, which must outlive it. Dropping it releases nothing.
+pub fn forge(sibling: &Cap, id: u64) -> Cap {
+    remote(sibling).map_or_else(Cap::broken, |sibling| {
+        // No object has this number, so the handle matches no row.
+        let (session, object) = (sibling.session.clone(), ObjectId(1));
+        Cap(Kind::Remote(triomphe::Arc::new(Remote { session, export: ExportId(id), object })))
+    })
+}
+
+/// A promise that tells whoever it is sent to that it will be this object.
+pub fn claim(identity: Identity) -> (Cap, Resolver) {
+    Promise::open(Some(identity))
+}
+
+/// A signed certificate for `recipient`, as bytes that [`redeem`] takes.
+pub fn certify(cap: &Cap, recipient: PublicKey) -> Result<Vec<u8>> {
+    let remote = remote(cap)?;
+    remote.session.local.vat.lock().sign_certificate(remote.import(), recipient)
+}
+
+/// Presents a certificate from [`certify`] as `holder`, whoever it names.
+pub fn redeem(holder: &Arc<Peer>, bytes: &[u8]) -> Cap {
+    let presented = holder.vat.lock().present_certificate(holder.id, bytes);
+    presented.unwrap_or_else(Cap::broken)
+}

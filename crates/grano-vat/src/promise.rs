@@ -1,0 +1,245 @@
+//! References whose target is not known yet.
+//!
+//! Messages on a promise are *piped* to the host that owes the answer when that is possible, and otherwise
+//! parked here until it resolves. No third party ever forwards one.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::fence;
+use std::sync::{Arc, OnceLock};
+
+use event_listener::Event;
+use grano_proto::rules::{Rule, mark};
+use grano_proto::{MAX_HOPS, WINDOW};
+use grano_wire::{Error, Identity, MAX_MESSAGE, Result};
+use parking_lot::Mutex;
+
+use crate::flat::{self, Section};
+use crate::model::{Cap, Kind, Message, Pending, Promise, Resolver, Route};
+use crate::wait::until;
+
+const MAX_PARKED_BYTES: usize = 2 * MAX_MESSAGE;
+
+impl Promise {
+    pub fn open(claim: Option<Identity>) -> (Cap, Resolver) {
+        let promise = Arc::new(Promise {
+            resolution: OnceLock::new(),
+            claim,
+            is_confirmed: false.into(),
+            hashed_by: 0.into(),
+            hops: 0.into(),
+            changed: Event::new(),
+            pending: Mutex::default(),
+        });
+        (Cap(Kind::Promise(promise.clone())), Resolver(Some(promise)))
+    }
+
+    #[inline]
+    pub fn resolution(&self) -> Option<&Cap> {
+        self.resolution.get()
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.pending.lock().parked_bytes >= WINDOW
+    }
+
+    /// Waits until `holds`, which is asked again whenever the promise changes.
+    pub async fn until(&self, holds: impl Fn() -> bool) {
+        until(&self.changed, holds).await;
+    }
+
+    fn notify(&self) {
+        // Most promises are never awaited, and a notification would allocate for nobody.
+        fence(SeqCst);
+        if self.changed.total_listeners() > 0 {
+            self.changed.notify(usize::MAX);
+        }
+    }
+
+    pub fn lengthen(&self, hops: u8) {
+        self.hops.fetch_max(hops, SeqCst);
+        self.notify();
+    }
+
+    pub fn send(&self, message: Message) -> Result<()> {
+        let _section = Section::locked();
+        let mut pending = self.pending.lock();
+        let must_go = message.accepted && !message.responder.wants_reply();
+        if self.resolution().is_none() && (pending.parked_bytes <= MAX_PARKED_BYTES || must_go) {
+            pending.parked_bytes += message.payload.cost();
+            pending.parked.push_back(Message { accepted: true, ..message });
+            pending.pipe();
+            let is_wanted = pending.parked.len() == 1;
+            drop(pending);
+            if is_wanted {
+                self.notify();
+            }
+            return Ok(());
+        }
+        drop((pending, _section));
+        match self.resolution() {
+            Some(target) => target.dispatch(message),
+            None => message.responder.refuse(Error::overloaded("too many messages wait on this promise")),
+        }
+    }
+
+    /// What this promise stands for now that its call has failed.
+    pub fn after_failure(&self, error: Error) -> Cap {
+        let mut pending = self.pending.lock();
+        // Later messages must not arrive somewhere else while earlier ones are lost.
+        let (recover, may_recover) = (pending.recover.take(), !pending.has_piped);
+        drop(pending);
+        match recover {
+            Some(recover) if may_recover => recover(error),
+            _ => Cap::broken(error),
+        }
+    }
+
+    /// The call behind this promise has gone out, so messages can follow it.
+    pub fn set_route(&self, route: Route) {
+        let _section = Section::locked();
+        let mut pending = self.pending.lock();
+        // A resolution under way has taken older messages out to send them.
+        if self.resolution().is_none() && !pending.is_resolving {
+            pending.route = Some(route);
+            pending.pipe();
+        }
+    }
+
+    /// Takes back piped messages that the host declined. They are older than anything parked.
+    pub fn take_back(&self, declined: Vec<Message>) {
+        let mut pending = self.pending.lock();
+        if let Some(target) = self.resolution() {
+            // Its caller gave up on it.
+            drop(pending);
+            return declined.into_iter().for_each(|message| _ = target.dispatch(message));
+        }
+        pending.parked_bytes += declined.iter().map(|message| message.payload.cost()).sum::<usize>();
+        (pending.route, pending.has_piped) = (None, false);
+        if Rule::ResendInOrder.holds() {
+            declined.into_iter().rev().for_each(|message| pending.parked.push_front(message));
+        } else {
+            pending.parked.extend(declined);
+        }
+    }
+
+    /// Whether `target` can be what this promise claims, if it claims anything.
+    fn may_become(&self, target: &Cap) -> bool {
+        let Some(claim) = self.claim else { return true };
+        match &target.shortest().0 {
+            Kind::Broken(_) => true,
+            Kind::Promise(next) => next.claim == Some(claim),
+            _ => target.identity() == Some(claim),
+        }
+    }
+
+    fn resolve(self: &Arc<Self>, mut target: Cap) {
+        // Two promises resolved to each other at once could each miss the cycle, so those take turns.
+        static JOINING: Mutex<()> = Mutex::new(());
+        if !self.may_become(&target) {
+            mark("a promise resolved to the wrong object");
+            target = Cap::broken(Error::refused("the reference is not the object that it was said to be"));
+        }
+        let _done = loop {
+            let joining = target.is_pending().then(|| JOINING.lock());
+            let end = target.shortest();
+            let cyclic = matches!(&end.0, Kind::Promise(promise) if Arc::ptr_eq(promise, self));
+            let mut pending = self.pending.lock();
+            if pending.parked.is_empty() && !cyclic {
+                let _ = self.resolution.set(end.clone());
+                break std::mem::take(&mut *pending);
+            }
+            // Senders keep parking meanwhile, so none of them overtakes these.
+            let (parked, _route) = (std::mem::take(&mut pending.parked), pending.route.take());
+            (pending.parked_bytes, pending.is_resolving) = (0, true);
+            drop((pending, joining));
+            if cyclic {
+                mark("promise resolved to itself");
+                target = Cap::broken(Error::failed("a promise was resolved to itself"));
+            }
+            for message in parked {
+                let _ = target.dispatch(message);
+            }
+        };
+        self.notify();
+    }
+}
+
+impl Pending {
+    /// Sends parked messages ahead on the route, for as long as it takes them.
+    fn pipe(&mut self) {
+        let Pending { parked, parked_bytes, has_piped, route: Some(route), .. } = self else { return };
+        while let Some(message) = parked.pop_front() {
+            let cost = message.payload.cost();
+            let sent = match route {
+                Route::Question(session, question) => {
+                    let pipe = |message| session.local.vat.lock().pipe(session.id, *question, message);
+                    session.ask(message, |message| pipe(message).map_err(|message| (message, ())))
+                }
+                Route::Object(via) => {
+                    let _ = via.dispatch(message);
+                    Ok(())
+                }
+            };
+            if let Err((unsent, ())) = sent {
+                return parked.push_front(unsent);
+            }
+            (*parked_bytes, *has_piped) = (*parked_bytes - cost, true);
+        }
+    }
+}
+
+impl Drop for Promise {
+    fn drop(&mut self) {
+        if let Some(next @ Cap(Kind::Promise(_))) = self.resolution.take() {
+            flat::run(move || drop(next));
+        }
+    }
+}
+
+impl Cap {
+    /// Waits for this reference to settle, on behalf of a copy that another peer holds. `lengthen` is told
+    /// each time that the copy comes to wait through more promises, which in a cycle never stops.
+    pub(crate) async fn follow(&self, mut lengthen: impl FnMut(u8)) -> Cap {
+        let mut told = 0;
+        while let Kind::Promise(end) = &self.shortest().0 {
+            let hops = end.hops.load(SeqCst);
+            if hops >= MAX_HOPS && Rule::BreakPromiseCycles.holds() {
+                lengthen(u8::MAX);
+                return Cap::broken(Error::failed("promises were resolved to each other"));
+            } else if hops > told {
+                lengthen(hops.saturating_add(1));
+                told = hops;
+            }
+            end.until(|| end.resolution().is_some() || end.hops.load(SeqCst) > hops).await;
+        }
+        self.shortest().clone()
+    }
+}
+
+impl Resolver {
+    /// Sends the promise's messages, past and future, to `target`.
+    pub fn resolve(mut self, target: Cap) {
+        if let Some(promise) = self.0.take() {
+            flat::run(move || promise.resolve(target));
+        }
+    }
+
+    /// Completes once a message waits on the promise.
+    pub async fn wanted(&self) {
+        let promise = self.promise();
+        promise.until(|| !promise.pending.lock().parked.is_empty()).await;
+    }
+
+    #[inline]
+    pub(crate) fn promise(&self) -> &Arc<Promise> {
+        self.0.as_ref().expect("only resolving empties a resolver")
+    }
+}
+
+impl Drop for Resolver {
+    fn drop(&mut self) {
+        if self.0.is_some() {
+            Resolver(self.0.take()).resolve(Cap::broken(Error::failed("the promise was abandoned")));
+        }
+    }
+}

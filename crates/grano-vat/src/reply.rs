@@ -1,0 +1,199 @@
+//! The two ends of a call's result.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use grano_proto::Declined;
+use grano_wire::{Error, Result};
+use parking_lot::Mutex;
+
+use crate::flat;
+use crate::model::{
+    Cap, Control, Message, Payload, Promise, Recipient, Resolver, Responder, Route, Slot, Stage, Tables,
+};
+use crate::turn;
+
+impl Responder {
+    /// For a one-way message.
+    #[inline]
+    pub fn none() -> Responder {
+        Responder::default()
+    }
+
+    /// Runs `on_reply` on whichever thread has the result. It must be quick, and must not block.
+    pub fn callback(on_reply: impl FnOnce(Result<Payload>) + Send + 'static) -> Responder {
+        let on_reply = Mutex::new(on_reply);
+        Responder(Recipient::Callback(Box::new(move |result| on_reply.into_inner()(result))))
+    }
+
+    /// A responder, and the future that it completes.
+    #[inline]
+    pub fn pair() -> (Responder, Reply) {
+        let slot = Arc::new(Mutex::new(Slot::default()));
+        (Responder(Recipient::Future(slot.clone())), Reply(slot))
+    }
+
+    /// False for a one-way message, whose result need not be encoded.
+    #[inline]
+    pub fn wants_reply(&self) -> bool {
+        !matches!(self.0, Recipient::Nobody)
+    }
+
+    /// Answers the call.
+    #[inline]
+    pub fn reply(mut self, mut result: Result<Payload>) {
+        result.iter_mut().for_each(turn::add_own_gates);
+        if self.wants_reply() && turn::is_holding_output() {
+            return turn::hold(turn::Held::Reply(self, result));
+        }
+        std::mem::take(&mut self.0).give(result);
+    }
+
+    /// Whether the caller is on this node, and holds a promise for the result.
+    pub fn can_pipeline(&self) -> bool {
+        self.promise().is_some()
+    }
+
+    /// Sends the messages on that promise to the local object `via`, until the call is answered. Keeping them
+    /// ahead of the messages that then go to the result is up to `via`.
+    pub fn pipeline(&self, via: Cap) {
+        self.promise().into_iter().for_each(|promise| promise.set_route(Route::Object(via.clone())));
+    }
+
+    /// Answers with `error` and returns it, for a message that could not be queued.
+    pub(crate) fn refuse(self, error: Error) -> Result<()> {
+        if self.wants_reply() {
+            let error = error.clone();
+            flat::run(move || self.reply(Err(error)));
+        }
+        Err(error)
+    }
+
+    #[inline]
+    pub(crate) fn promise(&self) -> Option<&Arc<Promise>> {
+        match &self.0 {
+            Recipient::Promise(resolver) => Some(resolver.promise()),
+            Recipient::Controlled(control) => control.promise.as_ref(),
+            Recipient::Peer(peer) => peer.1.promise(),
+            _ => None,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn control(&self) -> Option<&Arc<Control>> {
+        match &self.0 {
+            Recipient::Controlled(control) => Some(control),
+            Recipient::Peer(peer) => peer.1.control(),
+            _ => None,
+        }
+    }
+
+    /// Gives a result from another node, after returning what that node declined to the promises it was sent on.
+    #[inline]
+    pub(crate) fn complete(mut self, result: Result<Payload>, declined: Option<Vec<Declined<Tables>>>) {
+        if let Some(declined) = declined {
+            let sender = self.promise().and_then(|promise| match &promise.pending.lock().route {
+                Some(Route::Question(session, _)) => Some(session.local.clone()),
+                _ => None,
+            });
+            // From the last, so that each call has its own messages back before it can move.
+            let mut piped: Vec<Vec<Message>> = (0..=declined.len()).map(|_| Vec::new()).collect();
+            for Declined { message, parent } in declined.into_iter().rev() {
+                let responder = message.caller.unwrap_or_default();
+                responder.take_back(piped.pop().expect("there is a list for each"));
+                responder
+                    .control()
+                    .into_iter()
+                    .for_each(|control| control.state.lock().stage = Stage::Queued);
+                let (payload, trace, sender) =
+                    (message.payload, message.options.trace.map(Box::new), sender.clone());
+                let message = Message { payload, responder, sender, trace, accepted: true };
+                piped[parent.map_or(0, |index| index + 1)].push(message);
+            }
+            self.take_back(piped.pop().expect("the first list is this call's"));
+        }
+        std::mem::take(&mut self.0).give(result);
+    }
+
+    fn take_back(&self, mut newest_first: Vec<Message>) {
+        newest_first.reverse();
+        if let Some(promise) = self.promise() {
+            promise.take_back(newest_first);
+        }
+    }
+}
+
+impl From<Resolver> for Responder {
+    /// Resolves the promise to the result, which must be exactly one reference.
+    fn from(resolver: Resolver) -> Responder {
+        Responder(Recipient::Promise(resolver))
+    }
+}
+
+impl Recipient {
+    #[inline]
+    fn give(self, mut result: Result<Payload>) {
+        match self {
+            Recipient::Nobody => {}
+            Recipient::Future(slot) => {
+                let waker = {
+                    let mut slot = slot.lock();
+                    slot.result = Some(result);
+                    slot.waker.take()
+                };
+                if let Some(waker) = waker {
+                    waker.wake();
+                }
+            }
+            Recipient::Promise(resolver) => {
+                let target = result.and_then(Payload::into_cap);
+                let target = target.unwrap_or_else(|error| resolver.promise().after_failure(error));
+                resolver.resolve(target);
+            }
+            Recipient::Remote(session, question) => {
+                session.local.vat.lock().answer(session.id, question, result)
+            }
+            Recipient::Callback(on_reply) => on_reply(result),
+            Recipient::Controlled(control) => control.finish(result),
+            Recipient::Peer(peer) => {
+                result.iter_mut().for_each(|payload| peer.0.take_over(payload, None));
+                peer.1.reply(result);
+            }
+        }
+    }
+}
+
+impl Drop for Responder {
+    #[inline]
+    fn drop(&mut self) {
+        if self.wants_reply() {
+            let is_panic = std::thread::panicking();
+            let why = if is_panic { "the method panicked" } else { "the method ended without a reply" };
+            let recipient = std::mem::take(&mut self.0);
+            flat::run(move || recipient.give(Err(Error::failed(why))));
+        }
+    }
+}
+
+/// The result of a call that is already on its way. Dropping this discards only the result.
+pub struct Reply(Arc<Mutex<Slot>>);
+
+impl Future for Reply {
+    type Output = Result<Payload>;
+
+    #[inline]
+    fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
+        let mut slot = self.0.lock();
+        match slot.result.take() {
+            Some(result) => Poll::Ready(result),
+            None => {
+                match &mut slot.waker {
+                    Some(waker) => waker.clone_from(cx.waker()),
+                    empty => *empty = Some(cx.waker().clone()),
+                }
+                Poll::Pending
+            }
+        }
+    }
+}

@@ -1,0 +1,391 @@
+//! Choosing the next job, fairly between peers, and running it without the lock.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_task::Runnable;
+use grano_proto::{Check, PeerId, Resource, TICK};
+use grano_wire::Time;
+
+use crate::flat::contain_panic;
+use crate::mailbox::{Cleared, Deliver};
+use crate::model::{Command, Effect, Object, State, Tables, Tenant, Vat};
+use crate::object::{BUSY, PAUSED, READ};
+use crate::vat::Links;
+
+const URGENT: usize = 0;
+const ALL: usize = 1;
+/// How long one peer keeps the front of the line.
+const VISIT: Duration = Duration::from_micros(100);
+/// After a job this long, the peer's next one is expected to be slow too.
+const SLOW: Duration = Duration::from_millis(2);
+const EFFECTS_PER_JOB: usize = 16;
+const REMAINS_PER_JOB: usize = 64;
+const COMMANDS_PER_STEP: usize = 256;
+/// What a signature counts as in a budget, so that a run of them does not keep output waiting.
+const CHECK_WEIGHT: usize = 8;
+
+enum Work {
+    Turn(Cleared),
+    Task(Runnable),
+    Dispose(Vec<Box<dyn Send>>),
+}
+
+enum Job {
+    Tenant(PeerId, Work),
+    Effects,
+    Check(Check),
+    /// Something was done under the lock.
+    Done,
+}
+
+/// What a job leaves for the next hold of the lock.
+#[expect(clippy::large_enum_variant, reason = "one exists at a time, on the stack")]
+enum Finished {
+    /// For a turn, with its object unless an async method goes on holding it.
+    Tenant {
+        peer: PeerId,
+        began: Time,
+        turn: Option<Option<Arc<Object>>>,
+    },
+    Check(Check, bool),
+}
+
+impl Vat {
+    /// Runs about `max_jobs` deliveries, polls and chores, and returns how many. Fewer means that none is left
+    /// which could start now. Any number of threads may do this at once.
+    pub fn run(&self, max_jobs: usize) -> usize {
+        self.run_jobs(max_jobs, next_job)
+    }
+
+    /// Like [`Vat::run`], but only for the steps of hand-offs.
+    pub fn run_urgent(&self, max_jobs: usize) -> usize {
+        self.run_jobs(max_jobs, next_urgent_job)
+    }
+
+    /// Whether [`Vat::run`] may have anything to do.
+    pub fn has_jobs(&self) -> bool {
+        if !self.commands.is_empty() {
+            return true;
+        }
+        let state = self.state.lock();
+        let Tables { runnable, effects, refused, next_wake, .. } = &state.host;
+        runnable.iter().any(|peers| !peers.is_empty())
+            || !effects.is_empty()
+            || !refused.is_empty()
+            || state.has_checks()
+            || state.has_sweeps()
+            || *next_wake != Time::NEVER && self.now() >= *next_wake
+    }
+
+    /// Whether [`Vat::run_urgent`] may.
+    pub fn has_urgent_jobs(&self) -> bool {
+        let state = self.state.lock();
+        state.has_checks() || !state.host.runnable[URGENT].is_empty()
+    }
+
+    fn run_jobs(&self, max_jobs: usize, next: impl Fn(&mut State, Time) -> Option<Job>) -> usize {
+        let (mut done, mut finished, mut effects) = (0, None, Vec::new());
+        loop {
+            let mut state = self.lock();
+            // Read under the lock, so that no lease is judged by a time from before a wait for it.
+            let now = self.now();
+            state.host.advance(now);
+            match finished.take() {
+                Some(Finished::Tenant { peer, began, turn }) => state.host.finish(peer, now - began, turn),
+                Some(Finished::Check(check, is_signed)) => state.checked(check, is_signed),
+                None => {}
+            }
+            let has_more = state.obey(self);
+            if now >= state.host.next_wake {
+                state.host.wake_sleepers(false);
+            }
+            let job = if done < max_jobs { next(&mut state, now) } else { return done };
+            let Some(job) = job.or(has_more.then_some(Job::Done)) else { return done };
+            done += 1;
+            match job {
+                Job::Done => {}
+                Job::Tenant(peer, work) => {
+                    let was_slow = state.host.tenant(peer).was_slow;
+                    drop(state);
+                    if was_slow {
+                        self.env.expect_slow_job();
+                    }
+                    finished = Some(Finished::Tenant { peer, began: now, turn: work.run() });
+                }
+                Job::Effects => {
+                    let count = state.host.effects.len().min(EFFECTS_PER_JOB);
+                    effects.extend(state.host.effects.drain(..count));
+                    drop(state);
+                    done += count - 1;
+                    effects.drain(..).for_each(Effect::run);
+                }
+                Job::Check(check) => {
+                    drop(state);
+                    let is_signed = check.key.verify(Check::DOMAIN, &check.root, &check.signature);
+                    (done, finished) = (done + CHECK_WEIGHT, Some(Finished::Check(check, is_signed)));
+                }
+            }
+        }
+    }
+}
+
+impl Work {
+    #[inline]
+    fn run(self) -> Option<Option<Arc<Object>>> {
+        match self {
+            Work::Turn(cleared) => return Some(cleared.start()),
+            Work::Task(task) => contain_panic(|| _ = task.run()),
+            Work::Dispose(remains) => remains.into_iter().for_each(|remains| contain_panic(|| drop(remains))),
+        }
+        None
+    }
+}
+
+impl Effect {
+    #[inline]
+    pub(crate) fn run(self) {
+        contain_panic(|| match self {
+            Effect::Complete(responder, result, declined) => responder.complete(result, declined),
+            Effect::Chore(work) => work(),
+        });
+    }
+}
+
+#[inline]
+fn next_urgent_job(state: &mut State, now: Time) -> Option<Job> {
+    if state.has_checks() {
+        return Some(state.next_check().map_or(Job::Done, Job::Check));
+    }
+    next_tenant_job(state, URGENT, now)
+}
+
+/// Hand-offs go first, but every kind of work gets its share of the steps.
+#[inline]
+fn next_job(state: &mut State, now: Time) -> Option<Job> {
+    state.host.step += 1;
+    let step = state.host.step;
+    let chore = |state: &mut State| {
+        if let Some((peer, delivery, error)) = state.host.refused.pop_front() {
+            state.refuse(peer, delivery, Some(error));
+            Some(Job::Done)
+        } else if state.has_sweeps() && (step.is_multiple_of(64) || state.host.effects.is_empty()) {
+            state.sweep();
+            Some(Job::Done)
+        } else {
+            (!state.host.effects.is_empty()).then_some(Job::Effects)
+        }
+    };
+    match step % 4 {
+        0 => {
+            chore(state).or_else(|| next_tenant_job(state, ALL, now)).or_else(|| next_urgent_job(state, now))
+        }
+        2 => {
+            next_tenant_job(state, ALL, now).or_else(|| next_urgent_job(state, now)).or_else(|| chore(state))
+        }
+        _ => {
+            next_urgent_job(state, now).or_else(|| next_tenant_job(state, ALL, now)).or_else(|| chore(state))
+        }
+    }
+}
+
+#[inline]
+fn next_tenant_job(state: &mut State, line: usize, now: Time) -> Option<Job> {
+    loop {
+        let tables = &mut state.host;
+        let peer = *tables.runnable[line].front()?;
+        if now >= *tables.visit_ends[line].get_or_insert(now + VISIT) {
+            tables.runnable[line].rotate_left(1);
+            tables.visit_ends[line] = None;
+            continue;
+        }
+        let spare_threads = tables.env.max_threads().saturating_sub(tables.running);
+        let tenant = tables.tenant(peer);
+        let throttled = tenant.mailbox.throttle.map(|(_, due)| due).filter(|&due| now < due);
+        let has_mail = tenant.ending.is_none() && tenant.mailbox.has_work();
+        let is_ready = match line {
+            URGENT => [has_mail && throttled.is_none() && tenant.mailbox.urgent > 0, false, false],
+            _ => [has_mail && throttled.is_none(), !tenant.tasks.is_empty(), !tenant.remains.is_empty()],
+        };
+        // A peer takes a thread only while it has fewer than are spare. Its next job to end lists it again.
+        let may_run = tenant.running == 0 || tenant.running < spare_threads;
+        let kind = (1..=3).map(|next| (tenant.rotation + next) % 3).find(|&kind| is_ready[usize::from(kind)]);
+        let Some(kind) = kind.filter(|_| may_run) else {
+            tenant.is_listed[line] = false;
+            tables.runnable[line].pop_front();
+            tables.visit_ends[line] = None;
+            throttled.filter(|_| has_mail).into_iter().for_each(|due| tables.sleep(peer, due));
+            forget_if_done(state, peer);
+            continue;
+        };
+        tenant.rotation = kind;
+        let work = match kind {
+            0 => {
+                let Some(cleared) = state.clear_next(peer, now) else { return Some(Job::Done) };
+                let tenant = state.host.tenant(peer);
+                tenant.starting += 1;
+                tenant.mailbox.delivered += 1;
+                tenant.mailbox.throttle.iter_mut().for_each(|(gap, due)| *due = now + *gap);
+                Work::Turn(cleared)
+            }
+            1 => Work::Task(tenant.tasks.pop_front().expect("just seen")),
+            _ => {
+                Work::Dispose(tenant.remains.split_off(tenant.remains.len().saturating_sub(REMAINS_PER_JOB)))
+            }
+        };
+        state.host.tenant(peer).running += 1;
+        state.host.running += 1;
+        return Some(Job::Tenant(peer, work));
+    }
+}
+
+/// Frees the number of a dropped peer, once its last objects have been disposed of.
+fn forget_if_done(state: &mut State, peer: PeerId) {
+    let tenant = state.host.tenant(peer);
+    if tenant.is_dropped && tenant.running == 0 && tenant.is_listed == [false; 2] && tenant.remains.is_empty()
+    {
+        state.host.tenants[peer.0 as usize] = None;
+        state.host.sleepers.remove(&peer);
+        state.forget_peer(peer);
+    }
+}
+
+impl Tables {
+    #[inline]
+    pub(crate) fn tenant(&mut self, peer: PeerId) -> &mut Tenant {
+        self.tenants[peer.0 as usize].as_mut().expect("a peer's work keeps it")
+    }
+
+    #[inline]
+    fn advance(&mut self, now: Time) {
+        self.awake += (now - std::mem::replace(&mut self.last_seen, now)).min(2 * TICK);
+    }
+
+    /// Brings [`Tables::awake`] up to date.
+    #[inline]
+    pub(crate) fn refresh(&mut self) -> Duration {
+        self.advance(self.env.now());
+        self.awake
+    }
+
+    #[inline]
+    pub(crate) fn push(&mut self, effect: Effect) {
+        self.effects.push_back(effect);
+        if self.effects.len() == 1 {
+            self.env.wake();
+        }
+    }
+
+    /// Puts a peer in line. It stays there while its jobs run, in case one of them takes long.
+    #[inline]
+    pub(crate) fn list(&mut self, peer: PeerId) {
+        let tenant = self.tenants[peer.0 as usize].as_mut().expect("a peer's work keeps it");
+        for line in (if tenant.mailbox.urgent > 0 { URGENT } else { ALL })..=ALL {
+            if !std::mem::replace(&mut tenant.is_listed[line], true) {
+                self.runnable[line].push_back(peer);
+                self.env.wake();
+            }
+        }
+    }
+
+    #[inline]
+    fn finish(&mut self, peer: PeerId, took: Duration, turn: Option<Option<Arc<Object>>>) {
+        self.running -= 1;
+        let tenant = self.tenant(peer);
+        (tenant.running, tenant.was_slow) = (tenant.running - 1, took >= SLOW);
+        if let Some(object) = turn {
+            tenant.starting -= 1;
+            object.into_iter().for_each(|object| tenant.mailbox.release(&object, BUSY));
+        }
+        let has_work = tenant.mailbox.has_work() || !tenant.tasks.is_empty() || !tenant.remains.is_empty();
+        if has_work || tenant.is_dropped {
+            self.list(peer);
+        }
+        self.end_if_due(peer);
+    }
+
+    #[inline]
+    pub(crate) fn end_if_due(&mut self, peer: PeerId) {
+        let tenant = self.tenant(peer);
+        if let Some(ending) = tenant.ending.as_mut().filter(|_| tenant.starting == 0).map(std::mem::take) {
+            ending.into_iter().for_each(|then| self.push(Effect::Chore(then)));
+        }
+    }
+
+    fn sleep(&mut self, peer: PeerId, until: Time) {
+        self.sleepers.insert(peer);
+        if until < self.next_wake {
+            self.next_wake = until;
+            self.env.wake_at(until);
+        }
+    }
+
+    /// Gives a peer's throttled and set-aside messages another chance.
+    pub(crate) fn wake_tenant(&mut self, peer: PeerId) {
+        if let Some(Some(tenant)) = self.tenants.get_mut(peer.0 as usize) {
+            tenant.mailbox.put_back();
+            self.list(peer);
+        }
+    }
+
+    /// Messages that wait for a lease are looked at only on a tick.
+    pub(crate) fn wake_sleepers(&mut self, is_tick: bool) {
+        self.next_wake = Time::NEVER;
+        for peer in std::mem::take(&mut self.sleepers) {
+            if is_tick || !self.tenant(peer).mailbox.awaits_lease {
+                self.wake_tenant(peer);
+            } else {
+                self.sleepers.insert(peer);
+                self.list(peer);
+            }
+        }
+    }
+}
+
+impl Links<'_> {
+    /// Carries out some of the commands that wait. Returns whether there are more.
+    #[inline]
+    pub(crate) fn obey(&mut self, vat: &Vat) -> bool {
+        for _ in 0..COMMANDS_PER_STEP {
+            let Some(command) = vat.commands.pop() else { return false };
+            match command {
+                Command::DropImport(import) => self.drop_import(import),
+                Command::Unwatch(watch) => self.unwatch(watch),
+                Command::Chore(work) => self.host.push(Effect::Chore(work)),
+                Command::Task(peer, task) => {
+                    self.host.tenant(peer).tasks.push_back(task);
+                    self.host.list(peer);
+                }
+                Command::Dispose(peer, remains) => {
+                    self.host.tenant(peer).remains.push(remains);
+                    self.host.list(peer);
+                }
+                Command::MethodEnded(peer, bytes, method) => {
+                    self.accounts.sub(peer.id, Resource::RunningMethods, 1);
+                    self.accounts.sub(peer.id, Resource::RunningBytes, bytes);
+                    if let Some((object, method)) = method {
+                        self.host.release(&object, if method.exclusive { BUSY } else { READ });
+                    }
+                }
+                Command::Unpause(object) => self.host.release(&object, PAUSED),
+                Command::ForgetPeer(peer) => {
+                    self.unlist_peer(peer);
+                    self.host.tenant(peer).is_dropped = true;
+                    forget_if_done(self, peer);
+                }
+            }
+        }
+        true
+    }
+}
+
+impl Tables {
+    fn release(&mut self, object: &Object, flag: u64) {
+        let peer = object.owner().expect("only a hosted object has flags").id;
+        let mailbox = &mut self.tenant(peer).mailbox;
+        mailbox.release(object, flag);
+        if mailbox.has_work() {
+            self.list(peer);
+        }
+    }
+}

@@ -1,0 +1,224 @@
+//! Sending a message on a reference of any kind.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use grano_proto::rules::Rule;
+use grano_proto::{Resource, absent, cancelled};
+use grano_wire::{CallOptions, Error, ErrorKind, Result};
+
+use crate::flat;
+use crate::model::{
+    Cap, Delivery, Kind, Message, Payload, Peer, Promise, Recipient, Responder, Route, Session, Source,
+    Stage, Tables,
+};
+use crate::reply::Reply;
+use crate::turn;
+
+impl Cap {
+    /// Sends a one-way message. An error means that it was not queued.
+    #[inline]
+    pub fn send(&self, payload: Payload) -> Result<()> {
+        self.post(payload, Responder::none())
+    }
+
+    /// Sends a call now, and returns its result later.
+    #[inline]
+    pub fn call(&self, payload: Payload) -> Reply {
+        let (responder, reply) = Responder::pair();
+        self.deliver(payload, responder);
+        reply
+    }
+
+    /// Sends a call whose result is a reference, which can be used at once.
+    pub fn call_for_cap(&self, payload: Payload) -> Cap {
+        let (promise, resolver) = Cap::promise();
+        self.deliver(payload, resolver.into());
+        promise
+    }
+
+    /// Like [`Cap::call_for_cap`], but if the call fails and no message on the promise can have run, they
+    /// all go to what `recover` returns. It must be quick, and must not block.
+    pub fn call_for_cap_or(
+        &self,
+        payload: Payload,
+        recover: impl FnOnce(Error) -> Cap + Send + 'static,
+    ) -> Cap {
+        let (promise, resolver) = Cap::promise();
+        resolver.promise().pending.lock().recover = Some(Box::new(recover));
+        self.deliver(payload, resolver.into());
+        promise
+    }
+
+    /// Sends a call whose result, or failure to be queued, goes to `responder`.
+    #[inline]
+    pub fn deliver(&self, payload: Payload, responder: Responder) {
+        let _ = self.post(payload, responder);
+    }
+
+    #[inline]
+    fn post(&self, payload: Payload, responder: Responder) -> Result<()> {
+        if let Err(error) = payload.check_size() {
+            return responder.refuse(error);
+        }
+        let may_stay_here = !matches!(self.shortest().0, Kind::Remote(_));
+        let message = turn::new_message(payload, responder, may_stay_here);
+        if !turn::is_holding_output() {
+            return self.dispatch(message);
+        } else if let Some(error) = self.failure().filter(|_| !message.responder.wants_reply()) {
+            return Err(error.for_unsent());
+        }
+        turn::hold(turn::Held::Message(self.clone(), message));
+        Ok(())
+    }
+
+    /// A failure goes to the message's responder as well as being returned.
+    #[inline]
+    pub(crate) fn dispatch(&self, message: Message) -> Result<()> {
+        let target = self.shortest();
+        match &target.0 {
+            Kind::Object(_) | Kind::Gated(_) => post_local(target, message),
+            Kind::Remote(remote) => {
+                let send = |message| remote.session.local.vat.lock().send(remote.import(), target, message);
+                remote.session.ask(message, send).or_else(|(message, error)| {
+                    message.responder.refuse(remote.session.failure.get().cloned().unwrap_or(error))
+                })
+            }
+            Kind::Promise(promise) => promise.send(message),
+            Kind::Broken(error) => message.responder.refuse(error.for_unsent()),
+        }
+    }
+}
+
+type Outgoing = grano_proto::Message<Tables>;
+
+impl Session {
+    /// Gives a message to the endpoint through `send`, which returns its number or gives it back.
+    #[inline]
+    pub(crate) fn ask<E>(
+        self: &Arc<Self>,
+        message: Message,
+        send: impl FnOnce(Outgoing) -> Result<u64, (Outgoing, E)>,
+    ) -> Result<(), (Message, E)> {
+        let Message { payload, responder, sender, trace, accepted } = message;
+        let (control, promise) = (responder.control().cloned(), responder.promise().cloned());
+        // Held throughout, so that a cancellation finds the call either still here or already sent.
+        let _section = control.is_some().then(flat::Section::locked);
+        let mut controlled = control.as_ref().map(|control| control.state.lock());
+        if let Some(controlled) = controlled.take_if(|controlled| controlled.is_cancelled) {
+            drop(controlled);
+            let _ = responder.refuse(cancelled());
+            return Ok(());
+        }
+        let env = &self.local.vat.env;
+        let deadline = control.as_ref().and_then(|control| control.deadline);
+        let deadline = deadline.map(|deadline| env.now() + deadline.saturating_duration_since(env.instant()));
+        let options = CallOptions { deadline, trace: trace.as_deref().copied() };
+        let (caller, pipelined) = (responder.wants_reply().then_some(responder), promise.is_some());
+        match send(Outgoing { payload, caller, pipelined, accepted, options }) {
+            Ok(number) => {
+                if let Some(mut controlled) = controlled {
+                    controlled.stage = Stage::Sent(self.clone(), number);
+                }
+                if let Some(promise) = promise {
+                    let route = Route::Question(self.clone(), number);
+                    flat::run(move || promise.set_route(route));
+                }
+                Ok(())
+            }
+            Err((Outgoing { payload, caller, .. }, why)) => Err((
+                Message { payload, responder: caller.unwrap_or_default(), sender, trace, accepted },
+                why,
+            )),
+        }
+    }
+}
+
+/// Queues a message from this node for a local object.
+fn post_local(target: &Cap, message: Message) -> Result<()> {
+    let Message { mut payload, mut responder, sender, trace, accepted } = message;
+    let object = target.object().expect("the target is local");
+    let Some(host) = sender.as_ref().map(|sender| object.adopt(sender)).or_else(|| object.owner()) else {
+        let why = "the object has no host yet: make it with `peer.host`, or pass it in a message first";
+        return responder.refuse(Error::new(ErrorKind::Invalid, why));
+    };
+    if let Some(error) = host.failure_through(target.gates()) {
+        return responder.refuse(error);
+    }
+    host.take_over(&mut payload, sender.as_ref());
+    let id = sender.as_ref().map(|sender| sender.id);
+    let is_neighbour = sender.as_ref().is_none_or(|sender| !Arc::ptr_eq(sender, host));
+    if let Some(sender) = sender.filter(|_| is_neighbour && responder.wants_reply()) {
+        responder = Responder(Recipient::Peer(Box::new((sender, responder))));
+    }
+
+    let (must_go, is_urgent) =
+        (accepted && !responder.wants_reply(), payload.caps.iter().any(Cap::is_pending));
+    let mut state = host.vat.lock();
+    let admitted = if host.is_removed() {
+        Err(absent())
+    } else {
+        state
+            .accounts
+            .admit(host.id, Resource::InboxBytes, 0)
+            .or_else(|e| if must_go { Ok(()) } else { Err(e) })
+    };
+    if let Err(error) = admitted {
+        drop(state);
+        return responder.refuse(error);
+    }
+    let is_contested = |cap: &Cap| cap.unconfirmed_claim().is_some_and(|claim| state.holds(host.id, claim));
+    let awaits_confirmation = is_urgent
+        && is_neighbour
+        && payload.compared
+        && Rule::AwaitConfirmation.holds()
+        && payload.caps.iter().any(is_contested);
+    state.accounts.add(host.id, Resource::InboxBytes, payload.cost());
+    let source = Source::Local { responder, sender: id, trace, awaits_confirmation };
+    let arrived = state.host.refresh();
+    state.host.post(host.id, Delivery { target: target.clone(), payload, source, is_urgent, arrived });
+    Ok(())
+}
+
+impl Peer {
+    /// Takes over the references in a payload from elsewhere on this node. Each import is handed off, so
+    /// that it uses this peer's session and credit, and outlives the sender.
+    pub(crate) fn take_over(self: &Arc<Self>, payload: &mut Payload, sender: Option<&Arc<Peer>>) {
+        for cap in &mut payload.caps {
+            let end = cap.shortest();
+            let ours = match &end.0 {
+                Kind::Remote(remote) if Arc::ptr_eq(&remote.session.local, self) => None,
+                Kind::Remote(remote) if Arc::ptr_eq(&remote.session.local.vat, &self.vat) => {
+                    self.vat.lock().hand_over(remote.import(), end, self.id)
+                }
+                Kind::Promise(promise) if sender.is_none_or(|sender| !Arc::ptr_eq(sender, self)) => {
+                    Some(self.take_over_promise(end.clone(), promise))
+                }
+                _ => {
+                    end.object().map(|object| object.adopt(sender.unwrap_or(self)));
+                    None
+                }
+            };
+            if let Some(ours) = ours {
+                *cap = ours;
+            }
+        }
+    }
+
+    /// A promise may settle on an import of its sender's, which is then handed off like any other.
+    fn take_over_promise(self: &Arc<Self>, theirs: Cap, end: &Promise) -> Cap {
+        let (ours, resolver) = Promise::open(end.claim);
+        resolver.promise().is_confirmed.store(theirs.identity().is_some(), SeqCst);
+        resolver.promise().hops.store(end.hops.load(SeqCst).saturating_add(1), SeqCst);
+        let holder = self.clone();
+        let take_over = async move {
+            let settled = theirs.follow(|hops| resolver.promise().lengthen(hops)).await;
+            let mut settled = Payload::of_cap(settled);
+            holder.take_over(&mut settled, None);
+            resolver.resolve(settled.caps.remove(0));
+            holder.vat.lock().host.wake_tenant(holder.id);
+        };
+        self.spawn(take_over).detach();
+        ours
+    }
+}

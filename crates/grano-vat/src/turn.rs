@@ -1,0 +1,286 @@
+//! What running code can learn about its turn, and what that adds to the messages it sends.
+
+use std::cell::{Cell, RefCell};
+use std::future::{pending, poll_fn};
+use std::pin::pin;
+use std::sync::{Arc, OnceLock};
+use std::task::Poll;
+use std::time::Instant;
+
+use event_listener::Event;
+use grano_proto::rules::{Rule, mark};
+use grano_proto::{absent, withdrawn};
+use grano_wire::{Error, PublicKey, Result, TraceContext};
+
+use crate::model::{Cap, Control, Message, Payload, Peer, Recipient, Responder, Session};
+use crate::wait::until;
+
+pub(crate) enum Context {
+    Turn(Turn),
+    Task(Arc<Peer>),
+}
+
+pub(crate) struct Turn {
+    pub target: Cap,
+    pub origin: Origin,
+    pub trace: Option<Box<TraceContext>>,
+}
+
+pub(crate) enum Origin {
+    /// With the question, unless the message is one-way.
+    Remote(Arc<Session>, Option<u64>, OnceLock<Arc<Departure>>),
+    /// With the caller, if it is another peer that waits for an answer.
+    Local(Option<Arc<Peer>>, Option<Arc<Control>>),
+}
+
+/// The endpoint's word that a caller has gone.
+#[derive(Default)]
+pub(crate) struct Departure(OnceLock<Error>, Event);
+
+scoped_tls::scoped_thread_local!(static CURRENT: Context);
+
+impl Context {
+    #[inline]
+    pub fn enter<R>(&self, work: impl FnOnce() -> R) -> R {
+        CURRENT.set(self, work)
+    }
+
+    #[inline]
+    fn peer(&self) -> Option<&Arc<Peer>> {
+        match self {
+            Context::Turn(turn) => turn.target.object()?.owner(),
+            Context::Task(peer) => Some(peer),
+        }
+    }
+
+    #[inline]
+    pub fn turn(&self) -> Option<&Turn> {
+        match self {
+            Context::Turn(turn) => Some(turn),
+            Context::Task(_) => None,
+        }
+    }
+}
+
+#[inline]
+fn with<R>(read: impl FnOnce(Option<&Context>) -> R) -> R {
+    if CURRENT.is_set() { CURRENT.with(|context| read(Some(context))) } else { read(None) }
+}
+
+#[inline]
+fn with_turn<R>(read: impl FnOnce(&Turn) -> Option<R>) -> Option<R> {
+    with(|context| read(context?.turn()?))
+}
+
+#[inline]
+pub(crate) fn with_peer<R>(read: impl FnOnce(Option<&Arc<Peer>>) -> R) -> R {
+    with(|context| read(context.and_then(Context::peer)))
+}
+
+/// The peer whose method or task is running.
+pub fn peer() -> Option<Arc<Peer>> {
+    with_peer(|peer| peer.cloned())
+}
+
+/// The object whose method is running, with the gates that the message came through.
+pub fn this() -> Option<Cap> {
+    with_turn(|turn| Some(turn.target.clone()))
+}
+
+/// The trace context of the message being served.
+pub fn trace() -> Option<TraceContext> {
+    with_turn(|turn| turn.trace.as_deref().copied())
+}
+
+/// Who sent a message from another node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Caller {
+    /// The node, as its connection proved.
+    pub node: PublicKey,
+    /// The peer, which has signed that the node speaks for it.
+    pub peer: PublicKey,
+}
+
+/// The sender of the message being served, unless it is on this node.
+pub fn caller() -> Option<Caller> {
+    with_turn(|turn| match &turn.origin {
+        Origin::Remote(session, ..) => Some(Caller { node: session.node, peer: session.remote }),
+        Origin::Local(..) => None,
+    })
+}
+
+/// Completes if the caller of the running method cancels it, is removed or is cut off before it has its answer.
+/// For a one-way message, or outside a method, it never does.
+pub fn caller_gone() -> impl Future<Output = Error> + Send + use<> {
+    let (departure, peer, control) = with_turn(|turn| match &turn.origin {
+        Origin::Remote(session, question, departure) => {
+            let question = (*question)?;
+            Some((Some(departure.get_or_init(|| Departure::watch(session, question)).clone()), None, None))
+        }
+        Origin::Local(peer, control) => Some((None, peer.clone(), control.clone())),
+    })
+    .unwrap_or_default();
+    async move {
+        if let Some(departure) = departure {
+            return departure.wait().await;
+        }
+        let mut removed = pin!(when_some(peer.as_ref().map(|peer| peer.removed())));
+        let mut cancelled = pin!(when_some(control.as_ref().map(|it| it.until(|state| state.is_cancelled))));
+        poll_fn(|cx| match removed.as_mut().poll(cx) {
+            Poll::Ready(()) => Poll::Ready(absent()),
+            Poll::Pending => cancelled.as_mut().poll(cx).map(|()| withdrawn()),
+        })
+        .await
+    }
+}
+
+async fn when_some(future: Option<impl Future<Output = ()>>) {
+    match future {
+        Some(future) => future.await,
+        None => pending().await,
+    }
+}
+
+impl Departure {
+    fn watch(session: &Session, question: u64) -> Arc<Departure> {
+        let departure = Arc::new(Departure::default());
+        let told = departure.clone();
+        let watcher = Responder::callback(move |result| {
+            if result.err().is_some_and(|error| told.0.set(error).is_ok()) {
+                told.1.notify(usize::MAX);
+            }
+        });
+        session.local.vat.lock().watch_caller(session.id, question, watcher);
+        departure
+    }
+
+    async fn wait(&self) -> Error {
+        until(&self.1, || self.0.get().is_some()).await;
+        self.0.get().expect("just seen").clone()
+    }
+}
+
+/// An object's references to itself take on the gates of the message that it is serving, so that they cannot
+/// outlive a revocation.
+#[inline]
+pub(crate) fn add_own_gates(payload: &mut Payload) {
+    if payload.caps.is_empty() {
+        return;
+    }
+    with_turn(|Turn { target: this, .. }| {
+        let object = this.object().filter(|_| !this.gates().is_empty() && Rule::SelfKeepsGates.holds())?;
+        for cap in
+            payload.caps.iter_mut().filter(|cap| cap.object().is_some_and(|it| Arc::ptr_eq(it, object)))
+        {
+            mark("an object passed itself through a gate");
+            *cap = cap.through_all(this.gates())?;
+        }
+        Some(())
+    });
+}
+
+/// What [`with_options`] puts on messages.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// A call does not start after this. Ending the caller's wait is left to [`Control::give_up`].
+    pub deadline: Option<Instant>,
+    /// By default a message has that of the message being served.
+    pub trace: Option<TraceContext>,
+}
+
+scoped_tls::scoped_thread_local!(static OPTIONS: (Options, RefCell<Vec<Arc<Control>>>));
+
+/// Runs `work`, putting `options` on the messages that it sends. Also returns its calls.
+pub fn with_options<R>(options: Options, work: impl FnOnce() -> R) -> (R, Vec<Arc<Control>>) {
+    let scope = (options, RefCell::default());
+    (OPTIONS.set(&scope, work), scope.1.into_inner())
+}
+
+/// A message from whatever is running. `needs_sender` says whether it may end up at an object on this node.
+#[inline]
+pub(crate) fn new_message(mut payload: Payload, mut responder: Responder, needs_sender: bool) -> Message {
+    add_own_gates(&mut payload);
+    let (sender, mut trace) = with(|context| {
+        let sender = context.filter(|_| needs_sender).and_then(Context::peer).cloned();
+        (sender, context.and_then(Context::turn).and_then(|turn| turn.trace.clone()))
+    });
+    if OPTIONS.is_set() {
+        OPTIONS.with(|(options, calls)| {
+            trace = options.trace.map(Box::new).or(trace.take());
+            if responder.wants_reply() {
+                let control = Control::new(std::mem::take(&mut responder), options.deadline);
+                calls.borrow_mut().push(control.clone());
+                responder = Responder(Recipient::Controlled(control));
+            }
+        });
+    }
+    Message { payload, responder, sender, trace, accepted: false }
+}
+
+pub(crate) enum Held {
+    Message(Cap, Message),
+    Reply(Responder, Result<Payload>),
+}
+
+thread_local! {
+    static HOLDING: Cell<bool> = const { Cell::new(false) };
+    static HELD: RefCell<Vec<Held>> = const { RefCell::new(Vec::new()) };
+}
+
+#[inline]
+pub(crate) fn is_holding_output() -> bool {
+    HOLDING.get()
+}
+
+pub(crate) fn hold(output: Held) {
+    HELD.with_borrow_mut(|held| held.push(output));
+}
+
+/// Runs `work`, keeping back every message and reply that it sends.
+pub fn hold_output<R>(work: impl FnOnce() -> R) -> (R, Output) {
+    /// Restores the outer state even if `work` panics.
+    struct Outer(bool, Vec<Held>);
+    impl Drop for Outer {
+        fn drop(&mut self) {
+            HOLDING.set(self.0);
+            drop(HELD.replace(std::mem::take(&mut self.1)));
+        }
+    }
+
+    let _outer = Outer(HOLDING.replace(true), HELD.take());
+    let result = work();
+    (result, Output(HELD.take()))
+}
+
+/// Messages and replies that wait for a save to commit.
+#[derive(Default)]
+#[must_use = "held output goes nowhere until it is released"]
+pub struct Output(Vec<Held>);
+
+impl Output {
+    /// Whether nothing was sent.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Sends everything, in the order in which it was made.
+    pub fn release(self) {
+        for held in self.0 {
+            match held {
+                held @ Held::Message(..) if is_holding_output() => hold(held),
+                Held::Message(target, message) => _ = target.dispatch(Message { accepted: true, ..message }),
+                Held::Reply(responder, result) => responder.reply(result),
+            }
+        }
+    }
+
+    /// Sends nothing, and gives `error` to everyone who waits.
+    pub fn fail(self, error: Error) {
+        for held in self.0 {
+            match held {
+                Held::Message(_, message) => message.responder.reply(Err(error.for_unsent())),
+                Held::Reply(responder, _) => responder.reply(Err(error.clone())),
+            }
+        }
+    }
+}

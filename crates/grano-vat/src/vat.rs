@@ -1,0 +1,274 @@
+//! One node: its lock, its queue of commands, its peers, and its end.
+
+use std::ops::{Deref, DerefMut};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use crossbeam_queue::SegQueue;
+use event_listener::Event;
+use grano_proto::{Config, Endpoint};
+use grano_wire::{Contact, PublicKey, SecretKey, Time};
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::env::Env;
+use crate::flat::{self, Section, contain_panic};
+use crate::mailbox::Deliver;
+use crate::model::{Command, Effect, Payload, Peer, Responder, State, Tables, Tenant, Vat};
+
+/// A vat's tables, held by this thread. A transport moves packets through it. Hold it for no system call.
+pub struct Links<'a> {
+    state: MutexGuard<'a, State>,
+    /// Ends after the lock is released, and runs the user code that was put off meanwhile.
+    _section: Section,
+}
+
+impl Deref for Links<'_> {
+    type Target = Endpoint<Tables>;
+    #[inline]
+    fn deref(&self) -> &State {
+        &self.state
+    }
+}
+
+impl DerefMut for Links<'_> {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut State {
+        &mut self.state
+    }
+}
+
+impl Vat {
+    /// A node with no peers or links, which tells others to find it at `hints`.
+    pub fn new(config: Config, secret: SecretKey, hints: Vec<String>, env: Arc<dyn Env>) -> Arc<Vat> {
+        let key = secret.public();
+        let tables = Tables {
+            env: env.clone(),
+            secret,
+            key,
+            queue_delay: config.quotas.queue_delay,
+            tenants: Vec::new(),
+            runnable: Default::default(),
+            visit_ends: [None; 2],
+            effects: Default::default(),
+            refused: Default::default(),
+            sleepers: Default::default(),
+            next_wake: Time::NEVER,
+            step: 0,
+            running: 0,
+            awake: Duration::ZERO,
+            last_seen: env.now(),
+            is_closed: false,
+        };
+        Arc::new(Vat {
+            state: Mutex::new(Endpoint::new(tables, config.clone(), key, &hints)),
+            config,
+            contact: Contact { key, hints },
+            env,
+            commands: SegQueue::new(),
+            books: Mutex::default(),
+            ticked: Event::new(),
+            is_halted: false.into(),
+        })
+    }
+
+    /// The node's identity.
+    pub fn key(&self) -> PublicKey {
+        self.contact.key
+    }
+
+    /// How others reach this node.
+    pub fn contact(&self) -> Contact {
+        self.contact.clone()
+    }
+
+    /// The settings that it was made with.
+    pub fn config(&self) -> &Config {
+        &self.config
+    }
+
+    /// The present, on the clock that leases use.
+    #[inline]
+    pub fn now(&self) -> Time {
+        self.env.now()
+    }
+
+    #[inline]
+    pub(crate) fn lock(&self) -> Links<'_> {
+        Links { _section: Section::locked(), state: self.state.lock() }
+    }
+
+    /// Takes the lock, for a transport.
+    pub fn links(&self) -> Links<'_> {
+        let mut links = self.lock();
+        links.host.refresh();
+        links
+    }
+
+    #[inline]
+    pub(crate) fn command(&self, command: Command) {
+        self.commands.push(command);
+        if self.is_halted.load(SeqCst) { self.discard_commands() } else { self.env.wake() }
+    }
+
+    pub(crate) fn chore(&self, work: impl FnOnce() + Send + 'static) {
+        self.command(Command::Chore(Box::new(work)));
+    }
+
+    /// Once nothing runs the node, objects are dropped where they stand and tasks are cancelled.
+    #[cold]
+    fn discard_commands(&self) {
+        while let Some(command) = self.commands.pop() {
+            flat::run(move || contain_panic(|| drop(command)));
+        }
+    }
+
+    /// The peer with this key, which is added unless it is here already.
+    pub fn add_peer(self: &Arc<Self>, secret: SecretKey) -> Arc<Peer> {
+        let (key, mut state) = (secret.public(), self.lock());
+        if let Some(peer) = find_peer(&mut state, &key) {
+            return peer;
+        }
+        let peer = Arc::new(Peer {
+            vat: self.clone(),
+            id: state.add_peer(key),
+            key,
+            secret,
+            vouch: OnceLock::new(),
+            is_removed: false.into(),
+            removal: Event::new(),
+            room: Event::new(),
+            root: Mutex::default(),
+            extension: OnceLock::new(),
+            objects: 0.into(),
+            keepsakes: Mutex::default(),
+        });
+        let Tables { tenants, is_closed, .. } = &mut state.host;
+        tenants.resize_with(tenants.len().max(peer.id.0 as usize + 1), || None);
+        tenants[peer.id.0 as usize] =
+            Some(Box::new(Tenant { peer: Arc::downgrade(&peer), ..Tenant::default() }));
+        if *is_closed {
+            drop(state);
+            peer.retire();
+        }
+        peer
+    }
+
+    /// Breaks every reference to the peer's objects, and every one that it holds on other nodes.
+    ///
+    /// That waits for turns which other threads are starting: see [`Peer::removed`].
+    pub fn remove_peer(&self, peer: &Arc<Peer>) {
+        assert!(std::ptr::eq(self, &*peer.vat), "the peer is on another node");
+        self.lock().unlist_peer(peer.id);
+        let leaving = peer.clone();
+        peer.stop_turns(move || leaving.retire());
+    }
+
+    /// The peer with this key, if it is here.
+    pub fn peer(&self, key: &PublicKey) -> Option<Arc<Peer>> {
+        find_peer(&mut self.lock(), key)
+    }
+
+    /// Every peer.
+    pub fn peers(&self) -> Vec<Arc<Peer>> {
+        let state = self.lock();
+        let peers = state.host.tenants.iter().flatten().filter_map(|tenant| tenant.peer.upgrade());
+        peers.filter(|peer| state.peer(&peer.key) == Some(peer.id)).collect()
+    }
+
+    /// Does the work that time brings: heartbeats, lapses and expiries. Call it every [`TICK`](crate::TICK).
+    ///
+    /// It runs no method, so it keeps the links alive even if every other thread is held up in one.
+    pub fn tick(self: &Arc<Self>) {
+        let mut state = self.links();
+        state.obey(self);
+        state.tick();
+        state.host.wake_sleepers(true);
+        if state.has_sweeps() {
+            self.env.wake();
+        }
+        drop(state);
+        self.collect_cycles();
+        self.ticked.notify(usize::MAX);
+    }
+
+    /// Clears no more turns, and completes once those already cleared have started. Await it before
+    /// [`Vat::leave`] or [`Vat::close`], so that no method begins after a holder has heard the goodbye.
+    pub async fn stop_turns(&self) {
+        let stop = |peer: &Arc<Peer>| {
+            let (responder, stopped) = Responder::pair();
+            peer.stop_turns(move || responder.reply(Ok(Payload::default())));
+            stopped
+        };
+        for stopped in self.peers().iter().map(stop).collect::<Vec<_>>() {
+            let _ = stopped.await;
+        }
+    }
+
+    /// Takes no new messages, and ends each link once all that was accepted for it has arrived and started.
+    ///
+    /// The driver goes on until [`Vat::has_left`], and then calls [`Vat::close`].
+    pub fn leave(&self) {
+        let mut state = self.lock();
+        // Two nodes that leave together must not each wait for messages that the other will never start.
+        let stopped = state.host.tenants.iter().flatten().filter(|tenant| tenant.ending.is_some());
+        for peer in stopped.filter_map(|tenant| tenant.peer.upgrade()).collect::<Vec<_>>() {
+            state.empty_mailbox(peer.id);
+        }
+        state.leave();
+    }
+
+    /// Whether every link has ended.
+    pub fn has_left(&self) -> bool {
+        self.lock().has_left()
+    }
+
+    /// Removes every peer and says goodbye on every link.
+    ///
+    /// The driver goes on until [`Vat::is_fenced`], and then calls [`Vat::halt`].
+    pub fn close(&self) {
+        let mut state = self.lock();
+        state.host.is_closed = true;
+        state.close();
+        let peers: Vec<_> =
+            state.host.tenants.iter().flatten().filter_map(|tenant| tenant.peer.upgrade()).collect();
+        drop(state);
+        peers.iter().for_each(|peer| peer.retire());
+    }
+
+    /// Whether no message that this node sent can still be delivered.
+    pub fn is_fenced(&self) -> bool {
+        self.lock().is_fenced()
+    }
+
+    /// Fails whatever still waits, fenced or not, cancels tasks and frees the node's tables.
+    pub fn halt(&self) {
+        self.close();
+        self.lock().halt();
+        loop {
+            let mut state = self.lock();
+            while state.obey(self) {}
+            while let Some((peer, delivery, error)) = state.host.refused.pop_front() {
+                state.refuse(peer, delivery, Some(error));
+            }
+            let mut left: Vec<Effect> = state.host.effects.drain(..).collect();
+            for tenant in state.host.tenants.iter_mut().flatten() {
+                let (tasks, remains) = (tenant.tasks.drain(..), tenant.remains.drain(..));
+                let all = tasks.map(|task| Box::new(task) as Box<dyn Send>).chain(remains);
+                left.extend(all.map(|it| Effect::Chore(Box::new(move || drop(it)))));
+            }
+            drop(state);
+            if left.is_empty() {
+                break;
+            }
+            left.into_iter().for_each(Effect::run);
+        }
+        self.is_halted.store(true, SeqCst);
+        self.discard_commands();
+    }
+}
+
+fn find_peer(state: &mut State, key: &PublicKey) -> Option<Arc<Peer>> {
+    let peer = state.peer(key)?;
+    state.host.tenant(peer).peer.upgrade()
+}

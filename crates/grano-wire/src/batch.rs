@@ -1,0 +1,123 @@
+//! What a transport carries: a hello from each side, and then packets.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteArray;
+
+use crate::codec::{Bytes, decode, put};
+use crate::error::{Error, Result};
+use crate::time::Time;
+
+/// The protocol version that this build speaks.
+pub const VERSION: u16 = 2;
+/// The most bytes in one packet.
+pub const MAX_BATCH: usize = 16 << 20;
+
+/// What each side of a connection says first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello<'a> {
+    /// The sender's random name for the link. Zero refuses the link.
+    pub nonce: u128,
+    /// The receiver's nonce if the sender has seen it, or zero.
+    pub knows: u128,
+    /// The sender has every batch up to this one.
+    pub received: u64,
+    /// The sender's clock.
+    pub stamp: Time,
+    /// For how long after an echoed stamp the sender delivers messages.
+    pub lease: Duration,
+    /// The lifetime of certificates for the sender's objects.
+    pub cert_ttl: Duration,
+    /// Where the sender listens, as `host:port` separated by spaces.
+    pub hints: &'a str,
+}
+
+impl<'a> Hello<'a> {
+    /// The version comes first, in the form that every version shares.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut out = VERSION.to_le_bytes().to_vec();
+        put(self, &mut out);
+        out
+    }
+
+    /// Reads a hello of this version.
+    pub fn parse(bytes: &'a [u8]) -> Result<Self> {
+        match bytes.split_first_chunk().map(|(version, rest)| (u16::from_le_bytes(*version), rest)) {
+            Some((VERSION, rest)) => Ok(decode(rest)?),
+            Some((version, _)) => Err(Error::refused(format_args!(
+                "the other node speaks protocol version {version}, and this one speaks {VERSION}"
+            ))),
+            None => Err(Error::refused("an empty hello")),
+        }
+    }
+}
+
+/// What follows the hellos. Packets may be lost, repeated and reordered.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Packet<'a> {
+    /// Frames.
+    Batch(#[serde(borrow)] Batch<'a>),
+    /// The sender has ended the link, and will deliver nothing more.
+    Goodbye { reason: &'a str },
+}
+
+/// Numbered frames, which the sender keeps until they are acknowledged.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch<'a> {
+    /// Counts from 1, for the life of the link.
+    pub number: u64,
+    /// What the sender had accepted when it sealed this.
+    pub acknowledgement: Acknowledgement<'a>,
+    /// Asks for an acknowledgement at once, where one would otherwise ride along with other output.
+    pub prompt: bool,
+    /// The sender's clock. It counts once every earlier batch has arrived.
+    pub stamp: Time,
+    /// The latest of the receiver's stamps that counts.
+    pub echo: Time,
+    /// A run of byte strings, each a [`Certificate`](crate::Certificate).
+    #[serde(borrow)]
+    pub certificates: Bytes<'a>,
+    /// The sending node's signature of their [`Tree`](crate::Tree).
+    pub signature: Option<ByteArray<64>>,
+    /// A run of [`Frame`](crate::Frame)s that take effect on arrival.
+    #[serde(borrow)]
+    pub frames: Bytes<'a>,
+    /// A run of frames that take effect after those, and after every earlier batch.
+    #[serde(borrow)]
+    pub ordered: Bytes<'a>,
+}
+
+/// The batches that a node has accepted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acknowledgement<'a> {
+    /// Every batch up to this one.
+    pub through: u64,
+    /// A run of [`Run`]s, rising: the later ones.
+    #[serde(borrow)]
+    pub beyond: Bytes<'a>,
+    /// The XOR of the XXH3-64 hashes of all those packets. A copy of their sender that has since sent other
+    /// bytes under the same numbers finds that it does not match.
+    #[serde(with = "postcard::fixint::le")]
+    pub digest: u64,
+}
+
+/// Consecutive batches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    /// The lowest number.
+    pub first: u64,
+    /// The highest number.
+    pub last: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_version_is_refused_by_naming_both() {
+        let error = Hello::parse(&[1, 0, 9, 9, 9]).unwrap_err();
+        assert_eq!(error.message(), "the other node speaks protocol version 1, and this one speaks 2");
+    }
+}

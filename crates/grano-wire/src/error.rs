@@ -1,0 +1,126 @@
+//! Errors that say what is known about a message.
+
+use std::fmt::{self, Write};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+/// The result of anything that crosses a reference.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// What happened to a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[non_exhaustive]
+pub enum ErrorKind {
+    /// The reference is broken. The message was not delivered, and never will be.
+    NotDelivered,
+    /// The reference is broken. The message may have been delivered already, but will not be from now on.
+    OutcomeUnknown,
+    /// The host revoked the reference. The message was not delivered.
+    Revoked,
+    /// The host does not honour this identifier, ticket or certificate.
+    Refused,
+    /// A queue or quota is full. The message was not delivered, and may be sent again.
+    Overloaded,
+    /// There is no such method, the arguments do not fit it, or the message is too large.
+    Invalid,
+    /// The method ran, and returned an error or panicked.
+    Failed,
+    /// The call was cancelled, or its deadline passed, before it started. It did not run, and never will.
+    Cancelled,
+    /// The caller stopped waiting at its deadline. The call may have run, or may still. The reference works.
+    TimedOut,
+}
+
+impl ErrorKind {
+    /// Every kind, in the order of its code on the wire.
+    pub const ALL: [ErrorKind; 9] = {
+        use ErrorKind::*;
+        [NotDelivered, OutcomeUnknown, Revoked, Refused, Overloaded, Invalid, Failed, Cancelled, TimedOut]
+    };
+}
+
+/// A kind and an explanation. Cheap to clone.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Error(Arc<(ErrorKind, Box<str>)>);
+
+impl Error {
+    /// An error of any kind.
+    pub fn new(kind: ErrorKind, message: impl fmt::Display) -> Error {
+        Error(Arc::new((kind, message.to_string().into())))
+    }
+
+    /// An error for a method to return.
+    pub fn failed(message: impl fmt::Display) -> Error {
+        Error::new(ErrorKind::Failed, message)
+    }
+
+    /// What happened to the message.
+    pub fn kind(&self) -> ErrorKind {
+        self.0.0
+    }
+
+    /// The explanation as it was written, perhaps by another node. `Display` escapes its control characters.
+    pub fn message(&self) -> &str {
+        &self.0.1
+    }
+
+    /// Whether the path to the object is gone for good.
+    pub fn is_broken(&self) -> bool {
+        matches!(self.kind(), ErrorKind::NotDelivered | ErrorKind::OutcomeUnknown)
+    }
+
+    /// An error of kind [`ErrorKind::NotDelivered`].
+    pub fn not_delivered(message: impl fmt::Display) -> Error {
+        Error::new(ErrorKind::NotDelivered, message)
+    }
+
+    /// An error of kind [`ErrorKind::Refused`].
+    pub fn refused(message: impl fmt::Display) -> Error {
+        Error::new(ErrorKind::Refused, message)
+    }
+
+    /// An error of kind [`ErrorKind::Overloaded`].
+    pub fn overloaded(message: impl fmt::Display) -> Error {
+        Error::new(ErrorKind::Overloaded, message)
+    }
+
+    /// This error as it applies to a message that never left.
+    pub fn for_unsent(&self) -> Error {
+        match self.kind() {
+            ErrorKind::OutcomeUnknown => Error::not_delivered(self.message()),
+            _ => self.clone(),
+        }
+    }
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self.kind() {
+            ErrorKind::NotDelivered => "broken reference, not delivered: ",
+            ErrorKind::OutcomeUnknown => "broken reference, outcome unknown: ",
+            ErrorKind::Refused => "refused: ",
+            ErrorKind::Overloaded => "overloaded: ",
+            ErrorKind::Cancelled => "cancelled: ",
+            ErrorKind::TimedOut => "timed out: ",
+            ErrorKind::Revoked | ErrorKind::Invalid | ErrorKind::Failed => "",
+        })?;
+        self.message().chars().try_for_each(|c| {
+            if c.is_control() { write!(f, "{}", c.escape_default()) } else { f.write_char(c) }
+        })
+    }
+}
+
+impl fmt::Debug for Error {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}({:?})", self.kind(), self.message())
+    }
+}
+
+impl std::error::Error for Error {}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Error {
+        Error::failed(error)
+    }
+}

@@ -1,0 +1,317 @@
+//! Frames, and the references inside them.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteArray;
+
+use crate::codec::Bytes;
+use crate::error::{Error, ErrorKind};
+use crate::keys::PublicKey;
+use crate::time::Time;
+
+/// The most bytes in an explanation. Longer text is cut.
+pub const MAX_TEXT: usize = 1024;
+/// Large messages that one side of a link may be sending at once.
+pub const UPLOADS: usize = 4;
+/// What a peer signs its node's key for, to say that the node speaks for it.
+pub const VOUCH_DOMAIN: &str = "grano/2/speaks-for";
+
+/// One step of the protocol. Calls take their numbers from one rising counter on each side of a link.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Frame<'a> {
+    /// A message. Its number also names the question, if it asks one.
+    Call {
+        session: Pair,
+        number: u64,
+        /// Where the sender's previous message to the same target is.
+        after: After,
+        target: Target,
+        /// Absent for a one-way message.
+        asked: Option<Asked>,
+        options: CallOptions,
+        #[serde(borrow)]
+        content: Content<'a>,
+    },
+    /// A call's result. If it is `adopted`, the messages piped on it go to the one export that it names.
+    Return { question: u64, adopted: bool, content: Content<'a> },
+    /// A call's failure.
+    Fail { question: u64, fault: Fault<'a> },
+    /// A redemption's certificate is good, and its Return waits only for a barrier.
+    Confirm { question: u64 },
+    /// The caller no longer wants the call. Ordered.
+    Cancel { question: u64 },
+    /// Nothing more will be piped on an adopted answer. Ordered.
+    Finish { question: u64 },
+    /// What an exported promise has settled on: one [`Descriptor`]. Ordered.
+    Resolve { promise: ExportId, reference: Bytes<'a> },
+    /// An exported promise now waits through this many others. Ordered.
+    Lengthen { promise: ExportId, hops: u8 },
+    /// The importer gives back this many of the times that an export was sent. Ordered.
+    Release { export: ExportId, count: u32 },
+    /// The host has taken this much out of a session's window. Ordered.
+    Credit { session: Pair, amount: u32 },
+    /// This much more, or less, of a session's messages waits at one object. Ordered.
+    Backlog { session: Pair, object: ObjectId, change: i64 },
+    /// Messages wait long at one object, or at the whole peer.
+    Behind { session: Pair, object: Option<ObjectId> },
+    /// The next part of a large body. `first` begins a new one. Ordered.
+    Chunk { upload: u8, first: bool, bytes: Bytes<'a> },
+    /// Asks for [`Frame::Gone`].
+    Watch { export: ExportId },
+    /// A gate of the export has closed.
+    Gone { export: ExportId, fault: Fault<'a> },
+    /// A short name for a peer. One on the sender's node vouches for that node.
+    Name { name: u32, key: PublicKey, vouch: Option<ByteArray<64>> },
+    /// The name is no longer in use. Ordered.
+    Forget { name: u32 },
+    /// Ends one session. Ordered.
+    Break { session: Pair, reason: &'a str },
+    /// Confirms a Break. Ordered.
+    Broken { session: Pair },
+    /// The sender is shutting down, and has sent all that it will. Ordered.
+    Leaving,
+    /// Everything that came before Leaving has been delivered or refused. Ordered.
+    Drained,
+}
+
+impl Frame<'_> {
+    /// Whether it must always wait for every earlier batch.
+    #[inline]
+    pub fn is_ordered(&self) -> bool {
+        use Frame::*;
+        !matches!(
+            self,
+            Call { .. }
+                | Return { .. }
+                | Fail { .. }
+                | Confirm { .. }
+                | Behind { .. }
+                | Watch { .. }
+                | Gone { .. }
+                | Name { .. }
+        )
+    }
+}
+
+/// A session, by the sender's names for its two peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pair {
+    /// The peer on the sender's node.
+    pub from: u32,
+    /// The peer on the receiver's node.
+    pub to: u32,
+}
+
+/// An export's identifier. A link never issues one twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ExportId(pub u64);
+
+impl ExportId {
+    /// The receiving peer's root object, which anyone may call.
+    pub const ROOT: ExportId = ExportId(0);
+}
+
+/// The random number that a host gives an object. It grants nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ObjectId(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl ObjectId {
+    /// Stands for a root, whose own number its callers never learn.
+    pub const ROOT: ObjectId = ObjectId(0);
+}
+
+/// What makes references equal. The node is part of it, so that no node can pass its object off as another's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Identity {
+    pub node: PublicKey,
+    pub object: ObjectId,
+}
+
+/// A point in the sender's batches that must have been passed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum After {
+    /// There is nothing to wait for.
+    #[default]
+    Nothing,
+    /// The batch must have arrived.
+    Batch(u64),
+    /// The batch and all earlier ones must have taken effect.
+    Through(u64),
+}
+
+impl After {
+    /// The highest batch that it names, or zero.
+    #[inline]
+    pub fn batch(self) -> u64 {
+        match self {
+            After::Nothing => 0,
+            After::Batch(batch) | After::Through(batch) => batch,
+        }
+    }
+}
+
+/// The giver's earlier messages to an object, which a reference that it passed on must not overtake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Barrier {
+    /// Where the last of them is.
+    pub after: After,
+    /// Their numbers are below this.
+    pub number: u64,
+}
+
+/// What a call is addressed to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Target {
+    Export(ExportId),
+    /// The result of a question that was asked as pipelined.
+    Answer(u64),
+    /// The host itself. The body is a [`Redemption`](crate::Redemption).
+    Redeem,
+}
+
+/// How a caller wants its answer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Asked {
+    /// Messages may be piped on the answer, until Finish.
+    pub pipelined: bool,
+    /// The answer is a step of a hand-off.
+    pub urgent: bool,
+}
+
+/// What a call may carry besides its arguments.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CallOptions {
+    /// The call must not start after this. On the wire it is on the sender's clock.
+    pub deadline: Option<Time>,
+    pub trace: Option<TraceContext>,
+}
+
+/// A payload on the wire.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Content<'a> {
+    /// [`Payload::compared`](crate::Payload::compared).
+    pub compared: bool,
+    /// A run of [`Descriptor`]s.
+    #[serde(borrow)]
+    pub references: Bytes<'a>,
+    pub body: Body<'a>,
+}
+
+/// Where a message's bytes are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body<'a> {
+    Inline(#[serde(borrow)] Bytes<'a>),
+    /// In the chunks of this upload. The frame is ordered.
+    Uploaded(u8),
+}
+
+/// A reference on the wire.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Descriptor<'a> {
+    /// An object of any peer on the sender's node, now counted once more in that session.
+    SenderHosted {
+        session: Pair,
+        export: ExportId,
+        object: ObjectId,
+    },
+    /// One of the receiver's own exports, passed back.
+    ReceiverHosted {
+        export: ExportId,
+        barrier: Barrier,
+    },
+    /// An object on a third node, with the index of its certificate in this batch.
+    ThirdPartyHosted {
+        certificate: u32,
+        node: PublicKey,
+        hints: &'a str,
+        host: PublicKey,
+    },
+    /// A promise, counted as an export until its Resolve. It breaks if that is not the object claimed.
+    SenderPromise {
+        promise: ExportId,
+        claim: Option<Identity>,
+        hops: u8,
+    },
+    Broken(Fault<'a>),
+}
+
+/// An [`Error`] on the wire.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fault<'a> {
+    pub kind: ErrorKind,
+    pub text: &'a str,
+}
+
+/// At most [`MAX_TEXT`] bytes of `text`.
+pub fn clip(text: &str) -> &str {
+    &text[..text.floor_char_boundary(MAX_TEXT)]
+}
+
+impl<'a> From<&'a Error> for Fault<'a> {
+    fn from(error: &'a Error) -> Self {
+        Fault { kind: error.kind(), text: clip(error.message()) }
+    }
+}
+
+impl From<Fault<'_>> for Error {
+    fn from(fault: Fault<'_>) -> Error {
+        Error::new(fault.kind, clip(fault.text))
+    }
+}
+
+/// The place of a call in a distributed trace. As text it is a W3C `traceparent` header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TraceContext {
+    /// The whole trace.
+    pub trace_id: [u8; 16],
+    /// The caller's span.
+    pub parent_id: [u8; 8],
+    /// Bit 0 says that the trace is sampled.
+    pub flags: u8,
+}
+
+impl fmt::Display for TraceContext {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (trace, parent) = (u128::from_be_bytes(self.trace_id), u64::from_be_bytes(self.parent_id));
+        write!(f, "00-{trace:032x}-{parent:016x}-{:02x}", self.flags)
+    }
+}
+
+impl FromStr for TraceContext {
+    type Err = Error;
+
+    fn from_str(header: &str) -> Result<Self, Error> {
+        let mut fields = header.trim().split('-');
+        let mut field = |digits| {
+            let is_hex = |field: &&str| field.len() == digits && field.bytes().all(|b| b.is_ascii_hexdigit());
+            u128::from_str_radix(fields.next().filter(is_hex)?, 16).ok()
+        };
+        match (field(2), field(32), field(16), field(2)) {
+            // Later versions may add fields.
+            (Some(version @ ..0xff), Some(trace @ 1..), Some(parent @ 1..), Some(flags))
+                if version > 0 || fields.next().is_none() =>
+            {
+                let (trace_id, parent_id) = (trace.to_be_bytes(), (parent as u64).to_be_bytes());
+                Ok(TraceContext { trace_id, parent_id, flags: flags as u8 })
+            }
+            _ => Err(Error::new(ErrorKind::Invalid, format_args!("{header:?} is not a W3C traceparent"))),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_traceparent_comes_back_as_written() {
+        let header = "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01";
+        assert_eq!(header.parse::<TraceContext>().unwrap().to_string(), header);
+        let zero_parent = header.replace("00f067aa0ba902b7", &"0".repeat(16));
+        for bad in ["", &header[1..], &format!("{header}-x"), &format!("ff{}", &header[2..]), &zero_parent] {
+            assert!(bad.parse::<TraceContext>().is_err(), "{bad}");
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! The native protocol as bytes. `docs/protocol.md` specifies the same.
+//!
+//! Every record is encoded with [postcard](https://postcard.jamesmunns.com/wire-format), so the order of
+//! fields and variants here is the wire format.
+
+mod batch;
+mod certificate;
+mod codec;
+#[cfg(feature = "ed25519")]
+mod ed25519;
+mod error;
+mod frame;
+mod keys;
+mod payload;
+mod time;
+
+pub use batch::{Acknowledgement, Batch, Hello, MAX_BATCH, Packet, Run, VERSION};
+pub use certificate::{CERTIFICATE_DOMAIN, Certificate, Digest, Redemption, Tree};
+pub use codec::{Bytes, Malformed, decode, each, encode, put};
+#[cfg(feature = "ed25519")]
+pub use ed25519::SecretKey;
+pub use error::{Error, ErrorKind, Result};
+pub use frame::{
+    After, Asked, Barrier, Body, CallOptions, Content, Descriptor, ExportId, Fault, Frame, Identity,
+    MAX_TEXT, ObjectId, Pair, Target, TraceContext, UPLOADS, VOUCH_DOMAIN, clip,
+};
+pub use keys::{Contact, PublicKey, Signature};
+pub use payload::{MAX_MESSAGE, MAX_REFERENCES, Payload, cost};
+pub use time::Time;

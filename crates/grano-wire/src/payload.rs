@@ -1,0 +1,107 @@
+//! The content of a message.
+
+use crate::error::{Error, ErrorKind, Result};
+
+/// The most bytes in one message.
+pub const MAX_MESSAGE: usize = 64 << 20;
+/// The most references in one message.
+pub const MAX_REFERENCES: usize = 10_000;
+
+/// MessagePack for extension type 0 holding index 0: the first reference.
+const FIRST_REFERENCE: [u8; 6] = [0xd6, 0, 0, 0, 0, 0];
+/// What a message, and each reference in it, costs in credit and quotas beyond its bytes.
+const OVERHEAD: usize = 256;
+
+/// MessagePack bytes, and the references of type `C` that they name by index.
+#[derive(Clone, Debug)]
+pub struct Payload<C> {
+    /// For a call, the method's name and then an array of arguments. For a reply, one value.
+    pub bytes: Vec<u8>,
+    /// The references.
+    pub caps: Vec<C>,
+    /// The receiver may compare the references, so it must not get them before it can know the answer.
+    pub compared: bool,
+}
+
+impl<C> Default for Payload<C> {
+    fn default() -> Self {
+        Self::of_bytes(Vec::new())
+    }
+}
+
+impl<C> Payload<C> {
+    /// A payload with no references.
+    #[inline]
+    pub fn of_bytes(bytes: Vec<u8>) -> Self {
+        Payload { bytes, caps: Vec::new(), compared: false }
+    }
+
+    /// A result that is exactly one reference.
+    pub fn of_cap(cap: C) -> Self {
+        Payload { bytes: FIRST_REFERENCE.to_vec(), caps: vec![cap], compared: true }
+    }
+
+    /// The start of a call. The caller appends the array of arguments.
+    #[inline]
+    pub fn call(method: &str) -> Self {
+        let mut bytes = Vec::with_capacity(128);
+        match method.len() {
+            len @ 0..32 => bytes.push(0xa0 | len as u8),
+            len @ 32..256 => bytes.extend([0xd9, len as u8]),
+            len => bytes.extend([0xdb].into_iter().chain((len as u32).to_be_bytes())),
+        }
+        bytes.extend_from_slice(method.as_bytes());
+        Self::of_bytes(bytes)
+    }
+
+    /// The method's name and the encoded arguments, if this is a call. Names have at most 255 bytes.
+    #[inline]
+    pub fn split_call(&self) -> Option<(&str, &[u8])> {
+        let (len, rest) = match self.bytes.as_slice() {
+            [tag @ 0xa0..=0xbf, rest @ ..] => (tag & 0x1f, rest),
+            [0xd9, len, rest @ ..] => (*len, rest),
+            _ => return None,
+        };
+        let (name, arguments) = rest.split_at_checked(len.into())?;
+        Some((str::from_utf8(name).ok()?, arguments))
+    }
+
+    /// The reference, if the value is exactly one.
+    pub fn as_cap(&self) -> Option<&C> {
+        match self.caps.as_slice() {
+            [cap] if self.bytes == FIRST_REFERENCE => Some(cap),
+            _ => None,
+        }
+    }
+
+    /// The reference, if the value is exactly one.
+    pub fn into_cap(mut self) -> Result<C> {
+        match self.as_cap() {
+            Some(_) => Ok(self.caps.swap_remove(0)),
+            None => Err(Error::new(ErrorKind::Invalid, "the result is not a reference")),
+        }
+    }
+
+    /// What it counts as in credit and quotas.
+    #[inline]
+    pub fn cost(&self) -> usize {
+        cost(self.bytes.len(), self.caps.len())
+    }
+
+    /// Fails if it is too large to send.
+    #[inline]
+    pub fn check_size(&self) -> Result<()> {
+        let (size, limit, unit) = match (self.bytes.len(), self.caps.len()) {
+            (bytes, _) if bytes > MAX_MESSAGE => (bytes, MAX_MESSAGE, "bytes"),
+            (_, references) if references > MAX_REFERENCES => (references, MAX_REFERENCES, "references"),
+            _ => return Ok(()),
+        };
+        Err(Error::new(ErrorKind::Invalid, format_args!("a message has {size} {unit}; the limit is {limit}")))
+    }
+}
+
+/// What a message with this many bytes and references counts as in credit and quotas.
+#[inline]
+pub fn cost(bytes: usize, references: usize) -> usize {
+    bytes + OVERHEAD * (1 + references)
+}
