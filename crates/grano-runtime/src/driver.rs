@@ -1,0 +1,170 @@
+//! Starting and stopping a node.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, Once};
+use std::thread::Builder;
+use std::time::{Duration, Instant};
+
+use grano_vat::{Config, Contact, SecretKey, Vat};
+use mio::Poll;
+use tracing::info;
+
+use crate::address::own_hints;
+use crate::address_book::{AddressBook, Resolver};
+use crate::config::NetConfig;
+use crate::env::SystemEnv;
+use crate::pool::WorkerPool;
+use crate::shard::Shard;
+use crate::stats::{Counters, NetStats};
+use crate::tcp::{Listener, TcpTransport};
+use crate::timers::Sleep;
+use crate::worker::Runtime;
+
+/// How long closing blocks its caller, and how long it waits for running methods to return.
+const GRACE: Duration = Duration::from_secs(1);
+
+/// A running node: a vat, its threads and its sockets. Dropping it [closes](Self::close) it.
+pub struct Driver {
+    pub(crate) runtime: Arc<Runtime>,
+    listener: Arc<Listener>,
+    addresses: Arc<AddressBook>,
+    counters: Arc<Counters>,
+    stopping: Once,
+}
+
+impl Driver {
+    /// Listens, and starts to run a new vat. If this is called within a tokio runtime, methods and tasks
+    /// can use that runtime's timers and sockets.
+    ///
+    /// Each link takes a file descriptor, and the process's limit on them is left as it is.
+    pub fn start(net: NetConfig, config: Config, key: SecretKey) -> io::Result<Self> {
+        let invalid = |problem: String| io::Error::new(io::ErrorKind::InvalidInput, problem);
+        config.validate().map_err(|error| invalid(error.to_string()))?;
+        if net.threads == 0 {
+            return Err(invalid("threads must be at least 1".into()));
+        }
+        let (poll, counters) = (Poll::new()?, Arc::new(Counters::default()));
+        let listener = Arc::new(Listener::bind(net.listen, poll.registry()).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot listen on {}: {error}", net.listen))
+        })?);
+        let hints = own_hints(&net.advertise, listener.address)?;
+        let addresses = Arc::new(AddressBook::new(net.dial_policy, &hints));
+        net.trusted.into_iter().for_each(|contact| addresses.trust(contact));
+        info!(node = %key.public(), address = %listener.address, ?hints, "listening");
+
+        let env = Arc::new(SystemEnv::new(poll.registry(), WorkerPool::new(net.threads, counters.clone())?)?);
+        let vat = Vat::new(config, key.clone(), hints, env.clone());
+        let resolver = Resolver::new(addresses.clone(), counters.clone(), env.wakeup.clone());
+        let tcp = TcpTransport::new(
+            &key,
+            vat.clone(),
+            poll.registry(),
+            listener.clone(),
+            resolver,
+            counters.clone(),
+        )?;
+        let shard = Shard::new(vat.clone(), env.clone(), counters.clone(), poll, tcp)?;
+        let runtime = Runtime::start(vat, env, shard)?;
+        Ok(Self { runtime, listener, addresses, counters, stopping: Once::new() })
+    }
+
+    /// The vat that this runs.
+    pub fn vat(&self) -> &Arc<Vat> {
+        &self.runtime.vat
+    }
+
+    /// The address that the node listens on, with its real port.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.listener.address
+    }
+
+    /// Exempts a contact that the operator supplied from the dial policy, as [`NetConfig::trusted`] does.
+    pub fn trust(&self, contact: Contact) {
+        self.addresses.trust(contact);
+    }
+
+    /// What the driver has done so far.
+    pub fn stats(&self) -> NetStats {
+        self.counters.snapshot()
+    }
+
+    /// A timer that is precise to microseconds. A task of this node wakes from it with no switch of thread.
+    pub fn sleep_until(&self, deadline: Instant) -> Sleep {
+        Sleep::new(self.runtime.env.timers.clone(), deadline)
+    }
+
+    /// Blocks until the sends and replies that the node has accepted have arrived or their links have
+    /// broken, and then [closes](Self::close) it. Called by one of the node's own methods, it returns at once.
+    pub fn shutdown(&self) {
+        self.stop(true);
+    }
+
+    /// Frees the port, says goodbye on every link and stops the threads. Blocks for a round trip, and for
+    /// a second at most. If some node does not answer, the calls to it may not fail before its lease
+    /// has run out, so the rest then happens in the background.
+    pub fn close(&self) {
+        self.stop(false);
+    }
+
+    fn stop(&self, is_orderly: bool) {
+        self.stopping.call_once(|| {
+            let (runtime, listener) = (self.runtime.clone(), self.listener.clone());
+            let close = move || {
+                if is_orderly {
+                    runtime.vat.leave();
+                    wait_until(|| runtime.vat.has_left());
+                }
+                listener.close();
+                runtime.vat.close();
+            };
+            let (runtime, counters) = (self.runtime.clone(), self.counters.clone());
+            // A worker cannot wait for its own job to end.
+            let may_block = !runtime.is_on_worker();
+            let close_later = if may_block || !is_orderly {
+                close();
+                None
+            } else {
+                Some(close)
+            };
+            let finish = move || {
+                close_later.inspect(|close| close());
+                wind_down(&runtime, &counters);
+            };
+            match Builder::new().name("grano-shutdown".into()).spawn(finish.clone()) {
+                Ok(closer) if may_block => wait_briefly_until(|| closer.is_finished()),
+                Ok(_) => {}
+                Err(_) => finish(),
+            }
+        });
+    }
+}
+
+fn wind_down(runtime: &Runtime, counters: &Counters) {
+    // A fence always comes within a lease.
+    wait_until(|| runtime.vat.is_fenced());
+    wait_briefly_until(|| counters.connections.get() == 0);
+    runtime.stop();
+    wait_briefly_until(|| runtime.env.pool.threads() == 0);
+    runtime.shard.lock().take();
+    counters.connections.set(0);
+    runtime.vat.halt();
+    runtime.env.timers.clear();
+}
+
+impl Drop for Driver {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+fn wait_until(done: impl Fn() -> bool) {
+    while !done() {
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+fn wait_briefly_until(done: impl Fn() -> bool) {
+    let deadline = Instant::now() + GRACE;
+    wait_until(|| done() || Instant::now() >= deadline);
+}

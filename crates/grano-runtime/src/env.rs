@@ -1,0 +1,59 @@
+//! What the vat asks of the machine: a clock, randomness and threads.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Instant;
+
+use grano_vat::{Env, Time};
+use mio::Registry;
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::pool::WorkerPool;
+use crate::timers::Timers;
+use crate::wakeup::Wakeup;
+
+pub(crate) struct SystemEnv {
+    pub(crate) wakeup: Arc<Wakeup>,
+    pub(crate) timers: Arc<Timers>,
+    pub(crate) pool: WorkerPool,
+}
+
+impl SystemEnv {
+    pub(crate) fn new(registry: &Registry, pool: WorkerPool) -> io::Result<Self> {
+        let wakeup = Arc::new(Wakeup::new(registry)?);
+        Ok(Self { timers: Arc::new(Timers::new(wakeup.clone())), wakeup, pool })
+    }
+}
+
+impl Env for SystemEnv {
+    fn now(&self) -> Time {
+        // Leases must keep running while the machine is suspended.
+        let now = clock_gettime(ClockId::Boottime);
+        Time(now.tv_sec as u64 * 1_000_000_000 + now.tv_nsec as u64)
+    }
+
+    fn instant(&self) -> Instant {
+        Instant::now()
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn wake(&self) {
+        self.wakeup.wake();
+    }
+
+    fn wake_at(&self, time: Time) {
+        let wait = time - self.now();
+        self.timers.wake_at(Instant::now() + wait);
+    }
+
+    fn expect_slow_job(&self) {
+        self.pool.resign();
+    }
+
+    fn max_threads(&self) -> usize {
+        self.pool.max_running()
+    }
+}

@@ -1,0 +1,33 @@
+//! Runs a [`grano_vat::Vat`] on worker threads, and carries its links over mutually authenticated TLS 1.3.
+//!
+//! Programs use this crate through `grano::Node`. It needs Linux. `docs/network.md` describes the transport,
+//! the dial policy and the limits.
+//!
+//! A `shard` is a node's sockets, and one thread owns it at a time. `worker` is what each thread does, and
+//! `pool` gives the threads their roles. `output` says when a link's batches leave, and `tcp` carries them.
+
+mod address;
+mod address_book;
+mod affinity;
+mod alarm;
+mod config;
+mod dns;
+mod driver;
+mod env;
+mod output;
+mod pool;
+mod shard;
+mod stats;
+mod tcp;
+#[cfg(test)]
+mod tests;
+mod timers;
+mod wakeup;
+mod worker;
+
+pub use address::DialPolicy;
+pub use config::NetConfig;
+pub use driver::Driver;
+pub use output::OutputRule;
+pub use stats::NetStats;
+pub use timers::Sleep;

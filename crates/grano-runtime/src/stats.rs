@@ -1,0 +1,71 @@
+//! Counters of what the driver has done.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+#[derive(Default)]
+pub(crate) struct Counter(AtomicU64);
+
+impl Counter {
+    pub(crate) fn add(&self, amount: usize) {
+        self.0.fetch_add(amount as u64, Relaxed);
+    }
+
+    pub(crate) fn set(&self, value: usize) {
+        self.0.store(value as u64, Relaxed);
+    }
+
+    pub(crate) fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+macro_rules! counters {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        /// What a node's driver has done since it started.
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+        #[non_exhaustive]
+        pub struct NetStats {
+            $($(#[$doc])* pub $name: u64,)*
+        }
+
+        #[derive(Default)]
+        pub(crate) struct Counters {
+            $(pub(crate) $name: Counter,)*
+        }
+
+        impl Counters {
+            pub(crate) fn snapshot(&self) -> NetStats {
+                NetStats { $($name: self.$name.get(),)* }
+            }
+        }
+    };
+}
+
+counters! {
+    /// Connections that are open or being set up now.
+    connections,
+    /// Writes to sockets. Each is one packet, unless it is larger than the path allows.
+    packets_sent,
+    /// Reads from sockets that returned data.
+    packets_received,
+    /// Bytes written to sockets, encryption included.
+    bytes_sent,
+    /// Bytes read from sockets, encryption included.
+    bytes_received,
+    /// Packets that had to be retransmitted, outages apart.
+    packets_lost,
+    /// Writes that were second copies of hand-offs.
+    repeats,
+    /// Outgoing connections started.
+    dials,
+    /// Connections, either way, that came to carry a link.
+    handshakes,
+    /// Connections, either way, that failed before they carried a link.
+    handshakes_failed,
+    /// Addresses that the dial policy refused.
+    hints_refused,
+    /// Times that a worker slept for want of work.
+    wakeups,
+    /// Times that a slow method made another thread take the sockets over.
+    takeovers,
+}

@@ -1,0 +1,185 @@
+//! Dialling, and links whose connections fail.
+
+use std::time::Duration;
+
+use grano_vat::{ErrorKind, Payload};
+
+use super::relay::{Relay, intrude};
+use super::support::{Node, echo, eventually};
+use crate::tcp::loss::Tally;
+use crate::{DialPolicy, NetConfig};
+
+#[tokio::test]
+async fn calls_of_every_size_come_back_in_order() {
+    let (alice, carol) = (Node::start(), Node::start());
+    let cap = alice.reach(&carol);
+    let sizes = [0, 1, 100, 16_380, 70_000, 3_000_000, 5];
+    let replies = sizes.map(|size| echo(&cap, &(0..size).map(|_| rand::random()).collect::<Vec<u8>>()));
+    for (number, reply) in (0..).zip(replies) {
+        assert_eq!(reply.await.unwrap(), number);
+    }
+    assert_eq!(alice.driver.stats().dials, 1);
+}
+
+/// Anything more, such as an acknowledgement of its own, would look like a stream, and could be held.
+#[tokio::test]
+async fn a_caller_who_waits_for_each_reply_costs_one_packet_each_way() {
+    let (alice, carol) = (Node::start(), Node::start());
+    let cap = alice.reach(&carol);
+    for number in 0..2000 {
+        assert_eq!(echo(&cap, b"ping").await.unwrap(), number);
+    }
+    for node in [alice, carol] {
+        let packets = node.driver.stats().packets_sent;
+        assert!((2000..2100).contains(&packets), "{packets}");
+    }
+}
+
+#[tokio::test]
+async fn crossed_dials_end_in_one_connection() {
+    for _ in 0..20 {
+        let (alice, carol) = (Node::start(), Node::start());
+        let (there, back) = (alice.reach(&carol), carol.reach(&alice));
+        for number in 0..10 {
+            let (first, second) = (echo(&there, b"there"), echo(&back, b"back"));
+            assert_eq!((first.await.unwrap(), second.await.unwrap()), (number, number));
+        }
+        let single = |node: &Node| node.driver.stats().connections == 1;
+        eventually("one connection was left", || single(&alice) && single(&carol)).await;
+        assert_eq!(echo(&there, b"still").await.unwrap(), 10);
+    }
+}
+
+/// Two nodes that can only meet through a relay.
+async fn relayed() -> (Node, Node, Relay) {
+    let (alice, relay) = (Node::start(), Relay::bind().await);
+    // Keeps Carol from dialling back.
+    let dial_policy = DialPolicy::PublicOnly;
+    let carol = Node::with(NetConfig { advertise: relay.hints.clone(), dial_policy, ..NetConfig::default() });
+    relay.forward_to(carol.driver.local_addr());
+    (alice, carol, relay)
+}
+
+#[tokio::test]
+async fn lost_connections_lose_and_repeat_nothing() {
+    let (alice, carol, relay) = relayed().await;
+    let cap = alice.reach(&carol);
+    for round in 0..4 {
+        let mut replies = (0..200).map(|_| echo(&cap, &[7; 2000])).collect::<Vec<_>>().into_iter();
+        assert_eq!(replies.next().unwrap().await.unwrap(), round * 200);
+        relay.reset();
+        for (number, reply) in (1..).zip(replies) {
+            assert_eq!(reply.await.unwrap(), round * 200 + number);
+        }
+    }
+    assert_eq!(echo(&cap, b"last").await.unwrap(), 800);
+    assert!(alice.driver.stats().handshakes > 1);
+}
+
+#[tokio::test]
+async fn a_stalled_connection_is_replaced_within_the_lease() {
+    let (alice, carol, relay) = relayed().await;
+    let cap = alice.reach(&carol);
+    assert_eq!(echo(&cap, b"before").await.unwrap(), 0);
+    relay.stall();
+    tokio::time::sleep(Duration::from_millis(50)).await;
+    assert_eq!(echo(&cap, b"after").await.unwrap(), 1);
+    assert!(alice.driver.stats().handshakes > 1);
+}
+
+#[tokio::test]
+async fn under_loss_a_hand_off_passes_a_stalled_connection() {
+    let ((alice, bob, relay), carol) = (relayed().await, Node::start());
+    let create =
+        async |host| alice.reach(host).call_for_cap(Payload::call("create")).settled().await.unwrap();
+    let (desk, other, gift) = (create(&bob).await, create(&bob).await, create(&carol).await);
+    let share = || {
+        let mut payload = Payload::call("echo");
+        payload.caps.push(gift.clone());
+        desk.call(payload)
+    };
+    share().await.unwrap();
+    assert_eq!(alice.driver.stats().handshakes, 2, "no spare without loss");
+
+    alice.driver.runtime.shard.lock().as_mut().unwrap().tcp.loss.record(Tally {
+        sent: 100,
+        lost: 5,
+        queued: 0,
+    });
+    share().await.unwrap();
+    eventually("a spare opened", || alice.driver.stats().handshakes == 3).await;
+    relay.stall_first();
+    tokio::time::sleep(Duration::from_millis(50)).await;
+    let (delivered, sent) = (bob.peer.stats().delivered, alice.driver.stats().packets_sent);
+    let stalled = echo(&other, b"ordinary");
+    eventually("the ordinary call left", || alice.driver.stats().packets_sent > sent).await;
+    let shared = share();
+    eventually("the share arrived", || bob.peer.stats().delivered > delivered).await;
+
+    // The next connection carries both again, and each arrives once.
+    relay.reset();
+    assert_eq!(stalled.await.unwrap(), 0);
+    shared.await.unwrap();
+    assert_eq!(echo(&desk, b"").await.unwrap(), 3);
+    assert!(alice.driver.stats().repeats > 0);
+}
+
+#[tokio::test]
+async fn a_first_dial_that_goes_unanswered_is_joined_by_a_second() {
+    let (alice, carol) = (Node::start(), Node::start());
+    // The kernel ignores a dial while the listener's queue is full, as if the packet were lost.
+    let listener = crate::tcp::socket::listen(NetConfig::default().listen).unwrap();
+    listener.listen(0).unwrap();
+    let address = listener.local_addr().unwrap().as_socket().unwrap();
+    let _queued = std::net::TcpStream::connect(address).unwrap();
+
+    let reply = echo(&alice.reach_at(&carol, &[address.to_string()]), b"");
+    eventually("two dials were under way", || alice.driver.stats().connections == 2).await;
+    let _by_another_hint = alice.reach(&carol);
+    assert_eq!(reply.await.unwrap(), 0);
+    eventually("both were given up", || alice.driver.stats().connections == 1).await;
+}
+
+#[tokio::test]
+async fn a_node_with_another_key_is_told_nothing() {
+    let (alice, carol, impostor) = (Node::start(), Node::start(), Node::start());
+    let error = echo(&alice.reach_at(&carol, &impostor.contact().hints), b"secret").await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::NotDelivered);
+    assert!(error.message().contains("another node answered"), "{error}");
+    assert_eq!(impostor.driver.stats().handshakes, 0);
+    assert!(impostor.driver.vat().link_stats().is_empty());
+}
+
+#[tokio::test]
+async fn bad_hints_are_passed_over_and_names_are_resolved() {
+    let (alice, carol, impostor, silent) = (Node::start(), Node::start(), Node::start(), Relay::bind().await);
+    let by_name = format!("localhost:{}", carol.driver.local_addr().port());
+    let hints = ["no port".to_owned(), silent.hints[0].clone(), impostor.contact().hints[0].clone(), by_name];
+    assert_eq!(echo(&alice.reach_at(&carol, &hints), b"found").await.unwrap(), 0);
+}
+
+#[tokio::test]
+async fn the_dial_policy_binds_hints_but_not_trusted_contacts() {
+    let (keeper, stranger) = (Node::start(), Node::start());
+    let (dial_policy, trusted) = (DialPolicy::PublicOnly, vec![keeper.contact()]);
+    let alice = Node::with(NetConfig { dial_policy, trusted, ..NetConfig::default() });
+
+    let error = echo(&alice.reach(&stranger), b"").await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::NotDelivered);
+    assert!(error.message().contains("dial policy"), "{error}");
+    assert_eq!(alice.driver.stats().dials, 0);
+
+    // Trust covers the operator's addresses for that key, not any that a stranger offers for it.
+    assert_eq!(echo(&alice.reach_at(&keeper, &stranger.contact().hints), b"").await.unwrap(), 0);
+    assert_eq!(stranger.driver.stats().packets_received, 0);
+}
+
+#[tokio::test]
+async fn junk_and_silence_end_only_their_own_connection() {
+    let (alice, carol) = (Node::start(), Node::start());
+    let (cap, address) = (alice.reach(&carol), carol.driver.local_addr());
+    assert_eq!(echo(&cap, b"").await.unwrap(), 0);
+    tokio::join!(intrude(address, b"GET / HTTP/1.1\r\n\r\n"), intrude(address, b""));
+    eventually("both were counted", || carol.driver.stats().handshakes_failed >= 2).await;
+    assert_eq!(echo(&cap, b"").await.unwrap(), 1);
+}

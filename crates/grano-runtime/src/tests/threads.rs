@@ -1,0 +1,128 @@
+//! Slow jobs, backlogs and timers.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+use grano_vat::Payload;
+
+use super::support::{Latch, Node, echo, eventually, new_key, object};
+use crate::NetConfig;
+use crate::pool::STAND_INS;
+
+#[tokio::test]
+async fn blocked_jobs_hold_up_no_others_even_with_one_thread() {
+    let (alice, carol) = (Node::start(), Node::with(NetConfig { threads: 1, ..NetConfig::default() }));
+    let (cap, latch) = (alice.reach(&carol), Arc::new(Latch::default()));
+    for blocked in 1..=3 {
+        let entering = latch.clone();
+        carol.peer.spawn(async move { entering.enter() }).detach();
+        eventually("the job began", || latch.entered.load(SeqCst) == blocked).await;
+        assert_eq!(echo(&cap, b"").await.unwrap(), blocked - 1);
+    }
+    latch.open();
+    assert!(carol.driver.stats().takeovers >= 3);
+}
+
+#[tokio::test]
+async fn blocking_methods_of_one_tenant_do_not_freeze_another() {
+    for methods in [32, 1000] {
+        let (alice, carol) = (Node::start(), Node::with(NetConfig { threads: 1, ..NetConfig::default() }));
+        let (blocker, latch) = (carol.driver.vat().add_peer(new_key()), Arc::new(Latch::default()));
+        let block = |_| {
+            let latch = latch.clone();
+            blocker.host(object(move || latch.enter())).call(Payload::call("block"))
+        };
+        let blocked: Vec<_> = (0..methods).map(block).collect();
+        let cap = alice.reach(&carol);
+        assert_eq!(echo(&cap, b"").await.unwrap(), 0);
+        eventually("the methods ran in parallel", || latch.entered.load(SeqCst) >= 32).await;
+        for number in 1..100 {
+            assert_eq!(echo(&cap, b"").await.unwrap(), number);
+            tokio::time::sleep(Duration::from_millis(3)).await;
+        }
+        assert!(latch.entered.load(SeqCst) < STAND_INS as u64, "threads are left for the others");
+        latch.open();
+        for reply in blocked {
+            reply.await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_job_that_is_expected_to_be_slow_loses_the_sockets_before_it_starts() {
+    let node = Arc::new(Node::start());
+    for _ in 0..5 {
+        node.peer.spawn(async { std::thread::sleep(Duration::from_millis(20)) }).await;
+        let same = node.clone();
+        let owns_sockets = node.peer.spawn(async move { same.driver.runtime.env.pool.is_owner() });
+        // Another thread may start it before the first has been seen to end.
+        if !owns_sockets.await {
+            return;
+        }
+    }
+    panic!("the owner ran every job");
+}
+
+#[tokio::test]
+async fn a_backlog_of_quick_jobs_brings_in_a_helper() {
+    let node = Node::with(NetConfig { threads: 2, ..NetConfig::default() });
+    let most_helpers = Arc::new(AtomicU64::new(0));
+    for _ in 0..200 {
+        let (runtime, most_helpers) = (node.driver.runtime.clone(), most_helpers.clone());
+        let task = std::future::poll_fn(move |context| {
+            let start = Instant::now();
+            while start.elapsed() < Duration::from_micros(15) {}
+            most_helpers.fetch_max(runtime.env.pool.helpers() as u64, SeqCst);
+            context.waker().wake_by_ref();
+            std::task::Poll::<()>::Pending
+        });
+        node.peer.spawn(task).detach();
+    }
+    eventually("a helper came", || most_helpers.load(SeqCst) > 0).await;
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    assert_eq!(most_helpers.load(SeqCst), 1, "the owner is the other thread");
+}
+
+#[tokio::test]
+async fn links_outlive_the_lease_while_every_worker_is_blocked() {
+    let lease = Duration::from_secs(4);
+    let start = |threads| Node::configured(NetConfig { threads, ..NetConfig::default() }, lease);
+    let (alice, carol) = (start(1), start(1));
+    let (cap, latch) = (alice.reach(&carol), Arc::new(Latch::default()));
+    assert_eq!(echo(&cap, b"").await.unwrap(), 0);
+    let tenants = [(); 2 * STAND_INS].map(|()| carol.driver.vat().add_peer(new_key()));
+    for tenant in &tenants {
+        let entering = latch.clone();
+        tenant.spawn(async move { entering.enter() }).detach();
+    }
+    eventually("every thread was blocked", || latch.entered.load(SeqCst) > STAND_INS as u64).await;
+    tokio::time::sleep(lease * 3 / 2).await;
+    assert_eq!(latch.entered.load(SeqCst), 1 + STAND_INS as u64, "the stand-ins are bounded");
+    latch.open();
+    assert_eq!(echo(&cap, b"").await.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn sleeps_never_end_early() {
+    let (node, start) = (Node::start(), Instant::now());
+    let sleepers = [30_000, 200, 9_000, 0].map(|micros| {
+        let deadline = start + Duration::from_micros(micros);
+        let sleep = node.driver.sleep_until(deadline);
+        node.peer.spawn(async move {
+            sleep.await;
+            Instant::now() >= deadline
+        })
+    });
+    for on_time in sleepers {
+        assert!(on_time.await);
+    }
+}
+
+#[tokio::test]
+async fn tasks_can_use_tokio() {
+    let node = Node::start();
+    let task =
+        node.peer.spawn(async { tokio::time::timeout(Duration::ZERO, std::future::pending::<()>()).await });
+    assert!(task.await.is_err());
+}

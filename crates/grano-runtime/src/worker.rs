@@ -1,0 +1,172 @@
+//! What a node's threads do: the owner writes, waits, reads and runs jobs, and helpers only run jobs.
+
+use std::cell::Cell;
+use std::io;
+use std::sync::Arc;
+use std::thread::{Builder, ThreadId};
+use std::time::{Duration, Instant};
+
+use grano_vat::Vat;
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::runtime::Handle;
+
+use crate::env::SystemEnv;
+use crate::pool::{PATIENCE, Role, Work};
+use crate::shard::Shard;
+
+/// How long jobs run before their output is sent and the sockets are read again. Sending early lets the
+/// other end work at the same time, so the slice is only as long as keeps the sockets a third of the work.
+const SHORTEST_SLICE: Duration = Duration::from_micros(30);
+const LONGEST_SLICE: Duration = Duration::from_micros(500);
+/// On a machine that cannot keep up, packets take milliseconds of each turn, and must not starve the jobs.
+const LONGEST_STRETCHED_SLICE: Duration = Duration::from_millis(32);
+const JOBS_PER_CLOCK_CHECK: usize = 32;
+const URGENT_JOBS_PER_TURN: usize = 64;
+/// How long a backlog lasts before the owner calls a helper.
+const BACKLOG: Duration = Duration::from_millis(1);
+/// Shorter jobs spend most of their time under the vat's lock, where a second thread only gets in the way.
+const JOB_WORTH_SHARING: Duration = Duration::from_micros(5);
+
+thread_local! {
+    /// The runtime that this thread works for. Only ever compared.
+    static WORKS_FOR: Cell<*const Runtime> = const { Cell::new(std::ptr::null()) };
+}
+
+/// What a node's threads share.
+pub(crate) struct Runtime {
+    pub(crate) vat: Arc<Vat>,
+    pub(crate) env: Arc<SystemEnv>,
+    /// Only the owner locks it, and never while it runs jobs. `None` once the node has stopped.
+    pub(crate) shard: Mutex<Option<Shard>>,
+    tokio: Option<Handle>,
+}
+
+impl Runtime {
+    /// Starts the first worker and the supervisor.
+    pub(crate) fn start(vat: Arc<Vat>, env: Arc<SystemEnv>, shard: Shard) -> io::Result<Arc<Self>> {
+        let (shard, tokio) = (Mutex::new(Some(shard)), Handle::try_current().ok());
+        let runtime = Arc::new(Self { vat, env, shard, tokio });
+        let supervised = runtime.clone();
+        let supervise = move || supervised.env.pool.supervise(|| supervised.spawn_worker());
+        Builder::new().name("grano-watchdog".into()).spawn(supervise)?;
+        runtime.env.pool.add_thread(|| runtime.spawn_worker()).inspect_err(|_| runtime.stop())?;
+        Ok(runtime)
+    }
+
+    fn spawn_worker(self: &Arc<Self>) -> io::Result<()> {
+        let runtime = self.clone();
+        let work = move || {
+            WORKS_FOR.set(&*runtime);
+            let _context = runtime.tokio.as_ref().map(Handle::enter);
+            runtime.env.pool.work(&mut Worker { runtime: &runtime, backlog: None });
+        };
+        Builder::new().name("grano-worker".into()).spawn(work).map(drop)
+    }
+
+    pub(crate) fn is_on_worker(&self) -> bool {
+        std::ptr::eq(WORKS_FOR.get(), self)
+    }
+
+    pub(crate) fn stop(&self) {
+        self.env.pool.stop();
+        self.env.wakeup.wake();
+    }
+
+    /// Runs jobs until none is left or `slice` has passed. Returns how many, and whether some are left.
+    fn run_jobs(&self, slice: Duration) -> (usize, bool) {
+        let (end, mut total) = (Instant::now() + slice, 0);
+        loop {
+            let jobs = self.vat.run(JOBS_PER_CLOCK_CHECK);
+            total += jobs;
+            if jobs < JOBS_PER_CLOCK_CHECK || Instant::now() >= end {
+                return (total, jobs >= JOBS_PER_CLOCK_CHECK);
+            }
+        }
+    }
+}
+
+struct Worker<'a> {
+    runtime: &'a Runtime,
+    /// Measured for as long as every slice leaves jobs behind.
+    backlog: Option<Effort>,
+}
+
+impl Work for Worker<'_> {
+    fn take_turn(&mut self, me: ThreadId) -> Role {
+        let Runtime { vat, env, shard, .. } = self.runtime;
+        let Some(turn) = shard.lock().as_mut().map(Shard::turn) else { return Role::Owner };
+        let timers_fired = env.timers.fire(Instant::now());
+        let stretch = turn.stretch.min(LONGEST_STRETCHED_SLICE);
+        // A thread that is held up only for want of a core is not worth replacing.
+        let patience = PATIENCE.max(4 * stretch);
+
+        if vat.has_urgent_jobs() {
+            if env.pool.run_as_owner(me, patience, || _ = vat.run_urgent(URGENT_JOBS_PER_TURN)) != Role::Owner
+            {
+                return Role::Replaced;
+            }
+            shard.lock().as_mut().map(Shard::send);
+        }
+        if !timers_fired && !vat.has_jobs() {
+            self.backlog = None;
+            return Role::Owner;
+        }
+        let slice = (2 * turn.worked).clamp(SHORTEST_SLICE, LONGEST_SLICE).max(stretch);
+        env.pool.run_as_owner(me, patience, || {
+            if self.run_slice(slice) == Some(true) {
+                env.pool.call_helper();
+            }
+        })
+    }
+
+    fn help(&mut self) -> bool {
+        self.run_slice(LONGEST_SLICE).unwrap_or(self.backlog.is_some())
+    }
+
+    fn rest(&mut self) {
+        self.backlog = None;
+        self.runtime.env.wakeup.wake();
+    }
+}
+
+impl Worker<'_> {
+    /// Runs jobs. Each time that a backlog has lasted a while, says whether several threads suit it.
+    fn run_slice(&mut self, slice: Duration) -> Option<bool> {
+        match (self.runtime.run_jobs(slice), &mut self.backlog) {
+            ((_, false), backlog) => *backlog = None,
+            (_, backlog @ None) => *backlog = Some(Effort::start()),
+            ((jobs, _), Some(effort)) => {
+                effort.jobs += jobs as u32;
+                if effort.since.elapsed() >= BACKLOG {
+                    return Some(std::mem::replace(effort, Effort::start()).is_worth_sharing());
+                }
+            }
+        }
+        None
+    }
+}
+
+/// What one thread has done since some moment.
+struct Effort {
+    since: Instant,
+    cpu_time: Duration,
+    jobs: u32,
+}
+
+impl Effort {
+    fn start() -> Self {
+        Self { since: Instant::now(), cpu_time: thread_cpu_time(), jobs: 0 }
+    }
+
+    /// A thread that mostly waits, for the lock or for a core, shows that there are too many already.
+    fn is_worth_sharing(&self) -> bool {
+        let worked = thread_cpu_time() - self.cpu_time;
+        worked >= self.since.elapsed().mul_f64(0.8) && worked >= JOB_WORTH_SHARING * self.jobs
+    }
+}
+
+fn thread_cpu_time() -> Duration {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
