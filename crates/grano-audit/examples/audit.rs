@@ -54,7 +54,7 @@ fn run_one(arguments: &Arguments, seed: u64) -> Result<bool> {
         short_outage: Duration::from_secs(4),
         storm: Duration::from_secs(arguments.storm),
         long_outage: Duration::from_secs(26),
-        cert_ttl: grano::raw::Config::default().cert_ttl,
+        cert_ttl: grano_vat::Config::default().cert_ttl,
     };
     let folder = tempfile::Builder::new().prefix(&format!("grano-audit-{seed}-")).tempdir()?;
     eprintln!("seed {seed}: recording in {}", folder.path().display());

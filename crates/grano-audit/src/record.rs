@@ -87,21 +87,8 @@ pub enum Origin {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Failure {
-    #[serde(with = "Kind")]
     pub kind: ErrorKind,
     pub text: String,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "ErrorKind")]
-enum Kind {
-    NotDelivered,
-    OutcomeUnknown,
-    Revoked,
-    Refused,
-    Overloaded,
-    Invalid,
-    Failed,
 }
 
 impl From<grano::Error> for Failure {

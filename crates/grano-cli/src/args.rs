@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Args, Parser, Subcommand};
-use grano::raw::Contact;
+use grano_vat::Contact;
 
 use crate::config::{Address, parse_contact};
 

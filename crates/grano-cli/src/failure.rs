@@ -76,11 +76,11 @@ impl Display for Failure {
 impl From<grano::Error> for Failure {
     fn from(error: grano::Error) -> Self {
         let exit = match error.kind() {
-            ErrorKind::NotDelivered | ErrorKind::Overloaded => Exit::NotDelivered,
-            ErrorKind::OutcomeUnknown => Exit::OutcomeUnknown,
+            ErrorKind::NotDelivered | ErrorKind::Overloaded | ErrorKind::Cancelled => Exit::NotDelivered,
             ErrorKind::Revoked | ErrorKind::Refused => Exit::Refused,
             ErrorKind::Invalid => Exit::BadInput,
             ErrorKind::Failed => Exit::Failed,
+            _ => Exit::OutcomeUnknown,
         };
         Self::new(exit, error)
     }

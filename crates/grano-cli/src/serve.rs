@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::OptionFuture;
-use grano::raw::SecretKey;
 use grano::{Node, NodeBuilder, Peer};
 use grano_ocapn::Ocapn;
+use grano_vat::SecretKey;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 use tokio::net::TcpListener;

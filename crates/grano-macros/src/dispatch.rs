@@ -22,7 +22,7 @@ pub fn expand(interface: &Interface) -> TokenStream {
         let Method { cfg, exclusive, is_async, .. } = method;
         let name = method.name();
         quote! {
-            #(#cfg)* #name => ::grano::raw::Method { index: #index, exclusive: #exclusive, is_async: #is_async },
+            #(#cfg)* #name => ::grano::glue::Method { index: #index, exclusive: #exclusive, is_async: #is_async },
         }
     });
     let entry = |function: &str, exclusive: bool, is_async: bool| {
@@ -38,7 +38,7 @@ pub fn expand(interface: &Interface) -> TokenStream {
         let mutability = exclusive.then(|| quote!(mut));
         let returns = is_async.then(|| quote!(-> ::grano::glue::Turn<'_>));
         quote! {
-            fn #function(object: &#mutability #object, call: ::grano::raw::Call) #returns {
+            fn #function(object: &#mutability #object, call: ::grano::glue::Call) #returns {
                 match call.method {
                     #(#arms)*
                     _ => ::core::unreachable!("the index came from `method`"),
@@ -54,7 +54,7 @@ pub fn expand(interface: &Interface) -> TokenStream {
     ];
     quote! {
         #header {
-            fn method(name: &str) -> ::core::option::Option<::grano::raw::Method> {
+            fn method(name: &str) -> ::core::option::Option<::grano::glue::Method> {
                 ::core::option::Option::Some(match name {
                     #(#lookups)*
                     _ => return ::core::option::Option::None,

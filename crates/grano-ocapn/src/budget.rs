@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use grano::raw::Payload;
+use grano_vat::Payload;
 
 use crate::Config;
 

@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use grano_net::DialPolicy;
+use grano_runtime::DialPolicy;
 use serde::Deserialize;
 
 /// An endpoint's settings. The default listens nowhere, and can dial WebSocket peers.

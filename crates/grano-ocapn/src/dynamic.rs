@@ -2,10 +2,8 @@
 
 use std::sync::Arc;
 
-use grano::{
-    Any, Error, Ref, Result,
-    raw::{Call, Cap, Method, Payload, Responder, Servant},
-};
+use grano::{Any, Error, Ref, Result};
+use grano_vat::{Call, Cap, Method, Payload, Responder, Servant};
 use parking_lot::Mutex;
 
 use crate::{Ocapn, Value, objects::any_method, payload, value::invalid};

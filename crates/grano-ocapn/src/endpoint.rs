@@ -8,10 +8,8 @@ use std::{
 };
 
 use data_encoding::BASE64URL_NOPAD;
-use grano::{
-    Any, Peer, Promise, Ref, Ticket,
-    raw::{self, Cap, Responder},
-};
+use grano::{Any, Peer, Promise, Ref, Ticket};
+use grano_vat::{self, Cap, Responder};
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use serde::Serialize;
@@ -118,7 +116,7 @@ impl Ocapn {
         let peer = peer.raw().clone();
         let key = KeyPair::from_seed(&peer.derive_secret("grano OCapN designator"));
         let (websocket, websocket_listener) =
-            WebSocket::bind(&config, key, peer.core().contact().hints).await?;
+            WebSocket::bind(&config, key, peer.vat().contact().hints).await?;
         let (testing_tcp, tcp_listener) = match config.testing_tcp {
             Some(address) => Some(
                 TestingTcp::bind(address, config.testing_framing, websocket.locator.designator.clone())
@@ -129,7 +127,7 @@ impl Ocapn {
         .unzip();
         let endpoint = Arc::new(Endpoint {
             objects: Objects::new(peer.clone()),
-            gifts: Gifts::new(peer.core().clone()),
+            gifts: Gifts::new(peer.vat().clone()),
             websocket,
             testing_tcp,
             directory: Mutex::default(),
@@ -278,7 +276,7 @@ impl Endpoint {
         }
         match str::from_utf8(swiss).ok().and_then(|text| text.parse::<Ticket>().ok()) {
             // Following a ticket's hints would let any stranger make us dial and relay.
-            Some(ticket) if self.peer.core().peer(&ticket.host()).is_some() => {
+            Some(ticket) if self.peer.vat().peer(&ticket.host()).is_some() => {
                 Peer::from_raw(self.peer.clone()).open_here::<Any>(&ticket).into_ref().into_cap()
             }
             _ => Cap::broken(refused("no object here has that Swiss number")),

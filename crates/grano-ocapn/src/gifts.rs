@@ -5,7 +5,7 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use grano::raw::{Cap, Core, Error, ErrorKind, Payload, Responder, Time};
+use grano_vat::{Cap, Error, ErrorKind, Payload, Responder, Time, Vat};
 use parking_lot::Mutex;
 
 use crate::{
@@ -20,7 +20,7 @@ pub(crate) struct Gifts {
     /// By the session that deposits. Identifiers mean nothing outside it.
     gifters: Mutex<HashMap<Id, Gifter>>,
     /// Its clock, unlike `Instant`, counts time spent suspended.
-    core: Arc<Core>,
+    core: Arc<Vat>,
 }
 
 struct Gifter {
@@ -53,7 +53,7 @@ fn gift_key(gift: &Syrup) -> Id {
 }
 
 impl Gifts {
-    pub fn new(core: Arc<Core>) -> Self {
+    pub fn new(core: Arc<Vat>) -> Self {
         Self { gifters: Mutex::default(), core }
     }
 

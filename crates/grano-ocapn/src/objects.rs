@@ -6,7 +6,7 @@ use std::{
 };
 
 use futures_util::{FutureExt, future::BoxFuture};
-use grano::raw::{Call, Cap, Identity, Method, Payload, Peer, Responder, Result, Servant};
+use grano_vat::{Call, Cap, Identity, Method, Payload, Peer, Responder, Result, Servant};
 use parking_lot::Mutex;
 
 use crate::{

@@ -2,7 +2,7 @@
 //!
 //! What MessagePack lacks travels as extension types, so it crosses the native wire unchanged.
 
-use grano::raw::{Cap, Payload, Result};
+use grano_vat::{Cap, Payload, Result};
 use num_bigint::BigInt;
 use rmp::{Marker, decode, encode};
 use rmpv::Value as Scalar;
@@ -109,7 +109,9 @@ fn pack(value: Value, out: &mut Vec<u8>, references: &mut Payload) -> Result<(),
         Value::Error(text) => Scalar::Ext(ERROR, text.into()),
         Value::Sturdy(sturdy) => Scalar::Ext(STURDY_REF, sturdy.to_syrup().to_bytes()),
         Value::Ref(object) => {
-            Scalar::Ext(REFERENCE, references.push_cap(object.into_cap()).to_be_bytes().into())
+            references.caps.push(object.into_cap());
+            references.compared = true;
+            Scalar::Ext(REFERENCE, (references.caps.len() as u32 - 1).to_be_bytes().into())
         }
     };
     rmpv::encode::write_value(out, &scalar)

@@ -136,7 +136,7 @@ async fn another_nodes_ticket_is_not_opened_for_a_stranger() {
     let grant = carol.peer.mint_for(&doc, "plan").await.unwrap();
     let error = alice.ocapn.open::<Doc>(&gateway.ocapn.sturdy_ref(grant.ticket())).await.unwrap_err();
     assert!(error.message().contains("Swiss number"), "{error}");
-    assert!(gateway.node.raw().links().is_empty());
+    assert!(gateway.node.raw().link_stats().is_empty());
 }
 
 #[tokio::test]

@@ -55,7 +55,8 @@ async fn a_listener_must_hold_the_key_that_was_dialled() {
 
 #[tokio::test]
 async fn the_dial_policy_applies() {
-    let alice = party(Config { dial_policy: grano_net::DialPolicy::PublicOnly, ..Config::default() }).await;
+    let alice =
+        party(Config { dial_policy: grano_runtime::DialPolicy::PublicOnly, ..Config::default() }).await;
     let carol = party(listening()).await;
     let sturdy = carol.ocapn.publish(&carol.peer.host(Doc::default()));
     assert!(refusal(&alice, &sturdy).await.contains("dial policy"));

@@ -90,6 +90,12 @@ pub struct Stats {
 pub struct LinkStats {
     /// The other node.
     pub remote: PublicKey,
+    /// Where it may be found, as `host:port`.
+    pub hints: Vec<String>,
+    /// It has answered at some time.
+    pub is_bound: bool,
+    /// It has been silent for longer than heartbeats explain.
+    pub is_overdue: bool,
     /// False once it has broken.
     pub open: bool,
     /// Time since the last batch arrived.

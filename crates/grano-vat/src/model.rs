@@ -392,6 +392,7 @@ pub struct Tables {
     pub(crate) next_wake: Time,
     pub(crate) step: usize,
     pub(crate) running: usize,
+    pub(crate) queued_tasks: usize,
     /// How long the process has been awake, as of `last_seen`. Queues do not age while it stands still.
     pub(crate) awake: Duration,
     pub(crate) last_seen: Time,

@@ -114,7 +114,9 @@ impl Vat {
                     finished = Some(Finished::Tenant { peer, began: now, turn: work.run() });
                 }
                 Job::Effects => {
-                    let count = state.host.effects.len().min(EFFECTS_PER_JOB);
+                    // Effects wake tasks, and must not do so faster than those can run.
+                    let most = if state.host.queued_tasks < EFFECTS_PER_JOB { EFFECTS_PER_JOB } else { 1 };
+                    let count = state.host.effects.len().min(most);
                     effects.extend(state.host.effects.drain(..count));
                     drop(state);
                     done += count - 1;
@@ -228,7 +230,11 @@ fn next_tenant_job(state: &mut State, line: usize, now: Time) -> Option<Job> {
                 tenant.mailbox.throttle.iter_mut().for_each(|(gap, due)| *due = now + *gap);
                 Work::Turn(cleared)
             }
-            1 => Work::Task(tenant.tasks.pop_front().expect("just seen")),
+            1 => {
+                let task = tenant.tasks.pop_front().expect("just seen");
+                state.host.queued_tasks -= 1;
+                Work::Task(task)
+            }
             _ => {
                 Work::Dispose(tenant.remains.split_off(tenant.remains.len().saturating_sub(REMAINS_PER_JOB)))
             }
@@ -354,6 +360,7 @@ impl Links<'_> {
                 Command::Chore(work) => self.host.push(Effect::Chore(work)),
                 Command::Task(peer, task) => {
                     self.host.tenant(peer).tasks.push_back(task);
+                    self.host.queued_tasks += 1;
                     self.host.list(peer);
                 }
                 Command::Dispose(peer, remains) => {

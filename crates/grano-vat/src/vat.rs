@@ -56,6 +56,7 @@ impl Vat {
             next_wake: Time::NEVER,
             step: 0,
             running: 0,
+            queued_tasks: 0,
             awake: Duration::ZERO,
             last_seen: env.now(),
             is_closed: false,

@@ -16,6 +16,7 @@ use crate::{Promise, Ref};
 /// | `Vec<T>`, `&[T]` | slices and arrays too |
 /// | [`Bytes`], `Vec<u8>`, `&[u8]` | any of these, and byte arrays |
 /// | [`Ref<T>`] | [`Promise<T>`] too |
+/// | [`Promise<T>`] | [`Ref<T>`] too |
 #[diagnostic::on_unimplemented(
     message = "`{Self}` cannot be passed for a parameter of type `{T}`",
     note = "pass a `{T}` or a reference to one; the type must implement `serde::Serialize`"
@@ -49,6 +50,8 @@ args! {
     [] &Vec<u8> => Bytes, |bytes| serde_bytes::Bytes::new(bytes);
     [const N: usize] [u8; N] => Bytes, |bytes| serde_bytes::Bytes::new(bytes);
     [const N: usize] &[u8; N] => Bytes, |bytes| serde_bytes::Bytes::new(&bytes[..]);
-    [T: ?Sized] Promise<T> => Ref<T>, |promise| promise;
-    [T: ?Sized] &Promise<T> => Ref<T>, |promise| promise;
+    [T: ?Sized] Promise<T> => Ref<T>, |promise| (**promise);
+    [T: ?Sized] &Promise<T> => Ref<T>, |promise| (***promise);
+    [T: ?Sized] Ref<T> => Promise<T>, |reference| Promise::from(reference.clone());
+    [T: ?Sized] &Ref<T> => Promise<T>, |reference| Promise::from(Ref::clone(reference));
 }

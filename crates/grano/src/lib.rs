@@ -60,14 +60,12 @@ mod trace;
 mod value;
 
 pub use bytes::Bytes;
-/// The untyped runtime underneath this crate.
-pub use grano_core as raw;
-pub use grano_core::{Contact, Error, ErrorKind, PublicKey, Quotas, SecretKey};
 pub use grano_ledger::Provenance;
 pub use grano_macros::Trace;
 #[doc = include_str!("object.md")]
 pub use grano_macros::object;
-pub use grano_net::{DialPolicy, NetConfig, NetStats};
+pub use grano_runtime::{DialPolicy, NetConfig, NetStats};
+pub use grano_vat::{Contact, Error, ErrorKind, PublicKey, Quotas, SecretKey};
 /// The runtime that a node starts on, so that `#[tokio::main]` needs no second dependency.
 #[doc(no_inline)]
 pub use tokio;

@@ -6,8 +6,8 @@ use std::panic::{RefUnwindSafe, UnwindSafe};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use grano_core::{Config, Contact, Core, Error, ErrorKind, PublicKey, Quotas, SecretKey};
-use grano_net::{DialPolicy, Driver, NetConfig, NetStats};
+use grano_runtime::{DialPolicy, Driver, NetConfig, NetStats};
+use grano_vat::{Config, Contact, Error, ErrorKind, PublicKey, Quotas, SecretKey, Vat};
 use tokio::net::ToSocketAddrs;
 
 use crate::durable::{Durable, Folder, Settings};
@@ -39,10 +39,10 @@ pub(crate) enum Transport {
 }
 
 impl Transport {
-    fn core(&self) -> &Arc<Core> {
+    fn vat(&self) -> &Arc<Vat> {
         match self {
-            Self::Sockets(driver) => driver.core(),
-            Self::Memory(port) => port.core(),
+            Self::Sockets(driver) => driver.vat(),
+            Self::Memory(port) => port.vat(),
         }
     }
 }
@@ -144,7 +144,7 @@ impl NodeBuilder {
         let folder = Folder::open(&self.durable)?;
         let key = self.key.map_or_else(|| folder.node_key(), Ok)?;
         let transport = transport(self.net, self.config, key.clone())?;
-        let durable = Durable::start(self.durable, folder, key, transport.core().clone()).await?;
+        let durable = Durable::start(self.durable, folder, key, transport.vat().clone()).await?;
         Ok(Node(Arc::new(Running { durable, transport })))
     }
 }
@@ -204,6 +204,9 @@ impl Node {
         self.durable().shutdown().await;
         // A method that blocks its thread must not keep the node up for ever.
         let _ = tokio::time::timeout(self.raw().config().lease, self.raw().stop_turns()).await;
+        if let Transport::Memory(port) = &self.0.transport {
+            port.leave().await;
+        }
         let running = self.0.clone();
         let stopped = tokio::task::spawn_blocking(move || match &running.transport {
             Transport::Sockets(driver) => driver.shutdown(),
@@ -215,8 +218,8 @@ impl Node {
     }
 
     /// The node in the untyped runtime.
-    pub fn raw(&self) -> &Arc<Core> {
-        self.0.transport.core()
+    pub fn raw(&self) -> &Arc<Vat> {
+        self.0.transport.vat()
     }
 
     pub(crate) fn durable(&self) -> &Durable {

@@ -1,6 +1,6 @@
 //! The traits that `#[grano::object]` implements, and the adaptor that lets the core host an object.
 
-use grano_core::{Call, Cap, Method, Servant, turn};
+use grano_vat::{Call, Cap, Method, Servant, turn};
 
 use crate::glue::{Dispatch, Request, Turn};
 use crate::{Description, Ref, Tracer, describe};

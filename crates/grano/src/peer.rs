@@ -6,7 +6,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use grano_core::{Error, PublicKey, turn};
+use grano_vat::{Error, PublicKey, turn};
 
 use crate::{Hosted, Object, Ref, Result};
 
@@ -14,7 +14,7 @@ use crate::{Hosted, Object, Ref, Result};
 ///
 /// This is a cheap handle. The peer lives until it is removed or its node stops.
 #[derive(Clone)]
-pub struct Peer(Arc<grano_core::Peer>);
+pub struct Peer(Arc<grano_vat::Peer>);
 
 /// A future that [`Peer::spawn`] is running. Await it for the result, or drop it to let it run on.
 pub struct Task<T>(Option<async_task::FallibleTask<T>>);
@@ -48,12 +48,12 @@ impl Peer {
     }
 
     /// Wraps a peer of the untyped runtime.
-    pub fn from_raw(peer: Arc<grano_core::Peer>) -> Self {
+    pub fn from_raw(peer: Arc<grano_vat::Peer>) -> Self {
         Self(peer)
     }
 
     /// The peer in the untyped runtime.
-    pub fn raw(&self) -> &Arc<grano_core::Peer> {
+    pub fn raw(&self) -> &Arc<grano_vat::Peer> {
         &self.0
     }
 }

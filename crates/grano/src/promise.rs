@@ -6,10 +6,11 @@ use std::ops::Deref;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use grano_core::Cap;
-use serde::{Serialize, Serializer};
+use grano_vat::Cap;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sync_wrapper::SyncWrapper;
 
+use crate::codec::table;
 use crate::reply::Waiting;
 use crate::{Ref, Result};
 
@@ -17,6 +18,9 @@ use crate::{Ref, Result};
 ///
 /// Await it for the [`Ref`], or use it as one straight away: calls on it travel behind the call that it
 /// came from, and a chain of them costs one round trip. If the promise fails, so do they.
+///
+/// A method that takes a `Promise` in place of a [`Ref`] always starts at once. One that takes a `Ref` to an
+/// object which its peer already holds waits a round trip, so that the two compare equal.
 #[must_use = "await the promise to learn of errors, call it, or send with `.oneway()`"]
 pub struct Promise<T: ?Sized> {
     reference: Ref<T>,
@@ -27,7 +31,7 @@ pub struct Promise<T: ?Sized> {
 
 /// Settles the promise from [`Promise::pending`]. Dropping it fails the promise.
 pub struct Resolver<T: ?Sized> {
-    raw: grano_core::Resolver,
+    raw: grano_vat::Resolver,
     interface: PhantomData<fn(&T)>,
 }
 
@@ -100,10 +104,16 @@ impl<T: ?Sized> Clone for Promise<T> {
     }
 }
 
-/// A promise travels as a [`Ref`].
+/// A promise travels as a [`Ref`] does, except that its message never waits for the host to confirm what it is.
 impl<T: ?Sized> Serialize for Promise<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.reference.serialize(serializer)
+        table::serialize_promise(self.reference.as_cap(), serializer)
+    }
+}
+
+impl<'de, T: ?Sized> Deserialize<'de> for Promise<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        table::deserialize(deserializer).map(Self::to_the_end)
     }
 }
 

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use grano_core::{Error, ErrorKind};
+use grano_vat::{Error, ErrorKind};
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use tokio::time::Instant;

@@ -5,7 +5,7 @@ use std::hash::{Hash, Hasher};
 use std::marker::PhantomData;
 use std::ops::Deref;
 
-use grano_core::{Cap, Error, PublicKey};
+use grano_vat::{Cap, Error, PublicKey};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::codec::table;

@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
-use grano_core::{Error, Payload};
+use grano_vat::{Error, Payload};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sync_wrapper::SyncWrapper;
@@ -26,7 +26,7 @@ pub struct Reply<R> {
 }
 
 enum Source {
-    Call(grano_core::Reply),
+    Call(grano_vat::Reply),
     Future(Waiting<Payload>),
 }
 
@@ -95,13 +95,18 @@ impl<R> Reply<R> {
     }
 
     /// Gives a type to an untyped reply.
-    pub fn from_raw(reply: grano_core::Reply) -> Self {
+    pub fn from_raw(reply: grano_vat::Reply) -> Self {
         Self { source: Source::Call(reply), result: PhantomData }
     }
 
     /// The answer, still encoded.
     pub fn into_raw(self) -> impl Future<Output = Result<Payload>> + Send + use<R> {
         self.source
+    }
+
+    /// Whether waiting for it runs code on this node, which is worth stopping if nobody wants the answer.
+    pub(crate) fn is_work(&self) -> bool {
+        matches!(self.source, Source::Future(_))
     }
 
     fn from_future(future: impl Future<Output = Result<Payload>> + Send + 'static) -> Self {

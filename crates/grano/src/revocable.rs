@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use grano_core::{Error, ErrorKind, Gate, GateSpec};
+use grano_vat::{Error, ErrorKind, Gate, GateSpec};
 
 use crate::{Ref, Result};
 

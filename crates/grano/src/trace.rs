@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap, HashSet, LinkedList, VecDeque};
 
-use grano_core::Cap;
+use grano_vat::Cap;
 
 use crate::{Promise, Ref};
 

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use bytes::Bytes;
-use grano_core::Cap;
+use grano_vat::Cap;
 use ref_cast::RefCast;
 use serde::de::{self, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};

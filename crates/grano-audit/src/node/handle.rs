@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use grano::raw::probe;
 use grano::{Promise, Ref, Reply};
+use grano_vat::probe;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 

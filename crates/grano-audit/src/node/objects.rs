@@ -178,7 +178,7 @@ impl Desk {
             let Voucher { certificate, bytes, authority, recipient } = voucher;
             for _ in 0..2 {
                 let origin = Origin::Redeemed { certificate, by_recipient: recipient == peer.key().0 };
-                let redeem = || Ref::from_cap(grano::raw::probe::redeem(peer.raw(), &bytes));
+                let redeem = || Ref::from_cap(grano_vat::probe::redeem(peer.raw(), &bytes));
                 Handle::obtain(authority.clone(), origin, client::is_settled(&peer), redeem).try_once();
             }
         });

@@ -2,8 +2,8 @@
 //! of the layers beneath the public API.
 
 use fastrand::Rng;
-use grano::raw::probe;
 use grano::{Contact, Error, Node, Object, Peer, PublicKey, Ref, Result, SecretKey};
+use grano_vat::probe;
 use serde_json::json;
 
 use super::objects::{Desk, Request, Thing};
@@ -171,7 +171,7 @@ impl Run {
     }
 
     pub(super) fn linked_nodes(&self) -> Vec<PublicKey> {
-        self.node.raw().links().iter().map(|link| link.contact().key).collect()
+        self.node.raw().link_stats().iter().map(|link| link.remote).collect()
     }
 
     /// For the report, never for a verdict: the entries in the runtime's tables, then the decrements
@@ -194,7 +194,7 @@ pub fn root_of<T>(holder: &Peer, node: &Contact, host: PublicKey) -> Ref<T> {
 }
 
 pub fn check_cert_ttl(cert_ttl: std::time::Duration) -> Result<()> {
-    grano::raw::Config { cert_ttl, ..Default::default() }.validate()
+    grano_vat::Config { cert_ttl, ..Default::default() }.validate()
 }
 
 fn export_id<T>(reference: &Ref<T>) -> Result<u64> {

@@ -6,8 +6,8 @@
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::Path;
 
-use grano::raw::{Contact, PublicKey, SecretKey};
 use grano::{Node, Peer, Ref};
+use grano_vat::{Contact, PublicKey, SecretKey};
 use serde::{Deserialize, Serialize};
 
 use super::Admin;

@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
-use grano::raw::Contact;
 use grano::{BackupFile, Ref};
+use grano_vat::Contact;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 

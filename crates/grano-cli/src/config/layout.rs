@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use grano::raw::Contact;
+use grano_vat::Contact;
 
 use super::{Address, FILE_NAME, format_contact};
 use crate::failure::{Exit, Failure, Outcome};

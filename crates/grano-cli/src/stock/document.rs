@@ -9,7 +9,7 @@ use super::room::Room;
 const MAX_SUBSCRIBERS: usize = 10_000;
 
 /// `read` returns the whole text, which must fit in one message.
-const MAX_BYTES: usize = grano::raw::wire::MAX_MESSAGE - (1 << 20);
+const MAX_BYTES: usize = grano_vat::wire::MAX_MESSAGE - (1 << 20);
 
 /// Is told of the lines appended to a document.
 #[grano::object]

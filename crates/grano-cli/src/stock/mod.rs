@@ -26,6 +26,6 @@ pub(crate) fn register(app: App) -> App {
 /// A facet reaches its object only this way, so revoking the facet's ticket also cuts what it forwarded and
 /// every narrower facet that it gave out.
 fn behind_current_gates<T: ?Sized + Interface>(inner: &Ref<T>) -> Result<Ref<T>> {
-    let this = grano::raw::turn::this().expect("a method is running");
+    let this = grano_vat::turn::this().expect("a method is running");
     this.gates().iter().try_fold(inner.as_cap().clone(), |cap, gate| cap.through(gate)).map(Ref::from_cap)
 }

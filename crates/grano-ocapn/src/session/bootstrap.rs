@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use grano::raw::{Payload, Result};
+use grano_vat::{Payload, Result};
 
 use super::{Session, Violation, inbound::Reply};
 use crate::{

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, atomic::AtomicUsize};
 
-use grano::raw::{Cap, Error, ErrorKind, Gate, Payload, Responder, Result};
+use grano_vat::{Cap, Error, ErrorKind, Gate, Payload, Responder, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc::UnboundedSender, oneshot};
 
 use super::inbound::Reply;

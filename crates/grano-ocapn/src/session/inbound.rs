@@ -3,7 +3,7 @@
 use std::{collections::hash_map::Entry, time::Duration};
 
 use futures_util::FutureExt;
-use grano::raw::{Cap, ErrorKind, Payload, Resolver, Responder, Result};
+use grano_vat::{Cap, ErrorKind, Payload, Resolver, Responder, Result};
 use tokio::time::{Instant, timeout};
 
 use super::{Command, Session, Violation, tables::Exported};

@@ -2,10 +2,8 @@
 
 use std::sync::Arc;
 
-use grano::{
-    Ref,
-    raw::{Cap, Payload, Responder, Result},
-};
+use grano::Ref;
+use grano_vat::{Cap, Payload, Responder, Result};
 use tokio::{sync::oneshot, time::timeout};
 
 use super::{Command, Handle, Session, Violation, tables::Exported};

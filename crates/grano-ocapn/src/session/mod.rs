@@ -23,7 +23,7 @@ use futures_util::{
     future::{BoxFuture, Fuse, FusedFuture},
     stream::FuturesUnordered,
 };
-use grano::raw::{Cap, Error, ErrorKind, Gate, GateSpec, Payload, Result};
+use grano_vat::{Cap, Error, ErrorKind, Gate, GateSpec, Payload, Result};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     time::{Instant, sleep},

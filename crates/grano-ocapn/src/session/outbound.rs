@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use grano::raw::{Payload, Responder, Result};
+use grano_vat::{Payload, Responder, Result};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{Command, Session, Violation, tables::Exported};

@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use grano::raw::{Cap, WeakCap};
+use grano_vat::{Cap, WeakCap};
 
 use super::Violation;
 use crate::{

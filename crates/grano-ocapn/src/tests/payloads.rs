@@ -1,6 +1,6 @@
 //! Values to MessagePack and back.
 
-use grano::raw::Payload;
+use grano_vat::Payload;
 use num_bigint::BigInt;
 use proptest::{
     collection::{btree_map, vec},
@@ -39,7 +39,7 @@ proptest! {
 
     #[test]
     fn any_bytes_are_refused_or_have_a_stable_meaning(bytes in vec(any::<u8>(), 0..40)) {
-        if let Ok(value) = payload::to_value(&Payload { bytes, caps: Vec::new() }) {
+        if let Ok(value) = payload::to_value(&Payload::of_bytes(bytes)) {
             let once = payload::from_value(value);
             prop_assert_eq!(payload::from_value(payload::to_value(&once).unwrap()).bytes, once.bytes);
         }

@@ -206,6 +206,11 @@ impl<H: Host> Link<H> {
         heartbeat(self.terms.map_or(our_lease, |terms| terms.lease.min(our_lease)))
     }
 
+    /// The longest silence that heartbeats explain.
+    pub fn patience(&self, our_lease: Duration) -> Duration {
+        self.heartbeat(our_lease) * 7 / 5
+    }
+
     #[inline]
     pub fn take_number(&mut self) -> u64 {
         self.next_number += 1;

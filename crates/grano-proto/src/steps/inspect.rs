@@ -63,7 +63,7 @@ impl<H: Host> Endpoint<H> {
             is_fenced: link.is_fenced(),
             urgency: link.urgency,
             silence,
-            until_overdue: (link.heartbeat(self.config.lease) * 7 / 5).saturating_sub(silence),
+            until_overdue: link.patience(self.config.lease).saturating_sub(silence),
         })
     }
 
@@ -96,6 +96,9 @@ impl<H: Host> Endpoint<H> {
         let now = self.host.now();
         let stats = self.links.iter().map(|(_, link)| LinkStats {
             remote: link.remote,
+            hints: link.hints.split_whitespace().map(String::from).collect(),
+            is_bound: link.terms.is_some(),
+            is_overdue: now - link.lease.last_heard >= link.patience(self.config.lease),
             open: link.is_open(),
             silence: now - link.lease.last_heard,
             sessions: link.sessions.len() + link.ended.len(),

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use grano_core::Result;
+use grano_vat::Result;
 
 use super::ledger_error;
 use crate::Node;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use grano_core::{BoxFuture, Call, Cap, Method, Payload, Result, Servant};
+use grano_vat::{BoxFuture, Call, Cap, Method, Payload, Result, Servant};
 
 use super::group::Tenant;
 use super::office::{arguments, request};
@@ -11,7 +11,7 @@ use super::ticket::Secret;
 
 const OPEN: &str = "open";
 
-pub(super) fn install(peer: &Arc<grano_core::Peer>, tenant: Arc<Tenant>) {
+pub(super) fn install(peer: &Arc<grano_vat::Peer>, tenant: Arc<Tenant>) {
     peer.set_root(peer.host(Box::new(Door(tenant))));
 }
 

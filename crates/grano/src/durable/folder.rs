@@ -5,8 +5,8 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use data_encoding::HEXLOWER_PERMISSIVE;
-use grano_core::{Error, Result, SecretKey};
 use grano_ledger::Provenance;
+use grano_vat::{Error, Result, SecretKey};
 
 use super::{Settings, ledger_error};
 use crate::NodeBuilder;

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::SystemTime;
 
-use grano_core::{Cap, Error, ErrorKind, Gate, Result, Time};
 use grano_ledger::Batch;
+use grano_vat::{Cap, Error, ErrorKind, Gate, Result, Time};
 use serde::{Deserialize, Serialize};
 
 use super::GrantId;
@@ -199,7 +199,7 @@ impl Tenant {
 }
 
 impl GrantId {
-    /// The grant that a [gate](crate::raw::GateSpec::tag) stands for, if any.
+    /// The grant that a [gate](grano_vat::GateSpec::tag) stands for, if any.
     pub fn of_gate_tag(tag: u128) -> Option<Self> {
         (tag != 0).then(|| Self(tag.to_be_bytes()))
     }

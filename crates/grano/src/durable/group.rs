@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use grano_core::{Error, ErrorKind, PublicKey, Result, SecretKey};
+use grano_vat::{Error, ErrorKind, PublicKey, Result, SecretKey};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -42,7 +42,7 @@ pub(super) struct Tenant {
     /// Minted objects that cannot be rebuilt. No other node can have changed them, so they
     /// outlast reigns.
     pub unrestorable: Slots<ObjectName, Option<Loaded>>,
-    peer: Weak<grano_core::Peer>,
+    peer: Weak<grano_vat::Peer>,
 }
 
 impl Tenant {

@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use grano_core::{Cap, Pause, Result, WeakCap};
+use grano_vat::{Cap, Pause, Result, WeakCap};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 

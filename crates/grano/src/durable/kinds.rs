@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
-use grano_core::{Cap, Error, ErrorKind, Result};
+use grano_vat::{Cap, Error, ErrorKind, Result};
 
 use super::outbox::Outbox;
 use super::records::ObjectName;

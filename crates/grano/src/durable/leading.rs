@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use grano_core::{PublicKey, Result};
 use grano_ledger::{Leadership, Ledger};
+use grano_vat::{PublicKey, Result};
 use tokio::task::JoinSet;
 
 use super::group::Group;

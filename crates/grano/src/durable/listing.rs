@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use grano_core::Result;
+use grano_vat::Result;
 
 use super::group::Tenant;
 use super::kinds::Kind;

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use grano_core::{Error, ErrorKind, Result};
+use grano_vat::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
 
 use super::group::Tenant;

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures_util::future::BoxFuture;
-use grano_core::{Cap, Error, ErrorKind, Result};
 use grano_ledger::Batch;
+use grano_vat::{Cap, Error, ErrorKind, Result};
 
 use super::group::Tenant;
 use super::kinds::Kind;

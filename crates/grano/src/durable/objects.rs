@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Instant;
 
-use grano_core::{Cap, Error, ErrorKind, Gate, Result, WeakCap};
+use grano_vat::{Cap, Error, ErrorKind, Gate, Result, WeakCap};
 use tokio::sync::OwnedMutexGuard;
 
 use super::group::Tenant;

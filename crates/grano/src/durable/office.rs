@@ -4,10 +4,8 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use grano_core::{
-    BoxFuture, Call, Error, ErrorKind, Method, Payload, Peer, PublicKey, Result, Servant, turn,
-};
 use grano_ledger::{Ledger, Member, MemberId, Transport};
+use grano_vat::{BoxFuture, Call, Error, ErrorKind, Method, Payload, Peer, PublicKey, Result, Servant, turn};
 
 use super::group::Group;
 use super::{Ticket, contact, peers};

@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::future::select_all;
-use grano_core::{Cap, Contact, Error, ErrorKind, Link, Payload, PublicKey, Result};
+use grano_vat::{Cap, Contact, Error, ErrorKind, LinkId, LinkStatus, Payload, PublicKey, Result};
 use parking_lot::RwLock;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -32,7 +32,7 @@ const MAX_ROUTES: usize = 4096;
 #[derive(Default)]
 struct Routes(RwLock<HashMap<PublicKey, PublicKey>>);
 
-pub(super) fn install(system: &grano_core::Peer) {
+pub(super) fn install(system: &grano_vat::Peer) {
     system.extension().get_or_init(|| Box::new(Routes::default()));
 }
 
@@ -48,7 +48,7 @@ impl Peer {
 
     /// Opens a ticket only if this node serves its host. It dials nobody, whatever the ticket says.
     pub fn open_here<T: ?Sized>(&self, ticket: &Ticket) -> Promise<T> {
-        let door = self.raw().root_of(&self.raw().core().contact(), ticket.host());
+        let door = self.raw().root_of(&self.raw().vat().contact(), ticket.host());
         Promise::from_cap(door.call_for_cap(door::open_call(ticket.secret())))
     }
 }
@@ -64,7 +64,9 @@ impl Opening {
         let node = self.likeliest();
         let (door, link) = self.door(node);
         let has_keepers = self.ticket.nodes().len() > 1;
-        if has_keepers && link.as_ref().is_some_and(|link| !link.is_bound() || link.is_overdue()) {
+        if has_keepers
+            && link.is_some_and(|link| self.link_is(link, |it| !it.is_bound || it.until_overdue.is_zero()))
+        {
             return self.search();
         }
         let first = door.call_for_cap_or(door::open_call(self.ticket.secret()), {
@@ -81,7 +83,7 @@ impl Opening {
                 biased;
                 _ = first.resolved() => first.clone(),
                 () = resolver.wanted() => first.clone(),
-                () = until(|| link.is_closed() || has_keepers && link.is_overdue()) => self.search(),
+                () = until(|| self.link_is(link, |it| it.is_closed || has_keepers && it.until_overdue.is_zero())) => self.search(),
             };
             resolver.resolve(target);
         });
@@ -89,14 +91,20 @@ impl Opening {
     }
 
     /// The host's root object on a node, and the link to it unless it is this node.
-    fn door(&self, node: &Contact) -> (Cap, Option<Arc<Link>>) {
+    fn door(&self, node: &Contact) -> (Cap, Option<LinkId>) {
         let peer = self.peer.raw();
-        (peer.root_of(node, self.ticket.host()), peer.core().open_link(&node.key))
+        (peer.root_of(node, self.ticket.host()), peer.vat().links().open_link(&node.key))
+    }
+
+    /// A link that is gone counts as anything that says it is no good.
+    fn link_is(&self, link: LinkId, no_good: impl FnOnce(LinkStatus) -> bool) -> bool {
+        let status = self.peer.raw().vat().links().status(link);
+        status.is_none_or(no_good)
     }
 
     fn with_routes<R>(&self, work: impl FnOnce(&Routes) -> R) -> Option<R> {
-        let core = self.peer.raw().core();
-        core.peer(&core.key())?.extension().get()?.downcast_ref().map(work)
+        let vat = self.peer.raw().vat();
+        vat.peer(&vat.key())?.extension().get()?.downcast_ref().map(work)
     }
 
     /// Always one of the ticket's own nodes, so that one ticket cannot divert another's secret.
@@ -181,7 +189,7 @@ impl Opening {
         tokio::select! {
             biased;
             outcome = asking => outcome,
-            () = until(|| link.as_ref().is_some_and(|link| link.is_bound() && link.is_closed())) => Ok(None),
+            () = until(|| link.is_some_and(|link| self.link_is(link, |it| it.is_bound && it.is_closed))) => Ok(None),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! What an operator can ask of a node's ledger.
 
-use grano_core::{Contact, Error, PublicKey, Result};
 use grano_ledger::{MemberId, Phase};
+use grano_vat::{Contact, Error, PublicKey, Result};
 
 use super::{contact, ledger_error, member};
 use crate::{Node, Peer};

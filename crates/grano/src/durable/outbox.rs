@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use grano_core::turn::{self, Output};
-use grano_core::{Call, Error, ErrorKind, Gate, Pause, Payload, Responder, Result};
 use grano_ledger::Batch;
+use grano_vat::turn::{self, Output};
+use grano_vat::{Call, Error, ErrorKind, Gate, Pause, Payload, Responder, Result};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 

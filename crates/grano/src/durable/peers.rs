@@ -3,8 +3,8 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use grano_core::{PublicKey, Result, SecretKey};
 use grano_ledger::Batch;
+use grano_vat::{PublicKey, Result, SecretKey};
 use tokio::sync::mpsc;
 
 use super::group::Tenant;

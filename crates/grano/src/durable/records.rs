@@ -13,7 +13,7 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use grano_core::{Error, ErrorKind, PublicKey, Result};
+use grano_vat::{Error, ErrorKind, PublicKey, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 

@@ -5,8 +5,8 @@ use std::sync::{Arc, Weak};
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use grano_core::{Core, Error, ErrorKind, Gate, GateSpec, Result, Tenure, Time};
 use grano_ledger::{Batch, Leadership, Lease};
+use grano_vat::{Error, ErrorKind, Gate, GateSpec, Result, Tenure, Time, Vat};
 use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 
@@ -50,7 +50,7 @@ impl Default for Memory {
 }
 
 impl Reign {
-    pub async fn begin(leadership: Leadership, core: &Arc<Core>) -> Result<Self> {
+    pub async fn begin(leadership: Leadership, core: &Arc<Vat>) -> Result<Self> {
         let tenure = Tenure::new();
         leadership.on_lease({
             let (tenure, core) = (tenure.clone(), core.clone());
@@ -190,7 +190,7 @@ pub(super) fn moved() -> Error {
 
 /// Leases are in `CLOCK_BOOTTIME`, which a node on a test network does not follow. The node's
 /// clock is read first, so that a pause between the two readings only shortens the lease.
-fn on_the_clock_of(core: &Core, since_boot: u64) -> Time {
+fn on_the_clock_of(core: &Vat, since_boot: u64) -> Time {
     let now = core.now();
     let boot = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
     let boot = boot.tv_sec as u64 * 1_000_000_000 + boot.tv_nsec as u64;

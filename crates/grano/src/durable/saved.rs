@@ -3,8 +3,8 @@
 use std::any::TypeId;
 use std::sync::Arc;
 
-use grano_core::{Error, ErrorKind, Result};
 use grano_ledger::Batch;
+use grano_vat::{Error, ErrorKind, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

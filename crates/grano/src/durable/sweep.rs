@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use grano_core::Result;
 use grano_ledger::Batch;
+use grano_vat::Result;
 
 use super::group::{Group, Tenant};
 use super::load_check;

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use data_encoding::{BASE32_NOPAD_NOCASE, HEXLOWER_PERMISSIVE};
-use grano_core::{Contact, Error, ErrorKind, PublicKey, Result};
+use grano_vat::{Contact, Error, ErrorKind, PublicKey, Result};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 const SCHEME: &str = "grano";

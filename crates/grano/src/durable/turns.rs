@@ -9,9 +9,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::task::Poll;
 
 use futures_util::FutureExt;
-use grano_core::turn::Output;
-use grano_core::{BoxFuture, Call, Cap, Error, Method, Pause, Result, Servant};
 use grano_ledger::Batch;
+use grano_vat::turn::Output;
+use grano_vat::{BoxFuture, Call, Cap, Error, Method, Pause, Result, Servant};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;

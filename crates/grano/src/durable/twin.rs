@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use futures_util::{FutureExt, future};
-use grano_core::{Contact, Error, PublicKey, Result, SecretKey};
 use grano_ledger::Provenance;
+use grano_vat::{Contact, Error, PublicKey, Result, SecretKey};
 use tokio::net::TcpStream;
 use tokio::sync::OnceCell;
 

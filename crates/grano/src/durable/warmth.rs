@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
-use grano_core::{Cap, turn};
+use grano_vat::{Cap, turn};
 use parking_lot::Mutex;
 
 /// How many sweeps a saved object stays loaded for after it was last used, so that a run of

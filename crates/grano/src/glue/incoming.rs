@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::fmt::Write;
 use std::sync::Arc;
 
-use grano_core::{Call, Error, ErrorKind, Gate, Identity, Payload, Responder, turn};
+use grano_vat::{Call, Error, ErrorKind, Gate, Identity, Payload, Responder, turn};
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 
@@ -93,8 +93,14 @@ impl Answer {
             Err(error) => return self.refuse(failed(&error)),
         };
         let own_gates = OwnGates::of_this_turn();
+        let caller_gone = reply.is_work().then(turn::caller_gone);
         let forward = async move {
-            let answer = reply.into_raw().await;
+            let answer = match caller_gone {
+                Some(gone) => {
+                    tokio::select! { biased; answer = reply.into_raw() => answer, why = gone => Err(why) }
+                }
+                None => reply.into_raw().await,
+            };
             drop(counted);
             match answer.and_then(|payload| own_gates.apply(payload)) {
                 Ok(payload) => self.responder.reply(Ok(payload)),

@@ -2,7 +2,7 @@
 
 use std::marker::PhantomData;
 
-use grano_core::{Cap, Payload};
+use grano_vat::{Cap, Payload};
 use serde::{Serialize, Serializer};
 
 use crate::codec::head::Head;

@@ -1,10 +1,10 @@
-//! Drives one core from a tokio task, and hands its batches straight to the cores at the other ends.
+//! Drives one vat from a tokio task, and hands its batches straight to the vats at the other ends.
 
-use std::collections::HashMap;
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use grano_core::{Config, Core, Cursor, Env, Link, PublicKey, SecretKey, TICK, Time};
+use grano_vat::{Config, Cursor, Env, LinkId, PublicKey, SecretKey, TICK, Time, Vat};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
@@ -24,19 +24,20 @@ pub(crate) struct Port {
 
 pub(super) struct Station {
     key: PublicKey,
-    core: Arc<Core>,
+    vat: Arc<Vat>,
     clock: Arc<Clock>,
     medium: Arc<Medium>,
-    /// This node's links, by id.
-    ends: Mutex<HashMap<u64, End>>,
+    /// This node's links, and their connections once they have shaken hands.
+    ends: Mutex<BTreeMap<LinkId, Option<Connection>>>,
     /// Links that other nodes have dialled, on their way into `ends`.
-    accepted: Mutex<Vec<End>>,
+    accepted: Mutex<Vec<(LinkId, Connection)>>,
 }
 
-struct End {
-    link: Arc<Link>,
-    /// The same link as the other node sees it, once they have shaken hands.
-    connection: Option<(Arc<Link>, Cursor)>,
+/// The same link as the other node sees it.
+struct Connection {
+    far: Weak<Station>,
+    link: LinkId,
+    cursor: Cursor,
 }
 
 struct Clock {
@@ -50,6 +51,11 @@ impl Env for Clock {
     fn now(&self) -> Time {
         let _entered = self.runtime.enter();
         Time(1 + self.start.elapsed().as_nanos() as u64)
+    }
+
+    fn instant(&self) -> std::time::Instant {
+        let _entered = self.runtime.enter();
+        Instant::now().into_std()
     }
 
     fn random(&self) -> u64 {
@@ -77,24 +83,32 @@ impl Port {
         let runtime = tokio::runtime::Handle::current();
         let clock = Arc::new(Clock { start: Instant::now(), runtime, news: Arc::default() });
         let key = secret.public();
-        let core = Core::new(config, secret, vec!["test.invalid:1".into()], clock.clone());
+        let vat = Vat::new(config, secret, vec!["test.invalid:1".into()], clock.clone());
         let (ends, accepted) = Default::default();
-        let station = Arc::new(Station { key, core, clock, medium, ends, accepted });
+        let station = Arc::new(Station { key, vat, clock, medium, ends, accepted });
         station.medium.stations.lock().insert(key, Arc::downgrade(&station));
         Ok(Self { task: tokio::spawn(station.clone().run()).abort_handle(), station })
     }
 
-    pub fn core(&self) -> &Arc<Core> {
-        &self.station.core
+    pub fn vat(&self) -> &Arc<Vat> {
+        &self.station.vat
+    }
+
+    /// Gets what the node has accepted to where it was going.
+    pub async fn leave(&self) {
+        self.vat().leave();
+        while !self.vat().has_left() && !self.station.medium.is_paused(self.station.key) {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
     }
 
     pub fn shutdown(&self) {
-        let Station { key, core, medium, .. } = &*self.station;
+        let Station { key, vat, medium, .. } = &*self.station;
         self.task.abort();
         medium.stations.lock().retain(|other, station| other != key || station.as_ptr() != &*self.station);
-        core.close();
+        vat.close();
         self.station.exchange();
-        core.halt();
+        vat.halt();
     }
 }
 
@@ -122,11 +136,11 @@ impl Station {
                 continue;
             }
             if is_tick {
-                self.core.tick();
+                self.vat.tick();
             }
-            self.core.run(JOBS_PER_ROUND);
+            self.vat.run(JOBS_PER_ROUND);
             self.exchange();
-            if self.core.queued_jobs() > 0 {
+            if self.vat.has_jobs() {
                 self.wake();
                 tokio::task::yield_now().await;
             }
@@ -134,38 +148,46 @@ impl Station {
     }
 
     /// Dials new links, and sends all that the network lets through.
-    fn exchange(&self) {
+    fn exchange(self: &Arc<Self>) {
         let mut ends = self.ends.lock();
-        ends.extend(self.accepted.lock().drain(..).map(|end| (end.link.id(), end)));
-        let mut ready = Vec::new();
-        self.core.take_ready_links(&mut ready);
-        for link in ready {
-            ends.entry(link.id()).or_insert(End { link, connection: None });
+        ends.extend(self.accepted.lock().drain(..).map(|(link, connection)| (link, Some(connection))));
+        while let Some(link) = self.vat.links().next_ready_link() {
+            ends.entry(link).or_default();
         }
-        ends.retain(|_, End { link, connection }| {
-            let remote = link.contact().key;
-            let is_closed = link.is_closed();
-            if self.medium.carries(self.key, remote) {
-                if connection.is_none() && !is_closed {
-                    *connection = self.dial(link, remote);
+        ends.retain(|&link, connection| {
+            let Some(status) = self.vat.links().status(link) else { return false };
+            if self.medium.carries(self.key, status.remote) {
+                if connection.is_none() && !status.is_closed {
+                    *connection = self.dial(link, status.remote);
                 }
-                if let Some((far, cursor)) = connection
-                    && std::iter::from_fn(|| link.transmit(cursor)).any(|batch| far.receive(&batch).is_err())
-                {
-                    *connection = None;
-                }
+                connection.take_if(|connection| self.send(link, connection).is_none());
             }
-            !is_closed
+            !status.is_closed
         });
     }
 
-    fn dial(&self, link: &Arc<Link>, remote: PublicKey) -> Option<(Arc<Link>, Cursor)> {
+    /// Returns `None` if the connection is over.
+    fn send(&self, link: LinkId, connection: &mut Connection) -> Option<()> {
+        let far = connection.far.upgrade()?;
+        loop {
+            let Some(packet) = self.vat.links().transmit(link, &mut connection.cursor) else {
+                return Some(());
+            };
+            far.vat.links().receive(connection.link, &packet.bytes).ok()?;
+        }
+    }
+
+    fn dial(self: &Arc<Self>, link: LinkId, remote: PublicKey) -> Option<Connection> {
         let other = self.medium.station(&remote).filter(|_| self.medium.carries(remote, self.key))?;
-        let answer = other.core.accept(self.key, &link.hello());
-        let cursor = link.confirm(&answer.reply).ok()?;
-        let (far, far_cursor) = answer.link?;
-        other.accepted.lock().push(End { link: far.clone(), connection: Some((link.clone(), far_cursor)) });
+        let hello = self.vat.links().hello(link)?;
+        let answer = other.vat.links().accept(self.key, &hello);
+        let cursor = self.vat.links().confirm(link, &answer.reply).ok()?;
+        let (far_link, far_cursor) = answer.link?;
+        other
+            .accepted
+            .lock()
+            .push((far_link, Connection { far: Arc::downgrade(self), link, cursor: far_cursor }));
         other.wake();
-        Some((far, cursor))
+        Some(Connection { far: Arc::downgrade(&other), link: far_link, cursor })
     }
 }

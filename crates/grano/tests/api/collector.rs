@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread::{self, JoinHandle};
 
-use grano::raw::{Config, Core, Env, Time};
 use grano::{Peer, Promise, Ref, SecretKey, Trace};
+use grano_vat::{Config, Env, Time, Vat};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -20,6 +20,10 @@ impl Env for Leaping {
         Time(self.0.load(SeqCst))
     }
 
+    fn instant(&self) -> std::time::Instant {
+        std::time::Instant::now()
+    }
+
     fn random(&self) -> u64 {
         rand::random()
     }
@@ -28,7 +32,7 @@ impl Env for Leaping {
 }
 
 struct Rig {
-    core: Arc<Core>,
+    core: Arc<Vat>,
     clock: Arc<Leaping>,
     peer: Peer,
     census: Census,
@@ -59,13 +63,13 @@ impl Cell {
 impl Rig {
     fn new() -> Self {
         let clock = Arc::new(Leaping(1.into()));
-        let core = Core::new(Config::default(), SecretKey::from_seed([1; 32]), Vec::new(), clock.clone());
+        let core = Vat::new(Config::default(), SecretKey::from_seed([1; 32]), Vec::new(), clock.clone());
         let peer = Peer::from_raw(core.add_peer(SecretKey::from_seed([2; 32])));
         Self { core, clock, peer, census: Census::default() }
     }
 
     /// Runs a few jobs, and starts a pass unless one is under way.
-    fn step(core: &Arc<Core>, clock: &Leaping, jobs: usize) {
+    fn step(core: &Arc<Vat>, clock: &Leaping, jobs: usize) {
         clock.0.fetch_add(20_000_000_000, SeqCst);
         core.tick();
         core.run(jobs);

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
-use grano::raw::wire::{MAX_MESSAGE, MAX_REFERENCES};
 use grano::testing::{Network, give};
 use grano::{Error, ErrorKind, Node, Peer, Quotas, Ref, Reply, Result};
+use grano_vat::wire::{MAX_MESSAGE, MAX_REFERENCES};
 use tokio::time::{Instant, sleep};
 
 use crate::support::{Bot, Doc, offer, pair};
@@ -304,7 +304,7 @@ async fn a_message_past_the_size_limit_is_refused_and_the_session_lives() {
 
 #[tokio::test(start_paused = true)]
 async fn a_wait_for_a_ledgers_lease_is_not_taken_for_an_overload() {
-    use grano::raw::{Gate, GateSpec, Tenure, Time};
+    use grano_vat::{Gate, GateSpec, Tenure, Time};
 
     let (network, tenure) = (Network::new(), Tenure::new());
     let carol = network.peer().await;

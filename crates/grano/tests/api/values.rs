@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use grano::codec::{self, MAX_DEPTH};
-use grano::raw::Payload;
 use grano::{Any, Bytes, ErrorKind, Ref, Value};
+use grano_vat::Payload;
 use proptest::prelude::*;
 use serde::{Deserialize, Serialize};
 

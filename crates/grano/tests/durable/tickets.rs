@@ -234,7 +234,7 @@ async fn a_peer_without_its_door_refuses_nothing() -> Result<()> {
     let arriving = host.transient_peer();
     for opener in [alice, carol] {
         let door = opener.raw().root_of(&host.contact(), arriving.key());
-        let error = door.call(grano::raw::Payload::call("open")).await.err().unwrap();
+        let error = door.call(grano_vat::Payload::call("open")).await.err().unwrap();
         assert_eq!(error.kind(), ErrorKind::NotDelivered, "{error}");
     }
     Ok(())

@@ -4,8 +4,8 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 
-use grano::raw::Cap;
 use grano::{GrantId, Node, Peer, PublicKey};
+use grano_vat::Cap;
 
 use super::{HeldObject, Holder, Place, Retention};
 
@@ -58,9 +58,10 @@ pub(crate) fn survey(node: &Node, foreign: Vec<grano_ocapn::Holding>, question: 
         survey.names.extend(object.object_id().map(|id| (id, name.key)));
         survey.reach(&object);
     }
-    for link in node.raw().links() {
-        let contact = link.contact();
-        link.holdings(|held| {
+    let links = node.raw().links().link_ids();
+    for link in links {
+        let Some(contact) = node.raw().links().contact(link) else { continue };
+        node.raw().holdings(link, |held| {
             let id = HolderId::Remote { node: contact.key, peer: held.holder };
             survey.count(id, &held.target, held.lingering, || Holder {
                 peer: held.holder.to_string(),

@@ -6,7 +6,7 @@
 
 use std::collections::{HashMap, HashSet, VecDeque};
 
-use grano_core::{Error, Result};
+use grano_vat::{Error, Result};
 
 use super::record::Record;
 use super::tree::Tree;

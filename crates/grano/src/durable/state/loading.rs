@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use grano_core::{Error, Result};
+use grano_vat::{Error, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

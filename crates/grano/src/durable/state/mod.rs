@@ -17,8 +17,8 @@ use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
 
-use grano_core::{Error, Result};
 use grano_ledger::Batch;
+use grano_vat::{Error, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

@@ -1,7 +1,7 @@
 //! One value as the ledger holds it: an object's state, or a row with its key.
 
 use bytes::Bytes;
-use grano_core::{Cap, Error, ErrorKind, Payload, Result};
+use grano_vat::{Cap, Error, ErrorKind, Payload, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -52,7 +52,7 @@ impl Record {
     pub fn encode(value: &impl Serialize, spelling: Spelling, depth: Depth) -> Result<(Self, Vec<Cap>)> {
         let mut payload = Payload::default();
         codec::encode_with(value, &mut payload, spelling, depth.nesting())?;
-        let Payload { bytes, caps } = payload;
+        let Payload { bytes, caps, .. } = payload;
         Ok((Self { bytes: bytes.into(), spelling, depth, references: caps.len() as u32 }, caps))
     }
 

@@ -4,8 +4,8 @@
 //! follow, and last the log is deleted. Whoever loads the object finishes a sealed log, and discards any other.
 
 use bytes::Bytes;
-use grano_core::{Error, Result};
 use grano_ledger::{Batch, MAX_BATCH};
+use grano_vat::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::durable::records::{self, ObjectName, Space, TableId};

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use grano_core::{Cap, Result};
+use grano_vat::{Cap, Result};
 use serde::Serialize;
 
 use super::record::{Depth, Record};

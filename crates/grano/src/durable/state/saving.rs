@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use grano_core::{Cap, Error, Result};
+use grano_vat::{Cap, Error, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use grano_core::Result;
+use grano_vat::Result;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

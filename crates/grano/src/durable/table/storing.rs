@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use grano_core::Result;
+use grano_vat::Result;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
