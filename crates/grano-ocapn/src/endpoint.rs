@@ -79,7 +79,7 @@ pub struct Holding {
 }
 
 pub(crate) struct Endpoint {
-    pub peer: Arc<raw::Peer>,
+    pub peer: Arc<grano_vat::Peer>,
     pub config: Config,
     pub objects: Arc<Objects>,
     pub gifts: Gifts,
@@ -259,7 +259,7 @@ impl Endpoint {
     }
 
     /// A responder that settles a promise, with data charged to the session that supplied it.
-    pub fn resolving(&self, resolver: raw::Resolver, budget: &Arc<Budget>) -> Responder {
+    pub fn resolving(&self, resolver: grano_vat::Resolver, budget: &Arc<Budget>) -> Responder {
         let (objects, budget) = (self.objects.clone(), budget.clone());
         Responder::callback(move |outcome| {
             resolver.resolve(outcome.map_or_else(Cap::broken, |value| {

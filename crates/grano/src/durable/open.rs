@@ -96,10 +96,10 @@ impl Opening {
         (peer.root_of(node, self.ticket.host()), peer.vat().links().open_link(&node.key))
     }
 
-    /// A link that is gone counts as anything that says it is no good.
-    fn link_is(&self, link: LinkId, no_good: impl FnOnce(LinkStatus) -> bool) -> bool {
+    /// An ended link stays for longer than [`RETRY_AFTER`], so polling sees it end.
+    fn link_is(&self, link: LinkId, test: impl FnOnce(LinkStatus) -> bool) -> bool {
         let status = self.peer.raw().vat().links().status(link);
-        status.is_none_or(no_good)
+        status.is_some_and(test)
     }
 
     fn with_routes<R>(&self, work: impl FnOnce(&Routes) -> R) -> Option<R> {
