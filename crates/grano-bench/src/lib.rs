@@ -48,7 +48,14 @@ pub enum Command {
 
 /// Runs the command, and prints any error. Call it outside any async runtime.
 pub fn run(command: Command) -> ExitCode {
-    let outcome = match command {
+    raise_file_limit().map_err(Into::into).and_then(|()| dispatch(command)).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn dispatch(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
         Command::Run(args) => local::run(args),
         Command::Machine(args) => machines::run(args).map(|()| ExitCode::SUCCESS),
         Command::Merge(args) => machines::merge(args),
@@ -56,11 +63,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::Echo(args) => echo::run(args).map(|()| ExitCode::SUCCESS),
         Command::Ledger(command) => ledger::run(command).map(|()| ExitCode::SUCCESS),
         Command::Node(args) => node::run(args).map(|()| ExitCode::SUCCESS),
-    };
-    outcome.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
-        ExitCode::FAILURE
-    })
+    }
 }
 
 #[derive(Debug, clap::Args)]

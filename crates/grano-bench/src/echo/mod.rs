@@ -61,7 +61,6 @@ pub fn run(args: Args) -> Result<()> {
         workload.duration_s as usize > WARM_UP_S,
         "`duration_s` must exceed the {WARM_UP_S} s of warm-up"
     );
-    crate::raise_file_limit()?;
     let output = if let (Some(index), Some(start)) = (args.index, args.start) {
         let names = crate::machines::addresses(&args.hosts, index, workload.nodes)?;
         let addresses = names.iter().map(resolve).collect::<Result<_>>()?;

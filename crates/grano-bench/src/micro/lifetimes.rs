@@ -99,7 +99,6 @@ pub async fn sessions(stage: &Stage, count: usize) -> Result<Value> {
 
 /// The other nodes all live in this process, each with its own key, threads and connection.
 pub async fn idle(stage: &Stage, nodes: usize, seconds: u64) -> Result<Value> {
-    crate::raise_file_limit()?;
     let carol = stage.carol().await?;
     let (ticket, _) = carol.agent.mint("only").await?;
     let mut holders = Vec::new();
