@@ -38,8 +38,8 @@ pub fn expand(interface: &Interface) -> TokenStream {
         let mutability = exclusive.then(|| quote!(mut));
         let returns = is_async.then(|| quote!(-> ::grano::glue::Turn<'_>));
         quote! {
-            fn #function(object: &#mutability #object, call: ::grano::glue::Call) #returns {
-                match call.method {
+            fn #function(object: &#mutability #object, call: ::grano::glue::Incoming) #returns {
+                match call.method() {
                     #(#arms)*
                     _ => ::core::unreachable!("the index came from `method`"),
                 }

@@ -35,11 +35,11 @@ impl Interface {
         let (name, descriptions) = (name.to_string(), methods.iter().map(description));
         quote! {
             #[repr(transparent)]
-            pub struct #client #params (::grano::glue::Cap, #marker) #bounds;
+            pub struct #client #params (::grano::glue::Target, #marker) #bounds;
             impl #params #client #arguments #bounds { #(#calls)* }
 
             #[repr(transparent)]
-            pub struct #oneway #params (::grano::glue::Cap, #marker) #bounds;
+            pub struct #oneway #params (::grano::glue::Target, #marker) #bounds;
             impl #params #oneway #arguments #bounds { #(#sends)* }
 
             #header {
@@ -48,14 +48,14 @@ impl Interface {
 
                 const NAME: &'static str = #name;
 
-                fn client(cap: &::grano::glue::Cap) -> &Self::Client {
-                    // SAFETY: the client is a transparent wrapper around a `Cap`.
-                    unsafe { &*::core::ptr::from_ref(cap).cast() }
+                fn client(target: &::grano::glue::Target) -> &Self::Client {
+                    // SAFETY: the client is a transparent wrapper around a `Target`.
+                    unsafe { &*::core::ptr::from_ref(target).cast() }
                 }
 
-                fn oneway_client(cap: &::grano::glue::Cap) -> &Self::Oneway {
+                fn oneway_client(target: &::grano::glue::Target) -> &Self::Oneway {
                     // SAFETY: as above.
-                    unsafe { &*::core::ptr::from_ref(cap).cast() }
+                    unsafe { &*::core::ptr::from_ref(target).cast() }
                 }
 
                 fn description() -> ::grano::Description {

@@ -10,6 +10,7 @@ const INSIDE_DOMAINS: [&str; 8] =
 /// Which addresses a hint may lead to. Strangers choose hints, so without a policy they could make a
 /// node knock on doors that only it can reach.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
 pub enum DialPolicy {
     /// A node that advertises a public address dials only public addresses. Any other node also dials
     /// private and loopback ones. Link-local addresses are dialled only by a node that is on one.

@@ -42,7 +42,11 @@
 extern crate self as grano;
 
 mod arg;
+#[cfg(feature = "internals")]
+#[doc(hidden)]
 pub mod codec;
+#[cfg(not(feature = "internals"))]
+mod codec;
 mod describe;
 mod durable;
 #[doc(hidden)]
@@ -65,7 +69,10 @@ pub use grano_macros::Trace;
 #[doc = include_str!("object.md")]
 pub use grano_macros::object;
 pub use grano_runtime::{DialPolicy, NetConfig, NetStats};
-pub use grano_vat::{Contact, Error, ErrorKind, PublicKey, Quotas, SecretKey};
+pub use grano_vat::turn::{Caller, caller};
+pub use grano_vat::{
+    Config, Contact, Error, ErrorKind, LinkStats, PeerStats, PublicKey, Quotas, SecretKey, Stats, Waits,
+};
 /// The runtime that a node starts on, so that `#[tokio::main]` needs no second dependency.
 #[doc(no_inline)]
 pub use tokio;
@@ -77,7 +84,9 @@ pub use crate::durable::{
     PeerEvent, PeerEvents, Table, Ticket, restore_backup,
 };
 pub use crate::node::{Node, NodeBuilder};
-pub use crate::object::{Hosted, Interface, Object, this};
+#[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+pub(crate) use crate::object::Hosted;
+pub use crate::object::{Interface, Object, this};
 pub use crate::peer::{Peer, Task};
 pub use crate::promise::{Promise, Resolver};
 pub use crate::reconnect::{Connection, Reconnecting};

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use grano_runtime::{DialPolicy, Driver, NetConfig, NetStats};
-use grano_vat::{Config, Contact, Error, ErrorKind, PublicKey, Quotas, SecretKey, Vat};
+use grano_vat::{Config, Contact, Error, ErrorKind, LinkStats, PublicKey, Quotas, SecretKey, Stats, Vat};
 use tokio::net::ToSocketAddrs;
 
 use crate::durable::{Durable, Folder, Settings};
@@ -79,6 +79,14 @@ impl NodeBuilder {
     /// Sets the limits that apply to each peer.
     pub fn quotas(mut self, quotas: Quotas) -> Self {
         self.config.quotas = quotas;
+        self
+    }
+
+    /// Sets the bytes that all peers' tables and queued messages may use together. The default is 2 GiB.
+    ///
+    /// No peer gets more than a quarter of it, and a full node still leaves room for a newcomer.
+    pub fn memory_budget(mut self, bytes: usize) -> Self {
+        self.config.memory_budget = bytes;
         self
     }
 
@@ -156,8 +164,26 @@ impl Node {
     }
 
     /// Adds a peer with a new random key that is never saved. It can open tickets, but not mint them.
+    ///
+    /// It is freed along with its last handle, object, task and reference.
     pub fn transient_peer(&self) -> Peer {
         Peer::from_raw(self.raw().add_peer(random_key()))
+    }
+
+    /// Removes a transient peer now, and breaks every reference to and from it.
+    ///
+    /// None of its methods starts once this has returned.
+    ///
+    /// # Errors
+    ///
+    /// If the peer is on another node, or is a named peer, which `remove_peer` removes.
+    pub async fn remove_transient_peer(&self, peer: &Peer) -> Result<()> {
+        if !Arc::ptr_eq(peer.raw().vat(), self.raw()) || peer.name().is_some() {
+            return Err(Error::new(ErrorKind::Invalid, "that is not a transient peer of this node"));
+        }
+        self.raw().remove_peer(peer.raw());
+        peer.raw().removed().await;
+        Ok(())
     }
 
     /// The node's identity.
@@ -173,6 +199,16 @@ impl Node {
     /// The address that the node listens on. It is `0.0.0.0:0` on a [test network](crate::testing).
     pub fn local_addr(&self) -> SocketAddr {
         self.driver().map_or(SocketAddr::from(([0; 4], 0)), Driver::local_addr)
+    }
+
+    /// The sizes of the node's tables, and its totals since it started.
+    pub fn stats(&self) -> Stats {
+        self.raw().stats()
+    }
+
+    /// The state of each link to another node.
+    pub fn link_stats(&self) -> Vec<LinkStats> {
+        self.raw().link_stats()
     }
 
     /// What the node's sockets have done so far.
@@ -218,7 +254,8 @@ impl Node {
     }
 
     /// The node in the untyped runtime.
-    pub fn raw(&self) -> &Arc<Vat> {
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn raw(&self) -> &Arc<Vat> {
         self.0.transport.vat()
     }
 
@@ -227,7 +264,8 @@ impl Node {
     }
 
     /// The node's threads and sockets. A node on a [test network](crate::testing) has none.
-    pub fn driver(&self) -> Option<&Driver> {
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn driver(&self) -> Option<&Driver> {
         match &self.0.transport {
             Transport::Sockets(driver) => Some(driver),
             Transport::Memory(_) => None,

@@ -2,7 +2,7 @@
 
 use grano_vat::{Call, Cap, Method, Servant, turn};
 
-use crate::glue::{Dispatch, Request, Turn};
+use crate::glue::{Dispatch, Incoming, Request, Target, Turn};
 use crate::{Description, Ref, Tracer, describe};
 
 /// A set of methods: the `T` in [`Ref<T>`]. [`object`](macro@crate::object) implements it.
@@ -19,10 +19,10 @@ pub trait Interface {
     const NAME: &'static str;
 
     #[doc(hidden)]
-    fn client(cap: &Cap) -> &Self::Client;
+    fn client(target: &Target) -> &Self::Client;
 
     #[doc(hidden)]
-    fn oneway_client(cap: &Cap) -> &Self::Oneway;
+    fn oneway_client(target: &Target) -> &Self::Oneway;
 
     /// The methods as they were compiled into this program.
     fn description() -> Description;
@@ -71,22 +71,22 @@ impl<O: Object> Servant for Hosted<O> {
 
     fn call(&self, call: Call) {
         if call.method == DESCRIBE.index {
-            Request::open(call, describe::METHOD).1.value(&O::Interface::description());
+            Request::open(Incoming(call), describe::METHOD).1.value(&O::Interface::description());
         } else {
-            O::Interface::call(&self.0, call);
+            O::Interface::call(&self.0, Incoming(call));
         }
     }
 
     fn call_mut(&mut self, call: Call) {
-        O::Interface::call_mut(&mut self.0, call);
+        O::Interface::call_mut(&mut self.0, Incoming(call));
     }
 
     fn call_async(&self, call: Call) -> Turn<'_> {
-        O::Interface::call_async(&self.0, call)
+        O::Interface::call_async(&self.0, Incoming(call))
     }
 
     fn call_async_mut(&mut self, call: Call) -> Turn<'_> {
-        O::Interface::call_async_mut(&mut self.0, call)
+        O::Interface::call_async_mut(&mut self.0, Incoming(call))
     }
 
     fn holds_references(&self) -> bool {
@@ -94,7 +94,7 @@ impl<O: Object> Servant for Hosted<O> {
     }
 
     fn trace(&self, visit: &mut dyn FnMut(&Cap)) {
-        self.0.trace_references(visit);
+        self.0.trace_references(&mut Tracer::new(visit));
     }
 
     fn type_name(&self) -> &'static str {

@@ -6,13 +6,13 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use grano_vat::{Error, PublicKey, turn};
+use grano_vat::{Error, PeerStats, PublicKey, turn};
 
 use crate::{Hosted, Object, Ref, Result};
 
 /// A tenant of a [`Node`](crate::Node): an identity with its own objects, sessions and quotas.
 ///
-/// This is a cheap handle. The peer lives until it is removed or its node stops.
+/// This is a cheap handle. A named peer lives until it is removed or its node stops.
 #[derive(Clone)]
 pub struct Peer(Arc<grano_vat::Peer>);
 
@@ -47,13 +47,20 @@ impl Peer {
         self.0.throttle(per_second);
     }
 
+    /// What this peer uses, to compare with its [`Quotas`](crate::Quotas).
+    pub fn stats(&self) -> PeerStats {
+        self.0.stats()
+    }
+
     /// Wraps a peer of the untyped runtime.
-    pub fn from_raw(peer: Arc<grano_vat::Peer>) -> Self {
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn from_raw(peer: Arc<grano_vat::Peer>) -> Self {
         Self(peer)
     }
 
     /// The peer in the untyped runtime.
-    pub fn raw(&self) -> &Arc<grano_vat::Peer> {
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn raw(&self) -> &Arc<grano_vat::Peer> {
         &self.0
     }
 }

@@ -43,7 +43,8 @@ impl<T: ?Sized> Promise<T> {
     }
 
     /// Gives a type to an untyped promise.
-    pub fn from_cap(cap: Cap) -> Self {
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn from_cap(cap: Cap) -> Self {
         Self::from(Ref::from_cap(cap))
     }
 

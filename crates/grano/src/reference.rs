@@ -9,7 +9,7 @@ use grano_vat::{Cap, Error, PublicKey};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::codec::table;
-use crate::glue::{Noticed, Outgoing};
+use crate::glue::{Noticed, Outgoing, Target};
 use crate::{Description, Hosted, Interface, Object, Reply, Result, describe};
 
 /// A reference to an object: in this process, on another machine, or still promised.
@@ -49,7 +49,7 @@ impl<T: ?Sized> Ref<T> {
     where
         T: Interface,
     {
-        T::oneway_client(&self.cap)
+        T::oneway_client(Target::of(&self.cap))
     }
 
     /// Waits until this reference breaks, and says why. Watching does not keep the object alive.
@@ -76,7 +76,7 @@ impl<T: ?Sized> Ref<T> {
 
     /// Asks the object for its methods.
     pub fn describe(this: &Self) -> Reply<Description> {
-        Outgoing::new(describe::METHOD, 0).call(&this.cap)
+        Outgoing::new(describe::METHOD, 0).call(Target::of(&this.cap))
     }
 
     /// Why this reference is broken, if it is known to be.
@@ -95,17 +95,20 @@ impl<T: ?Sized> Ref<T> {
     }
 
     /// Gives a type to an untyped reference.
-    pub fn from_cap(cap: Cap) -> Self {
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn from_cap(cap: Cap) -> Self {
         Self { cap, interface: PhantomData, noticed: PhantomData }
     }
 
     /// The untyped reference.
-    pub fn as_cap(&self) -> &Cap {
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn as_cap(&self) -> &Cap {
         &self.cap
     }
 
     /// The untyped reference.
-    pub fn into_cap(self) -> Cap {
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn into_cap(self) -> Cap {
         self.cap
     }
 }
@@ -114,7 +117,7 @@ impl<T: Interface + ?Sized> Deref for Ref<T> {
     type Target = T::Client;
 
     fn deref(&self) -> &T::Client {
-        T::client(&self.cap)
+        T::client(Target::of(&self.cap))
     }
 }
 

@@ -95,12 +95,14 @@ impl<R> Reply<R> {
     }
 
     /// Gives a type to an untyped reply.
-    pub fn from_raw(reply: grano_vat::Reply) -> Self {
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn from_raw(reply: grano_vat::Reply) -> Self {
         Self { source: Source::Call(reply), result: PhantomData }
     }
 
     /// The answer, still encoded.
-    pub fn into_raw(self) -> impl Future<Output = Result<Payload>> + Send + use<R> {
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn into_raw(self) -> impl Future<Output = Result<Payload>> + Send + use<R> {
         self.source
     }
 

@@ -7,7 +7,15 @@ use grano_vat::Cap;
 use crate::{Promise, Ref};
 
 /// Is shown each reference that a value holds.
-pub type Tracer<'a> = dyn FnMut(&Cap) + 'a;
+pub struct Tracer<'a>(&'a mut dyn FnMut(&Cap));
+
+impl<'a> Tracer<'a> {
+    /// One that passes each reference to `visit`.
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn new(visit: &'a mut dyn FnMut(&Cap)) -> Self {
+        Self(visit)
+    }
+}
 
 /// Shows the cycle collector the references that a value owns. Derive it.
 ///
@@ -49,25 +57,25 @@ pub trait Trace {
         !Self::PLAIN
     }
 
-    /// Calls `tracer` on each reference in this value.
+    /// Passes `tracer` to the `trace` of each reference in this value.
     fn trace(&self, tracer: &mut Tracer<'_>);
 }
 
 impl Trace for Cap {
     fn trace(&self, tracer: &mut Tracer<'_>) {
-        tracer(self);
+        (tracer.0)(self);
     }
 }
 
 impl<T: ?Sized> Trace for Ref<T> {
     fn trace(&self, tracer: &mut Tracer<'_>) {
-        tracer(self.as_cap());
+        self.as_cap().trace(tracer);
     }
 }
 
 impl<T: ?Sized> Trace for Promise<T> {
     fn trace(&self, tracer: &mut Tracer<'_>) {
-        tracer(self.as_cap());
+        self.as_cap().trace(tracer);
     }
 }
 

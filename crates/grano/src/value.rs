@@ -3,13 +3,12 @@
 use std::fmt;
 
 use bytes::Bytes;
-use grano_vat::Cap;
 use ref_cast::RefCast;
 use serde::de::{self, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
 
 use crate::codec::{self, table};
-use crate::glue::Outgoing;
+use crate::glue::{Outgoing, Target};
 use crate::{Description, Interface, Promise, Ref, Reply, Result, Trace};
 
 /// The interface of an object whose type is unknown. A `Ref<Any>` has the methods of [`AnyClient`].
@@ -44,12 +43,12 @@ pub enum Value {
 /// Calls methods by name.
 #[derive(RefCast)]
 #[repr(transparent)]
-pub struct AnyClient(Cap);
+pub struct AnyClient(Target);
 
 /// Sends to methods by name.
 #[derive(RefCast)]
 #[repr(transparent)]
-pub struct AnyOneway(Cap);
+pub struct AnyOneway(Target);
 
 impl AnyClient {
     /// Calls a method.
@@ -82,12 +81,12 @@ impl Interface for Any {
 
     const NAME: &'static str = "Any";
 
-    fn client(cap: &Cap) -> &AnyClient {
-        AnyClient::ref_cast(cap)
+    fn client(target: &Target) -> &AnyClient {
+        AnyClient::ref_cast(target)
     }
 
-    fn oneway_client(cap: &Cap) -> &AnyOneway {
-        AnyOneway::ref_cast(cap)
+    fn oneway_client(target: &Target) -> &AnyOneway {
+        AnyOneway::ref_cast(target)
     }
 
     fn description() -> Description {

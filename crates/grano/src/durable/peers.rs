@@ -133,6 +133,7 @@ impl Peer {
 
 /// A change in the named peers that a node hosts.
 #[derive(Clone, Debug)]
+#[non_exhaustive]
 pub enum PeerEvent {
     /// The peer was created, loaded after a start, or taken over from its home.
     Arrived(Peer),

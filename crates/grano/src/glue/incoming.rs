@@ -17,6 +17,16 @@ use crate::{Reply, Result};
 #[serde(transparent)]
 pub struct ByteString<'a>(#[serde(borrow, with = "serde_bytes")] pub Cow<'a, [u8]>);
 
+/// A call that has reached its object.
+pub struct Incoming(pub(crate) Call);
+
+impl Incoming {
+    #[inline]
+    pub fn method(&self) -> u32 {
+        self.0.method
+    }
+}
+
 pub struct Request {
     payload: Payload,
     /// `Type.method`, for errors.
@@ -35,7 +45,7 @@ pub struct Answer {
 
 impl Request {
     #[inline]
-    pub fn open(call: Call, label: &'static str) -> (Self, Answer) {
+    pub fn open(Incoming(call): Incoming, label: &'static str) -> (Self, Answer) {
         (Self { payload: call.payload, label }, Answer { responder: call.responder, label })
     }
 

@@ -3,11 +3,22 @@
 use std::marker::PhantomData;
 
 use grano_vat::{Cap, Payload};
+use ref_cast::{RefCastCustom, ref_cast_custom};
 use serde::{Serialize, Serializer};
 
 use crate::codec::head::Head;
 use crate::codec::{self, Nesting, Spelling};
 use crate::{Arg, Promise, Reply, Result};
+
+/// Where a client's calls go.
+#[derive(RefCastCustom)]
+#[repr(transparent)]
+pub struct Target(Cap);
+
+impl Target {
+    #[ref_cast_custom]
+    pub(crate) fn of(cap: &Cap) -> &Self;
+}
 
 /// A call under construction, or the reason why it cannot be made.
 pub struct Outgoing(Result<Payload>);
@@ -42,7 +53,7 @@ impl Outgoing {
     }
 
     #[inline]
-    pub fn call<R>(self, target: &Cap) -> Reply<R> {
+    pub fn call<R>(self, Target(target): &Target) -> Reply<R> {
         match self.0 {
             Ok(payload) => Reply::from_raw(target.call(payload)),
             Err(error) => Reply::failed(error),
@@ -50,12 +61,12 @@ impl Outgoing {
     }
 
     #[inline]
-    pub fn call_for_ref<T: ?Sized>(self, target: &Cap) -> Promise<T> {
+    pub fn call_for_ref<T: ?Sized>(self, Target(target): &Target) -> Promise<T> {
         Promise::from_cap(self.0.map_or_else(Cap::broken, |payload| target.call_for_cap(payload)))
     }
 
     #[inline]
-    pub fn send(self, target: &Cap) -> Result<()> {
+    pub fn send(self, Target(target): &Target) -> Result<()> {
         target.send(self.0?)
     }
 }

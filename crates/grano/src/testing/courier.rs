@@ -17,6 +17,8 @@ pub async fn give<T: ?Sized>(from: &Peer, reference: &Ref<T>, to: &Peer) -> Resu
     from.raw().set_root(from.host(Courier(Some(reference.clone().cast()))).into_cap());
     let courier = Ref::<Courier>::from_cap(to.raw().root_of(&from.raw().vat().contact(), from.key()));
     let gift: Promise<Any> = courier.collect();
+    // A peer with an entry point is never freed.
+    let _entry_point = scopeguard::guard((), |()| from.raw().clear_root());
     gift.await.map(Ref::cast)
 }
 

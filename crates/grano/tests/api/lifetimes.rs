@@ -222,7 +222,7 @@ async fn the_derive_finds_references_inside_containers_and_only_there() {
         _skipped: skipped,
     };
     let mut found = Vec::new();
-    index.trace(&mut |cap| found.push(Ref::from_cap(cap.clone())));
+    index.trace(&mut grano::Tracer::new(&mut |cap| found.push(Ref::from_cap(cap.clone()))));
     assert_eq!(found, [one, two]);
 
     // Objects without references cost the collector nothing, with or without the derive.
