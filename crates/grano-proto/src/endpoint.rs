@@ -193,7 +193,11 @@ impl<H: Host> Endpoint<H> {
 
     pub(crate) fn remove_export(&mut self, l: u32, id: ExportId) {
         let link = &mut self.links[l];
-        let Some(s) = link.exports.get(id).map(|export| export.session()) else { return };
+        let Some(export) = link.exports.get(id) else { return };
+        let s = export.session();
+        if !export.is_indexed() {
+            H::set_export_slot(export.target(), None);
+        }
         link.exports.remove(id);
         if !link.watched.is_empty() {
             link.watched.remove(&id);

@@ -45,6 +45,10 @@ pub trait Host: Sized {
     fn is_same(one: &Self::Cap, other: &Self::Cap) -> bool;
     /// `Some` only for what was described as an object.
     fn object_id(cap: &Self::Cap) -> Option<ObjectId>;
+    /// Most objects have one holder, so each remembers the slot of one export and needs no index for it. That
+    /// may be on any link. This is `None` for a reference that has no room to remember anything.
+    fn export_slot(cap: &Self::Cap) -> Option<Option<u32>>;
+    fn set_export_slot(cap: &Self::Cap, slot: Option<u32>);
     /// A new handle. When it is dropped, the host calls [`Endpoint::drop_import`](crate::Endpoint).
     fn import(&mut self, session: &Self::Session, import: Import) -> Self::Cap;
     fn broken(error: Error) -> Self::Cap;

@@ -14,6 +14,7 @@ mod endpoint;
 mod errors;
 mod host;
 mod ids;
+mod index;
 mod link;
 pub mod rules;
 mod session;

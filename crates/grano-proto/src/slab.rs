@@ -6,11 +6,6 @@ use std::ops::{Index, IndexMut};
 pub type Hasher = foldhash::fast::FixedState;
 pub(crate) type Map<K, V> = hashbrown::HashMap<K, V, Hasher>;
 
-/// For a row that keeps 32 bits of its hash. An index takes its bucket from the low bits, and its tag from the high.
-pub(crate) fn widen(hash: u32) -> u64 {
-    u64::from(hash).wrapping_mul(0x9e37_79b9_7f4a_7c15)
-}
-
 const PAGE: usize = 1024;
 
 /// Rows that never move in bulk, so that a large table grows without a pause.

@@ -1,6 +1,6 @@
 //! What the protocol asks of the vat, under its lock.
 
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, OnceLock};
 
 use async_task::Task;
@@ -123,6 +123,17 @@ impl Host for Tables {
             Kind::Object(object) => Some(object.id()),
             Kind::Gated(gated) => Some(gated.object.id()),
             _ => None,
+        }
+    }
+
+    fn export_slot(cap: &Cap) -> Option<Option<u32>> {
+        let Kind::Object(object) = &cap.0 else { return None };
+        Some(object.export_slot.load(Relaxed).checked_sub(1))
+    }
+
+    fn set_export_slot(cap: &Cap, slot: Option<u32>) {
+        if let Kind::Object(object) = &cap.0 {
+            object.export_slot.store(slot.map_or(0, |slot| slot + 1), Relaxed);
         }
     }
 

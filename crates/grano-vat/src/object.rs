@@ -31,6 +31,7 @@ impl Object {
             owner: OnceArc::default(),
             word: AtomicU64::new(random & !FLAGS),
             standing: standing_of(&*servant),
+            export_slot: 0.into(),
             servant: RwLock::new(Some(servant)),
         });
         if let Some(peer) = owner {

@@ -3,10 +3,10 @@
 use std::hash::BuildHasher;
 
 use grano_wire::{ExportId, Malformed};
-use hashbrown::HashTable;
 
+use crate::index::Index;
 use crate::rules::Rule;
-use crate::slab::{Hasher, Pages, widen};
+use crate::slab::{Hasher, Pages};
 
 /// One object behind one set of gates, or one promise, as one session holds it.
 pub struct Export<T> {
@@ -15,7 +15,7 @@ pub struct Export<T> {
     /// Sendings that have not been released.
     count: u32,
     generation: u32,
-    /// Kept so that the index can grow without visiting every object.
+    /// Kept so that the index can grow without visiting every object. Zero if it is not in the index.
     hash: u32,
 }
 
@@ -23,6 +23,10 @@ impl<T> Export<T> {
     #[inline]
     pub fn target(&self) -> &T {
         self.target.as_ref().expect("only exports in use are handed out")
+    }
+
+    pub(crate) fn is_indexed(&self) -> bool {
+        self.hash != 0
     }
 
     #[inline]
@@ -35,21 +39,22 @@ impl<T> Export<T> {
 pub struct Exports<T> {
     rows: Pages<Export<T>>,
     free: Vec<u32>,
-    index: HashTable<u32>,
+    len: usize,
+    index: Index,
     hasher: Hasher,
 }
 
 impl<T> Exports<T> {
     pub fn new(hasher: Hasher) -> Self {
-        Exports { rows: Pages::default(), free: Vec::new(), index: HashTable::new(), hasher }
+        Exports { rows: Pages::default(), free: Vec::new(), len: 0, index: Index::default(), hasher }
     }
 
     pub fn len(&self) -> usize {
-        self.index.len()
+        self.len
     }
 
     pub fn is_empty(&self) -> bool {
-        self.index.is_empty()
+        self.len == 0
     }
 
     /// Zero is left for the root.
@@ -69,14 +74,21 @@ impl<T> Exports<T> {
         self.slot(id).map(|slot| &self.rows[slot])
     }
 
+    fn hash(&self, session: u32, path: u64) -> u32 {
+        (self.hasher.hash_one((session, path)) as u32).max(1)
+    }
+
     /// The session's export whose target `is_same`. `path` is any hash that such targets share.
     pub fn find(&self, session: u32, path: u64, is_same: impl Fn(&T) -> bool) -> Option<ExportId> {
-        let hash = self.hasher.hash_one((session, path)) as u32;
-        let matches = |&slot: &u32| {
-            let row = &self.rows[slot];
-            row.hash == hash && row.session == session && is_same(row.target())
-        };
-        self.index.find(widen(hash), matches).map(|&slot| self.id(slot))
+        let hash = self.hash(session, path);
+        let is_it = |slot| self.rows[slot].hash == hash && self.find_at(slot, session, &is_same).is_some();
+        self.index.find(hash, is_it).map(|slot| self.id(slot))
+    }
+
+    /// The same, for an export that may be in this slot.
+    pub(crate) fn find_at(&self, slot: u32, session: u32, is_same: impl Fn(&T) -> bool) -> Option<ExportId> {
+        let row = self.rows.get(slot)?;
+        (row.session == session && row.target.as_ref().is_some_and(is_same)).then(|| self.id(slot))
     }
 
     /// Counts one more sending of `target`. Also returns whether that made a row.
@@ -87,12 +99,21 @@ impl<T> Exports<T> {
         target: T,
         is_same: impl Fn(&T, &T) -> bool,
     ) -> (ExportId, bool) {
-        if let Some(id) = self.find(session, path, |known| is_same(known, &target)) {
-            let count = &mut self.rows[id.0 as u32 - 1].count;
-            *count = count.saturating_add(1);
-            return (id, false);
+        match self.find(session, path, |known| is_same(known, &target)) {
+            Some(id) => (self.resend(id), false),
+            None => (self.insert(session, Some(path), target).0, true),
         }
-        let hash = self.hasher.hash_one((session, path)) as u32;
+    }
+
+    pub(crate) fn resend(&mut self, id: ExportId) -> ExportId {
+        let count = &mut self.rows[id.0 as u32 - 1].count;
+        *count = count.saturating_add(1);
+        id
+    }
+
+    /// Also returns the slot. A row with no `path` can be found only by that.
+    pub(crate) fn insert(&mut self, session: u32, path: Option<u64>, target: T) -> (ExportId, u32) {
+        let hash = path.map_or(0, |path| self.hash(session, path));
         let mut row = Export { target: Some(target), session, count: 1, generation: 0, hash };
         let slot = match self.free.pop() {
             Some(slot) => {
@@ -102,8 +123,11 @@ impl<T> Exports<T> {
             }
             None => self.rows.push(row),
         };
-        self.index.insert_unique(widen(hash), slot, |&slot| widen(self.rows[slot].hash));
-        (self.id(slot), true)
+        if path.is_some() {
+            self.index.insert(slot, |slot| self.rows[slot].hash);
+        }
+        self.len += 1;
+        (self.id(slot), slot)
     }
 
     /// Takes `count` sendings off an export that is there. Returns whether none is left.
@@ -118,10 +142,10 @@ impl<T> Exports<T> {
     pub fn remove(&mut self, id: ExportId) -> Option<T> {
         let slot = self.slot(id)?;
         let row = &mut self.rows[slot];
-        self.index
-            .find_entry(widen(row.hash), |&other| other == slot)
-            .expect("every row is indexed")
-            .remove();
+        if row.is_indexed() {
+            self.index.remove(row.hash, slot);
+        }
+        self.len -= 1;
         row.generation += u32::from(Rule::FreshIds.holds());
         // A slot whose generations are used up is retired.
         if row.generation < u32::MAX {

@@ -3,9 +3,9 @@
 use std::hash::BuildHasher;
 
 use grano_wire::{ExportId, ObjectId};
-use hashbrown::HashTable;
 
-use crate::slab::{Hasher, Map, Pages, widen};
+use crate::index::Index;
+use crate::slab::{Hasher, Map, Pages};
 
 /// In a row's `handles`: it is in a list of dropped rows.
 const LISTED: u32 = 1 << 31;
@@ -32,7 +32,7 @@ pub struct Imports {
     rows: Pages<Row>,
     free: Vec<u32>,
     /// By holder and object, which also answers whether a holder has an object at all.
-    index: HashTable<u32>,
+    index: Index,
     /// Further rows of a holder for the same object, behind other gates. By hash, session and export.
     twins: Map<(u32, u32, ExportId), u32>,
     twin_counts: Map<u32, u32>,
@@ -46,7 +46,7 @@ impl Imports {
         Imports {
             rows: Pages::default(),
             free: Vec::new(),
-            index: HashTable::new(),
+            index: Index::default(),
             twins: Map::with_hasher(hasher.clone()),
             twin_counts: Map::with_hasher(hasher.clone()),
             young: Vec::new(),
@@ -68,7 +68,7 @@ impl Imports {
     }
 
     fn first(&self, hash: u32) -> Option<u32> {
-        self.index.find(widen(hash), |&slot| self.rows[slot].hash == hash).copied()
+        self.index.find(hash, |slot| self.rows[slot].hash == hash)
     }
 
     /// Whether `holder` has the object, through any export. Very rarely it says so when that is not true.
@@ -108,7 +108,7 @@ impl Imports {
             self.twins.insert((hash, session, export), slot);
             *self.twin_counts.entry(hash).or_default() += 1;
         } else {
-            self.index.insert_unique(widen(hash), slot, |&slot| widen(self.rows[slot].hash));
+            self.index.insert(slot, |slot| self.rows[slot].hash);
         }
         (slot, true)
     }
@@ -167,15 +167,12 @@ impl Imports {
 
     fn remove(&mut self, slot: u32) {
         let Row { session, hash, export, .. } = self.rows[slot];
-        match self.index.find_entry(widen(hash), |&other| other == slot) {
-            Ok(entry) => _ = entry.remove(),
-            Err(_) => {
-                self.twins.remove(&(hash, session, export));
-                let count = self.twin_counts.get_mut(&hash).expect("twins are counted");
-                *count -= 1;
-                if *count == 0 {
-                    self.twin_counts.remove(&hash);
-                }
+        if !self.index.remove(hash, slot) {
+            self.twins.remove(&(hash, session, export));
+            let count = self.twin_counts.get_mut(&hash).expect("twins are counted");
+            *count -= 1;
+            if *count == 0 {
+                self.twin_counts.remove(&hash);
             }
         }
         self.free.push(slot);

@@ -79,8 +79,7 @@ impl<H: Host> Endpoint<H> {
                     Err(Error::overloaded(format_args!("the other peer holds its quota of {quota} exports")))
                 }
             };
-            let is_held = || self.links[session.link].exports.find(s, path, |old| H::is_same(old, &cap));
-            admitted.or_else(|error| is_held().map(drop).ok_or(error))?;
+            admitted.or_else(|error| self.find_export(s, path, &cap).map(drop).ok_or(error))?;
         }
         Ok(())
     }
@@ -108,7 +107,7 @@ impl<H: Host> Endpoint<H> {
                 } else {
                     self.session_with(l, host, *self.links[l].names.key(self.sessions[s].parties.remote))?
                 };
-                let (export, _) = self.export(holder, path, cap, H::is_same);
+                let (export, _) = self.export(holder, path, cap);
                 let (session, follows_break) = self.pair(holder);
                 out.is_ordered |= follows_break;
                 put(&Descriptor::SenderHosted { session, export, object }, &mut out.bytes);
@@ -116,7 +115,7 @@ impl<H: Host> Endpoint<H> {
             Described::Import(import) => return self.describe_import(s, cap, import, number, out),
             Described::Promise { cap, claim, hops, path } => {
                 mark("a promise was exported");
-                let (promise, is_new) = self.export(s, path, cap.clone(), H::is_same);
+                let (promise, is_new) = self.export(s, path, cap.clone());
                 if is_new {
                     let watcher =
                         self.host.follow(&cap, &self.sessions[s].shared, (self.link_id(l), promise));
@@ -142,8 +141,8 @@ impl<H: Host> Endpoint<H> {
         if self.queue(lane).is_some_and(|queue| queue.has_before(number)) && Rule::PassInTurn.holds() {
             // A barrier cannot name messages that have no batch yet.
             mark("a reference waited behind its giver's messages");
-            let path = self.links[l].take_number();
-            let (promise, _) = self.export(s, path, cap.clone(), |_, _| false);
+            let (promise, _) = self.links[l].exports.insert(s, None, cap.clone());
+            self.add_row(s, Resource::Exports);
             let link = self.link_id(l);
             self.queue_mut(lane).waiters.push_back(Waiter::Pass { link, promise });
             let claim = Some(Identity { node: self.links[host_link].remote, object: import.object });
@@ -176,18 +175,27 @@ impl<H: Host> Endpoint<H> {
         self.sessions[s].failure().cloned().map_or(Ok(Lane { session: s, object: import.object }), Err)
     }
 
-    fn export(
-        &mut self,
-        s: u32,
-        path: u64,
-        cap: H::Cap,
-        is_same: fn(&H::Cap, &H::Cap) -> bool,
-    ) -> (ExportId, bool) {
-        let (export, is_new) = self.links[self.sessions[s].link].exports.send(s, path, cap, is_same);
-        if is_new {
-            self.add_row(s, Resource::Exports);
+    fn find_export(&self, s: u32, path: u64, cap: &H::Cap) -> Option<ExportId> {
+        let (exports, is_same) =
+            (&self.links[self.sessions[s].link].exports, |old: &H::Cap| H::is_same(old, cap));
+        let remembered = H::export_slot(cap).flatten().and_then(|slot| exports.find_at(slot, s, is_same));
+        remembered.or_else(|| exports.find(s, path, is_same))
+    }
+
+    /// Counts one more sending. Also returns whether that made a row.
+    fn export(&mut self, s: u32, path: u64, cap: H::Cap) -> (ExportId, bool) {
+        let known = self.find_export(s, path, &cap);
+        let exports = &mut self.links[self.sessions[s].link].exports;
+        if let Some(export) = known {
+            return (exports.resend(export), false);
         }
-        (export, is_new)
+        let remembers = H::export_slot(&cap) == Some(None);
+        let (export, slot) = exports.insert(s, (!remembers).then_some(path), cap);
+        if remembers {
+            H::set_export_slot(exports.get(export).expect("just made").target(), Some(slot));
+        }
+        self.add_row(s, Resource::Exports);
+        (export, true)
     }
 
     pub(crate) fn on_release(&mut self, l: u32, export: ExportId, count: u32) -> Result<(), Malformed> {
