@@ -13,6 +13,7 @@ use crate::link::uploads::{Large, Upload};
 use crate::rules::mark;
 use crate::session::answers::{Answer, Progress};
 use crate::steps::credit::INLINE_BYTES;
+use crate::steps::references::Behind;
 
 /// Calls wait while their lane, or their session, has this many bytes of replies unsent.
 const LANE_REPLIES: usize = 4 << 20;
@@ -81,7 +82,7 @@ impl<H: Host> Endpoint<H> {
         urgency: Urgency,
     ) {
         let l = self.sessions[s].link;
-        let described = self.describe(s, &payload.caps, u64::MAX);
+        let described = self.describe(s, &payload.caps, Behind::All);
         let answer = answer.filter(|answer| answer.asked.pipelined && payload.as_cap().is_some());
         let adoption = answer.zip(described.own_export);
         let adopted = adoption.is_some();

@@ -15,7 +15,7 @@ use crate::link::log::Urgency;
 use crate::rules::{Rule, mark};
 use crate::session::questions::ImportedPromise;
 use crate::slab::Id;
-use crate::steps::references::{Context, Received};
+use crate::steps::references::{Behind, Context, Received};
 
 /// The exporter's side.
 impl<H: Host> Endpoint<H> {
@@ -50,7 +50,7 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn write_resolve(&mut self, link: LinkId, promise: ExportId) {
         let Some((l, s, cap)) = self.exported_promise(link, promise) else { return };
         self.remove_export(l, promise);
-        let described = self.describe(s, &[cap], 0);
+        let described = self.describe(s, &[cap], Behind::Nothing);
         let urgency = if described.is_hand_off { Urgency::Urgent } else { Urgency::Normal };
         self.write(
             l,

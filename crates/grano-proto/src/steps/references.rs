@@ -23,6 +23,16 @@ pub(crate) struct Written<H: Host> {
     pub own_export: Option<(H::Cap, ObjectId)>,
 }
 
+/// The waiting messages that a reference must not overtake.
+#[derive(Clone, Copy)]
+pub(crate) enum Behind {
+    /// Those that were sent before the message with this number, which carries it.
+    Message(u64),
+    All,
+    /// It has waited for its turn already.
+    Nothing,
+}
+
 /// The batch that a frame came in.
 pub(crate) struct Context<'a> {
     pub link: u32,
@@ -84,20 +94,20 @@ impl<H: Host> Endpoint<H> {
         Ok(())
     }
 
-    /// Describes the references of a frame. None of them may overtake a message numbered below `number`.
+    /// Describes the references of a frame.
     #[inline]
-    pub(crate) fn describe(&mut self, s: u32, caps: &[H::Cap], number: u64) -> Written<H> {
+    pub(crate) fn describe(&mut self, s: u32, caps: &[H::Cap], behind: Behind) -> Written<H> {
         let mut out = Written { bytes: Vec::new(), is_hand_off: false, is_ordered: false, own_export: None };
         out.bytes.reserve(96 * caps.len());
         for cap in caps {
-            if let Err(error) = self.describe_one(s, cap, number, &mut out) {
+            if let Err(error) = self.describe_one(s, cap, behind, &mut out) {
                 put(&Descriptor::Broken((&error.for_unsent()).into()), &mut out.bytes);
             }
         }
         out
     }
 
-    fn describe_one(&mut self, s: u32, cap: &H::Cap, number: u64, out: &mut Written<H>) -> Result<()> {
+    fn describe_one(&mut self, s: u32, cap: &H::Cap, behind: Behind, out: &mut Written<H>) -> Result<()> {
         let l = self.sessions[s].link;
         match self.host.describe(cap, &self.sessions[s].shared) {
             Described::Object { cap, host, object, path } => {
@@ -112,7 +122,7 @@ impl<H: Host> Endpoint<H> {
                 out.is_ordered |= follows_break;
                 put(&Descriptor::SenderHosted { session, export, object }, &mut out.bytes);
             }
-            Described::Import(import) => return self.describe_import(s, cap, import, number, out),
+            Described::Import(import) => return self.describe_import(s, cap, import, behind, out),
             Described::Promise { cap, claim, hops, path } => {
                 mark("a promise was exported");
                 let (promise, is_new) = self.export(s, path, cap.clone());
@@ -133,11 +143,17 @@ impl<H: Host> Endpoint<H> {
         s: u32,
         cap: &H::Cap,
         import: Import,
-        number: u64,
+        behind: Behind,
         out: &mut Written<H>,
     ) -> Result<()> {
         let (l, lane) = (self.sessions[s].link, self.lane_of(import)?);
         let host_link = self.sessions[lane.session].link;
+        let number = match behind {
+            // Each link numbers its own messages.
+            Behind::Message(number) if host_link == l => number,
+            Behind::Message(_) | Behind::All => u64::MAX,
+            Behind::Nothing => 0,
+        };
         if self.queue(lane).is_some_and(|queue| queue.has_before(number)) && Rule::PassInTurn.holds() {
             // A barrier cannot name messages that have no batch yet.
             mark("a reference waited behind its giver's messages");

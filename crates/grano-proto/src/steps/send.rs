@@ -17,7 +17,7 @@ use crate::link::lanes::Outgoing;
 use crate::link::log::Urgency;
 use crate::rules::{Rule, mark};
 use crate::session::questions::{Pipe, Piped, Question};
-use crate::steps::references::{Context, Read};
+use crate::steps::references::{Behind, Context, Read};
 
 impl<H: Host> Endpoint<H> {
     /// A handle to the root object of peer `host` on `node`, which is dialled if need be.
@@ -151,7 +151,7 @@ impl<H: Host> Endpoint<H> {
     ) -> After {
         let Outgoing { number, ref payload, options, is_call, .. } = *message;
         let l = self.sessions[s].link;
-        let described = self.describe(s, &payload.caps, number);
+        let described = self.describe(s, &payload.caps, Behind::Message(number));
         let (session, follows_break) = self.pair(s);
         if upload.is_none() && target != Target::Redeem {
             self.sessions[s].outstanding += payload.cost() as u32;
