@@ -1,6 +1,6 @@
 //! Which of the other side's batches have arrived.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use grano_wire::{After, Run};
 
@@ -14,8 +14,10 @@ const EARLY_COST: usize = 64;
 /// What is left to do for a batch that came before an earlier one.
 pub struct Early {
     pub stamp: Heard,
-    /// The whole packet, if it has ordered frames.
+    /// The whole packet, if any of its frames have yet to take effect.
     pub packet: Vec<u8>,
+    /// The first of its unordered frames that was put off.
+    pub resume: Option<usize>,
 }
 
 impl Early {
@@ -32,6 +34,8 @@ pub struct Arrivals {
     pub beyond: Vec<Run>,
     pub digest: u64,
     early: BTreeMap<u64, Early>,
+    /// Those of them in which unordered frames were put off.
+    pub unfinished: BTreeSet<u64>,
 }
 
 impl Arrivals {
@@ -44,7 +48,7 @@ impl Arrivals {
     pub fn has_passed(&self, after: After) -> bool {
         match after {
             After::Nothing => true,
-            After::Batch(number) => self.has(number),
+            After::Batch(number) => self.has(number) && !self.unfinished.contains(&number),
             After::Through(number) => number <= self.through,
         }
     }
@@ -57,6 +61,7 @@ impl Arrivals {
     /// Records a batch whose unordered frames have taken effect.
     pub fn insert(&mut self, number: u64, hash: u64, early: Option<Early>) {
         self.digest ^= hash;
+        self.unfinished.extend(early.as_ref().and_then(|early| early.resume).map(|_| number));
         self.early.extend(early.map(|early| (number, early)));
         let place = self.beyond.partition_point(|run| run.last < number);
         self.beyond.insert(place, Run { first: number, last: number });

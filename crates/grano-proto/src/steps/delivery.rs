@@ -3,6 +3,8 @@
 //! Order belongs to a lane. A message whose predecessor is missing is parked, and so is whatever follows it in
 //! its lane. Everything else goes straight to the host.
 
+use std::ops::ControlFlow;
+
 use grano_wire::{
     After, Asked, Barrier, Body, CallOptions, Content, Descriptor, Error, ErrorKind, ExportId, Frame,
     Malformed, ObjectId, Pair, Payload, Result, Target, Time, cost, each,
@@ -50,13 +52,14 @@ fn barrier_failed() -> Error {
 
 /// Arrival.
 impl<H: Host> Endpoint<H> {
+    /// A break means that the call, and the rest of its batch, must come again behind every earlier batch.
     #[inline]
     pub(crate) fn on_call(
         &mut self,
         context: &Context<'_>,
         call: Call,
         content: Content<'_>,
-    ) -> Result<(), Malformed> {
+    ) -> Result<ControlFlow<()>, Malformed> {
         let l = context.link;
         let body = self.take_body(l, content.body)?;
         let link = &self.links[l];
@@ -67,12 +70,21 @@ impl<H: Host> Endpoint<H> {
             return Err(Malformed("a predecessor in a later batch"));
         } else if link.is_stale(parties) {
             mark("a frame of a broken session was dropped");
-            return self.discard(l, content.references);
+            return self.discard(l, content.references).map(ControlFlow::Continue);
         }
         let is_large = matches!(content.body, Body::Uploaded(_));
         let (s, target) = match self.admit_call(l, parties, &call, &content, body.bytes.len() == body.len) {
             Ok(admitted) => admitted,
-            Err(error) => return self.turn_away(l, parties, &call, &content, body.len, &error),
+            // A refusal leaves nothing in the lane, so the next message would pass the missing one.
+            Err(_) if !self.links[l].arrivals.has_passed(call.after) => {
+                mark("a refusal waited for its predecessor");
+                return Ok(ControlFlow::Break(()));
+            }
+            Err(error) => {
+                return self
+                    .turn_away(l, parties, &call, &content, body.len, &error)
+                    .map(ControlFlow::Continue);
+            }
         };
         if call.target == Target::Redeem {
             let is_plain = content.references.is_empty() && !is_large && body.len <= MAX_REDEMPTION_BYTES;
@@ -80,7 +92,7 @@ impl<H: Host> Endpoint<H> {
             self.open_answer(s, call.number, asked, None)?;
             self.redemptions.push_back((self.link_id(l), call.number, body.bytes));
             self.host.wake();
-            return Ok(());
+            return Ok(ControlFlow::Continue(()));
         }
 
         let read = self.read(context, s, content, body.bytes)?;
@@ -100,7 +112,7 @@ impl<H: Host> Endpoint<H> {
             call.after,
             Arrived { target, payload: read.payload, receipt, waits: read.waits },
         );
-        Ok(())
+        Ok(ControlFlow::Continue(()))
     }
 
     /// The session, and the object unless the target is an answer or the host itself.

@@ -1,5 +1,7 @@
 //! Taking packets in, in any order and any number of times.
 
+use std::ops::ControlFlow;
+
 use grano_wire::{
     Batch, Body, Error, Frame, MAX_MESSAGE, Malformed, Packet, PublicKey, Result, Time, Tree, VOUCH_DOMAIN,
     clip, decode, each,
@@ -51,7 +53,7 @@ impl<H: Host> Endpoint<H> {
             return if Rule::DropDuplicateBatches.holds() {
                 Ok(())
             } else {
-                self.run(l, batch, batch.frames)
+                self.run_unordered(l, batch, 0).map(drop)
             };
         }
         let is_early = batch.number - 1 > link.arrivals.through;
@@ -71,8 +73,8 @@ impl<H: Host> Endpoint<H> {
         link.lease.renew(batch.echo, self.config.lease);
         self.totals.bytes_received += packet.len();
         self.check_lease(l, now);
-        self.run(l, batch, batch.frames)?;
-        self.record(l, batch, packet, is_early, now)?;
+        let resume = self.run_unordered(l, batch, 0)?;
+        self.record(l, batch, packet, is_early, resume, now)?;
 
         let link = &self.links[l];
         if batch.prompt || link.lease.is_echo_overdue(link.heartbeat(self.config.lease)) {
@@ -91,19 +93,23 @@ impl<H: Host> Endpoint<H> {
         Ok(())
     }
 
-    /// Notes a batch whose unordered frames have run, and runs whatever was waiting for it.
+    /// Notes a batch whose unordered frames have run up to `resume`, and runs whatever was waiting for it.
     fn record(
         &mut self,
         l: u32,
         batch: &Batch<'_>,
         packet: &[u8],
         is_early: bool,
+        resume: Option<usize>,
         now: Time,
     ) -> Result<(), Malformed> {
         let heard = Heard { stamp: batch.stamp, at: now };
-        let defers = is_early && !batch.ordered.is_empty() && Rule::OrderedFrames.holds();
-        let early = is_early
-            .then(|| Early { stamp: heard, packet: if defers { packet.to_vec() } else { Vec::new() } });
+        let defers = resume.is_some() || is_early && !batch.ordered.is_empty() && Rule::OrderedFrames.holds();
+        let early = is_early.then(|| Early {
+            stamp: heard,
+            packet: if defers { packet.to_vec() } else { Vec::new() },
+            resume,
+        });
         let link = &mut self.links[l];
         self.accounts.add(link.account, Resource::LinkBytes, early.as_ref().map_or(0, Early::cost));
         link.arrivals.insert(batch.number, hash(packet), early);
@@ -121,6 +127,11 @@ impl<H: Host> Endpoint<H> {
             self.links[l].lease.count(early.stamp);
             if let Ok(Packet::Batch(batch)) = decode(&early.packet) {
                 mark("ordered frames waited for an earlier batch");
+                if let Some(resume) = early.resume {
+                    self.unblock(l);
+                    self.run_unordered(l, &batch, resume)?;
+                    self.links[l].arrivals.unfinished.remove(&batch.number);
+                }
                 self.run_ordered(l, &batch)?;
             }
             self.links[l].arrivals.advance();
@@ -134,11 +145,12 @@ impl<H: Host> Endpoint<H> {
             // Messages that were waiting for an earlier batch come before these frames.
             self.unblock(l);
         }
-        self.run_section(l, batch, batch.ordered, true)
+        self.run_section(l, batch, batch.ordered, 0, true).map(drop)
     }
 
-    fn run(&mut self, l: u32, batch: &Batch<'_>, frames: &[u8]) -> Result<(), Malformed> {
-        self.run_section(l, batch, frames, false)
+    /// Starts at frame `from`. Returns where it stopped, if the rest must wait for every earlier batch.
+    fn run_unordered(&mut self, l: u32, batch: &Batch<'_>, from: usize) -> Result<Option<usize>, Malformed> {
+        self.run_section(l, batch, batch.frames, from, false)
     }
 
     #[inline]
@@ -147,34 +159,41 @@ impl<H: Host> Endpoint<H> {
         l: u32,
         batch: &Batch<'_>,
         frames: &[u8],
+        from: usize,
         is_ordered: bool,
-    ) -> Result<(), Malformed> {
+    ) -> Result<Option<usize>, Malformed> {
         if frames.is_empty() {
-            return Ok(());
+            return Ok(None);
         }
         let (certificates, signature) =
             (Tree::new(batch.certificates)?, batch.signature.map(|it| it.into_array()));
         let context = Context { link: l, batch: batch.number, certificates, signature };
-        for frame in each::<Frame<'_>>(frames) {
+        for (index, frame) in each::<Frame<'_>>(frames).enumerate().skip(from) {
             let frame = frame?;
             if !self.links[l].is_open() {
                 break;
             } else if frame.is_ordered() && !is_ordered {
                 return Err(Malformed("an ordered frame among the unordered"));
             }
-            self.on_frame(&context, frame)?;
+            if self.on_frame(&context, frame)?.is_break() {
+                return Ok(Some(index));
+            }
             self.settle();
         }
-        Ok(())
+        Ok(None)
     }
 
     #[inline]
-    fn on_frame(&mut self, context: &Context<'_>, frame: Frame<'_>) -> Result<(), Malformed> {
+    fn on_frame(&mut self, context: &Context<'_>, frame: Frame<'_>) -> Result<ControlFlow<()>, Malformed> {
         let l = context.link;
         let parties = |pair| self.links[l].names.parties(pair);
         match frame {
             Frame::Call { session, number, after, target, asked, options, content } => {
-                self.on_call(context, Call { session, number, after, target, asked, options }, content)?;
+                return self.on_call(
+                    context,
+                    Call { session, number, after, target, asked, options },
+                    content,
+                );
             }
             Frame::Return { question, adopted, content } => {
                 self.on_return(context, question, adopted, content)?
@@ -201,7 +220,7 @@ impl<H: Host> Endpoint<H> {
             Frame::Leaving => self.note_drained(l),
             Frame::Drained => self.on_drained(l),
         }
-        Ok(())
+        Ok(ControlFlow::Continue(()))
     }
 
     fn on_name(
