@@ -228,13 +228,14 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn on_backlog(&mut self, l: u32, parties: Parties, object: ObjectId, change: i64) {
         let Some(s) = self.named_session(l, parties) else { return };
         // A host can make up any number of objects, but only a lane with a large share is worth a row.
-        if change > 0 && (self.sessions[s].backlog >= SESSION_BACKLOG || (change as usize) < LUMP) {
+        if change > 0 && self.sessions[s].backlog >= SESSION_BACKLOG {
             return;
         }
         let lane = Lane { session: s, object };
         let backlog = &mut self.queue_mut(lane).backlog;
         let before = *backlog;
-        *backlog = before.saturating_add_signed(change.clamp(i32::MIN.into(), i32::MAX.into()) as isize);
+        let after = before.saturating_add_signed(change.clamp(i32::MIN.into(), i32::MAX.into()) as isize);
+        *backlog = if after < LUMP { 0 } else { after };
         self.sessions[s].backlog = self.sessions[s].backlog + self.queue_mut(lane).backlog - before;
         self.review(lane);
         self.pump(s);

@@ -319,7 +319,7 @@ impl<H: Host> Endpoint<H> {
         recipient: Recipient<H>,
     ) {
         mark("a recipient waited at a barrier");
-        self.hold(lane.session);
+        self.add_row(lane.session, Resource::Answers);
         let (place, item) = (u128::from(barrier.number) * 2, Item::Barrier(cap, recipient));
         self.park(
             self.sessions[lane.session].link,
@@ -329,7 +329,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     fn end_barrier(&mut self, s: u32, recipient: Recipient<H>, result: Result<H::Cap>) {
-        self.let_go(s);
+        self.remove_row(s, Resource::Answers);
         let result = result.map(|cap| Payload { compared: false, ..Payload::of_cap(cap) });
         match recipient {
             Recipient::Home(resolver) => self.host.complete(resolver, result, None),

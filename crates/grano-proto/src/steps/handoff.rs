@@ -355,6 +355,11 @@ impl<H: Host> Endpoint<H> {
             Err(error) => Received::broken(error),
             Ok(true) => Received { cap, identity, claim: None },
             Ok(false) => {
+                let session = &self.sessions[lane.session];
+                let culprit = Resource::Answers.bytes(session.answers as usize);
+                if let Err(error) = self.accounts.admit(session.peer, Resource::Answers, culprit) {
+                    return Received::broken(error);
+                }
                 let (promise, resolver) = self.host.promise(identity);
                 self.host.confirm(&promise);
                 self.await_barrier(lane, barrier, cap, Recipient::Home(resolver));

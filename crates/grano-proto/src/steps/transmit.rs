@@ -52,13 +52,10 @@ impl<H: Host> Endpoint<H> {
         let (is_lazy, was_empty) = (link.lazy_ticks > 1, !link.log.has_unsealed());
         // Chunks and other frames take turns, so that neither waits long for the other.
         link.uploads.is_due = !link.uploads.is_due;
-        let mut released = 0;
-        if !link.log.has_full() {
-            if (was_empty || link.uploads.is_due) && self.has_chunk(l) {
-                self.write_chunk(l);
-            }
-            released = self.write_releases(l);
+        if !link.log.has_full() && (was_empty || link.uploads.is_due) && self.has_chunk(l) {
+            self.write_chunk(l);
         }
+        let released = self.write_releases(l);
 
         let (link, totals) = (&mut self.links[l], &mut self.totals);
         let (echo, wants_prompt) = (link.lease.echo(now), std::mem::take(&mut link.wants_prompt));
