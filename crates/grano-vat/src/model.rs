@@ -174,6 +174,9 @@ pub(crate) struct Promise {
 pub(crate) struct Pending {
     pub parked: VecDeque<Message>,
     pub parked_bytes: usize,
+    /// What all its messages cost so far. Piped ones are kept too, until the answer says whether they ran.
+    pub sent_bytes: usize,
+    pub charges: Vec<Charge>,
     pub route: Option<Route>,
     /// Messages have gone ahead on the route, and have not been declined.
     pub has_piped: bool,
@@ -181,6 +184,9 @@ pub(crate) struct Pending {
     /// See [`Cap::call_for_cap_or`].
     pub recover: Option<Box<dyn FnOnce(Error) -> Cap + Send>>,
 }
+
+/// Waiting bytes on a peer's account, until this is dropped.
+pub(crate) struct Charge(pub Arc<Peer>, pub usize);
 
 /// Where a promise's messages can go before it has resolved.
 pub(crate) enum Route {
@@ -416,6 +422,7 @@ pub(crate) enum Command {
     Dispose(PeerId, Box<dyn Send>),
     /// An async method or a late answer has ended, with this many bytes of arguments.
     MethodEnded(Arc<Peer>, usize, Option<(Arc<Object>, Method)>),
+    Refund(Arc<Peer>, usize),
     Unpause(Arc<Object>),
     ForgetPeer(PeerId),
     Chore(Box<dyn FnOnce() + Send>),

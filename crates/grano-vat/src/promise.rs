@@ -9,15 +9,17 @@ use std::sync::{Arc, OnceLock};
 
 use event_listener::Event;
 use grano_proto::rules::{Rule, mark};
-use grano_proto::{MAX_HOPS, WINDOW};
+use grano_proto::{MAX_HOPS, Resource, WINDOW};
 use grano_wire::{Error, Identity, MAX_MESSAGE, Result};
 use parking_lot::Mutex;
 
 use crate::flat::{self, Section};
-use crate::model::{Cap, Kind, Message, Pending, Promise, Resolver, Route};
+use crate::model::{Cap, Charge, Command, Kind, Message, Pending, Promise, Resolver, Route};
 use crate::wait::until;
 
 const MAX_PARKED_BYTES: usize = 2 * MAX_MESSAGE;
+/// A promise's first few messages count as part of it, so that a share takes no lock to charge them.
+const FREE_BYTES: usize = 1024;
 
 impl Promise {
     pub fn open(claim: Option<Identity>) -> (Cap, Resolver) {
@@ -63,23 +65,21 @@ impl Promise {
     pub fn send(&self, message: Message) -> Result<()> {
         let _section = Section::locked();
         let mut pending = self.pending.lock();
-        let must_go = message.accepted && !message.responder.wants_reply();
-        if self.resolution().is_none() && (pending.parked_bytes <= MAX_PARKED_BYTES || must_go) {
-            pending.parked_bytes += message.payload.cost();
-            pending.parked.push_back(Message { accepted: true, ..message });
-            pending.pipe();
-            let is_wanted = pending.parked.len() == 1;
-            drop(pending);
-            if is_wanted {
-                self.notify();
-            }
-            return Ok(());
+        if let Some(target) = self.resolution() {
+            drop((pending, _section));
+            return target.dispatch(message);
+        } else if let Err(error) = pending.charge(&message) {
+            return message.responder.refuse(error);
         }
-        drop((pending, _section));
-        match self.resolution() {
-            Some(target) => target.dispatch(message),
-            None => message.responder.refuse(Error::overloaded("too many messages wait on this promise")),
+        pending.parked_bytes += message.payload.cost();
+        pending.parked.push_back(Message { accepted: true, ..message });
+        pending.pipe();
+        let is_wanted = pending.parked.len() == 1;
+        drop(pending);
+        if is_wanted {
+            self.notify();
         }
+        Ok(())
     }
 
     /// What this promise stands for now that its call has failed.
@@ -164,7 +164,34 @@ impl Promise {
     }
 }
 
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.0.vat.command(Command::Refund(self.0.clone(), self.1));
+    }
+}
+
 impl Pending {
+    /// Charges a message to its sender until the promise resolves, which whoever made it can put off for ever.
+    fn charge(&mut self, message: &Message) -> Result<()> {
+        let (cost, must_go) = (message.payload.cost(), message.accepted && !message.responder.wants_reply());
+        if self.parked_bytes > MAX_PARKED_BYTES && !must_go {
+            return Err(Error::overloaded("too many messages wait on this promise"));
+        }
+        if let Some(sender) = message.sender.as_ref().filter(|_| self.sent_bytes + cost > FREE_BYTES) {
+            let mut state = sender.vat.lock();
+            if !must_go {
+                state.accounts.admit(sender.id, Resource::WaitingBytes, self.sent_bytes)?;
+            }
+            state.accounts.add(sender.id, Resource::WaitingBytes, cost);
+            match self.charges.last_mut().filter(|last| Arc::ptr_eq(&last.0, sender)) {
+                Some(last) => last.1 += cost,
+                None => self.charges.push(Charge(sender.clone(), cost)),
+            }
+        }
+        self.sent_bytes += cost;
+        Ok(())
+    }
+
     /// Sends parked messages ahead on the route, for as long as it takes them.
     fn pipe(&mut self) {
         let Pending { parked, parked_bytes, has_piped, route: Some(route), .. } = self else { return };

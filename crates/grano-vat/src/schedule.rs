@@ -374,6 +374,7 @@ impl Links<'_> {
                         self.host.release(&object, if method.exclusive { BUSY } else { READ });
                     }
                 }
+                Command::Refund(peer, bytes) => self.accounts.sub(peer.id, Resource::WaitingBytes, bytes),
                 Command::Unpause(object) => self.host.release(&object, PAUSED),
                 Command::ForgetPeer(peer) => {
                     self.unlist_peer(peer);
