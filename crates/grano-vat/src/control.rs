@@ -10,7 +10,7 @@ use grano_wire::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
 
 use crate::model::{Control, Controlled, Payload, Responder, Stage};
-use crate::wait::until;
+use crate::wait::{notify_all, until};
 
 impl Control {
     pub(crate) fn new(responder: Responder, deadline: Option<Instant>) -> Arc<Control> {
@@ -35,7 +35,7 @@ impl Control {
             session.local.vat.lock().cancel(session.id, number);
         }
         unsent.into_iter().for_each(|responder| responder.reply(Err(cancelled())));
-        self.changed.notify(usize::MAX);
+        notify_all(&self.changed);
     }
 
     /// Cancels the call, and does not wait to hear whether that was in time.
@@ -62,7 +62,7 @@ impl Control {
         let responder = self.state.lock().responder.take();
         if let Some(responder) = responder {
             responder.reply(result);
-            self.changed.notify(usize::MAX);
+            notify_all(&self.changed);
         }
     }
 

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use event_listener::{Event, EventListener};
 use grano_wire::{Error, ErrorKind, Time};
 
-use crate::wait::until;
+use crate::wait::{notify_all, until};
 
 /// The lease of one leadership of a ledger.
 ///
@@ -35,7 +35,7 @@ impl Tenure {
     pub fn end(&self, why: Error) {
         let _ = self.reason.set(why);
         self.ended.store(true, SeqCst);
-        self.changed.notify(usize::MAX);
+        notify_all(&self.changed);
     }
 
     /// Why the tenure ended, if it has.
@@ -95,7 +95,7 @@ impl Gate {
     pub fn close(&self, why: Error) {
         let _ = self.reason.set(why);
         self.closed.store(true, SeqCst);
-        self.changed.notify(usize::MAX);
+        notify_all(&self.changed);
     }
 
     /// Whether [`Gate::close`] was called.
@@ -161,7 +161,7 @@ impl Drop for Entered {
     fn drop(&mut self) {
         for gate in &self.0 {
             if gate.starting.fetch_sub(1, SeqCst) == 1 && gate.is_quiet() {
-                gate.changed.notify(usize::MAX);
+                notify_all(&gate.changed);
             }
         }
     }

@@ -14,6 +14,7 @@ use crate::flat;
 use crate::model::{
     Cap, Delivery, Effect, Kind, Payload, Promise, Remote, Responder, Route, Session, Source, Tables, Tenant,
 };
+use crate::wait::notify_all;
 
 fn as_promise(cap: &Cap) -> &Arc<Promise> {
     match &cap.0 {
@@ -68,7 +69,7 @@ impl Host for Tables {
         // A waiter listens before it looks under the lock.
         if session.room.total_listeners() > 0 {
             let session = session.clone();
-            self.push(Effect::Chore(Box::new(move || _ = session.room.notify(usize::MAX))));
+            self.push(Effect::Chore(Box::new(move || notify_all(&session.room))));
         }
     }
 

@@ -15,6 +15,7 @@ use crate::model::{
 };
 use crate::object::{BACKLOGGED, BUSY, PAUSED, READ};
 use crate::turn::{Origin, Turn};
+use crate::wait::notify_all;
 
 /// A message that has been cleared to start. Its object is [`BUSY`].
 pub(crate) struct Cleared {
@@ -193,7 +194,7 @@ impl Tables {
         let tenant = self.tenant(peer);
         tenant.mailbox.wants_room = false;
         if let Some(peer) = tenant.peer.upgrade() {
-            self.push(Effect::Chore(Box::new(move || _ = peer.room.notify(usize::MAX))));
+            self.push(Effect::Chore(Box::new(move || notify_all(&peer.room))));
         }
     }
 }

@@ -15,6 +15,7 @@ use crate::gate::Gate;
 use crate::mailbox::Deliver;
 use crate::model::{Cap, Command, Kind, Object, Peer, Servant, Vat};
 use crate::turn::Context;
+use crate::wait::notify_all;
 
 impl Peer {
     /// The peer's identity.
@@ -152,7 +153,7 @@ impl Peer {
         state.remove_peer(self.id);
         drop(state);
         self.clear_root();
-        self.removal.notify(usize::MAX);
+        notify_all(&self.removal);
     }
 }
 

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 
 use crate::flat::{self, Section};
 use crate::model::{Cap, Charge, Command, Kind, Message, Pending, Promise, Resolver, Route};
-use crate::wait::until;
+use crate::wait::{notify_all, until};
 
 const MAX_PARKED_BYTES: usize = 2 * MAX_MESSAGE;
 /// A promise's first few messages count as part of it, so that a share takes no lock to charge them.
@@ -53,7 +53,7 @@ impl Promise {
         // Most promises are never awaited, and a notification would allocate for nobody.
         fence(SeqCst);
         if self.changed.total_listeners() > 0 {
-            self.changed.notify(usize::MAX);
+            notify_all(&self.changed);
         }
     }
 

@@ -13,7 +13,7 @@ use grano_proto::{absent, withdrawn};
 use grano_wire::{Error, PublicKey, Result, TraceContext};
 
 use crate::model::{Cap, Control, Message, Payload, Peer, Recipient, Responder, Session};
-use crate::wait::until;
+use crate::wait::{notify_all, until};
 
 pub(crate) enum Context {
     Turn(Turn),
@@ -147,7 +147,7 @@ impl Departure {
         let told = departure.clone();
         let watcher = Responder::callback(move |result| {
             if result.err().is_some_and(|error| told.0.set(error).is_ok()) {
-                told.1.notify(usize::MAX);
+                notify_all(&told.1);
             }
         });
         session.local.vat.lock().watch_caller(session.id, question, watcher);

@@ -15,6 +15,7 @@ use crate::env::Env;
 use crate::flat::{self, Section, contain_panic};
 use crate::mailbox::Deliver;
 use crate::model::{Command, Effect, Payload, Peer, Responder, State, Tables, Tenant, Vat};
+use crate::wait::notify_all;
 
 /// A vat's tables, held by this thread. A transport moves packets through it. Hold it for no system call.
 pub struct Links<'a> {
@@ -190,7 +191,7 @@ impl Vat {
         }
         drop(state);
         self.collect_cycles();
-        self.ticked.notify(usize::MAX);
+        notify_all(&self.ticked);
     }
 
     /// Clears no more turns, and completes once those already cleared have started. Await it before
