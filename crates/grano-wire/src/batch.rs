@@ -67,6 +67,10 @@ pub enum Packet<'a> {
 pub struct Batch<'a> {
     /// Counts from 1, for the life of the link.
     pub number: u64,
+    /// The XOR of the hashes of the sender's earlier packets. It does not match if a copy of the sender
+    /// sent one of them.
+    #[serde(with = "postcard::fixint::le")]
+    pub history: u64,
     /// What the sender had accepted when it sealed this.
     pub acknowledgement: Acknowledgement<'a>,
     /// Asks for an acknowledgement at once, where one would otherwise ride along with other output.

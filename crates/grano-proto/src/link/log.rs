@@ -168,7 +168,7 @@ impl Log {
         self.unacknowledged.get(index).map(|(batch, _)| batch)
     }
 
-    fn digest_through(&self, number: u64) -> u64 {
+    pub fn digest_through(&self, number: u64) -> u64 {
         match number - self.acknowledged {
             0 => self.acknowledged_digest,
             later => self.unacknowledged[later as usize - 1].1,

@@ -64,6 +64,11 @@ impl<H: Host> Endpoint<H> {
             if !has_room || !link.arrivals.has_room_for(batch.number) {
                 return Ok(());
             }
+        } else if link.arrivals.beyond.is_empty()
+            && batch.history != link.arrivals.digest
+            && Rule::CheckDigest.holds()
+        {
+            return Err(Malformed("a batch that follows others than those that arrived"));
         }
 
         let (was_congested, had_chunk) = (link.is_congested(), self.has_chunk(l));

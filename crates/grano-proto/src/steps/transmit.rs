@@ -62,12 +62,14 @@ impl<H: Host> Endpoint<H> {
         let mut beyond = Vec::new();
         link.arrivals.beyond.iter().for_each(|run| put(run, &mut beyond));
         let (through, digest) = (link.arrivals.through, link.arrivals.digest);
+        let history = link.log.digest_through(link.log.sealed);
         let batch = link.log.seal(|number, draft, is_time| {
             let tree = Tree::new(&draft.certificates).expect("a batch's own certificates parse");
             let signature = tree.root().map(|root| self.host.sign(CERTIFICATE_DOMAIN, root).into());
             totals.signatures_made += usize::from(signature.is_some());
             let batch = Batch {
                 number,
+                history,
                 acknowledgement: Acknowledgement { through, beyond: beyond[..].into(), digest },
                 prompt: wants_prompt || is_time,
                 stamp: now,
