@@ -18,6 +18,11 @@ pub trait Env: Send + Sync + 'static {
     fn wake_at(&self, _time: Time) {}
     /// This thread is about to run a job of a peer whose last job was slow, so another should mind the node.
     fn expect_slow_job(&self) {}
+    /// Drops a task that was woken after the node had halted. Its waker may hold a lock that the task's own
+    /// `Drop` needs, so a driver with threads does this on another.
+    fn discard(&self, task: Box<dyn Send>) {
+        drop(task);
+    }
     /// How many threads may be in [`Vat::run`](crate::Vat::run) at once. No peer gets them all.
     fn max_threads(&self) -> usize {
         1

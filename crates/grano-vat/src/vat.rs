@@ -121,7 +121,13 @@ impl Vat {
     #[cold]
     fn discard_commands(&self) {
         while let Some(command) = self.commands.pop() {
-            flat::run(move || contain_panic(|| drop(command)));
+            let env = self.env.clone();
+            flat::run(move || {
+                contain_panic(|| match command {
+                    Command::Task(_, task) => env.discard(Box::new(task)),
+                    other => drop(other),
+                });
+            });
         }
     }
 

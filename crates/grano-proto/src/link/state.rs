@@ -123,6 +123,8 @@ pub struct Link<H: Host> {
 
     /// Import rows that we keep until our certificates for them have expired.
     pub holds: VecDeque<(Time, u32)>,
+    /// Vouches that the batch being read has made us check.
+    pub vouches: usize,
     pub spent: Spent,
     pub verified: Verified,
 }
@@ -182,6 +184,7 @@ impl<H: Host> Link<H> {
             choked: BTreeSet::new(),
             exempt: map(hasher),
             holds: VecDeque::new(),
+            vouches: 0,
             spent: Spent::new(hasher.clone()),
             verified: Verified::default(),
         }

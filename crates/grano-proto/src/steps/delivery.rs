@@ -142,7 +142,7 @@ impl<H: Host> Endpoint<H> {
                 return Err(Error::refused("a large message cannot be piped"));
             }
             (Target::Answer(_) | Target::Redeem, _) => None,
-            // So a stranger who has no ticket can cause no import, and no dial.
+            // Anyone may call a root, and no root has a use for them.
             (Target::Export(ExportId::ROOT), _) if !content.references.is_empty() => {
                 return Err(Error::refused("a call to a root carries no references"));
             }

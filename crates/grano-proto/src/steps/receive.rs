@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use grano_wire::{
-    Batch, Body, Error, Frame, MAX_MESSAGE, Malformed, Packet, PublicKey, Result, Time, Tree, VOUCH_DOMAIN,
-    clip, decode, each,
+    Batch, Body, Error, Frame, MAX_MESSAGE, MAX_REFERENCES, Malformed, Packet, PublicKey, Result, Time, Tree,
+    VOUCH_DOMAIN, clip, decode, each,
 };
 
 use crate::accounts::Resource;
@@ -19,6 +19,9 @@ use crate::rules::{Rule, mark};
 use crate::steps::credit::INLINE_BYTES;
 use crate::steps::delivery::Call;
 use crate::steps::references::Context;
+
+/// Each is checked at once. A batch holds a few hundred, and those of the one message that filled it.
+const MAX_VOUCHES: usize = MAX_REFERENCES + 1000;
 
 impl<H: Host> Endpoint<H> {
     /// Takes a packet from the node at the other end of a link. An error means that it has ended the link.
@@ -74,6 +77,7 @@ impl<H: Host> Endpoint<H> {
         let (was_congested, had_chunk) = (link.is_congested(), self.has_chunk(l));
         let link = &mut self.links[l];
         link.log.acknowledge(&batch.acknowledgement)?;
+        link.vouches = 0;
         link.lease.hear(batch.stamp, now);
         link.lease.renew(batch.echo, self.config.lease);
         self.totals.bytes_received += packet.len();
@@ -238,7 +242,10 @@ impl<H: Host> Endpoint<H> {
         let link = &mut self.links[l];
         let party = link.names.learn(name, key)?;
         if let Some(vouch) = vouch.filter(|_| !link.names.is_vouched(party)) {
-            if !self.host.verify(&key, VOUCH_DOMAIN, &link.remote.0, vouch) {
+            link.vouches += 1;
+            if link.vouches > MAX_VOUCHES {
+                return Err(Malformed("more new peers than one batch can name"));
+            } else if !self.host.verify(&key, VOUCH_DOMAIN, &link.remote.0, vouch) {
                 return Err(Malformed("a peer's word that a node speaks for it is not signed"));
             }
             link.names.set_vouched(party);
