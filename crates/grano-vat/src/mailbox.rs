@@ -252,7 +252,6 @@ impl Deliver for State {
                     self.set_aside(receipt);
                 }
                 let mailbox = &mut self.host.tenant(peer).mailbox;
-                mailbox.aside_lanes.insert(delivery.lane());
                 mailbox.aside.push_back(Delivery { arrived: Duration::MAX, ..delivery });
             }
             Err(error) => self.refuse(peer, delivery, error),
@@ -366,13 +365,15 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
         }
     };
     let gates = delivery.target.gates();
-    // A recipient must not pass its giver's message, which may be waiting for the lease.
+    // A recipient must not pass its giver's message, which may be waiting for the lease. Such a message does
+    // not hold up its lane: one that needs no lease could then be passed by a recipient who needs none either.
     if gates.iter().any(|gate| gate.awaits_lease(now) || awaits_lease && gate.spec().tenure.is_some()) {
         mark("a message waited for a ledger's lease");
         state.host.tenant(peer).mailbox.awaits_lease = true;
         state.host.sleepers.insert(peer);
         return Ok(false);
     } else if follows_aside || !may_start {
+        state.host.tenant(peer).mailbox.aside_lanes.insert(delivery.lane());
         return Ok(false);
     }
     match gates.iter().find_map(|gate| gate.failure(now)).filter(|_| Rule::GateAtDelivery.holds()) {

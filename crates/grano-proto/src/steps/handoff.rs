@@ -8,12 +8,12 @@ use grano_wire::{
 use crate::accounts::Resource;
 use crate::config::{drift, heartbeat};
 use crate::endpoint::Endpoint;
+use crate::errors::absent;
 use crate::host::Host;
 use crate::ids::{Import, Lane, LinkId, PeerId, SessionId};
 use crate::link::lanes::{Recipient, Waiter};
 use crate::link::log::Urgency;
 use crate::rules::{Rule, mark};
-use crate::session::exports::Export;
 use crate::session::questions::Pipe;
 use crate::slab::Id;
 use crate::steps::references::{Context, Received};
@@ -294,17 +294,19 @@ impl<H: Host> Endpoint<H> {
         let session = &self.sessions[answer.session];
         let giver =
             *self.by_nonce.get(&certificate.link).ok_or_else(|| refuse("the certificate's link is over"))?;
-        let is_named = |export: &&Export<H::Cap>| {
-            self.sessions[export.session()].peer == session.peer
-                && H::object_id(export.target()) == Some(certificate.object)
-        };
+        let export = self.links[giver].exports.get(certificate.export);
+        let export = export.filter(|export| H::object_id(export.target()) == Some(certificate.object));
+        let host = export.map(|export| self.sessions[export.session()].peer);
         if certificate.recipient != *link.names.key(session.parties.remote) && Rule::CheckRecipient.holds() {
             Err(refuse("the certificate names another recipient"))
         } else if self.host.now() >= certificate.expiry && Rule::CheckExpiry.holds() {
             Err(refuse("the certificate has expired"))
         } else if certificate.expiry > self.latest_expiry(giver) {
             Err(refuse("the certificate lasts too long"))
-        } else if self.links[giver].exports.get(certificate.export).filter(is_named).is_none() {
+        } else if host.is_some_and(|host| !self.peer_keys.contains_key(&host)) {
+            // The export lingers, and a new peer has taken its host's key.
+            Err(absent())
+        } else if host != Some(session.peer) {
             Err(refuse("the certificate names no export"))
         } else {
             Ok(giver)
