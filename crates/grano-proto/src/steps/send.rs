@@ -92,7 +92,8 @@ impl<H: Host> Endpoint<H> {
         if let Some(error) = session.reported() {
             return Err(error.clone());
         } else if self.is_closing && !message.accepted {
-            return Err(Error::not_delivered("this node is shutting down"));
+            // Not a break, since the messages before it are still on their way.
+            return Err(Error::overloaded("this node is shutting down"));
         } else if message.caller.is_some() {
             self.accounts.admit(session.peer, Resource::Questions, 0)?;
         }
