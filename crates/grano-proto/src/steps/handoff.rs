@@ -157,6 +157,9 @@ impl<H: Host> Endpoint<H> {
     /// A signed certificate for anyone, as the body of a redemption, with where to present it. For testing
     /// that a host refuses what no honest program sends.
     pub fn sign_certificate(&mut self, import: Import, recipient: PublicKey) -> Result<Vec<u8>> {
+        if self.queue(self.lane_of(import)?).is_some_and(|queue| queue.has_before(u64::MAX)) {
+            return Err(Error::overloaded("a barrier cannot cover messages that are still waiting"));
+        }
         let certificate = encode(&self.certify(import, recipient)?);
         let run = encode(&grano_wire::Bytes::from(&certificate[..]));
         let tree = Tree::new(&run)?;
