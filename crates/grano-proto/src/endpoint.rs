@@ -196,7 +196,7 @@ impl<H: Host> Endpoint<H> {
         let Some(export) = link.exports.get(id) else { return };
         let s = export.session();
         if !export.is_indexed() {
-            H::set_export_slot(export.target(), None);
+            H::set_export_slot(&H::unpack(export.target()), None);
         }
         link.exports.remove(id);
         if !link.watched.is_empty() {

@@ -11,6 +11,8 @@ use crate::ids::{Import, LinkId, PeerId, SessionId};
 pub trait Host: Sized {
     /// A reference of any kind.
     type Cap: Clone;
+    /// A reference as the export table keeps it. There are millions, so it may be smaller.
+    type Packed;
     /// Whoever waits for one result. The endpoint gives each to [`Host::complete`], or back to its sender.
     type Caller;
     /// The host's own record of a session, which keeps the local peer from being forgotten.
@@ -41,6 +43,8 @@ pub trait Host: Sized {
 
     /// What a reference is, now that the session's local peer sends it.
     fn describe(&mut self, cap: &Self::Cap, sender: &Self::Session) -> Described<Self::Cap>;
+    fn pack(cap: Self::Cap) -> Self::Packed;
+    fn unpack(packed: &Self::Packed) -> Self::Cap;
     /// Whether two described references are one object behind the same gates, or one promise.
     fn is_same(one: &Self::Cap, other: &Self::Cap) -> bool;
     /// `Some` only for what was described as an object.

@@ -9,12 +9,17 @@ use grano_proto::{Declined, Described, Host, Import, Incoming, LinkId, Origin, P
 use grano_wire::{
     Error, ErrorKind, ExportId, Identity, ObjectId, PublicKey, Result, Signature, Time, VOUCH_DOMAIN,
 };
+use ptr_union::Union2;
 
 use crate::flat;
 use crate::model::{
-    Cap, Delivery, Effect, Kind, Payload, Promise, Remote, Responder, Route, Session, Source, Tables, Tenant,
+    Cap, Delivery, Effect, Kind, Object, Payload, Promise, Remote, Responder, Route, Session, Source, Tables,
+    Tenant,
 };
 use crate::wait::notify_all;
+
+/// One word, for the usual export: an object with no gates.
+pub struct Packed(Union2<Arc<Object>, Box<Cap>>);
 
 fn as_promise(cap: &Cap) -> &Arc<Promise> {
     match &cap.0 {
@@ -25,6 +30,7 @@ fn as_promise(cap: &Cap) -> &Arc<Promise> {
 
 impl Host for Tables {
     type Cap = Cap;
+    type Packed = Packed;
     type Caller = Responder;
     type Session = Arc<Session>;
     type Watcher = Task<()>;
@@ -108,6 +114,20 @@ impl Host for Tables {
             }
             (_, None) => Described::Broken(cap.failure().expect("nothing else is left")),
         }
+    }
+
+    fn pack(cap: Cap) -> Packed {
+        let packed = match cap.0 {
+            Kind::Object(object) => Union2::new_a(object).ok(),
+            other => Union2::new_b(Box::new(Cap(other))).ok(),
+        };
+        Packed(packed.expect("both are at even addresses"))
+    }
+
+    #[inline]
+    fn unpack(Packed(packed): &Packed) -> Cap {
+        let object = packed.clone_a().map(|object| Cap(Kind::Object(object)));
+        object.or_else(|| packed.b().cloned()).expect("it is one of the two")
     }
 
     fn is_same(one: &Cap, other: &Cap) -> bool {

@@ -85,7 +85,7 @@ pub struct Link<H: Host> {
     /// The unacknowledged batch that carries the latest Break or Broken between two peers.
     pub recent_breaks: Map<Parties, u64>,
 
-    pub exports: Exports<H::Cap>,
+    pub exports: Exports<H::Packed>,
     pub imports: Imports,
     pub questions: Map<u64, Question<H>>,
     pub answers: Map<u64, Answer<H>>,
@@ -207,6 +207,19 @@ impl<H: Host> Link<H> {
     #[inline]
     pub fn heartbeat(&self, our_lease: Duration) -> Duration {
         heartbeat(self.terms.map_or(our_lease, |terms| terms.lease.min(our_lease)))
+    }
+
+    /// An export's session, and its target.
+    #[inline]
+    pub fn export(&self, id: ExportId) -> Option<(u32, H::Cap)> {
+        self.exports.get(id).map(|export| (export.session(), H::unpack(export.target())))
+    }
+
+    /// The same for an export that is no promise, with its lane.
+    #[inline]
+    pub fn exported_object(&self, id: ExportId) -> Option<(Lane, H::Cap)> {
+        let (session, cap) = self.export(id)?;
+        Some((Lane { session, object: H::object_id(&cap)? }, cap))
     }
 
     /// The longest silence that heartbeats explain.

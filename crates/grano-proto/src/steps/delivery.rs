@@ -127,13 +127,15 @@ impl<H: Host> Endpoint<H> {
         is_whole: bool,
     ) -> Result<(u32, Option<(H::Cap, ObjectId)>)> {
         let export = match call.target {
-            Target::Export(id) => self.links[l].exports.get(id),
+            Target::Export(id) => self.links[l].exported_object(id),
             _ => None,
         };
-        let export =
-            export.and_then(|row| Some((row.session(), row.target().clone(), H::object_id(row.target())?)));
         let s = match &export {
-            Some((s, ..)) if self.sessions[*s].parties == parties && self.sessions[*s].is_live() => *s,
+            Some((Lane { session: s, .. }, _))
+                if self.sessions[*s].parties == parties && self.sessions[*s].is_live() =>
+            {
+                *s
+            }
             _ => self.session_of(l, parties)?,
         };
         let session = &self.sessions[s];
@@ -147,7 +149,9 @@ impl<H: Host> Endpoint<H> {
                 return Err(Error::refused("a call to a root carries no references"));
             }
             (Target::Export(ExportId::ROOT), _) => Some((self.host.root(&session.shared)?, ObjectId::ROOT)),
-            (_, Some((owner, cap, object))) if owner == s || !Rule::IdsBelongToSession.holds() => {
+            (_, Some((Lane { session: owner, object }, cap)))
+                if owner == s || !Rule::IdsBelongToSession.holds() =>
+            {
                 Some((cap, object))
             }
             _ => {
@@ -199,7 +203,7 @@ impl<H: Host> Endpoint<H> {
             (cost(bytes, each::<Descriptor<'_>>(content.references).count()), Some(Urgency::Normal));
         match (call.target, content.body) {
             (Target::Export(id), Body::Uploaded(_)) => {
-                let object = self.links[l].exports.get(id).and_then(|export| H::object_id(export.target()));
+                let object = self.links[l].exported_object(id).map(|(lane, _)| lane.object);
                 let (object, change) = (object.unwrap_or(ObjectId::ROOT), -(cost as i64));
                 self.write_about(l, parties, urgency, |session| Frame::Backlog { session, object, change });
             }

@@ -297,9 +297,10 @@ impl<H: Host> Endpoint<H> {
         let session = &self.sessions[answer.session];
         let giver =
             *self.by_nonce.get(&certificate.link).ok_or_else(|| refuse("the certificate's link is over"))?;
-        let export = self.links[giver].exports.get(certificate.export);
-        let export = export.filter(|export| H::object_id(export.target()) == Some(certificate.object));
-        let host = export.map(|export| self.sessions[export.session()].peer);
+        let lane = self.links[giver].exported_object(certificate.export).map(|(lane, _)| lane);
+        let host = lane
+            .filter(|lane| lane.object == certificate.object)
+            .map(|lane| self.sessions[lane.session].peer);
         if certificate.recipient != *link.names.key(session.parties.remote) && Rule::CheckRecipient.holds() {
             Err(refuse("the certificate names another recipient"))
         } else if self.host.now() >= certificate.expiry && Rule::CheckExpiry.holds() {
@@ -330,7 +331,7 @@ impl<H: Host> Endpoint<H> {
             return Err(refuse("the certificate is already spent"));
         }
         self.totals.certificates_redeemed += 1;
-        let (lane, cap) = self.exported_object(giver, export).expect("just found");
+        let (lane, cap) = self.links[giver].exported_object(export).expect("just found");
         if self.pass_barrier(lane, barrier)? {
             self.reply(l, question, Ok(Payload { compared: false, ..Payload::of_cap(cap) }));
         } else {
@@ -342,17 +343,9 @@ impl<H: Host> Endpoint<H> {
         Ok(())
     }
 
-    fn exported_object(&self, l: u32, export: ExportId) -> Option<(Lane, H::Cap)> {
-        let export = self.links[l].exports.get(export)?;
-        Some((
-            Lane { session: export.session(), object: H::object_id(export.target())? },
-            export.target().clone(),
-        ))
-    }
-
     /// One of our objects has been passed back to this node.
     pub(crate) fn come_home(&mut self, l: u32, export: ExportId, barrier: Barrier) -> Received<H> {
-        let Some((lane, cap)) = self.exported_object(l, export) else {
+        let Some((lane, cap)) = self.links[l].exported_object(export) else {
             return Received::broken(refuse("a reference that was passed back names no export"));
         };
         let identity = Some(Identity { node: self.key, object: lane.object });

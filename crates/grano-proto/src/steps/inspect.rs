@@ -83,12 +83,10 @@ impl<H: Host> Endpoint<H> {
     pub fn holdings(&self, link: LinkId, from: u32) -> (Vec<Holding<H::Cap>>, Option<u32>) {
         let Some(link) = self.links.find(link.0).map(|l| &self.links[l]) else { return (Vec::new(), None) };
         let (exports, next) = link.exports.scan(from, SLICE);
-        let objects =
-            exports.filter(|(_, export)| H::object_id(export.target()).is_some()).map(|(_, export)| {
-                let session = &self.sessions[export.session()];
-                let holder = *link.names.key(session.parties.remote);
-                Holding { holder, target: export.target().clone(), lingering: !session.is_live() }
-            });
+        let objects = exports.filter_map(|(id, _)| link.exported_object(id)).map(|(lane, target)| {
+            let session = &self.sessions[lane.session];
+            Holding { holder: *link.names.key(session.parties.remote), target, lingering: !session.is_live() }
+        });
         (objects.collect(), next)
     }
 

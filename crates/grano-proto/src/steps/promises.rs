@@ -21,8 +21,8 @@ use crate::steps::references::{Behind, Context, Received};
 impl<H: Host> Endpoint<H> {
     fn exported_promise(&self, link: LinkId, promise: ExportId) -> Option<(u32, u32, H::Cap)> {
         let l = self.links.find(link.0)?;
-        let export = self.links[l].exports.get(promise)?;
-        self.sessions[export.session()].is_live().then(|| (l, export.session(), export.target().clone()))
+        let (s, cap) = self.links[l].export(promise)?;
+        self.sessions[s].is_live().then_some((l, s, cap))
     }
 
     /// Says that an exported promise now waits through `hops` others. In a cycle that grows without end.

@@ -157,7 +157,7 @@ impl<H: Host> Endpoint<H> {
         if self.queue(lane).is_some_and(|queue| queue.has_before(number)) && Rule::PassInTurn.holds() {
             // A barrier cannot name messages that have no batch yet.
             mark("a reference waited behind its giver's messages");
-            let (promise, _) = self.links[l].exports.insert(s, None, cap.clone());
+            let (promise, _) = self.links[l].exports.insert(s, None, H::pack(cap.clone()));
             self.add_row(s, Resource::Exports);
             let link = self.link_id(l);
             self.queue_mut(lane).waiters.push_back(Waiter::Pass { link, promise });
@@ -193,7 +193,7 @@ impl<H: Host> Endpoint<H> {
 
     fn find_export(&self, s: u32, path: u64, cap: &H::Cap) -> Option<ExportId> {
         let (exports, is_same) =
-            (&self.links[self.sessions[s].link].exports, |old: &H::Cap| H::is_same(old, cap));
+            (&self.links[self.sessions[s].link].exports, |old: &H::Packed| H::is_same(&H::unpack(old), cap));
         let remembered = H::export_slot(cap).flatten().and_then(|slot| exports.find_at(slot, s, is_same));
         remembered.or_else(|| exports.find(s, path, is_same))
     }
@@ -206,9 +206,9 @@ impl<H: Host> Endpoint<H> {
             return (exports.resend(export), false);
         }
         let remembers = H::export_slot(&cap) == Some(None);
-        let (export, slot) = exports.insert(s, (!remembers).then_some(path), cap);
+        let (export, slot) = exports.insert(s, (!remembers).then_some(path), H::pack(cap.clone()));
         if remembers {
-            H::set_export_slot(exports.get(export).expect("just made").target(), Some(slot));
+            H::set_export_slot(&cap, Some(slot));
         }
         self.add_row(s, Resource::Exports);
         (export, true)

@@ -68,10 +68,9 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn on_watch(&mut self, l: u32, export: ExportId) {
         let id = self.link_id(l);
         let link = &mut self.links[l];
-        let target =
-            link.exports.get(export).map(|row| row.target()).filter(|cap| H::object_id(cap).is_some());
-        if let Some(target) = target.filter(|_| !link.watched.contains_key(&export)) {
-            link.watched.extend(self.host.watch(target, (id, export)).map(|watcher| (export, watcher)));
+        let target = link.exported_object(export);
+        if let Some((_, target)) = target.filter(|_| !link.watched.contains_key(&export)) {
+            link.watched.extend(self.host.watch(&target, (id, export)).map(|watcher| (export, watcher)));
         }
     }
 
