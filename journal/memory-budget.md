@@ -26,5 +26,5 @@ of a hand-off pass the giver's write, so opening a barrier exempts the calls und
 
 ## What the first version missed
 
-A second reader found four uncharged things within minutes: messages parked on a promise, barriers of references passed home, rows made by a host's word that a lane is busy, and signatures to check in one batch.
+A second reading found four uncharged things: messages parked on a promise, barriers of references passed home, rows made by a host's word that a lane is busy, and signatures to check in one batch.
 Still loose: a stranger can cause dials by piping certificates on a call to a root, up to an eighth of the free links, and a pending gift is charged about a third of its real size.

@@ -28,5 +28,5 @@ and the other modules only add methods.
 ## Wrong guesses
 
 - Completing 16 replies for each job was quicker than the tasks that they woke could run, so a break with many watchers queued thousands of tasks ahead of new work. It is one at a time while tasks wait.
-- A halted node dropped a woken task where it stood. The waker can hold a lock that the task's `Drop` needs, and the simulator hung on it within seconds.
+- A halted node dropped a woken task where it stood. The waker can hold a lock that the task's `Drop` needs, and the simulator hung on it.
 - I let a message that waits for the ledger's lease hold up its whole lane. That delayed ungated messages, which the guarantees say go on, and let a recipient pass them.

@@ -33,7 +33,7 @@ object, not by export, which makes "write through one handle, share an equal one
 ## Wrong guesses
 
 - I gave calls one counter for the whole node, to keep two waits from each being behind the other. That shows any peer how busy the node is. A `Confirm` frame removed the need: an identity is
-  confirmed without waiting for the barrier. In going back to a counter for each link I left one comparison between numbers of different links, and a share overtook a large write. A second reader found that before the simulator ran.
+  confirmed without waiting for the barrier. In going back to a counter for each link I left one comparison between numbers of different links, and a share overtook a large write. A reading of the code, the simulator and the outside check each found it.
 - I thought that a refusal could be given on arrival. It leaves nothing in the lane, so the message after it passed a lost one before it. A refusal now waits for its predecessor, with the rest of its batch.
 - I thought that hashing what an acknowledgement covers was enough against a copied process. It tells only the sender, and later. Each batch now also carries the hash of those before it.
   A batch that comes *early* is still read before that can be checked.

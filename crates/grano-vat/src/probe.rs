@@ -7,12 +7,18 @@ use std::sync::Arc;
 use grano_wire::{Error, ErrorKind, ExportId, Identity, ObjectId, PublicKey, Result};
 
 use crate::model::{Cap, Kind, Peer, Promise, Remote, Resolver};
+use crate::turn::Context;
 
 fn remote(cap: &Cap) -> Result<&Remote> {
     match &cap.shortest().0 {
         Kind::Remote(remote) => Ok(remote),
         _ => Err(Error::new(ErrorKind::Invalid, "not a settled reference to another node")),
     }
+}
+
+/// Runs `work` on this thread as if it were one of the peer's tasks.
+pub fn as_peer<R>(peer: &Arc<Peer>, work: impl FnOnce() -> R) -> R {
+    Context::Task(peer.clone()).enter(work)
 }
 
 /// The number by which this reference is known on the wire.
