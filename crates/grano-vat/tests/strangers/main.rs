@@ -1,0 +1,81 @@
+//! One node against others that send it whatever they like. The fuzz targets in `crates/grano/fuzz` share
+//! `node`, `stranger` and `script`.
+
+mod bounds;
+mod node;
+mod order;
+mod script;
+mod stranger;
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+
+use arbitrary::Unstructured;
+use grano_vat::wire::{After, Descriptor, ExportId, Target};
+use grano_vat::{Cap, Config, Payload};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::node::Node;
+use crate::script::{Reach, Step, play};
+use crate::stranger::{Held, KINDS, Stranger};
+
+/// A stranger that holds one new object of the node's.
+fn meet(node: &Node, seed: u8) -> (Stranger, Held) {
+    let mut stranger = Stranger::connect(node, seed, 1).unwrap();
+    stranger.call(Target::Export(ExportId::ROOT), After::Nothing, &Payload::call("create").bytes, &[]);
+    stranger.send(node);
+    let held = stranger.heard.exports[0];
+    (stranger, held)
+}
+
+/// A stranger, and the node's end of a reference that it has sent.
+fn meet_with(node: &Node, seed: u8, reference: Descriptor<'_>) -> (Stranger, Cap) {
+    let (mut stranger, held) = meet(node, seed);
+    stranger.call(Target::Export(held.export), After::Nothing, &Payload::call("keep").bytes, &[reference]);
+    stranger.send(node);
+    (stranger, node.kept().references.pop().unwrap())
+}
+
+fn default_node() -> Node {
+    Node::new(10, Config::default())
+}
+
+#[test]
+fn any_frames_leave_a_node_whole() {
+    // A vat contains the panics of its jobs, which would hide its own.
+    static HAS_PANICKED: AtomicBool = AtomicBool::new(false);
+    let (report, this_thread) = (std::panic::take_hook(), std::thread::current().id());
+    std::panic::set_hook(Box::new(move |panic| {
+        HAS_PANICKED.fetch_or(std::thread::current().id() == this_thread, SeqCst);
+        report(panic);
+    }));
+
+    let mut reach = Reach::default();
+    for seed in 0..2000 {
+        println!("seed {seed}");
+        let words = (0..2048_u64).flat_map(|at| xxh3_64_with_seed(&at.to_le_bytes(), seed).to_le_bytes());
+        let bytes: Vec<u8> = words.collect();
+        let mut bytes = Unstructured::new(&bytes);
+        let limits = bytes.arbitrary().unwrap();
+        let steps = std::iter::repeat_with(|| (bytes.arbitrary::<u8>().unwrap(), bytes.arbitrary().unwrap()));
+        // Left to chance, links would end and lose batches too often to get far.
+        let steps = steps.filter(|(draw, step)| match step {
+            Step::Call { .. } | Step::Use { .. } | Step::Return { .. } | Step::Send | Step::Find(..) => true,
+            Step::Raw(_) | Step::Damage(..) | Step::Goodbye | Step::Forget(_) | Step::RemovePeer => {
+                *draw < 16
+            }
+            Step::Idle => *draw < 16,
+            Step::Leave => *draw < 4,
+            _ => *draw < 64,
+        });
+        play(&limits, steps.map(|(_, step)| step).take(200), &mut reach);
+        assert!(!HAS_PANICKED.load(SeqCst), "a job panicked");
+    }
+    // A node says that it is behind only under a long queue.
+    let missed =
+        |kind: &&&str| !reach.taken.contains(*kind) || !reach.heard.contains(*kind) && **kind != "Behind";
+    assert_eq!(KINDS.iter().filter(missed).collect::<Vec<_>>(), [&""; 0]);
+    assert!(
+        ["ThirdPartyHosted", "ReceiverHosted", "SenderPromise"].iter().all(|it| reach.heard.contains(it))
+    );
+}

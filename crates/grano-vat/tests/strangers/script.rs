@@ -1,0 +1,463 @@
+//! Any frames, from two strangers, in any order. They are built from parts, so that they name exports,
+//! questions, promises and certificates that exist, and may then be damaged.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use arbitrary::Arbitrary;
+use grano_vat::wire::{
+    After, Asked, Barrier, Body, Bytes, CERTIFICATE_DOMAIN, CallOptions, Certificate, Content, Descriptor,
+    ExportId, Fault, Frame, ObjectId, Packet, Pair, Target, Tree, encode,
+};
+use grano_vat::{Config, ErrorKind, Identity, Payload, Quotas, Time};
+
+use super::node::{METHODS, Node, key};
+use super::stranger::{FIRST, Held, Stranger, kind_of};
+
+/// The first keys of the two strangers, the node, and a node that never answers.
+const SEEDS: [u8; 4] = [0, 20, 10, 30];
+const FAULT: Fault<'static> = Fault { kind: ErrorKind::Failed, text: "no" };
+
+/// One of the latest few of something.
+#[derive(Arbitrary, Clone, Copy, Debug)]
+pub struct Recent(u8);
+
+impl Recent {
+    fn of<T: Copy>(self, all: &[T]) -> Option<T> {
+        all.iter().rev().nth(usize::from(self.0) % all.len().clamp(1, 4)).copied()
+    }
+
+    fn below(self, next: u64) -> u64 {
+        next.saturating_sub(1 + u64::from(self.0 % 3))
+    }
+}
+
+#[derive(Arbitrary, Clone, Copy, Debug)]
+pub struct Session(u8);
+
+impl Session {
+    fn pair(self) -> Pair {
+        Pair { from: u32::from(self.0 % 4 == 3), to: 2 + u32::from(self.0 / 4 % 4 == 3) }
+    }
+}
+
+/// One of a few exports or promises of the stranger's.
+#[derive(Arbitrary, Clone, Copy, Debug)]
+pub struct Own(u8);
+
+impl Own {
+    fn export(self) -> ExportId {
+        ExportId(1 + u64::from(self.0 % 4))
+    }
+
+    fn promise(self) -> ExportId {
+        ExportId(8 + self.export().0)
+    }
+
+    fn object(self) -> ObjectId {
+        ObjectId(u64::from(self.0 % 2) << 8)
+    }
+}
+
+#[derive(Arbitrary, Clone, Copy, Debug)]
+pub struct Wait(Option<(Recent, bool)>);
+
+impl Wait {
+    fn after(self, batch: u64) -> After {
+        match self.0 {
+            None => After::Nothing,
+            Some((back, false)) => After::Batch(back.below(batch)),
+            Some((back, true)) => After::Through(back.below(batch)),
+        }
+    }
+
+    fn barrier(self, giver: &Stranger) -> Barrier {
+        Barrier { after: self.after(giver.batch + 1), number: giver.number }
+    }
+}
+
+#[derive(Arbitrary, Debug)]
+pub struct Gift {
+    export: Recent,
+    wait: Wait,
+    from_other: bool,
+    id: u8,
+    lasts_ms: u16,
+}
+
+#[derive(Arbitrary, Debug)]
+pub enum Reference {
+    Own(Own, Option<Session>),
+    Home(Recent, Wait),
+    Gift { node: u8, object: Own, gift: Gift },
+    Promise { id: Own, claim: Option<(u8, Own)>, hops: u8 },
+    Broken,
+}
+
+#[derive(Arbitrary, Debug)]
+pub enum To {
+    Root(Session),
+    Export(Recent),
+    Answer(Session, Recent),
+    Guess(Session, Own),
+    Redeem(Session, Gift),
+}
+
+#[derive(Arbitrary, Debug)]
+pub struct Message {
+    method: u8,
+    with: [Option<Reference>; 2],
+    compared: bool,
+    upload: u8,
+}
+
+#[derive(Arbitrary, Debug)]
+pub enum Step<'a> {
+    Call {
+        to: To,
+        wait: Wait,
+        asked: Option<(bool, bool)>,
+        deadline_ms: Option<u16>,
+        message: Message,
+    },
+    /// The commonest call, so that few bytes lead far.
+    Use {
+        export: Recent,
+        method: u8,
+        with: Option<Reference>,
+    },
+    Return {
+        question: Recent,
+        adopted: bool,
+        message: Message,
+    },
+    Fail(Recent),
+    Confirm(Recent),
+    Cancel(Recent),
+    Finish(Recent),
+    Resolve(Own, Reference),
+    Lengthen(Own, u8),
+    Release(Recent, u8),
+    Credit(Session, u32),
+    Backlog(Session, Own, i32),
+    Behind(Session, Option<Own>),
+    Chunk {
+        upload: u8,
+        first: bool,
+        method: u8,
+        repeat: u8,
+    },
+    Watch(Recent),
+    Gone(Own),
+    Name(u8),
+    Forget(u8),
+    Break(Session),
+    Broken,
+    Leaving,
+    Drained,
+    Raw(&'a [u8]),
+    Damage(u16, u8),
+    Goodbye,
+    /// Delivers the batch and listens.
+    Send,
+    /// Seals the batch, but holds it back.
+    Lose,
+    /// Delivers a batch that was held back, and may keep it to repeat.
+    Find(Recent, bool),
+    Switch,
+    Wait(u8),
+    /// Outwaits certificates and idle names, on links that stay alive.
+    Idle,
+    RemovePeer,
+    Leave,
+}
+
+/// The limits that the node runs with.
+#[derive(Arbitrary, Debug)]
+pub enum Limits {
+    Default,
+    Budget(u16),
+    Quotas(u8),
+}
+
+impl Limits {
+    fn config(&self) -> Config {
+        let config = Config::default();
+        match *self {
+            Limits::Default => config,
+            Limits::Budget(size) => Config { memory_budget: usize::from(size) << 3, ..config },
+            Limits::Quotas(most) => {
+                let most = usize::from(most % 8) + 1;
+                let (exports, questions, sessions, certificates) = (most, most, most, most);
+                let quotas = Quotas {
+                    exports,
+                    questions,
+                    sessions,
+                    certificates,
+                    inbox_bytes: most << 8,
+                    ..config.quotas
+                };
+                Config { quotas, ..config }
+            }
+        }
+    }
+}
+
+/// The kinds of frame that went each way on a link that stayed open.
+#[derive(Default)]
+pub struct Reach {
+    pub taken: BTreeSet<&'static str>,
+    pub heard: BTreeSet<&'static str>,
+}
+
+struct Side {
+    stranger: Stranger,
+    lost: Vec<Vec<u8>>,
+    written: Vec<&'static str>,
+}
+
+struct Play<'a> {
+    node: &'a Node,
+    /// The one that acts is first.
+    sides: [Side; 2],
+    nonce: u128,
+    reach: &'a mut Reach,
+}
+
+/// Plays the steps, and checks that the node recovers.
+pub fn play<'a>(limits: &Limits, steps: impl IntoIterator<Item = Step<'a>>, reach: &mut Reach) {
+    let node = Node::new(SEEDS[2], limits.config());
+    let sides = [0, 1].map(|side| Side::connect(&node, SEEDS[side], 1).expect("a new node takes links"));
+    let mut play = Play { node: &node, sides, nonce: 1, reach };
+    steps.into_iter().chain([Step::Send]).for_each(|step| play.take(step));
+    node.assert_recovers();
+}
+
+fn call(method: u8) -> Vec<u8> {
+    Payload::call(METHODS[usize::from(method) % METHODS.len()]).bytes
+}
+
+impl Side {
+    /// It starts with an object of the node's, if the limits allow.
+    fn connect(node: &Node, seed: u8, nonce: u128) -> Option<Side> {
+        let mut stranger = Stranger::connect(node, seed, nonce)?;
+        stranger.call(Target::Export(ExportId::ROOT), After::Nothing, &Payload::call("create").bytes, &[]);
+        stranger.send(node);
+        Some(Side { stranger, lost: Vec::new(), written: Vec::new() })
+    }
+
+    fn export(&self, recent: Recent) -> Held {
+        let root = Held { session: FIRST, export: ExportId::ROOT, object: ObjectId::ROOT };
+        recent.of(&self.stranger.heard.exports).unwrap_or(root)
+    }
+}
+
+impl Play<'_> {
+    fn certificate(&self, gift: &Gift, recipient: u32) -> Certificate {
+        let side = &self.sides[usize::from(gift.from_other)];
+        let (giver, Held { export, object, .. }) = (&side.stranger, side.export(gift.export));
+        Certificate {
+            link: giver.nonce,
+            export,
+            object,
+            barrier: gift.wait.barrier(giver),
+            recipient: key(self.sides[0].stranger.seed + 1 + recipient as u8).public(),
+            gift: gift.id.into(),
+            expiry: giver.echo + Duration::from_millis(gift.lasts_ms.into()),
+        }
+    }
+
+    /// Under a root that it shares with another certificate.
+    fn redemption(&self, gift: &Gift, session: Pair) -> Vec<u8> {
+        let leaves = [encode(&self.certificate(gift, session.from)), Vec::new()];
+        let run: Vec<u8> = leaves.iter().flat_map(|leaf| encode(&Bytes::from(&leaf[..]))).collect();
+        let (tree, giver) =
+            (Tree::new(&run).unwrap(), self.sides[usize::from(gift.from_other)].stranger.seed);
+        tree.redemption(0, tree.root().map(|root| key(giver).sign(CERTIFICATE_DOMAIN, root).into()))
+    }
+
+    fn describe(&mut self, reference: Reference, session: Pair) -> Vec<u8> {
+        let (side, seed) = (&self.sides[0], |node: u8| SEEDS[usize::from(node) % SEEDS.len()]);
+        encode(&match reference {
+            Reference::Own(own, host) => {
+                let session = Pair { from: host.map_or(session, Session::pair).from, ..session };
+                Descriptor::SenderHosted { session, export: own.export(), object: own.object() }
+            }
+            Reference::Home(recent, wait) => {
+                let barrier =
+                    Barrier { after: wait.after(side.stranger.batch), number: side.stranger.number };
+                Descriptor::ReceiverHosted { export: side.export(recent).export, barrier }
+            }
+            Reference::Gift { node, object, gift } => {
+                let certificate = Certificate { object: object.object(), ..self.certificate(&gift, 0) };
+                let certificate = self.sides[0].stranger.add_certificate(encode(&certificate));
+                let [node, host] = [0, 1].map(|peer| key(seed(node) + peer).public());
+                Descriptor::ThirdPartyHosted { certificate, node, hints: "third:1", host }
+            }
+            Reference::Promise { id, claim, hops } => {
+                let claim = claim
+                    .map(|(node, own)| Identity { node: key(seed(node)).public(), object: own.object() });
+                Descriptor::SenderPromise { promise: id.promise(), claim, hops }
+            }
+            Reference::Broken => Descriptor::Broken(FAULT),
+        })
+    }
+
+    /// Writes a frame that carries `bytes` and the message's references.
+    fn carry(
+        &mut self,
+        message: Message,
+        bytes: &[u8],
+        session: Pair,
+        frame: impl for<'c> FnOnce(Content<'c>) -> Frame<'c>,
+    ) {
+        let references = message.with.into_iter().flatten().flat_map(|it| self.describe(it, session));
+        let (references, is_uploaded) = (references.collect::<Vec<_>>(), message.upload >= 240);
+        let body = if is_uploaded { Body::Uploaded(message.upload % 4) } else { Body::Inline(bytes.into()) };
+        let content = Content { compared: message.compared, references: references[..].into(), body };
+        self.write(&frame(content), is_uploaded);
+    }
+
+    fn write(&mut self, frame: &Frame<'_>, is_ordered: bool) {
+        self.sides[0].written.push(kind_of(frame));
+        self.sides[0].stranger.write(frame, is_ordered);
+    }
+
+    fn call(
+        &mut self,
+        to: To,
+        wait: Wait,
+        asked: Option<(bool, bool)>,
+        ms: Option<u16>,
+        mut message: Message,
+    ) {
+        let (side, mut bytes) = (&self.sides[0], call(message.method));
+        let mut asked = asked.map(|(pipelined, urgent)| Asked { pipelined, urgent });
+        let (session, target) = match to {
+            To::Root(session) => (session.pair(), Target::Export(ExportId::ROOT)),
+            To::Export(recent) => (side.export(recent).session, Target::Export(side.export(recent).export)),
+            To::Answer(session, recent) => {
+                (session.pair(), Target::Answer(recent.below(side.stranger.number)))
+            }
+            To::Guess(session, own) => (session.pair(), Target::Export(own.export())),
+            To::Redeem(session, gift) => {
+                bytes = self.redemption(&gift, session.pair());
+                (asked, message.with) = (asked.or(Some(Asked::default())), [None, None]);
+                (session.pair(), Target::Redeem)
+            }
+        };
+        let (number, after) = (side.stranger.number, wait.after(side.stranger.batch));
+        let options = CallOptions { deadline: ms.map(|ms| Time(u64::from(ms) * 1_000_000)), trace: None };
+        self.carry(message, &bytes, session, |content| Frame::Call {
+            session,
+            number,
+            after,
+            target,
+            asked,
+            options,
+            content,
+        });
+        self.sides[0].stranger.number += 1;
+    }
+
+    fn take(&mut self, step: Step<'_>) {
+        let (node, side) = (self.node, &mut self.sides[0]);
+        let question = |recent: Recent| recent.of(&side.stranger.heard.questions).unwrap_or_default();
+        let bytes;
+        let frame = match step {
+            Step::Call { to, wait, asked, deadline_ms, message } => {
+                return self.call(to, wait, asked, deadline_ms, message);
+            }
+            Step::Use { export, method, with } => {
+                let message = Message { method, with: [with, None], compared: true, upload: 0 };
+                self.call(To::Export(export), Wait(None), Some((true, false)), None, message);
+                return self.send();
+            }
+            Step::Return { question: recent, adopted, message } => {
+                let (question, bytes) = (question(recent), grano_vat::wire::Payload::of_cap(()).bytes);
+                return self.carry(message, &bytes, FIRST, |content| Frame::Return {
+                    question,
+                    adopted,
+                    content,
+                });
+            }
+            Step::Fail(recent) => Frame::Fail { question: question(recent), fault: FAULT },
+            Step::Confirm(recent) => Frame::Confirm { question: question(recent) },
+            Step::Cancel(recent) => Frame::Cancel { question: recent.below(side.stranger.number) },
+            Step::Finish(recent) => Frame::Finish { question: recent.below(side.stranger.number) },
+            Step::Resolve(own, reference) => {
+                bytes = self.describe(reference, FIRST);
+                Frame::Resolve { promise: own.promise(), reference: bytes[..].into() }
+            }
+            Step::Lengthen(own, hops) => Frame::Lengthen { promise: own.promise(), hops },
+            Step::Release(recent, count) => {
+                Frame::Release { export: side.export(recent).export, count: 1 + u32::from(count == u8::MAX) }
+            }
+            Step::Credit(session, amount) => Frame::Credit { session: session.pair(), amount },
+            Step::Backlog(session, own, change) => {
+                Frame::Backlog { session: session.pair(), object: own.object(), change: change.into() }
+            }
+            Step::Behind(session, own) => {
+                Frame::Behind { session: session.pair(), object: own.map(Own::object) }
+            }
+            Step::Chunk { upload, first, method, repeat } => {
+                bytes = call(method).repeat(usize::from(repeat) << 4);
+                Frame::Chunk { upload: upload % 4, first, bytes: bytes[..].into() }
+            }
+            Step::Watch(recent) => Frame::Watch { export: side.export(recent).export },
+            Step::Gone(own) => Frame::Gone { export: own.export(), fault: FAULT },
+            Step::Name(name) => side.stranger.name(u32::from(name % 16), u32::from(name % 4)),
+            Step::Forget(name) => Frame::Forget { name: u32::from(name % 16) },
+            Step::Break(session) => Frame::Break { session: session.pair(), reason: "over" },
+            Step::Broken => match side.stranger.heard.breaks.pop() {
+                Some(session) => Frame::Broken { session },
+                None => return,
+            },
+            Step::Leaving => Frame::Leaving,
+            Step::Drained => Frame::Drained,
+            Step::Raw(bytes) => return side.stranger.ordered.extend(bytes),
+            Step::Damage(at, bits) => {
+                let Stranger { frames, ordered, .. } = &mut side.stranger;
+                let at = usize::from(at) % (frames.len() + ordered.len() + 1);
+                return frames.iter_mut().chain(ordered).nth(at).into_iter().for_each(|byte| *byte ^= bits);
+            }
+            Step::Goodbye => {
+                return side.stranger.deliver(node, &encode(&Packet::Goodbye { reason: "over" }));
+            }
+            Step::Send => return self.send(),
+            Step::Lose => {
+                side.written.clear();
+                return side.lost.push(side.stranger.seal());
+            }
+            Step::Find(recent, repeats) => {
+                let Some(at) = usize::from(recent.0).checked_rem(side.lost.len()) else { return };
+                let packet = if repeats { side.lost[at].clone() } else { side.lost.remove(at) };
+                return side.stranger.deliver(node, &packet);
+            }
+            Step::Switch => return self.sides.reverse(),
+            Step::Wait(steps) => return node.wait(Duration::from_millis(20) * steps.into()),
+            Step::Idle => {
+                let beat = || [Step::Send, Step::Switch, Step::Send, Step::Switch, Step::Wait(200)];
+                return (0..9).flat_map(|_| beat()).for_each(|step| self.take(step));
+            }
+            Step::RemovePeer => return node.vat.remove_peer(&node.peers[1]),
+            Step::Leave => return node.vat.leave(),
+        };
+        self.write(&frame, false);
+    }
+
+    /// A link that has ended is replaced, so that the steps after a violation are not wasted.
+    fn send(&mut self) {
+        let side = &mut self.sides[0];
+        let (is_open, written) = (side.stranger.send(self.node), std::mem::take(&mut side.written));
+        self.reach.heard.extend(side.stranger.heard.kinds.drain(..));
+        if is_open {
+            self.reach.taken.extend(written.into_iter().filter(|_| side.lost.is_empty()));
+        } else {
+            self.nonce += 1;
+            if let Some(new) = Side::connect(self.node, side.stranger.seed, self.nonce) {
+                *side = new;
+            }
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! The other end of a link, written against the wire alone, which sends whatever it is told to.
+
+use std::collections::BTreeMap;
+
+use grano_vat::wire::{
+    Acknowledgement, After, Asked, Batch, Body, Bytes, CERTIFICATE_DOMAIN, Content, Descriptor, ExportId,
+    Frame, Hello, ObjectId, Packet, Pair, Target, Tree, VOUCH_DOMAIN, decode, each, encode, put,
+};
+use grano_vat::{Cursor, LinkId, PublicKey, Time};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::node::{Node, key};
+
+/// The stranger's names for its first peer and the node's. One more than each is the second peer.
+pub const FIRST: Pair = Pair { from: 0, to: 2 };
+
+/// An export that the node has sent.
+#[derive(Clone, Copy, Debug)]
+pub struct Held {
+    pub session: Pair,
+    pub export: ExportId,
+    pub object: ObjectId,
+}
+
+/// What the node has sent, in the stranger's own names.
+#[derive(Default)]
+pub struct Heard {
+    pub exports: Vec<Held>,
+    pub questions: Vec<u64>,
+    pub breaks: Vec<Pair>,
+    /// The kinds of its frames and descriptors.
+    pub kinds: Vec<&'static str>,
+    names: BTreeMap<u32, PublicKey>,
+    through: u64,
+    digest: u64,
+}
+
+pub struct Stranger {
+    /// It uses the keys `seed` to `seed + 2`.
+    pub seed: u8,
+    pub link: LinkId,
+    /// The node's nonce.
+    pub nonce: u128,
+    pub echo: Time,
+    pub heard: Heard,
+    /// The number of the batch that is being written.
+    pub batch: u64,
+    /// The number of the next call.
+    pub number: u64,
+    pub frames: Vec<u8>,
+    pub ordered: Vec<u8>,
+    certificates: Vec<Vec<u8>>,
+    keys: [PublicKey; 4],
+    cursor: Cursor,
+    history: u64,
+}
+
+impl Stranger {
+    /// Shakes hands, and names all four peers. `None` if the node refuses.
+    pub fn connect(node: &Node, seed: u8, nonce: u128) -> Option<Stranger> {
+        let (lease, cert_ttl) = (node.vat.config().lease, node.vat.config().cert_ttl);
+        let hello = Hello { nonce, knows: 0, received: 0, stamp: Time(1), lease, cert_ttl, hints: "" };
+        let accepted = node.vat.links().accept(key(seed).public(), &hello.to_bytes());
+        let (reply, (link, cursor)) = (Hello::parse(&accepted.reply).unwrap(), accepted.link?);
+        let keys = [key(seed + 1).public(), key(seed + 2).public(), node.peers[0].key(), node.peers[1].key()];
+        let (heard, frames, ordered, certificates) = Default::default();
+        let (nonce, echo, batch, number) = (reply.nonce, reply.stamp, 1, 0);
+        let mut stranger = Stranger {
+            seed,
+            link,
+            nonce,
+            echo,
+            heard,
+            batch,
+            number,
+            frames,
+            ordered,
+            certificates,
+            keys,
+            cursor,
+            history: 0,
+        };
+        (0..4).for_each(|name| stranger.write(&stranger.name(name, name), false));
+        stranger.send(node).then_some(stranger)
+    }
+
+    /// A Name for one of the four peers.
+    pub fn name(&self, name: u32, peer: u32) -> Frame<'static> {
+        let vouch = || key(self.seed + 1 + peer as u8).sign(VOUCH_DOMAIN, &key(self.seed).public().0).into();
+        Frame::Name { name, key: self.keys[peer as usize], vouch: (peer < 2).then(vouch) }
+    }
+
+    pub fn write(&mut self, frame: &Frame<'_>, is_ordered: bool) {
+        put(frame, if is_ordered || frame.is_ordered() { &mut self.ordered } else { &mut self.frames });
+    }
+
+    /// A call between the first two peers, which asks for an answer.
+    pub fn call(&mut self, target: Target, after: After, body: &[u8], references: &[Descriptor<'_>]) {
+        let references: Vec<u8> = references.iter().flat_map(encode).collect();
+        let content =
+            Content { compared: false, references: references[..].into(), body: Body::Inline(body.into()) };
+        let (number, asked, options) = (self.number, Some(Asked::default()), Default::default());
+        self.number += 1;
+        self.write(&Frame::Call { session: FIRST, number, after, target, asked, options, content }, false);
+    }
+
+    /// Returns the certificate's index in the batch.
+    pub fn add_certificate(&mut self, certificate: Vec<u8>) -> u32 {
+        self.certificates.push(certificate);
+        self.certificates.len() as u32 - 1
+    }
+
+    /// Ends the batch, which acknowledges all that has been heard.
+    pub fn seal(&mut self) -> Vec<u8> {
+        let certificates: Vec<u8> = self
+            .certificates
+            .drain(..)
+            .flat_map(|certificate| encode(&Bytes::from(&certificate[..])))
+            .collect();
+        let sign = |root: &[u8; 32]| key(self.seed).sign(CERTIFICATE_DOMAIN, root).into();
+        let Heard { through, digest, .. } = self.heard;
+        self.batch += 1;
+        let packet = encode(&Packet::Batch(Batch {
+            number: self.batch - 1,
+            history: self.history,
+            acknowledgement: Acknowledgement { through, beyond: Default::default(), digest },
+            prompt: true,
+            stamp: Time(self.batch),
+            echo: self.echo,
+            certificates: certificates[..].into(),
+            signature: Tree::new(&certificates).unwrap().root().map(sign),
+            frames: std::mem::take(&mut self.frames)[..].into(),
+            ordered: std::mem::take(&mut self.ordered)[..].into(),
+        }));
+        self.history ^= xxh3_64(&packet);
+        packet
+    }
+
+    /// Seals and delivers the batch, and listens. Returns whether the link is still open.
+    pub fn send(&mut self, node: &Node) -> bool {
+        let packet = self.seal();
+        self.deliver(node, &packet);
+        self.listen(node);
+        self.is_open(node)
+    }
+
+    pub fn deliver(&self, node: &Node, packet: &[u8]) {
+        let _ = node.vat.links().receive(self.link, packet);
+        node.run();
+    }
+
+    pub fn is_open(&self, node: &Node) -> bool {
+        node.vat.links().status(self.link).is_some_and(|status| !status.is_closed)
+    }
+
+    pub fn listen(&mut self, node: &Node) {
+        while self.hear_one(node) {}
+    }
+
+    /// Takes one packet, if the node has any. Whatever it has been sent, its own must be well formed.
+    pub fn hear_one(&mut self, node: &Node) -> bool {
+        let Some(packet) = node.vat.links().transmit(self.link, &mut self.cursor) else { return false };
+        if let Packet::Batch(batch) = decode(&packet.bytes).unwrap() {
+            assert_eq!(batch.number, self.heard.through + 1);
+            (self.heard.through, self.echo) = (batch.number, batch.stamp);
+            self.heard.digest ^= xxh3_64(&packet.bytes);
+            assert!(each::<Frame<'_>>(batch.frames).all(|frame| !frame.unwrap().is_ordered()));
+            each(batch.frames).chain(each(batch.ordered)).for_each(|frame| self.hear(frame.unwrap()));
+        }
+        true
+    }
+
+    /// `None` for a peer that the stranger has no name for.
+    fn our_pair(&self, theirs: Pair) -> Option<Pair> {
+        let ours = |name| Some(self.keys.iter().position(|key| *key == self.heard.names[&name])? as u32);
+        Some(Pair { from: ours(theirs.to)?, to: ours(theirs.from)? })
+    }
+
+    fn hear(&mut self, frame: Frame<'_>) {
+        self.heard.kinds.push(kind_of(&frame));
+        let references = match frame {
+            Frame::Call { number, asked, content, .. } => {
+                self.heard.questions.extend(asked.map(|_| number));
+                content.references
+            }
+            Frame::Return { content, .. } => content.references,
+            Frame::Resolve { reference, .. } => reference,
+            Frame::Name { name, key, .. } => return self.heard.names.extend([(name, key)]),
+            Frame::Forget { name } => return assert!(self.heard.names.remove(&name).is_some()),
+            Frame::Break { session, .. } => return self.heard.breaks.extend(self.our_pair(session)),
+            _ => return,
+        };
+        for descriptor in each(references) {
+            let (kind, held) = match descriptor.unwrap() {
+                Descriptor::SenderHosted { session, export, object } => {
+                    ("SenderHosted", self.our_pair(session).map(|session| Held { session, export, object }))
+                }
+                Descriptor::SenderPromise { promise: export, .. } => {
+                    ("SenderPromise", Some(Held { session: FIRST, export, object: ObjectId::ROOT }))
+                }
+                Descriptor::ReceiverHosted { .. } => ("ReceiverHosted", None),
+                Descriptor::ThirdPartyHosted { .. } => ("ThirdPartyHosted", None),
+                Descriptor::Broken(_) => ("a broken reference", None),
+            };
+            self.heard.kinds.push(kind);
+            self.heard.exports.extend(held);
+        }
+    }
+}
+
+macro_rules! kinds {
+    ($($kind:ident)*) => {
+        /// Every kind of frame.
+        pub const KINDS: &[&str] = &[$(stringify!($kind)),*];
+
+        pub fn kind_of(frame: &Frame<'_>) -> &'static str {
+            match frame {
+                $(Frame::$kind { .. } => stringify!($kind),)*
+            }
+        }
+    };
+}
+
+kinds!(Call Return Fail Confirm Cancel Finish Resolve Lengthen Release Credit Backlog Behind Chunk Watch Gone
+    Name Forget Break Broken Leaving Drained);
