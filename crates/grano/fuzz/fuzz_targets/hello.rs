@@ -1,13 +1,12 @@
-//! Any hellos, replies and raw batches, in any order, leave a node whole.
+//! Any hellos, replies and raw packets, in any order, leave a node whole.
 
 #![no_main]
 
 use std::time::Duration;
 
-use grano::Contact;
-use grano::raw::wire::{self, Hello};
-use grano::raw::{Cursor, Payload, Time};
-use grano_fuzz::{Host, key};
+use grano_fuzz::node::{Node, key};
+use grano_vat::wire::Hello;
+use grano_vat::{Config, Contact, Cursor, Payload, Time};
 
 #[derive(arbitrary::Arbitrary, Debug)]
 enum Greeting<'a> {
@@ -20,39 +19,44 @@ enum Step<'a> {
     Accept(Greeting<'a>),
     Dial,
     Confirm(Greeting<'a>),
-    Batch(&'a [u8]),
+    Packet(&'a [u8]),
     Wait(u16),
 }
 
 libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
-    let (host, stranger) = (Host::new(10), key(1).public());
+    let (node, stranger) = (Node::new(10, Config::default()), key(1).public());
     for step in steps {
-        let link = host.core.open_link(&stranger);
+        let link = node.vat.links().open_link(&stranger);
         let encode = |greeting| match greeting {
             Greeting::Raw(bytes) => bytes.to_vec(),
             Greeting::Fields { nonce, knows_it, received, stamp, millis, hints } => {
-                let ours = link.as_ref().filter(|_| knows_it).map(|link| link.hello());
-                let knows =
-                    ours.map_or(0, |ours| wire::run::<Hello<'_>>(&ours).next().unwrap().unwrap().nonce);
+                let ours = link.filter(|_| knows_it).and_then(|link| node.vat.links().hello(link));
+                let knows = ours.map_or(0, |ours| Hello::parse(&ours).unwrap().nonce);
                 let [lease, cert_ttl] = millis.map(|millis| Duration::from_millis(millis.into()));
-                let (version, nonce, stamp) = (wire::VERSION, nonce.into(), Time(stamp));
-                wire::encode(&Hello { version, nonce, knows, received, stamp, lease, cert_ttl, hints })
+                let (nonce, stamp) = (nonce.into(), Time(stamp));
+                Hello { nonce, knows, received, stamp, lease, cert_ttl, hints }.to_bytes()
             }
         };
-        match (step, &link) {
-            (Step::Accept(hello), _) => _ = host.core.accept(stranger, &encode(hello)),
+        match (step, link) {
+            (Step::Accept(hello), _) => {
+                let hello = encode(hello);
+                Hello::parse(&node.vat.links().accept(stranger, &hello).reply).unwrap();
+            }
             (Step::Dial, _) => {
                 let contact = Contact { key: stranger, hints: vec!["stranger:1".into()] };
-                drop(host.peers[0].root_of(&contact, stranger).call(Payload::call("echo")));
+                drop(node.peers[0].root_of(&contact, stranger).call(Payload::call("echo")));
             }
-            (Step::Confirm(reply), Some(link)) => _ = link.confirm(&encode(reply)),
-            (Step::Batch(bytes), Some(link)) => _ = link.receive(bytes),
-            (Step::Wait(millis), _) => host.wait(Duration::from_millis(millis.into())),
+            (Step::Confirm(reply), Some(link)) => {
+                let reply = encode(reply);
+                _ = node.vat.links().confirm(link, &reply);
+            }
+            (Step::Packet(bytes), Some(link)) => _ = node.vat.links().receive(link, bytes),
+            (Step::Wait(millis), _) => node.wait(Duration::from_millis(millis.into())),
             _ => {}
         }
-        host.run();
+        node.run();
         let mut cursor = Cursor::default();
-        while link.as_ref().is_some_and(|link| link.transmit(&mut cursor).is_some()) {}
+        while link.is_some_and(|link| node.vat.links().transmit(link, &mut cursor).is_some()) {}
     }
-    host.assert_recovers();
+    node.assert_recovers();
 });

@@ -4,10 +4,11 @@
 
 use grano::Value;
 use grano::codec::{decode, encode};
-use grano::raw::{Cap, Error, Payload};
+use grano_vat::{Cap, Error, Payload};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    let payload = Payload { bytes: input.to_vec(), caps: vec![Cap::broken(Error::failed("broken")); 2] };
+    let payload =
+        Payload { caps: vec![Cap::broken(Error::failed("broken")); 2], ..Payload::of_bytes(input.to_vec()) };
     _ = payload.split_call();
     if let Ok(value) = decode::<Value>(payload) {
         let encoded = encode(&value).unwrap();
