@@ -53,6 +53,7 @@ mod durable;
 pub mod glue;
 mod node;
 mod object;
+mod options;
 mod peer;
 mod promise;
 mod reconnect;
@@ -69,9 +70,10 @@ pub use grano_macros::Trace;
 #[doc = include_str!("object.md")]
 pub use grano_macros::object;
 pub use grano_runtime::{DialPolicy, NetConfig, NetStats};
-pub use grano_vat::turn::{Caller, caller};
+pub use grano_vat::turn::{Caller, caller, caller_gone};
 pub use grano_vat::{
-    Config, Contact, Error, ErrorKind, LinkStats, PeerStats, PublicKey, Quotas, SecretKey, Stats, Waits,
+    Config, Contact, Error, ErrorKind, LinkStats, PeerStats, PublicKey, Quotas, SecretKey, Stats,
+    TraceContext, Waits,
 };
 /// The runtime that a node starts on, so that `#[tokio::main]` needs no second dependency.
 #[doc(no_inline)]
@@ -87,6 +89,7 @@ pub use crate::node::{Node, NodeBuilder};
 #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
 pub(crate) use crate::object::Hosted;
 pub use crate::object::{Interface, Object, this};
+pub use crate::options::{CallOptions, Canceller, Sent, trace_context};
 pub use crate::peer::{Peer, Task};
 pub use crate::promise::{Promise, Resolver};
 pub use crate::reconnect::{Connection, Reconnecting};

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::head::Head;
 use crate::codec::{self, Decoder, Nesting, Spelling, invalid, table};
-use crate::{Reply, Result};
+use crate::{Reply, Result, options};
 
 /// A `Vec<u8>` or `&[u8]` argument, read in one piece.
 #[derive(Deserialize)]
@@ -117,7 +117,7 @@ impl Answer {
                 Err(error) => self.refuse(failed(&error)),
             }
         };
-        peer.spawn(forward).detach();
+        peer.spawn(options::in_this_trace(forward)).detach();
     }
 
     pub fn fail(self, error: impl Into<Box<dyn std::error::Error + Send + Sync>>) {

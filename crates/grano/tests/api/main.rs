@@ -2,6 +2,7 @@
 
 mod calls;
 mod collector;
+mod deadlines;
 mod errors;
 mod hand_offs;
 mod inspection;
