@@ -3,12 +3,15 @@
 mod calls;
 mod collector;
 mod deadlines;
+mod equality;
 mod errors;
 mod hand_offs;
 mod inspection;
 mod lifetimes;
 mod limits;
 mod misuse;
+mod neighbours;
+mod peers;
 mod reconnecting;
 mod scheduling;
 mod support;

@@ -1,0 +1,65 @@
+//! An orderly shutdown, on a healthy network, first sends what it has accepted.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use crate::support::{case, eventually, offer, secs, site};
+
+/// Counts the methods that have run.
+struct Store(Arc<AtomicUsize>);
+
+#[grano::object]
+impl Store {
+    pub async fn put(&mut self, _record: String) {
+        self.0.fetch_add(1, SeqCst);
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+
+    pub fn get(&self, size: usize) -> Vec<u8> {
+        let record = vec![7; size];
+        self.0.fetch_add(1, SeqCst);
+        record
+    }
+}
+
+// A user sends 200 one-way messages to an object that takes 2 ms over each, and then calls `shutdown()`.
+// Every send that returned `Ok` arrives.
+#[test]
+fn accepted_sends_arrive() {
+    case(async {
+        let ((client, alice), (_c, carol)) = (site().await?, site().await?);
+        let arrived = Arc::new(AtomicUsize::new(0));
+        let store = offer(&carol, Store(arrived.clone()), &alice).await?;
+
+        let accepted = (0..200).filter(|_| store.oneway().put("a record").is_ok()).count();
+        client.shutdown().await;
+
+        eventually(secs(5), || arrived.load(SeqCst) == accepted).await;
+        assert_eq!(arrived.load(SeqCst), accepted, "messages that arrived, and sends that returned `Ok`");
+        Ok(())
+    });
+}
+
+// A host answers 50 calls with 1 MiB each, and calls `shutdown()` once the methods have returned.
+// The caller gets every reply.
+#[test]
+fn finished_replies_arrive() {
+    case(async {
+        let ((_a, alice), (server, carol)) = (site().await?, site().await?);
+        let answered = Arc::new(AtomicUsize::new(0));
+        let store = offer(&carol, Store(answered.clone()), &alice).await?;
+
+        let replies: Vec<_> = (0..50).map(|_| store.get(1 << 20)).collect();
+        assert!(eventually(secs(10), || answered.load(SeqCst) == 50).await, "the methods did not all run");
+        server.shutdown().await;
+
+        let mut lost = Vec::new();
+        for reply in replies {
+            lost.extend(reply.await.err());
+        }
+        assert!(lost.is_empty(), "{} of 50 replies were lost: {:?}", lost.len(), lost[0]);
+        Ok(())
+    });
+}

@@ -1,0 +1,7 @@
+//! What others can make a node allocate is bounded. These tests count the whole process's heap.
+
+mod heap;
+mod large_values;
+mod pending_promises;
+#[path = "../cases/support.rs"]
+mod support;
