@@ -105,6 +105,14 @@ impl Promise {
         }
     }
 
+    /// Returns whether any message has taken the route.
+    pub fn clear_route(&self) -> bool {
+        let _section = Section::locked();
+        let mut pending = self.pending.lock();
+        pending.route = None;
+        pending.has_piped
+    }
+
     /// Takes back piped messages that the host declined. They are older than anything parked.
     pub fn take_back(&self, declined: Vec<Message>) {
         let mut pending = self.pending.lock();
@@ -202,6 +210,8 @@ impl Pending {
                     let pipe = |message| session.local.vat.lock().pipe(session.id, *question, message);
                     session.ask(message, |message| pipe(message).map_err(|message| (message, ())))
                 }
+                // What stays parked is bounded, and slows its sender.
+                Route::Object(via) if !via.has_room() => Err((message, ())),
                 Route::Object(via) => {
                     let _ = via.dispatch(message);
                     Ok(())
@@ -224,6 +234,11 @@ impl Drop for Promise {
 }
 
 impl Cap {
+    fn has_room(&self) -> bool {
+        self.hosted()
+            .is_some_and(|(object, host)| host.vat.lock().host.tenant(host.id).mailbox.has_room(object.id()))
+    }
+
     /// Waits for this reference to settle, on behalf of a copy that another peer holds. `lengthen` is told
     /// each time that the copy comes to wait through more promises, which in a cycle never stops.
     pub(crate) async fn follow(&self, mut lengthen: impl FnMut(u8)) -> Cap {

@@ -61,6 +61,11 @@ impl Responder {
         self.promise().into_iter().for_each(|promise| promise.set_route(Route::Object(via.clone())));
     }
 
+    /// Makes further messages on that promise wait for the answer. Returns whether any went ahead of it.
+    pub fn stop_pipelining(&self) -> bool {
+        self.promise().is_some_and(|promise| promise.clear_route())
+    }
+
     /// Answers with `error` and returns it, for a message that could not be queued.
     pub(crate) fn refuse(self, error: Error) -> Result<()> {
         if self.wants_reply() {
