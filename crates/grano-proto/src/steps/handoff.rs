@@ -13,6 +13,7 @@ use crate::host::Host;
 use crate::ids::{Import, Lane, LinkId, PeerId, SessionId};
 use crate::link::lanes::{Recipient, Waiter};
 use crate::link::log::Urgency;
+use crate::redeeming::{GiftRefusal, GiftRequest};
 use crate::rules::{Rule, mark};
 use crate::session::questions::Pipe;
 use crate::slab::Id;
@@ -264,7 +265,7 @@ impl<H: Host> Endpoint<H> {
     fn examine(&mut self, l: u32, question: u64, bytes: &[u8]) -> Result<Option<Check>> {
         let redemption: Redemption<'_> = decode(bytes)?;
         let certificate: Certificate = decode(redemption.certificate)?;
-        let giver = self.giver(l, question, &certificate)?;
+        let (giver, _) = self.giver(l, question, &certificate)?;
         let root = redemption.root()?;
         if giver == l || self.links[giver].verified.contains(&root) || !Rule::CheckSignature.holds() {
             return self.honour(l, question, &certificate).map(|()| None);
@@ -291,7 +292,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// The giver's link, if the certificate would be good for this redemption once its signature is.
-    fn giver(&self, l: u32, question: u64, certificate: &Certificate) -> Result<u32> {
+    fn giver(&self, l: u32, question: u64, certificate: &Certificate) -> Result<(u32, GiftRequest)> {
         let link = &self.links[l];
         let answer = link.answers.get(&question).ok_or_else(|| refuse("the recipient's session is over"))?;
         let session = &self.sessions[answer.session];
@@ -301,11 +302,10 @@ impl<H: Host> Endpoint<H> {
         let host = lane
             .filter(|lane| lane.object == certificate.object)
             .map(|lane| self.sessions[lane.session].peer);
-        if certificate.recipient != *link.names.key(session.parties.remote) && Rule::CheckRecipient.holds() {
-            Err(refuse("the certificate names another recipient"))
-        } else if self.host.now() >= certificate.expiry && Rule::CheckExpiry.holds() {
-            Err(refuse("the certificate has expired"))
-        } else if certificate.expiry > self.latest_expiry(giver) {
+        let is_by_recipient = certificate.recipient == *link.names.key(session.parties.remote);
+        let request = GiftRequest { is_by_recipient, expiry: certificate.expiry };
+        request.check(self.host.now()).map_err(keep_back)?;
+        if certificate.expiry > self.latest_expiry(giver) {
             Err(refuse("the certificate lasts too long"))
         } else if host.is_some_and(|host| !self.peer_keys.contains_key(&host)) {
             // The export lingers, and a new peer has taken its host's key.
@@ -313,7 +313,7 @@ impl<H: Host> Endpoint<H> {
         } else if host != Some(session.peer) {
             Err(refuse("the certificate names no export"))
         } else {
-            Ok(giver)
+            Ok((giver, request))
         }
     }
 
@@ -324,12 +324,10 @@ impl<H: Host> Endpoint<H> {
 
     /// Checks the expiry and spends in one step, by the clock that evicts.
     fn honour(&mut self, l: u32, question: u64, certificate: &Certificate) -> Result<()> {
-        let giver = self.giver(l, question, certificate)?;
+        let (giver, request) = self.giver(l, question, certificate)?;
         let Certificate { export, barrier, gift, expiry, .. } = *certificate;
         self.accounts.admit(self.links[giver].account, Resource::LinkRows, 0)?;
-        if !self.links[giver].spent.spend(gift, expiry) && Rule::SpendOnce.holds() {
-            return Err(refuse("the certificate is already spent"));
-        }
+        request.redeem(self.host.now(), || self.links[giver].spent.spend(gift, expiry)).map_err(keep_back)?;
         self.totals.certificates_redeemed += 1;
         let (lane, cap) = self.links[giver].exported_object(export).expect("just found");
         if self.pass_barrier(lane, barrier)? {
@@ -365,6 +363,14 @@ impl<H: Host> Endpoint<H> {
             }
         }
     }
+}
+
+fn keep_back(why: GiftRefusal) -> Error {
+    refuse(match why {
+        GiftRefusal::NotRecipient => "the certificate names another recipient",
+        GiftRefusal::Expired => "the certificate has expired",
+        GiftRefusal::Spent => "the certificate is already spent",
+    })
 }
 
 fn unsigned() -> Error {
