@@ -16,6 +16,8 @@ pub struct Outgoing<H: Host> {
     pub payload: Payload<H::Cap>,
     pub options: CallOptions,
     pub is_call: bool,
+    /// It began to wait with a promise in it. What was sent on that earlier may yet get a higher number.
+    pub had_promise: bool,
 }
 
 pub enum Waiter<H: Host> {

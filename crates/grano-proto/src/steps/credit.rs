@@ -11,7 +11,7 @@ use grano_wire::{Error, Frame, ObjectId, Payload, Result};
 use crate::accounts::Resource;
 use crate::config::{JAM_DEPTH, WINDOW};
 use crate::endpoint::Endpoint;
-use crate::host::{Host, Message, Receipt};
+use crate::host::{Described, Host, Message, Receipt};
 use crate::ids::{Import, Lane};
 use crate::link::lanes::{Outgoing, Queue, Waiter};
 use crate::link::log::Urgency;
@@ -117,9 +117,11 @@ impl<H: Host> Endpoint<H> {
         session.reported().is_some() || session.is_live() && flows
     }
 
-    pub(crate) fn wait(&mut self, lane: Lane, message: Outgoing<H>, target: H::Cap) {
+    pub(crate) fn wait(&mut self, lane: Lane, mut message: Outgoing<H>, target: H::Cap) {
         mark("a message waited for credit");
         let session = &mut self.sessions[lane.session];
+        let is_promise = |cap| matches!(self.host.describe(cap, &session.shared), Described::Promise { .. });
+        message.had_promise = message.payload.caps.iter().any(is_promise);
         session.waiting += message.payload.cost();
         self.accounts.add(session.peer, Resource::WaitingBytes, message.payload.cost());
         let since = self.links[session.link].served;

@@ -109,7 +109,7 @@ impl<H: Host> Endpoint<H> {
         if let Some(caller) = caller {
             self.ask(s, number, caller, to.object, pipelined.then(|| Pipe::new(false)));
         }
-        Outgoing { number, export: to.export, payload, options, is_call }
+        Outgoing { number, export: to.export, payload, options, is_call, had_promise: false }
     }
 
     #[inline]
@@ -152,7 +152,8 @@ impl<H: Host> Endpoint<H> {
     ) -> After {
         let Outgoing { number, ref payload, options, is_call, .. } = *message;
         let l = self.sessions[s].link;
-        let described = self.describe(s, &payload.caps, Behind::Message(number));
+        let behind = if message.had_promise { Behind::All } else { Behind::Message(number) };
+        let described = self.describe(s, &payload.caps, behind);
         let (session, follows_break) = self.pair(s);
         if upload.is_none() && target != Target::Redeem {
             self.sessions[s].outstanding += payload.cost() as u32;
@@ -301,5 +302,5 @@ impl<H: Host> Endpoint<H> {
 /// A message of the endpoint's own.
 pub(crate) fn plain<H: Host>(number: u64, bytes: Vec<u8>) -> Outgoing<H> {
     let (payload, options) = (Payload::of_bytes(bytes), Default::default());
-    Outgoing { number, export: ExportId::ROOT, payload, options, is_call: true }
+    Outgoing { number, export: ExportId::ROOT, payload, options, is_call: true, had_promise: false }
 }
