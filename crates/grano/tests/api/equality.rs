@@ -1,5 +1,7 @@
 //! Only an object's host can say what a reference is.
 
+#![expect(clippy::mutable_key_type, reason = "a reference keeps its hash, as these tests show")]
+
 use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;

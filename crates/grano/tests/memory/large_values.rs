@@ -71,7 +71,6 @@ async fn read_all(read: impl Fn() -> Reply<Bytes>) -> Result<usize> {
 }
 
 #[tokio::test(start_paused = true)]
-#[expect(clippy::await_holding_lock, reason = "each test has a thread of its own")]
 async fn a_reader_that_takes_no_answers_cannot_make_its_host_keep_them() -> Result<()> {
     let _turn = TURN.lock();
     type Read = fn(&Ref<Doc>, &Ref<Viewer>) -> Reply<Bytes>;
@@ -101,7 +100,6 @@ async fn a_reader_that_takes_no_answers_cannot_make_its_host_keep_them() -> Resu
 }
 
 #[tokio::test]
-#[expect(clippy::await_holding_lock, reason = "each test has a thread of its own")]
 async fn a_thousand_pipelined_reads_of_a_large_document_take_bounded_memory() -> Result<()> {
     let _turn = TURN.lock();
     let ((_a, alice), (_c, carol)) = (site().await?, site().await?);
