@@ -35,6 +35,9 @@
 //! ```
 //!
 //! Start with [`object`], which makes a type callable, and [`Ref`].
+//!
+//! The default feature `ledger` gives a node named peers, mints and saved objects. A client can leave it out
+//! with `default-features = false`, and still open tickets, call objects and host them.
 
 #![warn(missing_docs)]
 
@@ -48,6 +51,7 @@ pub mod codec;
 #[cfg(not(feature = "internals"))]
 mod codec;
 mod describe;
+#[cfg(feature = "ledger")]
 mod durable;
 #[doc(hidden)]
 pub mod glue;
@@ -61,10 +65,12 @@ mod reference;
 mod reply;
 mod revocable;
 pub mod testing;
+mod tickets;
 mod trace;
 mod value;
 
 pub use bytes::Bytes;
+#[cfg(feature = "ledger")]
 pub use grano_ledger::Provenance;
 pub use grano_macros::Trace;
 #[doc = include_str!("object.md")]
@@ -80,10 +86,12 @@ pub use grano_vat::{
 pub use tokio;
 
 pub use crate::arg::Arg;
+pub use crate::codec::MAX_DEPTH;
 pub use crate::describe::{Description, MethodDescription, ParamDescription};
+#[cfg(feature = "ledger")]
 pub use crate::durable::{
-    Backup, BackupFile, Grant, GrantId, GrantInfo, LedgerStatus, LoadCheck, LoadFailure, Mint, ObjectName,
-    PeerEvent, PeerEvents, Table, Ticket, restore_backup,
+    Backup, BackupFile, Grant, GrantInfo, LedgerStatus, LoadCheck, LoadFailure, Mint, ObjectName, PeerEvent,
+    PeerEvents, Table, restore_backup,
 };
 pub use crate::node::{Node, NodeBuilder};
 #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
@@ -96,6 +104,7 @@ pub use crate::reconnect::{Connection, Reconnecting};
 pub use crate::reference::Ref;
 pub use crate::reply::Reply;
 pub use crate::revocable::Revoker;
+pub use crate::tickets::{GrantId, Ticket};
 pub use crate::trace::{Trace, Tracer};
 pub use crate::value::{Any, AnyClient, AnyOneway, Value};
 

@@ -10,9 +10,10 @@ use grano_runtime::{DialPolicy, Driver, NetConfig, NetStats};
 use grano_vat::{Config, Contact, Error, ErrorKind, LinkStats, PublicKey, Quotas, SecretKey, Stats, Vat};
 use tokio::net::ToSocketAddrs;
 
+#[cfg(feature = "ledger")]
 use crate::durable::{Durable, Folder, Settings};
 use crate::testing::Port;
-use crate::{Peer, Result};
+use crate::{Peer, Result, tickets};
 
 /// A process on the network: a key, a port, threads, and any number of [`Peer`]s.
 ///
@@ -22,12 +23,16 @@ use crate::{Peer, Result};
 pub struct Node(Arc<Running>);
 
 struct Running {
+    #[cfg(feature = "ledger")]
     durable: Arc<Durable>,
+    /// The peer that speaks for the node itself, under the node's key.
+    system: Arc<grano_vat::Peer>,
     transport: Transport,
 }
 
 impl Drop for Running {
     fn drop(&mut self) {
+        #[cfg(feature = "ledger")]
         self.durable.stop();
     }
 }
@@ -54,6 +59,7 @@ pub struct NodeBuilder {
     key: Option<SecretKey>,
     config: Config,
     net: NetConfig,
+    #[cfg(feature = "ledger")]
     pub(crate) durable: Settings,
 }
 
@@ -137,6 +143,7 @@ impl NodeBuilder {
     ///
     /// It listens on a free loopback port. The nodes that it dials can call its objects over the same link.
     pub async fn start(self) -> Result<Node> {
+        #[cfg(feature = "ledger")]
         self.durable.refuse_twin(self.key.as_ref(), &self.net).await?;
         self.start_on(|net, config, key| {
             let driver = Driver::start(net, config, key).map_err(|error| Error::failed(error.to_string()))?;
@@ -149,11 +156,21 @@ impl NodeBuilder {
         self,
         transport: impl FnOnce(NetConfig, Config, SecretKey) -> Result<Transport>,
     ) -> Result<Node> {
+        #[cfg(feature = "ledger")]
         let folder = Folder::open(&self.durable)?;
+        #[cfg(feature = "ledger")]
         let key = self.key.map_or_else(|| folder.node_key(), Ok)?;
+        #[cfg(not(feature = "ledger"))]
+        let key = self.key.unwrap_or_else(random_key);
         let transport = transport(self.net, self.config, key.clone())?;
-        let durable = Durable::start(self.durable, folder, key, transport.vat().clone()).await?;
-        Ok(Node(Arc::new(Running { durable, transport })))
+        let system = transport.vat().add_peer(key);
+        tickets::install_routes(&system);
+        Ok(Node(Arc::new(Running {
+            #[cfg(feature = "ledger")]
+            durable: Durable::start(self.durable, folder, system.clone()).await?,
+            system,
+            transport,
+        })))
     }
 }
 
@@ -178,7 +195,7 @@ impl Node {
     ///
     /// If the peer is on another node, or is a named peer, which `remove_peer` removes.
     pub async fn remove_transient_peer(&self, peer: &Peer) -> Result<()> {
-        if !Arc::ptr_eq(peer.raw().vat(), self.raw()) || peer.name().is_some() {
+        if !Arc::ptr_eq(peer.raw().vat(), self.raw()) || !peer.is_transient() {
             return Err(Error::new(ErrorKind::Invalid, "that is not a transient peer of this node"));
         }
         self.raw().remove_peer(peer.raw());
@@ -231,12 +248,14 @@ impl Node {
     ///
     /// If it has keepers, it first hands its peers to one of them.
     pub async fn shutdown(&self) {
+        #[cfg(feature = "ledger")]
         self.durable().hand_over().await;
         self.close().await;
     }
 
     /// Like [`shutdown`](Self::shutdown) with no hand-over, for when the keepers are stopping too.
     pub async fn close(&self) {
+        #[cfg(feature = "ledger")]
         self.durable().shutdown().await;
         // A method that blocks its thread must not keep the node up for ever.
         let _ = tokio::time::timeout(self.raw().config().lease, self.raw().stop_turns()).await;
@@ -256,9 +275,10 @@ impl Node {
     /// The node in the untyped runtime.
     #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
     pub(crate) fn raw(&self) -> &Arc<Vat> {
-        self.0.transport.vat()
+        self.0.system.vat()
     }
 
+    #[cfg(feature = "ledger")]
     pub(crate) fn durable(&self) -> &Durable {
         &self.0.durable
     }

@@ -52,6 +52,11 @@ impl Peer {
         self.0.stats()
     }
 
+    /// A named peer keeps its name and its ledger in the extension.
+    pub(crate) fn is_transient(&self) -> bool {
+        self.0.extension().get().is_none()
+    }
+
     /// Wraps a peer of the untyped runtime.
     #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
     pub(crate) fn from_raw(peer: Arc<grano_vat::Peer>) -> Self {

@@ -5,19 +5,13 @@ use std::sync::Arc;
 use grano_vat::{BoxFuture, Call, Cap, Method, Payload, Result, Servant};
 
 use super::group::Tenant;
-use super::office::{arguments, request};
+use super::office::arguments;
 use super::reign::moved;
-use super::ticket::Secret;
-
-const OPEN: &str = "open";
+use crate::tickets::Secret;
+use crate::tickets::requests::OPEN;
 
 pub(super) fn install(peer: &Arc<grano_vat::Peer>, tenant: Arc<Tenant>) {
     peer.set_root(peer.host(Box::new(Door(tenant))));
-}
-
-/// The call that opens a ticket. Its reply is the reference.
-pub(super) fn open_call(secret: &Secret) -> Payload {
-    request(OPEN, &[&secret.0])
 }
 
 struct Door(Arc<Tenant>);

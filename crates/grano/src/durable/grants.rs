@@ -13,8 +13,8 @@ use super::group::Tenant;
 use super::listing::Listed;
 use super::records::{self, GrantRecord, ObjectName};
 use super::reign::{PAGE, Reign};
-use super::ticket::Secret;
 use crate::Peer;
+use crate::tickets::Secret;
 
 /// What a host knows of one of its grants. The ticket is no part of that.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

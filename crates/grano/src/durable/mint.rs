@@ -12,8 +12,8 @@ use super::kinds::Kind;
 use super::objects::{Loaded, not_saved};
 use super::records::{self, GrantRecord, ObjectName, ObjectRecord};
 use super::reign::Reign;
-use super::ticket::Secret;
 use super::{GrantId, Ticket, contact};
+use crate::tickets::Secret;
 use crate::{Interface, Peer, Ref};
 
 impl Peer {

@@ -8,21 +8,16 @@ use grano_ledger::{Ledger, Member, MemberId, Transport};
 use grano_vat::{BoxFuture, Call, Error, ErrorKind, Method, Payload, Peer, PublicKey, Result, Servant, turn};
 
 use super::group::Group;
-use super::{Ticket, contact, peers};
+use super::{contact, peers};
 use crate::codec;
+use crate::tickets::requests::{IS_REMOVED, request};
 
 const LEDGER: &str = "ledger";
-const IS_REMOVED: &str = "is_removed";
 const ADDRESSES: &str = "addresses";
 const METHODS: [&str; 3] = [LEDGER, IS_REMOVED, ADDRESSES];
 
 pub(super) fn install(system: &Arc<Peer>, ledger: Ledger, groups: Arc<HashMap<PublicKey, Arc<Group>>>) {
     system.set_root(system.host(Box::new(Office { ledger, groups })));
-}
-
-/// Asks a node whether it serves a ticket's ledger, and knows its peer to be removed. Replies a `bool`.
-pub(super) fn is_removed_call(ticket: &Ticket) -> Payload {
-    request(IS_REMOVED, &[&ticket.nodes()[0].key.0, &ticket.host().0])
 }
 
 /// Asks a node where it dials a member of its ledgers. Replies a `Vec<String>`.
@@ -107,14 +102,6 @@ impl Transport for Links {
                 .map_err(|error| error.to_string())
         })
     }
-}
-
-/// A call whose arguments are all byte strings.
-pub(super) fn request(method: &str, arguments: &[&[u8]]) -> Payload {
-    let mut call = Payload::call(method);
-    let arguments: Vec<_> = arguments.iter().copied().map(serde_bytes::Bytes::new).collect();
-    rmp_serde::encode::write(&mut call.bytes, &arguments).expect("a vector takes any bytes");
-    call
 }
 
 /// Reads back what [`request`] wrote.

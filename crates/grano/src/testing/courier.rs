@@ -12,7 +12,7 @@ pub async fn give<T: ?Sized>(from: &Peer, reference: &Ref<T>, to: &Peer) -> Resu
     static TURN: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
     let _turn = TURN.lock().await;
     // A named peer's entry point opens its tickets, so a neighbour stands in for it.
-    let stand_in = from.name().map(|_| Peer::from_raw(from.raw().vat().add_peer(random_key())));
+    let stand_in = (!from.is_transient()).then(|| Peer::from_raw(from.raw().vat().add_peer(random_key())));
     let from = stand_in.as_ref().unwrap_or(from);
     from.raw().set_root(from.host(Courier(Some(reference.clone().cast()))).into_cap());
     let courier = Ref::<Courier>::from_cap(to.raw().root_of(&from.raw().vat().contact(), from.key()));

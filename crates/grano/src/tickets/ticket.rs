@@ -28,7 +28,8 @@ pub struct Ticket {
 }
 
 impl Ticket {
-    pub(super) fn new(
+    #[cfg(any(test, feature = "ledger"))]
+    pub(crate) fn new(
         host: PublicKey,
         secret: Secret,
         home: Contact,
@@ -58,7 +59,7 @@ impl Ticket {
         Self { secret: Secret::random(), ..self.clone() }
     }
 
-    pub(super) fn secret(&self) -> &Secret {
+    pub(crate) fn secret(&self) -> &Secret {
         &self.secret
     }
 
@@ -166,7 +167,7 @@ impl<'de> Deserialize<'de> for Ticket {
 
 /// The unguessable part of a ticket. Hosts store only its digest.
 #[derive(Clone, PartialEq, Eq)]
-pub(super) struct Secret(pub [u8; 32]);
+pub(crate) struct Secret(pub [u8; 32]);
 
 impl Secret {
     pub fn random() -> Self {
@@ -182,7 +183,7 @@ impl Secret {
 
 /// Names a grant to its host, for listing and revoking. It is no secret, and opens nothing.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
-pub struct GrantId(pub(super) [u8; 16]);
+pub struct GrantId(pub(crate) [u8; 16]);
 
 impl fmt::Display for GrantId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -15,7 +15,8 @@ use parking_lot::RwLock;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::{Ticket, door, office};
+use super::Ticket;
+use super::requests::{is_removed_call, open_call};
 use crate::{Peer, Promise, codec};
 
 /// How long a search lasts. A keeper takes over in about half of this.
@@ -32,7 +33,7 @@ const MAX_ROUTES: usize = 4096;
 #[derive(Default)]
 struct Routes(RwLock<HashMap<PublicKey, PublicKey>>);
 
-pub(super) fn install(system: &grano_vat::Peer) {
+pub(crate) fn install_routes(system: &grano_vat::Peer) {
     system.extension().get_or_init(|| Box::new(Routes::default()));
 }
 
@@ -49,7 +50,7 @@ impl Peer {
     /// Opens a ticket only if this node serves its host. It dials nobody, whatever the ticket says.
     pub fn open_here<T: ?Sized>(&self, ticket: &Ticket) -> Promise<T> {
         let door = self.raw().root_of(&self.raw().vat().contact(), ticket.host());
-        Promise::from_cap(door.call_for_cap(door::open_call(ticket.secret())))
+        Promise::from_cap(door.call_for_cap(open_call(ticket.secret())))
     }
 }
 
@@ -69,7 +70,7 @@ impl Opening {
         {
             return self.search();
         }
-        let first = door.call_for_cap_or(door::open_call(self.ticket.secret()), {
+        let first = door.call_for_cap_or(open_call(self.ticket.secret()), {
             let opening = self.clone();
             move |error| if error.is_broken() { opening.search() } else { Cap::broken(error) }
         });
@@ -174,13 +175,13 @@ impl Opening {
     async fn ask(&self, node: &Contact) -> Result<Option<Result<Cap>>> {
         let (door, link) = self.door(node);
         let asking = async {
-            let opened = door.call(door::open_call(self.ticket.secret())).await;
+            let opened = door.call(open_call(self.ticket.secret())).await;
             if !opened.as_ref().is_err_and(Error::is_broken) {
                 self.found_at(node);
                 return Ok(Some(opened.and_then(Payload::into_cap)));
             }
             let office = self.peer.raw().root_of(node, node.key);
-            let removed: bool = codec::decode(office.call(office::is_removed_call(&self.ticket)).await?)?;
+            let removed: bool = codec::decode(office.call(is_removed_call(&self.ticket)).await?)?;
             let refusal =
                 || Err(Error::new(ErrorKind::Refused, "the peer that minted this ticket was removed"));
             Ok(removed.then(refusal))
@@ -202,4 +203,40 @@ async fn until(holds: impl Fn() -> bool) {
 
 fn not_opened(why: String) -> Error {
     Error::new(ErrorKind::NotDelivered, why)
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::testing::Network;
+    use crate::tickets::ticket::Secret;
+    use crate::{Ref, Ticket};
+
+    /// Stands in for a host with a ledger, so that this also runs in a build without one.
+    struct Host;
+
+    #[crate::object]
+    impl Host {
+        pub fn open(&self, secret: &[u8]) -> Option<Ref<Host>> {
+            (secret == [7; 32]).then(crate::this)
+        }
+
+        pub fn call_back(&self, client: Ref<Host>) -> crate::Reply<u8> {
+            client.answer()
+        }
+
+        pub fn answer(&self) -> u8 {
+            42
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_opens_a_ticket_and_is_called_back() {
+        let network = Network::new();
+        let (client, host) = (network.peer().await, network.peer().await);
+        host.raw().set_root(host.host(Host).into_cap());
+        let ticket = Ticket::new(host.key(), Secret([7; 32]), host.raw().vat().contact(), [].into_iter());
+
+        let opened = client.open::<Host>(&ticket.to_string().parse().unwrap());
+        assert_eq!(opened.call_back(client.host(Host)).await, Ok(42));
+    }
 }

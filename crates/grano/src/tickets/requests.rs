@@ -1,0 +1,26 @@
+//! The calls that anyone may make without a reference: to a peer's root object, and to its node's.
+
+use grano_vat::Payload;
+
+use super::ticket::{Secret, Ticket};
+
+pub const OPEN: &str = "open";
+pub const IS_REMOVED: &str = "is_removed";
+
+/// The call that opens a ticket. Its reply is the reference.
+pub fn open_call(secret: &Secret) -> Payload {
+    request(OPEN, &[&secret.0])
+}
+
+/// Asks a node whether it serves a ticket's ledger, and knows its peer to be removed. Replies a `bool`.
+pub fn is_removed_call(ticket: &Ticket) -> Payload {
+    request(IS_REMOVED, &[&ticket.nodes()[0].key.0, &ticket.host().0])
+}
+
+/// A call whose arguments are all byte strings.
+pub fn request(method: &str, arguments: &[&[u8]]) -> Payload {
+    let mut call = Payload::call(method);
+    let arguments: Vec<_> = arguments.iter().copied().map(serde_bytes::Bytes::new).collect();
+    rmp_serde::encode::write(&mut call.bytes, &arguments).expect("a vector takes any bytes");
+    call
+}

@@ -1,0 +1,20 @@
+use grano::{CallOptions, Ref, Trace};
+
+struct Doc;
+
+#[grano::object]
+impl Doc {
+    pub fn read(&self) {}
+}
+
+fn options_that_would_miss_their_call(doc: Ref<Doc>) {
+    CallOptions::new().apply(|| async { doc.read().await }); //~ must make its calls and return
+}
+
+fn tracing_shows_no_untyped_reference(doc: Ref<Doc>) {
+    doc.trace(&mut |_| ()); //~ mismatched types
+}
+
+fn nor_does_a_client(client: &<Doc as grano::Interface>::Client) {
+    client.0.local_peer(); //~ no method named `local_peer`
+}
