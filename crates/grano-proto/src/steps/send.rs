@@ -252,15 +252,15 @@ impl<H: Host> Endpoint<H> {
         result: Result<Read<H>>,
         adopted: bool,
     ) {
-        let Question { session: s, caller, batch, pipe, .. } = question;
+        let Question { session: s, caller, pipe, .. } = question;
         let mut declined = None;
         if let Some(pipe) = pipe {
             let identity = result.as_ref().ok().and_then(|read| read.confirmed);
             self.end_redemption(&pipe, identity);
             if adopted {
                 self.write(l, &Frame::Finish { question: number }, false, None);
-                // What came in the question's own batch was there before the answer left.
-                let may_trail = !pipe.messages.is_empty() && pipe.last != After::Batch(batch);
+                let may_trail =
+                    !pipe.messages.is_empty() && pipe.last.batch() > self.links[l].log.acknowledged;
                 if let Some(identity) = identity.filter(|_| may_trail && Rule::FollowPiped.holds()) {
                     mark("piped messages trailed their answer");
                     let (link, lane) = (&mut self.links[l], Lane { session: s, object: identity.object });
