@@ -23,9 +23,14 @@ impl Promise {
         self.hashed_by.load(SeqCst) == ADDRESS
     }
 
+    /// Promises that fail may share one error, and are not the same for that.
+    fn sound_resolution(&self) -> Option<&Cap> {
+        self.resolution().filter(|next| !matches!(next.0, Kind::Broken(_)))
+    }
+
     /// Decides once and for all.
     fn hashed_resolution(&self) -> Option<&Cap> {
-        let by = if self.resolution().is_some() { RESOLUTION } else { ADDRESS };
+        let by = if self.sound_resolution().is_some() { RESOLUTION } else { ADDRESS };
         let _ = self.hashed_by.compare_exchange(UNHASHED, by, SeqCst, SeqCst);
         if self.is_hashed_by_address() { None } else { self.resolution() }
     }
@@ -66,7 +71,7 @@ impl Cap {
         let mut cap = self;
         while let Kind::Promise(promise) = &cap.0
             && promise.claim.is_none()
-            && let Some(next) = promise.resolution().filter(|_| !promise.is_hashed_by_address())
+            && let Some(next) = promise.sound_resolution().filter(|_| !promise.is_hashed_by_address())
         {
             cap = next;
         }
