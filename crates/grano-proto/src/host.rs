@@ -38,6 +38,8 @@ pub trait Host: Sized {
     fn session_broke(&mut self, session: &Self::Session, error: &Error);
     /// Some lane of the session has room again.
     fn has_room(&mut self, session: &Self::Session);
+    /// Whether any one-way message waits for the answer that it was sent on, and so may yet be sent.
+    fn has_unsent(&self) -> bool;
     /// The local peer's root object.
     fn root(&self, session: &Self::Session) -> Result<Self::Cap>;
 

@@ -79,6 +79,10 @@ impl Host for Tables {
         }
     }
 
+    fn has_unsent(&self) -> bool {
+        Arc::strong_count(&self.unsent) > 2
+    }
+
     fn root(&self, session: &Arc<Session>) -> Result<Cap> {
         session.local.root()
     }

@@ -181,6 +181,9 @@ pub(crate) struct Pending {
     /// Messages have gone ahead on the route, and have not been declined.
     pub has_piped: bool,
     pub is_resolving: bool,
+    pub has_one_way: bool,
+    /// A copy of [`Vat::unsent`], once it has both a one-way message and a question.
+    pub unsent: Option<Arc<()>>,
     /// See [`Cap::call_for_cap_or`].
     pub recover: Option<Box<dyn FnOnce(Error) -> Cap + Send>>,
 }
@@ -376,6 +379,8 @@ pub struct Vat {
     pub(crate) books: Mutex<Books>,
     pub(crate) ticked: Event,
     pub(crate) is_halted: AtomicBool,
+    /// Its copies, besides this and the tables', count the answers that a shutdown has to wait for.
+    pub(crate) unsent: Arc<()>,
 }
 
 pub(crate) type State = Endpoint<Tables>;
@@ -405,6 +410,7 @@ pub struct Tables {
     pub(crate) awake: Duration,
     pub(crate) last_seen: Time,
     pub(crate) is_closed: bool,
+    pub(crate) unsent: Arc<()>,
 }
 
 /// Work that may run user code, and so waits until the lock is released.

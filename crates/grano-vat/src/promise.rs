@@ -72,6 +72,7 @@ impl Promise {
             return message.responder.refuse(error);
         }
         pending.parked_bytes += message.payload.cost();
+        pending.has_one_way |= !message.responder.wants_reply();
         pending.parked.push_back(Message { accepted: true, ..message });
         pending.pipe();
         let is_wanted = pending.parked.len() == 1;
@@ -203,6 +204,9 @@ impl Pending {
     /// Sends parked messages ahead on the route, for as long as it takes them.
     fn pipe(&mut self) {
         let Pending { parked, parked_bytes, has_piped, route: Some(route), .. } = self else { return };
+        if let (true, Route::Question(session, _)) = (self.has_one_way, &*route) {
+            self.unsent.get_or_insert_with(|| session.local.vat.unsent.clone());
+        }
         while let Some(message) = parked.pop_front() {
             let cost = message.payload.cost();
             let sent = match route {

@@ -42,7 +42,7 @@ impl DerefMut for Links<'_> {
 impl Vat {
     /// A node with no peers or links, which tells others to find it at `hints`.
     pub fn new(config: Config, secret: SecretKey, hints: Vec<String>, env: Arc<dyn Env>) -> Arc<Vat> {
-        let key = secret.public();
+        let (key, unsent) = (secret.public(), Arc::new(()));
         let tables = Tables {
             env: env.clone(),
             secret,
@@ -61,6 +61,7 @@ impl Vat {
             awake: Duration::ZERO,
             last_seen: env.now(),
             is_closed: false,
+            unsent: unsent.clone(),
         };
         Arc::new(Vat {
             state: Mutex::new(Endpoint::new(tables, config.clone(), key, &hints)),
@@ -71,6 +72,7 @@ impl Vat {
             books: Mutex::default(),
             ticked: Event::new(),
             is_halted: false.into(),
+            unsent,
         })
     }
 

@@ -19,12 +19,8 @@ const STALL: Duration = Duration::from_secs(5);
 const LONGEST_LEAVE: Duration = Duration::from_secs(60);
 
 /// Whether anything that was accepted has yet to be written, or might be declined and written again.
-fn has_unwritten<H: Host>(link: &Link<H>) -> bool {
-    let mut piped =
-        link.questions.values().filter_map(|question| question.pipe.as_ref()).flat_map(|pipe| &pipe.messages);
-    !link.uploads.is_empty()
-        || link.queues.values().any(Queue::is_waiting)
-        || piped.any(|it| it.question.is_none())
+fn has_unwritten<H: Host>(host: &H, link: &Link<H>) -> bool {
+    !link.uploads.is_empty() || link.queues.values().any(Queue::is_waiting) || host.has_unsent()
 }
 
 /// The node that leaves.
@@ -53,7 +49,9 @@ impl<H: Host> Endpoint<H> {
     #[inline]
     pub(crate) fn go_on_leaving(&mut self, l: u32) {
         let link = &self.links[l];
-        if link.leaving.as_ref().is_some_and(|leaving| !leaving.is_announced) && !has_unwritten(link) {
+        if link.leaving.as_ref().is_some_and(|leaving| !leaving.is_announced)
+            && !has_unwritten(&self.host, link)
+        {
             self.links[l].leaving.as_mut().expect("just seen").is_announced = true;
             self.write(l, &Frame::Leaving, false, Some(Urgency::Plenty));
         }
@@ -74,7 +72,7 @@ impl<H: Host> Endpoint<H> {
         }
         let link = &mut self.links[l];
         let Some(since) = link.leaving.as_ref().map(|leaving| leaving.since) else { return };
-        let is_at_stake = link.last_message > link.log.acknowledged || has_unwritten(link);
+        let is_at_stake = link.last_message > link.log.acknowledged || has_unwritten(&self.host, link);
         let patience = if is_at_stake { OUTAGE } else { BRIEF_SILENCE };
         if now - since.max(link.lease.last_heard) > patience || now - since > LONGEST_LEAVE {
             return self.sever(l, "the node shut down");
