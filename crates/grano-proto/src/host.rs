@@ -61,8 +61,8 @@ pub trait Host: Sized {
 
     /// A promise, which completing the caller resolves.
     fn promise(&mut self, claim: Option<Identity>) -> (Self::Cap, Self::Caller);
-    /// The promise is the object that it claims to be.
-    fn confirm(&mut self, promise: &Self::Cap);
+    /// The promise is the object that it claims to be, so `holder` can see that it equals other references.
+    fn confirm(&mut self, promise: &Self::Cap, holder: PeerId);
     /// Messages on a new promise can be piped on this question.
     fn route(&mut self, promise: &Self::Cap, session: &Self::Session, question: u64);
     /// An imported promise waits through this many others.

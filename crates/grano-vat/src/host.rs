@@ -175,8 +175,9 @@ impl Host for Tables {
         (promise, resolver.into())
     }
 
-    fn confirm(&mut self, promise: &Cap) {
-        as_promise(promise).is_confirmed.store(true, SeqCst);
+    fn confirm(&mut self, promise: &Cap, holder: PeerId) {
+        let tenant = self.tenants.get(holder.0 as usize).and_then(Option::as_ref);
+        as_promise(promise).confirm(tenant.and_then(|tenant| tenant.peer.upgrade()));
     }
 
     fn route(&mut self, promise: &Cap, session: &Arc<Session>, question: u64) {

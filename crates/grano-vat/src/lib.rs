@@ -37,6 +37,7 @@ mod reply;
 mod schedule;
 mod send;
 pub mod turn;
+mod twins;
 mod vat;
 mod wait;
 mod watch;

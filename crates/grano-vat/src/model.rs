@@ -161,6 +161,9 @@ pub(crate) struct Promise {
     pub claim: Option<Identity>,
     /// That object's host has said so too.
     pub is_confirmed: AtomicBool,
+    /// From then on, its holder and its place among that peer's [`Twins`].
+    pub twin: OnceLock<(Arc<Peer>, u64)>,
+    pub has_messages: AtomicBool,
     /// What its hash is made from, once it has been hashed.
     pub hashed_by: AtomicU8,
     /// How many promises on other nodes, or of other peers, it waits through.
@@ -274,6 +277,15 @@ pub struct Peer {
     pub(crate) objects: AtomicUsize,
     /// See [`Cap::keep_until_dropped`]. Few objects have any, so they are kept here.
     pub(crate) keepsakes: Mutex<BTreeMap<ObjectId, Vec<Box<dyn Send>>>>,
+    pub(crate) twins: Mutex<Twins>,
+}
+
+/// A peer's promises that are confirmed, and so equal to other references, but have yet to resolve.
+#[derive(Default)]
+pub(crate) struct Twins {
+    /// By object, and then oldest first.
+    pub promises: BTreeMap<(ObjectId, u64), Arc<Promise>>,
+    pub next_place: u64,
 }
 
 /// A message in a mailbox.

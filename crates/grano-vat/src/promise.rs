@@ -27,6 +27,8 @@ impl Promise {
             resolution: OnceLock::new(),
             claim,
             is_confirmed: false.into(),
+            twin: OnceLock::new(),
+            has_messages: false.into(),
             hashed_by: 0.into(),
             hops: 0.into(),
             changed: Event::new(),
@@ -72,6 +74,7 @@ impl Promise {
             return message.responder.refuse(error);
         }
         pending.parked_bytes += message.payload.cost();
+        self.has_messages.store(true, SeqCst);
         pending.has_one_way |= !message.responder.wants_reply();
         pending.parked.push_back(Message { accepted: true, ..message });
         pending.pipe();
@@ -170,6 +173,7 @@ impl Promise {
             }
         };
         self.notify();
+        self.leave_twins();
     }
 }
 

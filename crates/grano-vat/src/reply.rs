@@ -47,6 +47,7 @@ impl Responder {
         if self.wants_reply() && turn::is_holding_output() {
             return turn::hold(turn::Held::Reply(self, result));
         }
+        result.iter_mut().flat_map(|payload| &mut payload.caps).for_each(Cap::wait_for_twins);
         std::mem::take(&mut self.0).give(result);
     }
 

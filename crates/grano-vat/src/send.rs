@@ -74,7 +74,8 @@ impl Cap {
 
     /// A failure goes to the message's responder as well as being returned.
     #[inline]
-    pub(crate) fn dispatch(&self, message: Message) -> Result<()> {
+    pub(crate) fn dispatch(&self, mut message: Message) -> Result<()> {
+        message.payload.caps.iter_mut().for_each(Cap::wait_for_twins);
         let target = self.shortest();
         match &target.0 {
             Kind::Object(_) | Kind::Gated(_) => post_local(target, message),
@@ -208,7 +209,9 @@ impl Peer {
     /// A promise may settle on an import of its sender's, which is then handed off like any other.
     fn take_over_promise(self: &Arc<Self>, theirs: Cap, end: &Promise) -> Cap {
         let (ours, resolver) = Promise::open(end.claim);
-        resolver.promise().is_confirmed.store(theirs.identity().is_some(), SeqCst);
+        if theirs.identity().is_some() {
+            resolver.promise().confirm(Some(self.clone()));
+        }
         resolver.promise().hops.store(end.hops.load(SeqCst).saturating_add(1), SeqCst);
         let holder = self.clone();
         let take_over = async move {

@@ -152,6 +152,7 @@ impl Vat {
             extension: OnceLock::new(),
             objects: 0.into(),
             keepsakes: Mutex::default(),
+            twins: Mutex::default(),
         });
         let Tables { tenants, is_closed, .. } = &mut state.host;
         tenants.resize_with(tenants.len().max(peer.id.0 as usize + 1), || None);

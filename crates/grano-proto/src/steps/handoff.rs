@@ -114,7 +114,7 @@ impl<H: Host> Endpoint<H> {
             Err(error) => return Some(H::broken(error)),
         };
         let (promise, resolver) = self.host.promise(Some(identity));
-        self.host.confirm(&promise);
+        self.host.confirm(&promise, to);
         self.hold(s);
         let to = self.session_id(s);
         if self.queue(lane).is_some_and(|queue| queue.has_before(u64::MAX)) && Rule::PassInTurn.holds() {
@@ -357,7 +357,7 @@ impl<H: Host> Endpoint<H> {
                     return Received::broken(error);
                 }
                 let (promise, resolver) = self.host.promise(identity);
-                self.host.confirm(&promise);
+                self.host.confirm(&promise, self.sessions[lane.session].peer);
                 self.await_barrier(lane, barrier, cap, Recipient::Home(resolver));
                 Received { cap: promise, identity, claim: None }
             }

@@ -196,9 +196,11 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn settle_claim(&mut self, claim: Id, truth: Option<Identity>) {
         let mut settled = smallvec::SmallVec::<[Id; 2]>::from_iter([claim]);
         while let Some(claim) = settled.pop() {
-            let Some(Claim { cap, identity, waiters, .. }) = self.claims.remove(claim) else { continue };
+            let Some(Claim { cap, holder, identity, waiters, .. }) = self.claims.remove(claim) else {
+                continue;
+            };
             if truth == Some(identity) {
-                self.host.confirm(&cap);
+                self.host.confirm(&cap, holder);
             }
             for waiter in waiters {
                 match waiter {
