@@ -64,7 +64,7 @@ impl<T: ?Sized> Ref<T> {
 
     /// Waits until a promised object is known. Any other reference gives itself.
     pub async fn resolved(&self) -> Result<Self> {
-        self.cap.resolved().await.map(Self::from_cap)
+        self.cap.settled().await.map(Self::from_cap)
     }
 
     /// The same reference under another type, such as [`Any`](crate::Any).
