@@ -46,6 +46,10 @@ impl ResolverObject {
         Self(Arc::new(Mutex::new(Some(responder))))
     }
 
+    pub fn address(&self) -> usize {
+        Arc::as_ptr(&self.0).addr()
+    }
+
     pub fn is_finished(&self) -> bool {
         self.0.lock().is_none()
     }

@@ -6,7 +6,7 @@ use futures_util::FutureExt;
 use grano_vat::{Cap, ErrorKind, Payload, Resolver, Responder, Result};
 use tokio::time::{Instant, timeout};
 
-use super::{Command, Session, Violation, tables::Exported};
+use super::{Command, Session, Violation, references::Exported};
 use crate::{
     Value,
     budget::Charge,
@@ -60,7 +60,7 @@ impl Session {
         Ok(match target {
             Target::Answer(position) => self.answers.get(&position).ok_or("no such answer")?.0.clone(),
             Target::Export(BOOTSTRAP) => Cap::broken(invalid("the bootstrap object cannot be passed on")),
-            Target::Export(position) => match self.exports.get(position)? {
+            Target::Export(position) => match self.exported(position)? {
                 Exported::Object(cap) | Exported::Promise(cap) => cap.clone(),
                 Exported::Resolver { resolver, .. } => {
                     self.endpoint.peer.host(resolver.clone().into_servant())
@@ -75,6 +75,7 @@ impl Session {
         resolver: Option<Position>,
         size: usize,
     ) -> Result<Reply, Violation> {
+        resolver.into_iter().for_each(|resolver| self.hold(resolver));
         let budget = &self.handle.budget;
         let answer = match answer.map(|position| self.answers.entry(position)) {
             None => None,
@@ -112,9 +113,10 @@ impl Session {
         }
         let args = self.unmarshal_all(args)?;
         if let Target::Export(position) = to
-            && let Exported::Resolver { resolver: ours, .. } = self.exports.get(position)?.clone()
+            && let Exported::Resolver { resolver: ours, has_answer } = self.exported(position)?
         {
-            if self.exports.take_answer(position) {
+            let ours = ours.clone();
+            if has_answer.take() {
                 self.releases.answer(position);
             }
             // Whatever is wrong with the message, our caller must not be left waiting.
@@ -161,14 +163,6 @@ impl Session {
         Ok(())
     }
 
-    fn released(&mut self, position: Position, delta: u64) -> Result<(), Violation> {
-        // A resolver that is let go unused fails its call as it drops.
-        if let Some(Exported::Resolver { has_answer: true, .. }) = self.exports.release(position, delta)? {
-            self.releases.answer(position);
-        }
-        Ok(())
-    }
-
     pub(super) fn answered(&mut self, reply: Reply, outcome: Result<Payload>) -> Result<(), Violation> {
         if reply.is_unwanted() {
             // There is nobody to tell, and delivering later messages would hide the gap.
@@ -196,7 +190,7 @@ impl Session {
             };
             let args = self.marshal_all(args.into());
             self.send(Op::Deliver { to: Target::Export(resolver), args, answer: None, resolver: None });
-            self.releases.import(resolver, 1);
+            self.let_go(resolver);
         }
         Ok(())
     }

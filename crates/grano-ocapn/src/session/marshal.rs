@@ -6,7 +6,7 @@ use grano::Ref;
 use grano_vat::{Cap, Payload, Responder, Result};
 use tokio::{sync::oneshot, time::timeout};
 
-use super::{Command, Handle, Session, Violation, tables::Exported};
+use super::{Command, Handle, Session, Violation, references::Exported};
 use crate::{
     SturdyRef, Value,
     certificate::Give,
@@ -53,18 +53,12 @@ impl Session {
 
     fn describe(&mut self, cap: Cap) -> Syrup {
         let Some(object) = self.endpoint.objects.as_object(&cap) else {
-            return op::descriptor(
-                IMPORT_PROMISE,
-                self.exports.send(Exported::Promise(cap), &self.handle.budget),
-            );
+            return op::descriptor(IMPORT_PROMISE, self.export(Exported::Promise(cap)));
         };
         match self.endpoint.objects.origin(&object) {
             Some(origin) if origin.session.id == self.handle.id => Target::Export(origin.position).to_syrup(),
             Some(origin) if self.can_introduce(&origin.session) => self.give(object, origin),
-            _ => op::descriptor(
-                IMPORT_OBJECT,
-                self.exports.send(Exported::Object(object), &self.handle.budget),
-            ),
+            _ => op::descriptor(IMPORT_OBJECT, self.export(Exported::Object(object))),
         }
     }
 
@@ -145,18 +139,13 @@ impl Session {
         })
     }
 
-    fn import_object(&mut self, position: Position) -> Cap {
-        let host = || self.endpoint.objects.proxy(Origin { session: self.handle.clone(), position });
-        let proxy = self.imports.receive(position, &self.handle.budget, host);
-        proxy.through(&self.handle.gate).unwrap_or_else(Cap::broken)
-    }
-
     /// Messages wait here until the promise resolves, so none can be overtaken when its path shortens.
     fn import_promise(&mut self, position: Position) -> Cap {
         let (promise, resolver) = Cap::promise();
         let resolver = self.export_resolver(self.endpoint.resolving(resolver, &self.handle.budget), false);
         self.send(Op::Listen { to: Target::Export(position), resolver });
-        self.releases.import(position, 1);
+        self.hold(position);
+        self.let_go(position);
         promise
     }
 

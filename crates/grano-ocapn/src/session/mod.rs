@@ -8,8 +8,8 @@ mod handle;
 mod inbound;
 mod marshal;
 mod outbound;
+mod references;
 mod releases;
-mod tables;
 mod writer;
 
 use std::{
@@ -23,20 +23,15 @@ use futures_util::{
     future::{BoxFuture, Fuse, FusedFuture},
     stream::FuturesUnordered,
 };
-use grano_vat::{Cap, Error, ErrorKind, Gate, GateSpec, Payload, Result};
+use grano_proto::{Exports, Imports};
+use grano_vat::{Cap, Error, ErrorKind, Gate, GateSpec, Payload, Result, WeakCap};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     time::{Instant, sleep},
 };
 
 pub(crate) use self::handle::{Command, Handle};
-use self::{
-    bootstrap::UsedCounts,
-    inbound::Reply,
-    releases::Releases,
-    tables::{Exports, Imports},
-    writer::Writer,
-};
+use self::{bootstrap::UsedCounts, inbound::Reply, references::Exported, releases::Releases, writer::Writer};
 use crate::{
     Locator,
     budget::{Budget, Charge},
@@ -71,8 +66,10 @@ pub(crate) struct Session {
     endpoint: Arc<Endpoint>,
     handle: Arc<Handle>,
     writer: Writer,
-    exports: Exports,
+    exports: Exports<(Exported, Charge)>,
     imports: Imports,
+    /// The imports that our program holds. The others are resolvers and promises, or wait to be released.
+    proxies: HashMap<Position, (WeakCap, Charge)>,
     answers: HashMap<Position, (Cap, Charge)>,
     /// Their calls and listens whose outcome is a promise that has not settled.
     waits: FuturesUnordered<BoxFuture<'static, (Reply, Result<Payload>)>>,
@@ -110,12 +107,14 @@ impl Session {
         });
         directory.sessions.insert(handle.id, handle.clone());
         endpoint.gifts.session_began(handle.id, handle.their_key, handle.locator.clone());
+        let (exports, imports) = references::new_tables();
         let mut session = Self {
             endpoint: endpoint.clone(),
             handle: handle.clone(),
             writer: Writer::start(outgoing, handle.budget.clone(), &endpoint.runtime),
-            exports: Exports::default(),
-            imports: Imports::default(),
+            exports,
+            imports,
+            proxies: HashMap::new(),
             answers: HashMap::new(),
             waits: FuturesUnordered::new(),
             releases: Releases::default(),
@@ -145,7 +144,7 @@ impl Session {
         self.handle.window.close();
         let broken = |kind| Error::new(kind, format!("the OCapN session has ended: {why}"));
         self.handle.gate.close(broken(ErrorKind::NotDelivered));
-        for resolver in self.exports.resolvers() {
+        for resolver in self.all_exported().filter_map(Exported::resolver) {
             resolver.finish(Err(broken(ErrorKind::OutcomeUnknown)));
         }
         queue.close();
@@ -166,7 +165,7 @@ impl Session {
     async fn serve(&mut self, incoming: &mut Incoming, queue: &mut mpsc::UnboundedReceiver<Command>) -> End {
         let mut commands = Vec::new();
         let mut stop = pin!(self.endpoint.stop.clone().cancelled_owned());
-        let mut timer_span = self.releases.patience();
+        let mut timer_span = self.patience();
         let mut release_timer = pin!(sleep(timer_span));
         loop {
             let step = tokio::select! {
@@ -194,7 +193,7 @@ impl Session {
                 }
                 () = &mut release_timer => {
                     self.flush_releases();
-                    timer_span = self.releases.patience();
+                    timer_span = self.patience();
                     release_timer.set(sleep(timer_span));
                     Ok(())
                 }
@@ -206,13 +205,13 @@ impl Session {
             if self.handle.budget.is_exceeded() {
                 return End::ByUs("the session holds more memory than it is allowed".into());
             }
-            if self.releases.patience() < timer_span {
-                timer_span = self.releases.patience();
+            if self.patience() < timer_span {
+                timer_span = self.patience();
                 release_timer.set(sleep(timer_span));
             }
             let sizes = &self.handle.sizes;
             sizes.exports.store(self.exports.len(), Relaxed);
-            sizes.imports.store(self.imports.len(), Relaxed);
+            sizes.imports.store(self.proxies.len(), Relaxed);
             sizes.answers.store(self.answers.len(), Relaxed);
         }
     }

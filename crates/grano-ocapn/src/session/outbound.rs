@@ -5,7 +5,7 @@ use std::sync::Arc;
 use grano_vat::{Payload, Responder, Result};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::{Command, Session, Violation, tables::Exported};
+use super::{Command, Session, Violation, references::Exported};
 use crate::{
     certificate::Receive,
     dynamic::ResolverObject,
@@ -22,11 +22,7 @@ impl Session {
         match command {
             Command::Call { to, payload, responder, room } => self.call(to, &payload, responder, room),
             Command::Answered(reply, outcome) => self.answered(reply, outcome)?,
-            Command::ProxyDropped(position) => {
-                if let Some(mentions) = self.imports.proxy_dropped(position) {
-                    self.releases.import(position, mentions);
-                }
-            }
+            Command::ProxyDropped(position) => self.proxy_dropped(position),
             Command::Deposit { gift, position, proxy: _proxy, charge: _charge } => {
                 let args = vec![Syrup::symbol("deposit-gift"), gift, Target::Export(position).to_syrup()];
                 self.ask(BOOTSTRAP, args, Responder::none(), None);
@@ -40,7 +36,8 @@ impl Session {
             Command::ListHeld(asker) => {
                 let answers = self.answers.values().map(|(answer, _)| answer);
                 // The asker may have stopped waiting.
-                let _ = asker.send(self.exports.references().chain(answers).cloned().collect());
+                let _ = asker
+                    .send(self.all_exported().filter_map(Exported::cap).chain(answers).cloned().collect());
             }
             Command::CloseIfIdle if self.is_idle() => {
                 return Err("the idle connection is needed for another peer");
@@ -53,10 +50,8 @@ impl Session {
 
     /// Resolvers that have been used do not count. Nobody is waiting on them.
     fn is_idle(&self) -> bool {
-        let is_unused =
-            self.exports.resolvers().filter(|resolver| resolver.is_finished()).count() == self.exports.len();
-        is_unused
-            && self.imports.len() == 0
+        self.all_exported().all(|exported| exported.resolver().is_some_and(ResolverObject::is_finished))
+            && self.proxies.is_empty()
             && self.answers.is_empty()
             && Arc::strong_count(&self.handle) <= OWNERS
     }
@@ -92,6 +87,6 @@ impl Session {
 
     pub(super) fn export_resolver(&mut self, responder: Responder, has_answer: bool) -> Position {
         let resolver = ResolverObject::new(responder);
-        self.exports.send(Exported::Resolver { resolver, has_answer }, &self.handle.budget)
+        self.export(Exported::Resolver { resolver, has_answer: has_answer.into() })
     }
 }

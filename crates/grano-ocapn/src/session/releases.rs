@@ -4,7 +4,7 @@
 //! loop, it exports the object afresh, to nobody, and keeps it until the session ends. So an import is
 //! released only once a ping, sent after everything addressed to it, has been answered.
 
-use std::{mem::take, time::Duration};
+use std::{iter::from_fn, mem::take, time::Duration};
 
 use super::Session;
 use crate::op::{BOOTSTRAP, Op, Position};
@@ -19,40 +19,32 @@ const MOST_HELD: usize = 1 << 16;
 
 #[derive(Default)]
 pub(super) struct Releases {
-    imports: Vec<(Position, u64)>,
     answers: Vec<Position>,
     /// Imports that go once the outstanding ping is answered.
     behind_ping: Option<Vec<(Position, u64)>>,
 }
 
 impl Releases {
-    /// Gives up `mentions` of one of their exports.
-    pub fn import(&mut self, position: Position, mentions: u64) {
-        if position != BOOTSTRAP {
-            self.imports.push((position, mentions));
-        }
-    }
-
     pub fn answer(&mut self, position: Position) {
         self.answers.push(position);
-    }
-
-    /// How soon [`Session::flush_releases`] should run.
-    pub fn patience(&self) -> Duration {
-        if self.imports.is_empty() && self.answers.is_empty() { PING_INTERVAL } else { DELAY }
     }
 }
 
 impl Session {
+    /// How soon [`Self::flush_releases`] should run.
+    pub(super) fn patience(&self) -> Duration {
+        if self.imports.ripe() == 0 && self.releases.answers.is_empty() { PING_INTERVAL } else { DELAY }
+    }
+
     pub(super) fn flush_releases(&mut self) {
         for batch in take(&mut self.releases.answers).chunks(PER_MESSAGE) {
             self.send(Op::GcAnswers(batch.into()));
         }
-        if !self.has_pings || self.releases.imports.len() >= MOST_HELD {
-            let imports = take(&mut self.releases.imports);
+        if !self.has_pings || self.imports.ripe() >= MOST_HELD {
+            let imports = self.take_dropped();
             self.release_now(&imports);
         } else if self.releases.behind_ping.is_none() {
-            self.releases.behind_ping = Some(take(&mut self.releases.imports));
+            self.releases.behind_ping = Some(self.take_dropped());
             self.writer.ping();
         }
     }
@@ -60,6 +52,12 @@ impl Session {
     pub(super) fn ponged(&mut self) {
         let imports = self.releases.behind_ping.take().unwrap_or_default();
         self.release_now(&imports);
+    }
+
+    /// The imports that have not been revived, each with its mentions.
+    fn take_dropped(&mut self) -> Vec<(Position, u64)> {
+        let dropped = from_fn(|| self.imports.next_release()).map(|(_, id, count, _)| (id.0, count.into()));
+        dropped.filter(|(position, _)| *position != BOOTSTRAP).collect()
     }
 
     fn release_now(&mut self, imports: &[(Position, u64)]) {

@@ -1,0 +1,137 @@
+//! OCapN's references as rows of the protocol's export and import tables. A position is an export's identifier.
+
+use std::cell::Cell;
+
+use grano_proto::{Exports, Hasher, Imports};
+use grano_vat::{
+    Cap,
+    wire::{ExportId, ObjectId},
+};
+
+use super::{Session, Violation};
+use crate::{
+    budget::Charge,
+    dynamic::ResolverObject,
+    objects::Origin,
+    op::{BOOTSTRAP, Position},
+};
+
+/// The tables can serve many sessions and holders. Here each session has its own.
+const ONLY: u32 = 0;
+
+pub(super) enum Exported {
+    Object(Cap),
+    Promise(Cap),
+    /// Waits for the outcome of one of our calls or listens. It may also have the call's answer to release.
+    Resolver {
+        resolver: ResolverObject,
+        has_answer: Cell<bool>,
+    },
+}
+
+impl Exported {
+    pub fn cap(&self) -> Option<&Cap> {
+        match self {
+            Self::Object(cap) | Self::Promise(cap) => Some(cap),
+            Self::Resolver { .. } => None,
+        }
+    }
+
+    pub fn resolver(&self) -> Option<&ResolverObject> {
+        if let Self::Resolver { resolver, .. } = self { Some(resolver) } else { None }
+    }
+
+    /// Equal references that came through different gates must not share a position. Revoking one would then
+    /// cut both, or neither.
+    fn has_same_path(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Object(one), Self::Object(other)) | (Self::Promise(one), Self::Promise(other)) => {
+                one.has_same_path(other)
+            }
+            _ => false,
+        }
+    }
+
+    fn path_hash(&self) -> u64 {
+        match self {
+            Self::Object(cap) | Self::Promise(cap) => cap.path_hash(),
+            Self::Resolver { resolver, .. } => resolver.address() as u64,
+        }
+    }
+}
+
+pub(super) fn new_tables() -> (Exports<(Exported, Charge)>, Imports) {
+    let hasher = Hasher::with_seed(getrandom::u64().expect("the system has randomness"));
+    (Exports::new(hasher.clone()), Imports::new(hasher))
+}
+
+impl Session {
+    /// Counts one more mention of one of our references.
+    pub(super) fn export(&mut self, exported: Exported) -> Position {
+        let (path, row) = (exported.path_hash(), (exported, self.handle.budget.charge(0)));
+        let (ExportId(position), _) = self.exports.send(ONLY, path, row, |a, b| a.0.has_same_path(&b.0));
+        position
+    }
+
+    pub(super) fn exported(&self, position: Position) -> Result<&Exported, Violation> {
+        Ok(&self.exports.get(ExportId(position)).ok_or("no such export")?.target().0)
+    }
+
+    pub(super) fn all_exported(&self) -> impl Iterator<Item = &Exported> {
+        self.exports.scan(0, u32::MAX).0.map(|(_, export)| &export.target().0)
+    }
+
+    /// They have given up `mentions` of an export.
+    pub(super) fn released(&mut self, position: Position, mentions: u64) -> Result<(), Violation> {
+        let (id, mentions) =
+            (ExportId(position), mentions.try_into().or(Err("released more than was sent"))?);
+        if position != BOOTSTRAP
+            && self.exports.release(id, mentions).map_err(|malformed| malformed.0)?
+            // A resolver that is let go unused fails its call as it drops.
+            && let Some((Exported::Resolver { has_answer, .. }, _)) = self.exports.remove(id)
+            && has_answer.get()
+        {
+            self.releases.answer(position);
+        }
+        Ok(())
+    }
+
+    /// Counts one more mention of one of their exports, which is kept until a matching [`Self::let_go`].
+    pub(super) fn hold(&mut self, position: Position) {
+        // OCapN names an object only by its position.
+        self.imports.receive(ONLY, ONLY, (ExportId(position), ObjectId(position)), 1);
+    }
+
+    pub(super) fn let_go(&mut self, position: Position) {
+        let row = self.imports.find(ONLY, ONLY, ExportId(position), ObjectId(position));
+        self.imports.drop_handle(row.expect("it was held"));
+        // `releases` decides how long it waits.
+        self.imports.ripen();
+    }
+
+    /// Counts one more mention of an object, and returns its one live proxy.
+    pub(super) fn import_object(&mut self, position: Position) -> Cap {
+        self.hold(position);
+        let proxy = match self.proxies.get(&position).and_then(|(proxy, _)| proxy.upgrade()) {
+            Some(proxy) => {
+                self.let_go(position);
+                proxy
+            }
+            None => {
+                let proxy = self.endpoint.objects.proxy(Origin { session: self.handle.clone(), position });
+                let weak = proxy.downgrade().expect("a proxy is local");
+                self.proxies.insert(position, (weak, self.handle.budget.charge(0)));
+                proxy
+            }
+        };
+        proxy.through(&self.handle.gate).unwrap_or_else(Cap::broken)
+    }
+
+    pub(super) fn proxy_dropped(&mut self, position: Position) {
+        self.let_go(position);
+        // It may have been replaced while this news was queued.
+        if self.proxies.get(&position).is_some_and(|(proxy, _)| !proxy.is_alive()) {
+            self.proxies.remove(&position);
+        }
+    }
+}
