@@ -34,13 +34,12 @@ enum Work {
 enum Job {
     Tenant(PeerId, Work),
     Effects,
-    Check(Check),
+    Check(Box<Check>),
     /// Something was done under the lock.
     Done,
 }
 
 /// What a job leaves for the next hold of the lock.
-#[expect(clippy::large_enum_variant, reason = "one exists at a time, on the stack")]
 enum Finished {
     /// For a turn, with its object unless an async method goes on holding it.
     Tenant {
@@ -48,7 +47,7 @@ enum Finished {
         began: Time,
         turn: Option<Option<Arc<Object>>>,
     },
-    Check(Check, bool),
+    Check(Box<Check>, bool),
 }
 
 impl Vat {
@@ -93,7 +92,7 @@ impl Vat {
             state.host.advance(now);
             match finished.take() {
                 Some(Finished::Tenant { peer, began, turn }) => state.host.finish(peer, now - began, turn),
-                Some(Finished::Check(check, is_signed)) => state.checked(check, is_signed),
+                Some(Finished::Check(check, is_signed)) => state.checked(*check, is_signed),
                 None => {}
             }
             let has_more = state.obey(self);
@@ -157,7 +156,7 @@ impl Effect {
 #[inline]
 fn next_urgent_job(state: &mut State, now: Time) -> Option<Job> {
     if state.has_checks() {
-        return Some(state.next_check().map_or(Job::Done, Job::Check));
+        return Some(state.next_check().map(Box::new).map_or(Job::Done, Job::Check));
     }
     next_tenant_job(state, URGENT, now)
 }
