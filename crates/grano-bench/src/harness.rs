@@ -162,8 +162,8 @@ impl Office {
     }
 
     /// A certificate for a probe, and the object that it names.
-    pub fn certify(&self, host: u32, recipient: [u8; 32]) -> Reply<(Vec<u8>, ObjectId)> {
-        Reply::later(run().certify(host, PublicKey(recipient)))
+    pub fn certify(&self, host: u32, recipient: [u8; 32], gifter_leaves: bool) -> Reply<(Vec<u8>, ObjectId)> {
+        Reply::later(run().certify(host, PublicKey(recipient), gifter_leaves))
     }
 
     /// When a drill's marked message was delivered here, if it was.

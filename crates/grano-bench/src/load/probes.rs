@@ -120,8 +120,9 @@ impl Run {
         // The other peer is on this very node, so that only the name is wrong.
         let for_another = kind == Probe::OthersCertificate && self.plant != Some(Plant::P3);
         let recipient = if for_another { self.harness.peer.key() } else { self.prober.key() };
-        let asked = self.now();
-        let (mut certificate, object) = self.harness.of(gifter).certify(host, recipient.0).await?;
+        let (asked, gifter_leaves) = (self.now(), kind == Probe::SpentCertificate && random.u8(..4) == 0);
+        let (mut certificate, object) =
+            self.harness.of(gifter).certify(host, recipient.0, gifter_leaves).await?;
         // Half the thieves write their own name in. The gifter's node is taken at its word.
         if for_another && gifter != self.index && random.bool() {
             let at = certificate.windows(32).position(|bytes| bytes == recipient.0);
@@ -159,11 +160,24 @@ impl Run {
 
     /// Certifies a new object on `host` for another node's test peer. It keeps the object until
     /// that probe is over, so that the certificate is all that stands in the probe's way.
-    pub async fn certify(&'static self, host: u32, recipient: PublicKey) -> Result<(Vec<u8>, ObjectId)> {
-        let (reference, object) = self.prober_desk(host).await?.create().await?;
+    /// A gifter that `leaves` is removed at once, so its session ends long before the certificate does.
+    pub async fn certify(
+        &'static self,
+        host: u32,
+        recipient: PublicKey,
+        leaves: bool,
+    ) -> Result<(Vec<u8>, ObjectId)> {
+        let leaver = leaves.then(|| self.node.transient_peer());
+        let ticket = self.harness.desk_ticket(host).await?;
+        let desk = leaver.as_ref().unwrap_or(&self.prober).open::<Desk>(&ticket).await?;
+        let (reference, object) = desk.create().await?;
         let certificate = probe::certify(reference.as_cap(), recipient);
         self.work(Work::Probe, async move {
-            self.sleep(from_seconds(self.plan.workload.cert_ttl_s) + 2 * SECOND).await;
+            let over = self.now() + from_seconds(self.plan.workload.cert_ttl_s) + 2 * SECOND;
+            if let Some(leaver) = leaver {
+                self.must("removing a gifter", self.node.remove_transient_peer(&leaver).await);
+            }
+            self.sleep_until(over).await;
             self.claim(Claim::on_object(ClaimKind::Abandoned, object, self.now()));
             drop(reference);
         });
@@ -171,13 +185,13 @@ impl Run {
     }
 
     pub(super) fn linked_nodes(&self) -> Vec<PublicKey> {
-        self.node.raw().link_stats().iter().map(|link| link.remote).collect()
+        self.node.link_stats().iter().map(|link| link.remote).collect()
     }
 
     /// For the report, never for a verdict: the entries in the runtime's tables, then the decrements
     /// that it has sent and the packets that it sent only for those.
     pub fn runtime_counters(&self) -> (u64, [u64; 2]) {
-        let stats = self.node.raw().stats();
+        let stats = self.node.stats();
         (stats.table_entries as u64, [stats.releases_sent as u64, stats.release_batches as u64])
     }
 }
@@ -194,7 +208,7 @@ pub fn root_of<T>(holder: &Peer, node: &Contact, host: PublicKey) -> Ref<T> {
 }
 
 pub fn check_cert_ttl(cert_ttl: std::time::Duration) -> Result<()> {
-    grano_vat::Config { cert_ttl, ..Default::default() }.validate()
+    grano::Config { cert_ttl, ..Default::default() }.validate()
 }
 
 fn export_id<T>(reference: &Ref<T>) -> Result<u64> {
