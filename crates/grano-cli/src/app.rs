@@ -7,7 +7,7 @@ use grano::{Object, Peer};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::args::{Arguments, Command};
+use crate::args::Arguments;
 use crate::failure::Exit;
 use crate::kinds::{Kind, Kinds};
 use crate::output::{self, Output};
@@ -84,7 +84,8 @@ impl App {
         };
         let output = Output { json };
         let outcome = match command {
-            Command::Bench(command) => return grano_bench::run(command),
+            #[cfg(feature = "bench")]
+            crate::args::Command::Bench(command) => return grano_bench::run(command),
             command => tokio::runtime::Builder::new_multi_thread()
                 .worker_threads(2)
                 .enable_all()

@@ -4,23 +4,25 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Args, Parser, Subcommand};
-use grano_vat::Contact;
+use grano::Contact;
 
 use crate::config::{Address, parse_contact};
 
-const AFTER_HELP: &str = "\
-Start here:
-  grano demo                     see a hand-off, a restart and a revocation
-  grano init && grano node       run a node in this folder
-
+const DEMO_HELP: &str = "  grano demo                     see a hand-off, a restart and a revocation\n";
+const EXIT_CODES: &str = "\
 Exit codes:
   0 done   1 failed   2 wrong usage   65 damaged ticket or unfit arguments
   69 not delivered (safe to retry)   74 file, disk or port error   76 outcome unknown
   77 refused or revoked   78 wrong configuration";
 
+fn after_help() -> String {
+    let demo = if cfg!(feature = "bench") { DEMO_HELP } else { "" };
+    format!("Start here:\n{demo}  grano init && grano node       run a node in this folder\n\n{EXIT_CODES}")
+}
+
 /// Share objects between machines, with no authority beyond the references given.
 #[derive(Parser)]
-#[command(name = "grano", version, after_help = AFTER_HELP, max_term_width = 110)]
+#[command(name = "grano", version, after_help = after_help(), max_term_width = 110)]
 pub(crate) struct Arguments {
     #[command(subcommand)]
     pub command: Command,
@@ -53,6 +55,7 @@ pub(crate) struct Target {
 #[derive(Subcommand)]
 pub(crate) enum Command {
     /// Show a hand-off, a host restart and a revocation on a local cluster, then check it under load
+    #[cfg(feature = "bench")]
     Demo,
     /// Write a working configuration and key for one node, or for several that keep each other's ledgers
     #[command(
@@ -97,6 +100,7 @@ pub(crate) enum Command {
         empty: bool,
     },
     /// Generate load, inject faults and check the five promises
+    #[cfg(feature = "bench")]
     #[command(subcommand)]
     Bench(grano_bench::Command),
     /// Print a completion script for a shell
@@ -150,7 +154,7 @@ Examples:
         /// Its arguments, one word each. Put -- before any that starts with a dash
         #[arg(allow_negative_numbers = true)]
         arguments: Vec<String>,
-        /// Give up after this long; the outcome is then unknown
+        /// Give up after this long. The call never starts later, but may be running by then
         #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
         timeout: Duration,
     },

@@ -18,6 +18,7 @@
 //! ```
 //!
 //! That program has every command of `grano`, and `object create TENANT counter NAME` makes a counter.
+//! With `default-features = false` it leaves out `bench` and `demo`, and the code behind them.
 
 mod admin;
 mod app;
@@ -25,6 +26,7 @@ mod args;
 mod cluster;
 mod commands;
 mod config;
+#[cfg(feature = "bench")]
 mod demo;
 mod failure;
 mod kinds;

@@ -5,9 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::OptionFuture;
-use grano::{Node, NodeBuilder, Peer};
+use grano::{Node, NodeBuilder, Peer, SecretKey};
 use grano_ocapn::Ocapn;
-use grano_vat::SecretKey;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 use tokio::net::TcpListener;
@@ -142,7 +141,8 @@ fn builder(config: &NodeConfig, key: SecretKey) -> NodeBuilder {
     let mut builder =
         Node::builder().key(key).data_dir(&config.data_dir).lease(config.lease).cert_ttl(config.cert_ttl);
     builder = builder.keepers(config.keepers.clone()).keeps_for(config.keeps_for.clone());
-    builder = builder.witness(config.witness()).dial_policy(config.dial).quotas(config.quotas.clone());
+    builder = builder.witness(config.witness()).dial_policy(config.dial);
+    builder = builder.memory_budget(config.memory_budget).quotas(config.quotas.clone());
     for address in &config.advertise {
         builder = builder.advertise(address.to_string());
     }

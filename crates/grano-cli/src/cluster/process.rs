@@ -69,6 +69,7 @@ impl NodeProcess {
     }
 
     /// Ends the process with SIGKILL, as a crash would.
+    #[cfg(feature = "bench")]
     pub(crate) async fn kill(&mut self) -> Outcome {
         Ok(self.child.kill().await?)
     }

@@ -2,8 +2,7 @@
 
 use std::path::Path;
 
-use grano::{BackupFile, Ref};
-use grano_vat::Contact;
+use grano::{BackupFile, Contact, Ref};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use clap::CommandFactory;
-use grano_vat::Contact;
+use grano::Contact;
 use serde::Serialize;
 use serde_json::json;
 

@@ -4,7 +4,7 @@ use std::fmt::{self, Display};
 use std::net::{IpAddr, SocketAddr};
 use std::str::FromStr;
 
-use grano_vat::{Contact, PublicKey};
+use grano::{Contact, PublicKey};
 
 /// `host:port`, where the host is a name or an IP address.
 #[derive(Clone, Debug, PartialEq, Eq)]

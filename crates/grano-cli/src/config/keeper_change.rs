@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use grano_vat::{Contact, PublicKey};
+use grano::{Contact, PublicKey};
 
 use super::{NodeConfig, format_contact};
 use crate::failure::{Exit, Failure, Outcome};

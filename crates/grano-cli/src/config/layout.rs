@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use grano_vat::Contact;
+use grano::Contact;
 
 use super::{Address, FILE_NAME, format_contact};
 use crate::failure::{Exit, Failure, Outcome};

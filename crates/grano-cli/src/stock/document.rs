@@ -1,22 +1,13 @@
-use std::sync::{Arc, Weak};
-
 use grano::{Error, Peer, Ref, Reply, Result, Table, Trace};
 use serde::{Deserialize, Serialize};
 
 use super::behind_current_gates;
+use super::feed::{Feed, Subscriber};
+use super::pace::Pace;
 use super::room::Room;
-
-const MAX_SUBSCRIBERS: usize = 10_000;
 
 /// `read` returns the whole text, which must fit in one message.
 const MAX_BYTES: usize = grano_vat::wire::MAX_MESSAGE - (1 << 20);
-
-/// Is told of the lines appended to a document.
-#[grano::object]
-pub trait Subscriber {
-    /// Lines count from 1. A subscriber that falls too far behind misses some, and sees a gap in the numbers.
-    fn appended(&mut self, number: u64, line: String);
-}
 
 /// Lines of text, saved in the ledger.
 #[derive(Default, Serialize, Deserialize, Trace)]
@@ -24,34 +15,12 @@ pub struct Document {
     lines: Table<u64, String>,
     #[serde(skip)]
     #[trace(skip)]
-    subscriptions: Vec<Weak<Subscription>>,
+    feed: Option<Feed>,
     #[serde(skip)]
     room: Option<Room>,
-}
-
-struct Subscription {
-    subscriber: Ref<dyn Subscriber>,
-    /// The reference that the subscriber came through: once that is revoked, it must hear no more.
-    access: Ref<Document>,
-}
-
-impl Subscription {
-    /// A task owns it, so that it keeps the document in memory for just as long as it lasts.
-    fn start(subscriber: Ref<dyn Subscriber>) -> Weak<Self> {
-        let access = grano::this::<Document>();
-        let ended = futures_util::future::select(Box::pin(access.broken()), Box::pin(subscriber.broken()));
-        let subscription = Arc::new(Self { subscriber, access });
-        let weak = Arc::downgrade(&subscription);
-        Peer::current().expect("methods run as a peer").spawn(async move {
-            ended.await;
-            drop(subscription);
-        });
-        weak
-    }
-
-    fn is_live(subscription: &Weak<Self>) -> bool {
-        subscription.upgrade().is_some_and(|subscription| Ref::failure(&subscription.access).is_none())
-    }
+    #[serde(skip)]
+    #[trace(skip)]
+    pace: Pace,
 }
 
 /// Lines of text, saved in the ledger.
@@ -71,10 +40,8 @@ impl Document {
         }
         room.put(None, size(&line))?;
         let number = self.lines.len() as u64 + 1;
-        self.subscriptions.retain(Subscription::is_live);
-        for subscription in self.subscriptions.iter().filter_map(Weak::upgrade) {
-            // One subscriber's full queue must not stop the writer; the numbers show it what it missed.
-            let _ = subscription.subscriber.oneway().appended(number, &line);
+        if let Some(feed) = &self.feed {
+            feed.append(number, &line)?;
         }
         self.lines.insert(number, line);
         Ok(number)
@@ -82,17 +49,14 @@ impl Document {
 
     /// Returns the text so far, then tells the subscriber of each new line for as long as this reference works.
     pub fn subscribe(&mut self, subscriber: Ref<dyn Subscriber>) -> Result<String> {
-        self.subscriptions.retain(Subscription::is_live);
-        if self.subscriptions.len() >= MAX_SUBSCRIBERS {
-            return Err(Error::failed(format!("the document already has {MAX_SUBSCRIBERS} subscribers")));
-        }
-        self.subscriptions.push(Subscription::start(subscriber));
+        let (access, next_line) = (grano::this::<Self>().cast(), self.lines.len() as u64 + 1);
+        self.feed.get_or_insert_with(Feed::new).subscribe(subscriber, access, next_line)?;
         Ok(self.read())
     }
 
     /// A reference that can read and subscribe, but not append.
     pub fn read_only(&self) -> Ref<Reader> {
-        Ref::new(Reader { document: grano::this::<Self>() })
+        Ref::new(Reader { document: grano::this::<Self>(), pace: self.pace.clone() })
     }
 }
 
@@ -100,22 +64,26 @@ impl Document {
 #[derive(Trace)]
 pub struct Reader {
     document: Ref<Document>,
+    #[trace(skip)]
+    pace: Pace,
 }
 
 /// The read-only facet of a document.
 #[grano::object]
 impl Reader {
     pub(super) async fn restore(peer: Peer, name: String) -> Result<Self> {
-        Ok(Self { document: peer.load::<Document>(&name).await? })
+        Ok(Self { document: peer.load::<Document>(&name).await?, pace: Pace::default() })
     }
 
     /// The whole text.
-    pub fn read(&self) -> Result<Reply<String>> {
-        Ok(behind_current_gates(&self.document)?.read())
+    pub async fn read(&mut self) -> Result<Reply<String>> {
+        let document = behind_current_gates(&self.document)?;
+        Ok(self.pace.forward(|| document.read(), String::len).await)
     }
 
     /// Returns the text so far, then tells the subscriber of each new line for as long as this reference works.
-    pub fn subscribe(&self, subscriber: Ref<dyn Subscriber>) -> Result<Reply<String>> {
-        Ok(behind_current_gates(&self.document)?.subscribe(subscriber))
+    pub async fn subscribe(&mut self, subscriber: Ref<dyn Subscriber>) -> Result<Reply<String>> {
+        let document = behind_current_gates(&self.document)?;
+        Ok(self.pace.forward(|| document.subscribe(subscriber), String::len).await)
     }
 }

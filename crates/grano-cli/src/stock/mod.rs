@@ -2,13 +2,16 @@
 
 mod bot;
 mod document;
+mod feed;
+mod pace;
 mod room;
 mod share;
 
 use grano::{Interface, Ref, Result};
 
 pub use self::bot::Bot;
-pub use self::document::{Document, Reader, Subscriber};
+pub use self::document::{Document, Reader};
+pub use self::feed::Subscriber;
 pub(crate) use self::room::{DEFAULT_OBJECT_BYTES, limit_objects_to};
 pub use self::share::{Entry, Folder, Share};
 use crate::App;

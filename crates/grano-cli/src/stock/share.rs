@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use super::behind_current_gates;
+use super::pace::Pace;
 use super::room::Room;
 
 /// Files under paths such as `reports/may.txt`, saved in the ledger.
@@ -13,6 +14,8 @@ pub struct Share {
     files: Table<String, Bytes>,
     #[serde(skip)]
     room: Option<Room>,
+    #[serde(skip)]
+    pace: Pace,
 }
 
 fn size(path: &str, content: &Bytes) -> usize {
@@ -67,7 +70,7 @@ impl Share {
 
     /// A reference to one folder, which reaches nothing outside it.
     pub fn folder(&self, path: String) -> Result<Ref<Folder>> {
-        Ok(Ref::new(Folder::new(grano::this::<Self>(), checked(&path)?.to_owned())))
+        Ok(Ref::new(Folder::new(grano::this::<Self>(), checked(&path)?.to_owned(), self.pace.clone())))
     }
 }
 
@@ -81,13 +84,15 @@ pub struct Folder {
     path: String,
     #[trace(skip)]
     unsaved: Arc<Semaphore>,
+    #[trace(skip)]
+    pace: Pace,
 }
 
 /// One folder of a storage share.
 #[grano::object]
 impl Folder {
-    fn new(share: Ref<Share>, path: String) -> Self {
-        Self { share, path, unsaved: Arc::new(Semaphore::new(UNSAVED_BYTES)) }
+    fn new(share: Ref<Share>, path: String, pace: Pace) -> Self {
+        Self { share, path, unsaved: Arc::new(Semaphore::new(UNSAVED_BYTES)), pace }
     }
 
     /// `name` is the share's name, then the folder's path: `files/reports`.
@@ -95,7 +100,7 @@ impl Folder {
         let (share, path) =
             name.split_once('/').ok_or_else(|| Error::failed("a folder is named SHARE/PATH"))?;
         let path = checked(path)?.to_owned();
-        Ok(Self::new(peer.load::<Share>(share).await?, path))
+        Ok(Self::new(peer.load::<Share>(share).await?, path, Pace::default()))
     }
 
     fn within(&self, path: &str) -> Result<String> {
@@ -115,8 +120,9 @@ impl Folder {
     }
 
     /// A file's content.
-    pub fn get(&self, path: String) -> Result<Reply<Bytes>> {
-        Ok(behind_current_gates(&self.share)?.get(self.within(&path)?))
+    pub async fn get(&mut self, path: String) -> Result<Reply<Bytes>> {
+        let (share, path) = (behind_current_gates(&self.share)?, self.within(&path)?);
+        Ok(self.pace.forward(|| share.get(path), Bytes::len).await)
     }
 
     /// Removes a file, and says whether it was there.
@@ -125,14 +131,17 @@ impl Folder {
     }
 
     /// Every file, or every file at any depth in one folder.
-    pub fn list(&self, folder: Option<String>) -> Result<Reply<Vec<Entry>>> {
+    pub async fn list(&mut self, folder: Option<String>) -> Result<Reply<Vec<Entry>>> {
         let folder = folder.map_or_else(|| Ok(self.path.clone()), |folder| self.within(&folder))?;
-        Ok(behind_current_gates(&self.share)?.list(Some(folder)))
+        let share = behind_current_gates(&self.share)?;
+        let bytes =
+            |entries: &Vec<Entry>| entries.iter().map(|entry| entry.path.len() + size_of::<Entry>()).sum();
+        Ok(self.pace.forward(|| share.list(Some(folder)), bytes).await)
     }
 
     /// A reference to one folder, which reaches nothing outside it.
     pub fn folder(&self, path: String) -> Result<Ref<Folder>> {
-        Ok(Ref::new(Folder::new(behind_current_gates(&self.share)?, self.within(&path)?)))
+        Ok(Ref::new(Folder::new(behind_current_gates(&self.share)?, self.within(&path)?, self.pace.clone())))
     }
 }
 

@@ -68,6 +68,7 @@ fn a_hand_off_from_a_shell_goes_direct_shows_up_and_outlasts_ctrl_c() {
     });
 }
 
+#[cfg(feature = "bench")]
 #[test]
 fn the_demo_tells_its_story_and_keeps_every_promise() {
     let told = Site::empty().run("demo").text();

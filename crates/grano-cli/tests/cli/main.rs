@@ -3,7 +3,9 @@
 mod admin;
 mod cluster;
 mod copies;
+mod deadlines;
 mod listings;
+mod memory;
 mod ocapn;
 mod operations;
 mod released;

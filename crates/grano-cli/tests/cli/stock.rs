@@ -21,7 +21,7 @@ impl Listener {
     }
 }
 
-async fn open<T: grano::Interface>(peer: &Peer, site: &Site, name: &str) -> Result<Ref<T>> {
+pub async fn open<T: grano::Interface>(peer: &Peer, site: &Site, name: &str) -> Result<Ref<T>> {
     peer.open::<T>(&site.read(&format!("{name}.ticket")).parse::<Ticket>()?).await
 }
 

@@ -1,0 +1,51 @@
+//! Keeps a facet from asking its object for more large replies than can leave.
+//!
+//! A node holds calls back while their replies pile up. A facet's replies come late, so by then it would have
+//! passed every call on.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use grano::{Reply, Result};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
+
+/// The bytes of replies that a facet may expect at once.
+const WINDOW: usize = 16 << 20;
+/// A reply counts as at least this much, since it can be larger than any before it.
+const LEAST: usize = WINDOW / 64;
+
+/// Facets that are made by calls share one, since a caller can make any number of them.
+#[derive(Clone)]
+pub(super) struct Pace(Arc<Window>);
+
+struct Window {
+    room: Arc<Semaphore>,
+    /// What each reply counts as: the largest so far, or 0 before the first.
+    expected: AtomicUsize,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self(Arc::new(Window { room: Arc::new(Semaphore::new(WINDOW)), expected: 0.into() }))
+    }
+}
+
+impl Pace {
+    /// Makes the call once there is room for its reply.
+    pub async fn forward<R>(&self, call: impl FnOnce() -> Reply<R>, bytes: fn(&R) -> usize) -> Reply<R>
+    where
+        R: Serialize + DeserializeOwned + 'static,
+    {
+        let window = self.0.clone();
+        let expected = Some(window.expected.load(Relaxed)).filter(|&bytes| bytes > 0).unwrap_or(WINDOW);
+        let room = window.room.clone().acquire_many_owned(expected as u32).await;
+        let reply = call();
+        Reply::later(async move {
+            let _until_answered = room;
+            let answer: Result<R> = reply.await;
+            answer.inspect(|value| _ = window.expected.fetch_max(bytes(value).clamp(LEAST, WINDOW), Relaxed))
+        })
+    }
+}
