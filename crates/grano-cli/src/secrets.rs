@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 
-use grano_vat::SecretKey;
+use grano::SecretKey;
 
 use crate::failure::{Exit, Failure, Outcome};
 

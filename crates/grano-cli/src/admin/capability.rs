@@ -6,8 +6,7 @@
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::Path;
 
-use grano::{Node, Peer, Ref};
-use grano_vat::{Contact, PublicKey, SecretKey};
+use grano::{Contact, Node, Peer, PublicKey, Ref, SecretKey};
 use serde::{Deserialize, Serialize};
 
 use super::Admin;

@@ -10,6 +10,7 @@ use hyper::body::Bytes;
 use hyper::server::conn::http1;
 use hyper::{Request, Response, StatusCode, header};
 use hyper_util::rt::TokioIo;
+use prometheus_client::encoding::prometheus_text::CONTENT_TYPE;
 use tokio::net::TcpListener;
 use tokio::task::AbortHandle;
 
@@ -50,7 +51,7 @@ pub(crate) async fn serve(listener: TcpListener, monitor: Arc<Monitor>) {
 
 async fn respond<B>(monitor: &Monitor, request: Request<B>) -> Result<Response<Full<Bytes>>, Infallible> {
     let (status, body) = match request.uri().path() {
-        "/metrics" => (StatusCode::OK, prometheus::render(&monitor.status())),
+        "/metrics" => (StatusCode::OK, prometheus::render(monitor.status())),
         "/healthz" => (StatusCode::OK, "ok\n".to_owned()),
         "/readyz" => match monitor.trouble() {
             None => (StatusCode::OK, "ready\n".to_owned()),
@@ -58,8 +59,6 @@ async fn respond<B>(monitor: &Monitor, request: Request<B>) -> Result<Response<F
         },
         _ => (StatusCode::NOT_FOUND, "try /metrics, /healthz or /readyz\n".to_owned()),
     };
-    let response = Response::builder()
-        .status(status)
-        .header(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8");
+    let response = Response::builder().status(status).header(header::CONTENT_TYPE, CONTENT_TYPE);
     Ok(response.body(body.into()).expect("a fixed header is valid"))
 }

@@ -1,6 +1,11 @@
 //! A node's status in the Prometheus text format.
 
-use std::fmt::Display;
+use std::fmt;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, prometheus_text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
 
 use super::status::{Histogram, LedgerStatus, LinkState, Status, TenantStatus};
 use crate::output::short;
@@ -55,66 +60,61 @@ const LEDGER: &[Measure<LedgerStatus>] = &[
     }),
 ];
 
-pub(super) fn render(status: &Status) -> String {
-    let mut page = Page::default();
-    page.measures(NODE, std::slice::from_ref(status), |_| vec![]);
-    // Tenants taken over from another node can share a name with ours.
-    page.measures(TENANT, &status.tenants, |tenant| {
-        vec![("tenant", tenant.name.clone()), ("key", short(&tenant.key))]
-    });
-    page.measures(LEDGER, &status.ledgers, |ledger| {
-        vec![("home", short(&ledger.home)), ("own", ledger.own.to_string())]
-    });
-    page.family("links", "gauge", "Links to other nodes.");
-    for state in LinkState::ALL {
-        let count = status.links.iter().filter(|link| link.state == state).count();
-        page.sample("links", &[("state", state.name().to_owned())], count);
-    }
-    page.histogram(
-        "share_wait_seconds",
-        "From a certificate's arrival to its host's answer.",
-        &status.share_wait,
-    );
-    page.0
+pub(super) fn render(status: Status) -> String {
+    let (mut registry, mut page) = (Registry::with_prefix("grano"), String::new());
+    registry.register_collector(Box::new(status));
+    prometheus_text::encode(&mut page, &registry).expect("writing to memory cannot fail");
+    page
 }
 
-#[derive(Default)]
-struct Page(String);
+impl Collector for Status {
+    fn encode(&self, mut page: DescriptorEncoder) -> fmt::Result {
+        encode_rows(&mut page, NODE, std::slice::from_ref(self), |_| vec![])?;
+        // Tenants taken over from another node can share a name with ours.
+        encode_rows(&mut page, TENANT, &self.tenants, |tenant| {
+            vec![("tenant", tenant.name.clone()), ("key", short(&tenant.key))]
+        })?;
+        encode_rows(&mut page, LEDGER, &self.ledgers, |ledger| {
+            vec![("home", short(&ledger.home)), ("own", ledger.own.to_string())]
+        })?;
+        let mut links = page.encode_descriptor("links", "Links to other nodes.", None, MetricType::Gauge)?;
+        for state in LinkState::ALL {
+            let count = self.links.iter().filter(|link| link.state == state).count();
+            links.encode_family(&[("state", state.name())])?.encode_gauge(&count)?;
+        }
+        let Histogram { buckets, count, sum_s } = &self.share_wait;
+        // The encoder adds the buckets up itself.
+        let mut below = 0;
+        let buckets: Vec<_> = buckets
+            .iter()
+            .map(|&(bound, count)| (bound, count - std::mem::replace(&mut below, count)))
+            .collect();
+        let help = "From a certificate's arrival to its host's answer.";
+        page.encode_descriptor("share_wait_seconds", help, None, MetricType::Histogram)?
+            .encode_histogram::<NoLabelSet>(*sum_s, *count, &buckets, None)
+    }
+}
 
-impl Page {
-    fn measures<T>(
-        &mut self,
-        measures: &[Measure<T>],
-        rows: &[T],
-        labels: fn(&T) -> Vec<(&'static str, String)>,
-    ) {
-        for (name, help, value) in measures {
-            self.family(name, if name.ends_with("_total") { "counter" } else { "gauge" }, help);
-            rows.iter().for_each(|row| self.sample(name, &labels(row), value(row)));
+fn encode_rows<T>(
+    page: &mut DescriptorEncoder,
+    measures: &[Measure<T>],
+    rows: &[T],
+    labels: fn(&T) -> Vec<(&'static str, String)>,
+) -> fmt::Result {
+    for &(name, help, value) in measures {
+        let counter = name.strip_suffix("_total");
+        let kind = if counter.is_some() { MetricType::Counter } else { MetricType::Gauge };
+        let mut family = page.encode_descriptor(counter.unwrap_or(name), help, None, kind)?;
+        for row in rows {
+            let labels = labels(row);
+            let mut sample = family.encode_family(&labels)?;
+            match counter {
+                Some(_) => sample.encode_counter::<NoLabelSet, _, u64>(&value(row), None)?,
+                None => sample.encode_gauge(&value(row))?,
+            }
         }
     }
-
-    fn histogram(&mut self, name: &str, help: &str, histogram: &Histogram) {
-        self.family(name, "histogram", help);
-        let buckets = histogram.buckets.iter().map(|(bound, count)| (bound.to_string(), *count));
-        for (bound, count) in buckets.chain([("+Inf".to_owned(), histogram.count)]) {
-            self.sample(&format!("{name}_bucket"), &[("le", bound)], count);
-        }
-        self.sample(&format!("{name}_sum"), &[], histogram.sum_s);
-        self.sample(&format!("{name}_count"), &[], histogram.count);
-    }
-
-    fn family(&mut self, name: &str, kind: &str, help: &str) {
-        self.0 += &format!("# HELP grano_{name} {help}\n# TYPE grano_{name} {kind}\n");
-    }
-
-    fn sample(&mut self, name: &str, labels: &[(&str, String)], value: impl Display) {
-        let escape = |text: &str| text.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n");
-        let labels: Vec<_> =
-            labels.iter().map(|(label, text)| format!("{label}=\"{}\"", escape(text))).collect();
-        let labels = if labels.is_empty() { String::new() } else { format!("{{{}}}", labels.join(",")) };
-        self.0 += &format!("grano_{name}{labels} {value}\n");
-    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -125,10 +125,27 @@ mod tests {
     fn a_tenant_name_stays_inside_its_label() {
         let tenant =
             TenantStatus { name: "a\"} 1\n\\".into(), key: "ab".into(), objects: 7, ..Default::default() };
-        let page = render(&Status { tenants: vec![tenant], ..Default::default() });
+        let page = render(Status { tenants: vec![tenant], ..Default::default() });
         assert!(
             page.lines().any(|line| line == r#"grano_tenant_objects{tenant="a\"} 1\n\\",key="ab"} 7"#),
             "{page}"
         );
+    }
+
+    #[test]
+    fn counters_and_buckets_keep_their_names_and_sums() {
+        let share_wait = Histogram { buckets: vec![(0.001, 2), (1.0, 5)], count: 6, sum_s: 3.5 };
+        let page = render(Status { share_wait, ..Default::default() });
+        for line in [
+            "# TYPE grano_packets_sent_total counter",
+            "grano_packets_sent_total 0",
+            r#"grano_links{state="up"} 0"#,
+            r#"grano_share_wait_seconds_bucket{le="0.001"} 2"#,
+            r#"grano_share_wait_seconds_bucket{le="1"} 5"#,
+            r#"grano_share_wait_seconds_bucket{le="+Inf"} 6"#,
+            "grano_share_wait_seconds_sum 3.5",
+        ] {
+            assert!(page.lines().any(|found| found == line), "no {line} in {page}");
+        }
     }
 }
