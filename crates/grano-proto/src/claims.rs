@@ -61,6 +61,10 @@ impl<H: Host> Claims<H> {
         self.rows.find(id).map(|slot| &mut self.rows[slot])
     }
 
+    pub fn is_awaited(&self, id: Id) -> bool {
+        self.rows.find(id).is_some_and(|slot| !self.rows[slot].waiters.is_empty())
+    }
+
     pub fn remove(&mut self, id: Id) -> Option<Claim<H>> {
         let claim = self.rows.remove(self.rows.find(id)?);
         let key = (claim.holder, claim.identity);

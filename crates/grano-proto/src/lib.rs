@@ -26,7 +26,7 @@ mod steps;
 pub use accounts::{Accounts, Resource};
 pub use config::{Config, JAM_DEPTH, MAX_HOPS, Quotas, TICK, WINDOW};
 pub use endpoint::Endpoint;
-pub use errors::{absent, cancelled, too_late, withdrawn};
+pub use errors::{absent, cancelled, too_late, unconfirmed, withdrawn};
 pub use host::{Declined, Described, Host, Incoming, Message, Origin, Receipt};
 pub use ids::{Import, LinkId, PeerId, SessionId};
 pub use link::log::{Cursor, Transmit, Urgency};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use grano_proto::rules::{Rule, mark};
-use grano_proto::{JAM_DEPTH, PeerId, Resource, Verdict, WINDOW, absent};
+use grano_proto::{JAM_DEPTH, PeerId, Resource, Verdict, WINDOW, absent, unconfirmed};
 use grano_wire::{Error, ObjectId, Result, Time, TraceContext};
 
 use crate::gate::Entered;
@@ -229,7 +229,7 @@ impl Deliver for State {
         }
 
         let entered = Entered::new(delivery.target.gates());
-        match judge(self, peer, &delivery, now) {
+        match judge(self, peer, &mut delivery, now) {
             Ok(true) => {
                 if let Source::Remote(_, receipt) = &delivery.source
                     && is_behind
@@ -350,18 +350,29 @@ fn next_free(state: &mut State, peer: PeerId) -> Option<(Delivery, usize)> {
 /// Whether a message may start now, or must be set aside. An error says that it never may, and what its caller
 /// has yet to be told.
 #[inline]
-fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Result<bool, Option<Error>> {
+fn judge(state: &mut State, peer: PeerId, delivery: &mut Delivery, now: Time) -> Result<bool, Option<Error>> {
     let mailbox = &state.host.tenant(peer).mailbox;
+    let is_held = |(sender, object)| {
+        [sender, Sender::Anyone].iter().any(|&it| mailbox.aside_lanes.contains(&(it, object)))
+    };
     let (follows_aside, awaits_lease) =
-        (!mailbox.aside.is_empty() && mailbox.aside_lanes.contains(&delivery.lane()), mailbox.awaits_lease);
+        (!mailbox.aside.is_empty() && is_held(delivery.lane()), mailbox.awaits_lease);
     let may_start = match &delivery.source {
         Source::Remote(_, receipt) => match state.clear(receipt, now) {
             Verdict::Drop => return Err(None),
             verdict => verdict == Verdict::Run,
         },
-        Source::Local { awaits_confirmation, .. } => {
-            !(*awaits_confirmation
-                && delivery.payload.caps.iter().any(|cap: &Cap| cap.unconfirmed_claim().is_some()))
+        Source::Local { awaits_confirmation: None, .. } => true,
+        &Source::Local { awaits_confirmation: Some(until), .. } => {
+            let mut open = delivery.payload.caps.iter_mut().filter(|cap| cap.unconfirmed_claim().is_some());
+            if now >= until {
+                open.for_each(|cap| *cap = Cap::broken(unconfirmed()));
+            } else if open.next().is_some() {
+                state.host.tenant(peer).mailbox.aside_lanes.insert((Sender::Anyone, delivery.object().id()));
+                state.host.sleepers.insert(peer);
+                return Ok(false);
+            }
+            true
         }
     };
     let gates = delivery.target.gates();

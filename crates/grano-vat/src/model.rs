@@ -305,8 +305,8 @@ pub(crate) enum Source {
         responder: Responder,
         sender: Option<PeerId>,
         trace: Option<Box<TraceContext>>,
-        /// It has a reference that its receiver could not yet compare rightly.
-        awaits_confirmation: bool,
+        /// It has a reference that its receiver could not yet compare rightly, and waits for that until then.
+        awaits_confirmation: Option<Time>,
     },
 }
 
@@ -315,6 +315,8 @@ pub(crate) enum Source {
 pub(crate) enum Sender {
     Remote(SessionId),
     Local(Option<PeerId>),
+    /// A sender on this node passes references on with no barrier, so nobody may pass its messages.
+    Anyone,
 }
 
 /// The messages of an object that was busy when their turn came.

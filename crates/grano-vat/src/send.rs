@@ -175,6 +175,7 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
         && Rule::AwaitConfirmation.holds()
         && payload.caps.iter().any(is_contested);
     state.accounts.add(host.id, Resource::InboxBytes, payload.cost());
+    let awaits_confirmation = awaits_confirmation.then(|| host.vat.now() + host.vat.config.cert_ttl);
     let source = Source::Local { responder, sender: id, trace, awaits_confirmation };
     let arrived = state.host.refresh();
     state.host.post(host.id, Delivery { target: target.clone(), payload, source, is_urgent, arrived });

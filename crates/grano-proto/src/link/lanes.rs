@@ -38,17 +38,23 @@ pub struct Queue<H: Host> {
     pub uploading: Option<u64>,
     /// It is in its session's rotation.
     pub has_turn: bool,
+    /// A reference has waited here for a while, and what waits at the object may be waiting for that.
+    pub is_pressed: bool,
 }
 
 impl<H: Host> Default for Queue<H> {
     fn default() -> Self {
-        Queue { waiters: VecDeque::new(), backlog: 0, uploading: None, has_turn: false }
+        Queue { waiters: VecDeque::new(), backlog: 0, uploading: None, has_turn: false, is_pressed: false }
     }
 }
 
 impl<H: Host> Queue<H> {
     pub fn is_waiting(&self) -> bool {
         self.uploading.is_some() || !self.waiters.is_empty()
+    }
+
+    pub fn has_pass(&self) -> bool {
+        self.waiters.iter().any(|waiter| matches!(waiter, Waiter::Pass { .. }))
     }
 
     /// Whether a message with a lower number has yet to be written.

@@ -86,6 +86,15 @@ impl<H: Host> Uploads<H> {
         self.sending[self.last] = Some(upload);
     }
 
+    /// The indexes of the uploads that have begun and that `is_over`.
+    pub fn begun(&self, is_over: impl Fn(&Upload<H>) -> bool) -> Vec<u8> {
+        (0..)
+            .zip(&self.sending)
+            .filter(|(_, slot)| slot.as_ref().is_some_and(&is_over))
+            .map(|(index, _)| index)
+            .collect()
+    }
+
     pub fn extract(&mut self, is_over: impl Fn(&Upload<H>) -> bool) -> Vec<Upload<H>> {
         let mut over: Vec<_> =
             self.sending.iter_mut().filter_map(|slot| slot.take_if(|up| is_over(up))).collect();

@@ -49,4 +49,5 @@ pub struct ImportedPromise<H: Host> {
     /// Sendings that have arrived and not been released.
     pub received: u32,
     pub claim: Option<Id>,
+    pub since: Time,
 }

@@ -2,12 +2,13 @@
 //!
 //! Messages on an imported promise wait at their sender until it resolves, so no node forwards one.
 
-use grano_wire::{Error, ExportId, Frame, Identity, Malformed, Payload, decode};
+use grano_wire::{Error, ExportId, Frame, Identity, Malformed, Payload, Time, decode};
 
 use crate::accounts::Resource;
 use crate::claims::{Claim, HeldReply, Waiter, Waits};
 use crate::config::MAX_HOPS;
 use crate::endpoint::Endpoint;
+use crate::errors::unconfirmed;
 use crate::host::{Described, Host};
 use crate::ids::{LinkId, PeerId};
 use crate::link::lanes;
@@ -83,7 +84,14 @@ impl<H: Host> Endpoint<H> {
         let (cap, resolver) = self.host.promise(identity);
         self.host.lengthen(&cap, hops);
         let claim = identity.map(|identity| self.claim(s, &cap, identity, Some(s)));
-        let row = ImportedPromise { session: s, cap: cap.clone(), resolver, received: 1, claim };
+        let row = ImportedPromise {
+            session: s,
+            cap: cap.clone(),
+            resolver,
+            received: 1,
+            claim,
+            since: self.host.now(),
+        };
         self.links[l].promises.insert(promise, row);
         self.add_row(s, Resource::Imports);
         Ok(Received { cap, identity, claim })
@@ -150,6 +158,14 @@ impl<H: Host> Endpoint<H> {
         self.remove_row(row.session, Resource::Imports);
         row.claim.into_iter().for_each(|claim| self.settle_claim(claim, None));
         self.host.complete(row.resolver, Err(error), None);
+    }
+
+    /// A promise need never resolve, so it holds messages up for no longer than a certificate could.
+    pub(crate) fn end_unconfirmed_promises(&mut self, l: u32, now: Time) {
+        self.end_promises(l, |endpoint, row| {
+            let is_awaited = row.claim.is_some_and(|claim| endpoint.claims.is_awaited(claim));
+            (is_awaited && now - row.since > endpoint.config.cert_ttl).then(unconfirmed)
+        });
     }
 
     pub(crate) fn release_forgotten_promises(&mut self, l: u32) {

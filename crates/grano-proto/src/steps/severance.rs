@@ -109,6 +109,7 @@ impl<H: Host> Endpoint<H> {
         link.backlogs.retain(|lane, _| !has_ended(lane.session));
         let parked: Vec<_> = link.parked.extract_if(|line, _| has_ended(line.session())).collect();
         let queues: Vec<_> = link.queues.extract_if(|lane, _| has_ended(lane.session)).collect();
+        let begun = link.uploads.begun(|upload| has_ended(upload.lane.session));
         let uploads = link.uploads.extract(|upload| has_ended(upload.lane.session));
         let answers = link.answers.iter().filter(|(_, answer)| has_ended(answer.session));
         let answers: Vec<_> = answers.map(|(&question, _)| question).collect();
@@ -117,6 +118,10 @@ impl<H: Host> Endpoint<H> {
         answers.into_iter().for_each(|question| _ = self.close_answer(l, question, Some(&gone)));
         for (line, queue) in parked {
             queue.into_iter().for_each(|parked| self.abandon_parked(line, parked));
+        }
+        for upload in begun {
+            // The other side would otherwise keep the part that it has.
+            self.write(l, &Frame::Chunk { upload, first: true, bytes: Default::default() }, true, None);
         }
         uploads.into_iter().for_each(|upload| self.end_upload(upload));
         for (lane, queue) in queues {

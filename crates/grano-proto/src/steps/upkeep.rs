@@ -69,6 +69,10 @@ impl<H: Host> Endpoint<H> {
         }
         if is_new_second && !link.promises.is_empty() {
             self.release_forgotten_promises(l);
+            self.end_unconfirmed_promises(l, now);
+        }
+        if is_new_second {
+            self.press_passes(l);
         }
         self.resume_choked(l);
 
