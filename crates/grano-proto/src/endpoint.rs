@@ -37,6 +37,8 @@ pub struct Endpoint<H: Host> {
     pub(crate) links: Slab<Link<H>>,
     /// The open link to each node.
     pub(crate) current: Map<PublicKey, u32>,
+    /// Links that have ended, and whose holders have yet to be told.
+    pub(crate) unfenced: Map<PublicKey, Vec<u32>>,
     pub(crate) by_nonce: Map<u128, u32>,
     pub(crate) sessions: Slab<Session<H::Session>>,
     pub(crate) claims: Claims<H>,
@@ -69,6 +71,7 @@ impl<H: Host> Endpoint<H> {
             peer_keys: Map::with_hasher(hasher.clone()),
             links: Slab::default(),
             current: Map::with_hasher(hasher.clone()),
+            unfenced: Map::with_hasher(hasher.clone()),
             by_nonce: Map::with_hasher(hasher.clone()),
             sessions: Slab::default(),
             claims: Claims::new(hasher.clone()),

@@ -186,7 +186,9 @@ impl<H: Host> Endpoint<H> {
     /// Whether a peer may have a reference to this object.
     pub fn holds(&self, holder: PeerId, identity: Identity) -> bool {
         let is_imported = |&l: &u32| self.links[l].imports.holds(holder.0, identity.object);
-        identity.node == self.key || self.current.get(&identity.node).is_some_and(is_imported)
+        identity.node == self.key
+            || self.current.get(&identity.node).is_some_and(is_imported)
+            || self.unfenced.get(&identity.node).is_some_and(|links| links.iter().any(is_imported))
     }
 
     /// Adds the claims that must settle before the receiver can be trusted to compare this reference.

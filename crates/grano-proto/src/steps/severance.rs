@@ -4,6 +4,7 @@
 //! lease has run out. That is the fence.
 
 use grano_wire::{Error, ErrorKind, Frame, Malformed, Time, clip};
+use hashbrown::hash_map::Entry;
 
 use crate::accounts::Resource;
 use crate::endpoint::Endpoint;
@@ -219,6 +220,7 @@ impl<H: Host> Endpoint<H> {
         link.unconfirmed.clear();
         link.watched.clear();
         self.current.remove(&link.remote);
+        self.unfenced.entry(link.remote).or_default().push(l);
         self.totals.links_broken += 1;
         let mut sessions: Vec<_> = link.sessions.values().copied().collect();
         sessions.sort_unstable();
@@ -241,16 +243,27 @@ impl<H: Host> Endpoint<H> {
         let link = &mut self.links[l];
         if let Some(Ending { reported: reported @ None, .. }) = &mut link.ending {
             *reported = Some(self.host.now());
-            let ended = link.ended.clone();
+            self.leave_fence(l);
+            let ended = self.links[l].ended.clone();
             self.report(l, &ended);
             self.end_holds(l, Time::NEVER);
             self.announce(l);
         }
     }
 
+    fn leave_fence(&mut self, l: u32) {
+        if let Entry::Occupied(mut links) = self.unfenced.entry(self.links[l].remote) {
+            links.get_mut().retain(|&other| other != l);
+            if links.get().is_empty() {
+                links.remove();
+            }
+        }
+    }
+
     /// Frees a link that has been reported, with whatever its sessions still have.
     pub(crate) fn remove_link(&mut self, l: u32) {
         self.end_sponsorship(l);
+        self.leave_fence(l);
         let link = self.links.remove(l);
         self.by_nonce.remove(&link.nonce);
         self.accounts.close(link.account);
