@@ -63,6 +63,8 @@ pub trait Host: Sized {
     fn promise(&mut self, claim: Option<Identity>) -> (Self::Cap, Self::Caller);
     /// The promise is the object that it claims to be, so `holder` can see that it equals other references.
     fn confirm(&mut self, promise: &Self::Cap, holder: PeerId);
+    /// Whether the peer has a confirmed promise for this object that has yet to resolve.
+    fn has_confirmed(&self, holder: PeerId, identity: Identity) -> bool;
     /// Messages on a new promise can be piped on this question.
     fn route(&mut self, promise: &Self::Cap, session: &Self::Session, question: u64);
     /// An imported promise waits through this many others.

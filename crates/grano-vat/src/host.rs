@@ -180,6 +180,13 @@ impl Host for Tables {
         as_promise(promise).confirm(tenant.and_then(|tenant| tenant.peer.upgrade()));
     }
 
+    fn has_confirmed(&self, holder: PeerId, Identity { object, .. }: Identity) -> bool {
+        let holder = self.tenants[holder.0 as usize].as_ref().and_then(|tenant| tenant.peer.upgrade());
+        holder.is_some_and(|it| {
+            it.twins.lock().promises.range((object, 0)..=(object, u64::MAX)).next().is_some()
+        })
+    }
+
     fn route(&mut self, promise: &Cap, session: &Arc<Session>, question: u64) {
         // Nobody else has it yet, so its lock can be taken out of order.
         as_promise(promise).pending.lock().route = Some(Route::Question(session.clone(), question));

@@ -189,6 +189,7 @@ impl<H: Host> Endpoint<H> {
         identity.node == self.key
             || self.current.get(&identity.node).is_some_and(is_imported)
             || self.unfenced.get(&identity.node).is_some_and(|links| links.iter().any(is_imported))
+            || self.host.has_confirmed(holder, identity)
     }
 
     /// Adds the claims that must settle before the receiver can be trusted to compare this reference.
