@@ -105,7 +105,6 @@ pub enum Recipient<H: Host> {
     Redemption {
         link: LinkId,
         question: u64,
-        expiry: Time,
     },
     /// The object was passed back to this node.
     Home(H::Caller),
@@ -113,7 +112,8 @@ pub enum Recipient<H: Host> {
 
 pub enum Item<H: Host> {
     Message(Arrived<H>),
-    Barrier(H::Cap, Recipient<H>),
+    /// It fails at that time, since the giver can put its messages off for ever.
+    Barrier(H::Cap, Recipient<H>, Time),
 }
 
 pub struct Parked<H: Host> {

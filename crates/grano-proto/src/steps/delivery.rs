@@ -321,10 +321,11 @@ impl<H: Host> Endpoint<H> {
         barrier: Barrier,
         cap: H::Cap,
         recipient: Recipient<H>,
+        expiry: Time,
     ) {
         mark("a recipient waited at a barrier");
         self.add_row(lane.session, Resource::Answers);
-        let (place, item) = (u128::from(barrier.number) * 2, Item::Barrier(cap, recipient));
+        let (place, item) = (u128::from(barrier.number) * 2, Item::Barrier(cap, recipient, expiry));
         self.park(
             self.sessions[lane.session].link,
             Line::Object(lane),
@@ -337,7 +338,7 @@ impl<H: Host> Endpoint<H> {
         let result = result.map(|cap| Payload { compared: false, ..Payload::of_cap(cap) });
         match recipient {
             Recipient::Home(resolver) => self.host.complete(resolver, result, None),
-            Recipient::Redemption { link, question, .. } => {
+            Recipient::Redemption { link, question } => {
                 if let Some(l) = self.links.find(link.0) {
                     self.reply(l, question, result);
                 }
@@ -408,7 +409,7 @@ impl<H: Host> Endpoint<H> {
                 }
                 self.consume(receipt);
             }
-            (_, Item::Barrier(cap, recipient), _) => {
+            (_, Item::Barrier(cap, recipient, _), _) => {
                 let object = H::object_id(&cap).expect("a barrier is for an object");
                 self.exempt(Lane { session: s, object }, (place / 2) as u64);
                 self.end_barrier(s, recipient, Ok(cap));
@@ -417,10 +418,11 @@ impl<H: Host> Endpoint<H> {
         Some(())
     }
 
-    /// Fails the redemptions whose certificates have expired at their barriers.
+    /// Fails the barriers that have waited too long.
     pub(crate) fn expire_barriers(&mut self, l: u32, now: Time) {
         let (id, mut expired) = (self.link_id(l), Vec::new());
-        let has_expired = |parked: &Parked<H>| matches!(parked.item, Item::Barrier(_, Recipient::Redemption { expiry, .. }) if now >= expiry);
+        let has_expired =
+            |parked: &Parked<H>| matches!(parked.item, Item::Barrier(_, _, expiry) if now >= expiry);
         self.links[l].parked.retain(|&line, queue| {
             if matches!(line, Line::Object(_)) && queue.iter().any(has_expired) {
                 let (over, rest): (Vec<_>, Vec<_>) = queue.drain(..).partition(has_expired);
@@ -436,7 +438,9 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn abandon_parked(&mut self, line: Line, parked: Parked<H>) {
         match parked.item {
             Item::Message(message) => self.consume(message.receipt),
-            Item::Barrier(_, recipient) => self.end_barrier(line.session(), recipient, Err(barrier_failed())),
+            Item::Barrier(_, recipient, _) => {
+                self.end_barrier(line.session(), recipient, Err(barrier_failed()))
+            }
         }
     }
 }

@@ -335,8 +335,8 @@ impl<H: Host> Endpoint<H> {
         } else {
             // Otherwise two messages could each wait for a confirmation that is behind the other.
             self.tell(l, &Frame::Confirm { question });
-            let recipient = Recipient::Redemption { link: self.link_id(l), question, expiry };
-            self.await_barrier(lane, barrier, cap, recipient);
+            let recipient = Recipient::Redemption { link: self.link_id(l), question };
+            self.await_barrier(lane, barrier, cap, recipient, expiry);
         }
         Ok(())
     }
@@ -358,7 +358,9 @@ impl<H: Host> Endpoint<H> {
                 }
                 let (promise, resolver) = self.host.promise(identity);
                 self.host.confirm(&promise, self.sessions[lane.session].peer);
-                self.await_barrier(lane, barrier, cap, Recipient::Home(resolver));
+                // An honest message waits for a lost batch, and then perhaps for a confirmation.
+                let expiry = self.host.now() + self.config.lease + self.config.cert_ttl;
+                self.await_barrier(lane, barrier, cap, Recipient::Home(resolver), expiry);
                 Received { cap: promise, identity, claim: None }
             }
         }
