@@ -10,12 +10,14 @@ use grano_vat::{Contact, LinkId, PublicKey};
 use parking_lot::Mutex;
 
 use crate::address::{DialPolicy, Scope};
-use crate::dns::{self, LookupThread};
+use crate::dns;
 use crate::stats::Counters;
 use crate::wakeup::Wakeup;
 
 /// Of a stranger's hints, and of the addresses that they resolve to, only this many are tried.
 const MAX_ADDRESSES: usize = 8;
+/// Look-ups under way. Each takes a few descriptors.
+const MAX_LOOKUPS: usize = 16;
 
 pub(crate) struct AddressBook {
     policy: DialPolicy,
@@ -28,7 +30,7 @@ struct Hint {
     trusted: bool,
 }
 
-/// The addresses to try, or why there are none.
+/// The addresses to try, or why there are none. An empty list means that it must be asked for again.
 pub(crate) type Addresses = Result<Vec<SocketAddr>, String>;
 
 impl AddressBook {
@@ -77,7 +79,7 @@ pub(crate) struct Resolver {
     book: Arc<AddressBook>,
     counters: Arc<Counters>,
     wakeup: Arc<Wakeup>,
-    thread: LookupThread,
+    lookups: usize,
     answer: Sender<(LinkId, Addresses)>,
     answers: Receiver<(LinkId, Addresses)>,
 }
@@ -85,7 +87,7 @@ pub(crate) struct Resolver {
 impl Resolver {
     pub(crate) fn new(book: Arc<AddressBook>, counters: Arc<Counters>, wakeup: Arc<Wakeup>) -> Self {
         let (answer, answers) = crossbeam_channel::unbounded();
-        Self { book, counters, wakeup, thread: LookupThread::default(), answer, answers }
+        Self { book, counters, wakeup, lookups: 0, answer, answers }
     }
 
     /// The addresses of `contact`, or `None` if it has names and [`Self::next_answer`] will give them.
@@ -95,9 +97,12 @@ impl Resolver {
         if let Some(resolved) = literals.collect() {
             return Some(self.book.admit(&hints, resolved, &self.counters));
         }
+        if self.lookups == MAX_LOOKUPS {
+            return Some(Ok(Vec::new()));
+        }
         let (book, counters) = (self.book.clone(), self.counters.clone());
         let (answer, wakeup) = (self.answer.clone(), self.wakeup.clone());
-        let spawned = self.thread.spawn(async move {
+        let spawned = dns::spawn(async move {
             let mut resolved = Vec::new();
             for hint in &hints {
                 resolved.push(dns::resolve(&hint.text).await);
@@ -106,6 +111,7 @@ impl Resolver {
                 wakeup.wake();
             }
         });
+        self.lookups += usize::from(spawned.is_ok());
         spawned.err().map(|error| Err(format!("cannot look its name up: {error}")))
     }
 
@@ -113,7 +119,7 @@ impl Resolver {
         !self.answers.is_empty()
     }
 
-    pub(crate) fn next_answer(&self) -> Option<(LinkId, Addresses)> {
-        self.answers.try_recv().ok()
+    pub(crate) fn next_answer(&mut self) -> Option<(LinkId, Addresses)> {
+        self.answers.try_recv().ok().inspect(|_| self.lookups -= 1)
     }
 }

@@ -1,53 +1,24 @@
-//! Looks names up, on a thread that starts when the first is needed.
+//! Looks names up, on one thread for the process, which starts when it is first needed.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::pin::Pin;
-use std::sync::Arc;
 
 use hickory_resolver::proto::op::Query;
 use hickory_resolver::proto::rr::{Name, RecordType};
 use hickory_resolver::{Hosts, TokioResolver};
-use tokio::sync::{Semaphore, mpsc};
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Runtime};
 
-/// Look-ups under way. Each takes a few descriptors.
-const MAX_LOOKUPS: usize = 16;
-
-type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
-
-/// The thread ends, and its look-ups with it, when this is dropped.
-#[derive(Default)]
-pub(crate) struct LookupThread(Option<mpsc::UnboundedSender<Task>>);
-
-impl LookupThread {
-    /// Runs a task that calls [`resolve`]. The program's own runtime may be blocked, or lack sockets.
-    pub(crate) fn spawn(&mut self, task: impl Future<Output = ()> + Send + 'static) -> io::Result<()> {
-        let tasks = match &mut self.0 {
-            Some(tasks) => tasks,
-            none => none.insert(start()?),
-        };
-        tasks.send(Box::pin(task)).map_err(|_| {
-            self.0 = None;
-            io::Error::other("the thread for look-ups could not start")
-        })
-    }
-}
-
-fn start() -> io::Result<mpsc::UnboundedSender<Task>> {
-    let (sender, mut tasks) = mpsc::unbounded_channel::<Task>();
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let serve = async move {
-        let permits = Arc::new(Semaphore::new(MAX_LOOKUPS));
-        while let Some(task) = tasks.recv().await {
-            let permit = permits.clone().acquire_owned();
-            tokio::spawn(async move {
-                let _permit = permit.await;
-                task.await;
-            });
-        }
+/// Runs a task that calls [`resolve`]. The program's own runtime may be blocked, or lack sockets.
+pub(crate) fn spawn(task: impl Future<Output = ()> + Send + 'static) -> io::Result<()> {
+    static RUNTIME: Mutex<Option<Runtime>> = Mutex::new(None);
+    let start =
+        || Builder::new_multi_thread().worker_threads(1).thread_name("grano-lookup").enable_all().build();
+    match &mut *RUNTIME.lock() {
+        Some(runtime) => runtime.spawn(task),
+        none => none.insert(start()?).spawn(task),
     };
-    std::thread::Builder::new().name("grano-lookup".into()).spawn(move || runtime.block_on(serve))?;
-    Ok(sender)
+    Ok(())
 }
 
 /// The addresses of a `host:port`. The system's settings are read each time and nothing is cached, so a

@@ -110,37 +110,29 @@ impl Driver {
     fn stop(&self, is_orderly: bool) {
         self.stopping.call_once(|| {
             let (runtime, listener) = (self.runtime.clone(), self.listener.clone());
-            let close = move || {
-                if is_orderly {
-                    runtime.vat.leave();
-                    wait_until(|| runtime.vat.has_left());
-                }
-                listener.close();
-                runtime.vat.close();
-            };
-            let (runtime, counters) = (self.runtime.clone(), self.counters.clone());
             // A worker cannot wait for its own job to end.
             let may_block = !runtime.is_on_worker();
-            let close_later = if may_block || !is_orderly {
-                close();
-                None
+            if is_orderly {
+                runtime.vat.leave();
+                wait_until(|| !may_block || runtime.vat.has_left());
             } else {
-                Some(close)
-            };
-            let finish = move || {
-                close_later.inspect(|close| close());
-                wind_down(&runtime, &counters);
-            };
+                listener.close();
+                runtime.vat.close();
+            }
+            let counters = self.counters.clone();
+            let finish = move || wind_down(&runtime, &listener, &counters);
             match Builder::new().name("grano-shutdown".into()).spawn(finish.clone()) {
-                Ok(closer) if may_block => wait_briefly_until(|| closer.is_finished()),
-                Ok(_) => {}
+                Ok(closer) => wait_briefly_until(|| !may_block || closer.is_finished()),
                 Err(_) => finish(),
             }
         });
     }
 }
 
-fn wind_down(runtime: &Runtime, counters: &Counters) {
+fn wind_down(runtime: &Runtime, listener: &Listener, counters: &Counters) {
+    wait_until(|| runtime.vat.has_left());
+    listener.close();
+    runtime.vat.close();
     // A fence always comes within a lease.
     wait_until(|| runtime.vat.is_fenced());
     wait_briefly_until(|| counters.connections.get() == 0);

@@ -208,6 +208,7 @@ impl Route {
     pub(super) fn resolved(&mut self, addresses: Addresses, now: Instant) {
         self.is_resolving = false;
         match addresses {
+            Ok(addresses) if addresses.is_empty() => self.next_dial = now + FIRST_BACKOFF,
             Ok(addresses) => self.untried = addresses.into(),
             Err(problem) => {
                 self.refusal = Some(problem);

@@ -159,6 +159,15 @@ async fn bad_hints_are_passed_over_and_names_are_resolved() {
 }
 
 #[tokio::test]
+async fn more_names_than_may_be_looked_up_at_once_are_all_reached() {
+    let (alice, hosts) = (Node::start(), [(); 40].map(|()| Node::start()));
+    let by_name = |host: &Node| [format!("localhost:{}", host.driver.local_addr().port())];
+    for reply in hosts.each_ref().map(|host| echo(&alice.reach_at(host, &by_name(host)), b"")) {
+        assert_eq!(reply.await.unwrap(), 0);
+    }
+}
+
+#[tokio::test]
 async fn the_dial_policy_binds_hints_but_not_trusted_contacts() {
     let (keeper, stranger) = (Node::start(), Node::start());
     let (dial_policy, trusted) = (DialPolicy::PublicOnly, vec![keeper.contact()]);
