@@ -93,12 +93,20 @@ fn other_files(folder: &Path) -> io::Result<Vec<Piece>> {
     for entry in fs::read_dir(folder)? {
         let entry = entry?;
         let is_partial = entry.path().extension().is_some_and(|extension| extension == "partial");
-        if entry.file_type()?.is_file() && !folder::is_ledgers_own(&entry.file_name()) && !is_partial {
+        let is_callers = entry.file_type()?.is_file() && !folder::is_ledgers_own(&entry.file_name());
+        if is_callers && !is_partial && !is_backup(&entry.path())? {
             let (name, contents) = (entry.file_name().into_vec().into(), fs::read(entry.path())?.into());
             files.push(Piece::File { name, contents });
         }
     }
     Ok(files)
+}
+
+/// Backups that are kept in the folder would otherwise each hold all the earlier ones.
+fn is_backup(path: &Path) -> io::Result<bool> {
+    let mut start = Vec::new();
+    File::open(path)?.take(MAGIC.len() as u64).read_to_end(&mut start)?;
+    Ok(start == MAGIC)
 }
 
 fn unreadable(error: io::Error) -> Error {

@@ -3,8 +3,8 @@
 //! A *seal* is a small file that records when it was itself created, which no copy can preserve.
 //! It is made anew at every start and stop, so old contents written over it do not fit either.
 //! A *witness* is a second seal, kept outside the folder. It outlives the folder, and shows up a
-//! rollback that keeps files as they were, such as a snapshot's. It starts with the store's [`Count`],
-//! which does the same for a snapshot of a running node that is put back after a crash.
+//! rollback that keeps files as they were, such as a snapshot's. Both start with the store's [`Count`],
+//! which shows up a store that was put back without its seal, or a snapshot of a running node.
 
 use std::{
     fs::{File, Metadata},
@@ -104,8 +104,11 @@ fn birth(file: &Metadata) -> u64 {
 
 /// The seal and the witness of a running node.
 pub(crate) struct Seals {
+    folder: PathBuf,
     seal: PathBuf,
     witness: Option<PathBuf>,
+    /// A store with keepers may be replaced by one that counts from the start.
+    counts: bool,
     provenance: Provenance,
 }
 
@@ -113,14 +116,13 @@ impl Seals {
     /// Call this before the store is opened, which creates one where there was none.
     pub(crate) fn inspect(folder: &Path, config: &Config) -> Result<Self> {
         let provenance = Provenance::of(folder, config.witness.as_deref())?;
-        Ok(Self { seal: folder.join(SEAL), witness: config.witness.clone(), provenance })
+        let (witness, counts) = (config.witness.clone(), config.keepers.is_empty());
+        Ok(Self { folder: folder.to_owned(), seal: folder.join(SEAL), witness, counts, provenance })
     }
 
     /// Casts doubt on records that may be old, and only then replaces the evidence.
     pub(crate) fn start(&self, disk: &FileStore, config: &Config) -> Result<()> {
-        // A store with keepers may be replaced by one that counts from the start.
-        let counter = self.witness.as_deref().filter(|_| config.keepers.is_empty());
-        let is_behind = counter.is_some_and(|witness| disk.count().is_behind(witness));
+        let is_behind = self.counts && self.paths().any(|path| disk.count().is_behind(path));
         let store: &dyn Store = disk;
         if self.provenance == Provenance::Lost {
             store.write_blocking(vec![(keys::doubt(config.me.id), Some(Vec::new()))])?;
@@ -129,6 +131,7 @@ impl Seals {
             store.write_blocking(backup::doubt_every_group(store)?)?;
         }
         self.renew(false)?;
+        let counter = self.witness.as_deref().filter(|_| self.counts);
         Ok(counter.map_or(Ok(()), |witness| disk.count().copy_to(witness))?)
     }
 
@@ -139,15 +142,20 @@ impl Seals {
         }
     }
 
+    fn paths(&self) -> impl Iterator<Item = &PathBuf> {
+        [&self.seal].into_iter().chain(&self.witness)
+    }
+
     fn renew(&self, stopped: bool) -> Result<()> {
         let last = Found::read(self.witness.as_ref().unwrap_or(&self.seal))?;
         let previous = last.and_then(|last| last.stamp).map(|stamp| stamp.token);
         // A tool that opens the folder without its witness must not set the two apart.
         let token = previous.filter(|_| self.witness.is_none()).unwrap_or_else(|| fastrand::u64(..));
         let stamp = Stamp { token, previous, stopped };
-        for path in [&self.seal].into_iter().chain(&self.witness) {
+        let count = Count::copy_of(&self.folder).filter(|_| self.counts).unwrap_or_default();
+        for path in self.paths() {
             folder::write_atomically(path, |file| {
-                file.write_all(&[0; Count::BYTES])?;
+                file.write_all(&count)?;
                 file.write_all(&codec::encode(&(stamp, birth(&file.metadata()?))))
             })
             .map_err(|error| Error::Folder(format!("cannot write {}: {error}", path.display())))?;

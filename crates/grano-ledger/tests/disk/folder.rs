@@ -119,6 +119,19 @@ async fn a_backup_in_parts_is_of_one_instant_and_needs_no_room_in_the_folder() {
     assert!(["a", "b", "c"].iter().all(|key| get(&leadership, key) == Some("1".repeat(1 << 20))));
 }
 
+#[tokio::test]
+async fn a_backup_does_not_hold_an_earlier_one_that_was_left_in_the_folder() {
+    let cluster = Cluster::new(&[]);
+    let ledger = cluster.start(0);
+    cluster.leadership(0).await.write(put("key", vec![1; 1 << 20])).await.unwrap();
+    let size = |name| {
+        let path = cluster.path(0).join(name);
+        ledger.backup(&path).unwrap();
+        fs::metadata(path).unwrap().len()
+    };
+    assert!(size("monday") + 1000 > size("tuesday"));
+}
+
 /// Writes over the files that are there, as `cp` does.
 fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
@@ -155,6 +168,27 @@ async fn a_witness_tells_the_latest_folder_from_any_other() {
     assert_eq!(whole.unwrap(), Provenance::Copied, "a witness that was copied along vouches for nothing");
     fs::write(&witness, "damaged").unwrap();
     assert!(run().await);
+}
+
+#[tokio::test]
+async fn an_old_store_is_stale_though_the_seal_beside_it_is_the_latest() {
+    for has_witness in [false, true] {
+        let cluster = Cluster::new(&[]);
+        let run = async || {
+            let witness = has_witness.then(|| cluster.path("witness"));
+            cluster.open(0, Config { witness, ..Config::new(member(0)) }).unwrap();
+            let is_stale = cluster.leadership(0).await.may_be_stale();
+            cluster.stop(0).await;
+            is_stale
+        };
+        assert!(!run().await);
+        copy(&cluster.path(0), &cluster.path("old"));
+        assert!(!run().await);
+        for name in ["ledger", "ledger.synced"] {
+            copy(&cluster.path("old").join(name), &cluster.path(0).join(name));
+        }
+        assert!(run().await);
+    }
 }
 
 #[tokio::test]

@@ -14,7 +14,7 @@ use std::{
 use parking_lot::Mutex;
 
 use super::fault::Fault;
-use crate::folder::sync_parent;
+use crate::folder::{STORE, sync_parent};
 
 /// In place of a count: damage was found, so the next start must not trust the store.
 pub(super) const CONDEMNED: u64 = u64::MAX;
@@ -74,9 +74,14 @@ impl Count {
         Ok(Self { inside, beside, witness: OnceLock::new(), at_open: number, is_condemned: false.into() })
     }
 
-    /// Whether the copy at the start of the file `witness` has counted writes that the store lacked.
-    pub(crate) fn is_behind(&self, witness: &Path) -> bool {
-        read(witness).is_ok_and(|seen| seen > Some(self.at_open))
+    /// The count of the store in `folder`, for another file to start with.
+    pub(crate) fn copy_of(folder: &Path) -> Option<[u8; Self::BYTES]> {
+        fs::read(inside(&folder.join(STORE))).ok()?.first_chunk().copied()
+    }
+
+    /// Whether the copy at the start of the file `seal` has counted writes that the store lacked.
+    pub(crate) fn is_behind(&self, seal: &Path) -> bool {
+        read(seal).is_ok_and(|seen| seen > Some(self.at_open))
     }
 
     /// Keeps a copy there from now on.

@@ -34,7 +34,7 @@ pub(crate) enum Fault {
 
 impl From<io::Error> for Fault {
     fn from(error: io::Error) -> Self {
-        match Errno::from_io_error(&error) {
+        match errno(&error) {
             Some(Errno::MFILE | Errno::NFILE) => Self::NoDescriptors(error),
             // A bad sector, a bad offset, a file that is gone or of the wrong kind, or a file
             // system that found damage itself.
@@ -52,6 +52,14 @@ impl From<io::Error> for Fault {
             Some(_) => Self::Io(error),
         }
     }
+}
+
+/// lsm-tree passes on errors from `tempfile`, which keep their number only in their text.
+fn errno(error: &io::Error) -> Option<Errno> {
+    Errno::from_io_error(error).or_else(|| {
+        let number = error.to_string().split_once("(os error ")?.1.split_once(')')?.0.parse().ok()?;
+        Errno::from_io_error(&io::Error::from_raw_os_error(number))
+    })
 }
 
 impl From<lsm_tree::Error> for Fault {
@@ -142,5 +150,23 @@ impl Health {
             self.fail(&fault);
         }
         io::Error::other(fault.describe(&self.path))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use tempfile::NamedTempFile;
+
+    use super::*;
+
+    /// This is how lsm-tree writes the pointer to its manifest.
+    #[test]
+    fn a_full_disk_is_no_damage_when_a_temporary_file_meets_it() {
+        let full = File::options().write(true).open("/dev/full").unwrap();
+        let mut file = NamedTempFile::from_parts(full, NamedTempFile::new().unwrap().into_temp_path());
+        let fault = Fault::from(lsm_tree::Error::Io(file.write_all(b"pointer").unwrap_err()));
+        assert!(matches!(fault, Fault::Io(_)), "{fault:?}");
     }
 }
