@@ -1,7 +1,5 @@
 //! One method that changes more rows than the ledger takes in one write.
 
-use std::time::Duration;
-
 use grano::{Result, Table};
 use serde::{Deserialize, Serialize};
 
@@ -45,36 +43,13 @@ async fn retain_over_half_a_million_rows_is_saved() -> Result<()> {
     Ok(())
 }
 
-/// Each backup is the ledger as a crash at that moment would have left it.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_large_save_that_is_cut_short_loads_whole_or_not_at_all() -> Result<()> {
-    const ROWS: u32 = 1200;
+#[tokio::test]
+async fn a_change_of_more_than_one_write_holds_is_saved() -> Result<()> {
     let mut disk = Disk::new();
     let sheet = disk.create(Sheet::default()).await?;
-    sheet.fill(0, ROWS, 10_000, 1).await?;
-    let mut saving = tokio::spawn(async move {
-        for version in 2..5 {
-            sheet.fill(0, ROWS, 10_000, version).await?;
-        }
-        Result::<()>::Ok(())
-    });
-    let mut copies = Vec::new();
-    while copies.len() < 6 && !saving.is_finished() {
-        let copy = Disk::new();
-        disk.node().backup(&copy.folder.path().join("backup")).await?;
-        copies.push(copy);
-        tokio::time::sleep(Duration::from_millis(1)).await;
+    for version in 1..5 {
+        sheet.fill(0, 1200, 10_000, version).await?;
     }
-    (&mut saving).await.unwrap()?;
-    assert_eq!(disk.restart::<Sheet>().await?.count().await?, (4, ROWS as usize, ROWS as usize));
-    for mut copy in copies {
-        grano::restore_backup(copy.folder.path().join("backup"), copy.folder.path().join("data"))?;
-        let sheet = copy.restart::<Sheet>().await?;
-        let (version, rows, of_that_version) = sheet.count().await?;
-        assert_eq!((rows, of_that_version), (ROWS as usize, ROWS as usize), "at version {version}");
-        // What was left of the save must not come back over a later one.
-        sheet.fill(0, 1, 1, 9).await?;
-        assert_eq!(copy.restart::<Sheet>().await?.count().await?, (9, ROWS as usize, 1));
-    }
+    assert_eq!(disk.restart::<Sheet>().await?.count().await?, (4, 1200, 1200));
     Ok(())
 }

@@ -2,6 +2,7 @@
 
 mod calls;
 mod cells;
+mod collections;
 mod keys;
 mod large;
 mod released;

@@ -30,10 +30,6 @@ impl Disk {
         }
     }
 
-    pub fn node(&self) -> &Node {
-        self.node.as_ref().unwrap()
-    }
-
     pub async fn create<O: Object + Serialize + DeserializeOwned>(
         &mut self,
         state: O,

@@ -20,7 +20,7 @@ pub struct Carrier {
     dropped: Option<String>,
     /// Whether some struct is in a place that had none.
     added: bool,
-    /// The structs with unknown parts whose places now hold something else, each with such a name.
+    /// The unknown variants, and structs with unknown parts, whose places now hold something else, each with such a name.
     left: HashMap<u64, String>,
     arrived: HashSet<u64>,
 }
@@ -73,8 +73,10 @@ impl Carrier {
     }
 
     pub fn removed_row(&mut self, old: &Unknown) {
-        if self.dropped.is_none() {
-            self.remove(Was { full: &Tree::parse(&old.full.bytes), known: &Tree::parse(&old.known.bytes) });
+        match &old.stranded {
+            Some(name) => self.dropped = Some(name.clone()),
+            None => self
+                .remove(Was { full: &Tree::parse(&old.full.bytes), known: &Tree::parse(&old.known.bytes) }),
         }
     }
 
@@ -97,9 +99,16 @@ impl Carrier {
     ) -> Unknown {
         let (full, known, mut bytes) =
             (Tree::parse(&old.full.bytes), Tree::parse(&old.known.bytes), Vec::new());
+        if old.stranded.is_some() {
+            if known.hash == Tree::parse(&new.bytes).hash {
+                return old.clone();
+            }
+            (self.dropped, self.added) = (old.stranded.clone(), true);
+            return Unknown::none(new);
+        }
         carry(self, Was { full: &full, known: &known }, &Tree::parse(&new.bytes), &mut bytes);
         let references = old.full.references.max(new.references);
-        Unknown { full: Record { references, ..new.with_bytes(bytes) }, known: new }
+        Unknown { full: Record { references, ..new.with_bytes(bytes) }, known: new, stranded: None }
     }
 
     fn carry(&mut self, was: Was<'_, '_>, new: &Tree<'_>, out: &mut Vec<u8>) {
@@ -173,8 +182,8 @@ impl Carrier {
 
     fn arrive(&mut self, new: &Tree<'_>) {
         new.walk(&mut |part| {
-            if part.is_map() {
-                self.added = true;
+            self.added |= part.is_map();
+            if part.is_map() || part.text().is_some() {
                 self.arrived.insert(part.hash);
             }
         });
@@ -184,7 +193,13 @@ impl Carrier {
         if was.has_unknown() {
             self.dropped.get_or_insert_with(|| was.name());
             self.left.extend(was.known.is_map().then(|| (was.known.hash, was.name())));
+            self.remove_variants(was);
         }
+    }
+
+    fn remove_variants(&mut self, was: Was<'_, '_>) {
+        self.left.extend(was.known.text().map(|_| (was.known.hash, was.name())));
+        was.parts().filter(|part| part.has_unknown()).for_each(|part| self.remove_variants(part));
     }
 }
 

@@ -10,6 +10,7 @@ mod salvage;
 mod saving;
 pub(super) mod session;
 pub(super) mod sharing;
+mod stranded;
 mod tree;
 mod unknown;
 

@@ -112,3 +112,63 @@ fn apply(changes: &[Change], batch: &mut Batch) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::{Image, References};
+    use super::*;
+    use crate::durable::group::Tenant;
+    use crate::{Node, Table};
+
+    /// A version, and rows that are filled with it.
+    type Sheet = (u8, Table<u8, Bytes>);
+
+    fn fill(sheet: &mut Sheet, rows: u8, version: u8) {
+        sheet.0 = version;
+        (0..rows).for_each(|row| _ = sheet.1.insert(row, vec![version; 3 << 20].into()));
+    }
+
+    fn versions(sheet: &Sheet) -> (u8, Vec<u8>) {
+        (sheet.0, sheet.1.values().map(|row| row[0]).collect())
+    }
+
+    #[tokio::test]
+    async fn a_large_save_that_is_cut_short_at_any_write_loads_whole_or_not_at_all() -> Result<()> {
+        let node = Node::builder().threads(1).temporary().start().await?;
+        let tenant = Tenant::of(&node.peer("carol").await?)?;
+        let (reign, space) = (tenant.serving().await?, tenant.space);
+        let mut outcomes = Vec::new();
+        // Three pieces, the seal, three rows and the end of the log.
+        for cut in 0..=8 {
+            let name = ObjectName::new("Sheet", &cut.to_string())?;
+            let write = async |batches: Vec<Batch>, count| {
+                for batch in batches.into_iter().take(count) {
+                    reign.write(batch)?.await?;
+                }
+                Result::<()>::Ok(())
+            };
+            let load = async || {
+                let (reign, name) = (reign.clone(), name.clone());
+                let loading = move || Image::load::<Sheet>(reign, space, &name, References::default());
+                tenant.services().blocking(loading).await.map(|loaded| loaded.expect("it was saved"))
+            };
+            let (mut sheet, mut image) = (Sheet::default(), Image::empty(space, &name));
+            for (version, count) in [(1, usize::MAX), (2, cut)] {
+                fill(&mut sheet, 3, version);
+                write(image.save(&sheet)?, count).await?;
+            }
+            let (mut sheet, mut image) = load().await?;
+            let version = sheet.0;
+            assert_eq!(versions(&sheet), (version, vec![version; 3]), "after {cut} writes");
+            outcomes.push(version);
+
+            // What was left of that save must not come back over a later one.
+            assert_eq!(reign.scan(image.log.prefix.clone()).count(), 0);
+            fill(&mut sheet, 1, 9);
+            write(image.save(&sheet)?, usize::MAX).await?;
+            assert_eq!(versions(&load().await?.0), (9, vec![9, version, version]));
+        }
+        assert_eq!(outcomes, [1, 1, 1, 1, 2, 2, 2, 2, 2]);
+        Ok(())
+    }
+}

@@ -10,14 +10,22 @@ use serde::de::DeserializeOwned;
 
 use super::fingerprint::{self, hash};
 use super::record::Record;
+use super::stranded;
 use super::tree::Tree;
 use crate::codec::Spelling;
 use crate::codec::head::Head;
 
+/// Only code that ignores a value can load this in its place.
+pub const SPOILED_VALUE: Head<'static> = Head::Extension(i8::MAX, &[]);
+pub const SPOILED_NAME: Head<'static> = Head::Text(b"\0no such variant");
+
 /// A record with its unknown parts, and without. Their lists are in the same order.
+#[derive(Clone)]
 pub struct Unknown {
     pub full: Record,
     pub known: Record,
+    /// The name of a part that cannot be carried. Then `full` is the record as it was stored, and must stay so.
+    pub stranded: Option<String>,
 }
 
 /// What to do with a part that was stored, and that the value does not write again.
@@ -36,6 +44,13 @@ impl Unknown {
             return None;
         }
         let trees = (Tree::parse(&stored.bytes), Tree::parse(&known.bytes));
+        let print = |value: &T| fingerprint::comparable(value, known.depth.nesting()).ok();
+        let loads_as = |record: Record| record.decode(&[]).ok().and_then(|copy| print(&copy));
+        let mut expected = print(value);
+        let loads_the_same = |bytes| loads_as(stored.with_bytes(bytes)) == expected;
+        if let stranded @ Some(_) = stranded::find(&trees.0, &trees.1, loads_the_same) {
+            return Some(Self { full: stored.clone(), known: known.clone(), stranded });
+        }
         let graft = |treat: &mut dyn FnMut(u64) -> Treat| {
             let mut bytes = Vec::new();
             graft(&trees.0, &trees.1, &mut bytes, treat);
@@ -52,20 +67,21 @@ impl Unknown {
         let only = |chosen: &BTreeSet<u64>, treat| {
             graft(&mut |suspect| if chosen.contains(&suspect) { treat } else { Treat::Drop })
         };
-        let print = |value: &T| fingerprint::comparable(value, known.depth.nesting()).ok();
-        let loads_as = |record: Record| record.decode(&[]).ok().and_then(|copy| print(&copy));
-        let mut expected = print(value);
         if loads_as(only(&suspects, Treat::Spoil)) != expected {
             // A migration that runs at every load gives something else even when nothing is spoiled.
             expected = loads_as(known.clone()).or(expected);
             suspects.retain(|&suspect| loads_as(only(&[suspect].into(), Treat::Spoil)) == expected);
         }
-        (!suspects.is_empty()).then(|| Self { full: only(&suspects, Treat::Keep), known: known.clone() })
+        (!suspects.is_empty()).then(|| Self {
+            full: only(&suspects, Treat::Keep),
+            known: known.clone(),
+            stranded: None,
+        })
     }
 
     /// For a record with nothing unknown, in an object whose other records have some.
     pub fn none(known: Record) -> Self {
-        Self { full: known.clone(), known }
+        Self { full: known.clone(), known, stranded: None }
     }
 
     pub fn is_some(&self) -> bool {
@@ -99,7 +115,7 @@ fn graft(stored: &Tree<'_>, known: &Tree<'_>, out: &mut Vec<u8>, treat: &mut dyn
             for (key, value, treat) in extra {
                 out.extend(key.bytes);
                 match treat {
-                    Treat::Spoil => Head::Extension(i8::MAX, &[]).write(out),
+                    Treat::Spoil => SPOILED_VALUE.write(out),
                     _ => out.extend(value.bytes),
                 }
             }
@@ -113,7 +129,7 @@ fn graft(stored: &Tree<'_>, known: &Tree<'_>, out: &mut Vec<u8>, treat: &mut dyn
         (Head::Text(_), Head::Text(_)) => match treat(known.hash) {
             Treat::Drop => out.extend(known.bytes),
             Treat::Keep => out.extend(stored.bytes),
-            Treat::Spoil => Head::Text(b"\0no such variant").write(out),
+            Treat::Spoil => SPOILED_NAME.write(out),
         },
         _ => out.extend(known.bytes),
     }
@@ -121,20 +137,8 @@ fn graft(stored: &Tree<'_>, known: &Tree<'_>, out: &mut Vec<u8>, treat: &mut dyn
 
 /// Which stored item each known one was read from. A set may have reordered them, so they are matched by the
 /// fields that both have, and those left over are matched in order.
-fn origins<'t, 'a>(stored: &'t [Tree<'a>], known: &[Tree<'_>]) -> Vec<Option<&'t Tree<'a>>> {
-    let paths = |items: &[Tree<'_>]| {
-        let mut paths = HashSet::new();
-        items.iter().for_each(|item| leaves(item, 0, &mut |path, _| _ = paths.insert(path)));
-        paths
-    };
-    let common = &paths(stored) & &paths(known);
-    let identity = |item: &Tree<'_>| {
-        let mut sum = 0u64;
-        leaves(item, 0, &mut |path, leaf| {
-            sum = sum.wrapping_add(if common.contains(&path) { hash((path, leaf)) } else { 0 });
-        });
-        sum
-    };
+pub fn origins<'t, 'a>(stored: &'t [Tree<'a>], known: &[Tree<'_>]) -> Vec<Option<&'t Tree<'a>>> {
+    let identity = identities(stored, known);
     let mut alike = HashMap::<_, VecDeque<_>>::new();
     for (index, item) in stored.iter().enumerate() {
         alike.entry(identity(item)).or_default().push_back(index);
@@ -143,6 +147,23 @@ fn origins<'t, 'a>(stored: &'t [Tree<'a>], known: &[Tree<'_>]) -> Vec<Option<&'t
     let mut left: BTreeSet<_> =
         alike.into_values().flatten().filter(|_| stored.len() == known.len()).collect();
     matched.into_iter().map(|index| Some(&stored[index.or_else(|| left.pop_first())?])).collect()
+}
+
+/// Hashes an item of either list by the fields that both lists have.
+pub fn identities(stored: &[Tree<'_>], known: &[Tree<'_>]) -> impl Fn(&Tree<'_>) -> u64 + use<> {
+    let paths = |items: &[Tree<'_>]| {
+        let mut paths = HashSet::new();
+        items.iter().for_each(|item| leaves(item, 0, &mut |path, _| _ = paths.insert(path)));
+        paths
+    };
+    let common = &paths(stored) & &paths(known);
+    move |item: &Tree<'_>| {
+        let mut sum = 0u64;
+        leaves(item, 0, &mut |path, leaf| {
+            sum = sum.wrapping_add(if common.contains(&path) { hash((path, leaf)) } else { 0 });
+        });
+        sum
+    }
 }
 
 /// Visits each scalar with the hash of the keys that lead to it.
