@@ -27,7 +27,7 @@ impl Peer {
     ///
     /// - A method that panics is undone. One that returns an error is saved.
     /// - References in the state come back broken after a restart. Tickets come back usable.
-    /// - What an `async` `&mut self` method sends before its last `.await` waits only for earlier saves.
+    /// - What an `async` method sends before its last `.await` waits only for earlier saves.
     pub async fn create<O>(&self, key: &str, object: O) -> Result<Ref<O::Interface>>
     where
         O: Object + Serialize + DeserializeOwned,

@@ -174,7 +174,7 @@ impl<O: Savable> Servant for Saved<O> {
         Box::pin(async move {
             self.readers.fetch_add(1, SeqCst);
             let turn = async { self.object.call_async(call).await };
-            let (outcome, output) = drive(outbox, turn, |output| self.end_shared(Ok(()), output)).await;
+            let (outcome, output) = drive(outbox, turn).await;
             self.readers.fetch_sub(1, SeqCst);
             self.end_shared(outcome, output);
         })
@@ -184,8 +184,7 @@ impl<O: Savable> Servant for Saved<O> {
         let call = self.home.outbox.intercept(call);
         Box::pin(async move {
             let (outbox, turn) = (&self.home.outbox, async { self.object.call_async_mut(call).await });
-            // The method still borrows the state, and may be waiting for these very messages.
-            let (outcome, output) = drive(outbox, turn, |output| end_unsaved(outbox, output)).await;
+            let (outcome, output) = drive(outbox, turn).await;
             self.end_exclusive(outcome, output);
         })
     }
@@ -204,25 +203,17 @@ impl<O: Savable> Servant for Saved<O> {
     }
 }
 
-/// Runs an async method to its end. `end_step` takes what it sends before each wait.
-async fn drive(
-    outbox: &Arc<Outbox>,
-    turn: impl Future<Output = ()>,
-    end_step: impl Fn(Output),
-) -> (std::thread::Result<()>, Output) {
+/// Runs an async method to its end. What it sends before a wait leaves without a save: it may be waiting
+/// for those very messages, and a panic must still be able to undo its changes.
+async fn drive(outbox: &Arc<Outbox>, turn: impl Future<Output = ()>) -> (std::thread::Result<()>, Output) {
     let mut turn = pin!(AssertUnwindSafe(turn).catch_unwind());
     poll_fn(|cx| {
         match outbox.begin_turn(|| turn.as_mut().poll(cx)) {
             (Poll::Ready(outcome), output) => return Poll::Ready((outcome, output)),
-            (Poll::Pending, output) if output.is_empty() => end_unsaved(outbox, output),
-            (Poll::Pending, output) => end_step(output),
+            (Poll::Pending, output) => outbox.end_turn(Ok(Vec::new()), output),
         }
+        outbox.release();
         Poll::Pending
     })
     .await
-}
-
-fn end_unsaved(outbox: &Arc<Outbox>, output: Output) {
-    outbox.end_turn(Ok(Vec::new()), output);
-    outbox.release();
 }

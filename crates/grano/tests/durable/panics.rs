@@ -153,6 +153,12 @@ impl Holder {
         tokio::task::yield_now().await;
         self.bump(true, panics)
     }
+
+    pub async fn bump_ask_and_panic(&self, tally: Ref<Tally>) -> Result<()> {
+        self.bump(true, false);
+        tally.add().await?;
+        panic!("as the test asked");
+    }
 }
 
 #[tokio::test]
@@ -179,6 +185,7 @@ async fn a_panic_behind_a_shared_borrow_is_rolled_back() -> Result<()> {
     assert!(holder.bump(false, true).await.is_err());
     assert!(holder.bump(true, true).await.is_err());
     assert!(holder.bump_slowly(true).await.is_err());
+    assert!(holder.bump_ask_and_panic(carol.host(Tally::default())).await.is_err());
     assert_eq!(holder.bump_slowly(false).await?, (2, 2));
     Ok(())
 }
