@@ -156,3 +156,13 @@ async fn pages_of_grants_are_full_until_the_last() -> Result<()> {
     assert_eq!(pages.concat(), carol.grants().await?);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_start_that_is_refused_for_damage_leaves_no_doubt_of_its_outcome() -> Result<()> {
+    let site = Site::new();
+    site.start(|it| it).await?.shutdown().await;
+    fs::remove_file(site.path("data/ledger/0.jnl")).unwrap();
+    let error = site.start(|it| it).await.expect_err("its journal is gone");
+    assert!(error.kind() == ErrorKind::Failed && error.message().contains("is damaged"), "{error}");
+    Ok(())
+}
