@@ -24,6 +24,8 @@ struct Report {
     valid: bool,
     invalid_because: Vec<String>,
     violations: BTreeMap<String, u64>,
+    bystander_errors: u64,
+    bystander_broken_refs: u64,
     checked: Checked,
     per_s: Rates,
     share_ms: Spread,
@@ -54,7 +56,11 @@ pub(super) async fn run(folder: &Path, narrator: &Narrator) -> Outcome {
     narrator.chapter("Under load")?;
     narrator.say("60 tenants on three new nodes share 10,000 objects, while a checker watches.")?;
     let report = progress("Running the load", measure(folder)).await?;
-    let Report { per_s, share_ms, checked, .. } = &report;
+    tell(&report, narrator)
+}
+
+fn tell(report: &Report, narrator: &Narrator) -> Outcome {
+    let Report { per_s, share_ms, checked, .. } = report;
     let millis = |time: Option<f64>| time.map_or("never".to_owned(), |time| format!("{time:.2} ms"));
     narrator
         .say(format_args!("{:.0} messages and {:.0} hand-offs a second.", per_s.messages, per_s.shares))?;
@@ -81,7 +87,10 @@ pub(super) async fn run(folder: &Path, narrator: &Narrator) -> Outcome {
         narrator.say(format_args!("{name} {verdict}: {promise} ({count} {things})"))?;
     }
     expect(report.valid, &format!("the run was valid, but: {}", report.invalid_because.join("; ")))?;
-    expect(all_kept, "every promise was kept")
+    expect(all_kept, "every promise was kept")?;
+    let (errors, breaks) = (report.bystander_errors, report.bystander_broken_refs);
+    let calm = format!("nothing would fail, but {errors} operations did and {breaks} references broke");
+    expect(errors + breaks == 0, &calm)
 }
 
 async fn measure(folder: &Path) -> Outcome<Report> {
@@ -107,4 +116,25 @@ async fn measure(folder: &Path) -> Outcome<Report> {
     };
     serde_json::from_slice(&report)
         .map_err(|error| Failure::new(Exit::Failed, error).context("the load's report"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::output::Output;
+
+    #[test]
+    fn a_load_in_which_anything_failed_fails_the_demo() {
+        let passes = |errors: u64, breaks: u64| {
+            let report = serde_json::json!({
+                "valid": true, "invalid_because": [], "bystander_errors": errors, "bystander_broken_refs": breaks,
+                "violations": { "P1": 0, "P2": 0, "P3": 0, "P4": 0, "P5": 0 },
+                "checked": { "deliveries": 1, "shares": 1, "probes": 1, "frees": 1, "revocations": 1 },
+                "per_s": { "messages": 1, "shares": 1 }, "share_ms": {},
+            });
+            let narrator = Narrator { output: Output { json: true }, start: std::time::Instant::now() };
+            tell(&serde_json::from_value(report).unwrap(), &narrator).is_ok()
+        };
+        assert_eq!([passes(0, 0), passes(1, 0), passes(0, 1)], [true, false, false]);
+    }
 }
