@@ -70,15 +70,15 @@ impl Desk {
     /// A function that returns its second argument, percent-decoded, as a struct's `key`, a `symbol`, a `tag` or a `string`.
     pub fn shaper(&self) -> Ref<Any> {
         self.ocapn.function(|args| {
-            let [Value::String(shape), Value::String(text)] = &args[..] else {
+            let [Value::Text(shape), Value::Text(text)] = &args[..] else {
                 return Err(Error::failed("give a shape and a text"));
             };
             let text = percent_decode_str(text).decode_utf8().map_err(Error::failed)?.into_owned();
             Ok(match shape.as_str() {
-                "key" => Value::Struct([(text, Value::int(1)), ("z".into(), Value::Null)].into()),
+                "key" => Value::Map([(text.into(), Value::int(1)), ("z".into(), Value::Null)].into()),
                 "symbol" => Value::symbol(text),
                 "tag" => Value::Tagged(text, Value::Null.into()),
-                _ => Value::String(text),
+                _ => Value::Text(text),
             })
         })
     }

@@ -3,7 +3,7 @@
 //! Pass `--legacy` for revisions of the suite that still use `op:deliver-only`.
 
 use grano::{Any, Error, ErrorKind, Node};
-use grano_ocapn::{Config, Dialect, Framing, Ocapn, Value};
+use grano_ocapn::{Config, Dialect, Framing, Ocapn, SturdyRef, Value};
 
 fn usage(text: &'static str) -> Error {
     Error::new(ErrorKind::Invalid, text)
@@ -12,7 +12,7 @@ fn usage(text: &'static str) -> Error {
 fn car_factory(ocapn: Ocapn) -> impl Fn(Vec<Value>) -> grano::Result<Value> {
     move |args| match &args[..] {
         [Value::List(wish)] if let [Value::Symbol(colour), Value::Symbol(model)] = &wish[..] => {
-            let noise = Value::String(format!("Vroom! I am a {colour} {model} car!"));
+            let noise = Value::Text(format!("Vroom! I am a {colour} {model} car!"));
             Ok(ocapn.function(move |_| Ok(noise.clone())).into())
         }
         _ => Err(usage("a car needs a list of two symbols: its colour and its model")),
@@ -34,7 +34,9 @@ fn publish_objects(ocapn: &Ocapn) {
         Ok(Value::List(vec![promise.into(), resolver.into()]))
     };
     let enliven = move |args: Vec<Value>| match &args[..] {
-        [Value::Sturdy(sturdy)] => Ok(enlivener.open::<Any>(sturdy).into_ref().into()),
+        [value] if let Some(sturdy) = SturdyRef::from_value(value) => {
+            Ok(enlivener.open::<Any>(&sturdy).into_ref().into())
+        }
         _ => Err(usage("the enlivener takes one sturdy reference")),
     };
     ocapn.publish_as("JadQ0++RzsD4M+40uLxTWVaVqM10DcBJ", &ocapn.function(build_factory));

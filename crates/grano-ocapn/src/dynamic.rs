@@ -6,19 +6,24 @@ use grano::{Any, Error, Ref, Result};
 use grano_vat::{Call, Cap, Method, Payload, Responder, Servant};
 use parking_lot::Mutex;
 
-use crate::{Ocapn, Value, objects::any_method, payload, value::invalid};
+use crate::{
+    Ocapn, Value,
+    objects::any_method,
+    payload,
+    value::{invalid, rejection},
+};
 
 /// Calls any object, foreign or native. A leading [`Value::Symbol`] names the method.
 ///
 /// The call is sent at once, whether or not the future is awaited.
 pub fn call<T: ?Sized>(target: &Ref<T>, args: Vec<Value>) -> impl Future<Output = Result<Value>> + use<T> {
-    let reply = target.as_cap().call(payload::from_args(args));
-    async { payload::to_value(&reply.await?) }
+    let reply = payload::from_args(args).map(|call| target.as_cap().call(call));
+    async { payload::to_value(reply?.await?) }
 }
 
 /// Like [`call`], with no reply.
 pub fn send<T: ?Sized>(target: &Ref<T>, args: Vec<Value>) -> Result<()> {
-    target.as_cap().send(payload::from_args(args))
+    target.as_cap().send(payload::from_args(args)?)
 }
 
 struct Function<F>(F);
@@ -29,7 +34,7 @@ impl<F: Fn(Vec<Value>) -> Result<Value> + Send + Sync + 'static> Servant for Fun
     }
 
     fn call(&self, call: Call) {
-        call.responder.reply(payload::to_args(&call.payload).and_then(&self.0).map(payload::from_value));
+        call.responder.reply(payload::to_args(call.payload).and_then(&self.0).and_then(payload::from_value));
     }
 
     fn type_name(&self) -> &'static str {
@@ -62,8 +67,8 @@ impl ResolverObject {
 
     pub fn receive(&self, args: Vec<Value>) -> Result<Value> {
         let outcome = match <[Value; 2]>::try_from(args) {
-            Ok([Value::Symbol(verb), value]) if verb == "fulfill" => Ok(payload::from_value(value)),
-            Ok([Value::Symbol(verb), reason]) if verb == "break" => Err(reason.into_error()),
+            Ok([Value::Symbol(verb), value]) if verb == "fulfill" => payload::from_value(value),
+            Ok([Value::Symbol(verb), reason]) if verb == "break" => Err(rejection(reason)),
             _ => return Err(invalid("a resolver takes fulfill or break, and one value")),
         };
         if self.finish(outcome) {
@@ -97,6 +102,6 @@ impl Ocapn {
 
     /// Waits for the value of a promise, which on this wire may be data as well as an object.
     pub async fn settle<T: ?Sized>(&self, promise: &Ref<T>) -> Result<Value> {
-        payload::to_value(&self.endpoint().objects.clone().settle(promise.as_cap().clone()).await?)
+        payload::to_value(self.endpoint().objects.clone().settle(promise.as_cap().clone()).await?)
     }
 }

@@ -198,7 +198,8 @@ impl Ocapn {
                 Ok(session) => session,
                 Err(error) => return resolver.resolve(Cap::broken(error)),
             };
-            let fetch = payload::from_args(vec![Value::symbol("fetch"), Value::Bytes(sturdy.swiss)]);
+            let fetch = payload::from_args(vec![Value::symbol("fetch"), Value::Bytes(sturdy.swiss.into())]);
+            let fetch = fetch.expect("a symbol and bytes can be encoded");
             let responder = endpoint.resolving(resolver, &session.budget);
             session.call(BOOTSTRAP, fetch, responder).await;
         });

@@ -50,7 +50,7 @@ mod value;
 pub use config::{Config, Dialect, Framing};
 pub use dynamic::{call, send};
 pub use endpoint::{Holding, Ocapn, Stats};
+pub use grano::Value;
 pub use locator::{Locator, LocatorError, SturdyRef};
 pub use netlayer::MAX_MESSAGE;
 pub use payload::APPLY;
-pub use value::Value;

@@ -6,9 +6,10 @@ use std::{
     str::FromStr,
 };
 
+use grano::{Sturdy, Value};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 
-use crate::syrup::Syrup;
+use crate::syrup::{self, Syrup};
 
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 
@@ -101,6 +102,12 @@ impl SturdyRef {
         Self { peer, swiss: ticket.to_string().into() }
     }
 
+    /// What a [`Value::Sturdy`] holds. `Value::from` is the other way.
+    pub fn from_value(value: &Value) -> Option<Self> {
+        let Value::Sturdy(Sturdy(bytes)) = value else { return None };
+        Self::from_syrup(&syrup::decode(bytes).ok()?)
+    }
+
     pub(crate) fn to_syrup(&self) -> Syrup {
         Syrup::record("ocapn-sturdyref", [self.peer.to_syrup(), Syrup::Bytes(self.swiss.clone())])
     }
@@ -108,6 +115,12 @@ impl SturdyRef {
     pub(crate) fn from_syrup(value: &Syrup) -> Option<Self> {
         let [peer, swiss] = value.fields("ocapn-sturdyref")?;
         Some(Self { peer: Locator::from_syrup(peer)?, swiss: swiss_number(swiss)?.to_vec() })
+    }
+}
+
+impl From<SturdyRef> for Value {
+    fn from(sturdy: SturdyRef) -> Self {
+        Self::Sturdy(Sturdy(sturdy.to_syrup().to_bytes().into()))
     }
 }
 

@@ -10,7 +10,6 @@ use grano_vat::{Call, Cap, Identity, Method, Payload, Peer, Responder, Result, S
 use parking_lot::Mutex;
 
 use crate::{
-    Value,
     budget::Charge,
     op::Position,
     payload,
@@ -120,8 +119,7 @@ impl Objects {
 
 /// Runs `then` once the messages already sent to `proxy` have been handed to its session.
 pub(crate) fn after_earlier_messages(proxy: &Cap, then: impl FnOnce() + Send + 'static) {
-    let barrier = payload::from_args(vec![Value::symbol(BARRIER)]);
-    proxy.deliver(barrier, Responder::callback(|_| then()));
+    proxy.deliver(Payload::call(BARRIER), Responder::callback(|_| then()));
 }
 
 struct Proxy {
@@ -138,7 +136,7 @@ impl Servant for Proxy {
     fn call_async_mut(&mut self, Call { payload, responder, .. }: Call) -> BoxFuture<'_, ()> {
         Box::pin(async move {
             if payload.split_call().is_some_and(|(method, _)| method == BARRIER) {
-                return responder.reply(Ok(payload::from_value(Value::Null)));
+                return responder.reply(Ok(payload::null()));
             }
             self.origin.session.call(self.origin.position, payload, responder).await;
         })

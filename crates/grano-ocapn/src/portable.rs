@@ -3,7 +3,7 @@
 
 use grano::Result;
 
-use crate::{Locator, Value, value::invalid};
+use crate::{Locator, SturdyRef, Value, value::invalid};
 
 /// Endo assigns each field to a plain object, which fails for what that inherits from its frozen
 /// prototype. Only `toString` and `valueOf` can be overridden.
@@ -22,16 +22,16 @@ const INHERITED: [&str; 10] = [
 
 pub(crate) fn check(value: &Value) -> Result<()> {
     match value {
-        Value::Null | Value::Bool(_) | Value::Int(_) | Value::Float(_) | Value::Bytes(_) | Value::Ref(_) => {
-            Ok(())
-        }
-        Value::String(text) | Value::Error(text) => check_text(text),
+        Value::Text(text) | Value::Error(text) => check_text(text),
         Value::Symbol(name) if name.starts_with("@@") => refuse("a symbol that starts with @@"),
         Value::Symbol(name) => check_text(name),
         Value::List(items) => items.iter().try_for_each(check),
-        Value::Struct(fields) => fields.iter().try_for_each(|(key, value)| check_key(key).and(check(value))),
+        Value::Map(fields) => fields.iter().try_for_each(|(key, value)| match key {
+            Value::Text(key) => check_key(key).and(check(value)),
+            _ => check(value),
+        }),
         Value::Tagged(tag, value) => check_text(tag).and(check(value)),
-        Value::Sturdy(sturdy) => check_locator(&sturdy.peer),
+        _ => SturdyRef::from_value(value).map_or(Ok(()), |sturdy| check_locator(&sturdy.peer)),
     }
 }
 

@@ -81,6 +81,7 @@ pub use grano_vat::{
     Config, Contact, Error, ErrorKind, LinkStats, PeerStats, PublicKey, Quotas, SecretKey, Stats,
     TraceContext, Waits,
 };
+pub use num_bigint::BigInt;
 /// The runtime that a node starts on, so that `#[tokio::main]` needs no second dependency.
 #[doc(no_inline)]
 pub use tokio;
@@ -106,7 +107,7 @@ pub use crate::reply::Reply;
 pub use crate::revocable::Revoker;
 pub use crate::tickets::{GrantId, Ticket};
 pub use crate::trace::{Trace, Tracer};
-pub use crate::value::{Any, AnyClient, AnyOneway, Value};
+pub use crate::value::{Any, AnyClient, AnyOneway, Sturdy, Value};
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/persistence.md")]

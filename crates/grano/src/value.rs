@@ -3,10 +3,13 @@
 use std::fmt;
 
 use bytes::Bytes;
+use num_bigint::BigInt;
 use ref_cast::RefCast;
-use serde::de::{self, MapAccess, SeqAccess, Visitor};
+use serde::de::{self, DeserializeSeed, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
+use serde_bytes::{ByteArray, ByteBuf};
 
+use crate::codec::head::{BIG_INTEGER, ERROR, EXTENSION, REFERENCE, STURDY, SYMBOL, TAG};
 use crate::codec::{self, table};
 use crate::glue::{Outgoing, Target};
 use crate::{Description, Interface, Promise, Ref, Reply, Result, Trace};
@@ -14,8 +17,9 @@ use crate::{Description, Interface, Promise, Ref, Reply, Result, Trace};
 /// The interface of an object whose type is unknown. A `Ref<Any>` has the methods of [`AnyClient`].
 pub enum Any {}
 
-/// Any value that a call can carry. Structs are maps with text keys.
+/// Any value that a call can carry, on the native wire or over OCapN. Structs are maps with text keys.
 #[derive(Clone, Debug, Default, PartialEq, Trace)]
+#[non_exhaustive]
 pub enum Value {
     /// `()` or `None`.
     #[default]
@@ -26,6 +30,8 @@ pub enum Value {
     Bool(bool),
     /// An integer.
     Int(i128),
+    /// An integer that does not fit in `Int`. [`Value::int`] chooses between the two.
+    BigInt(BigInt),
     /// A floating-point number.
     Float(f64),
     /// Text.
@@ -36,8 +42,28 @@ pub enum Value {
     List(Vec<Value>),
     /// A map or a struct, in the order sent.
     Map(Vec<(Value, Value)>),
-    /// A reference.
+    /// A reference, to an object or a promise.
     Ref(Ref<Any>),
+    /// A name that is not text. As the first argument of an OCapN call, it names the method.
+    Symbol(String),
+    /// A value with a tag that says what it means.
+    Tagged(String, Box<Value>),
+    /// An error that is passed as data.
+    Error(String),
+    /// An OCapN sturdy reference.
+    Sturdy(Sturdy),
+}
+
+/// An OCapN sturdy reference in its encoding, which `grano_ocapn::SturdyRef` reads and writes.
+///
+/// Whoever knows it can use the object, so `Debug` leaves it out.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Sturdy(pub Bytes);
+
+impl fmt::Debug for Sturdy {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("..")
+    }
 }
 
 /// Calls methods by name.
@@ -95,6 +121,17 @@ impl Interface for Any {
 }
 
 impl Value {
+    /// An integer of any size.
+    pub fn int(number: impl Into<BigInt>) -> Self {
+        let number = number.into();
+        i128::try_from(&number).map_or(Self::BigInt(number), Self::Int)
+    }
+
+    /// The symbol with this name.
+    pub fn symbol(name: impl Into<String>) -> Self {
+        Self::Symbol(name.into())
+    }
+
     /// Any serde value as it would be sent, references included.
     pub fn of<T: Serialize + ?Sized>(value: &T) -> Result<Self> {
         codec::decode(codec::encode(value)?)
@@ -145,23 +182,51 @@ impl Serialize for Value {
                 (_, Ok(value)) => serializer.serialize_i64(value),
                 _ => serializer.serialize_i128(*value),
             },
+            Self::BigInt(value) if i128::try_from(value).is_ok() => {
+                Err(ser::Error::custom("`Value::BigInt` holds only what does not fit in `Value::Int`"))
+            }
+            Self::BigInt(value) => Extension(BIG_INTEGER, &value.to_signed_bytes_be()).serialize(serializer),
             Self::Float(value) => serializer.serialize_f64(*value),
             Self::Text(text) => serializer.serialize_str(text),
             Self::Bytes(bytes) => serializer.serialize_bytes(bytes),
             Self::List(items) => serializer.collect_seq(items),
             Self::Map(pairs) => serializer.collect_map(pairs.iter().map(|(key, value)| (key, value))),
             Self::Ref(reference) => reference.serialize(serializer),
+            Self::Symbol(name) => Extension(SYMBOL, name.as_bytes()).serialize(serializer),
+            // As a map, so that it counts against the limit on nesting.
+            Self::Tagged(tag, value) => serializer.collect_map([(Extension(TAG, tag.as_bytes()), value)]),
+            Self::Error(text) => Extension(ERROR, text.as_bytes()).serialize(serializer),
+            Self::Sturdy(Sturdy(bytes)) => Extension(STURDY, bytes).serialize(serializer),
         }
+    }
+}
+
+struct Extension<'a>(i8, &'a [u8]);
+
+impl Serialize for Extension<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_newtype_struct(EXTENSION, &(self.0, serde_bytes::Bytes::new(self.1)))
     }
 }
 
 impl<'de> Deserialize<'de> for Value {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(ValueVisitor)
+        deserializer.deserialize_any(ValueVisitor { tag: None })
     }
 }
 
-struct ValueVisitor;
+struct ValueVisitor<'a> {
+    /// Where a tag goes, if this is the first key of a map.
+    tag: Option<&'a mut Option<String>>,
+}
+
+impl<'de> DeserializeSeed<'de> for ValueVisitor<'_> {
+    type Value = Value;
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Value, D::Error> {
+        deserializer.deserialize_any(self)
+    }
+}
 
 macro_rules! scalars {
     ($($visit:ident($ty:ty);)*) => {$(
@@ -171,7 +236,7 @@ macro_rules! scalars {
     )*};
 }
 
-impl<'de> Visitor<'de> for ValueVisitor {
+impl<'de> Visitor<'de> for ValueVisitor<'_> {
     type Value = Value;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -202,8 +267,8 @@ impl<'de> Visitor<'de> for ValueVisitor {
         })
     }
 
-    fn visit_u128<E: de::Error>(self, number: u128) -> Result<Value, E> {
-        number.try_into().map(Value::Int).map_err(|_| E::custom("the integer does not fit in an `i128`"))
+    fn visit_u128<E>(self, number: u128) -> Result<Value, E> {
+        Ok(Value::int(number))
     }
 
     fn visit_bytes<E>(self, bytes: &[u8]) -> Result<Value, E> {
@@ -215,11 +280,38 @@ impl<'de> Visitor<'de> for ValueVisitor {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut pairs: A) -> Result<Value, A::Error> {
-        std::iter::from_fn(|| pairs.next_entry().transpose()).collect::<Result<_, _>>().map(Value::Map)
+        let mut tag = None;
+        let Some(key) = pairs.next_key_seed(ValueVisitor { tag: Some(&mut tag) })? else {
+            return Ok(Value::Map(Vec::new()));
+        };
+        let value = pairs.next_value()?;
+        if let Some(tag) = tag {
+            // The decoder refuses a map that has entries left unread.
+            return Ok(Value::Tagged(tag, Box::new(value)));
+        }
+        let others = std::iter::from_fn(|| pairs.next_entry().transpose());
+        std::iter::once(Ok((key, value))).chain(others).collect::<Result<_, _>>().map(Value::Map)
     }
 
     /// The decoder presents an extension this way.
     fn visit_newtype_struct<D: Deserializer<'de>>(self, parts: D) -> Result<Value, D::Error> {
-        table::look_up(Deserialize::deserialize(parts)?).map(|cap| Value::Ref(Ref::from_cap(cap)))
+        let (kind, data): (i8, ByteBuf) = Deserialize::deserialize(parts)?;
+        let text = |data: ByteBuf| String::from_utf8(data.into_vec()).map_err(de::Error::custom);
+        Ok(match (kind, self.tag) {
+            (REFERENCE, _) => {
+                let index =
+                    data[..].try_into().map_err(|_| de::Error::custom("a reference has four bytes"))?;
+                Value::Ref(Ref::from_cap(table::look_up((kind, ByteArray::new(index)))?))
+            }
+            (SYMBOL, _) => Value::Symbol(text(data)?),
+            (BIG_INTEGER, _) => Value::int(BigInt::from_signed_bytes_be(&data)),
+            (TAG, Some(tag)) => {
+                *tag = Some(text(data)?);
+                Value::Null
+            }
+            (ERROR, _) => Value::Error(text(data)?),
+            (STURDY, _) => Value::Sturdy(Sturdy(data.into_vec().into())),
+            _ => return Err(de::Error::custom(format_args!("unknown extension type {kind}"))),
+        })
     }
 }

@@ -5,6 +5,7 @@ use std::io::{self, IsTerminal};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use grano::{Ref, Value};
+use grano_ocapn::SturdyRef;
 use serde_json::{Value as Json, json};
 
 use super::arguments::BYTES_KEY;
@@ -34,6 +35,7 @@ fn to_json(value: &Value) -> Json {
         Value::Some(value) => json!({ "$some": to_json(value) }),
         Value::Bool(value) => json!(value),
         Value::Int(value) => json!(value),
+        Value::BigInt(value) => json!({ "$int": value.to_string() }),
         Value::Float(value) if value.is_finite() => json!(value),
         Value::Float(value) => json!(value.to_string()),
         Value::Text(text) => json!(text),
@@ -50,5 +52,35 @@ fn to_json(value: &Value) -> Json {
         Value::Ref(reference) => {
             json!({ "$ref": { "host": Ref::host(reference).map(|key| key.to_string()) } })
         }
+        Value::Symbol(name) => json!({ "$symbol": name }),
+        Value::Tagged(tag, value) => json!({ "$tag": tag, "value": to_json(value) }),
+        Value::Error(text) => json!({ "$error": text }),
+        Value::Sturdy(_) if let Some(link) = SturdyRef::from_value(value) => {
+            json!({ "$ocapn": link.to_string() })
+        }
+        other => json!({ "$unknown": format!("{other:?}") }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_json_lacks_is_shown_under_a_marked_key() {
+        let link = "ocapn://key.websocket/s/secret";
+        let values = vec![
+            Value::int(u128::MAX),
+            Value::Tagged("set".into(), Value::symbol("red").into()),
+            Value::Error("oops".into()),
+            link.parse::<SturdyRef>().unwrap().into(),
+        ];
+        let expected = json!([
+            { "$int": u128::MAX.to_string() },
+            { "$tag": "set", "value": { "$symbol": "red" } },
+            { "$error": "oops" },
+            { "$ocapn": link },
+        ]);
+        assert_eq!(to_json(&values.into()), expected);
     }
 }

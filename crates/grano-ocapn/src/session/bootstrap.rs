@@ -43,7 +43,7 @@ impl Session {
             (Some("deposit-gift"), [gift, object]) => match self.unmarshal(object.clone())? {
                 Ok(Value::Ref(object)) => (self.endpoint.gifts)
                     .deposit(&self.handle.id, gift, object.into_cap(), &self.handle.budget)
-                    .map(|()| payload::from_value(Value::Null)),
+                    .map(|()| payload::null()),
                 _ => Err(invalid("a gift must be a reference")),
             },
             (Some("withdraw-gift"), [claim]) if let Some(claim) = Receive::from_syrup(claim) => {

@@ -13,7 +13,7 @@ use crate::{
     op::{BOOTSTRAP, Op, Position, Selector, Target},
     payload, portable,
     syrup::Syrup,
-    value::invalid,
+    value::{self, invalid},
 };
 
 /// Replies share the stream with calls, and the object may be waiting for one. So reading stops only briefly
@@ -124,12 +124,12 @@ impl Session {
                 ours.finish(Err(grano::Error::failed(format!("unusable reply: {}", error.message()))));
             });
             let reply = self.expect(answer, resolver, 0)?;
-            return self.answered(reply, outcome.map(payload::from_value));
+            return self.answered(reply, outcome.and_then(payload::from_value));
         }
         let target = self.target(to)?;
         let reply = self.expect(answer, resolver, size)?;
         let may_pause = Instant::now() >= self.no_pause_until;
-        match args.map(payload::from_args) {
+        match args.and_then(payload::from_args) {
             // Pausing bounds these, and the core sheds no message that has nobody to hear of it.
             Ok(call) if reply.is_unwanted() && may_pause && !target.is_pending() => {
                 self.answered(reply, target.send(call).map(|()| Payload::default()))?;
@@ -158,7 +158,7 @@ impl Session {
     ) -> Result<(), Violation> {
         let whole = self.endpoint.objects.clone().settle(self.target(from)?);
         let reply = self.expect(Some(answer), None, size)?;
-        let part = move |whole| Ok(payload::from_value(payload::to_value(&whole)?.select(&selector)?));
+        let part = move |whole| payload::from_value(value::select(payload::to_value(whole)?, &selector)?);
         self.waits.push(async move { (reply, whole.await.and_then(part)) }.boxed());
         Ok(())
     }
@@ -183,10 +183,10 @@ impl Session {
             answer.resolve(outcome.as_ref().map_or_else(|error| Cap::broken(error.clone()), keep));
         }
         if let Some(resolver) = reply.resolver {
-            let value = outcome.and_then(|value| payload::to_value(&value));
+            let value = outcome.and_then(payload::to_value);
             let args = match value.and_then(|value| portable::check(&value).map(|()| value)) {
                 Ok(value) => [Value::symbol("fulfill"), value],
-                Err(error) => [Value::symbol("break"), Value::from_error(&error)],
+                Err(error) => [Value::symbol("break"), value::reason(&error)],
             };
             let args = self.marshal_all(args.into());
             self.send(Op::Deliver { to: Target::Export(resolver), args, answer: None, resolver: None });

@@ -20,6 +20,7 @@ use crate::{
     value::invalid,
 };
 
+const CHECKED: &str = "`payload::to_value` refuses what OCapN does not have";
 const TAGGED: &str = "desc:tagged";
 const ERROR: &str = "desc:error";
 
@@ -36,18 +37,22 @@ impl Session {
         match value {
             Value::Null => Syrup::record("null", []),
             Value::Bool(truth) => Syrup::Bool(truth),
-            Value::Int(number) => Syrup::Int(number),
+            Value::Int(number) => Syrup::int(number),
+            Value::BigInt(number) => Syrup::Int(number),
             // Endo disconnects on a negative zero.
             Value::Float(number) => Syrup::Float(if number == 0.0 { 0.0 } else { number }),
-            Value::String(text) => Syrup::String(text),
+            Value::Text(text) => Syrup::String(text),
             Value::Symbol(name) => Syrup::symbol(name),
-            Value::Bytes(bytes) => Syrup::Bytes(bytes),
+            Value::Bytes(bytes) => Syrup::Bytes(bytes.into()),
             Value::List(items) => Syrup::List(self.marshal_all(items)),
-            Value::Struct(fields) => Syrup::structure(fields.into_iter().map(|(k, v)| (k, self.marshal(v)))),
+            Value::Map(fields) => Syrup::structure(fields.into_iter().map(|(key, value)| match key {
+                Value::Text(name) => (name, self.marshal(value)),
+                _ => unreachable!("{CHECKED}"),
+            })),
             Value::Tagged(tag, value) => Syrup::record(TAGGED, [Syrup::symbol(tag), self.marshal(*value)]),
             Value::Error(text) => Syrup::record(ERROR, [Syrup::String(text)]),
-            Value::Sturdy(sturdy) => sturdy.to_syrup(),
             Value::Ref(reference) => self.describe(reference.into_cap()),
+            other => SturdyRef::from_value(&other).expect(CHECKED).to_syrup(),
         }
     }
 
@@ -91,34 +96,32 @@ impl Session {
     pub(super) fn unmarshal(&mut self, value: Syrup) -> Unmarshalled<Value> {
         Ok(match value {
             Syrup::Bool(truth) => Ok(Value::Bool(truth)),
-            Syrup::Int(number) => Ok(Value::Int(number)),
+            Syrup::Int(number) => Ok(Value::int(number)),
             Syrup::Float(number) => Ok(Value::Float(number)),
-            Syrup::Bytes(bytes) => Ok(Value::Bytes(bytes)),
-            Syrup::String(text) => Ok(Value::String(text)),
+            Syrup::Bytes(bytes) => Ok(Value::Bytes(bytes.into())),
+            Syrup::String(text) => Ok(Value::Text(text)),
             Syrup::Symbol(name) => Ok(Value::symbol(name)),
             Syrup::List(items) => self.unmarshal_all(items)?.map(Value::List),
             Syrup::Dict(entries) => {
                 let (keys, values) = entries.into_iter().unzip();
                 let (keys, values) = (self.unmarshal_all(keys)?, self.unmarshal_all(values)?);
                 let field = |(key, value)| match key {
-                    Value::String(name) => Ok((name, value)),
+                    Value::Text(_) => Ok((key, value)),
                     _ => Err(invalid("a struct's keys must be strings")),
                 };
-                keys.and_then(|keys| keys.into_iter().zip(values?).map(field).collect()).map(Value::Struct)
+                keys.and_then(|keys| keys.into_iter().zip(values?).map(field).collect()).map(Value::Map)
             }
             Syrup::Set(members) => self.unmarshal_all(members)?.and(Err(invalid("OCapN has no sets"))),
             ref record if let Some(cap) = self.reference(record)? => Ok(Value::Ref(Ref::from_cap(cap))),
-            ref record if let Some(sturdy) = SturdyRef::from_syrup(record) => {
-                Ok(Value::Sturdy(sturdy.into()))
-            }
+            ref record if let Some(sturdy) = SturdyRef::from_syrup(record) => Ok(sturdy.into()),
             Syrup::Record(label, fields) => {
                 let label = label.as_symbol().unwrap_or_default();
                 self.unmarshal_all(fields)?.and_then(|mut fields| match (label, &mut fields[..]) {
                     ("void" | "null", []) => Ok(Value::Null),
-                    (TAGGED, [Value::Symbol(tag) | Value::String(tag), value]) => {
+                    (TAGGED, [Value::Symbol(tag) | Value::Text(tag), value]) => {
                         Ok(Value::Tagged(std::mem::take(tag), std::mem::replace(value, Value::Null).into()))
                     }
-                    (ERROR, [Value::String(text)]) => Ok(Value::Error(std::mem::take(text))),
+                    (ERROR, [Value::Text(text)]) => Ok(Value::Error(std::mem::take(text))),
                     // Goblins' errors.
                     _ if label.starts_with("exn:") => Ok(Value::Error(label.into())),
                     _ => Err(invalid(format!("a record labelled {label:?} means nothing here"))),

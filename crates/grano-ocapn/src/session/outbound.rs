@@ -20,7 +20,7 @@ const OWNERS: usize = 2;
 impl Session {
     pub(super) fn obey(&mut self, command: Command) -> Result<(), Violation> {
         match command {
-            Command::Call { to, payload, responder, room } => self.call(to, &payload, responder, room),
+            Command::Call { to, payload, responder, room } => self.call(to, payload, responder, room),
             Command::Answered(reply, outcome) => self.answered(reply, outcome)?,
             Command::ProxyDropped(position) => self.proxy_dropped(position),
             Command::Deposit { gift, position, proxy: _proxy, charge: _charge } => {
@@ -56,7 +56,7 @@ impl Session {
             && Arc::strong_count(&self.handle) <= OWNERS
     }
 
-    fn call(&mut self, to: Position, payload: &Payload, responder: Responder, room: OwnedSemaphorePermit) {
+    fn call(&mut self, to: Position, payload: Payload, responder: Responder, room: OwnedSemaphorePermit) {
         // All that can fail comes before any reference is counted.
         match payload::to_args(payload)
             .and_then(|args| args.iter().try_for_each(portable::check).map(|()| args))

@@ -5,11 +5,11 @@ use grano::ErrorKind;
 use super::*;
 
 fn map_with(key: &str) -> Value {
-    Value::Struct([(key.into(), Value::Null)].into())
+    Value::Map([(key.into(), Value::Null)].into())
 }
 
 fn unreadable() -> Vec<Value> {
-    let sturdy = |link: &str| Value::Sturdy(Box::new(link.parse().unwrap()));
+    let sturdy = |link: &str| Value::from(link.parse::<SturdyRef>().unwrap());
     vec![
         map_with("constructor"),
         map_with("__proto__"),
@@ -23,7 +23,7 @@ fn unreadable() -> Vec<Value> {
         sturdy("ocapn://a.websocket/s/x?constructor=1"),
         sturdy("ocapn://%EF%BB%BFa.websocket/s/x"),
         Value::List(vec![Value::Tagged("tag".into(), map_with("constructor").into())]),
-        Value::Struct([("inner".into(), Value::symbol("@@"))].into()),
+        Value::Map([("inner".into(), Value::symbol("@@"))].into()),
     ]
 }
 
@@ -68,7 +68,8 @@ async fn an_unreadable_one_way_message_is_left_out() {
 #[tokio::test]
 async fn an_unreadable_reason_goes_as_text() {
     let (host, site) = (Host::start().await, Site::new("a").await);
-    host.ocapn.publish_as("fail", &host.ocapn.function(|_| Err(Value::symbol("@@why").into_error())));
+    host.ocapn
+        .publish_as("fail", &host.ocapn.function(|_| Err(crate::value::rejection(Value::symbol("@@why")))));
     let mut wire = site.session(&host).await;
     let fail = wire.fetch("fail").await;
     assert_broken(wire.call(fail, vec![]).await, "desc:error");

@@ -58,10 +58,7 @@ impl<'de> Decoder<'de> {
                 visitor.visit_some(&mut Self::new(inner, self.spelling, self.nesting.wrapped()?))
             }
             Head::Extension(BIG_INTEGER, digits) => big_integer(digits, visitor),
-            Head::Extension(kind, data) => {
-                let parts = ExtensionParts { kind: Some(kind), data: Some(data) };
-                visitor.visit_newtype_struct(SeqAccessDeserializer::new(parts))
-            }
+            Head::Extension(kind, data) => extension(kind, data, visitor),
         }
     }
 
@@ -88,7 +85,13 @@ fn too_many(count: usize, left: usize) -> Fault {
     Fault::new(format_args!("there are {count} items, and only {} fit", count - left))
 }
 
-fn big_integer<'de, V: Visitor<'de>>(digits: &[u8], visitor: V) -> Result<V::Value, Fault> {
+#[inline]
+fn extension<'de, V: Visitor<'de>>(kind: i8, data: &'de [u8], visitor: V) -> Result<V::Value, Fault> {
+    let parts = ExtensionParts { kind: Some(kind), data: Some(data) };
+    visitor.visit_newtype_struct(SeqAccessDeserializer::new(parts))
+}
+
+fn big_integer<'de, V: Visitor<'de>>(digits: &'de [u8], visitor: V) -> Result<V::Value, Fault> {
     let sign = if digits.first().is_some_and(|first| *first >= 0x80) { 0xff } else { 0 };
     let (high, low) = digits.split_at(digits.len().saturating_sub(16));
     let mut bytes = [sign; 16];
@@ -97,7 +100,9 @@ fn big_integer<'de, V: Visitor<'de>>(digits: &[u8], visitor: V) -> Result<V::Val
     match i128::from_be_bytes(bytes) {
         number if fits && sign == 0 => visitor.visit_u128(number as u128),
         number if fits && number < 0 => visitor.visit_i128(number),
-        _ => Err(Fault::new("the integer does not fit in 128 bits")),
+        // Only a `Value` holds more.
+        _ => extension(BIG_INTEGER, digits, visitor)
+            .map_err(|_| Fault::new("the integer does not fit in 128 bits")),
     }
 }
 

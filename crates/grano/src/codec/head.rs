@@ -5,7 +5,11 @@ use rmp::Marker;
 use super::Fault;
 
 pub const REFERENCE: i8 = 0;
+pub const SYMBOL: i8 = 1;
 pub const BIG_INTEGER: i8 = 2;
+pub const TAG: i8 = 3;
+pub const ERROR: i8 = 4;
+pub const STURDY: i8 = 5;
 pub const SOME: i8 = 6;
 
 /// A newtype of this name around `(i8, bytes)` is an extension, as it is for rmp-serde.

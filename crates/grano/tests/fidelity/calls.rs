@@ -107,3 +107,23 @@ async fn a_type_that_recurs_without_reading_does_not_overflow_the_stack() -> Res
     assert_eq!(error.kind(), ErrorKind::Invalid);
     Ok(())
 }
+
+#[test]
+fn the_values_that_only_ocapn_makes_survive_the_native_wire() -> Result<()> {
+    let tagged = |tag: &str, value: Value| Value::Tagged(tag.into(), value.into());
+    let values = Value::List(vec![
+        Value::symbol("red"),
+        Value::int(u128::MAX),
+        Value::int(-grano::BigInt::from(7).pow(99)),
+        Value::Error("oops".into()),
+        Value::Sturdy(grano::Sturdy("secret".into())),
+        Value::Map(vec![(tagged("key", Value::Null), tagged("", tagged("inner", Value::Map(vec![]))))]),
+    ]);
+    assert_eq!(Value::of(&values)?, values);
+    assert!(!format!("{values:?}").contains("secret"));
+    assert_eq!(Value::int(u128::MAX).to::<u128>()?, u128::MAX);
+    assert!(Value::int(grano::BigInt::from(1) << 128).to::<u128>().is_err());
+    assert!(Value::of(&Value::BigInt(1.into())).is_err());
+    assert!(Value::of(&(0..200).fold(Value::Null, |inner, _| tagged("deep", inner))).is_err());
+    Ok(())
+}
