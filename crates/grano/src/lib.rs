@@ -55,6 +55,8 @@ mod describe;
 mod durable;
 #[doc(hidden)]
 pub mod glue;
+mod interface;
+mod memory;
 mod node;
 mod object;
 mod options;
@@ -94,10 +96,11 @@ pub use crate::durable::{
     Backup, BackupFile, Grant, GrantInfo, LedgerStatus, LoadCheck, LoadFailure, Mint, ObjectName, PeerEvent,
     PeerEvents, Table, restore_backup,
 };
+pub use crate::interface::Interface;
 pub use crate::node::{Node, NodeBuilder};
 #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
 pub(crate) use crate::object::Hosted;
-pub use crate::object::{Interface, Object, this};
+pub use crate::object::{Object, this};
 pub use crate::options::{CallOptions, Canceller, Sent, trace_context};
 pub use crate::peer::{Peer, Task};
 pub use crate::promise::{Promise, Resolver};

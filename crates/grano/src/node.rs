@@ -12,7 +12,7 @@ use tokio::net::ToSocketAddrs;
 
 #[cfg(feature = "ledger")]
 use crate::durable::{Durable, Folder, Settings};
-use crate::testing::Port;
+use crate::memory::Port;
 use crate::{Peer, Result, tickets};
 
 /// A process on the network: a key, a port, threads, and any number of [`Peer`]s.

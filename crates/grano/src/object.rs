@@ -1,32 +1,9 @@
-//! The traits that `#[grano::object]` implements, and the adaptor that lets the core host an object.
+//! The trait that `#[grano::object]` implements, and the adaptor that lets the core host an object.
 
 use grano_vat::{Call, Cap, Method, Servant, turn};
 
-use crate::glue::{Dispatch, Incoming, Request, Target, Turn};
-use crate::{Description, Ref, Tracer, describe};
-
-/// A set of methods: the `T` in [`Ref<T>`]. [`object`](macro@crate::object) implements it.
-#[diagnostic::on_unimplemented(
-    message = "`{Self}` has no callable methods: put `#[grano::object]` on its `impl` block or trait"
-)]
-pub trait Interface {
-    /// What a reference dereferences to. It has the object's methods, each of which makes a call.
-    type Client;
-    /// The same methods as one-way sends. See [`Ref::oneway`].
-    type Oneway;
-
-    /// The type's or trait's name, without its module. Tickets and saved state are filed under it.
-    const NAME: &'static str;
-
-    #[doc(hidden)]
-    fn client(target: &Target) -> &Self::Client;
-
-    #[doc(hidden)]
-    fn oneway_client(target: &Target) -> &Self::Oneway;
-
-    /// The methods as they were compiled into this program.
-    fn description() -> Description;
-}
+use crate::glue::{Dispatch, Incoming, Outgoing, Request, Target, Turn};
+use crate::{Description, Interface, Ref, Reply, Tracer, describe};
 
 /// A type whose values a peer can host. [`object`](macro@crate::object) implements it.
 #[diagnostic::on_unimplemented(
@@ -44,6 +21,21 @@ pub trait Object: Sized + Send + Sync + 'static {
 
     #[doc(hidden)]
     fn trace_references(&self, tracer: &mut Tracer<'_>);
+}
+
+impl<T: ?Sized> Ref<T> {
+    /// Makes an object, hosted by the peer whose method or task is running.
+    ///
+    /// Anywhere else, prefer [`Peer::host`](crate::Peer::host): the object would belong to the first peer
+    /// that passes it on.
+    pub fn new<O: Object<Interface = T>>(object: O) -> Self {
+        Self::from_cap(Cap::new(Box::new(Hosted(object))))
+    }
+
+    /// Asks the object for its methods.
+    pub fn describe(this: &Self) -> Reply<Description> {
+        Outgoing::new(describe::METHOD, 0).call(Target::of(this.as_cap()))
+    }
 }
 
 /// A reference to the object whose method is running.

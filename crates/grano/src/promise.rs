@@ -12,7 +12,7 @@ use sync_wrapper::SyncWrapper;
 
 use crate::codec::table;
 use crate::reply::Waiting;
-use crate::{Ref, Result};
+use crate::{Ref, Result, Trace, Tracer};
 
 /// The future result of a call that returns a reference.
 ///
@@ -121,5 +121,11 @@ impl<'de, T: ?Sized> Deserialize<'de> for Promise<T> {
 impl<T: ?Sized> fmt::Debug for Promise<T> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Promise<{}>", std::any::type_name::<T>())
+    }
+}
+
+impl<T: ?Sized> Trace for Promise<T> {
+    fn trace(&self, tracer: &mut Tracer<'_>) {
+        self.as_cap().trace(tracer);
     }
 }

@@ -9,15 +9,16 @@ use grano_vat::{Cap, Error, PublicKey};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::codec::table;
-use crate::glue::{Noticed, Outgoing, Target};
-use crate::{Description, Hosted, Interface, Object, Reply, Result, describe};
+use crate::interface::Target;
+use crate::trace::probe::Noticed;
+use crate::{Interface, Result, Trace, Tracer};
 
 /// A reference to an object: in this process, on another machine, or still promised.
 ///
 /// Holding it is the permission to call the object, and passing it in a call or a result shares that
 /// permission. The recipient then talks to the object's host directly.
 ///
-/// - It has the object's methods. A call is sent when it is made, whether or not its [`Reply`] is
+/// - It has the object's methods. A call is sent when it is made, whether or not its [`Reply`](crate::Reply) is
 ///   awaited, and calls on one reference arrive in that order, at most once.
 /// - Clones are cheap. The object is freed once every reference to it, anywhere, has been dropped.
 /// - References to one object are equal, however they arrived. A promise is only comparable once awaited.
@@ -33,14 +34,6 @@ pub struct Ref<T: ?Sized> {
 }
 
 impl<T: ?Sized> Ref<T> {
-    /// Makes an object, hosted by the peer whose method or task is running.
-    ///
-    /// Anywhere else, prefer [`Peer::host`](crate::Peer::host): the object would belong to the first peer
-    /// that passes it on.
-    pub fn new<O: Object<Interface = T>>(object: O) -> Self {
-        Self::from_cap(Cap::new(Box::new(Hosted(object))))
-    }
-
     /// The object's methods as one-way sends, which cost less than calls and have no reply.
     ///
     /// A send fails at once if the reference is broken or its queue is full. It keeps its place among the
@@ -72,11 +65,6 @@ impl<T: ?Sized> Ref<T> {
     /// This gives no authority: the host checks each call, and refuses a method that the object lacks.
     pub fn cast<U: ?Sized>(self) -> Ref<U> {
         Ref::from_cap(self.cap)
-    }
-
-    /// Asks the object for its methods.
-    pub fn describe(this: &Self) -> Reply<Description> {
-        Outgoing::new(describe::METHOD, 0).call(Target::of(&this.cap))
     }
 
     /// Why this reference is broken, if it is known to be.
@@ -158,5 +146,11 @@ impl<T: ?Sized> Serialize for Ref<T> {
 impl<'de, T: ?Sized> Deserialize<'de> for Ref<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         table::deserialize(deserializer).map(Self::from_cap)
+    }
+}
+
+impl<T: ?Sized> Trace for Ref<T> {
+    fn trace(&self, tracer: &mut Tracer<'_>) {
+        self.as_cap().trace(tracer);
     }
 }

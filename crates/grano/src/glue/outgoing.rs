@@ -3,22 +3,12 @@
 use std::marker::PhantomData;
 
 use grano_vat::{Cap, Payload};
-use ref_cast::{RefCastCustom, ref_cast_custom};
 use serde::{Serialize, Serializer};
 
 use crate::codec::head::Head;
 use crate::codec::{self, Nesting, Spelling};
+use crate::interface::Target;
 use crate::{Arg, Promise, Reply, Result};
-
-/// Where a client's calls go.
-#[derive(RefCastCustom)]
-#[repr(transparent)]
-pub struct Target(Cap);
-
-impl Target {
-    #[ref_cast_custom]
-    pub(crate) fn of(cap: &Cap) -> &Self;
-}
 
 /// A call under construction, or the reason why it cannot be made.
 pub struct Outgoing(Result<Payload>);

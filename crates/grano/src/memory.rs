@@ -1,6 +1,6 @@
-//! Drives one vat from a tokio task, and hands its batches straight to the vats at the other ends.
+//! The transport of test networks. A tokio task drives each vat, and hands its batches straight to the others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -10,11 +10,24 @@ use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, MissedTickBehavior};
 
-use super::Medium;
 use crate::Result;
 
 /// How many jobs a node runs before the other tasks get their turn.
 const JOBS_PER_ROUND: usize = 256;
+
+/// What the nodes of a network share.
+#[derive(Default)]
+pub(crate) struct Medium {
+    stations: Mutex<HashMap<PublicKey, Weak<Station>>>,
+    faults: Mutex<HashSet<Fault>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Fault {
+    Mute { from: PublicKey, to: PublicKey },
+    Isolated(PublicKey),
+    Paused(PublicKey),
+}
 
 /// A node's place on a test network. Dropping it stops the node.
 pub(crate) struct Port {
@@ -22,7 +35,7 @@ pub(crate) struct Port {
     task: AbortHandle,
 }
 
-pub(super) struct Station {
+struct Station {
     key: PublicKey,
     vat: Arc<Vat>,
     clock: Arc<Clock>,
@@ -77,8 +90,33 @@ impl Env for Clock {
     }
 }
 
+impl Medium {
+    pub fn add(&self, fault: Fault) {
+        self.faults.lock().insert(fault);
+    }
+
+    pub fn heal(&self) {
+        self.faults.lock().clear();
+        self.stations.lock().values().filter_map(Weak::upgrade).for_each(|station| station.wake());
+    }
+
+    fn station(&self, key: &PublicKey) -> Option<Arc<Station>> {
+        self.stations.lock().get(key)?.upgrade()
+    }
+
+    fn is_paused(&self, node: PublicKey) -> bool {
+        self.faults.lock().contains(&Fault::Paused(node))
+    }
+
+    fn carries(&self, from: PublicKey, to: PublicKey) -> bool {
+        let faults = self.faults.lock();
+        let is_off = |node| faults.contains(&Fault::Isolated(node)) || faults.contains(&Fault::Paused(node));
+        !(is_off(from) || is_off(to) || faults.contains(&Fault::Mute { from, to }))
+    }
+}
+
 impl Port {
-    pub(super) fn open(medium: Arc<Medium>, config: Config, secret: SecretKey) -> Result<Self> {
+    pub fn open(medium: Arc<Medium>, config: Config, secret: SecretKey) -> Result<Self> {
         config.validate()?;
         let runtime = tokio::runtime::Handle::current();
         let clock = Arc::new(Clock { start: Instant::now(), runtime, news: Arc::default() });
@@ -119,7 +157,7 @@ impl Drop for Port {
 }
 
 impl Station {
-    pub(super) fn wake(&self) {
+    fn wake(&self) {
         self.clock.wake();
     }
 

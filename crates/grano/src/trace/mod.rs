@@ -1,10 +1,11 @@
 //! How the cycle collector finds the references that an object holds.
 
+#[doc(hidden)]
+pub(crate) mod probe;
+
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap, HashSet, LinkedList, VecDeque};
 
 use grano_vat::Cap;
-
-use crate::{Promise, Ref};
 
 /// Is shown each reference that a value holds.
 pub struct Tracer<'a>(&'a mut dyn FnMut(&Cap));
@@ -64,18 +65,6 @@ pub trait Trace {
 impl Trace for Cap {
     fn trace(&self, tracer: &mut Tracer<'_>) {
         (tracer.0)(self);
-    }
-}
-
-impl<T: ?Sized> Trace for Ref<T> {
-    fn trace(&self, tracer: &mut Tracer<'_>) {
-        self.as_cap().trace(tracer);
-    }
-}
-
-impl<T: ?Sized> Trace for Promise<T> {
-    fn trace(&self, tracer: &mut Tracer<'_>) {
-        self.as_cap().trace(tracer);
     }
 }
 

@@ -7,7 +7,7 @@
 use std::marker::PhantomData;
 use std::panic::UnwindSafe;
 
-use crate::{Trace, Tracer};
+use super::{Trace, Tracer};
 
 pub struct Probe<T: ?Sized>(PhantomData<T>);
 pub struct Traced;
