@@ -59,7 +59,7 @@ impl BackupFile {
 /// Fills an empty data folder from a [backup](Node::backup). This blocks.
 ///
 /// A node that starts on it catches up from its keepers. If it has none, it cannot know what was
-/// revoked since the backup, so it closes every grant until they are [reopened](Peer::reopen).
+/// revoked since the backup, so it closes every grant until they are [reopened](crate::Peer::reopen).
 pub fn restore_backup(file: impl AsRef<Path>, data_dir: impl AsRef<Path>) -> Result<()> {
     grano_ledger::restore(file.as_ref(), data_dir.as_ref()).map_err(ledger_error)
 }
