@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use grano_core::rules::{self, Rule};
+use grano_vat::rules::{self, Rule};
 
 const SEEDS: u64 = 50_000;
 

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use clap::builder::ArgPredicate;
+use rayon::prelude::*;
 
 #[derive(Parser)]
 struct Options {
@@ -13,6 +14,9 @@ struct Options {
     /// How many seeds to run
     #[arg(long, default_value_t = 10_000, default_value_if("nodes", ArgPredicate::IsPresent, "1"))]
     seeds: u64,
+    /// Go on after a failure, and list them all
+    #[arg(long)]
+    keep_going: bool,
     /// Run this one seed, printing every event
     #[arg(long)]
     replay: Option<u64>,
@@ -22,12 +26,18 @@ struct Options {
 }
 
 fn main() -> ExitCode {
-    let Options { from, seeds, replay, nodes } = Options::parse();
+    let Options { from, seeds, keep_going, replay, nodes } = Options::parse();
     let range = replay.map_or(from..from + seeds, |seed| seed..seed + 1);
     let run = |seed| match nodes {
         Some(nodes) => grano_sim::run_large_seed(seed, nodes.into(), replay.is_some()),
         None => grano_sim::run_seed(seed, replay.is_some()),
     };
+    if keep_going {
+        let failures = range.into_par_iter().filter_map(|seed| run(seed).err());
+        let count =
+            failures.inspect(|failure| println!("{}: {}", failure.seed, failure.violations[0])).count();
+        return ExitCode::from(u8::from(count > 0));
+    }
     match grano_sim::search(range.clone(), run) {
         Ok(grano_sim::Summary { deliveries, errors, frees, .. }) => {
             println!(
@@ -47,7 +57,7 @@ fn main() -> ExitCode {
 #[cfg(feature = "sabotage")]
 fn print_rare_branches() {
     let mut totals = std::collections::BTreeMap::<_, u64>::new();
-    for (branch, count) in rayon::broadcast(|_| grano_core::rules::take_marks()).into_iter().flatten() {
+    for (branch, count) in rayon::broadcast(|_| grano_vat::rules::take_marks()).into_iter().flatten() {
         *totals.entry(branch).or_default() += count;
     }
     totals.iter().for_each(|(branch, count)| println!("{count:12}  {branch}"));

@@ -1,18 +1,24 @@
-//! A deterministic simulator for grano's core.
+//! A deterministic simulator for grano's protocol and vats.
 //!
-//! A [`World`] runs real [`grano_core::Core`]s on one thread, with virtual clocks and a faulty network. A
+//! A [`World`] runs real [`grano_vat::Vat`]s on one thread, with virtual clocks and a faulty network. A
 //! shadow object graph judges every delivery, error and free. One seed replays a run exactly.
 
+mod actions;
+mod certificates;
+mod faults;
+mod finish;
 mod machine;
 mod mallory;
 mod network;
+mod path;
 mod program;
 mod scenario;
 mod shadow;
 mod thing;
 mod world;
 
-pub use program::{Fraud, Note};
+pub use certificates::{Fraud, Note};
+pub use program::{Manner, Wants};
 pub use scenario::{Failure, Summary, run_large_seed, run_seed, search};
 pub use shadow::{GateId, HandleId, MessageId, Tenant};
 pub use thing::Op;

@@ -1,11 +1,11 @@
-//! One simulated machine: a real core, with a clock that drifts.
+//! One simulated machine: a real vat, with a clock that drifts.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::Duration;
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
 
-use grano_core::{Config, Contact, Core, Env, Peer, SecretKey, Time};
+use grano_vat::{Config, Contact, Env, Peer, SecretKey, Time, Vat};
 use parking_lot::Mutex;
 
 /// True time, which no node can read.
@@ -38,6 +38,12 @@ impl Env for SimEnv {
         Time(self.offset + elapsed as u64 + self.readings.fetch_add(1, Relaxed))
     }
 
+    fn instant(&self) -> Instant {
+        /// Only differences between instants are ever seen.
+        static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+        *ORIGIN + Duration::from_nanos(self.now().0)
+    }
+
     fn random(&self) -> u64 {
         self.rng.lock().u64(..)
     }
@@ -55,13 +61,22 @@ pub fn key(node: usize, peer: Option<usize>) -> SecretKey {
     SecretKey::from_seed(seed)
 }
 
+/// How far a node has got with an orderly shutdown.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stage {
+    Serving,
+    Leaving { since: Duration },
+    Closing,
+}
+
 /// One life of a node's process.
 pub struct Machine {
-    pub core: Arc<Core>,
+    pub vat: Arc<Vat>,
     pub env: Arc<SimEnv>,
     pub contact: Contact,
     pub peers: Vec<Option<Arc<Peer>>>,
     pub alive: bool,
+    pub stage: Stage,
     pub paused_until: Duration,
     pub next_tick: Duration,
 }
@@ -77,15 +92,16 @@ impl Machine {
             rng: Mutex::new(rng.fork()),
             woken: false.into(),
         });
-        let core = Core::new(config, key(node, None), vec![format!("machine:{node}")], env.clone());
-        let next_tick = clock.now() + grano_core::TICK.mul_f64(rng.f64());
-        let contact = core.contact();
+        let vat = Vat::new(config, key(node, None), vec![format!("machine:{node}")], env.clone());
+        let next_tick = clock.now() + grano_vat::TICK.mul_f64(rng.f64());
+        let contact = vat.contact();
         Machine {
-            core,
+            vat,
             env,
             contact,
             peers: Vec::new(),
             alive: true,
+            stage: Stage::Serving,
             paused_until: Duration::ZERO,
             next_tick,
         }

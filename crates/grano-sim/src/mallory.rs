@@ -3,8 +3,12 @@
 use std::sync::{Arc, LazyLock};
 
 use fastrand::Rng;
-use grano_core::wire::{self, Asked, Batch, Body, Descriptor, Field, Frame, Hello, Id, Mark, Pair, Target};
-use grano_core::{Core, Cursor, Error, Link, PublicKey, SecretKey, Time};
+use grano_vat::wire::{
+    Acknowledgement, After, Asked, Barrier, Batch, Body, Bytes, CallOptions, Certificate, Content,
+    Descriptor, ExportId, Fault, Frame, Hello, ObjectId, Packet, Pair, Redemption, Target, VOUCH_DOMAIN,
+    decode, encode, put,
+};
+use grano_vat::{Config, Cursor, ErrorKind, Identity, LinkId, PublicKey, SecretKey, Time, Vat};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::machine::key;
@@ -12,6 +16,7 @@ use crate::thing::Op;
 
 /// Beyond that of any honest node.
 const POSITION: usize = u16::MAX as usize;
+const LIE: Fault<'_> = Fault { kind: ErrorKind::Failed, text: "lie" };
 
 pub fn node_key() -> &'static SecretKey {
     static KEY: LazyLock<SecretKey> = LazyLock::new(|| key(POSITION, None));
@@ -20,140 +25,215 @@ pub fn node_key() -> &'static SecretKey {
 
 /// A hostile link to one node. Its framing is sound, so that what is inside gets read.
 pub struct Mallory {
-    link: Arc<Link>,
+    victim: Arc<Vat>,
+    link: LinkId,
+    /// The victim's nonce for the link.
+    nonce: u128,
     cursor: Cursor,
-    sent: Mark,
-    received: Mark,
+    sent: u64,
+    /// A batch that she has kept back, so that the next ones come early.
+    delayed: Option<Vec<u8>>,
+    /// Of her own batches, and of the victim's.
+    history: u64,
+    digest: u64,
     echo: Time,
     /// Her own peer and then the victim's, as she has announced them.
     names: u32,
 }
 
 impl Mallory {
-    pub fn connect(victim: &Arc<Core>, rng: &mut Rng) -> Option<Mallory> {
-        let (lease, cert_ttl) = (victim.config().lease, victim.config().cert_ttl);
-        let (version, nonce, stamp) = (wire::VERSION, rng.u128(1..), Time(1));
-        let mut hello =
-            wire::encode(&Hello { version, nonce, knows: 0, received: 0, stamp, lease, cert_ttl, hints: "" });
+    pub fn connect(victim: &Arc<Vat>, rng: &mut Rng) -> Option<Mallory> {
+        let Config { lease, cert_ttl, .. } = *victim.config();
+        let (nonce, stamp) = (rng.u128(1..), Time(1));
+        let mut hello = Hello { nonce, knows: 0, received: 0, stamp, lease, cert_ttl, hints: "" }.to_bytes();
         if rng.u8(..10) == 0 {
             damage(&mut hello, rng);
         }
-        let accepted = victim.accept(node_key().public(), &hello);
+        let accepted = victim.links().accept(node_key().public(), &hello);
         let (link, cursor) = accepted.link?;
-        let echo = Hello::take(&mut &accepted.reply[..]).ok()?.stamp;
-        let mut mallory =
-            Mallory { link, cursor, sent: Mark::default(), received: Mark::default(), echo, names: 1 };
+        let Hello { nonce, stamp: echo, .. } = Hello::parse(&accepted.reply).ok()?;
+        let victim = victim.clone();
+        let mut mallory = Mallory {
+            victim,
+            link,
+            nonce,
+            cursor,
+            sent: 0,
+            delayed: None,
+            history: 0,
+            digest: 0,
+            echo,
+            names: 1,
+        };
 
         let peer = key(POSITION, Some(0));
-        let mut frames = wire::encode(&Frame::Name { key: peer.public() });
-        Frame::Vouch { name: 0, signature: peer.sign("grano/1/speaks-for", &node_key().public().0) }
-            .put(&mut frames);
-        for peer in victim.peers() {
-            Frame::Name { key: peer.key() }.put(&mut frames);
+        let vouch = Some(peer.sign(VOUCH_DOMAIN, &node_key().public().0).into());
+        let mut frames = encode(&Frame::Name { name: 0, key: peer.public(), vouch });
+        for peer in mallory.victim.peers() {
+            put(&Frame::Name { name: mallory.names, key: peer.key(), vouch: None }, &mut frames);
             mallory.names += 1;
         }
-        mallory.send(&frames, &[]);
+        let batch = mallory.seal(&frames, &[], &[]);
+        mallory.send(&batch);
         Some(mallory)
     }
 
     pub fn is_cut_off(&self) -> bool {
-        self.link.is_closed()
+        self.victim.links().status(self.link).is_none_or(|status| status.is_closed)
     }
 
-    fn send(&mut self, frames: &[u8], certificates: &[u8]) {
-        while let Some(bytes) = self.link.transmit(&mut self.cursor) {
-            if let Ok(Batch::Frames { previous, stamp, .. }) = Batch::take(&mut &bytes[..]) {
-                (self.received, self.echo) =
-                    (Mark { number: previous.number + 1, hash: xxh3_64(&bytes) }, stamp);
+    fn seal(&mut self, frames: &[u8], ordered: &[u8], certificates: &[u8]) -> Vec<u8> {
+        while let Some(packet) = { self.victim.links().transmit(self.link, &mut self.cursor) } {
+            if let Ok(Packet::Batch(batch)) = decode(&packet.bytes) {
+                (self.digest, self.echo) = (self.digest ^ xxh3_64(&packet.bytes), batch.stamp);
             }
         }
-        let (previous, acknowledged, stamp, echo) =
-            (self.sent, self.received, Time(self.sent.number + 2), self.echo);
-        let signature = Some([0; 64]);
-        let bytes = wire::encode(&Batch::Frames {
-            previous,
-            acknowledged,
-            stamp,
-            echo,
-            certificates,
-            signature,
-            frames,
-        });
-        self.sent = Mark { number: previous.number + 1, hash: xxh3_64(&bytes) };
-        let _ = self.link.receive(&bytes);
+        self.sent += 1;
+        let (through, beyond, digest) = (self.cursor.sent, Default::default(), self.digest);
+        let batch = encode(&Packet::Batch(Batch {
+            number: self.sent,
+            history: self.history,
+            acknowledgement: Acknowledgement { through, beyond, digest },
+            prompt: self.sent.is_multiple_of(2),
+            stamp: Time(self.sent + 1),
+            echo: self.echo,
+            certificates: certificates.into(),
+            signature: Some([0; 64].into()),
+            frames: frames.into(),
+            ordered: ordered.into(),
+        }));
+        self.history ^= xxh3_64(&batch);
+        batch
     }
 
-    /// Sends a few frames with guessed identifiers, sometimes damaged.
+    fn send(&self, batch: &[u8]) {
+        let _ = self.victim.links().receive(self.link, batch);
+    }
+
+    /// Sends a few frames with guessed identifiers, sometimes damaged or out of order.
     pub fn attack(&mut self, rng: &mut Rng) {
-        let mut frames = Vec::new();
-        (0..rng.u8(1..6)).for_each(|_| self.frame(rng, &mut frames));
+        let mut sections = [Vec::new(), Vec::new()];
+        (0..rng.u8(1..6)).for_each(|_| self.frame(rng, &mut sections));
+        let mut certificates = Vec::new();
+        (0..rng.u8(..4)).for_each(|_| put(&Bytes::from(&self.certificate(rng)[..]), &mut certificates));
         if rng.u8(..12) == 0 {
-            damage(&mut frames, rng);
+            damage(
+                [&mut certificates].into_iter().chain(&mut sections).nth(rng.usize(..3)).expect("three"),
+                rng,
+            );
         }
-        let certificates: Vec<u8> = (0..rng.usize(..4) * 92).map(|_| rng.u8(..)).collect();
-        self.send(&frames, &certificates);
+        let batch = self.seal(&sections[0], &sections[1], &certificates);
+        match rng.u8(..8) {
+            0 if self.delayed.is_none() => self.delayed = Some(batch),
+            0..4 => self.send(&batch),
+            _ => [batch].into_iter().chain(self.delayed.take()).for_each(|batch| self.send(&batch)),
+        }
     }
 
     fn pair(&self, rng: &mut Rng) -> Pair {
-        let local = if rng.u8(..40) == 0 { rng.u32(..=self.names) } else { 0 };
-        Pair { local, remote: rng.u32(..self.names) }
+        let from = if rng.u8(..40) == 0 { rng.u32(..=self.names) } else { 0 };
+        Pair { from, to: rng.u32(..self.names) }
     }
 
-    fn frame(&self, rng: &mut Rng, out: &mut Vec<u8>) {
-        let mut references = Vec::new();
-        let session = self.pair(rng);
-        for _ in 0..rng.u8(..3) {
-            match rng.u8(..5) {
-                0 => Descriptor::Export { session, id: guess(rng), object: rng.u64(..) },
-                1 => Descriptor::Home { session, id: guess(rng), barrier: rng.bool().then(|| rng.u32(..4)) },
-                2 => Descriptor::Gift {
-                    node: key(rng.usize(..5), None).public(),
-                    hints: "",
-                    host: PublicKey([1; 32]),
-                },
-                3 => Descriptor::Promise { id: Id(rng.u64(..50)), identity: rng.bool().then_some([3; 24]) },
-                _ => Descriptor::Broken { error: Error::failed("lie") },
+    fn after(&self, rng: &mut Rng) -> After {
+        let batch = rng.u64(..=self.sent) + u64::from(rng.u8(..20) == 0);
+        [After::Nothing, After::Nothing, After::Batch(batch), After::Through(batch)][rng.usize(..4)]
+    }
+
+    fn barrier(&self, rng: &mut Rng) -> Barrier {
+        Barrier { after: self.after(rng), number: rng.u64(..200) }
+    }
+
+    fn certificate(&self, rng: &mut Rng) -> Vec<u8> {
+        encode(&Certificate {
+            link: self.nonce,
+            export: guess(rng),
+            object: object(rng),
+            barrier: self.barrier(rng),
+            recipient: key(POSITION, Some(0)).public(),
+            gift: rng.u64(..4),
+            expiry: Time(self.echo.0 + rng.u64(..1 << 32)),
+        })
+    }
+
+    fn descriptor(&self, session: Pair, rng: &mut Rng) -> Descriptor<'static> {
+        let node = key(rng.usize(..5), None).public();
+        match rng.u8(..5) {
+            0 => Descriptor::SenderHosted { session, export: guess(rng), object: object(rng) },
+            1 => Descriptor::ReceiverHosted { export: guess(rng), barrier: self.barrier(rng) },
+            2 => Descriptor::ThirdPartyHosted {
+                certificate: rng.u32(..2),
+                node,
+                hints: "",
+                host: PublicKey([1; 32]),
+            },
+            3 => {
+                let claim = rng.bool().then(|| Identity { node, object: object(rng) });
+                Descriptor::SenderPromise { promise: guess(rng), claim, hops: rng.u8(..) }
             }
-            .put(&mut references);
+            _ => Descriptor::Broken(LIE),
         }
-        let references = &references[..];
-        let payload = Op::ALL[rng.usize(..Op::ALL.len())].payload(0, rng.usize(..200));
-        let body = if rng.u8(..10) == 0 {
-            Body::Chunked { lane: rng.u8(..5) }
-        } else {
-            Body::Inline { bytes: &payload.bytes }
-        };
-        let asked =
-            rng.bool().then(|| Asked { question: Id(rng.u64(..200)), pipelined: rng.bool(), urgent: false });
+    }
+
+    fn frame(&self, rng: &mut Rng, sections: &mut [Vec<u8>; 2]) {
+        let (session, mut references) = (self.pair(rng), Vec::new());
+        (0..rng.u8(..4).saturating_sub(1)).for_each(|_| put(&self.descriptor(session, rng), &mut references));
         let target = match rng.u8(..5) {
             0 => Target::Redeem,
-            1 => Target::Answer { id: Id(rng.u64(..200)) },
-            2 => Target::Export { id: guess(rng) },
-            _ => Target::Export { id: Id::ROOT },
+            1 => Target::Answer(rng.u64(..200)),
+            2 => Target::Export(guess(rng)),
+            _ => Target::Export(ExportId::ROOT),
         };
-        let released = guess(rng).0.to_le_bytes();
-        match rng.u8(..24) {
-            0 => Frame::Return { question: guess(rng), adopted: rng.bool(), references, body },
-            1 => Frame::Fail { question: guess(rng), error: Error::failed("lie") },
-            2 => Frame::Resolve { promise: Id(rng.u64(..50)), references },
-            3 => Frame::Release { exports: &released },
-            4 => Frame::Credit { session, amount: rng.u32(..) },
-            5 => Frame::Chunk { lane: rng.u8(..4), first: rng.bool(), bytes: &payload.bytes },
-            6 => Frame::Break { session, reason: "spite" },
-            7 => Frame::Broken { session },
-            8 => Frame::Watch { export: guess(rng) },
-            9 => Frame::Gone { export: guess(rng), error: Error::failed("lie") },
-            _ => Frame::Call { session, target, asked, references, body },
-        }
-        .put(out);
+        let bytes = if target == Target::Redeem {
+            let (certificate, (signature, path)) = (self.certificate(rng), Default::default());
+            encode(&Redemption { certificate: certificate[..].into(), signature, path })
+        } else {
+            Op::ALL[rng.usize(..Op::ALL.len())].payload(0, rng.usize(..200)).bytes
+        };
+        let (bytes, references) = (bytes[..].into(), references[..].into());
+        let body = if rng.u8(..10) == 0 { Body::Uploaded(rng.u8(..5)) } else { Body::Inline(bytes) };
+        let content = Content { compared: rng.bool(), references, body };
+        let (question, export, object) = (rng.u64(..200), guess(rng), object(rng));
+        let frame = match rng.u8(..44) {
+            0 => Frame::Return { question: question % 4, adopted: rng.bool(), content },
+            1 => Frame::Fail { question: question % 4, fault: LIE },
+            2 => Frame::Confirm { question: question % 4 },
+            3 => Frame::Cancel { question },
+            4 => Frame::Finish { question },
+            5 => Frame::Resolve { promise: export, reference: references },
+            6 => Frame::Lengthen { promise: export, hops: rng.u8(..) },
+            7 => Frame::Release { export, count: rng.u32(..3) },
+            8 => Frame::Credit { session, amount: rng.u32(..) },
+            9 => Frame::Backlog { session, object, change: rng.i64(..) >> rng.u32(..64) },
+            10 => Frame::Behind { session, object: rng.bool().then_some(object) },
+            11 => Frame::Chunk { upload: rng.u8(..4), first: rng.bool(), bytes },
+            12 => Frame::Watch { export },
+            13 => Frame::Gone { export, fault: LIE },
+            14 => Frame::Forget { name: rng.u32(..=self.names) },
+            15 => Frame::Break { session, reason: "spite" },
+            16 => Frame::Broken { session },
+            17 => Frame::Leaving,
+            18 => Frame::Drained,
+            _ => {
+                let asked = (rng.u8(..3) > 0).then(|| Asked { pipelined: rng.bool(), urgent: rng.bool() });
+                let deadline = rng.bool().then(|| Time(rng.u64(..) >> rng.u32(..64)));
+                let (after, options) = (self.after(rng), CallOptions { deadline, trace: None });
+                Frame::Call { session, number: question, after, target, asked, options, content }
+            }
+        };
+        put(&frame, &mut sections[usize::from(frame.is_ordered() != (rng.u8(..20) == 0))]);
     }
 }
 
-fn guess(rng: &mut Rng) -> Id {
-    Id(rng.u64(..3) << 32 | rng.u64(..6))
+fn guess(rng: &mut Rng) -> ExportId {
+    ExportId(rng.u64(..3) << 32 | rng.u64(..6))
+}
+
+fn object(rng: &mut Rng) -> ObjectId {
+    ObjectId(rng.u64(..4))
 }
 
 fn damage(bytes: &mut Vec<u8>, rng: &mut Rng) {
-    let at = rng.usize(..bytes.len());
+    let Some(at) = rng.choice(0..bytes.len()) else { return };
     if rng.bool() { bytes[at] = rng.u8(..) } else { bytes.truncate(at) }
 }

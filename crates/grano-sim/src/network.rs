@@ -1,22 +1,39 @@
-//! Connections between machines, and the dialling that a driver would do.
+//! Connections between machines, and the dialling and resending that a transport would do.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
-use grano_core::wire::{self, Batch, Field};
-use grano_core::{Cursor, Link};
+use bytes::Bytes;
+use grano_runtime::OutputRule;
+use grano_vat::{Cursor, LinkId, Transmit};
 
 use crate::machine::Machine;
+use crate::path::{Path, Weather, summarise};
 
 const REDIAL: Duration = Duration::from_millis(150);
+/// How long a lost segment holds up a stream.
+const STALL: Duration = Duration::from_millis(200);
+/// No batch is dropped more often, so that loss alone cannot outlast a lease.
+const MOST_DROPS: u8 = 3;
+/// After this many ticks with no new acknowledgement, everything is sent again.
+const PATIENCE: u8 = 5;
 
+#[derive(Default)]
 struct End {
     node: usize,
-    link: Option<Arc<Link>>,
+    link: Option<LinkId>,
     /// Present once the hellos are done.
     cursor: Option<Cursor>,
-    inbound: VecDeque<(Duration, Vec<u8>)>,
+    /// Its link's output may leave.
+    is_due: bool,
+    /// By time of arrival.
+    inbound: VecDeque<(Duration, Bytes)>,
+    /// When the last packet that kept its place arrives.
+    last_due: Duration,
+    /// Batches that were dropped: when that is noticed, their number, and how often it has happened.
+    repairs: VecDeque<(Duration, u64, u8)>,
+    /// The last acknowledgement, and for how many ticks it has stood.
+    acknowledged: (u64, u8),
 }
 
 struct Connection {
@@ -26,45 +43,37 @@ struct Connection {
     reset: bool,
 }
 
-/// What happens to packets from one machine to another.
-#[derive(Clone, Default)]
-pub struct Path {
-    pub delay: Duration,
-    /// Nothing arrives before this.
-    pub cut_until: Duration,
-    /// The next batch with frames arrives without them, as if a copy of its sender had sealed it.
-    pub impersonate: bool,
-}
-
 pub struct Network {
     /// Those that have been changed. The others are `plain`.
     paths: BTreeMap<(usize, usize), Path>,
     plain: Path,
-    /// The chance that a packet is lost, and so held up, with all behind it, until it is sent again.
-    pub loss: f64,
-    /// The chance that a flush repeats every unacknowledged batch.
-    pub repeats: f64,
+    pub weather: Weather,
+    /// Prints every packet that arrives.
+    pub trace: bool,
     /// Every connection that there has been. One that no port lists is empty.
     connections: Vec<Connection>,
     ports: Vec<Port>,
-    last_dial: BTreeMap<u64, Duration>,
     rng: fastrand::Rng,
 }
 
 /// One node's share of the network, so that its work does not grow with the world.
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct Port {
     /// Its open connections, oldest first, and which end it is.
     connections: Vec<(usize, usize)>,
-    /// False if nothing is on its way here.
-    expects_packets: bool,
+    /// False if nothing is on its way here, and nothing is to be sent again from here.
+    is_expecting: bool,
+    last_dial: BTreeMap<LinkId, Duration>,
+    output: OutputRule<LinkId>,
+    /// Some socket was full.
+    is_blocked: bool,
 }
 
 impl Network {
     pub fn new(nodes: usize, delay: Duration, rng: fastrand::Rng) -> Network {
-        let (paths, connections, last_dial) = Default::default();
-        let (plain, ports) = (Path { delay, ..Path::default() }, vec![Port::default(); nodes]);
-        Network { paths, plain, loss: 0.0, repeats: 0.0, connections, ports, last_dial, rng }
+        let (paths, weather, connections) = Default::default();
+        let ports = (0..nodes).map(|_| Port::default()).collect();
+        Network { paths, plain: Path::new(delay), weather, trace: false, connections, ports, rng }
     }
 
     fn path(&self, from: usize, to: usize) -> &Path {
@@ -76,7 +85,7 @@ impl Network {
     }
 
     pub fn heal(&mut self) {
-        self.paths.values_mut().for_each(|path| (path.cut_until, path.impersonate) = Default::default());
+        self.paths.values_mut().for_each(Path::heal);
     }
 
     /// The nodes that `node` has a connection with.
@@ -89,145 +98,228 @@ impl Network {
         let open = self.ports[node].connections.iter().map(|&(index, _)| index);
         for index in open.filter(|&index| is_over(&self.connections[index])).collect::<Vec<_>>() {
             for end in &mut self.connections[index].ends {
-                (end.link, end.inbound) = Default::default();
+                *end = End { node: end.node, ..End::default() };
                 self.ports[end.node].connections.retain(|&(other, _)| other != index);
             }
         }
     }
 
-    /// Loses every connection between two nodes, or all of one node's, with whatever was in flight.
-    pub fn reset(&mut self, node: usize, other: Option<usize>) {
-        self.close(node, |connection| {
-            other.is_none_or(|other| connection.ends.iter().any(|end| end.node == other))
-        });
+    /// Loses every connection between two nodes, with whatever was in flight.
+    pub fn reset(&mut self, node: usize, other: usize) {
+        self.close(node, |connection| connection.ends.iter().any(|end| end.node == other));
     }
 
-    /// When the next packet reaches a machine that can read it.
-    pub fn next_arrival(&self, machines: &[Machine]) -> Option<Duration> {
-        let ends = self.ports.iter().filter(|port| port.expects_packets).flat_map(|port| &port.connections);
+    /// Loses all that a node's process had of the network.
+    pub fn unplug(&mut self, node: usize) {
+        self.close(node, |_| true);
+        self.ports[node] = Port::default();
+    }
+
+    /// When a machine that is awake next gets a packet, or notices that one was dropped.
+    pub fn next_event(&self, machines: &[Machine]) -> Option<Duration> {
+        let ends = self.ports.iter().filter(|port| port.is_expecting).flat_map(|port| &port.connections);
         ends.filter_map(|&(index, side)| {
             let [to, from] = [side, 1 - side].map(|side| &self.connections[index].ends[side]);
-            let (due, _) = to.inbound.front()?;
-            Some(self.path(from.node, to.node).cut_until.max(*due).max(machines[to.node].paused_until))
+            let arrival =
+                to.inbound.front().map(|(due, _)| self.path(from.node, to.node).cut_until.max(*due));
+            let next = arrival.into_iter().chain(to.repairs.front().map(|(due, ..)| *due)).min()?;
+            Some(next.max(machines[to.node].paused_until))
         })
         .min()
     }
 
-    fn send(&mut self, connection: usize, from: usize, mut bytes: Vec<u8>, now: Duration) {
-        let ends = &mut self.connections[connection].ends;
-        let nodes = (ends[from].node, ends[1 - from].node);
-        let path = self.paths.get_mut(&nodes).unwrap_or(&mut self.plain);
-        self.ports[nodes.1].expects_packets = true;
-        if path.impersonate
-            && ends[from].cursor.is_some()
-            && let Ok(Batch::Frames { previous, acknowledged, stamp, echo, frames: [_, ..], .. }) =
-                Batch::take(&mut &bytes[..])
-        {
-            path.impersonate = false;
-            let (certificates, signature, frames) = (&[][..], None, &[][..]);
-            bytes = wire::encode(&Batch::Frames {
-                previous,
-                acknowledged,
-                stamp,
-                echo,
-                certificates,
-                signature,
-                frames,
-            });
+    /// Puts a packet behind those before it. With `lateness`, it gives up that place for a later one.
+    fn carry(&mut self, (index, side): (usize, usize), bytes: Bytes, now: Duration, lateness: Duration) {
+        let [from, to] = [side, 1 - side].map(|side| self.connections[index].ends[side].node);
+        let stall = if self.rng.f64() < self.weather.stalls { STALL } else { Duration::ZERO };
+        let delay = self.path(from, to).delay.mul_f64(1.0 + self.rng.f64() / 4.0) + stall;
+        let end = &mut self.connections[index].ends[1 - side];
+        let due = end.last_due.max(now + delay) + lateness;
+        if lateness.is_zero() {
+            end.last_due = due;
         }
-        let lost = if self.rng.f64() < self.loss { Duration::from_millis(200) } else { Duration::ZERO };
-        ends[1 - from]
-            .inbound
-            .push_back((now + path.delay.mul_f64(1.0 + self.rng.f64() / 4.0) + lost, bytes));
+        end.inbound.insert(end.inbound.partition_point(|(other, _)| *other <= due), (due, bytes));
+        self.ports[to].is_expecting = true;
     }
 
-    /// Hands `node` what has arrived. Returns whether there was anything.
+    fn send(&mut self, (index, side): (usize, usize), packet: Transmit, drops: u8, now: Duration) {
+        let [from, to] = [side, 1 - side].map(|side| self.connections[index].ends[side].node);
+        let end = &mut self.connections[index].ends[side];
+        let path = self.paths.get_mut(&(from, to)).unwrap_or(&mut self.plain);
+        let (bytes, withheld) = path.tamper(end.link.expect("it is bound"), &packet, now);
+        let (round_trip, weather) = (path.delay * 2 + Duration::from_millis(5), self.weather);
+        if self.rng.f64() < weather.drops && drops < MOST_DROPS {
+            end.repairs.push_back((now + round_trip, packet.number, drops + 1));
+            self.ports[from].is_expecting = true;
+            return;
+        }
+        if self.rng.f64() < weather.duplicates {
+            let lateness = Duration::from_millis(1 << self.rng.u32(..12));
+            self.carry((index, side), bytes.clone(), now, lateness + withheld);
+        }
+        let lateness = if self.rng.f64() < weather.reorders { self.rng.f64() * 2.0 } else { 0.0 };
+        self.carry((index, side), bytes, now, round_trip.mul_f64(lateness) + withheld);
+    }
+
+    /// Hands `node` what has arrived, and repairs what it has lost. Returns whether anything arrived.
     pub fn receive(&mut self, node: usize, machines: &[Machine], now: Duration) -> bool {
-        if !std::mem::take(&mut self.ports[node].expects_packets) {
+        if !std::mem::take(&mut self.ports[node].is_expecting) {
             return false;
         }
-        let mut any = false;
+        let (vat, mut any) = (&machines[node].vat, false);
         for (index, side) in self.ports[node].connections.clone() {
             let from = self.connections[index].ends[1 - side].node;
             while now >= self.path(from, node).cut_until
                 && let connection = &mut self.connections[index]
+                && !connection.reset
                 && let end = &mut connection.ends[side]
                 && let Some((_, bytes)) = end.inbound.pop_front_if(|(due, _)| *due <= now)
             {
                 any = true;
-                match (&end.link, &end.cursor) {
-                    (Some(link), Some(_)) => connection.reset |= link.receive(&bytes).is_err(),
+                if self.trace && end.cursor.is_some() {
+                    println!("{:10.6}   {from} to {node}: {}", now.as_secs_f64(), summarise(&bytes));
+                }
+                match (end.link, end.cursor) {
+                    (Some(link), Some(_)) => {
+                        connection.reset |= vat.links().receive(link, &bytes).is_err();
+                        self.ports[node].output.heard(link);
+                    }
                     (Some(link), None) => {
-                        end.cursor = link.confirm(&bytes).ok();
+                        (end.cursor, end.is_due) = (vat.links().confirm(link, &bytes).ok(), true);
                         connection.reset |= end.cursor.is_none();
                     }
                     (None, _) => {
-                        let accepted = machines[node].core.accept(machines[from].contact.key, &bytes);
-                        self.send(index, side, accepted.reply, now);
-                        let end = &mut self.connections[index].ends[side];
-                        (end.link, end.cursor) = accepted.link.unzip();
+                        let accepted = vat.links().accept(machines[from].contact.key, &bytes);
+                        ((end.link, end.cursor), end.is_due) = (accepted.link.unzip(), true);
+                        self.carry((index, side), accepted.reply.into(), now, Duration::ZERO);
                     }
                 }
-                if self.connections[index].reset {
-                    break;
-                }
             }
-            self.ports[node].expects_packets |= !self.connections[index].ends[side].inbound.is_empty();
+            self.repair((index, side), &machines[node], now);
+            let end = &self.connections[index].ends[side];
+            self.ports[node].is_expecting |= !end.inbound.is_empty() || !end.repairs.is_empty();
         }
         self.close(node, |connection| connection.reset);
         any
     }
 
+    fn repair(&mut self, (index, side): (usize, usize), machine: &Machine, now: Duration) {
+        while let end = &mut self.connections[index].ends[side]
+            && let Some((_, number, drops)) = end.repairs.pop_front_if(|(due, ..)| *due <= now)
+        {
+            let (link, mut cursor) = (end.link.expect("it is bound"), Cursor::default());
+            cursor.sent = number.saturating_sub(1);
+            let mut links = machine.vat.links();
+            let is_wanted = number == 0 || links.progress(link).is_some_and(|(done, _)| done < number);
+            let packet = is_wanted.then(|| links.transmit(link, &mut cursor)).flatten();
+            drop(links);
+            packet.into_iter().for_each(|packet| self.send((index, side), packet, drops, now));
+        }
+    }
+
+    /// Whether `node` has output that waits for a tick or for room.
+    pub fn has_output(&self, node: usize) -> bool {
+        self.ports[node].is_blocked || self.ports[node].output.deadline().is_some()
+    }
+
+    /// The links that the runtime's rule lets send now.
+    fn due_links(&mut self, node: usize, machines: &[Machine], now: Duration) -> Vec<LinkId> {
+        let (vat, mut due) = (&machines[node].vat, Vec::new());
+        while let Some(link) = { vat.links().next_ready_link() } {
+            let (status, output) = (vat.links().status(link), &mut self.ports[node].output);
+            match status.filter(|status| status.is_bound && !status.is_closed) {
+                Some(status) => status.urgency.into_iter().for_each(|it| output.offer(vat.now(), link, it)),
+                None => {
+                    output.forget(link);
+                    self.dial(node, link, machines, now);
+                    due.push(link);
+                }
+            }
+        }
+        let output = &mut self.ports[node].output;
+        due.extend(std::iter::from_fn(|| output.next_urgent().or_else(|| output.next_ordinary(vat.now()))));
+        due
+    }
+
     /// Sends what `node` has ready.
     pub fn flush(&mut self, node: usize, machines: &[Machine], now: Duration) {
-        let mut ready = Vec::new();
-        machines[node].core.take_ready_links(&mut ready);
-        ready.iter().filter(|link| !link.is_bound()).for_each(|link| self.dial(node, link, machines, now));
+        let due = self.due_links(node, machines, now);
+        self.ports[node].is_blocked = false;
         for (index, side) in self.ports[node].connections.clone() {
-            let End { link: Some(link), cursor: Some(cursor), .. } = &mut self.connections[index].ends[side]
+            let End { link: Some(link), cursor: Some(cursor), is_due, .. } =
+                &mut self.connections[index].ends[side]
             else {
                 continue;
             };
-            if link.urgency().is_some() && self.rng.f64() < self.repeats {
+            if due.contains(link) && self.rng.f64() < self.weather.rewinds {
                 *cursor = Cursor::default();
             }
-            for batch in std::iter::from_fn(|| link.transmit(cursor)).collect::<Vec<_>>() {
-                self.send(index, side, batch.to_vec(), now);
+            *is_due |= due.contains(link);
+            let mut packets = Vec::new();
+            while *is_due && self.rng.f64() >= self.weather.fills {
+                let packet = machines[node].vat.links().transmit(*link, cursor);
+                *is_due = packet.is_some();
+                packets.extend(packet);
             }
+            self.ports[node].is_blocked |= *is_due;
+            packets.into_iter().for_each(|packet| self.send((index, side), packet, 0, now));
         }
     }
 
     /// Drops connections that serve nothing any more, and dials for links that need one.
     pub fn maintain(&mut self, node: usize, machines: &[Machine], now: Duration) {
-        let finished = |end: &End| end.link.as_ref().is_none_or(|link| link.is_fenced());
+        let finished = |end: &End| {
+            let status = end.link.and_then(|link| machines[end.node].vat.links().status(link));
+            status.is_none_or(|status| status.is_fenced)
+        };
         self.close(node, |connection| connection.ends.iter().all(finished));
-        machines[node].core.links().iter().for_each(|link| self.dial(node, link, machines, now));
+        if self.weather.is_disorderly() {
+            self.rewind_stalled(node, &machines[node]);
+        }
+        self.ports[node].output.review(Duration::ZERO);
+        let links = machines[node].vat.links().link_ids();
+        links.into_iter().for_each(|link| self.dial(node, link, machines, now));
     }
 
-    fn dial(&mut self, node: usize, link: &Arc<Link>, machines: &[Machine], now: Duration) {
-        let serves = |end: &End| end.link.as_ref().is_some_and(|served| Arc::ptr_eq(served, link));
-        let open = self.ports[node].connections.iter().map(|&(index, _)| &self.connections[index]);
-        let newest = open.filter(|c| c.ends.iter().any(serves)).map(|c| c.opened).max();
-        let connected = newest.is_some_and(|opened| now < opened + 6 * REDIAL || !link.is_overdue());
-        if link.is_closed()
-            || connected
-            || self.last_dial.get(&link.id()).is_some_and(|last| now < *last + REDIAL)
-        {
+    /// A node that is short of room treats an early batch as lost.
+    fn rewind_stalled(&mut self, node: usize, machine: &Machine) {
+        for &(index, side) in &self.ports[node].connections {
+            let end = &mut self.connections[index].ends[side];
+            let Some((done, sealed)) = end.link.and_then(|link| machine.vat.links().progress(link)) else {
+                continue;
+            };
+            let ticks = if done == end.acknowledged.0 && done < sealed { end.acknowledged.1 + 1 } else { 0 };
+            end.acknowledged = (done, ticks % PATIENCE);
+            if let Some(cursor) = end.cursor.as_mut().filter(|_| ticks == PATIENCE) {
+                (cursor.sent, end.is_due) = (0, true);
+            }
+        }
+    }
+
+    fn dial(&mut self, node: usize, link: LinkId, machines: &[Machine], now: Duration) {
+        let (port, mut links) = (&mut self.ports[node], machines[node].vat.links());
+        let Some(status) = links.status(link).filter(|status| !status.is_closed) else { return };
+        let open = port.connections.iter().map(|&(index, side)| (&self.connections[index], side));
+        let newest =
+            open.filter(|(it, side)| it.ends[*side].link == Some(link)).map(|(it, _)| it.opened).max();
+        let connected =
+            newest.is_some_and(|opened| now < opened + 6 * REDIAL || !status.until_overdue.is_zero());
+        if connected || port.last_dial.get(&link).is_some_and(|last| now < *last + REDIAL) {
             return;
         }
-        self.last_dial.insert(link.id(), now);
-        let contact = link.contact();
+        port.last_dial.insert(link, now);
+        let contact = links.contact(link).expect("it has a status");
         let found = machines.iter().position(|m| m.contact.key == contact.key && m.alive);
         let Some(other) = found.filter(|other| contact.hints.contains(&machines[*other].contact.hints[0]))
         else {
             return;
         };
-        let end = |node, link| End { node, link, cursor: None, inbound: VecDeque::new() };
-        let ends = [end(node, Some(link.clone())), end(other, None)];
+        let end = |node, link| End { node, link, ..End::default() };
         let index = self.connections.len();
+        let ends = [end(node, Some(link)), end(other, None)];
         self.connections.push(Connection { ends, opened: now, reset: false });
         self.ports[node].connections.push((index, 0));
         self.ports[other].connections.push((index, 1));
-        self.send(index, 0, link.hello(), now);
+        self.carry((index, 0), links.hello(link).expect("it has a status").into(), now, Duration::ZERO);
     }
 }

@@ -1,51 +1,56 @@
-//! What simulated programs can do with references. Each action tells the shadow, and then the core.
+//! What simulated programs can do with references. Each action tells the shadow, and then a vat.
 
 use std::time::Duration;
 
-use grano_core::wire::Field;
-use grano_core::{Cap, Error, ErrorKind, Gate, GateSpec, Payload, Responder, Time, probe};
+use grano_vat::turn::{self, Options};
+use grano_vat::{Cap, Env, Error, ErrorKind, Gate, GateSpec, Payload, Responder, probe};
 
 use crate::machine::key;
-use crate::shadow::{GateId, HandleId, Meaning, Message, MessageId, Tenant};
-use crate::thing::{Op, Thing};
+use crate::shadow::{self, GateId, HandleId, Meaning, MessageId, Passed, Tenant};
+use crate::thing::{Op, Thing, is_padding};
 use crate::world::World;
 
-/// A certificate that a program keeps, to redeem when and how it likes.
-#[derive(Clone)]
-pub struct Note {
-    bytes: Vec<u8>,
-    gifter: Tenant,
-    recipient: Tenant,
-    meaning: Meaning,
-    /// On the host's clock.
-    expiry: Time,
-    host: usize,
-    redeemed: Vec<HandleId>,
+/// What a sender wants back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Wants {
+    /// It is a one-way message.
+    Nothing,
+    /// The reply, whose coming the shadow records.
+    #[default]
+    Reply,
+    /// A promise for the one reference in the reply.
+    Promise,
 }
 
-impl Note {
-    pub(crate) fn stays_on_node(&self) -> bool {
-        self.gifter.0 == self.recipient.0
-    }
+/// How a message is sent. The default is a small call.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Manner {
+    /// What comes back.
+    pub wants: Wants,
+    /// Extra bytes.
+    pub padding: usize,
+    /// The receiver compares its references with those that it holds.
+    pub compared: bool,
+    /// It can be given to [`World::cancel`].
+    pub cancellable: bool,
+    /// It must start within this time.
+    pub within: Option<Duration>,
 }
-
-/// A way to misuse a certificate.
-#[derive(Clone, Copy, Debug)]
-pub enum Fraud {
-    /// Present it as another peer.
-    Steal(Tenant),
-    /// Change its gift identifier, so that it looks unspent.
-    Alter,
-}
-
-/// From the end of a lone certificate's encoding, past the signature and the empty path.
-const CERTIFICATE_END: usize = 1 + 64 + 4;
 
 impl World {
-    fn keep(&mut self, holder: Tenant, meaning: Meaning, cap: Cap) -> HandleId {
-        let id = self.shared.shadow.lock().new_handle(holder, meaning, None);
+    pub(crate) fn keep(&mut self, holder: Tenant, passed: impl Into<Passed>, cap: Cap) -> HandleId {
+        let id = self.shared.shadow.lock().new_handle(holder, passed.into());
         self.shared.hands.lock().handles.insert(id, cap);
         id
+    }
+
+    /// Runs a step of a program, as one of its peer's tasks or else from outside the node.
+    fn act_as<R>(&self, tenant: Tenant, step: impl FnOnce() -> R) -> R {
+        let as_peers = self.shared.shadow.lock().as_peers;
+        match self.machines[tenant.0].peers[tenant.1].as_ref().filter(|_| as_peers) {
+            Some(peer) => probe::as_peer(peer, step),
+            None => step(),
+        }
     }
 
     /// The reference behind a handle.
@@ -70,11 +75,7 @@ impl World {
     /// The copy of `original` that arrived most recently.
     pub fn copy_of(&self, original: HandleId) -> Option<HandleId> {
         let shadow = self.shared.shadow.lock();
-        shadow
-            .handles
-            .iter()
-            .rposition(|h| h.source.is_some_and(|(source, _)| source == original))
-            .map(HandleId)
+        shadow.handles.iter().rposition(|handle| handle.passed.source == Some(original)).map(HandleId)
     }
 
     /// Whether a message has been delivered.
@@ -93,9 +94,7 @@ impl World {
     /// Whether the object that a handle meant has been freed.
     pub fn is_freed(&self, handle: HandleId) -> bool {
         let shadow = self.shared.shadow.lock();
-        shadow
-            .resolve(&shadow.handles[handle.0].meaning)
-            .is_some_and(|(object, _)| shadow.objects[object].freed)
+        shadow.object_of(handle).is_some_and(|object| shadow.objects[object].freed)
     }
 
     /// A new object of the peer's own.
@@ -121,72 +120,107 @@ impl World {
         shadow.log(format_args!("{handle:?} is dropped"));
         shadow.let_go(handle);
         drop(shadow);
-        let _cap = self.shared.hands.lock().handles.remove(&handle);
+        let mut hands = self.shared.hands.lock();
+        let dropped = (hands.handles.remove(&handle), hands.watches.remove(&handle));
+        drop(hands);
+        drop(dropped);
     }
 
-    fn compose(
+    /// Compares a handle with the others that its holder has.
+    pub fn compare(&mut self, handle: HandleId) {
+        self.shared.shadow.lock().compare(handle, &self.shared.hands.lock().handles);
+    }
+
+    /// Has its holder wait for a handle to break.
+    pub fn watch(&mut self, handle: HandleId) {
+        let Some(peer) = self.peer(self.holder(handle)) else { return };
+        let (failure, shared) = (self.cap(handle).when_broken(), self.shared.clone());
+        let task = peer.spawn(async move {
+            let (error, mut shadow) = (failure.await, shared.shadow.lock());
+            shadow.log(format_args!("{handle:?} is heard to break: {error}"));
+            shadow.on_failure(handle, &error);
+        });
+        let _earlier = self.shared.hands.lock().watches.insert(handle, task);
+    }
+
+    /// Sends a message of any kind. Also returns its promise, if one is wanted.
+    pub fn post(
         &mut self,
         on: HandleId,
         op: Op,
         with: &[HandleId],
-        padding: usize,
-        awaited: bool,
-    ) -> (MessageId, Payload) {
+        manner: Manner,
+    ) -> (MessageId, Option<HandleId>) {
+        let Manner { wants, padding, compared, cancellable, within } = manner;
+        let (holder, target, within) =
+            (self.holder(on), self.cap(on), within.filter(|_| wants != Wants::Nothing));
         let mut shadow = self.shared.shadow.lock();
-        let id = MessageId(shadow.messages.len());
-        shadow.congested |= padding > 1 << 20;
-        shadow.log(format_args!("{id:?} = {on:?}.{op:?}({with:?}, {padding} bytes), awaited: {awaited}"));
-        let argument =
-            |h: &HandleId| (shadow.handles[h.0].meaning.clone(), (*h, shadow.handles[h.0].sent.len()));
-        let (arguments, position) = (with.iter().map(argument).collect(), shadow.handles[on.0].sent.len());
-        let (abandoned, delivered, result, outcome) = (false, false, None, None);
-        shadow.on_send(Message {
-            handle: on,
-            position,
-            arguments,
-            awaited,
-            one_way: false,
-            abandoned,
-            result,
-            delivered,
-            outcome,
-        });
+        let id = shadow.new_message(on, with);
+        shadow.log(format_args!("{id:?} = {on:?}.{op:?}({with:?}), {manner:?}"));
+        let message = &mut shadow.messages[id.0];
+        (message.awaited, message.one_way) = (wants == Wants::Reply, wants == Wants::Nothing);
+        message.deadline = within.map(|within| message.sent_at + within);
         drop(shadow);
-        let mut payload = op.payload(id.0 as u64, padding);
-        with.iter().for_each(|handle| _ = payload.push_cap(self.cap(*handle)));
-        (id, payload)
+
+        let caps = with.iter().map(|handle| self.cap(*handle)).collect();
+        let (payload, shared) =
+            (Payload { caps, compared, ..op.payload(id.0 as u64, padding) }, self.shared.clone());
+        let on_outcome = move |result: Result<Payload, Error>| {
+            let mut shadow = shared.shadow.lock();
+            if let (Ok(reply), Some(length)) = (&result, op.reply_padding(padding)) {
+                let padding =
+                    reply.split_call().and_then(|(_, rest)| rest.strip_prefix(&(id.0 as u64).to_le_bytes()));
+                let intact =
+                    padding.is_some_and(|padding| padding.len() == length && is_padding(padding, id));
+                shadow.require(intact, "P2", format_args!("the reply to {id:?} was altered"));
+            }
+            shadow.on_outcome(id, result.map(drop));
+        };
+        let send = || {
+            match wants {
+                Wants::Nothing => _ = target.send(payload).map_err(|error| on_outcome(Err(error))),
+                Wants::Reply => target.deliver(payload, Responder::callback(on_outcome)),
+                Wants::Promise => return Some(target.call_for_cap(payload)),
+            }
+            None
+        };
+        let deadline = within.map(|within| self.machines[holder.0].env.instant() + within);
+        let (promise, controls) = self.act_as(holder, || match cancellable || deadline.is_some() {
+            true => turn::with_options(Options { deadline, trace: None }, send),
+            false => (send(), Vec::new()),
+        });
+        self.shared.hands.lock().controls.extend(controls.into_iter().map(|control| (id, (holder, control))));
+        (id, promise.map(|promise| self.keep(holder, Meaning::ResultOf(id), promise)))
     }
 
     /// Sends a one-way message.
     pub fn send(&mut self, on: HandleId, op: Op, with: &[HandleId], padding: usize) -> MessageId {
-        let (id, payload) = self.compose(on, op, with, padding, false);
-        self.shared.shadow.lock().messages[id.0].one_way = true;
-        if let Err(error) = self.cap(on).send(payload) {
-            self.shared.shadow.lock().on_outcome(id, Err(error));
-        }
-        id
+        self.post(on, op, with, Manner { wants: Wants::Nothing, padding, ..Manner::default() }).0
     }
 
     /// Makes a small call.
     pub fn call(&mut self, on: HandleId, op: Op, with: &[HandleId]) -> MessageId {
-        self.call_padded(on, op, with, 0)
-    }
-
-    /// Makes a call of any size.
-    pub fn call_padded(&mut self, on: HandleId, op: Op, with: &[HandleId], padding: usize) -> MessageId {
-        let (id, payload) = self.compose(on, op, with, padding, true);
-        let shared = self.shared.clone();
-        let on_reply =
-            move |result: Result<Payload, Error>| shared.shadow.lock().on_outcome(id, result.map(drop));
-        self.cap(on).deliver(payload, Responder::callback(on_reply));
-        id
+        self.post(on, op, with, Manner::default()).0
     }
 
     /// Makes a call whose result is a reference, and keeps the promise.
     pub fn pipeline(&mut self, on: HandleId, op: Op, with: &[HandleId]) -> (MessageId, HandleId) {
-        let (id, payload) = self.compose(on, op, with, 0, false);
-        let promise = self.cap(on).call_for_cap(payload);
-        (id, self.keep(self.holder(on), Meaning::ResultOf(id), promise))
+        let (id, promise) = self.post(on, op, with, Manner { wants: Wants::Promise, ..Manner::default() });
+        (id, promise.expect("it was asked for"))
+    }
+
+    /// Cancels a call. A caller who gives up does not wait to hear whether that was in time.
+    pub fn cancel(&mut self, id: MessageId, gives_up: bool) {
+        let found = self.shared.hands.lock().controls.get(&id).cloned();
+        let Some((caller, control)) = found.filter(|(caller, _)| self.peer(*caller).is_some()) else {
+            return;
+        };
+        self.shared.hands.lock().controls.remove(&id);
+        let mut shadow = self.shared.shadow.lock();
+        shadow.log(format_args!("{id:?} is cancelled, given up: {gives_up}"));
+        (shadow.messages[id.0].cancelled, shadow.messages[id.0].given_up) = (true, gives_up);
+        drop(shadow);
+        self.act_as(caller, || if gives_up { control.give_up() } else { control.cancel() });
     }
 
     /// Answers an [`Op::Later`] with one of the host's handles, or else with a new object.
@@ -201,9 +235,9 @@ impl World {
         let handle = with.unwrap_or_else(|| self.host(host));
         let mut shadow = self.shared.shadow.lock();
         shadow.log(format_args!("{message:?} is answered with {handle:?}"));
-        shadow.messages[message.0].result = Some(shadow.handles[handle.0].meaning.clone());
+        shadow.messages[message.0].result = Some(shadow.pass(handle));
         drop(shadow);
-        responder.reply(Ok(Payload::of_cap(self.cap(handle))));
+        self.act_as(host, || responder.reply(Ok(Payload::of_cap(self.cap(handle)))));
         if with.is_none() {
             self.release(handle);
         }
@@ -225,11 +259,10 @@ impl World {
         });
         let cap = self.cap(handle).through(&gate).ok()?;
         let mut shadow = self.shared.shadow.lock();
-        let (object, gates) = shadow.resolve(&shadow.handles[handle.0].meaning)?;
+        let (object, gates) = shadow.resolve(&shadow.handles[handle.0].passed.meaning)?;
         let id = GateId(self.gates.len());
         let meaning = Meaning::Object(object, [gates, &[id]].concat());
-        shadow.revoked.push(false);
-
+        shadow.gates.push(shadow::Gate { is_leased: leased, is_revoked: false });
         drop(shadow);
         self.gates.push(gate);
         Some((id, self.keep(holder, meaning, cap)))
@@ -240,57 +273,50 @@ impl World {
         self.gates[gate.0].close(Error::new(ErrorKind::Revoked, "revoked by its host"));
         let mut shadow = self.shared.shadow.lock();
         shadow.log(format_args!("{gate:?} is revoked"));
-        shadow.revoked[gate.0] = true;
+        shadow.gates[gate.0].is_revoked = true;
     }
 
     /// Gives a node's ledger its lease for `span`.
     pub fn extend_tenure(&mut self, node: usize, span: Duration) {
-        self.tenures[node].extend(self.machines[node].core.now() + span);
+        self.tenures[node].extend(self.machines[node].vat.now() + span);
     }
 
     /// A handle that claims export `id` in the session of `sibling`. It must reach nothing.
     pub fn forge(&mut self, sibling: HandleId, id: u64) -> HandleId {
-        self.keep(self.holder(sibling), Meaning::Nothing, probe::forge(&self.cap(sibling), id))
+        let nothing = self.shared.shadow.lock().nothing();
+        self.keep(self.holder(sibling), nothing, probe::forge(&self.cap(sibling), id))
     }
 
-    /// A certificate for a handle, if it is a settled reference to another node.
-    pub fn certify(&mut self, handle: HandleId, recipient: Tenant) -> Option<Note> {
-        let bytes = probe::certify(&self.cap(handle), key(recipient.0, Some(recipient.1)).public()).ok()?;
-        let expiry = Time::take(&mut &bytes[bytes.len() - CERTIFICATE_END - 8..]).expect("a time");
-        let mut shadow = self.shared.shadow.lock();
-        shadow.log(format_args!("{handle:?} is certified for {recipient:?}"));
-        let (gifter, meaning) = (shadow.handles[handle.0].holder, shadow.handles[handle.0].meaning.clone());
-        let (object, _) = shadow.resolve(&meaning)?;
-        let object = &mut shadow.objects[object];
-        object.certified_until = object.certified_until.max(expiry);
-        Some(Note { bytes, gifter, recipient, meaning, expiry, host: object.host.0, redeemed: Vec::new() })
+    /// A promise that claims to be the object of `handle`. Unless it is honest, [`World::keep_word`] will
+    /// resolve it to another.
+    pub fn claim(&mut self, handle: HandleId, is_honest: bool) -> Option<HandleId> {
+        let (holder, cap) = (self.holder(handle), self.cap(handle));
+        let (promise, resolver) = probe::claim(cap.identity().filter(|_| !cap.is_pending())?);
+        let (passed, truth) = if is_honest {
+            (self.shared.shadow.lock().pass(handle), cap)
+        } else {
+            let other = self.host(holder);
+            let truth = self.cap(other);
+            self.release(other);
+            (self.shared.shadow.lock().nothing().into(), truth)
+        };
+        let id = self.keep(holder, Passed { has_identity: true, ..passed }, promise);
+        self.shared.hands.lock().claims.insert(id, (holder, resolver, truth));
+        Some(id)
     }
 
-    /// Presents a certificate, honestly or not. At most one honest try may work, and none after the expiry.
-    pub fn redeem(&mut self, note: &mut Note, fraud: Option<Fraud>) -> Option<HandleId> {
-        let (mut bytes, mut holder) = (note.bytes.clone(), note.recipient);
-        match fraud {
-            Some(Fraud::Steal(thief)) => holder = thief,
-            Some(Fraud::Alter) => bytes[note.bytes.len() - CERTIFICATE_END - 9] ^= 1,
-            None => {}
+    pub(crate) fn keep_every_word(&mut self) {
+        let claims: Vec<_> = self.shared.hands.lock().claims.keys().copied().collect();
+        claims.into_iter().for_each(|claim| self.keep_word(claim));
+    }
+
+    /// Resolves a promise from [`World::claim`].
+    pub fn keep_word(&mut self, claim: HandleId) {
+        if self.peer(self.holder(claim)).is_none() {
+            return;
         }
-        let peer = self.peer(holder)?;
-        let mut shadow = self.shared.shadow.lock();
-        shadow.log(format_args!("{holder:?} redeems a certificate, fraud: {fraud:?}"));
-        let honest = holder == note.recipient && bytes == note.bytes;
-        let spent = note.redeemed.iter().any(|h| shadow.handles[h.0].settled && !shadow.handles[h.0].broken);
-        let in_time = self.machines[note.host].core.now() < note.expiry;
-        // Whether a second try should work is known only once the first has.
-        if honest && in_time && !spent && !note.redeemed.is_empty() {
-            return None;
-        }
-        let valid = honest && in_time && !spent;
-        shadow.late_redemptions |=
-            valid && note.expiry - self.machines[note.host].core.now() < Duration::from_secs(2);
-        drop(shadow);
-        let meaning = if valid { note.meaning.clone() } else { Meaning::Nothing };
-        let handle = self.keep(holder, meaning, probe::redeem(&peer, &bytes));
-        note.redeemed.extend(valid.then_some(handle));
-        Some(handle)
+        let Some((holder, resolver, truth)) = self.shared.hands.lock().claims.remove(&claim) else { return };
+        self.shared.shadow.lock().log(format_args!("{claim:?} is resolved"));
+        self.act_as(holder, || resolver.resolve(truth));
     }
 }

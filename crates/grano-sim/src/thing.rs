@@ -4,16 +4,23 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::task::{Poll, Waker};
 
-use grano_core::{BoxFuture, Call, Cap, Core, Method, Payload, Peer, Responder, Servant, WeakCap, turn};
+use grano_vat::{
+    BoxFuture, Call, Cap, Control, Method, Payload, Peer, Resolver, Responder, Servant, Task, Vat, WeakCap,
+    turn,
+};
 use parking_lot::Mutex;
 
 use crate::shadow::{HandleId, Meaning, MessageId, Shadow, Tenant};
+
+const FETCHED_BYTES: usize = 1_100_000;
 
 /// What a message asks of its object. The object's peer keeps every reference in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Op {
     /// Replies with as many bytes as it got.
     Echo,
+    /// Replies with more than a session's credit.
+    Fetch,
     /// Returns a new object.
     Create,
     /// Returns the object itself, from a pointer that has no gates.
@@ -27,11 +34,21 @@ pub enum Op {
 }
 
 impl Op {
-    pub(crate) const ALL: [Op; 6] = [Op::Echo, Op::Create, Op::This, Op::Later, Op::Read, Op::Write];
-    const NAMES: [&str; 6] = ["echo", "create", "this", "later", "read", "write"];
+    pub(crate) const ALL: [Op; 7] =
+        [Op::Echo, Op::Fetch, Op::Create, Op::This, Op::Later, Op::Read, Op::Write];
+    const NAMES: [&str; 7] = ["echo", "fetch", "create", "this", "later", "read", "write"];
 
     pub(crate) fn returns_reference(self) -> bool {
         matches!(self, Op::Create | Op::This | Op::Later)
+    }
+
+    /// The length of its reply, if that repeats the message's number and padding.
+    pub(crate) fn reply_padding(self, padding: usize) -> Option<usize> {
+        match self {
+            Op::Echo => Some(padding),
+            Op::Fetch => Some(FETCHED_BYTES),
+            _ => None,
+        }
     }
 
     pub(crate) fn payload(self, message: u64, padding: usize) -> Payload {
@@ -42,15 +59,26 @@ impl Op {
     }
 }
 
+/// Whether these are the bytes that [`Op::payload`] pads a message with.
+pub fn is_padding(bytes: &[u8], message: MessageId) -> bool {
+    bytes.chunks(256).all(|chunk| *chunk == [message.0 as u8; 256][..chunk.len()])
+}
+
 /// What the simulated programs have in hand.
 #[derive(Default)]
 pub struct Hands {
     pub handles: BTreeMap<HandleId, Cap>,
     pub unanswered: BTreeMap<MessageId, (Tenant, Responder)>,
+    /// Calls that can be cancelled, with their senders.
+    pub controls: BTreeMap<MessageId, (Tenant, Arc<Control>)>,
+    /// Promises that claim an identity, each with its maker and what it will turn out to be.
+    pub claims: BTreeMap<HandleId, (Tenant, Resolver, Cap)>,
+    /// Tasks that wait for a handle to break.
+    pub watches: BTreeMap<HandleId, Task<()>>,
     pub sleeping: Vec<Waker>,
 }
 
-/// Neither lock is held while the core is called.
+/// Neither lock is held while a vat is called.
 #[derive(Default)]
 pub struct Shared {
     pub shadow: Mutex<Shadow>,
@@ -63,7 +91,7 @@ pub struct Thing {
     /// Made for a hostile node, whose messages the shadow does not follow.
     public: bool,
     itself: Arc<OnceLock<WeakCap>>,
-    core: Arc<Core>,
+    vat: Arc<Vat>,
     shared: Arc<Shared>,
 }
 
@@ -76,8 +104,8 @@ impl Thing {
         shared: &Arc<Shared>,
     ) -> (usize, Cap) {
         let (id, itself) = (shared.shadow.lock().new_object(host, is_root), Arc::<OnceLock<_>>::default());
-        let (core, shared) = (peer.core().clone(), shared.clone());
-        let cap = peer.host(Box::new(Thing { id, host, public, itself: itself.clone(), core, shared }));
+        let (vat, shared) = (peer.vat().clone(), shared.clone());
+        let cap = peer.host(Box::new(Thing { id, host, public, itself: itself.clone(), vat, shared }));
         itself.get_or_init(|| cap.downgrade().expect("a local object"));
         (id, cap)
     }
@@ -92,15 +120,21 @@ impl Thing {
         let (number, padding) = payload.split_call()?.1.split_first_chunk()?;
         let id = MessageId(u64::from_le_bytes(*number) as usize);
         shadow.on_delivery(id, self.id);
-        let now = self.core.now();
+        let now = self.vat.now();
         let leased =
             turn::this()?.gates().iter().flat_map(|gate| &gate.spec().tenure).all(|t| t.holds_at(now));
         shadow.require(leased, "P5", format_args!("{id:?} was delivered without the ledger's lease"));
         let arguments = shadow.messages[id.0].arguments.clone();
-        let intact = padding.iter().all(|byte| *byte == number[0]) && arguments.len() == payload.caps.len();
+        let intact = is_padding(padding, id) && arguments.len() == payload.caps.len();
         shadow.require(intact, "P2", format_args!("{id:?} was altered"));
-        for ((meaning, source), cap) in arguments.into_iter().zip(payload.caps.drain(..)) {
-            self.shared.hands.lock().handles.insert(shadow.new_handle(self.host, meaning, Some(source)), cap);
+        let handles = &mut self.shared.hands.lock().handles;
+        for (passed, cap) in arguments.into_iter().zip(payload.caps.drain(..)) {
+            let handle = shadow.new_handle(self.host, passed);
+            handles.insert(handle, cap);
+            if payload.compared {
+                shadow.on_comparable(handle, id, handles);
+            }
+            shadow.compare(handle, handles);
         }
         Some(id)
     }
@@ -139,8 +173,11 @@ impl Servant for Thing {
             }
             (Op::This, Some(message)) => {
                 let shadow = self.shared.shadow.lock();
-                let meaning = shadow.handles[shadow.messages[message.0].handle.0].meaning.clone();
+                let meaning = shadow.handles[shadow.messages[message.0].handle.0].passed.meaning.clone();
                 (meaning, self.itself.get().and_then(WeakCap::upgrade).expect("alive in its own turn"))
+            }
+            (Op::Fetch, Some(message)) => {
+                return responder.reply(Ok(Op::Fetch.payload(message.0 as u64, FETCHED_BYTES)));
             }
             (Op::Later, Some(message)) => {
                 let _duplicate = self.shared.hands.lock().unanswered.insert(message, (self.host, responder));
@@ -149,7 +186,7 @@ impl Servant for Thing {
             _ => return responder.reply(Ok(payload)),
         };
         if let Some(message) = message {
-            self.shared.shadow.lock().messages[message.0].result = Some(meaning);
+            self.shared.shadow.lock().messages[message.0].result = Some(meaning.into());
         }
         responder.reply(Ok(Payload::of_cap(cap)));
     }
@@ -161,6 +198,6 @@ impl Servant for Thing {
 
 impl Drop for Thing {
     fn drop(&mut self) {
-        self.shared.shadow.lock().on_free(self.id, self.core.now());
+        self.shared.shadow.lock().on_free(self.id, self.vat.now());
     }
 }

@@ -1,0 +1,335 @@
+//! The random things that programs do, and the random faults.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use grano_vat::probe;
+
+use crate::mallory::Mallory;
+use crate::shadow::{GateId, HandleId, MessageId, Tenant};
+use crate::{Fraud, Manner, Note, Op, Wants, World};
+
+pub type Action = fn(&mut Run) -> Option<()>;
+
+pub const WORK: [(u32, Action); 15] = [
+    (8, Run::open),
+    (2, Run::host),
+    (40, Run::message),
+    (4, Run::burst),
+    (10, Run::release),
+    (8, Run::answer),
+    (4, Run::gates),
+    (3, Run::forge),
+    (6, Run::certificates),
+    (3, Run::attack),
+    (1, Run::reset),
+    (4, Run::cancel),
+    (3, Run::claims),
+    (3, Run::compare),
+    (2, Run::watch),
+];
+
+pub const FAULTS: [Action; 8] = [
+    Run::cut,
+    Run::pause,
+    Run::kill,
+    Run::remove_peer,
+    Run::throttle,
+    Run::impersonate,
+    Run::withhold,
+    Run::leave,
+];
+
+pub struct Run {
+    pub world: World,
+    pub rng: Rng,
+    pub lease: Duration,
+    notes: Vec<Note>,
+    /// The identifiers of dropped handles.
+    seen_ids: Vec<(HandleId, u64)>,
+    mallory: Option<(usize, Mallory)>,
+    /// In a large world, the node whose handles and connections the next action picks from.
+    pub focus: Option<usize>,
+}
+
+impl Run {
+    pub fn on(world: World, rng: Rng) -> Run {
+        let lease = world.setup.configs[0].lease;
+        Run { world, rng, lease, notes: Vec::new(), seen_ids: Vec::new(), mallory: None, focus: None }
+    }
+
+    /// A promise that holds a message up for long is broken, so programs do not sit on their claims.
+    pub fn pass_time(&mut self, span: Duration) {
+        const LONGEST_CLAIM: Duration = Duration::from_millis(500);
+        if (self.world.now() + span).as_millis() / LONGEST_CLAIM.as_millis()
+            > self.world.now().as_millis() / LONGEST_CLAIM.as_millis()
+        {
+            self.world.keep_every_word();
+        }
+        self.world.advance(span);
+    }
+
+    pub fn node(&mut self) -> usize {
+        self.rng.usize(..self.world.machines.len())
+    }
+
+    fn two_nodes(&mut self) -> Option<(usize, usize)> {
+        match self.focus {
+            Some(node) => Some((node, self.rng.choice(self.world.network.neighbours(node))?)),
+            None => Some((self.node(), self.node())).filter(|(one, other)| one != other),
+        }
+    }
+
+    fn tenant(&mut self) -> Option<Tenant> {
+        Some(Tenant(self.node(), self.rng.usize(..self.world.setup.peers)))
+            .filter(|t| self.world.peer(*t).is_some())
+    }
+
+    /// Prefers new handles, which are the ones still in races.
+    fn handle(&mut self, holder: Option<Tenant>) -> Option<HandleId> {
+        let node = holder.map(|holder| holder.0).or(self.focus);
+        let mut handles = node.map_or_else(|| self.world.handles(), |node| self.world.handles_on(node));
+        handles.retain(|handle| {
+            let held_by = self.world.holder(*handle);
+            holder.is_none_or(|holder| holder == held_by) && self.world.peer(held_by).is_some()
+        });
+        let window = if self.rng.bool() { 4 } else { usize::MAX };
+        self.rng.choice(handles.into_iter().rev().take(window))
+    }
+
+    fn outage(&mut self) -> Duration {
+        self.lease.mul_f64(self.rng.f64() * 2.5)
+    }
+
+    fn open(&mut self) -> Option<()> {
+        let (holder, host) = (self.tenant()?, Tenant(self.node(), self.rng.usize(..self.world.setup.peers)));
+        self.world.open(holder, host);
+        Some(())
+    }
+
+    fn host(&mut self) -> Option<()> {
+        self.tenant().map(|tenant| _ = self.world.host(tenant))
+    }
+
+    fn message(&mut self) -> Option<()> {
+        let on = self.handle(None)?;
+        let holder = Some(self.world.holder(on));
+        let with: Vec<_> = (0..self.rng.usize(..3)).filter_map(|_| self.handle(holder)).collect();
+        let op = Op::ALL[self.rng.usize(..Op::ALL.len() + 3).saturating_sub(3)];
+        let op = if op == Op::Fetch && self.rng.u8(..8) > 0 { Op::Later } else { op };
+        let wants = match self.rng.u8(..4) {
+            0 => Wants::Nothing,
+            1 | 2 if op.returns_reference() => Wants::Promise,
+            _ => Wants::Reply,
+        };
+        let padding = [40_000, 40_000, 30_000, 1_100_000].get(self.rng.usize(..100)).copied().unwrap_or(0);
+        let manner = self.manner(wants, padding);
+        self.world.post(on, op, &with, manner);
+        // Giving away races the release against the certificate.
+        with.last().filter(|_| self.rng.u8(..3) == 0).map(|given| self.world.release(*given))
+    }
+
+    fn manner(&mut self, wants: Wants, padding: usize) -> Manner {
+        let within = (self.rng.u8(..16) == 0).then(|| Duration::from_micros(100 << self.rng.u32(..15)));
+        Manner { wants, padding, compared: self.rng.bool(), cancellable: self.rng.u8(..6) == 0, within }
+    }
+
+    /// Enough to use up a session's credit, to need chunks, or to leave replies unsent.
+    fn burst(&mut self) -> Option<()> {
+        let on = self.handle(None)?;
+        let (count, op, padding) = match self.rng.u8(..32) {
+            0 => (6, Op::Fetch, 0),
+            1..3 => (40, Op::Echo, 30_000),
+            3..7 => (1, Op::Echo, 1_100_000),
+            7..18 => (self.rng.usize(1..3), Op::Echo, self.rng.usize(32_000..100_000)),
+            _ => (6, Op::Create, 0),
+        };
+        if self.rng.u8(..4) == 0 {
+            self.world.call(on, Op::Write, &[]);
+        }
+        for _ in 0..count {
+            let wants = if op == Op::Fetch || self.rng.u8(..4) == 0 { Wants::Reply } else { Wants::Nothing };
+            let manner = self.manner(wants, padding);
+            self.world.post(on, op, &[], manner);
+        }
+        Some(())
+    }
+
+    fn cancel(&mut self) -> Option<()> {
+        let recent: Vec<_> = self.world.shared.hands.lock().controls.keys().rev().take(2).copied().collect();
+        self.rng.choice(recent).map(|call| self.world.cancel(call, self.rng.u8(..4) == 0))
+    }
+
+    fn claims(&mut self) -> Option<()> {
+        let open: Vec<_> = self.world.shared.hands.lock().claims.keys().copied().collect();
+        if let Some(claim) = self.rng.choice(open).filter(|_| self.rng.u8(..3) > 0) {
+            self.world.keep_word(claim);
+            return Some(());
+        }
+        let handle = self.handle(None)?;
+        self.world.claim(handle, self.rng.bool()).map(drop)
+    }
+
+    fn compare(&mut self) -> Option<()> {
+        self.handle(None).map(|handle| self.world.compare(handle))
+    }
+
+    fn watch(&mut self) -> Option<()> {
+        self.handle(None).map(|handle| self.world.watch(handle))
+    }
+
+    fn release(&mut self) -> Option<()> {
+        let handle = self.handle(None)?;
+        self.seen_ids.extend(probe::export_id(&self.world.cap(handle)).map(|id| (handle, id)));
+        self.world.release(handle);
+        Some(())
+    }
+
+    fn answer(&mut self) -> Option<()> {
+        self.world.wake_methods();
+        let unanswered: Vec<(MessageId, Tenant)> =
+            self.world.shared.hands.lock().unanswered.iter().map(|(id, (host, _))| (*id, *host)).collect();
+        let (message, host) = self.rng.choice(unanswered)?;
+        let with = self.handle(Some(host));
+        let with = with.filter(|&handle| !self.world.shared.shadow.lock().would_deadlock(message, handle));
+        self.world.answer(message, with);
+        Some(())
+    }
+
+    fn gates(&mut self) -> Option<()> {
+        match self.rng.u8(..5) {
+            0 => self.rng.choice(0..self.world.gates.len()).map(|gate| self.world.revoke(GateId(gate))),
+            1 => {
+                let (node, span) = (self.node(), self.outage());
+                self.world.extend_tenure(node, span);
+                Some(())
+            }
+            kind => {
+                let tenant = self.tenant()?;
+                let handle =
+                    self.handle(Some(tenant)).filter(|handle| self.world.cap(*handle).local_peer().is_some());
+                let handle = handle.unwrap_or_else(|| self.world.host(tenant));
+                self.world.gate(handle, kind == 2 && self.rng.bool()).map(drop)
+            }
+        }
+    }
+
+    /// Calls an identifier that belongs to another session on the same link, or that was released long ago.
+    fn forge(&mut self) -> Option<()> {
+        let sibling = self.handle(None)?;
+        let (holder, cap) = (self.world.holder(sibling), self.world.cap(sibling));
+        probe::export_id(&cap)?;
+        let is_alike = |run: &Run, other: HandleId| {
+            let shadow = run.world.shared.shadow.lock();
+            let host = |handle: HandleId| shadow.object_of(handle).map(|object| shadow.objects[object].host);
+            host(other) == host(sibling) && shadow.handles[other.0].holder.0 == holder.0
+        };
+        let undisturbed = self.world.shared.shadow.lock().is_undisturbed();
+        let id = if self.rng.bool() {
+            // Its object is gone, so the host has surely processed the release.
+            let gone = self
+                .seen_ids
+                .iter()
+                .filter(|(other, _)| is_alike(self, *other) && self.world.is_freed(*other));
+            gone.map(|(_, id)| *id).next_back()
+        } else {
+            let others = self.world.handles_on(holder.0).into_iter().filter(|other| is_alike(self, *other));
+            let others =
+                others.filter(|other| self.world.holder(*other) != holder).map(|other| self.world.cap(other));
+            others
+                .filter(|other| !probe::same_session(other, &cap))
+                .find_map(|other| probe::export_id(&other))
+        };
+        // A new link numbers its exports afresh, so an old identifier may be a real one again.
+        let forged = self.world.forge(sibling, id.filter(|_| undisturbed)?);
+        self.world.call(forged, Op::Echo, &[]);
+        self.world.release(forged);
+        Some(())
+    }
+
+    fn certificates(&mut self) -> Option<()> {
+        if self.rng.u8(..3) == 0 {
+            let (handle, recipient) = (self.handle(None)?, self.tenant()?);
+            self.notes.extend(self.world.certify(handle, recipient));
+            return self.rng.bool().then(|| self.world.release(handle));
+        }
+        let index = self.rng.choice(0..self.notes.len())?;
+        let fraud = match self.rng.u8(..6) {
+            0 => Some(Fraud::Steal(self.tenant()?)),
+            // The gifter's own node needs no signature, so altering one there is no fraud.
+            1 if !self.notes[index].stays_on_node() => Some(Fraud::Alter),
+            _ => None,
+        };
+        let handle = self.world.redeem(&mut self.notes[index], fraud)?;
+        self.world.call(handle, Op::Echo, &[]);
+        Some(())
+    }
+
+    fn attack(&mut self) -> Option<()> {
+        if self.mallory.as_ref().is_none_or(|(_, mallory)| mallory.is_cut_off()) {
+            let node = self.tenant()?.0;
+            self.mallory = Mallory::connect(&self.world.machines[node].vat, &mut self.rng).map(|m| (node, m));
+        }
+        let (node, mallory) = self.mallory.as_mut()?;
+        self.world.machines[*node].is_running(self.world.now()).then(|| mallory.attack(&mut self.rng))
+    }
+
+    fn reset(&mut self) -> Option<()> {
+        self.two_nodes().map(|(one, other)| self.world.reset(one, other))
+    }
+
+    fn cut(&mut self) -> Option<()> {
+        let ((from, to), span) = (self.two_nodes()?, self.outage());
+        self.world.cut(from, to, span);
+        self.rng.bool().then(|| self.world.cut(to, from, span))
+    }
+
+    fn pause(&mut self) -> Option<()> {
+        let (node, span) = (self.node(), self.outage());
+        self.world.pause(node, span);
+        Some(())
+    }
+
+    fn kill(&mut self) -> Option<()> {
+        let node = self.node();
+        if self.world.machines[node].alive && self.rng.bool() {
+            self.world.kill(node)
+        } else {
+            self.world.restart(node)
+        }
+        Some(())
+    }
+
+    fn remove_peer(&mut self) -> Option<()> {
+        let tenant = self.tenant()?;
+        self.world.remove_peer(tenant);
+        (self.rng.u8(..4) > 0).then(|| self.world.add_peers(tenant.0))?;
+        // A new session races the end of the old one.
+        let host = self.tenant()?;
+        self.world.open(tenant, host);
+        Some(())
+    }
+
+    fn throttle(&mut self) -> Option<()> {
+        let (tenant, rate) = (self.tenant()?, [None, None, Some(0.0), Some(3.0)][self.rng.usize(..4)]);
+        self.world.throttle(tenant, rate);
+        Some(())
+    }
+
+    fn withhold(&mut self) -> Option<()> {
+        const FOR_GOOD: Duration = Duration::from_secs(86_400);
+        let ((from, to), span) = (self.two_nodes()?, self.outage() / (1 << self.rng.u32(..6)));
+        let span = if self.rng.u8(..4) == 0 { FOR_GOOD } else { span };
+        self.world.network.weather.is_disorderly().then(|| self.world.withhold(from, to, span))
+    }
+
+    fn leave(&mut self) -> Option<()> {
+        self.tenant().map(|tenant| self.world.leave(tenant.0))
+    }
+
+    fn impersonate(&mut self) -> Option<()> {
+        // A batch that comes early is read before anything can show whose batches it follows.
+        (!self.world.network.weather.is_disorderly()).then_some(())?;
+        self.two_nodes().map(|(from, to)| self.world.impersonate(from, to))
+    }
+}

@@ -1,0 +1,122 @@
+//! What can go wrong in a world.
+
+use std::time::Duration;
+
+use grano_vat::Tenure;
+
+use crate::machine::{Machine, Stage};
+use crate::shadow::{Shadow, Tenant};
+use crate::world::World;
+
+impl World {
+    fn disturb(&mut self, nodes: &[usize], fault: std::fmt::Arguments<'_>) {
+        let mut shadow = self.shared.shadow.lock();
+        shadow.log(format_args!("FAULT {fault} on {nodes:?}"));
+        nodes.iter().for_each(|node| shadow.faults[*node] += 1);
+    }
+
+    /// Sets the delay from one node to another.
+    pub fn set_delay(&mut self, from: usize, to: usize, delay: Duration) {
+        self.network.path_mut(from, to).delay = delay;
+    }
+
+    /// Holds back everything from one node to another for `span`.
+    pub fn cut(&mut self, from: usize, to: usize, span: Duration) {
+        self.disturb(&[from, to], format_args!("cut for {span:?}"));
+        self.network.path_mut(from, to).cut_until = self.now() + span;
+    }
+
+    /// Loses the connections between two nodes. That alone must break nothing.
+    pub fn reset(&mut self, one: usize, other: usize) {
+        self.shared.shadow.lock().log(format_args!("connections between {one} and {other} are lost"));
+        self.network.reset(one, other);
+    }
+
+    /// Swaps the next batch from one node to another for one that a copy of the sender might have sealed.
+    pub fn impersonate(&mut self, from: usize, to: usize) {
+        self.disturb(&[from, to], format_args!("a copy speaks"));
+        self.network.path_mut(from, to).impersonate = true;
+    }
+
+    /// Delays the next batch with frames from one node to another by `span`, while later ones pass it.
+    pub fn withhold(&mut self, from: usize, to: usize, span: Duration) {
+        self.disturb(&[from, to], format_args!("a batch is withheld for {span:?}"));
+        self.network.path_mut(from, to).withhold = Some(span);
+    }
+
+    /// Begins a node's orderly shutdown. Its process ends once that is done.
+    pub fn leave(&mut self, node: usize) {
+        if self.machines[node].is_running(self.now()) && self.machines[node].stage == Stage::Serving {
+            self.disturb(&[node], format_args!("leave"));
+            self.machines[node].stage = Stage::Leaving { since: self.now() };
+            self.machines[node].vat.leave();
+        }
+    }
+
+    pub(crate) fn go_on_leaving(&mut self, node: usize) {
+        let machine = &mut self.machines[node];
+        match machine.stage {
+            Stage::Leaving { since } if machine.vat.has_left() => {
+                machine.stage = Stage::Closing;
+                self.shared.shadow.lock().on_left(node, since);
+                machine.vat.close();
+            }
+            Stage::Closing if machine.vat.is_fenced() => self.kill(node),
+            _ => {}
+        }
+    }
+
+    /// Stops a node for `span`, just after it has read what was waiting.
+    pub fn pause(&mut self, node: usize, span: Duration) {
+        self.disturb(&[node], format_args!("pause for {span:?}"));
+        if self.machines[node].is_running(self.now()) {
+            self.network.receive(node, &self.machines, self.clock.now());
+            self.observe(node);
+        }
+        self.machines[node].paused_until = self.now() + span;
+    }
+
+    /// Limits a peer's deliveries, so that messages stay in its inbox.
+    pub fn throttle(&mut self, tenant: Tenant, per_second: Option<f64>) {
+        self.disturb(&[tenant.0], format_args!("throttle {tenant:?} to {per_second:?}"));
+        self.peer(tenant).inspect(|peer| peer.throttle(per_second));
+    }
+
+    /// Removes a peer, which breaks its sessions and no link.
+    pub fn remove_peer(&mut self, tenant: Tenant) {
+        let Some(peer) = self.peer(tenant) else { return };
+        self.disturb(&[tenant.0], format_args!("remove {tenant:?}"));
+        self.machines[tenant.0].peers[tenant.1] = None;
+        self.machines[tenant.0].vat.remove_peer(&peer);
+        self.observe(tenant.0);
+        self.empty_hands(|holder| holder == tenant);
+    }
+
+    /// Kills a node's process.
+    pub fn kill(&mut self, node: usize) {
+        self.disturb(&[node], format_args!("kill"));
+        self.machines[node].alive = false;
+        self.network.unplug(node);
+        let mut shadow = self.shared.shadow.lock();
+        shadow
+            .objects
+            .iter_mut()
+            .filter(|object| object.host.0 == node)
+            .for_each(|object| object.accountable = false);
+        // Nobody is left to see how its calls end.
+        let Shadow { messages, handles, .. } = &mut *shadow;
+        messages.iter_mut().filter(|m| handles[m.handle.0].holder.0 == node).for_each(|m| m.abandoned = true);
+        drop(shadow);
+        self.machines[node].vat.halt();
+        self.empty_hands(|holder| holder.0 == node);
+    }
+
+    /// Starts a node afresh with the same keys. Live state is never stored, so any disk is as good as another.
+    pub fn restart(&mut self, node: usize) {
+        self.kill(node);
+        self.machines[node] =
+            Machine::start(node, self.setup.configs[node].clone(), &self.clock, &mut self.rng);
+        self.tenures[node] = Tenure::new();
+        self.add_peers(node);
+    }
+}

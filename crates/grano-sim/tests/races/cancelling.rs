@@ -1,0 +1,52 @@
+//! Deadlines and cancellation.
+
+use crate::*;
+
+#[test]
+fn a_call_that_is_withdrawn_while_it_waits_for_credit_holds_up_nothing() {
+    stage(|s, object| {
+        s.throttle(CAROL, Some(0.0));
+        (0..50).for_each(|_| _ = s.send(object, Op::Echo, &[], SMALL));
+        let (cancelled, _) = s.post(object, Op::Echo, &[], cancellable());
+        let (late, _) =
+            s.post(object, Op::Echo, &[], Manner { within: Some(secs(0.1)), ..Manner::default() });
+        let next = s.echo(object);
+        s.cancel(cancelled, false);
+        s.wait(0.5);
+        assert_eq!(s.outcome(cancelled), Some(Err(Cancelled)));
+        s.throttle(CAROL, None);
+        s.wait(0.5);
+        assert_eq!([late, next].map(|call| s.outcome(call)), [Some(Err(Cancelled)), Some(Ok(()))]);
+    });
+}
+
+#[test]
+fn a_cancel_does_not_overtake_its_call_and_only_the_host_says_that_it_did_not_run() {
+    stage(|s, object| {
+        s.throttle(CAROL, Some(0.0));
+        let (call, _) = s.lose(1.0, |s| s.post(object, Op::Echo, &[], cancellable()));
+        s.cancel(call, false);
+        s.wait(0.5);
+        assert_eq!(s.outcome(call), None);
+        s.wait(1.0);
+        s.throttle(CAROL, None);
+        assert_eq!((s.try_out(object), s.outcome(call)), (Ok(()), Some(Err(Cancelled))));
+        assert!(!s.delivered(call));
+    });
+}
+
+#[test]
+fn a_caller_whose_cancel_is_lost_is_not_told_that_the_call_did_not_run() {
+    stage(|s, object| {
+        s.throttle(CAROL, Some(0.0));
+        let calls = [(); 2].map(|()| s.post(object, Op::Echo, &[], cancellable()).0);
+        s.wait(0.1);
+        s.lose(1.0, |s| {
+            calls.into_iter().zip([false, true]).for_each(|(call, gives_up)| s.cancel(call, gives_up))
+        });
+        s.throttle(CAROL, None);
+        assert_eq!(s.try_out(object), Ok(()));
+        assert_eq!(calls.map(|call| s.outcome(call)), [Some(Ok(())), Some(Err(TimedOut))]);
+        assert!(s.delivered(calls[1]));
+    });
+}

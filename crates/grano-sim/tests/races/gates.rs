@@ -1,0 +1,57 @@
+//! Revocation, and the ledger's lease.
+
+use crate::*;
+
+#[test]
+fn revocation_reaches_every_derived_copy_and_queued_message() {
+    stage(|s, object| {
+        let own = s.host(CAROL);
+        let (gate, gated) = s.gate(own, false).unwrap();
+        let (question, alices) = s.pipeline(object, Op::Later, &[]);
+        s.wait(0.1);
+        s.answer(question, Some(gated));
+        let (_, itself) = s.pipeline(alices, Op::This, &[]);
+        s.wait(0.1);
+        s.world.send(s.bob, Op::Echo, &[alices], 0);
+        s.send(object, Op::Echo, &[itself], 0);
+        let mut in_flight = s.certify(alices, DAVE).unwrap();
+        s.wait(0.1);
+        s.throttle(CAROL, Some(0.0));
+        let queued = s.echo(alices);
+        s.wait(0.1);
+        s.revoke(gate);
+        s.throttle(CAROL, None);
+        let (bobs, home) = (s.copy_of(alices).unwrap(), s.copy_of(itself).unwrap());
+        let daves = s.redeem(&mut in_flight, None).unwrap();
+        assert_eq!([alices, itself, bobs, home, daves].map(|copy| s.try_out(copy)), [Err(Revoked); 5]);
+        assert_eq!((s.outcome(queued), s.try_out(own)), (Some(Err(Revoked)), Ok(())));
+    });
+}
+
+#[test]
+fn only_gated_messages_wait_for_the_ledgers_lease() {
+    stage(|s, _| {
+        let own = s.host(CAROL);
+        let (_, gated) = s.gate(own, true).unwrap();
+        let waiting = s.echo(gated);
+        assert_eq!((s.try_out(own), s.outcome(waiting)), (Ok(()), None));
+        s.extend_tenure(2, secs(5.0));
+        s.wait(0.2);
+        assert_eq!(s.outcome(waiting), Some(Ok(())));
+    });
+}
+
+#[test]
+fn messages_that_wait_for_the_ledgers_lease_leave_their_session_its_credit() {
+    stage(|s, object| {
+        let own = s.host(CAROL);
+        let (_, gated) = s.gate(own, true).unwrap();
+        let (question, alices) = s.pipeline(object, Op::Later, &[]);
+        s.wait(0.1);
+        s.answer(question, Some(gated));
+        s.wait(0.1);
+        let stalled = [(); 3].map(|()| s.send(alices, Op::Create, &[], WINDOW));
+        assert_eq!(s.try_out(object), Ok(()));
+        assert!(!stalled.iter().any(|message| s.delivered(*message)));
+    });
+}

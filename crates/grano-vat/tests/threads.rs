@@ -1,0 +1,348 @@
+//! Races that the single-threaded simulator cannot reach: several threads run two nodes and carry their
+//! batches, while others send, resolve, revoke and let ledger leases lapse.
+//!
+//! The clock moves only when a test moves it, so a slow machine changes nothing but the interleaving.
+
+use std::pin::pin;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Barrier, mpsc};
+use std::task::{Context, Poll, Waker};
+use std::thread::{scope, yield_now};
+use std::time::{Duration, Instant};
+
+use grano_vat::{
+    BoxFuture, Call, Cap, Config, Cursor, Env, Error, ErrorKind, Gate, GateSpec, LinkId, Method, Payload,
+    Peer, SecretKey, Servant, Tenure, Time, Vat, turn,
+};
+use parking_lot::Mutex;
+
+const ROUNDS: usize = 300;
+const MESSAGES: u64 = 30;
+const DRIVERS: usize = 4;
+
+struct Clock(AtomicU64);
+
+impl Env for Clock {
+    fn now(&self) -> Time {
+        Time(self.0.load(SeqCst))
+    }
+
+    fn instant(&self) -> Instant {
+        Instant::now()
+    }
+
+    fn random(&self) -> u64 {
+        std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0)
+    }
+
+    fn wake(&self) {}
+
+    fn max_threads(&self) -> usize {
+        DRIVERS
+    }
+}
+
+/// What has happened to one object. A panic in a method is contained, so the tests look here instead.
+#[derive(Default)]
+struct Diary {
+    numbers: Mutex<Vec<u64>>,
+    readers: AtomicU64,
+    overlapped: AtomicBool,
+}
+
+struct Counter(Arc<Diary>);
+
+impl Counter {
+    fn note(&self, call: &Call, is_exclusive: bool) {
+        let (_, number) = call.payload.split_call().unwrap();
+        self.0.numbers.lock().push(u64::from_le_bytes(number.try_into().unwrap()));
+        self.0.overlapped.fetch_or(is_exclusive && self.0.readers.load(SeqCst) > 0, SeqCst);
+    }
+}
+
+const METHODS: [&str; 4] = ["read", "write", "read_slowly", "write_slowly"];
+
+impl Servant for Counter {
+    fn method(&self, name: &str) -> Option<Method> {
+        // This runs between the check of the gates and the method, which is the gap to widen.
+        yield_now();
+        let index = METHODS.iter().position(|method| *method == name)? as u32;
+        Some(Method { index, exclusive: index % 2 == 1, is_async: index >= 2 })
+    }
+
+    fn call(&self, call: Call) {
+        self.note(&call, call.method == 1);
+        call.responder.reply(Ok(Payload::default()));
+    }
+
+    fn call_async(&self, call: Call) -> BoxFuture<'_> {
+        Box::pin(async move {
+            self.note(&call, call.method == 3);
+            self.0.readers.fetch_add(1, SeqCst);
+            turn::peer().unwrap().spawn(async {}).await;
+            self.0.readers.fetch_sub(1, SeqCst);
+            call.responder.reply(Ok(Payload::default()));
+        })
+    }
+}
+
+/// Answers each call with the next reference that the test has put out.
+struct Door(Mutex<mpsc::Receiver<Cap>>);
+
+impl Servant for Door {
+    fn method(&self, _: &str) -> Option<Method> {
+        Some(Method { index: 0, exclusive: false, is_async: false })
+    }
+
+    fn call(&self, call: Call) {
+        call.responder.reply(Ok(Payload::of_cap(self.0.lock().recv().unwrap())));
+    }
+}
+
+struct Rig {
+    clock: Arc<Clock>,
+    carol: Arc<Peer>,
+    /// Carol's neighbour. Calls piped towards his objects through her door are declined and sent afresh.
+    dave: Arc<Peer>,
+    /// Alice's reference to Carol's door.
+    door: Cap,
+    offers: mpsc::Sender<Cap>,
+}
+
+impl Rig {
+    /// Runs `round` over and over on three threads, while four others drive the nodes.
+    fn race(round: impl Fn(&Rig, usize) + Sync) {
+        let clock = Arc::new(Clock(1.into()));
+        let key = |seed| SecretKey::from_seed([seed; 32]);
+        let node = |seed| Vat::new(Config::default(), key(seed), vec!["here:1".into()], clock.clone());
+        let (client, host) = (node(1), node(2));
+        let rigs: Vec<_> = (1..=3)
+            .map(|n| {
+                let [carol, dave] = [10, 20].map(|base| host.add_peer(key(base + n)));
+                let (offers, offered) = mpsc::channel();
+                carol.set_root(carol.host(Box::new(Door(Mutex::new(offered)))));
+                let door = client.add_peer(key(30 + n)).root_of(&host.contact(), carol.key());
+                Rig { clock: clock.clone(), carol, dave, door, offers }
+            })
+            .collect();
+        let dialled = client.links().open_link(&host.key()).unwrap();
+        let hello = client.links().hello(dialled).unwrap();
+        let accepted = host.links().accept(client.key(), &hello);
+        let (answering, down) = accepted.link.unwrap();
+        let up = client.links().confirm(dialled, &accepted.reply).unwrap();
+        let (up, down) = (Mutex::new(up), Mutex::new(down));
+        let done = AtomicBool::new(false);
+        scope(|threads| {
+            for _ in 0..DRIVERS {
+                threads.spawn(|| {
+                    while !done.load(SeqCst) {
+                        carry((&client, dialled), &up, (&host, answering));
+                        carry((&host, answering), &down, (&client, dialled));
+                        if host.run(8) + client.run(8) == 0 {
+                            host.tick();
+                            client.tick();
+                            while host.links().next_ready_link().is_some() {}
+                            while client.links().next_ready_link().is_some() {}
+                            std::thread::sleep(Duration::from_micros(20));
+                        }
+                    }
+                });
+            }
+            let round = &round;
+            let racers: Vec<_> = rigs
+                .iter()
+                .map(|rig| threads.spawn(move || (0..ROUNDS).for_each(|n| round(rig, n))))
+                .collect();
+            let outcomes: Vec<_> = racers.into_iter().map(|racer| racer.join()).collect();
+            done.store(true, SeqCst);
+            assert!(outcomes.iter().all(Result::is_ok));
+        });
+    }
+
+    fn counter(&self, round: usize) -> (Cap, Arc<Diary>) {
+        let (host, diary) = ([&self.carol, &self.dave][round % 2], Arc::<Diary>::default());
+        (host.host(Box::new(Counter(diary.clone()))), diary)
+    }
+
+    /// Alice's promise for a reference of Carol's node.
+    fn share(&self, cap: Cap) -> Cap {
+        self.offers.send(cap).unwrap();
+        self.door.call_for_cap(Payload::call("next"))
+    }
+}
+
+/// Several threads carry at once, so batches pass each other.
+fn carry(from: (&Vat, LinkId), cursor: &Mutex<Cursor>, to: (&Vat, LinkId)) {
+    let next = || from.0.links().transmit(from.1, &mut cursor.lock());
+    while let Some(batch) = next() {
+        yield_now();
+        to.0.links().receive(to.1, &batch.bytes).unwrap();
+    }
+}
+
+fn finish<T>(future: impl Future<Output = T>) -> T {
+    let (mut future, began) = (pin!(future), Instant::now());
+    loop {
+        if let Poll::Ready(output) = future.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            return output;
+        }
+        assert!(began.elapsed() < Duration::from_secs(120), "a wake-up was lost");
+        std::thread::sleep(Duration::from_micros(20));
+    }
+}
+
+fn message(number: u64, round: usize) -> Payload {
+    let mut payload = Payload::call(METHODS[(number * number / 3) as usize * (round + 1) % 4]);
+    payload.bytes.extend(number.to_le_bytes());
+    payload
+}
+
+/// Sends the numbers in order, with `between` after each, and returns the last one's reply.
+fn count(cap: &Cap, round: usize, mut between: impl FnMut(u64)) -> grano_vat::Reply {
+    for number in 0..MESSAGES {
+        drop(cap.call(message(number, round)));
+        between(number);
+        yield_now();
+    }
+    cap.call(message(MESSAGES, round))
+}
+
+#[track_caller]
+fn assert_counted_to(diary: &Diary, end: u64) {
+    assert_eq!(*diary.numbers.lock(), Vec::from_iter(0..end));
+    assert!(!diary.overlapped.load(SeqCst), "a `&mut self` method ran beside another");
+}
+
+#[test]
+fn order_holds_while_other_threads_resolve_a_chain_of_promises() {
+    Rig::race(|rig, round| {
+        let (counter, diary) = rig.counter(round);
+        let ((far, far_resolver), (near, near_resolver)) = (Cap::promise(), Cap::promise());
+        let shared = rig.share(if round % 4 < 2 { far } else { counter.clone() });
+        scope(|threads| {
+            threads.spawn(|| near_resolver.resolve(shared));
+            threads.spawn(|| far_resolver.resolve(counter));
+            finish(count(&near, round, |_| {})).unwrap();
+        });
+        assert_counted_to(&diary, MESSAGES + 1);
+    });
+}
+
+#[test]
+fn no_method_starts_once_a_gate_has_drained() {
+    Rig::race(|rig, round| {
+        let ((counter, diary), gate) = (rig.counter(round), Gate::new(GateSpec::default()));
+        let mut started = 0;
+        let last = count(&rig.share(counter.through(&gate).unwrap()), round, |number| {
+            if number == MESSAGES / 2 {
+                finish(std::future::poll_fn(|_| match diary.numbers.lock().len() {
+                    0 => Poll::Pending,
+                    _ => Poll::Ready(()),
+                }));
+                gate.close(Error::new(ErrorKind::Revoked, "revoked"));
+                finish(gate.drained());
+                started = diary.numbers.lock().len() as u64;
+            }
+        });
+        assert_eq!(finish(last).err().map(|error| error.kind()), Some(ErrorKind::Revoked));
+        assert_counted_to(&diary, started);
+    });
+}
+
+#[test]
+fn order_holds_while_a_ledgers_lease_lapses_and_returns() {
+    Rig::race(|rig, round| {
+        let ((counter, diary), tenure) = (rig.counter(round), Tenure::new());
+        let gate = Gate::new(GateSpec { tenure: Some(tenure.clone()), ..GateSpec::default() });
+        let last = count(&rig.share(counter.through(&gate).unwrap()), round, |number| {
+            // An ungated call claims the object, so that stalled messages return to a backlog too.
+            drop(counter.call(Payload::call("absent")));
+            let now = rig.clock.0.fetch_add(1, SeqCst);
+            tenure.extend(Time(now + number % 3 * 3));
+        });
+        tenure.extend(Time::NEVER);
+        finish(last).unwrap();
+        assert_counted_to(&diary, MESSAGES + 1);
+    });
+}
+
+/// Holds its first turn up between the runtime's check and the method, as a descheduled thread would.
+struct Hesitant(Arc<Barrier>, Counter);
+
+impl Servant for Hesitant {
+    fn method(&self, name: &str) -> Option<Method> {
+        self.0.wait();
+        self.0.wait();
+        self.1.method(name)
+    }
+
+    fn call(&self, call: Call) {
+        self.1.call(call);
+    }
+}
+
+/// Cuts a reference off while a turn on it is cleared and has not begun. No holder may hear of it yet.
+fn break_under_a_cleared_turn(cut_off: impl Fn(&Arc<Peer>, &Tenure) + Sync) {
+    Rig::race(|rig, round| {
+        let vat = rig.carol.vat();
+        let guest = vat.add_peer(SecretKey::from_seed(rig.carol.derive_secret(&round.to_string())));
+        let (pause, diary, tenure) = (Arc::new(Barrier::new(2)), Arc::<Diary>::default(), Tenure::new());
+        tenure.extend(Time::NEVER);
+        let gate = Gate::new(GateSpec { tenure: Some(tenure.clone()), ..GateSpec::default() });
+        let near = guest.host(Box::new(Hesitant(pause.clone(), Counter(diary.clone()))));
+        let near = near.through(&gate).unwrap();
+        let far = finish(rig.share(near.clone()).settled()).unwrap();
+        let cap = if round % 2 == 0 { near } else { far };
+        let mut broken = Box::pin(cap.when_broken());
+        assert!(is_pending(&mut broken));
+
+        drop(cap.call(message(0, 0)));
+        pause.wait();
+        cut_off(&guest, &tenure);
+        let mut second = cap.call(message(1, 0));
+        // A round trip behind it gives the news time to travel.
+        finish(rig.share(rig.counter(0).0).settled()).unwrap();
+        let unheard = is_pending(&mut second) && is_pending(&mut broken) && cap.failure().is_none();
+        pause.wait();
+        assert!(unheard, "the break was reported before the method began");
+        assert!(finish(second).err().is_some_and(|error| error.is_broken()));
+        assert!(finish(broken).is_broken());
+        assert_counted_to(&diary, 1);
+    });
+}
+
+fn is_pending(future: &mut (impl Future + Unpin)) -> bool {
+    pin!(future).poll(&mut Context::from_waker(Waker::noop())).is_pending()
+}
+
+#[test]
+fn no_method_starts_after_the_break_of_a_removed_peer() {
+    break_under_a_cleared_turn(|guest, _| guest.vat().remove_peer(guest));
+}
+
+#[test]
+fn no_method_starts_after_the_break_of_an_ended_tenure() {
+    break_under_a_cleared_turn(|_, tenure| tenure.end(Error::new(ErrorKind::NotDelivered, "moved")));
+}
+
+#[test]
+fn no_method_starts_after_a_node_has_stopped_its_turns() {
+    let key = |seed| SecretKey::from_seed([seed; 32]);
+    let vat = Vat::new(Config::default(), key(1), Vec::new(), Arc::new(Clock(1.into())));
+    let (pause, diary) = (Arc::new(Barrier::new(2)), Arc::<Diary>::default());
+    let cap = vat.add_peer(key(2)).host(Box::new(Hesitant(pause.clone(), Counter(diary.clone()))));
+    let _calls = [0, 1].map(|number| cap.call(message(number, 0)));
+    scope(|threads| {
+        threads.spawn(|| vat.run(8));
+        pause.wait();
+        let mut stopped = Box::pin(vat.stop_turns());
+        let waits = is_pending(&mut stopped);
+        pause.wait();
+        assert!(waits);
+        finish(stopped);
+        assert_counted_to(&diary, 1);
+    });
+    vat.run(8);
+    assert_counted_to(&diary, 1);
+}
