@@ -12,7 +12,7 @@ use super::GrantId;
 use super::group::Tenant;
 use super::listing::Listed;
 use super::records::{self, GrantRecord, ObjectName};
-use super::reign::{PAGE, Reign};
+use super::term::{LeaderTerm, PAGE};
 use crate::Peer;
 use crate::tickets::Secret;
 
@@ -41,11 +41,11 @@ impl Peer {
     /// the grant may still stand, so try again.
     pub async fn revoke(&self, id: GrantId) -> Result<bool> {
         let tenant = Tenant::of(self)?;
-        let reign = tenant.serving().await?;
+        let term = tenant.serving().await?;
         let key = tenant.space.grant(id);
-        let existed = reign.read::<GrantRecord>(&key)?.is_some();
-        let memory = reign.memory(tenant.space);
-        let gate = gate_of(&mut memory.gates.lock(), id, || reign.gate(tag(id), None));
+        let existed = term.read::<GrantRecord>(&key)?.is_some();
+        let memory = term.memory(tenant.space);
+        let gate = gate_of(&mut memory.gates.lock(), id, || term.gate(tag(id), None));
         gate.close(Error::new(ErrorKind::Revoked, "revoked by its host"));
         // The closed gate is held until the record has gone, and any open that read the record
         // has let go of the lock. Otherwise that open would make a new gate.
@@ -57,7 +57,7 @@ impl Peer {
             gate.drained().await;
             let mut batch = Batch::new();
             batch.delete(&key);
-            reign.write(batch)?.await.map(|()| existed)
+            term.write(batch)?.await.map(|()| existed)
         };
         tenant.services().finish(revoking).await
     }
@@ -70,17 +70,17 @@ impl Peer {
     /// One page of [`grants`](Self::grants): up to `limit` of those whose ids come after `after`.
     pub async fn grants_after(&self, after: Option<GrantId>, limit: usize) -> Result<Vec<GrantInfo>> {
         let tenant = Tenant::of(self)?;
-        let reign = tenant.serving().await?;
+        let term = tenant.serving().await?;
         let listing = {
             let tenant = tenant.clone();
             move || {
                 let describe = |Listed { id, record, .. }| {
                     let (expires, parents) = (record.expiry(), record.parents().collect());
-                    let closed = record.generation != reign.generation;
+                    let closed = record.generation != term.generation;
                     let ObjectName { type_name, key } = record.object;
                     GrantInfo { id, type_name, key, expires, parents, closed }
                 };
-                let all = tenant.list_grants(&reign, after);
+                let all = tenant.list_grants(&term, after);
                 let standing = all.filter(|grant| grant.as_ref().map_or(true, |grant| grant.stands));
                 standing.take(limit).map(|grant| grant.map(describe)).collect()
             }
@@ -111,18 +111,18 @@ impl Peer {
 
 impl Tenant {
     /// The reference that a ticket's secret stands for.
-    pub async fn open(self: &Arc<Self>, reign: &Arc<Reign>, secret: &Secret) -> Result<Cap> {
-        let (record, gates) = self.gates_for(reign, secret)?;
-        let object = self.granted(reign, &record).await?;
+    pub async fn open(self: &Arc<Self>, term: &Arc<LeaderTerm>, secret: &Secret) -> Result<Cap> {
+        let (record, gates) = self.gates_for(term, secret)?;
+        let object = self.granted(term, &record).await?;
         gates.iter().try_fold(object, |object, gate| object.through(gate))
     }
 
-    fn gates_for(&self, reign: &Reign, secret: &Secret) -> Result<(GrantRecord, Vec<Arc<Gate>>)> {
+    fn gates_for(&self, term: &LeaderTerm, secret: &Secret) -> Result<(GrantRecord, Vec<Arc<Gate>>)> {
         let refused = |why: &'static str| Error::new(ErrorKind::Refused, why);
         let unknown =
             || refused("the host does not know this ticket: it was revoked, has expired or was never minted");
         let (id, proof) = secret.digest();
-        let memory = reign.memory(self.space);
+        let memory = term.memory(self.space);
         // Locked before the read: a revocation either finds the gate made here, or has left a
         // closed one, or has already removed the record.
         let mut gates = memory.gates.lock();
@@ -130,15 +130,15 @@ impl Tenant {
             if record.is_expired() {
                 return Err(unknown());
             }
-            if record.generation != reign.generation {
+            if record.generation != term.generation {
                 return Err(refused(
                     "this ticket is closed until its host reopens it, because the host's data was restored or copied",
                 ));
             }
-            let gate = gate_of(&mut gates, id, || reign.gate(tag(id), self.deadline(record)));
+            let gate = gate_of(&mut gates, id, || term.gate(tag(id), self.deadline(record)));
             if gate.is_closed() { Err(unknown()) } else { Ok(gate) }
         };
-        let read = |id| reign.read::<GrantRecord>(&self.space.grant(id))?.ok_or_else(unknown);
+        let read = |id| term.read::<GrantRecord>(&self.space.grant(id))?.ok_or_else(unknown);
 
         let record = read(id)?;
         // Both sides are hashes, so the time that this takes tells nothing of the secret.
@@ -159,16 +159,16 @@ impl Tenant {
     }
 
     /// The grant that this gate stands for, if it is one of this peer's.
-    pub fn grant_of(&self, reign: &Reign, gate: &Arc<Gate>) -> Option<GrantId> {
+    pub fn grant_of(&self, term: &LeaderTerm, gate: &Arc<Gate>) -> Option<GrantId> {
         let id = GrantId::of_gate_tag(gate.spec().tag)?;
-        let is_ours = reign.memory(self.space).gates.lock().get(&id)?.as_ptr() == Arc::as_ptr(gate);
+        let is_ours = term.memory(self.space).gates.lock().get(&id)?.as_ptr() == Arc::as_ptr(gate);
         is_ours.then_some(id)
     }
 
     /// Returns how many of these grants were closed.
     pub async fn reopen(&self, ids: &[GrantId]) -> Result<usize> {
-        let reign = self.serving().await?;
-        let memory = reign.memory(self.space);
+        let term = self.serving().await?;
+        let memory = term.memory(self.space);
         let mut reopened = 0;
         for page in ids.chunks(PAGE) {
             // Locked until the write is queued, so that it cannot undo a revocation under way.
@@ -179,18 +179,18 @@ impl Tenant {
                     let key = self.space.grant(id);
                     let revoking =
                         gates.get(&id).and_then(Weak::upgrade).is_some_and(|gate| gate.is_closed());
-                    if let Some(record) = reign.read::<GrantRecord>(&key)?
-                        && record.generation != reign.generation
+                    if let Some(record) = term.read::<GrantRecord>(&key)?
+                        && record.generation != term.generation
                         && !revoking
                     {
                         batch.put(
                             &key,
-                            &records::to_bytes(&GrantRecord { generation: reign.generation, ..record }),
+                            &records::to_bytes(&GrantRecord { generation: term.generation, ..record }),
                         );
                         reopened += 1;
                     }
                 }
-                reign.write(batch)?
+                term.write(batch)?
             };
             self.services().patiently(commit).await?;
         }
@@ -242,9 +242,9 @@ mod tests {
         let node = Node::builder().temporary().restore(|_| Ok(Thing)).start().await?;
         let carol = node.peer("carol").await?;
         let tenant = Tenant::of(&carol)?;
-        let reign = tenant.serving().await?;
-        let memory = reign.memory(tenant.space);
-        let is_recorded = |id| reign.read::<GrantRecord>(&tenant.space.grant(id)).unwrap().is_some();
+        let term = tenant.serving().await?;
+        let memory = term.memory(tenant.space);
+        let is_recorded = |id| term.read::<GrantRecord>(&tenant.space.grant(id)).unwrap().is_some();
         loop {
             let id = carol.mint::<Thing>("thing").await?.id();
             // One poll closes the gate and starts the write, which goes on by itself.

@@ -10,26 +10,26 @@ use tokio::sync::watch;
 
 use super::objects::Loaded;
 use super::records::{self, ObjectName, Space};
-use super::reign::{Reign, moved};
 use super::slots::Slots;
-use super::{PATIENCE, PeerEvent, Services, door, within};
+use super::term::{LeaderTerm, moved};
+use super::{PATIENCE, PeerEvent, Services, bootstrap, within};
 use crate::Peer;
 
 pub(super) struct Group {
     pub services: Arc<Services>,
     pub home: PublicKey,
     /// Held by the task that serves a leadership, so that it has cleaned up before the next starts.
-    pub throne: tokio::sync::Mutex<()>,
+    pub term_lock: tokio::sync::Mutex<()>,
     /// Held while a peer of that name is created or removed.
     pub names: Slots<String, ()>,
-    reign: watch::Sender<Serving>,
+    term: watch::Sender<Serving>,
     peers: Mutex<HashMap<String, Peer>>,
 }
 
 #[derive(Clone)]
 enum Serving {
     No,
-    Yes(Arc<Reign>),
+    Yes(Arc<LeaderTerm>),
     Stopped,
 }
 
@@ -40,7 +40,7 @@ pub(super) struct Tenant {
     pub space: Space,
     pub group: Arc<Group>,
     /// Minted objects that cannot be rebuilt. No other node can have changed them, so they
-    /// outlast reigns.
+    /// outlast terms.
     pub unrestorable: Slots<ObjectName, Option<Loaded>>,
     peer: Weak<grano_vat::Peer>,
 }
@@ -66,49 +66,49 @@ impl Tenant {
         &self.group.services
     }
 
-    pub async fn serving(&self) -> Result<Arc<Reign>> {
-        let reign = self.group.serving().await?;
-        self.peer().map(|_| reign)
+    pub async fn serving(&self) -> Result<Arc<LeaderTerm>> {
+        let term = self.group.serving().await?;
+        self.peer().map(|_| term)
     }
 }
 
 impl Group {
     pub fn new(services: Arc<Services>, home: PublicKey) -> Arc<Self> {
-        let (throne, names, peers) = Default::default();
-        Arc::new(Self { services, home, throne, names, reign: watch::Sender::new(Serving::No), peers })
+        let (term_lock, names, peers) = Default::default();
+        Arc::new(Self { services, home, term_lock, names, term: watch::Sender::new(Serving::No), peers })
     }
 
     pub fn is_own(&self) -> bool {
         self.home == self.services.key
     }
 
-    /// Whether what `reign` has read so far is still the truth.
-    pub fn is_leased(&self, reign: &Reign) -> bool {
-        reign.tenure.holds_at(self.services.core.now())
+    /// Whether what `term` has read so far is still the truth.
+    pub fn is_leased(&self, term: &LeaderTerm) -> bool {
+        term.tenure.holds_at(self.services.core.now())
     }
 
-    /// The reign, if it holds the lease right now.
-    pub fn leased(&self) -> Option<Arc<Reign>> {
-        match self.reign.borrow().clone() {
-            Serving::Yes(reign) => Some(reign),
+    /// The term, if it holds the lease right now.
+    pub fn leased(&self) -> Option<Arc<LeaderTerm>> {
+        match self.term.borrow().clone() {
+            Serving::Yes(term) => Some(term),
             Serving::No | Serving::Stopped => None,
         }
-        .filter(|reign| self.is_leased(reign))
+        .filter(|term| self.is_leased(term))
     }
 
-    /// Waits for a reign that holds the lease.
-    pub async fn serving(&self) -> Result<Arc<Reign>> {
-        if let Some(reign) = self.leased() {
-            return Ok(reign);
+    /// Waits for a term that holds the lease.
+    pub async fn serving(&self) -> Result<Arc<LeaderTerm>> {
+        if let Some(term) = self.leased() {
+            return Ok(term);
         }
         let runtime = &self.services.runtime;
-        let mut changes = self.reign.subscribe();
+        let mut changes = self.term.subscribe();
         let waiting = async {
             while !matches!(*changes.borrow_and_update(), Serving::Stopped) {
-                if let Some(reign) = self.leased() {
-                    return Ok(reign);
+                if let Some(term) = self.leased() {
+                    return Ok(term);
                 }
-                // A lapsed lease comes back without a change of reign.
+                // A lapsed lease comes back without a change of term.
                 within(runtime, Duration::from_millis(100), changes.changed()).await;
             }
             Err(Error::new(ErrorKind::NotDelivered, "the node has shut down"))
@@ -123,21 +123,21 @@ impl Group {
     }
 
     /// Brings the hosted peers in line with the ledger, and starts serving.
-    pub fn install(self: &Arc<Self>, reign: Arc<Reign>) -> Result<()> {
+    pub fn install(self: &Arc<Self>, term: Arc<LeaderTerm>) -> Result<()> {
         let mut keys = HashMap::new();
-        for record in reign.scan(records::PEERS.to_vec()) {
+        for record in term.scan(records::PEERS.to_vec()) {
             let (name, seed) = record?;
             let name = String::from_utf8(name).map_err(records::unreadable)?;
             keys.insert(name, SecretKey::from_seed(records::from_bytes(&seed)?));
         }
         self.evict(|name, peer| keys.get(name).is_none_or(|key| key.public() != peer.key()));
         for (name, key) in keys {
-            self.adopt(&reign, name, key)?;
+            self.adopt(&term, name, key)?;
         }
-        self.reign.send_if_modified(|serving| {
+        self.term.send_if_modified(|serving| {
             let starts = matches!(serving, Serving::No);
             if starts {
-                *serving = Serving::Yes(reign);
+                *serving = Serving::Yes(term);
             }
             starts
         });
@@ -159,13 +159,13 @@ impl Group {
 
     fn leave(&self, next: Serving) {
         let mut previous = Serving::Stopped;
-        self.reign.send_modify(|serving| {
+        self.term.send_modify(|serving| {
             if !matches!(serving, Serving::Stopped) {
                 previous = std::mem::replace(serving, next);
             }
         });
-        if let Serving::Yes(reign) = previous {
-            reign.end();
+        if let Serving::Yes(term) = previous {
+            term.end();
         }
     }
 
@@ -177,10 +177,10 @@ impl Group {
         self.peers.lock().values().cloned().collect()
     }
 
-    /// Hosts a peer whose key `reign` has found in the ledger, unless it is here already.
-    pub fn adopt(self: &Arc<Self>, reign: &Reign, name: String, key: SecretKey) -> Result<Peer> {
+    /// Hosts a peer whose key `term` has found in the ledger, unless it is here already.
+    pub fn adopt(self: &Arc<Self>, term: &LeaderTerm, name: String, key: SecretKey) -> Result<Peer> {
         let mut peers = self.peers.lock();
-        if reign.is_ended() {
+        if term.is_ended() {
             return Err(moved());
         }
         if let Some(peer) = peers.get(&name) {
@@ -196,7 +196,7 @@ impl Group {
             peer: Arc::downgrade(&raw),
         });
         raw.extension().get_or_init(|| Box::new(tenant.clone()));
-        door::install(&raw, tenant);
+        bootstrap::install(&raw, tenant);
         let peer = Peer::from_raw(raw);
         peers.insert(name, peer.clone());
         self.services.announce(&PeerEvent::Arrived(peer.clone()));

@@ -1,6 +1,6 @@
 //! Sees to it that a name's last instance has been dropped before its next is made.
 //!
-//! This belongs to the node rather than to a reign, because an instance can outlast its reign.
+//! This belongs to the node rather than to a term, because an instance can outlast its term.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -12,8 +12,8 @@ use tokio::sync::watch;
 
 use super::Services;
 use super::records::{ObjectName, Space};
-use super::reign::{Reign, moved};
 use super::slots::shrink;
+use super::term::{LeaderTerm, moved};
 
 /// How many milliseconds an eviction waits for running methods.
 const EVICTION_TRIES: usize = 5000;
@@ -65,10 +65,10 @@ impl Instances {
 
 impl Services {
     /// Waits for the earlier instances of a name to be dropped. Its slot must be held.
-    pub(super) async fn make_way(&self, reign: &Reign, space: Space, name: &ObjectName) -> Result<()> {
+    pub(super) async fn make_way(&self, term: &LeaderTerm, space: Space, name: &ObjectName) -> Result<()> {
         let earlier = self.instances.0.lock().get(&(space, name.clone())).cloned();
-        // The list could hold a later reign's instance, which is in use.
-        if reign.is_ended() {
+        // The list could hold a later term's instance, which is in use.
+        if term.is_ended() {
             return Err(moved());
         }
         for mut instance in earlier.into_iter().flatten() {

@@ -1,4 +1,4 @@
-//! Follows the ledger's leaderships, and serves each as a reign.
+//! Follows the ledger's leaderships, and serves each as a term.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -8,8 +8,8 @@ use grano_vat::{PublicKey, Result};
 use tokio::task::JoinSet;
 
 use super::group::Group;
-use super::reign::Reign;
 use super::sweep;
+use super::term::LeaderTerm;
 
 pub(super) async fn run(ledger: Ledger, groups: Arc<HashMap<PublicKey, Arc<Group>>>) {
     let mut serving = JoinSet::new();
@@ -23,18 +23,18 @@ pub(super) async fn run(ledger: Ledger, groups: Arc<HashMap<PublicKey, Arc<Group
 }
 
 async fn serve(group: Arc<Group>, leadership: Leadership) {
-    let _one_at_a_time = group.throne.lock().await;
-    let (home, term) = (group.home, leadership.term());
+    let _one_at_a_time = group.term_lock.lock().await;
+    let (home, number) = (group.home, leadership.term());
     tokio::select! {
         biased;
-        reason = leadership.ended() => tracing::info!(%home, term, %reason, "stopped serving a ledger"),
-        Err(error) = reign(&group, &leadership) => tracing::error!(%home, term, %error, "cannot serve a ledger"),
+        reason = leadership.ended() => tracing::info!(%home, term = number, %reason, "stopped serving a ledger"),
+        Err(error) = host_peers(&group, &leadership) => tracing::error!(%home, term = number, %error, "cannot serve a ledger"),
     }
     group.retire();
 }
 
 /// Returns only if it cannot begin.
-async fn reign(group: &Arc<Group>, leadership: &Leadership) -> Result<()> {
+async fn host_peers(group: &Arc<Group>, leadership: &Leadership) -> Result<()> {
     if leadership.may_be_stale() {
         tracing::warn!(
             home = %group.home,
@@ -42,9 +42,9 @@ async fn reign(group: &Arc<Group>, leadership: &Leadership) -> Result<()> {
              Revoke again any that it lacks, then run `grano ticket reopen --all` (`Node::reopen_grants`)"
         );
     }
-    let reign = Arc::new(Reign::begin(leadership.clone(), &group.services.core).await?);
-    group.install(reign.clone())?;
+    let term = Arc::new(LeaderTerm::begin(leadership.clone(), &group.services.core).await?);
+    group.install(term.clone())?;
     tracing::info!(home = %group.home, term = leadership.term(), "serving a ledger");
-    sweep::run(group, &reign).await;
+    sweep::run(group, &term).await;
     Ok(())
 }

@@ -7,7 +7,7 @@ use grano_vat::Result;
 use super::group::Tenant;
 use super::kinds::Kind;
 use super::records::{self, GrantRecord, ObjectRecord};
-use super::reign::{PAGE, Reign};
+use super::term::{LeaderTerm, PAGE};
 use super::{GrantId, ledger_error};
 
 /// How many objects and parents a walk remembers.
@@ -24,19 +24,19 @@ impl Tenant {
     /// The grants whose ids come after `after`, in order.
     pub fn list_grants<'a>(
         &'a self,
-        reign: &'a Reign,
+        term: &'a LeaderTerm,
         after: Option<GrantId>,
     ) -> impl Iterator<Item = Result<Listed>> {
         let last = after.map(|id| self.space.grant(id));
         let mut walk =
-            Walk { tenant: self, reign, last, page: Vec::new().into_iter(), is_gone: HashMap::new() };
+            Walk { tenant: self, term, last, page: Vec::new().into_iter(), is_gone: HashMap::new() };
         std::iter::from_fn(move || walk.next().transpose())
     }
 }
 
 struct Walk<'a> {
     tenant: &'a Tenant,
-    reign: &'a Reign,
+    term: &'a LeaderTerm,
     /// The key that the next page comes after.
     last: Option<Vec<u8>>,
     page: std::vec::IntoIter<(Vec<u8>, Vec<u8>)>,
@@ -49,7 +49,7 @@ impl Walk<'_> {
     fn next(&mut self) -> Result<Option<Listed>> {
         let prefix = self.tenant.space.grants();
         if self.page.len() == 0 {
-            let page = self.reign.leadership.scan(&prefix, self.last.as_deref(), PAGE);
+            let page = self.term.leadership.scan(&prefix, self.last.as_deref(), PAGE);
             self.page = page.map_err(ledger_error)?.into_iter();
         }
         let Some((key, value)) = self.page.next() else { return Ok(None) };
@@ -60,14 +60,14 @@ impl Walk<'_> {
     }
 
     fn stands(&mut self, record: &GrantRecord) -> Result<bool> {
-        let (reign, space) = (self.reign, self.tenant.space);
-        let has_ended = |key: &[u8]| Ok(reign.read::<GrantRecord>(key)?.is_none_or(|it| it.is_expired()));
+        let (term, space) = (self.term, self.tenant.space);
+        let has_ended = |key: &[u8]| Ok(term.read::<GrantRecord>(key)?.is_none_or(|it| it.is_expired()));
         for parent in record.parents() {
             if self.remember(space.grant(parent), has_ended)? {
                 return Ok(false);
             }
         }
-        let is_deleted = |key: &[u8]| Ok(matches!(reign.read(key)?, Some(ObjectRecord::Deleted)));
+        let is_deleted = |key: &[u8]| Ok(matches!(term.read(key)?, Some(ObjectRecord::Deleted)));
         let deleted = matches!(self.tenant.kind(&record.object), Some(Kind::Saved { .. }))
             && self.remember(space.object(&record.object), is_deleted)?;
         Ok(!deleted && !record.is_expired())

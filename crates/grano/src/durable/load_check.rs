@@ -13,7 +13,7 @@ use super::group::Tenant;
 use super::kinds::Kind;
 use super::ledger_error;
 use super::records::{self, ObjectName, ObjectRecord, Space};
-use super::reign::Reign;
+use super::term::LeaderTerm;
 use crate::Node;
 
 /// How long the check runs at full speed, and counts as pending.
@@ -52,9 +52,9 @@ impl Node {
     /// those that fail. It takes every peer and type in turn, so a fault that is common shows at once.
     pub fn load_check(&self) -> LoadCheck {
         let mut check = LoadCheck::default();
-        for reign in self.durable().groups.values().filter_map(|group| group.leased()) {
-            check.is_pending |= !reign.findings.had_first_look.load(SeqCst);
-            check.failures.extend(reign.findings.failures.lock().values().flatten().cloned());
+        for term in self.durable().groups.values().filter_map(|group| group.leased()) {
+            check.is_pending |= !term.findings.had_first_look.load(SeqCst);
+            check.failures.extend(term.findings.failures.lock().values().flatten().cloned());
         }
         check.failures.sort_by_cached_key(|failure| (failure.peer.clone(), failure.object.to_string()));
         check
@@ -80,7 +80,7 @@ impl Findings {
     }
 }
 
-impl Reign {
+impl LeaderTerm {
     /// Records how a load went.
     pub fn note_load(&self, tenant: &Tenant, name: &ObjectName, error: Option<&Error>) {
         let is_the_objects_fault =
@@ -110,15 +110,15 @@ struct Walk {
     after: Option<Vec<u8>>,
 }
 
-pub(super) async fn run(tenants: impl Iterator<Item = Arc<Tenant>>, reign: &Arc<Reign>) {
-    let had_first_look = &reign.findings.had_first_look;
+pub(super) async fn run(tenants: impl Iterator<Item = Arc<Tenant>>, term: &Arc<LeaderTerm>) {
+    let had_first_look = &term.findings.had_first_look;
     let checking = async {
         let mut walks: VecDeque<_> =
             tenants.map(|tenant| Walk { tenant, type_name: None, after: None }).collect();
         let mut rest = Duration::ZERO;
         while let Some(walk) = walks.pop_front() {
             let began = Instant::now();
-            if let Err(error) = walk.step(reign, &mut walks).await {
+            if let Err(error) = walk.step(term, &mut walks).await {
                 tracing::warn!(%error, "could not check a peer's saved objects");
             }
             if had_first_look.load(SeqCst) {
@@ -139,9 +139,9 @@ pub(super) async fn run(tenants: impl Iterator<Item = Arc<Tenant>>, reign: &Arc<
 
 impl Walk {
     /// Checks one object, and queues what is left to do.
-    async fn step(self, reign: &Arc<Reign>, walks: &mut VecDeque<Self>) -> Result<()> {
+    async fn step(self, term: &Arc<LeaderTerm>, walks: &mut VecDeque<Self>) -> Result<()> {
         let Self { tenant, type_name, after } = self;
-        let (prefix, leadership) = (tenant.space.objects(), reign.leadership.clone());
+        let (prefix, leadership) = (tenant.space.objects(), term.leadership.clone());
         let finding = move || {
             let Some((key, value)) =
                 leadership.scan(&prefix, after.as_deref(), 1).map_err(ledger_error)?.pop()
@@ -163,13 +163,13 @@ impl Walk {
         }
         match tenant.kind(&name) {
             _ if is_deleted => {}
-            Some(&Kind::Saved { load, .. }) => tenant.try_loading(reign, &name, load).await,
+            Some(&Kind::Saved { load, .. }) => tenant.try_loading(term, &name, load).await,
             Some(Kind::Restored(_)) | None => {
                 let error = Error::failed(format!("this program has no saved type named {}", name.type_name));
-                reign.note_load(&tenant, &name, Some(&error));
+                term.note_load(&tenant, &name, Some(&error));
             }
         }
-        if !reign.findings.has_enough(tenant.space, &name.type_name) {
+        if !term.findings.has_enough(tenant.space, &name.type_name) {
             let after = Some(tenant.space.object(&name));
             walks.push_back(Self { tenant, type_name: Some(name.type_name), after });
         }

@@ -11,7 +11,7 @@ use super::group::Tenant;
 use super::kinds::Kind;
 use super::objects::{Loaded, not_saved};
 use super::records::{self, GrantRecord, ObjectName, ObjectRecord};
-use super::reign::Reign;
+use super::term::LeaderTerm;
 use super::{GrantId, Ticket, contact};
 use crate::tickets::Secret;
 use crate::{Interface, Peer, Ref};
@@ -76,13 +76,13 @@ impl Mint {
             Some(live) => Some(live.settled().await?),
             None => None,
         };
-        let reign = tenant.serving().await?;
+        let term = tenant.serving().await?;
         let (parents, instance) = match &live {
-            Some(live) => bind(&tenant, &reign, &object, live).await?,
-            None => check_restorable(&tenant, &reign, &object).map(|()| (Vec::new(), None))?,
+            Some(live) => bind(&tenant, &term, &object, live).await?,
+            None => check_restorable(&tenant, &term, &object).map(|()| (Vec::new(), None))?,
         };
         if self.is_checked && live.is_none() {
-            tenant.object(&reign, &object).await?;
+            tenant.object(&term, &object).await?;
         }
 
         let secret = Secret::random();
@@ -92,17 +92,17 @@ impl Mint {
             object,
             expires: self.expires,
             parents,
-            generation: reign.generation,
+            generation: term.generation,
             instance,
         };
         let mut batch = Batch::new();
         batch.put(&tenant.space.grant(id), &records::to_bytes(&record));
-        let (writer, space) = (reign.clone(), tenant.space);
+        let (writer, space) = (term.clone(), tenant.space);
         services.finish(async move { writer.write_in_turn(space, batch).await }).await?;
 
         // The ledger's hints for this node may date from an earlier start.
         let mut nodes =
-            reign.leadership.members().into_iter().map(contact).map(|node| match node.key == services.key {
+            term.leadership.members().into_iter().map(contact).map(|node| match node.key == services.key {
                 true => services.core.contact(),
                 false => node,
             });
@@ -124,10 +124,10 @@ fn invalid(why: impl Into<String>) -> Error {
     Error::new(ErrorKind::Invalid, why.into())
 }
 
-fn check_restorable(tenant: &Tenant, reign: &Reign, name: &ObjectName) -> Result<()> {
+fn check_restorable(tenant: &Tenant, term: &LeaderTerm, name: &ObjectName) -> Result<()> {
     match tenant.kind(name) {
         Some(Kind::Restored(_)) => Ok(()),
-        Some(Kind::Saved { .. }) => match reign.read(&tenant.space.object(name))? {
+        Some(Kind::Saved { .. }) => match term.read(&tenant.space.object(name))? {
             Some(ObjectRecord::Saved { .. }) => Ok(()),
             Some(ObjectRecord::Deleted) | None => Err(not_saved(name)),
         },
@@ -140,7 +140,7 @@ fn check_restorable(tenant: &Tenant, reign: &Reign, name: &ObjectName) -> Result
 /// Makes `name` stand for a live object, and returns the grant's parents and instance.
 async fn bind(
     tenant: &Arc<Tenant>,
-    reign: &Reign,
+    term: &LeaderTerm,
     name: &ObjectName,
     live: &Cap,
 ) -> Result<(Vec<[u8; 16]>, Option<u128>)> {
@@ -151,7 +151,7 @@ async fn bind(
     if live.local_peer().is_none_or(|host| host.key() != tenant.key) {
         return Err(invalid("only an object's host can mint a ticket for it"));
     }
-    let mut slot = tenant.slot(reign, name).await;
+    let mut slot = tenant.slot(term, name).await;
     let named = slot.as_mut().and_then(Loaded::reference);
     match (&named, tenant.kind(name)) {
         (Some(named), _) if named.identity() == live.identity() => {}
@@ -162,7 +162,7 @@ async fn bind(
 
     let own_gates = named.as_ref().map_or(&[][..], Cap::gates);
     let inherited = live.gates().iter().filter(|gate| !own_gates.iter().any(|own| Arc::ptr_eq(own, gate)));
-    let parents = inherited.map(|gate| tenant.grant_of(reign, gate).map(|id| id.0)).collect::<Option<_>>();
+    let parents = inherited.map(|gate| tenant.grant_of(term, gate).map(|id| id.0)).collect::<Option<_>>();
     let parents = parents.ok_or_else(|| {
         invalid("this reference is revocable only in memory, and a ticket for it would outlast a restart")
     })?;

@@ -12,7 +12,7 @@ use super::instances::Maker;
 use super::kinds::{Kind, Load, Restore};
 use super::outbox::Outbox;
 use super::records::{GrantRecord, ObjectName};
-use super::reign::{Reign, moved};
+use super::term::{LeaderTerm, moved};
 use super::turns::Resident;
 use super::warmth::Warmth;
 use super::{task_error, within};
@@ -89,17 +89,17 @@ impl Tenant {
         self.services().kinds.get(&name.type_name)
     }
 
-    pub async fn slot(&self, reign: &Reign, name: &ObjectName) -> Slot {
+    pub async fn slot(&self, term: &LeaderTerm, name: &ObjectName) -> Slot {
         match self.kind(name) {
-            Some(_) => reign.memory(self.space).objects.lock(name.clone()).await,
+            Some(_) => term.memory(self.space).objects.lock(name.clone()).await,
             None => self.unrestorable.lock(name.clone()).await,
         }
     }
 
     /// The object that a grant opens.
-    pub async fn granted(self: &Arc<Self>, reign: &Arc<Reign>, grant: &GrantRecord) -> Result<Cap> {
+    pub async fn granted(self: &Arc<Self>, term: &Arc<LeaderTerm>, grant: &GrantRecord) -> Result<Cap> {
         if grant.instance.is_none() {
-            return self.object(reign, &grant.object).await;
+            return self.object(term, &grant.object).await;
         }
         let mut slot = self.unrestorable.lock(grant.object.clone()).await;
         let loaded = slot.as_mut().filter(|loaded| loaded.instance() == grant.instance);
@@ -107,33 +107,33 @@ impl Tenant {
     }
 
     /// The saved or restored object of this name. Callers who race share one.
-    pub async fn object(self: &Arc<Self>, reign: &Arc<Reign>, name: &ObjectName) -> Result<Cap> {
+    pub async fn object(self: &Arc<Self>, term: &Arc<LeaderTerm>, name: &ObjectName) -> Result<Cap> {
         let (kind, asked) = (self.kind(name).ok_or_else(|| gone(name))?, Instant::now());
-        let mut slot = self.slot(reign, name).await;
+        let mut slot = self.slot(term, name).await;
         if let Some(object) = slot.as_mut().and_then(Loaded::reference) {
             return Ok(object);
         }
         match kind {
-            Kind::Restored(restore) => self.restore(slot, reign, name, restore.clone(), asked).await,
+            Kind::Restored(restore) => self.restore(slot, term, name, restore.clone(), asked).await,
             &Kind::Saved { load, .. } => {
-                let (mut slot, _held) = self.load(slot, reign, name, load).await?;
+                let (mut slot, _held) = self.load(slot, term, name, load).await?;
                 slot.as_mut().and_then(Loaded::reference).ok_or_else(moved)
             }
         }
     }
 
     /// Loads a saved object unless it is in memory, and lets it go again.
-    pub async fn try_loading(self: &Arc<Self>, reign: &Arc<Reign>, name: &ObjectName, load: Load) {
-        let slot = self.slot(reign, name).await;
+    pub async fn try_loading(self: &Arc<Self>, term: &Arc<LeaderTerm>, name: &ObjectName, load: Load) {
+        let slot = self.slot(term, name).await;
         if !slot.as_ref().is_some_and(Loaded::is_fit) {
-            let _ = self.load(slot, reign, name, load).await;
+            let _ = self.load(slot, term, name, load).await;
         }
     }
 
     async fn restore(
         &self,
         mut slot: Slot,
-        reign: &Reign,
+        term: &LeaderTerm,
         name: &ObjectName,
         restore: Arc<Restore>,
         asked: Instant,
@@ -148,7 +148,7 @@ impl Tenant {
         {
             return Err(late());
         }
-        self.await_last_instance(reign, name).await?;
+        self.await_last_instance(term, name).await?;
 
         let (peer, key) = (self.peer()?, name.key.clone());
         // In a task of its own, so that the limit holds even if it blocks its thread.
@@ -172,29 +172,29 @@ impl Tenant {
     async fn load(
         self: &Arc<Self>,
         mut slot: Slot,
-        reign: &Arc<Reign>,
+        term: &Arc<LeaderTerm>,
         name: &ObjectName,
         load: Load,
     ) -> Result<(Slot, Cap)> {
-        let (tenant, reign, name) = (self.clone(), reign.clone(), name.clone());
+        let (tenant, term, name) = (self.clone(), term.clone(), name.clone());
         // A task holds the slot until the load is over, even if the caller gives up.
         let loading = self.services().runtime.spawn(async move {
             let unloaded = Error::new(ErrorKind::NotDelivered, "the saved object was unloaded");
-            discard(&mut slot, &reign, unloaded).await?;
-            tenant.await_last_instance(&reign, &name).await?;
-            let (outbox, loaded) = (Outbox::new(tenant.clone(), reign.clone())?, name.clone());
+            discard(&mut slot, &term, unloaded).await?;
+            tenant.await_last_instance(&term, &name).await?;
+            let (outbox, loaded) = (Outbox::new(tenant.clone(), term.clone())?, name.clone());
             let resident = tenant.services().blocking(move || load(outbox, loaded)).await;
-            reign.note_load(&tenant, &name, resident.as_ref().err());
+            term.note_load(&tenant, &name, resident.as_ref().err());
             let object = tenant.settle_in(&mut slot, &name, resident?);
             Ok((slot, object))
         });
         loading.await.map_err(task_error)?
     }
 
-    async fn await_last_instance(&self, reign: &Reign, name: &ObjectName) -> Result<()> {
+    async fn await_last_instance(&self, term: &LeaderTerm, name: &ObjectName) -> Result<()> {
         let services = self.services();
         let limit = services.kinds.restore_timeout;
-        within(&services.runtime, limit, services.make_way(reign, self.space, name)).await.unwrap_or_else(
+        within(&services.runtime, limit, services.make_way(term, self.space, name)).await.unwrap_or_else(
             || {
                 Err(Error::failed(format!(
                     "the last instance of {name} is still being dropped after {limit:?}"
@@ -229,12 +229,12 @@ fn fill<'a>(slot: &'a mut Slot, object: &Cap, gates: Vec<Arc<Gate>>, origin: Ori
 }
 
 /// Shuts out the saved object in this slot, if any, and waits until its last saves can be read.
-pub(super) async fn discard(slot: &mut Slot, reign: &Reign, why: Error) -> Result<()> {
+pub(super) async fn discard(slot: &mut Slot, term: &LeaderTerm, why: Error) -> Result<()> {
     if let Some(Loaded { origin: Origin::Saved(outbox, _), .. }) = &**slot {
         outbox.close(why);
         outbox.gate.drained().await;
         if !outbox.is_idle() {
-            reign.settle().await?;
+            term.settle().await?;
         }
     }
     **slot = None;
@@ -262,7 +262,7 @@ impl Peer {
     #[doc(hidden)]
     pub fn loaded_objects(&self) -> Vec<(ObjectName, Cap)> {
         let Ok(tenant) = Tenant::of(self) else { return Vec::new() };
-        let Some(reign) = tenant.group.leased() else { return Vec::new() };
-        reign.memory(tenant.space).objects.peek(|slot| slot.as_ref()?.object.upgrade())
+        let Some(term) = tenant.group.leased() else { return Vec::new() };
+        term.memory(tenant.space).objects.peek(|slot| slot.as_ref()?.object.upgrade())
     }
 }

@@ -17,7 +17,7 @@ use tokio::sync::oneshot;
 
 use super::admission::{Admission, Place};
 use super::group::Tenant;
-use super::reign::{Commit, Reign};
+use super::term::{Commit, LeaderTerm};
 use crate::Peer;
 
 thread_local! {
@@ -26,10 +26,10 @@ thread_local! {
 }
 
 pub(super) struct Outbox {
-    /// Every reference to the object has this gate, which ties it to its reign.
+    /// Every reference to the object has this gate, which ties it to its term.
     pub gate: Arc<Gate>,
     pub tenant: Arc<Tenant>,
-    pub reign: Arc<Reign>,
+    pub term: Arc<LeaderTerm>,
     pub peer: Peer,
     admission: Admission,
     unanswered: AtomicUsize,
@@ -70,13 +70,13 @@ impl State {
 }
 
 impl Outbox {
-    pub fn new(tenant: Arc<Tenant>, reign: Arc<Reign>) -> Result<Arc<Self>> {
+    pub fn new(tenant: Arc<Tenant>, term: Arc<LeaderTerm>) -> Result<Arc<Self>> {
         Ok(Arc::new(Self {
-            gate: reign.gate(0, None),
+            gate: term.gate(0, None),
             peer: tenant.peer()?,
-            admission: reign.admission(tenant.space),
+            admission: term.admission(tenant.space),
             tenant,
-            reign,
+            term,
             unanswered: 0.into(),
             state: Mutex::default(),
         }))
@@ -184,7 +184,7 @@ impl Outbox {
     fn write(&self, place: Place, Write { batch, is_first }: Write) -> Commit {
         let writing = match self.gate.is_closed() {
             true => Err(Error::failed("the object was deleted, or an earlier save failed")),
-            false => self.reign.write_in(place, batch),
+            false => self.term.write_in(place, batch),
         };
         writing.unwrap_or_else(|error| self.refuse(if is_first { undone(&error) } else { cut_short(&error) }))
     }

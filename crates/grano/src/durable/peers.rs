@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 
 use super::group::Tenant;
 use super::records::{self, Space};
-use super::reign::Reign;
+use super::term::LeaderTerm;
 use super::{Services, ledger_error};
 use crate::{Node, Peer};
 
@@ -23,22 +23,22 @@ impl Node {
             return Ok(peer);
         }
         records::check_name("the peer's name", name)?;
-        let reign = group.serving().await?;
+        let term = group.serving().await?;
         let (group, name) = (group.clone(), name.to_owned());
         let creating = async move {
             let _name = group.names.lock(name.clone()).await;
             let key = records::peer_key(&name);
-            let stored: Option<[u8; 32]> = reign.read(&key)?;
+            let stored: Option<[u8; 32]> = term.read(&key)?;
             let seed = stored.unwrap_or_else(rand::random);
             if stored.is_none() {
                 let mut batch = Batch::new();
                 batch.put(&key, &records::to_bytes(&seed));
-                if !has_peers(&reign)? {
+                if !has_peers(&term)? {
                     batch.put(records::RECORDS_REMOVALS, &[]);
                 }
-                reign.write(batch)?.await?;
+                term.write(batch)?.await?;
             }
-            group.adopt(&reign, name, SecretKey::from_seed(seed))
+            group.adopt(&term, name, SecretKey::from_seed(seed))
         };
         self.durable().services.finish(creating).await
     }
@@ -66,11 +66,11 @@ impl Node {
     pub async fn remove_peer(&self, name: &str) -> Result<bool> {
         records::check_name("the peer's name", name)?;
         let (group, name) = (self.durable().own.clone(), name.to_owned());
-        let reign = group.serving().await?;
+        let term = group.serving().await?;
         let removing = async move {
             let _name = group.names.lock(name.clone()).await;
             let key = records::peer_key(&name);
-            let Some(seed) = reign.read(&key)? else {
+            let Some(seed) = term.read(&key)? else {
                 return Ok(false);
             };
             let public = SecretKey::from_seed(seed).public();
@@ -79,10 +79,10 @@ impl Node {
             batch.delete(&key);
             batch.put(&records::tombstone_key(&public), &[]);
             batch.put(&records::trash_key(space.all()), &[]);
-            reign.write(batch)?.await?;
+            term.write(batch)?.await?;
             let peer = group.peer(&name);
             group.evict(|other, _| other == name);
-            reign.forget(space);
+            term.forget(space);
             if let Some(peer) = peer {
                 peer.raw().removed().await;
             }
@@ -106,17 +106,17 @@ impl Node {
 
 /// Whether a peer that this ledger does not hold is known to be gone for good. One that it never
 /// heard of may come back, along with the data that the node is missing.
-pub(super) fn was_removed(reign: &Reign, peer: &PublicKey) -> Result<bool> {
-    let has = |key: &[u8]| reign.read::<()>(key).map(|record| record.is_some());
+pub(super) fn was_removed(term: &LeaderTerm, peer: &PublicKey) -> Result<bool> {
+    let has = |key: &[u8]| term.read::<()>(key).map(|record| record.is_some());
     if has(&records::tombstone_key(peer))? {
         return Ok(true);
     }
     // In a ledger from before tombstones, absence is the only sign.
-    Ok(!has(records::RECORDS_REMOVALS)? && has_peers(reign)?)
+    Ok(!has(records::RECORDS_REMOVALS)? && has_peers(term)?)
 }
 
-fn has_peers(reign: &Reign) -> Result<bool> {
-    Ok(!reign.leadership.scan(records::PEERS, None, 1).map_err(ledger_error)?.is_empty())
+fn has_peers(term: &LeaderTerm) -> Result<bool> {
+    Ok(!term.leadership.scan(records::PEERS, None, 1).map_err(ledger_error)?.is_empty())
 }
 
 impl Peer {

@@ -13,8 +13,8 @@ use super::kinds::Kind;
 use super::objects::{Loaded, build_on, discard};
 use super::outbox::Outbox;
 use super::records::{self, ObjectName, ObjectRecord};
-use super::reign::moved;
 use super::state::{self, Image};
+use super::term::moved;
 use super::turns::host;
 use crate::{Interface, Object, Peer, Ref};
 
@@ -37,21 +37,21 @@ impl Peer {
         if !matches!(tenant.kind(&name), Some(Kind::Saved { state, .. }) if *state == TypeId::of::<O>()) {
             return Err(not_registered(O::NAME));
         }
-        let reign = tenant.serving().await?;
+        let term = tenant.serving().await?;
         let services = tenant.group.services.clone();
         let creating = async move {
-            let mut slot = tenant.slot(&reign, &name).await;
+            let mut slot = tenant.slot(&term, &name).await;
             let taken = |why| Err(Error::new(ErrorKind::Invalid, format!("{name} {why}")));
-            match reign.read(&tenant.space.object(&name))? {
+            match term.read(&tenant.space.object(&name))? {
                 Some(ObjectRecord::Saved { .. }) => return taken("already exists"),
                 Some(ObjectRecord::Deleted) => return taken("was deleted, and its key cannot be used again"),
                 None => {}
             }
             let mut image = Image::empty(tenant.space, &name);
             for batch in image.save(&object)? {
-                reign.write_in_turn(tenant.space, batch).await?;
+                term.write_in_turn(tenant.space, batch).await?;
             }
-            let resident = host(Outbox::new(tenant.clone(), reign)?, name.clone(), object, image);
+            let resident = host(Outbox::new(tenant.clone(), term)?, name.clone(), object, image);
             let _held = tenant.settle_in(&mut slot, &name, resident);
             slot.as_mut().and_then(Loaded::reference).ok_or_else(moved)
         };
@@ -73,21 +73,21 @@ impl Peer {
     /// Its key cannot be used again, so that no old ticket can ever reach a new object.
     pub async fn delete<T: Interface + ?Sized>(&self, key: &str) -> Result<bool> {
         let (tenant, name) = self.saved_name::<T>(key)?;
-        let reign = tenant.serving().await?;
+        let term = tenant.serving().await?;
         let services = tenant.group.services.clone();
         let deleting = async move {
-            let mut slot = tenant.slot(&reign, &name).await;
-            discard(&mut slot, &reign, Error::new(ErrorKind::Revoked, "the object was deleted by its host"))
+            let mut slot = tenant.slot(&term, &name).await;
+            discard(&mut slot, &term, Error::new(ErrorKind::Revoked, "the object was deleted by its host"))
                 .await?;
             let key = tenant.space.object(&name);
-            let Some(ObjectRecord::Saved { tables, .. }) = reign.read(&key)? else {
+            let Some(ObjectRecord::Saved { tables, .. }) = term.read(&key)? else {
                 return Ok(false);
             };
             let mut batch = Batch::new();
             batch.put(&key, &records::to_bytes(&ObjectRecord::Deleted));
             state::erase(tenant.space, &name, tables, &mut batch);
-            reign.write(batch)?.await?;
-            reign.note_load(&tenant, &name, None);
+            term.write(batch)?.await?;
+            term.note_load(&tenant, &name, None);
             Ok(true)
         };
         services.finish(deleting).await

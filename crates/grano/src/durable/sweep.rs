@@ -1,4 +1,4 @@
-//! Housekeeping during a reign: forgetting what is freed, and deleting records that nothing can use.
+//! Housekeeping during a term: forgetting what is freed, and deleting records that nothing can use.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use super::group::{Group, Tenant};
 use super::load_check;
 use super::objects::Loaded;
 use super::records;
-use super::reign::{PAGE, Reign};
+use super::term::{LeaderTerm, PAGE};
 
 const MEMORY_EVERY: Duration = Duration::from_secs(5);
 
@@ -18,17 +18,17 @@ const MEMORY_EVERY: Duration = Duration::from_secs(5);
 const GRANTS_EVERY: Duration = Duration::from_secs(3600);
 
 /// Never returns.
-pub(super) async fn run(group: &Arc<Group>, reign: &Arc<Reign>) {
+pub(super) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) {
     let memory = every(MEMORY_EVERY, || async {
-        reign.sweep_memory();
+        term.sweep_memory();
         group.services.instances.shrink();
         group.names.sweep(|()| false);
         tenants(group).for_each(|tenant| tenant.unrestorable.sweep(Loaded::age));
         Ok(())
     });
-    let trash = every(MEMORY_EVERY, || empty_trash(reign));
-    let grants = every(GRANTS_EVERY, || delete_dead_grants(group, reign));
-    tokio::join!(memory, trash, grants, load_check::run(tenants(group), reign));
+    let trash = every(MEMORY_EVERY, || empty_trash(term));
+    let grants = every(GRANTS_EVERY, || delete_dead_grants(group, term));
+    tokio::join!(memory, trash, grants, load_check::run(tenants(group), term));
 }
 
 async fn every<F: Future<Output = Result<()>>>(period: Duration, work: impl Fn() -> F) {
@@ -44,22 +44,22 @@ fn tenants(group: &Group) -> impl Iterator<Item = Arc<Tenant>> + use<> {
     group.peers().into_iter().filter_map(|peer| Tenant::find(&peer).cloned())
 }
 
-async fn empty_trash(reign: &Reign) -> Result<()> {
-    for entry in reign.scan(records::TRASH.to_vec()) {
+async fn empty_trash(term: &LeaderTerm) -> Result<()> {
+    for entry in term.scan(records::TRASH.to_vec()) {
         let (prefix, _) = entry?;
-        let keys = reign.scan(prefix.clone()).map(|record| Ok([&prefix[..], &record?.0].concat()));
-        delete(reign, keys.chain([Ok(records::trash_key(&prefix))])).await?;
+        let keys = term.scan(prefix.clone()).map(|record| Ok([&prefix[..], &record?.0].concat()));
+        delete(term, keys.chain([Ok(records::trash_key(&prefix))])).await?;
     }
     Ok(())
 }
 
-async fn delete_dead_grants(group: &Group, reign: &Arc<Reign>) -> Result<()> {
+async fn delete_dead_grants(group: &Group, term: &Arc<LeaderTerm>) -> Result<()> {
     for tenant in tenants(group) {
         let finding = {
-            let reign = reign.clone();
+            let term = term.clone();
             move || {
                 let mut dead = Vec::new();
-                for grant in tenant.list_grants(&reign, None) {
+                for grant in tenant.list_grants(&term, None) {
                     let grant = grant?;
                     if !grant.stands {
                         dead.push(tenant.space.grant(grant.id));
@@ -68,13 +68,13 @@ async fn delete_dead_grants(group: &Group, reign: &Arc<Reign>) -> Result<()> {
                 Ok(dead)
             }
         };
-        delete(reign, group.services.blocking(finding).await?.into_iter().map(Ok)).await?;
+        delete(term, group.services.blocking(finding).await?.into_iter().map(Ok)).await?;
     }
     Ok(())
 }
 
 /// Deletes a page at a time, so that other writes pass in between.
-async fn delete(reign: &Reign, mut keys: impl Iterator<Item = Result<Vec<u8>>>) -> Result<()> {
+async fn delete(term: &LeaderTerm, mut keys: impl Iterator<Item = Result<Vec<u8>>>) -> Result<()> {
     loop {
         let mut batch = Batch::new();
         for key in keys.by_ref().take(PAGE) {
@@ -83,6 +83,6 @@ async fn delete(reign: &Reign, mut keys: impl Iterator<Item = Result<Vec<u8>>>) 
         if batch.is_empty() {
             return Ok(());
         }
-        reign.write(batch)?.await?;
+        term.write(batch)?.await?;
     }
 }

@@ -49,7 +49,7 @@ pub(super) fn host<O: Savable>(outbox: Arc<Outbox>, name: ObjectName, object: O,
 }
 
 fn read<O: Savable>(outbox: &Outbox, name: &ObjectName, references: References) -> Result<(O, Image)> {
-    let loading = || Image::load(outbox.reign.clone(), outbox.tenant.space, name, references);
+    let loading = || Image::load(outbox.term.clone(), outbox.tenant.space, name, references);
     contain("Deserialize", loading)?.ok_or_else(|| not_saved(name))
 }
 

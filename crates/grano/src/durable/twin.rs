@@ -12,7 +12,7 @@ use grano_vat::{Contact, Error, PublicKey, Result, SecretKey};
 use tokio::net::TcpStream;
 use tokio::sync::OnceCell;
 
-use super::{Settings, folder, office};
+use super::{Settings, folder, node_bootstrap};
 use crate::{DialPolicy, NetConfig, Node, codec};
 
 /// How long a silent address may hold up an ordinary restart.
@@ -66,8 +66,9 @@ impl Scout {
     async fn ask(&self, key: PublicKey, hints: &[String]) -> Option<(String, Result<Vec<String>>)> {
         let address = listening(hints).await?;
         let peer = self.node.get_or_try_init(start_scout).await.ok()?.transient_peer();
-        let office = peer.raw().root_of(&Contact { key, hints: vec![address.clone()] }, key);
-        let answer = office.call(office::addresses_call(self.key)).await.and_then(codec::decode);
+        let node_bootstrap = peer.raw().root_of(&Contact { key, hints: vec![address.clone()] }, key);
+        let answer =
+            node_bootstrap.call(node_bootstrap::addresses_call(self.key)).await.and_then(codec::decode);
         (!answer.as_ref().is_err_and(Error::is_broken)).then_some((address, answer))
     }
 }

@@ -49,8 +49,8 @@ impl Peer {
 
     /// Opens a ticket only if this node serves its host. It dials nobody, whatever the ticket says.
     pub fn open_here<T: ?Sized>(&self, ticket: &Ticket) -> Promise<T> {
-        let door = self.raw().root_of(&self.raw().vat().contact(), ticket.host());
-        Promise::from_cap(door.call_for_cap(open_call(ticket.secret())))
+        let bootstrap = self.raw().root_of(&self.raw().vat().contact(), ticket.host());
+        Promise::from_cap(bootstrap.call_for_cap(open_call(ticket.secret())))
     }
 }
 
@@ -63,14 +63,14 @@ struct Opening {
 impl Opening {
     fn start(self: Arc<Self>) -> Cap {
         let node = self.likeliest();
-        let (door, link) = self.door(node);
+        let (bootstrap, link) = self.bootstrap(node);
         let has_keepers = self.ticket.nodes().len() > 1;
         if has_keepers
             && link.is_some_and(|link| self.link_is(link, |it| !it.is_bound || it.until_overdue.is_zero()))
         {
             return self.search();
         }
-        let first = door.call_for_cap_or(open_call(self.ticket.secret()), {
+        let first = bootstrap.call_for_cap_or(open_call(self.ticket.secret()), {
             let opening = self.clone();
             move |error| if error.is_broken() { opening.search() } else { Cap::broken(error) }
         });
@@ -92,7 +92,7 @@ impl Opening {
     }
 
     /// The host's root object on a node, and the link to it unless it is this node.
-    fn door(&self, node: &Contact) -> (Cap, Option<LinkId>) {
+    fn bootstrap(&self, node: &Contact) -> (Cap, Option<LinkId>) {
         let peer = self.peer.raw();
         (peer.root_of(node, self.ticket.host()), peer.vat().links().open_link(&node.key))
     }
@@ -173,15 +173,15 @@ impl Opening {
 
     /// The node's verdict, or `None` if it is not serving the host. An error means no answer.
     async fn ask(&self, node: &Contact) -> Result<Option<Result<Cap>>> {
-        let (door, link) = self.door(node);
+        let (bootstrap, link) = self.bootstrap(node);
         let asking = async {
-            let opened = door.call(open_call(self.ticket.secret())).await;
+            let opened = bootstrap.call(open_call(self.ticket.secret())).await;
             if !opened.as_ref().is_err_and(Error::is_broken) {
                 self.found_at(node);
                 return Ok(Some(opened.and_then(Payload::into_cap)));
             }
-            let office = self.peer.raw().root_of(node, node.key);
-            let removed: bool = codec::decode(office.call(is_removed_call(&self.ticket)).await?)?;
+            let node_bootstrap = self.peer.raw().root_of(node, node.key);
+            let removed: bool = codec::decode(node_bootstrap.call(is_removed_call(&self.ticket)).await?)?;
             let refusal =
                 || Err(Error::new(ErrorKind::Refused, "the peer that minted this ticket was removed"));
             Ok(removed.then(refusal))

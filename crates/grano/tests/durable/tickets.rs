@@ -226,15 +226,15 @@ async fn a_restore_without_keepers_closes_every_grant_until_it_is_reopened() -> 
     Ok(())
 }
 
-/// In a takeover a peer is on the node an instant before its door is. Only a broken reply makes an
+/// In a takeover a peer is on the node an instant before its bootstrap object is. Only a broken reply makes an
 /// opener try again; a refusal would lose a good ticket.
 #[tokio::test]
-async fn a_peer_without_its_door_refuses_nothing() -> Result<()> {
+async fn a_peer_without_its_bootstrap_object_refuses_nothing() -> Result<()> {
     let (_site, [host, _client], carol, alice) = pair().await?;
     let arriving = host.transient_peer();
     for opener in [alice, carol] {
-        let door = opener.raw().root_of(&host.contact(), arriving.key());
-        let error = door.call(grano_vat::Payload::call("open")).await.err().unwrap();
+        let bootstrap = opener.raw().root_of(&host.contact(), arriving.key());
+        let error = bootstrap.call(grano_vat::Payload::call("open")).await.err().unwrap();
         assert_eq!(error.kind(), ErrorKind::NotDelivered, "{error}");
     }
     Ok(())

@@ -10,11 +10,11 @@ use serde::de::DeserializeOwned;
 use super::record::{Depth, Read, Record};
 use super::rows::{Oddities, Place, References, place};
 use crate::durable::records::{self, Space, TableId};
-use crate::durable::reign::Reign;
+use crate::durable::term::LeaderTerm;
 
 /// A load in progress.
 pub struct Loading {
-    pub(super) reign: Arc<Reign>,
+    pub(super) term: Arc<LeaderTerm>,
     pub(super) space: Space,
     /// The tables that the object's record lists.
     pub(super) tables: BTreeMap<TableId, Oddities>,
@@ -34,7 +34,7 @@ impl Loading {
             return Err(Error::failed("a number was saved here, and not a table"));
         }
         let (prefix, mut rows, mut odd) = (self.space.table(table), BTreeMap::new(), Oddities::default());
-        for row in self.reign.scan(prefix.clone()) {
+        for row in self.term.scan(prefix.clone()) {
             let (found_at, bytes) = row.inspect_err(|error| self.failure = Some(error.clone()))?;
             let record = Record::from_ledger(records::from_bytes(&bytes)?)?;
             let depth = self.depth.max(record.depth);

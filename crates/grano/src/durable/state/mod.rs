@@ -35,7 +35,7 @@ use self::session::{Probing, Session, Trial, during};
 use self::tree::Tree;
 use self::unknown::Unknown;
 use super::records::{self, ObjectName, ObjectRecord, Space, TableId};
-use super::reign::Reign;
+use super::term::LeaderTerm;
 use crate::codec::Spelling;
 use crate::codec::head::Head;
 
@@ -74,20 +74,20 @@ impl Image {
     ///
     /// The state's references are broken, but for those in `references`.
     pub fn load<T: Serialize + DeserializeOwned>(
-        reign: Arc<Reign>,
+        term: Arc<LeaderTerm>,
         space: Space,
         name: &ObjectName,
         references: References,
     ) -> Result<Option<(T, Self)>> {
         let mut image = Self::empty(space, name);
-        let Some(ObjectRecord::Saved { state, tables }) = reign.read(&image.key)? else {
+        let Some(ObjectRecord::Saved { state, tables }) = term.read(&image.key)? else {
             return Ok(None);
         };
-        image.log.recover(&reign)?;
+        image.log.recover(&term)?;
         let (record, live) = (Record::from_ledger(state)?, references.get(&image.key).to_vec());
         image.hash = (record.spelling == Spelling::Readable).then(|| blake3::hash(&record.bytes));
         let tables = tables.into_iter().map(|id| (id, Oddities::default())).collect();
-        let loading = Loading { reign, space, tables, references, depth: record.depth, failure: None };
+        let loading = Loading { term, space, tables, references, depth: record.depth, failure: None };
         let (read, loading) = during!(Loading(loading), || record.read::<T>(&live));
         loading.failure.map_or(Ok(()), Err)?;
         let Read { value: state, known, unknown } = read.map_err(|error| {

@@ -9,7 +9,7 @@ use grano_vat::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::durable::records::{self, ObjectName, Space, TableId};
-use crate::durable::reign::Reign;
+use crate::durable::term::LeaderTerm;
 
 /// Small enough that other objects' saves get their turn in between.
 const PIECE: usize = 1 << 20;
@@ -73,14 +73,13 @@ impl Log {
     }
 
     /// Deals with the log of a save that was cut short, if there is one. It blocks.
-    pub fn recover(&self, reign: &Reign) -> Result<()> {
-        let write =
-            |batch| tokio::runtime::Handle::current().block_on(reign.write_in_turn(self.space, batch));
-        let sealed: u32 = reign.read(&self.prefix)?.unwrap_or(0);
+    pub fn recover(&self, term: &LeaderTerm) -> Result<()> {
+        let write = |batch| tokio::runtime::Handle::current().block_on(term.write_in_turn(self.space, batch));
+        let sealed: u32 = term.read(&self.prefix)?.unwrap_or(0);
         let mut pieces = Vec::new();
         // One that was never sealed may have left more pieces than the sealed one has.
         for number in 0.. {
-            let Some(piece) = reign.read::<Vec<Change>>(&self.piece(number))? else { break };
+            let Some(piece) = term.read::<Vec<Change>>(&self.piece(number))? else { break };
             if number < sealed {
                 write(batch(|batch| apply(&piece, batch)))?;
             }
@@ -136,20 +135,20 @@ mod tests {
     async fn a_large_save_that_is_cut_short_at_any_write_loads_whole_or_not_at_all() -> Result<()> {
         let node = Node::builder().threads(1).temporary().start().await?;
         let tenant = Tenant::of(&node.peer("carol").await?)?;
-        let (reign, space) = (tenant.serving().await?, tenant.space);
+        let (term, space) = (tenant.serving().await?, tenant.space);
         let mut outcomes = Vec::new();
         // Three pieces, the seal, three rows and the end of the log.
         for cut in 0..=8 {
             let name = ObjectName::new("Sheet", &cut.to_string())?;
             let write = async |batches: Vec<Batch>, count| {
                 for batch in batches.into_iter().take(count) {
-                    reign.write(batch)?.await?;
+                    term.write(batch)?.await?;
                 }
                 Result::<()>::Ok(())
             };
             let load = async || {
-                let (reign, name) = (reign.clone(), name.clone());
-                let loading = move || Image::load::<Sheet>(reign, space, &name, References::default());
+                let (term, name) = (term.clone(), name.clone());
+                let loading = move || Image::load::<Sheet>(term, space, &name, References::default());
                 tenant.services().blocking(loading).await.map(|loaded| loaded.expect("it was saved"))
             };
             let (mut sheet, mut image) = (Sheet::default(), Image::empty(space, &name));
@@ -163,7 +162,7 @@ mod tests {
             outcomes.push(version);
 
             // What was left of that save must not come back over a later one.
-            assert_eq!(reign.scan(image.log.prefix.clone()).count(), 0);
+            assert_eq!(term.scan(image.log.prefix.clone()).count(), 0);
             fill(&mut sheet, 1, 9);
             write(image.save(&sheet)?, usize::MAX).await?;
             assert_eq!(versions(&load().await?.0), (9, vec![9, version, version]));

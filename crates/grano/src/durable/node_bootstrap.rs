@@ -17,7 +17,7 @@ const ADDRESSES: &str = "addresses";
 const METHODS: [&str; 3] = [LEDGER, IS_REMOVED, ADDRESSES];
 
 pub(super) fn install(system: &Arc<Peer>, ledger: Ledger, groups: Arc<HashMap<PublicKey, Arc<Group>>>) {
-    system.set_root(system.host(Box::new(Office { ledger, groups })));
+    system.set_root(system.host(Box::new(NodeBootstrap { ledger, groups })));
 }
 
 /// Asks a node where it dials a member of its ledgers. Replies a `Vec<String>`.
@@ -25,12 +25,12 @@ pub(super) fn addresses_call(member: PublicKey) -> Payload {
     request(ADDRESSES, &[&member.0])
 }
 
-struct Office {
+struct NodeBootstrap {
     ledger: Ledger,
     groups: Arc<HashMap<PublicKey, Arc<Group>>>,
 }
 
-impl Office {
+impl NodeBootstrap {
     async fn ledger(&self, from: Option<PublicKey>, call: Payload) -> Result<Payload> {
         let from =
             from.ok_or_else(|| Error::new(ErrorKind::Refused, "only another node may call the ledger"))?;
@@ -43,10 +43,10 @@ impl Office {
         let [home, peer] = arguments(call)?;
         let (home, peer) = (PublicKey(fixed(home)?), PublicKey(fixed(peer)?));
         let removed = self.groups.get(&home).is_some_and(|group| {
-            group.leased().is_some_and(|reign| {
+            group.leased().is_some_and(|term| {
                 group.services.core.peer(&peer).is_none()
-                    && peers::was_removed(&reign, &peer).is_ok_and(|removed| removed)
-                    && group.is_leased(&reign)
+                    && peers::was_removed(&term, &peer).is_ok_and(|removed| removed)
+                    && group.is_leased(&term)
             })
         });
         codec::encode(&removed)
@@ -60,7 +60,7 @@ impl Office {
     }
 }
 
-impl Servant for Office {
+impl Servant for NodeBootstrap {
     fn method(&self, name: &str) -> Option<Method> {
         let index = METHODS.iter().position(|method| *method == name)?;
         Some(Method { index: index as u32, exclusive: false, is_async: true })
@@ -79,7 +79,7 @@ impl Servant for Office {
     }
 
     fn type_name(&self) -> &'static str {
-        "Office"
+        "NodeBootstrap"
     }
 }
 

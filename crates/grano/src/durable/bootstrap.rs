@@ -5,29 +5,29 @@ use std::sync::Arc;
 use grano_vat::{BoxFuture, Call, Cap, Method, Payload, Result, Servant};
 
 use super::group::Tenant;
-use super::office::arguments;
-use super::reign::moved;
+use super::node_bootstrap::arguments;
+use super::term::moved;
 use crate::tickets::Secret;
 use crate::tickets::requests::OPEN;
 
 pub(super) fn install(peer: &Arc<grano_vat::Peer>, tenant: Arc<Tenant>) {
-    peer.set_root(peer.host(Box::new(Door(tenant))));
+    peer.set_root(peer.host(Box::new(Bootstrap(tenant))));
 }
 
-struct Door(Arc<Tenant>);
+struct Bootstrap(Arc<Tenant>);
 
-impl Door {
+impl Bootstrap {
     async fn open(&self, call: Payload) -> Result<Cap> {
         let [secret] = arguments(&call)?;
-        let secret = Secret(super::office::fixed(secret)?);
-        let reign = self.0.group.leased().ok_or_else(moved)?;
-        let opened = self.0.open(&reign, &secret).await;
+        let secret = Secret(super::node_bootstrap::fixed(secret)?);
+        let term = self.0.group.leased().ok_or_else(moved)?;
+        let opened = self.0.open(&term, &secret).await;
         // Without the lease, even a refusal may be out of date.
-        if self.0.group.is_leased(&reign) { opened } else { Err(moved()) }
+        if self.0.group.is_leased(&term) { opened } else { Err(moved()) }
     }
 }
 
-impl Servant for Door {
+impl Servant for Bootstrap {
     fn method(&self, name: &str) -> Option<Method> {
         (name == OPEN).then_some(Method { index: 0, exclusive: false, is_async: true })
     }
@@ -37,6 +37,6 @@ impl Servant for Door {
     }
 
     fn type_name(&self) -> &'static str {
-        "Door"
+        "Bootstrap"
     }
 }

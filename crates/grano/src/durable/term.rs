@@ -25,14 +25,14 @@ pub(super) type Commit = BoxFuture<'static, Result<()>>;
 
 /// Gates and loaded objects end with their leadership, because the next member to lead may
 /// change what they stand for.
-pub(super) struct Reign {
+pub(super) struct LeaderTerm {
     pub leadership: Leadership,
     /// Grants of any other generation are closed.
     pub generation: u64,
     pub tenure: Arc<Tenure>,
     pub findings: Findings,
     budget: Budget,
-    /// `None` after the end, because loaded objects hold their reign.
+    /// `None` after the end, because loaded objects hold their term.
     memories: RwLock<Option<HashMap<Space, Arc<Memory>>>>,
 }
 
@@ -49,7 +49,7 @@ impl Default for Memory {
     }
 }
 
-impl Reign {
+impl LeaderTerm {
     pub async fn begin(leadership: Leadership, core: &Arc<Vat>) -> Result<Self> {
         let tenure = Tenure::new();
         leadership.on_lease({
@@ -59,7 +59,7 @@ impl Reign {
                 Lease::Ended(_) => tenure.end(moved()),
             }
         });
-        let mut reign = Self {
+        let mut term = Self {
             leadership,
             generation: 0,
             tenure,
@@ -67,14 +67,14 @@ impl Reign {
             budget: Budget::of_a_ledger(),
             memories: RwLock::new(Some(HashMap::new())),
         };
-        reign.generation = reign.read(records::GENERATION)?.unwrap_or(0);
-        if reign.leadership.may_be_stale() {
-            reign.generation += 1;
-            let mut batch = reign.generation_record();
+        term.generation = term.read(records::GENERATION)?.unwrap_or(0);
+        if term.leadership.may_be_stale() {
+            term.generation += 1;
+            let mut batch = term.generation_record();
             batch.clear_stale();
-            reign.write(batch)?.await?;
+            term.write(batch)?.await?;
         }
-        Ok(reign)
+        Ok(term)
     }
 
     fn generation_record(&self) -> Batch {
@@ -93,7 +93,7 @@ impl Reign {
         drop(memories);
     }
 
-    /// A gate that is open only while this reign holds the lease.
+    /// A gate that is open only while this term holds the lease.
     pub fn gate(&self, tag: u128, expires: Option<Time>) -> Arc<Gate> {
         Gate::new(GateSpec { tenure: Some(self.tenure.clone()), expires, tag })
     }
@@ -180,7 +180,7 @@ impl Reign {
     }
 }
 
-/// The error of a call that met the end of a reign before it started.
+/// The error of a call that met the end of a term before it started.
 pub(super) fn moved() -> Error {
     Error::new(
         ErrorKind::NotDelivered,
