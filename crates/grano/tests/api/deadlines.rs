@@ -6,7 +6,7 @@ use std::time::Duration;
 use grano::testing::{Network, give};
 use grano::{CallOptions, ErrorKind, Node, Peer, Promise, Ref, Reply, Result, TraceContext};
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
+use tokio::runtime::{Builder, Runtime};
 use tokio::time::{Instant, sleep};
 
 use crate::support::{Census, eventually, offer, pair};
@@ -292,21 +292,27 @@ async fn inner_options_keep_the_outer_deadline_and_canceller() {
     assert_eq!(log.lines(), ["plain", "one-way", "last"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[tokio::test]
 async fn a_finished_call_leaves_no_timer_and_keeps_no_object() {
-    let Scene { alice, carol, desk, census, .. } = &scene(true).await;
-    sleep(SECOND).await;
-    let (tasks, objects) = (|| Handle::current().metrics().num_alive_tasks(), census.alive());
-    let idle = tasks();
-    for _ in 0..100 {
-        within(3600).apply(|| desk.note("x")).await.unwrap();
-    }
-    let other = offer(carol, Desk { census: census.clone(), ..Desk::default() }, alice).await;
-    let (promise, _canceller) = within(3600).cancellable(|| other.occupy(0));
-    drop((promise.await.unwrap(), other));
+    let ((alice, carol), census) = (pair().await, Census::default());
+    let desk = carol.offer(Desk { census: census.clone(), ..Desk::default() }, &alice).await;
+    // The calls are made in a runtime of their own, so that every task in it is a timer.
+    let timers = Builder::new_multi_thread().worker_threads(1).enable_time().build().unwrap();
+    let timers = scopeguard::guard(timers, Runtime::shutdown_background);
+    let (gate, open) = Promise::<Desk>::pending();
+    let (promises, _canceller) = {
+        let _entered = timers.enter();
+        within(3600).cancellable(|| (0..100).map(|_| gate.occupy(0)).collect::<Vec<_>>())
+    };
+    assert_eq!(timers.metrics().num_alive_tasks(), 100);
 
-    eventually("the timers end and the object is freed", || tasks() <= idle && census.alive() == objects)
-        .await;
+    open.resolve(Ok(desk));
+    for promise in promises {
+        promise.await.unwrap();
+    }
+    drop(gate);
+    eventually("the timers end", || timers.metrics().num_alive_tasks() == 0).await;
+    eventually("the object is freed", || census.alive() == 0).await;
 }
 
 #[tokio::test]
