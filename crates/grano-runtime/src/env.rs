@@ -1,9 +1,11 @@
 //! What the vat asks of the machine: a clock, randomness and threads.
 
 use std::io;
-use std::sync::Arc;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
+use crossbeam_channel::{Receiver, Sender};
 use grano_vat::{Env, Time};
 use mio::Registry;
 use rustix::time::{ClockId, clock_gettime};
@@ -51,6 +53,18 @@ impl Env for SystemEnv {
 
     fn expect_slow_job(&self) {
         self.pool.resign();
+    }
+
+    fn discard(&self, task: Box<dyn Send>) {
+        type Task = Box<dyn Send>;
+        // If no thread can start, the tasks leak, which is better than a deadlock.
+        static DISCARDED: LazyLock<(Sender<Task>, Receiver<Task>)> = LazyLock::new(|| {
+            let drop_all =
+                || DISCARDED.1.iter().for_each(|task| _ = catch_unwind(AssertUnwindSafe(|| drop(task))));
+            let _ = std::thread::Builder::new().name("grano-discard".into()).spawn(drop_all);
+            crossbeam_channel::unbounded()
+        });
+        let _ = DISCARDED.0.send(task);
     }
 
     fn max_threads(&self) -> usize {

@@ -1,5 +1,5 @@
-//! The rule for output. A quiet node sends at once. A busy one sends on a tick, which stretches while the
-//! machine cannot keep up. Hand-offs go first, and wait for no tick.
+//! The rule for output. A quiet node sends at once. A busy one lets output gather for a tick, which stretches
+//! while the machine cannot keep up. Hand-offs go first, and wait for no tick.
 //!
 //! A packet rate cannot say whether a node is busy: one caller who waits for each reply makes more packets
 //! than a loaded host, and holding them saves none. So only *overlapping* output counts: output on a link
@@ -15,8 +15,9 @@ use grano_vat::{TICK, Time, Urgency};
 
 /// How often a busy node reads its sockets. A share waits for up to four readings.
 const POLL_INTERVAL: Duration = Duration::from_micros(240);
-/// How often a busy node sends ordinary output.
-const BUSY_TICK: Duration = Duration::from_millis(1);
+/// How long ordinary output waits on a busy node. Each link counts from its own first frame, so most leaves
+/// with a hand-off and needs no packet of its own.
+const BUSY_TICK: Duration = Duration::from_millis(2);
 /// A node is busy while overlaps come more often than this.
 const OVERLAP_GAP: Duration = Duration::from_micros(500);
 /// A link's overlaps count no more often than this, so it takes three links. Output on fewer merges unaided.
@@ -39,10 +40,10 @@ const MANY_LINKS: u32 = 20;
 pub struct OutputRule<Link> {
     links: HashMap<Link, LinkState>,
     urgent: VecDeque<Link>,
-    /// Links whose tick has come.
+    /// Links whose ordinary output need not wait.
     due: VecDeque<Link>,
-    waiting: Vec<Link>,
-    last_tick: Time,
+    /// Links whose output waits, and since when, oldest first. One that has sent meanwhile is passed over.
+    waiting: VecDeque<(Time, Link)>,
     /// Each overlap moves this ahead of the present.
     overlaps_until: Time,
     stretch: Duration,
@@ -56,6 +57,7 @@ pub struct OutputRule<Link> {
 struct LinkState {
     /// It has sent since it last heard.
     is_unanswered: bool,
+    waiting_since: Option<Time>,
     last_overlap: Option<Time>,
     active_until_review: u64,
 }
@@ -66,8 +68,7 @@ impl<Link> Default for OutputRule<Link> {
             links: HashMap::default(),
             urgent: VecDeque::new(),
             due: VecDeque::new(),
-            waiting: Vec::new(),
-            last_tick: Time(0),
+            waiting: VecDeque::new(),
             overlaps_until: Time(0),
             stretch: Duration::ZERO,
             reviews: 0,
@@ -100,7 +101,7 @@ impl<Link: Copy + Eq + Hash> OutputRule<Link> {
         state.active_until_review = self.reviews + 1;
         let overlaps = state.last_overlap.is_some_and(|last| now < last + BUSY_LEAD);
         if urgency == Urgency::Normal && (overlaps || !self.stretch.is_zero()) {
-            self.waiting.push(link);
+            self.waiting.push_back((*state.waiting_since.get_or_insert(now), link));
         } else {
             self.due.push_back(link);
         }
@@ -116,27 +117,27 @@ impl<Link: Copy + Eq + Hash> OutputRule<Link> {
         self.urgent.pop_front().inspect(|link| self.sent(link))
     }
 
-    /// The next link whose ordinary output may leave. It may have left already, along with a hand-off.
+    /// The next link whose ordinary output may leave.
     pub fn next_ordinary(&mut self, now: Time) -> Option<Link> {
-        if !self.waiting.is_empty() && now >= self.last_tick + self.tick(now) {
-            self.last_tick = now;
-            self.due.extend(self.waiting.drain(..));
+        let tick = self.tick(now);
+        let mut next = self.due.pop_front();
+        while next.is_none() {
+            let &(since, link) = self.waiting.front()?;
+            next = self.links.get(&link).filter(|state| state.waiting_since == Some(since)).map(|_| link);
+            self.waiting.pop_front_if(|_| next.is_none() || now >= since + tick)?;
         }
-        self.due.pop_front().inspect(|link| self.sent(link))
+        next.inspect(|link| self.sent(link))
     }
 
     fn sent(&mut self, link: &Link) {
         if let Some(state) = self.links.get_mut(link) {
-            state.is_unanswered = true;
+            (state.is_unanswered, state.waiting_since) = (true, None);
         }
     }
 
     /// By when to ask for ordinary output again, if any is left.
     pub fn deadline(&self) -> Option<Time> {
-        if !self.due.is_empty() {
-            return Some(self.last_tick);
-        }
-        (!self.waiting.is_empty()).then(|| self.last_tick + self.tick(self.last_tick))
+        self.due.front().map(|_| Time(0)).or(self.waiting.front().map(|&(since, _)| since + self.tick(since)))
     }
 
     fn tick(&self, now: Time) -> Duration {
@@ -207,7 +208,7 @@ mod tests {
             let next = || self.rule.next_urgent().or_else(|| self.rule.next_ordinary(self.now));
             let sent: Vec<u32> = std::iter::from_fn(next).collect();
             self.ready.retain(|link| !sent.contains(link));
-            assert_eq!(self.rule.deadline().is_some(), !self.rule.waiting.is_empty());
+            assert_eq!(self.rule.deadline().is_some(), !self.ready.is_empty());
             sent
         }
 
@@ -257,6 +258,15 @@ mod tests {
         node.now = node.now + LONGEST_LEAD;
         assert_eq!(node.rule.poll_interval(node.now), None);
         assert!(node.step(0, Urgency::Normal).contains(&0));
+    }
+
+    #[test]
+    fn output_that_hand_offs_take_along_needs_no_packets() {
+        let mut node = Model::default();
+        node.stream(9);
+        let urgency = |step| if step / 9 % 5 == 0 { Urgency::Urgent } else { Urgency::Normal };
+        let mut packets = || (0..4500).map(|step| node.step(step % 9, urgency(step)).len()).sum::<usize>();
+        assert_eq!([packets(), packets()][1], 4500 / 5);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::thread::{self, ThreadId};
 
 use grano_vat::{Config, Contact, Payload};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -55,4 +56,22 @@ fn the_limit_on_descriptors_is_left_alone() {
     setrlimit(Resource::Nofile, Rlimit { current: lower, maximum }).unwrap();
     let _node = Node::start();
     assert_eq!(getrlimit(Resource::Nofile).current, lower);
+}
+
+#[tokio::test]
+async fn a_task_that_is_woken_after_the_end_is_not_dropped_by_its_waker() {
+    struct Tell(std::sync::mpsc::Sender<ThreadId>);
+    impl Drop for Tell {
+        fn drop(&mut self) {
+            self.0.send(thread::current().id()).unwrap();
+        }
+    }
+    let (node, (dropper, dropped)) = (Node::start(), std::sync::mpsc::channel());
+    let (tell, (wake, woken)) = (Tell(dropper), tokio::sync::oneshot::channel::<()>());
+    node.peer.spawn(async move { (woken.await, tell) }).detach();
+    node.peer.spawn(async {}).await;
+    node.driver.close();
+    eventually("the node stopped", || node.driver.runtime.shard.lock().is_none()).await;
+    drop(wake);
+    assert_ne!(dropped.recv().unwrap(), thread::current().id());
 }
