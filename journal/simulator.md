@@ -44,3 +44,5 @@ The outside check found one more that the shadow allows: messages that waited fo
 Every step visited every node, and every node scanned every connection and handle. Those are now indexed by node, and a large world moves in steps of 5 ms. A queue of wake-ups was not built, because it would have changed what the small seeds do. As it is, 20,000 of them make 4,194,753 deliveries against 4,194,728 before, and all 20 rules are still caught.
 
 The shadow excuses most failures once any node has had a fault, which in a large world is always. So a large run begins with 20 s that have none. Four seeds of 2,000 nodes and one of 5,000 kept every promise. On one thread of a busy machine a seed took 174 s and 582 MiB, and 772 s and 1.4 GiB.
+
+All of the above was protocol 1. [simulator-protocol-2.md](simulator-protocol-2.md) goes on from there.

@@ -39,9 +39,9 @@ fn main() -> ExitCode {
         return ExitCode::from(u8::from(count > 0));
     }
     match grano_sim::search(range.clone(), run) {
-        Ok(grano_sim::Summary { deliveries, errors, frees, .. }) => {
+        Ok(grano_sim::Summary { deliveries, errors, frees, fingerprint }) => {
             println!(
-                "seeds {range:?} kept every promise: {deliveries} deliveries, {errors} errors, {frees} frees"
+                "seeds {range:?} kept every promise: {deliveries} deliveries, {errors} errors, {frees} frees, fingerprint {fingerprint:x}"
             );
             #[cfg(feature = "sabotage")]
             print_rare_branches();

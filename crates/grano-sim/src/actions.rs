@@ -142,6 +142,7 @@ impl Run {
             1..3 => (40, Op::Echo, 30_000),
             3..7 => (1, Op::Echo, 1_100_000),
             7..18 => (self.rng.usize(1..3), Op::Echo, self.rng.usize(32_000..100_000)),
+            18 => (150, Op::Echo, 0),
             _ => (6, Op::Create, 0),
         };
         if self.rng.u8(..4) == 0 {

@@ -58,7 +58,7 @@ impl World {
         edit_certificate(&bytes, |certificate| expiry = certificate.expiry);
         let mut shadow = self.shared.shadow.lock();
         shadow.log(format_args!("{handle:?} is certified for {recipient:?}"));
-        let (gifter, passed) = (shadow.handles[handle.0].holder, shadow.pass(handle));
+        let (gifter, passed) = (shadow.handles[handle.0].holder, shadow.pass_by_probe(handle));
         let object = shadow.object_of(handle)?;
         let object = &mut shadow.objects[object];
         object.certified_until = object.certified_until.max(expiry);
@@ -87,7 +87,7 @@ impl World {
         shadow.late_redemptions |=
             valid && note.expiry - self.machines[note.host].vat.now() < Duration::from_secs(2);
         // Presented by hand, it claims no identity.
-        let passed = Passed { source: None, has_identity: false, ..note.passed.clone() };
+        let passed = Passed { has_identity: false, ..note.passed.clone() };
         let passed = if valid { passed } else { shadow.nothing().into() };
         drop(shadow);
         let handle = self.keep(holder, passed, probe::redeem(&peer, &bytes));

@@ -116,6 +116,8 @@ impl World {
             format_args!("tables never emptied: {rows:?}"),
         );
 
+        self.shared.shadow.lock().on_quiet();
+
         for machine in self.living() {
             let mut links = machine.vat.links();
             links.link_ids().into_iter().for_each(|link| links.abandon(link, "the run is over"));

@@ -46,11 +46,13 @@ impl Mallory {
         let Config { lease, cert_ttl, .. } = *victim.config();
         let (nonce, stamp) = (rng.u128(1..), Time(1));
         let mut hello = Hello { nonce, knows: 0, received: 0, stamp, lease, cert_ttl, hints: "" }.to_bytes();
-        if rng.u8(..10) == 0 {
+        let is_damaged = rng.u8(..10) == 0;
+        if is_damaged {
             damage(&mut hello, rng);
         }
         let accepted = victim.links().accept(node_key().public(), &hello);
-        let (link, cursor) = accepted.link?;
+        // It may announce a longer lease than the run allows for freeing objects.
+        let (link, cursor) = accepted.link.filter(|_| !is_damaged)?;
         let Hello { nonce, stamp: echo, .. } = Hello::parse(&accepted.reply).ok()?;
         let victim = victim.clone();
         let mut mallory = Mallory {

@@ -293,7 +293,7 @@ impl World {
         let (holder, cap) = (self.holder(handle), self.cap(handle));
         let (promise, resolver) = probe::claim(cap.identity().filter(|_| !cap.is_pending())?);
         let (passed, truth) = if is_honest {
-            (self.shared.shadow.lock().pass(handle), cap)
+            (self.shared.shadow.lock().pass_by_probe(handle), cap)
         } else {
             let other = self.host(holder);
             let truth = self.cap(other);

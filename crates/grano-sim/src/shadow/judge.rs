@@ -1,5 +1,6 @@
 //! The verdict on each delivery, failure and free.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use grano_vat::{Error, ErrorKind, Time};
@@ -116,9 +117,10 @@ impl Shadow {
     pub fn on_failure(&mut self, handle: HandleId, error: &Error) {
         let is_forged = self.lineage(handle).any(|meaning| matches!(meaning, Meaning::Nothing(_)));
         let is_cyclic = matches!(self.lineage(handle).last(), Some(Meaning::ResultOf(_)));
+        let is_revoked = |meaning: &Meaning| matches!(meaning, Meaning::Object(_, gates) if gates.iter().any(|gate| self.gates[gate.0].is_revoked));
         let mut calls = self.lineage(handle).filter_map(|meaning| self.call_behind(meaning));
         let excused = match error.kind() {
-            ErrorKind::Revoked => self.gates.iter().any(|gate| gate.is_revoked),
+            ErrorKind::Revoked => self.lineage(handle).any(is_revoked),
             ErrorKind::Cancelled | ErrorKind::TimedOut => calls.any(|call| self.was_withdrawn(call, error)),
             _ if self.tight || is_forged => true,
             ErrorKind::Failed if is_cyclic => true,
@@ -130,11 +132,51 @@ impl Shadow {
             }
             ErrorKind::Refused if self.late_redemptions => true,
             ErrorKind::Overloaded if !error.message().contains("shutting down") => self.longest_queue > 64,
-            _ => !self.is_undisturbed(),
+            _ => self.is_touched_by_a_fault(handle),
         };
         drop(calls);
         self.require(excused, "P3", format_args!("{handle:?} failed for no reason: {error}"));
         self.handles[handle.0].broken |= error.is_broken();
+    }
+
+    /// Whether any node that had a part in giving a handle its meaning has had a fault.
+    fn is_touched_by_a_fault(&self, handle: HandleId) -> bool {
+        let (mut seen, mut open) = (BTreeSet::new(), vec![handle]);
+        while let Some(handle) = open.pop() {
+            if !seen.insert(handle) {
+                continue;
+            }
+            let Handle { holder, passed, .. } = &self.handles[handle.0];
+            open.extend(passed.source);
+            let host = self.object_of(handle).map_or(*holder, |object| self.objects[object].host);
+            if self.faults[holder.0] + self.faults[host.0] > 0 {
+                return true;
+            }
+            if let Some(call) = self.call_behind(&passed.meaning) {
+                open.extend(call.result.iter().filter_map(|result| result.source).chain([call.handle]));
+            }
+        }
+        false
+    }
+
+    /// Once all is quiet, a one-way message has arrived unless something can explain why not.
+    pub fn on_quiet(&mut self) {
+        let is_owed = |&Message { one_way, handle, ref outcome, .. }: &Message| {
+            let was_given_up =
+                self.lineage(handle).any(|it| self.call_behind(it).is_some_and(|call| call.given_up));
+            one_way
+                && outcome.is_none()
+                && self.object_of(handle).is_some()
+                && !self.is_revoked(handle)
+                && !was_given_up
+                && !self.is_touched_by_a_fault(handle)
+        };
+        let lost = self.messages.iter().position(|it| !it.delivered && is_owed(it)).map(MessageId);
+        self.require(
+            lost.is_none() || self.tight || self.late_redemptions,
+            "P3",
+            format_args!("{lost:?} was lost"),
+        );
     }
 
     /// A node has left in good order, so its one-way messages have reached every node that had no fault.

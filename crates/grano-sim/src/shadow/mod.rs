@@ -232,6 +232,15 @@ impl Shadow {
 
     /// What a copy of a handle means. It follows what was sent on that handle, or on any known to equal it.
     pub fn pass(&self, id: HandleId) -> Passed {
+        self.pass_behind(id, |other| other.identified.is_some())
+    }
+
+    /// The same for a copy that a probe makes. It goes in no message, so nothing makes it wait for promises.
+    pub fn pass_by_probe(&self, id: HandleId) -> Passed {
+        self.pass_behind(id, |other| other.settled)
+    }
+
+    fn pass_behind(&self, id: HandleId, counts: impl Fn(&Handle) -> bool) -> Passed {
         let Handle { holder, passed, sent, identified, .. } = &self.handles[id.0];
         let object = self.object_of(id).filter(|_| self.as_peers && identified.is_some());
         let is_on_an_equal = |message: &&MessageId| {
@@ -241,9 +250,7 @@ impl Shadow {
             let is_it = |(reached, gates): (usize, &[GateId])| {
                 Some(reached) == object && !gates.iter().any(|gate| self.gates[gate.0].is_leased)
             };
-            other.holder == *holder
-                && other.identified.is_some()
-                && self.resolve(&other.passed.meaning).is_some_and(is_it)
+            other.holder == *holder && counts(other) && self.resolve(&other.passed.meaning).is_some_and(is_it)
         };
         let all = passed.follows.iter().chain(sent).chain(self.queued.iter().filter(is_on_an_equal));
         let mut follows: Vec<_> =
