@@ -3,7 +3,7 @@
 ## The problem
 
 Five rules held output back: a trial that told open loops from closed ones, naps, a longer hold on a strained machine, a still longer
-one on a swamped machine, and spacing on a jammed path. None could run in the simulator. The trial also misjudged the simplest
+one on a swamped machine, and spacing on a jammed path. None could run in the simulator. Together they also held the simplest
 program there is: one call at a time from `#[tokio::main]` took 2.6 ms on an idle loopback.
 
 ## Telling a stream from a conversation
@@ -31,8 +31,8 @@ Medians and ranges of three alternating runs; a busy node read its sockets every
 Over TCP the short tick costs a core and does next to nothing for shares, which wait for readings and not for the tick. Cores come before the latency of ordinary calls, so it lost.
 
 I chose 1 ms, expecting the new core to pay for it. It did not. On an idle machine that build took 7.5 cores against 5.7, of which 0.4 was the kernel's. A tick that all links share was also a mistake.
-Hand-offs flush each link about every 1.5 ms, and a shared tick then sends again just after them. Now each link counts 2 ms from its own first frame, so most output leaves with a hand-off.
-Side by side on the shared machine, that took the kernel's samples from 19,300 to 15,200, against the release's 15,000.
+Hand-offs flush each link every 2 ms or so, and a shared tick then sends again just after them. Now each link counts 2 ms from its own first frame, so most output leaves with a hand-off.
+Side by side on the shared machine, the two changes together took the kernel's samples from 19,300 to 15,200, against the release's 15,000.
 
 ## Stretching
 
