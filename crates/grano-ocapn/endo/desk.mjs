@@ -10,14 +10,20 @@ import { swissnumFromBytes as toByteArray, swissnumToBytes as fromByteArray } fr
 let documents = 0n;
 const census = new FinalizationRegistry(() => (documents -= 1n));
 
+function makeDoc(lines) {
+  const doc = Far('Doc', {
+    append: line => void lines.push(line),
+    read: () => harden([...lines]),
+    fork: () => makeDoc([...lines]),
+  });
+  documents += 1n;
+  census.register(doc);
+  return doc;
+}
+
 const desk = Far('Desk', {
-  create() {
-    const lines = [];
-    const doc = Far('Doc', { append: line => void lines.push(line), read: () => harden([...lines]) });
-    documents += 1n;
-    census.register(doc);
-    return doc;
-  },
+  create: () => makeDoc([]),
+  order: host => E(host).create(),
   async review(doc) {
     await E(doc).append('Approved.');
     return E(doc).read();

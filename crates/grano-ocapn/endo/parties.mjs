@@ -39,11 +39,15 @@ export function open(client, link) {
 }
 
 /** `kind` is 'endo' or 'grano'. The path of the ocapn_desk example is this program's first argument. */
-export async function startDesk(client, kind) {
+export async function spawnDesk(kind) {
   const endo = [process.execPath, '--expose-gc', fileURLToPath(new URL('desk.mjs', import.meta.url))];
   const [program, ...args] = kind === 'endo' ? endo : [process.argv[2]];
   const child = spawn(program, args, { stdio: ['ignore', 'pipe', 'inherit'] });
   children.push(child);
   const [link] = await once(createInterface({ input: child.stdout }), 'line');
-  return open(client, link);
+  return link;
+}
+
+export async function startDesk(client, kind) {
+  return open(client, await spawnDesk(kind));
 }

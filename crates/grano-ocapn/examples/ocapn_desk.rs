@@ -14,7 +14,7 @@ use percent_encoding::percent_decode_str;
 
 struct Doc {
     lines: Vec<String>,
-    _census: Arc<()>,
+    census: Arc<()>,
 }
 
 #[grano::object]
@@ -25,6 +25,10 @@ impl Doc {
 
     pub fn read(&self) -> Vec<String> {
         self.lines.clone()
+    }
+
+    pub fn fork(&self) -> Ref<Doc> {
+        Ref::new(Doc { lines: self.lines.clone(), census: self.census.clone() })
     }
 }
 
@@ -38,7 +42,7 @@ struct Desk {
 impl Desk {
     /// The exporter's part of a hand-off.
     pub fn create(&self) -> Ref<Doc> {
-        Ref::new(Doc { lines: Vec::new(), _census: self.census.clone() })
+        Ref::new(Doc { lines: Vec::new(), census: self.census.clone() })
     }
 
     /// The receiver's part.
@@ -52,6 +56,31 @@ impl Desk {
         let doc = carol.create().await?;
         doc.oneway().append("Draft.")?;
         bob.review(&doc).await
+    }
+
+    /// A document of `host`'s, which may be this desk or the caller.
+    pub async fn order(&self, host: Ref<Desk>) -> Result<Ref<Doc>> {
+        host.create().await
+    }
+
+    /// Opens a desk, has it create a document, forks that `forks` times, and writes and reads the last.
+    pub async fn chain(&self, link: String, forks: u32) -> Result<Vec<String>> {
+        let desk = self.ocapn.open::<Desk>(&link.parse().map_err(Error::failed)?);
+        let doc = (0..forks).fold(desk.create(), |doc, _| doc.fork());
+        doc.oneway().append("End.")?;
+        doc.read().await
+    }
+
+    /// Writes numbered lines to a document that `middle` orders, half of them before it has come.
+    pub async fn stream(&self, middle: Ref<Desk>, host: Ref<Desk>, lines: u32) -> Result<Vec<String>> {
+        let doc = middle.order(&host);
+        for line in 0..lines {
+            if line == lines / 2 {
+                doc.clone().await?;
+            }
+            doc.oneway().append(line.to_string())?;
+        }
+        doc.read().await
     }
 
     /// How many of this desk's documents are alive.

@@ -31,7 +31,7 @@ use crate::{
     keys::{Id, KeyPair, double_sha256, random_bytes},
     netlayer::{problem, testing_tcp::TestingTcp, websocket::WebSocket},
     objects::Objects,
-    op::BOOTSTRAP,
+    op::{BOOTSTRAP, Target},
     payload,
     session::Command,
 };
@@ -186,7 +186,7 @@ impl Ocapn {
         self.endpoint.published.lock().remove(&double_sha256(&sturdy.swiss));
     }
 
-    /// Fetches the object behind a sturdy reference. Calls on the promise wait for it, in order.
+    /// Fetches the object behind a sturdy reference. Calls on the promise follow the fetch at once, in order.
     pub fn open<T: ?Sized>(&self, sturdy: &SturdyRef) -> Promise<T> {
         let (endpoint, sturdy) = (self.endpoint.clone(), sturdy.clone());
         if endpoint.is_us(&sturdy.peer) {
@@ -200,8 +200,7 @@ impl Ocapn {
             };
             let fetch = payload::from_args(vec![Value::symbol("fetch"), Value::Bytes(sturdy.swiss.into())]);
             let fetch = fetch.expect("a symbol and bytes can be encoded");
-            let responder = endpoint.resolving(resolver, &session.budget);
-            session.call(BOOTSTRAP, fetch, responder).await;
+            session.call(Target::Export(BOOTSTRAP), fetch, resolver.into()).await;
         });
         Promise::from_cap(promise)
     }

@@ -3,15 +3,17 @@
 use std::{
     collections::HashMap,
     sync::{Arc, OnceLock},
+    time::Duration,
 };
 
 use futures_util::{FutureExt, future::BoxFuture};
-use grano_vat::{Call, Cap, Identity, Method, Payload, Peer, Responder, Result, Servant};
+use grano_vat::{Call, Cap, ErrorKind, Identity, Method, Payload, Peer, Result, Servant};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use crate::{
     budget::Charge,
-    op::Position,
+    op::{Position, Target},
     payload,
     session::{Command, Handle},
     value::invalid,
@@ -19,6 +21,7 @@ use crate::{
 
 /// A proxy answers this itself, once everything sent to it earlier is on its way. It confers nothing.
 const BARRIER: &str = "$ocapn-barrier";
+const BARRIER_RETRY: Duration = Duration::from_millis(50);
 
 /// Takes every method name.
 pub(crate) const fn any_method(exclusive: bool, is_async: bool) -> Option<Method> {
@@ -77,7 +80,28 @@ impl Objects {
     }
 
     pub fn proxy(self: &Arc<Self>, origin: Origin) -> Cap {
-        self.host(Role::Proxy(origin.clone()), |_registration| Proxy { origin, _registration })
+        let (session, to) = (origin.session.clone(), Target::Export(origin.position));
+        self.host(Role::Proxy(origin), |registration| Proxy {
+            session,
+            to,
+            sent: None,
+            _registration: Some(registration),
+        })
+    }
+
+    /// A proxy for the answer to one of our calls. It is never passed on, so it needs no role.
+    pub fn answer(&self, session: Arc<Handle>, position: Position, sent: Arc<Semaphore>) -> Cap {
+        self.peer.host(Box::new(Proxy {
+            session,
+            to: Target::Answer(position),
+            sent: Some(sent),
+            _registration: None,
+        }))
+    }
+
+    /// Whether `cap` leads straight to an export of that session's peer.
+    pub fn is_from(&self, cap: &Cap, session: &Handle) -> bool {
+        self.origin(cap).is_some_and(|origin| origin.session.id == session.id)
     }
 
     /// Where a proxy leads, unless the reference has come through a gate other than its session's.
@@ -117,14 +141,23 @@ impl Objects {
     }
 }
 
-/// Runs `then` once the messages already sent to `proxy` have been handed to its session.
-pub(crate) fn after_earlier_messages(proxy: &Cap, then: impl FnOnce() + Send + 'static) {
-    proxy.deliver(Payload::call(BARRIER), Responder::callback(|_| then()));
+/// Completes once the messages already sent to `proxy` have been handed to its session.
+pub(crate) async fn after_earlier_messages(proxy: &Cap) -> Result<()> {
+    loop {
+        match proxy.call(Payload::call(BARRIER)).await {
+            // A call that was shed has passed nothing.
+            Err(error) if error.kind() == ErrorKind::Overloaded => tokio::time::sleep(BARRIER_RETRY).await,
+            outcome => return outcome.map(drop),
+        }
+    }
 }
 
 struct Proxy {
-    origin: Origin,
-    _registration: Registration,
+    session: Arc<Handle>,
+    to: Target,
+    /// Gains a permit for each byte that passes.
+    sent: Option<Arc<Semaphore>>,
+    _registration: Option<Registration>,
 }
 
 impl Servant for Proxy {
@@ -138,7 +171,8 @@ impl Servant for Proxy {
             if payload.split_call().is_some_and(|(method, _)| method == BARRIER) {
                 return responder.reply(Ok(payload::null()));
             }
-            self.origin.session.call(self.origin.position, payload, responder).await;
+            self.sent.iter().for_each(|sent| sent.add_permits(payload.cost()));
+            self.session.call(self.to, payload, responder).await;
         })
     }
 
@@ -149,7 +183,7 @@ impl Servant for Proxy {
 
 impl Drop for Proxy {
     fn drop(&mut self) {
-        self.origin.session.command(Command::ProxyDropped(self.origin.position));
+        self.session.command(Command::ProxyDropped(self.to));
     }
 }
 

@@ -39,6 +39,32 @@ async fn a_long_stream_of_messages_keeps_its_order() {
     assert!(doc.read().await.unwrap() == lines);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn messages_on_a_promise_keep_their_order_wherever_it_leads() {
+    let (alice, bob, carol) = (Party::start().await, Party::start().await, Party::start().await);
+    let bot = alice.ocapn.open::<Bot>(&bob.ocapn.publish(&bob.peer.host(Bot::default()))).await.unwrap();
+    let lines: Vec<String> = (0..400).map(|line| line.to_string()).collect();
+    for host in [&alice, &bob, &carol] {
+        let (doc, census) = counted_doc();
+        let blank = alice.ocapn.open::<Doc>(&host.ocapn.publish(&host.peer.host(doc)));
+        for pause_every in 1..=20 {
+            let doc = bot.reflect(blank.fork().await.unwrap());
+            for (number, line) in lines.iter().enumerate() {
+                doc.oneway().append(line).unwrap();
+                if number % pause_every == 0 {
+                    tokio::task::yield_now().await;
+                }
+                if number == 300 {
+                    doc.clone().await.unwrap();
+                }
+            }
+            assert_eq!(doc.read().await.unwrap(), lines);
+        }
+        eventually("the forks are freed", || Arc::strong_count(&census) == 2).await;
+    }
+    eventually("the answers are released", || bob.ocapn.stats().answers == 0).await;
+}
+
 #[tokio::test]
 async fn hand_offs_go_direct_and_everything_is_reclaimed() {
     let (alice, bob, carol) = (Party::start().await, Party::start().await, Party::start().await);

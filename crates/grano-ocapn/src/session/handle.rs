@@ -11,7 +11,7 @@ use crate::{
     budget::{Budget, Charge},
     certificate::Give,
     keys::{Id, KeyPair, PublicKey},
-    op::Position,
+    op::{Position, Target},
     syrup::Syrup,
 };
 
@@ -48,14 +48,19 @@ pub(crate) struct TableSizes {
 /// The queue of these needs no bound of its own: each holds window, budget or an import.
 pub(crate) enum Command {
     Call {
-        to: Position,
+        to: Target,
         payload: Payload,
         responder: Responder,
         room: OwnedSemaphorePermit,
     },
     /// One of their calls has its outcome.
     Answered(Reply, Result<Payload>),
-    ProxyDropped(Position),
+    /// Asks again for the result of one of our calls.
+    Listen {
+        answer: Position,
+        responder: Responder,
+    },
+    ProxyDropped(Target),
     /// `proxy` keeps the import from being released before the deposit is sent.
     Deposit {
         gift: Syrup,
@@ -81,7 +86,10 @@ pub(super) fn not_sent() -> Error {
 
 impl Command {
     pub(super) fn refuse(self) {
-        if let Self::Call { responder, .. } | Self::Withdraw { responder, .. } = self {
+        if let Self::Call { responder, .. }
+        | Self::Listen { responder, .. }
+        | Self::Withdraw { responder, .. } = self
+        {
             responder.reply(Err(not_sent()));
         }
     }
@@ -103,8 +111,8 @@ impl Handle {
         self.window.is_closed()
     }
 
-    /// Queues a call to one of their exports, once the connection has room for it.
-    pub async fn call(&self, to: Position, payload: Payload, responder: Responder) {
+    /// Queues a call to one of their exports or answers, once the connection has room for it.
+    pub async fn call(&self, to: Target, payload: Payload, responder: Responder) {
         let size = (payload.bytes.len() + CALL_OVERHEAD).min(CALL_WINDOW);
         match self.window.clone().acquire_many_owned(size as u32).await {
             Ok(room) => self.command(Command::Call { to, payload, responder, room }),

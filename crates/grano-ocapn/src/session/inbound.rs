@@ -10,6 +10,7 @@ use super::{Command, Session, Violation, references::Exported};
 use crate::{
     Value,
     budget::Charge,
+    objects::after_earlier_messages,
     op::{BOOTSTRAP, Op, Position, Selector, Target},
     payload, portable,
     syrup::Syrup,
@@ -27,6 +28,8 @@ pub(crate) struct Reply {
     answer: Option<Resolver>,
     /// Their resolver. We hold one mention of it until it has been told.
     resolver: Option<Position>,
+    /// Our messages to the outcome, if that is their own object, have been sent.
+    is_flushed: bool,
     charge: Charge,
 }
 
@@ -86,7 +89,7 @@ impl Session {
                 Some(resolver)
             }
         };
-        Ok(Reply { answer, resolver, charge: budget.charge(size) })
+        Ok(Reply { answer, resolver, is_flushed: false, charge: budget.charge(size) })
     }
 
     pub(super) fn responder(&self, mut reply: Reply) -> Responder {
@@ -163,7 +166,7 @@ impl Session {
         Ok(())
     }
 
-    pub(super) fn answered(&mut self, reply: Reply, outcome: Result<Payload>) -> Result<(), Violation> {
+    pub(super) fn answered(&mut self, mut reply: Reply, outcome: Result<Payload>) -> Result<(), Violation> {
         if reply.is_unwanted() {
             // There is nobody to tell, and delivering later messages would hide the gap.
             let was_shed = outcome.is_err_and(|error| error.kind() == ErrorKind::Overloaded);
@@ -177,12 +180,26 @@ impl Session {
             return Ok(());
         }
         // Pipelined messages go on before the sender can learn the object and address it directly.
-        if let Some(answer) = reply.answer {
+        if let Some(answer) = reply.answer.take() {
             let keep =
                 |value: &Payload| objects.promised(value.clone(), Some(self.handle.budget.charge_for(value)));
             answer.resolve(outcome.as_ref().map_or_else(|error| Cap::broken(error.clone()), keep));
         }
         if let Some(resolver) = reply.resolver {
+            // So do those that we forward to an object of the sender's own.
+            if let Some(theirs) = outcome.as_ref().ok().and_then(Payload::as_cap).cloned()
+                && !reply.is_flushed
+                && objects.is_from(&theirs, &self.handle)
+            {
+                reply.is_flushed = true;
+                let session = self.handle.clone();
+                // As a command, since that is the queue in which they now are.
+                self.endpoint.spawn(async move {
+                    let outcome = after_earlier_messages(&theirs).await.and(outcome);
+                    session.command(Command::Answered(reply, outcome));
+                });
+                return Ok(());
+            }
             let value = outcome.and_then(payload::to_value);
             let args = match value.and_then(|value| portable::check(&value).map(|()| value)) {
                 Ok(value) => [Value::symbol("fulfill"), value],

@@ -83,7 +83,8 @@ impl Session {
         let give = Give::sign(&exporter.key, exporter.id, exporter.location.clone(), receiver, gift.clone());
         let deposit =
             Command::Deposit { gift, position, proxy: proxy.clone(), charge: self.handle.budget.charge(0) };
-        after_earlier_messages(&proxy, move || exporter.command(deposit));
+        self.endpoint
+            .spawn(async move { after_earlier_messages(&proxy).await.map(|()| exporter.command(deposit)) });
         give
     }
 

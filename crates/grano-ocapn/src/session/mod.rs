@@ -8,6 +8,7 @@ mod handle;
 mod inbound;
 mod marshal;
 mod outbound;
+mod pipeline;
 mod references;
 mod releases;
 mod writer;

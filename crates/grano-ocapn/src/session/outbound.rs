@@ -22,16 +22,26 @@ impl Session {
         match command {
             Command::Call { to, payload, responder, room } => self.call(to, payload, responder, room),
             Command::Answered(reply, outcome) => self.answered(reply, outcome)?,
-            Command::ProxyDropped(position) => self.proxy_dropped(position),
+            Command::Listen { answer, responder } => {
+                let resolver = self.export_resolver(responder, false);
+                self.send(Op::Listen { to: Target::Answer(answer), resolver });
+            }
+            Command::ProxyDropped(Target::Export(position)) => self.proxy_dropped(position),
+            Command::ProxyDropped(Target::Answer(position)) => self.releases.answer(position),
             Command::Deposit { gift, position, proxy: _proxy, charge: _charge } => {
                 let args = vec![Syrup::symbol("deposit-gift"), gift, Target::Export(position).to_syrup()];
-                self.ask(BOOTSTRAP, args, Responder::none(), None);
+                self.ask(Target::Export(BOOTSTRAP), args, Responder::none(), None);
             }
             Command::Withdraw { give, gifter, responder } => {
                 let (session, side) = (self.handle.id, self.handle.key.public().id());
                 let receive = Receive::sign(&gifter.key, session, side, self.next_handoff, *give);
                 self.next_handoff += 1;
-                self.ask(BOOTSTRAP, vec![Syrup::symbol("withdraw-gift"), receive], responder, None);
+                self.ask(
+                    Target::Export(BOOTSTRAP),
+                    vec![Syrup::symbol("withdraw-gift"), receive],
+                    responder,
+                    None,
+                );
             }
             Command::ListHeld(asker) => {
                 let answers = self.answers.values().map(|(answer, _)| answer);
@@ -56,7 +66,7 @@ impl Session {
             && Arc::strong_count(&self.handle) <= OWNERS
     }
 
-    fn call(&mut self, to: Position, payload: Payload, responder: Responder, room: OwnedSemaphorePermit) {
+    fn call(&mut self, to: Target, payload: Payload, responder: Responder, room: OwnedSemaphorePermit) {
         // All that can fail comes before any reference is counted.
         match payload::to_args(payload)
             .and_then(|args| args.iter().try_for_each(portable::check).map(|()| args))
@@ -74,14 +84,18 @@ impl Session {
 
     fn ask(
         &mut self,
-        to: Position,
+        to: Target,
         args: Vec<Syrup>,
         responder: Responder,
         room: Option<OwnedSemaphorePermit>,
     ) {
         // The resolver's position is fresh, so it serves as the answer's too.
-        let resolver = responder.wants_reply().then(|| self.export_resolver(responder, true));
-        let call = Op::Deliver { to: Target::Export(to), args, answer: resolver, resolver };
+        let resolver = if responder.can_pipeline() {
+            Some(self.pipeline(responder, to == Target::Export(BOOTSTRAP)))
+        } else {
+            responder.wants_reply().then(|| self.export_resolver(responder, true))
+        };
+        let call = Op::Deliver { to, args, answer: resolver, resolver };
         self.writer.write(self.encode(call), room);
     }
 

@@ -4,6 +4,7 @@ mod calls;
 mod handoffs;
 mod hellos;
 mod payloads;
+mod pipelining;
 mod portability;
 mod websockets;
 

@@ -66,6 +66,10 @@ impl Bot {
         self.kept = Some(doc);
     }
 
+    pub fn reflect(&self, doc: Ref<Doc>) -> Ref<Doc> {
+        doc
+    }
+
     pub fn take(&mut self) -> Option<Ref<Doc>> {
         self.kept.take()
     }

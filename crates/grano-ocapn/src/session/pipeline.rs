@@ -1,0 +1,82 @@
+//! Our calls on results that have yet to come, and their order once the result is here.
+//!
+//! Such calls go to the peer's `desc:answer`. If the result is not the peer's own object, the peer forwards
+//! them, and a call that went straight to the result could overtake them. OCapN has no flush, so we ask for
+//! the result again with `op:listen`. That answer, or the deposit behind it, follows what was forwarded.
+
+use std::{ptr, sync::Arc};
+
+use grano_vat::{Cap, Payload, Responder, Result};
+use tokio::sync::Semaphore;
+
+use super::{Command, Handle, Session};
+use crate::{
+    objects::{Objects, after_earlier_messages},
+    op::Position,
+};
+
+/// OCapN has no credit, and the peer must keep these until it has the result. Further messages wait here, and
+/// slow their sender.
+const MOST_BYTES_AHEAD: u32 = 256 << 10;
+
+/// One of our calls whose caller holds a promise for the result.
+struct Question {
+    session: Arc<Handle>,
+    objects: Arc<Objects>,
+    answer: Position,
+    /// Takes the promise's messages to the answer, which is released when this goes.
+    proxy: Cap,
+}
+
+impl Session {
+    /// Returns the position of the call's resolver and answer. `may_be_data` lets the promise have any value.
+    pub(super) fn pipeline(&mut self, responder: Responder, may_be_data: bool) -> Position {
+        let ((resolver, mut outcome), sent) = (Responder::pair(), Arc::new(Semaphore::new(0)));
+        let answer = self.export_resolver(resolver, false);
+        let (session, objects) = (self.handle.clone(), self.endpoint.objects.clone());
+        let question = Question {
+            proxy: objects.answer(session.clone(), answer, sent.clone()),
+            session,
+            objects,
+            answer,
+        };
+        responder.pipeline(question.proxy.clone());
+        // It ends with the session, which says why better than a cancellation would.
+        self.endpoint.runtime.spawn(async move {
+            let outcome = tokio::select! {
+                outcome = &mut outcome => outcome,
+                _ = sent.acquire_many(MOST_BYTES_AHEAD) => {
+                    responder.stop_pipelining();
+                    outcome.await
+                }
+            };
+            let outcome = match (responder.stop_pipelining(), outcome) {
+                (true, Ok(result)) => question.flush(result).await,
+                (_, outcome) => outcome,
+            };
+            responder.reply(outcome.map(|value| if may_be_data { question.boxed(value) } else { value }));
+        });
+        answer
+    }
+}
+
+impl Question {
+    /// The result, once no message to it can overtake those that went to the answer.
+    async fn flush(&self, result: Payload) -> Result<Payload> {
+        after_earlier_messages(&self.proxy).await?;
+        // Through one of our promises, even the peer's own object is reached by forwarding.
+        let is_direct = |cap: &Cap| ptr::eq(cap, cap.shortest()) && self.objects.is_from(cap, &self.session);
+        if result.as_cap().is_none_or(is_direct) {
+            return Ok(result);
+        }
+        drop(result);
+        let (responder, again) = Responder::pair();
+        self.session.command(Command::Listen { answer: self.answer, responder });
+        again.await
+    }
+
+    fn boxed(&self, value: Payload) -> Payload {
+        let charge = self.session.budget.charge_for(&value);
+        Payload::of_cap(self.objects.promised(value, Some(charge)))
+    }
+}
