@@ -2,37 +2,53 @@
 
 ## The problem
 
-The starting design made OCapN "a second codec and handshake around the same core and tables". The native tables then
-moved away from OCapN's. A native send makes a fresh export that is released once, equality is by object id, a reply
-releases its own answer, and a hand-off is a certificate with no deposit. OCapN needs one position per object (that *is*
-its equality), counted releases, answers released apart, resolvers as exports, a deposit, and promises that resolve to data.
+The design makes OCapN a second codec around the same core and tables. Protocol 1 drifted from that: each native send made a
+fresh export, released once, where OCapN needs one position for each object and counted releases. So OCapN had its own tables,
+its own `Value` with its own MessagePack codec, and its own hand-off. Protocol 2 counts as OCapN does, which reopened the question.
 
 ## Options
 
-1. Teach the core's sessions both sets of rules. Not built. Every table would have two modes, on the path whose p99
-   matters most, and OCapN has no stamps, credit or lanes for the link code to work with.
-2. Put an OCapN session in front of the core's objects. Chosen. It needed four small hooks in the other crates.
+1. Run OCapN through the protocol's `Endpoint`. Not built. Its steps rest on stamps, credit, lanes and numbered batches, and
+   OCapN has none of them, so every step would have two modes.
+2. Keep an OCapN session in front of the vat's objects, and give it the protocol's parts wherever the rules are the same. Chosen.
 
 No numbers decided this: only the second was built.
 
-## What is shared, and what is not
+## What is shared
 
-Shared: objects, inboxes and their order, quotas and back-pressure, promises and the messages parked on them, gates,
-tickets, the dial policy, reclamation and the cycle collector. A foreign object is a local proxy behind one gate per
-session, so a break is one `Gate::close`, and native holders on other nodes hear of it by the usual route.
+- **The vat:** objects, mailboxes and their order, quotas, promises, gates, tickets and reclamation. A foreign object is a local
+  proxy behind one gate for each session, so a break is one `Gate::close`.
+- **The export and import tables.** A session has a `grano_proto::Exports` and an `Imports`, and a position is an `ExportId`.
+  Neither table needed a change. The session adds a weak pointer to each import's proxy. OCapN gained the revival of dropped imports.
+  Positions now pass 2³² when a slot is used again, which Endo and the public suite accept.
+- **`Value`.** It gained symbols, tags, errors, sturdy references and big integers. A sturdy reference is kept as its Syrup,
+  because its `ocapn://` text cannot carry every one, such as one with an empty Swiss number. A tagged value was an extension with
+  the value inside. It is now a map whose one key is the tag, since serde would start the nesting limit afresh inside an extension.
+- **The host's decision on a hand-off,** `GiftRequest`: only the named recipient, only before the expiry, only once, and a refused
+  request spends nothing. Those three rules exist once, and the simulator takes each out in turn.
 
-**Not shared: the export, import and answer tables, and the hand-off.** They are in `session/tables.rs`, `session/inbound.rs`
-and `gifts.rs`. So the simulator does not exercise them, and the operator's views do not show them. A reference that
-crosses between the wires is relayed by the node in the middle, since neither host could check the other wire's certificate.
+## What is not, and why
+
+The two hand-offs agree on that decision and on little else, so they are not one state machine.
+
+| | Native | OCapN |
+|---|---|---|
+| The gift is | named by the certificate, and nothing is sent to the host | deposited, before or after the withdrawal |
+| The recipient is proved by | its session's key | a second signature, with a count |
+| The expiry is | in the certificate | absent, so the host dates the deposit |
+| "Spent" is kept as | 8 bytes in a bucket found by that expiry | the gift's row, since a request brings no expiry to find a bucket by |
+| The giver's earlier messages are awaited by | a barrier in the lane | the deposit's place in the stream |
+| When the giver's session ends | its certificates end with the link | a deposited gift stays |
+
+The answer tables differ too. A native reply ends its own answer, and is a frame. OCapN releases answers apart, and replies by
+calling a resolver. A reference that crosses between the wires is relayed, since neither host could check the other's certificate.
 
 ## Consequences that took thought
 
 - The core's promises resolve only to objects. Data is boxed in a small object that refuses calls, which lets answers,
   `op:listen` and `op:get` all use the core's promise. It costs one object for each answer that a peer keeps.
-- Calls on a foreign promise wait locally instead of being pipelined. OCapN shortens paths without a flush, which can
-  reorder, and a proxy cannot know that its caller wants a reference. The price is a round trip. Not measured.
 - The first export table merged equal references. Equality ignores gates, so a revocable copy would have taken the
-  position of an unrevocable one. It is now keyed by the object and its gates, and imports from other nodes are never merged.
+  position of an unrevocable one. Exports are merged only if they have the same path.
 - A deposit goes through the proxy's own inbox, behind earlier messages, so "write, then share" holds on this wire too.
 - One byte budget per session bounds every table and queue, in place of a limit for each.
 

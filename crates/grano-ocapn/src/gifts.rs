@@ -1,10 +1,11 @@
 //! The exporter's part of a hand-off: gifts wait here between deposit and withdrawal.
 //!
 //! Each gift is one small state machine, whichever message comes first. OCapN's certificates have no
-//! expiry, so every state has a deadline of our own.
+//! expiry, so every state has a deadline of our own. Who may have a gift is decided as on the native wire.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
+use grano_proto::{GiftRefusal, GiftRequest};
 use grano_vat::{Cap, Error, ErrorKind, Payload, Responder, Time, Vat};
 use parking_lot::Mutex;
 
@@ -41,6 +42,15 @@ enum State {
     Deposited(Cap),
     Awaited(Responder),
     Spent,
+}
+
+impl State {
+    fn spend(&mut self) -> Option<Cap> {
+        let Self::Deposited(object) = self else { return None };
+        let object = object.clone();
+        *self = Self::Spent;
+        Some(object)
+    }
 }
 
 pub(crate) fn refused(why: &str) -> Error {
@@ -101,31 +111,37 @@ impl Gifts {
         Ok(())
     }
 
-    /// The caller has checked that the receiver named by `give` is asking. `budget` is that receiver's.
-    pub fn withdraw(&self, give: &Give, responder: Responder, budget: &Arc<Budget>) {
+    /// `is_by_recipient` says that the receiver named by `give` is asking. `budget` is the asker's.
+    pub fn withdraw(&self, give: &Give, is_by_recipient: bool, responder: Responder, budget: &Arc<Budget>) {
         let gifter_key = self.gifters.lock().get(&give.session).map(|gifter| gifter.key);
         if gifter_key.is_some_and(|key| !give.signed.is_signed_by(&key)) {
             return responder.reply(Err(refused("the gifter's signature is wrong")));
         }
         let key = gift_key(&give.gift);
         let mut gifters = self.gifters.lock();
-        let outcome = match gifters.get_mut(&give.session).filter(|_| gifter_key.is_some()) {
-            None => Err("the gifter's session is unknown here"),
-            Some(gifter) => match gifter.gifts.get_mut(&key) {
-                None if gifter.is_connected => {
-                    gifter.gifts.insert(key, self.gift(State::Awaited(responder), budget));
-                    return;
-                }
-                None => Err("the gifter left without depositing the gift"),
-                Some(Gift { state: State::Awaited(_) | State::Spent, .. }) => {
-                    Err("the gift is already claimed")
-                }
-                Some(gift) if gift.deadline <= self.core.now() => Err("the gift has expired"),
-                Some(gift) => match std::mem::replace(&mut gift.state, State::Spent) {
-                    State::Deposited(object) => Ok(object),
-                    _ => unreachable!("the other states are refused above"),
-                },
-            },
+        let Some(gifter) = gifters.get_mut(&give.session).filter(|_| gifter_key.is_some()) else {
+            drop(gifters);
+            return responder.reply(Err(refused("the gifter's session is unknown here")));
+        };
+        let (now, gift, mut object) = (self.core.now(), gifter.gifts.get_mut(&key), None);
+        let expiry = gift.as_ref().map_or(now + self.lifetime(), |gift| gift.deadline);
+        // A gift that has yet to come is spent by waiting for it.
+        let spend = || {
+            gift.is_none_or(|gift| {
+                object = gift.state.spend();
+                object.is_some()
+            })
+        };
+        let request = GiftRequest { is_by_recipient, expiry };
+        let outcome = match request.redeem(now, spend) {
+            Err(GiftRefusal::NotRecipient) => Err("the receiver's signature is wrong"),
+            Err(GiftRefusal::Expired) => Err("the gift has expired"),
+            Err(GiftRefusal::Spent) => Err("the gift is already claimed"),
+            Ok(()) if object.is_none() && gifter.is_connected => {
+                gifter.gifts.insert(key, self.gift(State::Awaited(responder), budget));
+                return;
+            }
+            Ok(()) => object.ok_or("the gifter left without depositing the gift"),
         };
         drop(gifters);
         responder.reply(outcome.map(Payload::of_cap).map_err(refused));

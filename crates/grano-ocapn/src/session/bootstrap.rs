@@ -48,8 +48,13 @@ impl Session {
             },
             (Some("withdraw-gift"), [claim]) if let Some(claim) = Receive::from_syrup(claim) => {
                 match self.check(&claim) {
-                    Ok(()) => {
-                        self.endpoint.gifts.withdraw(&claim.give, self.responder(reply), &self.handle.budget);
+                    Ok(is_by_recipient) => {
+                        self.endpoint.gifts.withdraw(
+                            &claim.give,
+                            is_by_recipient,
+                            self.responder(reply),
+                            &self.handle.budget,
+                        );
                         return Ok(());
                     }
                     Err(why) => Err(refused(why)),
@@ -64,16 +69,15 @@ impl Session {
         self.answered(reply, outcome)
     }
 
-    /// That the gifter's chosen receiver is asking, here and for the first time.
-    fn check(&mut self, claim: &Receive) -> Result<(), &'static str> {
+    /// Whether the gifter's chosen receiver is asking. A claim that was made elsewhere or before is an error.
+    fn check(&mut self, claim: &Receive) -> Result<bool, &'static str> {
         if claim.session != self.handle.id || claim.side != self.handle.their_key.id() {
-            Err("the withdrawal was made for another session")
-        } else if !claim.signed.is_signed_by(&claim.give.receiver) {
-            Err("the receiver's signature is wrong")
-        } else if !self.their_handoffs.spend(claim.count, &self.handle.budget) {
-            Err("that hand-off count has been used")
-        } else {
-            Ok(())
+            return Err("the withdrawal was made for another session");
         }
+        let is_by_recipient = claim.signed.is_signed_by(&claim.give.receiver);
+        if is_by_recipient && !self.their_handoffs.spend(claim.count, &self.handle.budget) {
+            return Err("that hand-off count has been used");
+        }
+        Ok(is_by_recipient)
     }
 }

@@ -175,7 +175,8 @@ async fn withdraw(endpoint: Arc<Endpoint>, gifter: Arc<Handle>, give: Give) -> R
     let responder = Responder::callback(|outcome| drop(sender.send(outcome)));
     if endpoint.is_us(&give.exporter) {
         // The gifter has two sessions with us, and does not know that both lead here.
-        endpoint.gifts.withdraw(&give, responder, &gifter.budget);
+        let is_by_recipient = give.receiver == gifter.key.public();
+        endpoint.gifts.withdraw(&give, is_by_recipient, responder, &gifter.budget);
     } else {
         let exporter = endpoint.session_with(&give.exporter).await?;
         exporter.command(Command::Withdraw { give: give.into(), gifter, responder });
