@@ -53,11 +53,12 @@ fn any_frames_leave_a_node_whole() {
     let mut reach = Reach::default();
     for seed in 0..2000 {
         println!("seed {seed}");
-        let words = (0..2048_u64).flat_map(|at| xxh3_64_with_seed(&at.to_le_bytes(), seed).to_le_bytes());
-        let bytes: Vec<u8> = words.collect();
-        let mut bytes = Unstructured::new(&bytes);
-        let limits = bytes.arbitrary().unwrap();
-        let steps = std::iter::repeat_with(|| (bytes.arbitrary::<u8>().unwrap(), bytes.arbitrary().unwrap()));
+        // Each step has bytes of its own, since one may use all that it is given.
+        let word = |at: u32| xxh3_64_with_seed(&at.to_le_bytes(), seed).to_le_bytes();
+        let bytes: Vec<u8> = (0..8192).flat_map(word).collect();
+        let mut parts = bytes.chunks(128).map(Unstructured::new);
+        let limits = parts.next().unwrap().arbitrary().unwrap();
+        let steps = parts.map(|mut part| part.arbitrary::<(u8, Step<'_>)>().unwrap());
         // Left to chance, links would end and lose batches too often to get far.
         let steps = steps.filter(|(draw, step)| match step {
             Step::Call { .. } | Step::Use { .. } | Step::Return { .. } | Step::Send | Step::Find(..) => true,
@@ -68,7 +69,7 @@ fn any_frames_leave_a_node_whole() {
             Step::Leave => *draw < 4,
             _ => *draw < 64,
         });
-        play(&limits, steps.map(|(_, step)| step).take(200), &mut reach);
+        play(&limits, steps.map(|(_, step)| step), &mut reach);
         assert!(!HAS_PANICKED.load(SeqCst), "a job panicked");
     }
     // A node says that it is behind only under a long queue.

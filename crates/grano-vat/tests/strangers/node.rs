@@ -55,9 +55,28 @@ pub struct Kept {
 
 struct Thing(Arc<Mutex<Kept>>);
 
-pub const METHODS: [&str; 20] = [
-    "echo", "create", "gated", "revoke", "later", "answer", "call", "pipe", "flood", "keep", "give",
-    "promise", "resolve", "watch", "pause", "resume", "hesitate", "cancel", "large", "note",
+pub const METHODS: [&str; 21] = [
+    "echo",
+    "create",
+    "gated",
+    "revoke",
+    "later",
+    "answer",
+    "call",
+    "pipe",
+    "flood",
+    "keep",
+    "give",
+    "promise",
+    "resolve",
+    "watch",
+    "pause",
+    "resume",
+    "hesitate",
+    "cancel",
+    "large",
+    "note",
+    "neighbour",
 ];
 
 impl Servant for Thing {
@@ -99,6 +118,12 @@ impl Servant for Thing {
             "call" => return given.deliver(request(), responder),
             "pipe" => given.call_for_cap(request()).call_for_cap(request()),
             "flood" => return given.deliver(Payload { bytes: vec![0; 200_000], ..request() }, responder),
+            "neighbour" => {
+                let this = turn::peer().unwrap();
+                let other = this.vat().peers().into_iter().find(|peer| peer.key() != this.key());
+                let root = this.root_of(&this.vat().contact(), other.map_or(this.key(), |other| other.key()));
+                return root.deliver(Payload { caps: request().caps, ..Payload::call("pipe") }, responder);
+            }
             "keep" => return kept().references.extend(payload.caps),
             "give" => last_kept.unwrap_or(given),
             "promise" => {

@@ -1,7 +1,7 @@
 //! Messages keep their order, whichever batches are lost.
 
 use grano_vat::Payload;
-use grano_vat::wire::{After, Descriptor, ExportId, ObjectId, Target};
+use grano_vat::wire::{After, Body, Content, Descriptor, ExportId, Frame, ObjectId, Target, encode};
 
 use crate::stranger::FIRST;
 use crate::{default_node, meet, meet_with};
@@ -42,4 +42,26 @@ fn a_share_waits_for_a_write_that_has_yet_to_leave_on_a_busier_link() {
     carol.listen(&node);
     bob.listen(&node);
     assert!(bob.heard.kinds.contains(&"ThirdPartyHosted"));
+}
+
+#[test]
+fn a_message_follows_one_that_was_piped_in_its_question_s_own_batch() {
+    let node = default_node();
+    let object = |id| Descriptor::SenderHosted { session: FIRST, export: ExportId(id), object: ObjectId(id) };
+    let (mut carol, folder) = meet_with(&node, 0, object(1));
+    let document = folder.call_for_cap(Payload::call("get"));
+    document.send(Payload::call("piped")).unwrap();
+    carol.listen(&node);
+
+    // She has put off the rest of that batch, so she answers without acknowledging it.
+    let (references, bytes) = (encode(&object(2)), Payload::of_cap(document.clone()).bytes);
+    let content =
+        Content { compared: false, references: references[..].into(), body: Body::Inline(bytes[..].into()) };
+    carol.write(&Frame::Return { question: carol.heard.questions[0], adopted: true, content }, false);
+    let answer = carol.seal_acknowledging(0, 0);
+    carol.deliver(&node, &answer);
+    assert!(!document.is_pending());
+    document.send(Payload::call("direct")).unwrap();
+    carol.listen(&node);
+    assert!(matches!(carol.heard.after, After::Through(_)), "it follows {:?}", carol.heard.after);
 }

@@ -238,11 +238,17 @@ fn call(method: u8) -> Vec<u8> {
 }
 
 impl Side {
-    /// It starts with an object of the node's, if the limits allow.
+    /// Each starts with an object of the other's, if the limits allow.
     fn connect(node: &Node, seed: u8, nonce: u128) -> Option<Side> {
         let mut stranger = Stranger::connect(node, seed, nonce)?;
         stranger.call(Target::Export(ExportId::ROOT), After::Nothing, &Payload::call("create").bytes, &[]);
         stranger.send(node);
+        if let Some(Held { export, .. }) = stranger.heard.exports.first().copied() {
+            let own =
+                Descriptor::SenderHosted { session: FIRST, export: Own(0).export(), object: Own(0).object() };
+            stranger.call(Target::Export(export), After::Nothing, &Payload::call("keep").bytes, &[own]);
+            stranger.send(node);
+        }
         Some(Side { stranger, lost: Vec::new(), written: Vec::new() })
     }
 

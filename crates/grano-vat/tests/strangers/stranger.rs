@@ -28,6 +28,8 @@ pub struct Heard {
     pub exports: Vec<Held>,
     pub questions: Vec<u64>,
     pub breaks: Vec<Pair>,
+    /// What its latest message follows.
+    pub after: After,
     /// The kinds of its frames and descriptors.
     pub kinds: Vec<&'static str>,
     names: BTreeMap<u32, PublicKey>,
@@ -112,13 +114,16 @@ impl Stranger {
 
     /// Ends the batch, which acknowledges all that has been heard.
     pub fn seal(&mut self) -> Vec<u8> {
+        self.seal_acknowledging(self.heard.through, self.heard.digest)
+    }
+
+    pub fn seal_acknowledging(&mut self, through: u64, digest: u64) -> Vec<u8> {
         let certificates: Vec<u8> = self
             .certificates
             .drain(..)
             .flat_map(|certificate| encode(&Bytes::from(&certificate[..])))
             .collect();
         let sign = |root: &[u8; 32]| key(self.seed).sign(CERTIFICATE_DOMAIN, root).into();
-        let Heard { through, digest, .. } = self.heard;
         self.batch += 1;
         let packet = encode(&Packet::Batch(Batch {
             number: self.batch - 1,
@@ -179,7 +184,8 @@ impl Stranger {
     fn hear(&mut self, frame: Frame<'_>) {
         self.heard.kinds.push(kind_of(&frame));
         let references = match frame {
-            Frame::Call { number, asked, content, .. } => {
+            Frame::Call { number, after, asked, content, .. } => {
+                self.heard.after = after;
                 self.heard.questions.extend(asked.map(|_| number));
                 content.references
             }
