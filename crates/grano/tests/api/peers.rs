@@ -74,12 +74,12 @@ async fn a_transient_peer_is_freed_with_the_last_thing_that_needs_it() -> Result
 #[tokio::test]
 async fn a_gift_that_is_passed_on_at_once_within_a_node_outlives_its_first_recipient() -> Result<()> {
     #[derive(Trace)]
-    struct Forwarder(grano::Ticket);
+    struct Forwarder(grano::Ticket, Option<Promise<Bot>>);
 
     #[grano::object]
     impl Forwarder {
-        pub fn take(&self, doc: Ref<Doc>) -> grano::Reply<()> {
-            grano::Peer::current().unwrap().open::<Bot>(&self.0).keep(doc)
+        pub fn take(&mut self, doc: Ref<Doc>) -> grano::Reply<()> {
+            self.1.insert(grano::Peer::current().unwrap().open(&self.0)).keep(doc)
         }
     }
 
@@ -88,16 +88,12 @@ async fn a_gift_that_is_passed_on_at_once_within_a_node_outlives_its_first_recip
     let bob = site.node.peer("bob").await?;
     for round in 0..20 {
         let ticket = bob.mint::<Bot>(&round.to_string()).await?.ticket().clone();
-        // In odd rounds the open has to restore the bot, which the call itself then keeps in memory.
-        let early = if round % 2 == 0 { Some(bob.open::<Bot>(&ticket).await?) } else { None };
+        // In odd rounds the open has to restore the bot, which the forwarder then keeps in memory.
+        let _early = if round % 2 == 0 { Some(bob.open::<Bot>(&ticket).await?) } else { None };
         let alice = site.node.transient_peer();
-        let forwarder = offer(&alice, Forwarder(ticket.clone()), &giver.peer).await;
-        let taken = forwarder.take(carol.offer(Doc::default(), &giver).await);
-        let bot = match early {
-            Some(bot) => bot,
-            None => bob.open::<Bot>(&ticket).await?,
-        };
-        taken.await?;
+        let forwarder = offer(&alice, Forwarder(ticket.clone(), None), &giver.peer).await;
+        forwarder.take(carol.offer(Doc::default(), &giver).await).await?;
+        let bot = bob.open::<Bot>(&ticket).await?;
         bot.read_first().await?;
 
         site.node.remove_transient_peer(&alice).await?;
