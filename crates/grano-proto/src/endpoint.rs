@@ -212,10 +212,14 @@ impl<H: Host> Endpoint<H> {
     /// must be ordered.
     #[inline]
     pub(crate) fn pair(&mut self, s: u32) -> (Pair, bool) {
-        let session = &self.sessions[s];
-        let link = &mut self.links[session.link];
-        let pair =
-            link.names.pair(session.parties, &mut link.log, Some(&|| self.host.vouch(&session.shared)));
+        let session = &mut self.sessions[s];
+        let pair = session.pair.unwrap_or_else(|| {
+            let link = &mut self.links[session.link];
+            let vouch = || self.host.vouch(&session.shared);
+            let pair = link.names.pair(session.parties, &mut link.log, Some(&vouch));
+            session.pair = link.names.is_known(session.parties, &link.log).then_some(pair);
+            pair
+        });
         (pair, self.follows_break(s))
     }
 

@@ -46,6 +46,9 @@ pub trait Host: Sized {
     /// What a reference is, now that the session's local peer sends it.
     fn describe(&mut self, cap: &Self::Cap, sender: &Self::Session) -> Described<Self::Cap>;
     fn pack(cap: Self::Cap) -> Self::Packed;
+    /// Hints that these will soon be needed.
+    fn prefetch_target(packed: &Self::Packed);
+    fn prefetch_session(session: &Self::Session);
     fn unpack(packed: &Self::Packed) -> Self::Cap;
     /// Whether two described references are one object behind the same gates, or one promise.
     fn is_same(one: &Self::Cap, other: &Self::Cap) -> bool;

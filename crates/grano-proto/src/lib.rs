@@ -16,6 +16,7 @@ mod host;
 mod ids;
 mod index;
 mod link;
+pub mod prefetch;
 mod redeeming;
 pub mod rules;
 mod session;

@@ -2,6 +2,8 @@
 
 use std::ops::{Index, IndexMut};
 
+use crate::prefetch;
+
 /// Seeded by the host, so that a simulation replays exactly and a stranger cannot aim at one bucket.
 pub type Hasher = foldhash::fast::FixedState;
 pub(crate) type Map<K, V> = hashbrown::HashMap<K, V, Hasher>;
@@ -113,6 +115,11 @@ impl<T> Slab<T> {
     pub fn find(&self, id: Id) -> Option<u32> {
         let (generation, row) = self.rows.get(id.slot)?;
         (*generation == id.generation && row.is_some()).then_some(id.slot)
+    }
+
+    #[inline]
+    pub fn prefetch(&self, slot: u32) {
+        self.rows.get(slot).into_iter().for_each(prefetch::value);
     }
 
     pub fn get(&self, slot: u32) -> Option<&T> {

@@ -139,6 +139,6 @@ impl Remote {
 
 impl Drop for Remote {
     fn drop(&mut self) {
-        self.session.local.vat.command(Command::DropImport(self.import()));
+        self.session.vat.command(Command::DropImport(self.import()));
     }
 }

@@ -32,7 +32,7 @@ impl Control {
         };
         drop(state);
         if let Some((session, number)) = sent {
-            session.local.vat.lock().cancel(session.id, number);
+            session.vat.lock().cancel(session.id, number);
         }
         unsent.into_iter().for_each(|responder| responder.reply(Err(cancelled())));
         notify_all(&self.changed);

@@ -5,7 +5,9 @@ use std::sync::{Arc, OnceLock};
 
 use async_task::Task;
 use event_listener::Event;
-use grano_proto::{Declined, Described, Host, Import, Incoming, LinkId, Origin, PeerId, SessionId, absent};
+use grano_proto::{
+    Declined, Described, Host, Import, Incoming, LinkId, Origin, PeerId, SessionId, absent, prefetch,
+};
 use grano_wire::{
     Error, ErrorKind, ExportId, Identity, ObjectId, PublicKey, Result, Signature, Time, VOUCH_DOMAIN,
 };
@@ -63,7 +65,15 @@ impl Host for Tables {
 
     fn open_session(&mut self, id: SessionId, origin: Origin<'_>) -> Option<Arc<Session>> {
         let (local, node, remote) = (self.tenant(origin.peer).peer.upgrade()?, *origin.node, origin.remote);
-        Some(Arc::new(Session { id, local, node, remote, failure: OnceLock::new(), room: Event::new() }))
+        Some(Arc::new(Session {
+            id,
+            vat: local.vat.clone(),
+            local,
+            node,
+            remote,
+            failure: OnceLock::new(),
+            room: Event::new(),
+        }))
     }
 
     fn session_broke(&mut self, session: &Arc<Session>, error: &Error) {
@@ -97,7 +107,7 @@ impl Host for Tables {
         match (&cap.0, cap.object()) {
             (_, Some(object)) => {
                 let host = object.adopt(&sender.local);
-                if !Arc::ptr_eq(&host.vat, &sender.local.vat) {
+                if !Arc::ptr_eq(&host.vat, &sender.vat) {
                     return foreign();
                 }
                 Described::Object {
@@ -107,9 +117,7 @@ impl Host for Tables {
                     path: cap.path_hash(),
                 }
             }
-            (Kind::Remote(remote), _) if !Arc::ptr_eq(&remote.session.local.vat, &sender.local.vat) => {
-                foreign()
-            }
+            (Kind::Remote(remote), _) if !Arc::ptr_eq(&remote.session.vat, &sender.vat) => foreign(),
             (Kind::Remote(remote), _) => Described::Import(remote.import()),
             (Kind::Promise(promise), _) => {
                 let (hops, path) =
@@ -126,6 +134,16 @@ impl Host for Tables {
             other => Union2::new_b(Box::new(Cap(other))).ok(),
         };
         Packed(packed.expect("both are at even addresses"))
+    }
+
+    #[inline]
+    fn prefetch_target(Packed(packed): &Packed) {
+        packed.a().into_iter().for_each(prefetch::shared);
+    }
+
+    #[inline]
+    fn prefetch_session(session: &Arc<Session>) {
+        prefetch::shared(&**session);
     }
 
     #[inline]
@@ -209,7 +227,7 @@ impl Host for Tables {
         session: &Arc<Session>,
         (link, export): (LinkId, ExportId),
     ) -> Task<()> {
-        let (promise, vat) = (promise.clone(), session.local.vat.clone());
+        let (promise, vat) = (promise.clone(), session.vat.clone());
         session.local.spawn(async move {
             promise.follow(|hops| vat.lock().lengthen(link, export, hops)).await;
             // In a cycle it is the importer who breaks it.
@@ -232,6 +250,7 @@ impl Host for Tables {
     fn deliver(&mut self, session: &Arc<Session>, Incoming { target, payload, receipt }: Incoming<Cap>) {
         let (peer, is_urgent) =
             (session.local.id, receipt.is_urgent || payload.caps.iter().any(Cap::is_pending));
+        target.prefetch_servant();
         let source = Source::Remote(session.clone(), receipt);
         let delivery = Delivery { target, payload, source, is_urgent, arrived: self.awake };
         // A refusal is a break, which must wait for the turns that are starting.

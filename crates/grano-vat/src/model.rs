@@ -57,6 +57,8 @@ pub(crate) struct Remote {
 pub struct Session {
     pub(crate) id: SessionId,
     pub(crate) local: Arc<Peer>,
+    /// The peer's own, which saves each message a read of the peer.
+    pub(crate) vat: Arc<Vat>,
     pub(crate) node: PublicKey,
     pub(crate) remote: PublicKey,
     pub(crate) failure: OnceLock<Error>,

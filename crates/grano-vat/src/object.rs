@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, fence};
 use std::sync::{Arc, Weak};
 
+use grano_proto::prefetch;
 use grano_wire::ObjectId;
 use parking_lot::RwLock;
 
@@ -102,6 +103,14 @@ impl Cap {
     pub(crate) fn hosted(&self) -> Option<(&Arc<Object>, &Arc<Peer>)> {
         let object = self.object()?;
         Some((object, object.owner()?))
+    }
+
+    /// For a message that is being queued, so that the object's state is in the cache by its turn.
+    #[inline]
+    pub(crate) fn prefetch_servant(&self) {
+        if let Some(servant) = self.object().and_then(|object| object.servant.try_read()) {
+            servant.as_deref().into_iter().for_each(|servant| prefetch::line(servant));
+        }
     }
 
     /// A pointer to the local object that does not keep it alive, and carries no gates.

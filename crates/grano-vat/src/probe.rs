@@ -48,7 +48,7 @@ pub fn claim(identity: Identity) -> (Cap, Resolver) {
 /// A signed certificate for `recipient`, as bytes that [`redeem`] takes.
 pub fn certify(cap: &Cap, recipient: PublicKey) -> Result<Vec<u8>> {
     let remote = remote(cap)?;
-    remote.session.local.vat.lock().sign_certificate(remote.import(), recipient)
+    remote.session.vat.lock().sign_certificate(remote.import(), recipient)
 }
 
 /// Presents a certificate from [`certify`] as `holder`, whoever it names.

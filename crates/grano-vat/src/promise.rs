@@ -209,13 +209,13 @@ impl Pending {
     fn pipe(&mut self) {
         let Pending { parked, parked_bytes, has_piped, route: Some(route), .. } = self else { return };
         if let (true, Route::Question(session, _)) = (self.has_one_way, &*route) {
-            self.unsent.get_or_insert_with(|| session.local.vat.unsent.clone());
+            self.unsent.get_or_insert_with(|| session.vat.unsent.clone());
         }
         while let Some(message) = parked.pop_front() {
             let cost = message.payload.cost();
             let sent = match route {
                 Route::Question(session, question) => {
-                    let pipe = |message| session.local.vat.lock().pipe(session.id, *question, message);
+                    let pipe = |message| session.vat.lock().pipe(session.id, *question, message);
                     session.ask(message, |message| pipe(message).map_err(|message| (message, ())))
                 }
                 // What stays parked is bounded, and slows its sender.

@@ -157,9 +157,7 @@ impl Recipient {
                 let target = target.unwrap_or_else(|error| resolver.promise().after_failure(error));
                 resolver.resolve(target);
             }
-            Recipient::Remote(session, question) => {
-                session.local.vat.lock().answer(session.id, question, result)
-            }
+            Recipient::Remote(session, question) => session.vat.lock().answer(session.id, question, result),
             Recipient::Callback(on_reply) => on_reply(result),
             Recipient::Controlled(control) => control.finish(result),
             Recipient::Peer(peer) => {

@@ -80,7 +80,7 @@ impl Cap {
         match &target.0 {
             Kind::Object(_) | Kind::Gated(_) => post_local(target, message),
             Kind::Remote(remote) => {
-                let send = |message| remote.session.local.vat.lock().send(remote.import(), target, message);
+                let send = |message| remote.session.vat.lock().send(remote.import(), target, message);
                 remote.session.ask(message, send).or_else(|(message, error)| {
                     message.responder.refuse(remote.session.failure.get().cloned().unwrap_or(error))
                 })
@@ -111,7 +111,7 @@ impl Session {
             let _ = responder.refuse(cancelled());
             return Ok(());
         }
-        let env = &self.local.vat.env;
+        let env = &self.vat.env;
         let deadline = control.as_ref().and_then(|control| control.deadline);
         let deadline = deadline.map(|deadline| env.now() + deadline.saturating_duration_since(env.instant()));
         let options = CallOptions { deadline, trace: trace.as_deref().copied() };
@@ -147,6 +147,7 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
         return responder.refuse(error);
     }
     host.take_over(&mut payload, sender.as_ref());
+    target.prefetch_servant();
     let id = sender.as_ref().map(|sender| sender.id);
     let is_neighbour = sender.as_ref().is_none_or(|sender| !Arc::ptr_eq(sender, host));
     if let Some(sender) = sender.filter(|_| is_neighbour && responder.wants_reply()) {
@@ -190,7 +191,7 @@ impl Peer {
             let end = cap.shortest();
             let ours = match &end.0 {
                 Kind::Remote(remote) if Arc::ptr_eq(&remote.session.local, self) => None,
-                Kind::Remote(remote) if Arc::ptr_eq(&remote.session.local.vat, &self.vat) => {
+                Kind::Remote(remote) if Arc::ptr_eq(&remote.session.vat, &self.vat) => {
                     self.vat.lock().hand_over(remote.import(), end, self.id)
                 }
                 Kind::Promise(promise) if sender.is_none_or(|sender| !Arc::ptr_eq(sender, self)) => {

@@ -150,7 +150,7 @@ impl Departure {
                 notify_all(&told.1);
             }
         });
-        session.local.vat.lock().watch_caller(session.id, question, watcher);
+        session.vat.lock().watch_caller(session.id, question, watcher);
         departure
     }
 

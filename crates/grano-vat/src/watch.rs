@@ -47,7 +47,7 @@ impl Watch {
 }
 
 fn remote_failure(remote: &Remote) -> impl Future<Output = Error> + Send + use<> {
-    let (vat, (watcher, outcome)) = (remote.session.local.vat.clone(), Responder::pair());
+    let (vat, (watcher, outcome)) = (remote.session.vat.clone(), Responder::pair());
     let watch = vat.lock().watch(remote.import(), watcher);
     let watch =
         watch.map(|watch| scopeguard::guard(watch, move |watch| vat.command(Command::Unwatch(watch))));
@@ -99,7 +99,7 @@ impl Cap {
                     promise.until(|| promise.resolution().is_some()).await;
                 }
                 (Kind::Remote(remote), _) => {
-                    let has_room = || remote.session.local.vat.lock().has_room(remote.import());
+                    let has_room = || remote.session.vat.lock().has_room(remote.import());
                     return until(&remote.session.room, has_room).await;
                 }
                 (_, Some((object, host))) => {

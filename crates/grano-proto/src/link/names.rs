@@ -137,6 +137,13 @@ impl Names {
         ours.name
     }
 
+    /// Whether our names for a session's peers need no more repeating.
+    pub fn is_known(&self, Parties { local, remote }: Parties, log: &Log) -> bool {
+        let is_known =
+            |slot: u32| self.parties[slot].ours.as_ref().is_some_and(|it| it.defined <= log.acknowledged);
+        is_known(local) && is_known(remote)
+    }
+
     /// The next of our names that has been idle for long enough. The caller sends Forget in the open batch.
     pub fn next_to_forget(&mut self, now: Time, open: u64) -> Option<u32> {
         loop {

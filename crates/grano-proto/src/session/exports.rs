@@ -5,6 +5,7 @@ use std::hash::BuildHasher;
 use grano_wire::{ExportId, Malformed};
 
 use crate::index::Index;
+use crate::prefetch;
 use crate::rules::Rule;
 use crate::slab::{Hasher, Pages};
 
@@ -67,6 +68,11 @@ impl<T> Exports<T> {
         let slot = (id.0 as u32).checked_sub(1)?;
         let row = self.rows.get(slot)?;
         (row.generation == (id.0 >> 32) as u32 && row.target.is_some()).then_some(slot)
+    }
+
+    #[inline]
+    pub(crate) fn prefetch(&self, id: ExportId) {
+        self.rows.get((id.0 as u32).wrapping_sub(1)).into_iter().for_each(prefetch::value);
     }
 
     #[inline]

@@ -5,7 +5,7 @@ pub mod exports;
 pub mod imports;
 pub mod questions;
 
-use grano_wire::{Error, Time};
+use grano_wire::{Error, Pair, Time};
 
 use crate::accounts::Resource;
 use crate::ids::PeerId;
@@ -34,6 +34,8 @@ pub struct Session<S> {
     pub link: u32,
     pub peer: PeerId,
     pub parties: Parties,
+    /// Our names for them, once the other side is known to have those.
+    pub pair: Option<Pair>,
     /// Every row that names it. It needs no opening or closing: with no rows and square credit, it goes.
     pub rows: u32,
     pub exports: u32,
@@ -63,6 +65,7 @@ impl<S> Session<S> {
             link,
             peer,
             parties,
+            pair: None,
             rows: 0,
             exports: 0,
             imports: 0,

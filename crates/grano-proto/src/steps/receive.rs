@@ -3,9 +3,10 @@
 use std::ops::ControlFlow;
 
 use grano_wire::{
-    Batch, Body, Error, Frame, MAX_MESSAGE, MAX_REFERENCES, Malformed, Packet, PublicKey, Result, Time, Tree,
-    VOUCH_DOMAIN, clip, decode, each,
+    Batch, Body, Error, Frame, MAX_MESSAGE, MAX_REFERENCES, Malformed, Packet, PublicKey, Result, Target,
+    Time, Tree, VOUCH_DOMAIN, clip, decode, each,
 };
+use smallvec::SmallVec;
 
 use crate::accounts::Resource;
 use crate::endpoint::Endpoint;
@@ -20,6 +21,8 @@ use crate::steps::credit::INLINE_BYTES;
 use crate::steps::delivery::Call;
 use crate::steps::references::Context;
 
+/// How many frames are parsed before the first of them takes effect.
+const LOOK_AHEAD: usize = 12;
 /// Each is checked at once. A batch holds a few hundred, and those of the one message that filled it.
 const MAX_VOUCHES: usize = MAX_REFERENCES + 1000;
 
@@ -177,19 +180,45 @@ impl<H: Host> Endpoint<H> {
         let (certificates, signature) =
             (Tree::new(batch.certificates)?, batch.signature.map(|it| it.into_array()));
         let context = Context { link: l, batch: batch.number, certificates, signature };
-        for (index, frame) in each::<Frame<'_>>(frames).enumerate().skip(from) {
-            let frame = frame?;
-            if !self.links[l].is_open() {
-                break;
-            } else if frame.is_ordered() && !is_ordered {
-                return Err(Malformed("an ordered frame among the unordered"));
+        let (mut frames, mut index) = (each::<Frame<'_>>(frames).skip(from), from);
+        let mut group = SmallVec::<[Frame<'_>; LOOK_AHEAD]>::new();
+        loop {
+            frames.by_ref().take(LOOK_AHEAD).try_for_each(|frame| frame.map(|frame| group.push(frame)))?;
+            if group.is_empty() {
+                return Ok(None);
             }
-            if self.on_frame(&context, frame)?.is_break() {
-                return Ok(Some(index));
+            self.look_ahead(l, &group);
+            for frame in group.drain(..) {
+                if !self.links[l].is_open() {
+                    return Ok(None);
+                } else if frame.is_ordered() && !is_ordered {
+                    return Err(Malformed("an ordered frame among the unordered"));
+                } else if self.on_frame(&context, frame)?.is_break() {
+                    return Ok(Some(index));
+                }
+                self.settle();
+                index += 1;
             }
-            self.settle();
         }
-        Ok(None)
+    }
+
+    /// Loads the rows of several frames at once. Each pass needs what the one before has asked for.
+    #[inline]
+    fn look_ahead(&self, l: u32, frames: &[Frame<'_>]) {
+        let exports = &self.links[l].exports;
+        let named = frames.iter().filter_map(|frame| match *frame {
+            Frame::Call { target: Target::Export(export), .. } | Frame::Release { export, .. } => {
+                Some(export)
+            }
+            _ => None,
+        });
+        named.clone().for_each(|export| exports.prefetch(export));
+        let rows = named.filter_map(|export| exports.get(export));
+        for row in rows.clone() {
+            H::prefetch_target(row.target());
+            self.sessions.prefetch(row.session());
+        }
+        rows.for_each(|row| H::prefetch_session(&self.sessions[row.session()].shared));
     }
 
     #[inline]
