@@ -192,7 +192,8 @@ impl Peer {
             let ours = match &end.0 {
                 Kind::Remote(remote) if Arc::ptr_eq(&remote.session.local, self) => None,
                 Kind::Remote(remote) if Arc::ptr_eq(&remote.session.vat, &self.vat) => {
-                    self.vat.lock().hand_over(remote.import(), end, self.id)
+                    let handed = self.vat.lock().hand_over(remote.import(), end, self.id);
+                    Some(handed.unwrap_or_else(|| self.take_over_breaking(end)))
                 }
                 Kind::Promise(promise) if sender.is_none_or(|sender| !Arc::ptr_eq(sender, self)) => {
                     Some(self.take_over_promise(end.clone(), promise))
@@ -206,6 +207,18 @@ impl Peer {
                 *cap = ours;
             }
         }
+    }
+
+    /// An import whose session has ended cannot be handed off. Until its break may be told, it is a
+    /// confirmed promise, which counts as held when other references are compared with it.
+    fn take_over_breaking(self: &Arc<Self>, theirs: &Cap) -> Cap {
+        if theirs.failure().is_some() {
+            return theirs.clone();
+        }
+        let ((ours, resolver), failure) = (Promise::open(theirs.identity()), theirs.when_broken());
+        resolver.promise().confirm(Some(self.clone()));
+        self.spawn(async move { resolver.resolve(Cap::broken(failure.await)) }).detach();
+        ours
     }
 
     /// A promise may settle on an import of its sender's, which is then handed off like any other.

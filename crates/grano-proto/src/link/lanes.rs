@@ -54,7 +54,7 @@ impl<H: Host> Queue<H> {
     }
 
     pub fn has_pass(&self) -> bool {
-        self.waiters.iter().any(|waiter| matches!(waiter, Waiter::Pass { .. }))
+        self.waiters.iter().any(|waiter| !matches!(waiter, Waiter::Message { .. }))
     }
 
     /// Whether a message with a lower number has yet to be written.

@@ -192,6 +192,8 @@ impl<H: Host> Endpoint<H> {
             queue.has_turn = false;
             if can_start(queue) {
                 let waiter = queue.waiters.pop_front().expect("it can start");
+                queue.is_pressed =
+                    queue.is_pressed && (matches!(waiter, Waiter::Message { .. }) || queue.has_pass());
                 self.start(l, lane, waiter);
             }
             self.review(lane);
@@ -227,11 +229,7 @@ impl<H: Host> Endpoint<H> {
                 self.end_wait(lane.session, &message.payload);
                 self.write_to_lane(l, lane, &message, None);
             }
-            Waiter::Pass { link, promise } => {
-                let queue = self.queue_mut(lane);
-                queue.is_pressed = queue.is_pressed && queue.has_pass();
-                self.write_resolve(link, promise);
-            }
+            Waiter::Pass { link, promise } => self.write_resolve(link, promise),
             Waiter::HandOver { import, to, resolver, .. } => _ = self.finish_hand_over(import, to, resolver),
         }
     }
