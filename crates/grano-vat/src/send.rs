@@ -195,7 +195,11 @@ impl Peer {
                     let handed = self.vat.lock().hand_over(remote.import(), end, self.id);
                     Some(handed.unwrap_or_else(|| self.take_over_breaking(end)))
                 }
-                Kind::Promise(promise) if sender.is_none_or(|sender| !Arc::ptr_eq(sender, self)) => {
+                // Even within a peer, what is piped on a confirmed promise would pass the queue of its lane.
+                Kind::Promise(promise)
+                    if promise.twin.get().is_some()
+                        || sender.is_none_or(|sender| !Arc::ptr_eq(sender, self)) =>
+                {
                     Some(self.take_over_promise(end.clone(), promise))
                 }
                 _ => {
