@@ -145,7 +145,7 @@ impl Mailbox {
         Some(delivery)
     }
 
-    /// The first message of a backlog that may go on, and how many are behind it.
+    /// The first message of a backlog that may go on, and how many are behind it through the host's slowness.
     fn pop_backlog(&mut self) -> Option<(Delivery, usize)> {
         let id = self.resumed.pop_front()?;
         let backlog = self.backlogs.get_mut(&id).expect("a listed backlog exists");
@@ -155,8 +155,8 @@ impl Mailbox {
             return None;
         };
         backlog.bytes -= delivery.payload.cost();
-        let behind = backlog.messages.len();
-        if behind == 0 {
+        let behind = if backlog.was_paused { 0 } else { backlog.messages.len() };
+        if backlog.messages.is_empty() {
             self.backlogs.remove(&id);
             delivery.object().set(BACKLOGGED, false);
         }
