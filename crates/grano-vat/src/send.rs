@@ -64,7 +64,7 @@ impl Cap {
         let may_stay_here = !matches!(self.shortest().0, Kind::Remote(_));
         let message = turn::new_message(payload, responder, may_stay_here);
         if !turn::is_holding_output() {
-            return self.dispatch(message);
+            return self.dispatch_new(message);
         } else if let Some(error) = self.failure().filter(|_| !message.responder.wants_reply()) {
             return Err(error.for_unsent());
         }
@@ -72,10 +72,16 @@ impl Cap {
         Ok(())
     }
 
+    /// Only now may its references wait for twins. A twin that came later could be waiting behind this message.
+    #[inline]
+    pub(crate) fn dispatch_new(&self, mut message: Message) -> Result<()> {
+        message.payload.caps.iter_mut().for_each(Cap::wait_for_twins);
+        self.dispatch(message)
+    }
+
     /// A failure goes to the message's responder as well as being returned.
     #[inline]
-    pub(crate) fn dispatch(&self, mut message: Message) -> Result<()> {
-        message.payload.caps.iter_mut().for_each(Cap::wait_for_twins);
+    pub(crate) fn dispatch(&self, message: Message) -> Result<()> {
         let target = self.shortest();
         match &target.0 {
             Kind::Object(_) | Kind::Gated(_) => post_local(target, message),

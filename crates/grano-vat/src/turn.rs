@@ -268,7 +268,9 @@ impl Output {
         for held in self.0 {
             match held {
                 held @ Held::Message(..) if is_holding_output() => hold(held),
-                Held::Message(target, message) => _ = target.dispatch(Message { accepted: true, ..message }),
+                Held::Message(target, message) => {
+                    _ = target.dispatch_new(Message { accepted: true, ..message })
+                }
                 Held::Reply(responder, result) => responder.reply(result),
             }
         }
