@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Acquire;
 
 use grano_proto::Import;
 use grano_wire::{Error, ErrorKind, PublicKey, Result};
@@ -52,6 +53,18 @@ impl Cap {
             Cap(Kind::Broken(error)) => Err(error.clone()),
             cap => Ok(cap.clone()),
         }
+    }
+
+    /// Like [`Cap::resolved`], for the caller: a method that returned a broken reference has still run.
+    pub async fn answered(&self) -> Result<Cap> {
+        self.resolved().await.map_err(|error| match &self.0 {
+            Kind::Promise(promise)
+                if error.kind() == ErrorKind::NotDelivered && promise.has_returned.load(Acquire) =>
+            {
+                Error::new(ErrorKind::OutcomeUnknown, error.message())
+            }
+            _ => error,
+        })
     }
 
     /// Waits until no promise stands between this reference and its object.

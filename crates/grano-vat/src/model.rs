@@ -166,6 +166,8 @@ pub(crate) struct Promise {
     /// From then on, its holder and its place among that peer's [`Twins`].
     pub twin: OnceLock<(Arc<Peer>, u64)>,
     pub has_messages: AtomicBool,
+    /// The call behind it returned a reference, whatever has become of that.
+    pub has_returned: AtomicBool,
     /// What its hash is made from, once it has been hashed.
     pub hashed_by: AtomicU8,
     /// How many promises on other nodes, or of other peers, it waits through.

@@ -29,6 +29,7 @@ impl Promise {
             is_confirmed: false.into(),
             twin: OnceLock::new(),
             has_messages: false.into(),
+            has_returned: false.into(),
             hashed_by: 0.into(),
             hops: 0.into(),
             changed: Event::new(),

@@ -2,6 +2,7 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Release;
 use std::task::{Context, Poll};
 
 use grano_proto::Declined;
@@ -154,6 +155,7 @@ impl Recipient {
             }
             Recipient::Promise(resolver) => {
                 let target = result.and_then(Payload::into_cap);
+                resolver.promise().has_returned.store(target.is_ok(), Release);
                 let target = target.unwrap_or_else(|error| resolver.promise().after_failure(error));
                 resolver.resolve(target);
             }

@@ -90,7 +90,7 @@ impl<T: ?Sized> Future for Promise<T> {
         let future = waiting.get_or_insert_with(|| {
             let (cap, to_the_end) = (reference.as_cap().clone(), *to_the_end);
             SyncWrapper::new(Box::pin(async move {
-                if to_the_end { cap.settled().await } else { cap.resolved().await }
+                if to_the_end { cap.settled().await } else { cap.answered().await }
             }))
         });
         let outcome = ready!(future.get_mut().as_mut().poll(context));
