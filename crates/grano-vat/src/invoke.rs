@@ -55,7 +55,7 @@ impl Cleared {
     /// Runs the turn. Returns its object, unless an async method goes on holding that.
     #[inline]
     pub fn start(self) -> Option<Arc<Object>> {
-        let Cleared { turn, payload, responder, _entered } = self;
+        let Cleared { turn, payload, responder, _entered, .. } = self;
         let object = turn.target.object().expect("only local objects have turns").clone();
         if let Origin::Local(_, Some(control)) = &turn.origin
             && let Err(error) = control.begin(object.owner().expect("it is hosted").vat.env.instant())

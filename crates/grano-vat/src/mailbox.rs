@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use grano_proto::rules::{Rule, mark};
-use grano_proto::{JAM_DEPTH, PeerId, Resource, Verdict, WINDOW, absent, unconfirmed};
+use grano_proto::{JAM_DEPTH, LinkId, PeerId, Resource, Verdict, WINDOW, absent, unconfirmed};
 use grano_wire::{Error, ObjectId, Result, Time, TraceContext};
 
 use crate::gate::Entered;
@@ -23,6 +23,8 @@ pub(crate) struct Cleared {
     pub payload: Payload,
     pub responder: Responder,
     pub _entered: Entered,
+    /// The link that it came on.
+    pub link: Option<LinkId>,
 }
 
 impl Delivery {
@@ -238,12 +240,17 @@ impl Deliver for State {
                 }
                 object.set(BUSY, true);
                 let Delivery { target, payload, source, .. } = delivery;
+                let link = match &source {
+                    Source::Remote(session, _) => self.begin_start(session.id),
+                    Source::Local { .. } => None,
+                };
                 let (responder, origin, trace) = self.open(peer, source, payload.cost());
                 return Some(Cleared {
                     turn: Turn { target, origin, trace },
                     payload,
                     responder,
                     _entered: entered,
+                    link,
                 });
             }
             Ok(false) => {

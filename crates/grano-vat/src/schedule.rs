@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_task::Runnable;
-use grano_proto::{Check, PeerId, Resource, TICK};
+use grano_proto::{Check, LinkId, PeerId, Resource, TICK};
 use grano_wire::Time;
 
 use crate::flat::contain_panic;
@@ -46,6 +46,7 @@ enum Finished {
         peer: PeerId,
         began: Time,
         turn: Option<Option<Arc<Object>>>,
+        link: Option<LinkId>,
     },
     Check(Box<Check>, bool),
 }
@@ -91,7 +92,10 @@ impl Vat {
             let now = self.now();
             state.host.advance(now);
             match finished.take() {
-                Some(Finished::Tenant { peer, began, turn }) => state.host.finish(peer, now - began, turn),
+                Some(Finished::Tenant { peer, began, turn, link }) => {
+                    state.host.finish(peer, now - began, turn);
+                    link.into_iter().for_each(|link| state.end_start(link));
+                }
                 Some(Finished::Check(check, is_signed)) => state.checked(*check, is_signed),
                 None => {}
             }
@@ -110,7 +114,8 @@ impl Vat {
                     if was_slow {
                         self.env.expect_slow_job();
                     }
-                    finished = Some(Finished::Tenant { peer, began: now, turn: work.run() });
+                    let link = if let Work::Turn(cleared) = &work { cleared.link } else { None };
+                    finished = Some(Finished::Tenant { peer, began: now, turn: work.run(), link });
                 }
                 Job::Effects => {
                     // Effects wake tasks, and must not do so faster than those can run.

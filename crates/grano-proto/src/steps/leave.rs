@@ -6,6 +6,7 @@ use grano_wire::{Frame, Time};
 
 use crate::endpoint::Endpoint;
 use crate::host::Host;
+use crate::ids::{LinkId, SessionId};
 use crate::link::lanes::Queue;
 use crate::link::log::Urgency;
 use crate::link::state::{Leaving, Link};
@@ -85,6 +86,25 @@ impl<H: Host> Endpoint<H> {
 
 /// The node that stays.
 impl<H: Host> Endpoint<H> {
+    /// A message has been cleared. A leaver waits for it until [`Self::end_start`], so as not to report a break
+    /// before the method's first line.
+    #[inline]
+    pub fn begin_start(&mut self, session: SessionId) -> Option<LinkId> {
+        let l = self.sessions[self.sessions.find(session.0)?].link;
+        self.links[l].undelivered += 1;
+        Some(self.link_id(l))
+    }
+
+    /// The method has returned, or has come to its first wait.
+    #[inline]
+    pub fn end_start(&mut self, link: LinkId) {
+        let Some(l) = self.links.find(link.0) else { return };
+        self.links[l].undelivered -= 1;
+        if self.links[l].draining.is_some() {
+            self.note_drained(l);
+        }
+    }
+
     /// One of the leaver's messages has started, or it has just said that it is leaving.
     pub(crate) fn note_drained(&mut self, l: u32) {
         let link = &mut self.links[l];
