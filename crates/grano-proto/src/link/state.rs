@@ -38,7 +38,8 @@ pub struct Ending {
 /// How far our orderly shutdown has got on this link.
 pub struct Leaving {
     pub since: Time,
-    pub is_announced: bool,
+    /// The batch that says so, once all that was accepted has been written.
+    pub announced: Option<u64>,
 }
 
 pub struct Link<H: Host> {

@@ -35,7 +35,7 @@ impl<H: Host> Endpoint<H> {
             if link.sessions.is_empty() && link.last_message <= link.log.acknowledged {
                 self.sever(l, "the node shut down");
             } else {
-                link.leaving.get_or_insert(Leaving { since, is_announced: false });
+                link.leaving.get_or_insert(Leaving { since, announced: None });
                 self.go_on_leaving(l);
             }
         }
@@ -50,11 +50,11 @@ impl<H: Host> Endpoint<H> {
     #[inline]
     pub(crate) fn go_on_leaving(&mut self, l: u32) {
         let link = &self.links[l];
-        if link.leaving.as_ref().is_some_and(|leaving| !leaving.is_announced)
+        if link.leaving.as_ref().is_some_and(|leaving| leaving.announced.is_none())
             && !has_unwritten(&self.host, link)
         {
-            self.links[l].leaving.as_mut().expect("just seen").is_announced = true;
-            self.write(l, &Frame::Leaving, false, Some(Urgency::Plenty));
+            let batch = self.write(l, &Frame::Leaving, false, Some(Urgency::Plenty)).batch();
+            self.links[l].leaving.as_mut().expect("just seen").announced = Some(batch);
         }
     }
 
@@ -72,8 +72,11 @@ impl<H: Host> Endpoint<H> {
             self.tell(l, &Frame::Drained);
         }
         let link = &mut self.links[l];
-        let Some(since) = link.leaving.as_ref().map(|leaving| leaving.since) else { return };
-        let is_at_stake = link.last_message > link.log.acknowledged || has_unwritten(&self.host, link);
+        let Some(Leaving { since, announced }) = link.leaving else { return };
+        // A node that has heard us and not said Drained still has messages to start.
+        let is_draining = announced.is_some_and(|batch| batch <= link.log.acknowledged);
+        let is_at_stake =
+            is_draining || link.last_message > link.log.acknowledged || has_unwritten(&self.host, link);
         let patience = if is_at_stake { OUTAGE } else { BRIEF_SILENCE };
         if now - since.max(link.lease.last_heard) > patience || now - since > LONGEST_LEAVE {
             return self.sever(l, "the node shut down");
