@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Acquire;
 
-use grano_proto::Import;
+use grano_proto::{Import, prefetch};
 use grano_wire::{Error, ErrorKind, PublicKey, Result};
 
 use crate::gate::Gate;
@@ -37,6 +37,16 @@ impl Cap {
             cap = next;
         }
         cap
+    }
+
+    /// Hints that a message will be sent on this, so that what it needs is loaded while the arguments are encoded.
+    #[inline]
+    pub fn prefetch(&self) {
+        match &self.shortest().0 {
+            Kind::Remote(remote) => prefetch::value(&*remote.session),
+            Kind::Object(object) => prefetch::shared(&**object),
+            _ => {}
+        }
     }
 
     /// Whether this is a promise that has yet to settle on an object or an error.

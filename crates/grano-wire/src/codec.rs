@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::error::Error;
+use crate::payload::buffer;
 
 /// A byte string, with its length in front.
 pub type Bytes<'a> = &'a serde_bytes::Bytes;
@@ -50,7 +51,7 @@ pub fn put(record: &impl Serialize, out: &mut Vec<u8>) {
 
 /// A record as bytes.
 pub fn encode(record: &impl Serialize) -> Vec<u8> {
-    let mut out = Vec::with_capacity(128);
+    let mut out = buffer(0);
     put(record, &mut out);
     out
 }

@@ -25,5 +25,5 @@ pub use frame::{
     MAX_TEXT, ObjectId, Pair, Target, TraceContext, UPLOADS, VOUCH_DOMAIN, clip,
 };
 pub use keys::{Contact, PublicKey, Signature};
-pub use payload::{MAX_MESSAGE, MAX_REFERENCES, Payload, cost};
+pub use payload::{MAX_MESSAGE, MAX_REFERENCES, Payload, buffer, cost};
 pub use time::Time;

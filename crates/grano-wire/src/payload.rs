@@ -38,13 +38,15 @@ impl<C> Payload<C> {
 
     /// A result that is exactly one reference.
     pub fn of_cap(cap: C) -> Self {
-        Payload { bytes: FIRST_REFERENCE.to_vec(), caps: vec![cap], compared: true }
+        let mut bytes = buffer(0);
+        bytes.extend(FIRST_REFERENCE);
+        Payload { bytes, caps: vec![cap], compared: true }
     }
 
     /// The start of a call. The caller appends the array of arguments.
     #[inline]
     pub fn call(method: &str) -> Self {
-        let mut bytes = Vec::with_capacity(128);
+        let mut bytes = buffer(0);
         match method.len() {
             len @ 0..32 => bytes.push(0xa0 | len as u8),
             len @ 32..256 => bytes.extend([0xd9, len as u8]),
@@ -98,6 +100,15 @@ impl<C> Payload<C> {
         };
         Err(Error::new(ErrorKind::Invalid, format_args!("a message has {size} {unit}; the limit is {limit}")))
     }
+}
+
+/// Room for a body of `len` bytes.
+///
+/// Small bodies all get one size, which no row of a table has. An allocator then reuses the same few warm
+/// blocks, where it would otherwise fill cold gaps between rows.
+#[inline]
+pub fn buffer(len: usize) -> Vec<u8> {
+    Vec::with_capacity(len.max(224))
 }
 
 /// What a message with this many bytes and references counts as in credit and quotas.

@@ -42,6 +42,7 @@ impl<T: ?Sized> Ref<T> {
     where
         T: Interface,
     {
+        self.cap.prefetch();
         T::oneway_client(Target::of(&self.cap))
     }
 
@@ -105,6 +106,7 @@ impl<T: Interface + ?Sized> Deref for Ref<T> {
     type Target = T::Client;
 
     fn deref(&self) -> &T::Client {
+        self.cap.prefetch();
         T::client(Target::of(&self.cap))
     }
 }

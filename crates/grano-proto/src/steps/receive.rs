@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use grano_wire::{
     Batch, Body, Error, Frame, MAX_MESSAGE, MAX_REFERENCES, Malformed, Packet, PublicKey, Result, Target,
-    Time, Tree, VOUCH_DOMAIN, clip, decode, each,
+    Time, Tree, VOUCH_DOMAIN, buffer, clip, decode, each,
 };
 use smallvec::SmallVec;
 
@@ -309,7 +309,11 @@ impl<H: Host> Endpoint<H> {
             Body::Inline(bytes) if bytes.len() > INLINE_BYTES => {
                 Err(Malformed("a large body that is not in chunks"))
             }
-            Body::Inline(bytes) => Ok(Download { len: bytes.len(), bytes: bytes.to_vec() }),
+            Body::Inline(inline) => {
+                let mut bytes = buffer(inline.len());
+                bytes.extend_from_slice(inline);
+                Ok(Download { len: bytes.len(), bytes })
+            }
             Body::Uploaded(upload) => {
                 let link = &mut self.links[l];
                 let download = link.uploads.receiving.get_mut(usize::from(upload)).map(std::mem::take);

@@ -2,7 +2,7 @@
 
 use grano_wire::{
     Barrier, Content, Descriptor, Error, ExportId, Frame, Identity, MAX_REFERENCES, Malformed, ObjectId,
-    Payload, Result, Tree, each, put,
+    Payload, Result, Tree, buffer, each, put,
 };
 
 use crate::accounts::Resource;
@@ -98,7 +98,9 @@ impl<H: Host> Endpoint<H> {
     #[inline]
     pub(crate) fn describe(&mut self, s: u32, caps: &[H::Cap], behind: Behind) -> Written<H> {
         let mut out = Written { bytes: Vec::new(), is_hand_off: false, is_ordered: false, own_export: None };
-        out.bytes.reserve(96 * caps.len());
+        if !caps.is_empty() {
+            out.bytes = buffer(96 * caps.len());
+        }
         for cap in caps {
             if let Err(error) = self.describe_one(s, cap, behind, &mut out) {
                 put(&Descriptor::Broken((&error.for_unsent()).into()), &mut out.bytes);
