@@ -103,7 +103,7 @@ impl Failure {
     }
 
     pub fn rules_out_delivery(&self) -> bool {
-        !matches!(self.kind, ErrorKind::OutcomeUnknown | ErrorKind::Failed)
+        !matches!(self.kind, ErrorKind::OutcomeUnknown | ErrorKind::Failed | ErrorKind::TimedOut)
     }
 }
 
@@ -177,6 +177,38 @@ pub enum Event {
         stamp: Stamp,
         outcome: Result<Option<Seen>, Failure>,
     },
+    /// A large message or reply came, whole or not.
+    Weighed {
+        stamp: Stamp,
+        is_intact: bool,
+    },
+    /// The method has changed its object and sent a message, and will now panic.
+    Panicking {
+        stamp: Stamp,
+    },
+    /// That change or message has been seen.
+    Survived {
+        stamp: Stamp,
+    },
+    /// Neither handle is a promise that has yet to be awaited, unless it is forged.
+    Compared {
+        handles: [Id; 2],
+        is_equal: bool,
+    },
+    Hashed {
+        handle: Id,
+        hash: u64,
+    },
+    /// Its giver had sent the messages that precede `after` through another handle, an equal one.
+    Follows {
+        handle: Id,
+        after: Stamp,
+    },
+    /// This tenant passed the handle to another on its node.
+    Relayed {
+        handle: Id,
+        tenant: Id,
+    },
     /// `after` is the next message on the handle that it was made from.
     Certified {
         certificate: Id,
@@ -191,6 +223,10 @@ pub enum Event {
         gate: Id,
     },
     Closed {
+        gate: Id,
+    },
+    /// A visiting node's `shutdown()` has returned. The node is a gate, whose `Closing` came before the call.
+    Left {
         gate: Id,
     },
     /// The grant ends at some moment between these.

@@ -17,9 +17,13 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         {
             breach(Rule::NeedlessFailure, format!("{:?}, at {at}: {failure:?}", handle.origin));
         }
-        count(handle, verdict);
+        count(history, handle, verdict);
     }
     verdict.count("deliveries beside another worker's", history.side_by_side);
+    verdict.count("large messages and replies", history.weighed.len());
+    for (stamp, _) in history.weighed.iter().filter(|(_, is_intact)| !is_intact) {
+        verdict.breach(Rule::Truth, format!("{stamp:?} or its reply was damaged"));
+    }
     for stamp in &history.phantoms {
         verdict.breach(Rule::Authority, format!("{stamp:?} was delivered and never sent"));
     }
@@ -28,12 +32,19 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     }
 }
 
-fn count(handle: &Handle, verdict: &mut Verdict) {
+fn count(history: &History, handle: &Handle, verdict: &mut Verdict) {
     let delivered = handle.deliveries().count();
     verdict.count("messages sent", handle.messages.len());
     verdict.count("messages delivered", delivered);
     for (_, failure) in handle.messages.iter().filter_map(Message::failure) {
         verdict.count(&format!("messages that failed: {:?}", failure.kind), 1);
+    }
+    if handle.follows.is_some() && delivered > 0 {
+        verdict.count("references shared after writes through an equal one", 1);
+    }
+    let giver_left = handle.relayed_by.and_then(|tenant| history.gates.get(&tenant)?.closed);
+    if giver_left.is_some_and(|left| handle.deliveries().any(|(_, delivery)| delivery.at > left)) {
+        verdict.count("references that outlived a giver on their node", 1);
     }
     match handle.origin {
         Origin::Forged => verdict.count("guesses", 1),
@@ -104,6 +115,17 @@ fn order(history: &History, handle: &Handle, breach: &mut impl FnMut(Rule, Strin
         Origin::Redeemed { certificate, .. } => history.certificates[&certificate].after,
         _ => return,
     };
+    for after in [given_after].into_iter().chain(handle.follows) {
+        hand_off_order(history, handle, after, breach);
+    }
+}
+
+fn hand_off_order(
+    history: &History,
+    handle: &Handle,
+    given_after: Stamp,
+    breach: &mut impl FnMut(Rule, String),
+) {
     let Some(first) = handle.deliveries().map(|(_, delivery)| delivery.at).min() else { return };
     let giver = &history.handles[&given_after.handle];
     // Messages that were still queued when the giver's own session broke must never be delivered.
@@ -111,9 +133,13 @@ fn order(history: &History, handle: &Handle, breach: &mut impl FnMut(Rule, Strin
         let lost = &giver.messages[*seq..given_after.seq as usize];
         let holder = &giver.holders[0];
         let is_cut_off = |host: Process| history.was_disturbed([holder.process.node, host.node], first);
-        lost.iter().all(|message| message.deliveries.is_empty())
-            && !is_calm(history, first)
-            && (!holder.is_settled || handle.deliveries().any(|(_, delivery)| is_cut_off(delivery.host)))
+        let may_have_broken = !is_calm(history, first)
+            && (!holder.is_settled || handle.deliveries().any(|(_, delivery)| is_cut_off(delivery.host)));
+        // An equal handle has gates of its own, and may be a hand-off that was never completed.
+        let ended_alone = handle.follows == Some(given_after)
+            && (history.may_be_closed(&giver.authority, first)
+                || !is_calm(history, first) && giver.deliveries().next().is_none());
+        lost.iter().all(|message| message.deliveries.is_empty()) && (may_have_broken || ended_alone)
     };
     let overtaken = missing(&giver.messages[..given_after.seq as usize], first);
     if let Some(seq) = overtaken.filter(|seq| !was_purged(seq)) {

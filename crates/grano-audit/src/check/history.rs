@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 
+use grano::ErrorKind;
+
 use crate::record::{Authority, Entry, Event, Failure, Fault, Id, Origin, Process, Seen, Stamp, Time};
 
 pub struct Delivery {
@@ -18,9 +20,15 @@ pub struct Message {
     pub wants_reply: bool,
     pub deliveries: Vec<Delivery>,
     pub answer: Option<(Time, Result<Option<Seen>, Failure>)>,
+    pub has_panicked: bool,
 }
 
 impl Message {
+    /// Whether its sender brought this on.
+    fn asked_for(&self, failure: &Failure) -> bool {
+        self.has_panicked && failure.kind == ErrorKind::Failed
+    }
+
     pub fn failure(&self) -> Option<(Time, &Failure)> {
         self.answer.as_ref().and_then(|(at, outcome)| Some((*at, outcome.as_ref().err()?)))
     }
@@ -49,12 +57,20 @@ pub struct Handle {
     pub dropped: Option<Time>,
     pub broke: Option<(Time, Failure)>,
     pub messages: Vec<Message>,
+    pub hashes: Vec<u64>,
+    /// The next message on a handle that was equal to its giver's.
+    pub follows: Option<Stamp>,
+    /// The tenant that passed it on within a node.
+    pub relayed_by: Option<Id>,
 }
 
 impl Handle {
+    /// All but those that were asked for.
     pub fn failures(&self) -> impl Iterator<Item = (Time, &Failure)> {
         let broke = self.broke.as_ref().map(|(at, failure)| (*at, failure));
-        self.messages.iter().filter_map(Message::failure).chain(broke)
+        let unasked =
+            self.messages.iter().filter_map(|it| it.failure().filter(|(_, why)| !it.asked_for(why)));
+        unasked.chain(broke)
     }
 
     pub fn deliveries(&self) -> impl Iterator<Item = (usize, &Delivery)> {
@@ -78,6 +94,13 @@ pub struct Gate {
     pub closing: Option<Time>,
     pub closed: Option<Time>,
     pub expired: Option<Time>,
+    pub left: Option<Time>,
+}
+
+pub struct Comparison {
+    pub at: Time,
+    pub handles: [Id; 2],
+    pub is_equal: bool,
 }
 
 pub struct Certificate {
@@ -116,6 +139,11 @@ pub struct History {
     pub audited: Vec<Audited>,
     pub troubles: Vec<(Time, String)>,
     pub mishaps: Vec<String>,
+    pub comparisons: Vec<Comparison>,
+    /// Large messages and replies, and whether they came whole.
+    pub weighed: Vec<(Stamp, bool)>,
+    /// Methods that panicked, and whose work was seen all the same.
+    pub survivors: Vec<Stamp>,
     /// Deliveries of messages that nobody sent.
     pub phantoms: Vec<Stamp>,
     /// Deliveries that came right after one on another thread of the same process.
@@ -149,16 +177,32 @@ impl History {
             }
             Event::Freed { object } => self.objects.get_mut(&object).expect("it was made").freed = Some(at),
             Event::Issued { handle, authority, origin } => {
-                let (holders, messages) = Default::default();
-                let new =
-                    Handle { issued: at, authority, origin, holders, dropped: None, broke: None, messages };
+                let (holders, dropped, broke, messages, hashes, follows, relayed_by) = Default::default();
+                let new = Handle {
+                    issued: at,
+                    authority,
+                    origin,
+                    holders,
+                    dropped,
+                    broke,
+                    messages,
+                    hashes,
+                    follows,
+                    relayed_by,
+                };
                 self.handles.insert(handle, new);
             }
             Event::Held { handle, is_settled } => self.handle(handle).holders.push(holder(is_settled)),
             Event::Dropped { handle } => self.handle(handle).dropped = Some(at),
             Event::Broke { handle, failure } => self.handle(handle).broke = Some((at, failure)),
             Event::Sent { stamp, wants_reply } => {
-                let message = Message { sent: at, wants_reply, deliveries: Vec::new(), answer: None };
+                let message = Message {
+                    sent: at,
+                    wants_reply,
+                    deliveries: Vec::new(),
+                    answer: None,
+                    has_panicked: false,
+                };
                 self.handle(stamp.handle).messages.push(message);
             }
             Event::Delivered { stamp, object, thread } => {
@@ -172,15 +216,25 @@ impl History {
             Event::Answered { stamp, outcome } => {
                 self.message_mut(stamp).expect("it was sent").answer = Some((at, outcome));
             }
+            Event::Weighed { stamp, is_intact } => self.weighed.push((stamp, is_intact)),
+            Event::Panicking { stamp } => self.message_mut(stamp).expect("it was sent").has_panicked = true,
+            Event::Survived { stamp } => self.survivors.push(stamp),
+            Event::Compared { handles, is_equal } => {
+                self.comparisons.push(Comparison { at, handles, is_equal })
+            }
+            Event::Hashed { handle, hash } => self.handle(handle).hashes.push(hash),
+            Event::Follows { handle, after } => self.handle(handle).follows = Some(after),
+            Event::Relayed { handle, tenant } => self.handle(handle).relayed_by = Some(tenant),
             Event::Certified { certificate, after, began } => {
                 self.certificates.insert(certificate, Certificate { after, began, signed: at });
             }
             Event::Minted { .. } => self.minted += 1,
             Event::Closing { gate } => keep_earliest(&mut self.gates.entry(gate).or_default().closing, at),
             Event::Closed { gate } => keep_earliest(&mut self.gates.entry(gate).or_default().closed, at),
+            Event::Left { gate } => self.gates.entry(gate).or_default().left = Some(at),
             Event::Expires { gate, earliest, latest } => {
                 self.gates
-                    .insert(gate, Gate { closing: Some(earliest), closed: None, expired: Some(latest) });
+                    .insert(gate, Gate { closing: Some(earliest), expired: Some(latest), ..Gate::default() });
             }
             Event::Trouble { doing, failure } => {
                 self.troubles.push((at, format!("{by:?} {doing}: {failure:?}")))
@@ -224,10 +278,15 @@ impl History {
     /// Whether a fault of the storm can have ended a link between these nodes at `at`. A break is
     /// reported within two leases and a heartbeat of the silence that caused it.
     pub fn was_disturbed(&self, nodes: [usize; 2], at: Time) -> bool {
+        self.was_disturbed_between(nodes, at, at)
+    }
+
+    pub fn was_disturbed_between(&self, nodes: [usize; 2], from: Time, until: Time) -> bool {
         self.outages.iter().any(|outage| {
             self.storm.is_some_and(|storm| outage.from >= storm)
                 && nodes.contains(&outage.process.node)
-                && (outage.from..outage.until + self.lease * 5 / 2).contains(&at)
+                && outage.from <= until
+                && from < outage.until + self.lease * 5 / 2
         })
     }
 }

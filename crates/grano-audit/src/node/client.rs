@@ -15,7 +15,7 @@ use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
-use super::handle::Handle;
+use super::handle::{Gift, Handle};
 use super::objects::{Cell, Desk};
 use super::{Phase, Spec, TENANTS};
 use crate::record::{Authority, Event, Id, Origin, log, new_id};
@@ -33,6 +33,12 @@ pub struct Counter {
     pub desk: Ref<Desk>,
     pub ticket: Ticket,
     pub tenant: Id,
+}
+
+impl Counter {
+    pub fn take(&self, gift: Gift) {
+        self.desk.take(gift).on_reply(|taken| _ = noted("passing a reference", taken));
+    }
 }
 
 struct Client {
@@ -116,6 +122,18 @@ pub async fn run(hermit: &Peer) -> Result<()> {
         () = spec.folder.reached(Phase::Rest) => client().is_resting.store(true, Ordering::Relaxed),
     }
     Ok(())
+}
+
+/// Opens the desk of a node's first tenant.
+pub async fn open_desk(me: &Peer, node: usize) -> Option<Counter> {
+    let (tenant, ticket) = client().spec.folder.read_desk(node, 0)?;
+    Some(Counter { desk: noted("opening a desk", me.open(&ticket).await)?, ticket, tenant })
+}
+
+/// The ticket for a desk whose home is this node.
+pub fn next_door() -> Option<Ticket> {
+    let spec = &client().spec;
+    Some(spec.folder.read_desk(spec.process.node, roll(TENANTS as u64) as usize)?.1)
 }
 
 async fn keep_desk_open(slot: usize) {

@@ -1,23 +1,46 @@
 //! One reference in one holder's hands, and the random things that the holder does with it.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use grano::{Promise, Ref, Reply};
 use grano_vat::probe;
+use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
+use super::ballast::Ballast;
 use super::client::{self, Counter, any_counter, millis_below, noted, roll};
-use super::objects::{Cell, Voucher};
+use super::objects::{Cell, Voucher, me};
+use super::twins;
 use crate::record::{Authority, Event, Id, Origin, Seen, Stamp, log, new_id, now};
 
 /// How many times a reference is derived or passed on, at most.
 const DEEPEST: u32 = 4;
 
-pub struct Handle {
+/// A handle on its way to another holder.
+#[derive(Serialize, Deserialize)]
+pub struct Gift {
     cell: Ref<Cell>,
-    next: Stamp,
+    pub handle: Id,
     authority: Authority,
+    depth: u32,
+    /// Now and then the message that carries a reference is a large one.
+    ballast: Ballast,
+}
+
+impl Gift {
+    /// Call this in the method that it came to.
+    pub fn accept(self) -> Handle {
+        self.ballast.weigh(Stamp { handle: self.handle, seq: 0 });
+        Handle::hold(self.handle, self.cell, self.authority, self.depth, client::is_settled(&me()))
+    }
+}
+
+pub struct Handle {
+    pub cell: Ref<Cell>,
+    pub next: Stamp,
+    pub authority: Authority,
     depth: u32,
     is_settled: bool,
     watcher: JoinHandle<()>,
@@ -30,14 +53,18 @@ impl Drop for Handle {
     }
 }
 
-fn issue(authority: &Authority, origin: Origin) -> Id {
+pub fn issue(authority: &Authority, origin: Origin) -> Id {
     let handle = new_id();
     log(Event::Issued { handle, authority: authority.clone(), origin });
     handle
 }
 
+fn log_answer(stamp: Stamp, seen: grano::Result<Seen>) {
+    log(Event::Answered { stamp, outcome: seen.map(Some).map_err(Into::into) });
+}
+
 fn await_answer(stamp: Stamp, reply: Reply<Seen>) {
-    reply.on_reply(move |seen| log(Event::Answered { stamp, outcome: seen.map(Some).map_err(Into::into) }));
+    reply.on_reply(move |seen| log_answer(stamp, seen));
 }
 
 impl Handle {
@@ -80,23 +107,40 @@ impl Handle {
                 }
                 self.step();
             }
+            if self.depth < DEEPEST && roll(10) == 0 && !client::is_resting() {
+                twins::meet(self).await;
+            }
         });
     }
 
     fn step(&mut self) {
+        self.usual_step();
+        match roll(400) {
+            0 => self.trade(Ballast::any_size(), 0),
+            1 => self.trade(0, Ballast::any_size()),
+            2..6 if self.authority.is_saved => {
+                let stamp = self.stamp(true);
+                await_answer(stamp, self.cell.botch(stamp));
+            }
+            6..10 if self.depth < DEEPEST => {
+                let Some(counter) = any_counter() else { return };
+                counter.desk.relay(self.give()).on_reply(|taken| _ = noted("passing a reference", taken));
+            }
+            _ => {}
+        }
+    }
+
+    fn usual_step(&mut self) {
         let may_branch = self.depth < DEEPEST;
         match roll(100) {
             0..8 if may_branch => self.pass_on(),
-            8..10 if may_branch => self.derive(self.authority.clone(), |cell, stamp| cell.itself(stamp)),
-            10..12 if may_branch => self.fork(),
-            12..14 if may_branch => self.borrow(),
-            14..16 if may_branch => self.bounce(),
+            8..10 if may_branch => self.itself().exercise(),
+            10..12 if may_branch => self.fork().exercise(),
+            12..14 if may_branch => self.borrow().exercise(),
+            14..16 if may_branch => self.bounce().exercise(),
             16 => self.certify(),
             17 => client::impersonate(&self.cell, self.authority.clone()),
-            18..21 => {
-                let stamp = self.stamp(true);
-                await_answer(stamp, self.cell.linger(stamp));
-            }
+            18..21 => self.linger(),
             21..45 => (0..=roll(4)).for_each(|_| self.note(false)),
             45..75 => self.note(true),
             75 if may_branch => self.write_then_share(),
@@ -127,8 +171,33 @@ impl Handle {
         if wants_reply {
             await_answer(stamp, self.cell.note(stamp, ballast));
         } else if let Err(error) = self.cell.oneway().note(stamp, ballast) {
-            log(Event::Answered { stamp, outcome: Err(error.into()) });
+            log_answer(stamp, Err(error));
         }
+    }
+
+    pub fn linger(&mut self) {
+        let stamp = self.stamp(true);
+        await_answer(stamp, self.cell.linger(stamp));
+    }
+
+    /// Sends and asks for this many bytes.
+    pub fn trade(&mut self, sent: usize, wanted: usize) {
+        let stamp = self.stamp(true);
+        self.cell.trade(stamp, Ballast::new(stamp, sent), wanted).on_reply(move |reply| {
+            log_answer(stamp, reply.inspect(|(_, ballast)| ballast.weigh(stamp)).map(|(seen, _)| seen));
+        });
+    }
+
+    pub fn send_large(&mut self) {
+        let stamp = self.stamp(false);
+        if let Err(error) = self.cell.oneway().trade(stamp, Ballast::new(stamp, Ballast::any_size()), 0) {
+            log_answer(stamp, Err(error));
+        }
+    }
+
+    pub fn log_hash(&self) {
+        let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(&self.cell);
+        log(Event::Hashed { handle: self.next.handle, hash });
     }
 
     fn pass_on(&self) {
@@ -141,13 +210,28 @@ impl Handle {
         self.pass_on();
     }
 
-    pub fn pass_to(&self, counter: &Counter) {
+    pub fn give(&self) -> Gift {
         let handle = issue(&self.authority, Origin::Passed(self.next));
-        let taken = counter.desk.take(&self.cell, handle, self.authority.clone(), self.depth + 1);
-        taken.on_reply(|taken| _ = noted("passing a reference", taken));
+        let size = if roll(100) == 0 { Ballast::any_size() / 4 } else { 0 };
+        let ballast = Ballast::new(Stamp { handle, seq: 0 }, size);
+        Gift {
+            cell: self.cell.clone(),
+            handle,
+            authority: self.authority.clone(),
+            depth: self.depth + 1,
+            ballast,
+        }
     }
 
-    fn derive(&mut self, authority: Authority, call: impl FnOnce(&Ref<Cell>, Stamp) -> Promise<Cell>) {
+    pub fn pass_to(&self, counter: &Counter) {
+        counter.take(self.give());
+    }
+
+    fn derive(
+        &mut self,
+        authority: Authority,
+        call: impl FnOnce(&Ref<Cell>, Stamp) -> Promise<Cell>,
+    ) -> Self {
         let stamp = self.stamp(true);
         let handle = issue(&authority, Origin::Returned(stamp));
         let promise = call(&self.cell, stamp);
@@ -156,23 +240,27 @@ impl Handle {
             let outcome = promise.await.map(|_| None).map_err(Into::into);
             log(Event::Answered { stamp, outcome });
         });
-        Self::hold(handle, cell, authority, self.depth + 1, self.is_settled).exercise();
+        Self::hold(handle, cell, authority, self.depth + 1, self.is_settled)
     }
 
-    fn fork(&mut self) {
+    pub fn itself(&mut self) -> Self {
+        self.derive(self.authority.clone(), |cell, stamp| cell.itself(stamp))
+    }
+
+    pub fn fork(&mut self) -> Self {
         let (object, tenant) = (new_id(), self.authority.tenant);
         let authority = Authority { object, is_saved: false, tenant, gates: Vec::new() };
-        self.derive(authority, |cell, stamp| cell.fork(stamp, object));
+        self.derive(authority, |cell, stamp| cell.fork(stamp, object))
     }
 
-    fn borrow(&mut self) {
+    pub fn borrow(&mut self) -> Self {
         let gate = new_id();
-        self.derive(self.authority.through(gate), |cell, stamp| cell.lend(stamp, gate, millis_below(600)));
+        self.derive(self.authority.through(gate), |cell, stamp| cell.lend(stamp, gate, millis_below(600)))
     }
 
     /// Passes the reference home, and gets it back as a result.
-    fn bounce(&mut self) {
-        self.derive(self.authority.clone(), |cell, stamp| cell.bounce(stamp, cell));
+    pub fn bounce(&mut self) -> Self {
+        self.derive(self.authority.clone(), |cell, stamp| cell.bounce(stamp, cell))
     }
 
     /// Sends a certificate to its recipient, who may be late, and to a thief.

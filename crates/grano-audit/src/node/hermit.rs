@@ -9,14 +9,14 @@ use grano::{Peer, Ref};
 use tokio::time::sleep;
 
 use super::Spec;
-use super::client::{self, Counter, noted, roll};
+use super::client::{self, Counter, roll};
 use super::handle::Handle;
 
 /// Uses every host at once, falls silent, and does so again.
 pub async fn run(me: &Peer, spec: &Spec) {
     let mut held: Vec<Handle> = Vec::new();
     loop {
-        let desks = (0..spec.relays.len()).map(|node| open_desk(me, spec, node));
+        let desks = (0..spec.relays.len()).map(|node| client::open_desk(me, node));
         let counters: Vec<Counter> = join_all(desks).await.into_iter().flatten().collect();
         held.extend(counters.iter().map(client::make));
         held.iter_mut().for_each(Handle::peek);
@@ -38,9 +38,4 @@ pub async fn run(me: &Peer, spec: &Spec) {
 
 async fn silence() {
     sleep(client::cert_ttl() * 2 / 5 + Duration::from_millis(roll(2500))).await;
-}
-
-async fn open_desk(me: &Peer, spec: &Spec, node: usize) -> Option<Counter> {
-    let (tenant, ticket) = spec.folder.read_desk(node, 0)?;
-    Some(Counter { desk: noted("opening a desk", me.open(&ticket).await)?, ticket, tenant })
 }

@@ -5,8 +5,10 @@ use std::time::Duration;
 use grano::{Error, GrantId, Mint, Peer, Ref, Reply, Result, Table, Ticket};
 use serde::{Deserialize, Serialize};
 
-use super::client::{self, Pass};
-use super::handle::Handle;
+use super::ballast::Ballast;
+use super::client::{self, Pass, noted};
+use super::handle::{Gift, Handle};
+use super::twins::Shelf;
 use crate::record::{Authority, Event, Id, Origin, Seen, Stamp, log, new_id, now, span};
 
 #[derive(Serialize, Deserialize, grano::Trace)]
@@ -14,6 +16,9 @@ pub struct Cell {
     id: Id,
     #[trace(skip)]
     notes: Table<u64, Stamp>,
+    /// Set only by a method that then panics.
+    #[trace(skip)]
+    botched: Option<Stamp>,
     #[serde(skip)]
     #[trace(skip)]
     life: Option<Life>,
@@ -31,20 +36,27 @@ impl Drop for Life {
     }
 }
 
-fn me() -> Peer {
+pub fn me() -> Peer {
     Peer::current().expect("methods run as their host")
 }
 
 #[grano::object]
 impl Cell {
+    pub(super) fn new(id: Id) -> Self {
+        Self { id, notes: Table::new(), botched: None, life: None, knot: None }
+    }
+
     fn live(id: Id) -> Ref<Cell> {
         log(Event::Made { object: id, is_settled: client::is_settled(&me()) });
-        Ref::new(Cell { id, notes: Table::new(), life: Some(Life(id)), knot: None })
+        Ref::new(Cell { life: Some(Life(id)), ..Cell::new(id) })
     }
 
     fn witness(&self, stamp: Stamp) {
         let thread = rustix::thread::gettid().as_raw_nonzero().get();
         log(Event::Delivered { stamp, object: self.id, thread });
+        if let Some(stamp) = self.botched {
+            log(Event::Survived { stamp });
+        }
     }
 
     fn seen(&self, stamp: Stamp) -> Seen {
@@ -57,6 +69,27 @@ impl Cell {
         assert!(ballast.iter().all(|&byte| byte == stamp.seq as u8), "a message was damaged");
         self.notes.insert(self.notes.len() as u64, stamp);
         self.seen(stamp)
+    }
+
+    /// A large message, a large reply, or both.
+    pub fn trade(&self, stamp: Stamp, ballast: Ballast, wanted: usize) -> (Seen, Ballast) {
+        self.witness(stamp);
+        ballast.weigh(stamp);
+        (self.seen(stamp), Ballast::new(stamp, wanted))
+    }
+
+    /// Changes a row and a field, sends a message, and panics.
+    pub fn botch(&mut self, stamp: Stamp) -> Seen {
+        self.note(stamp, Vec::new());
+        self.botched = Some(stamp);
+        let _ = grano::this::<Cell>().oneway().hear_of(stamp);
+        log(Event::Panicking { stamp });
+        // This passes the panic hook by, which ends the process.
+        std::panic::resume_unwind(Box::new("on purpose"))
+    }
+
+    pub fn hear_of(&self, stamp: Stamp) {
+        log(Event::Survived { stamp });
     }
 
     pub fn peek(&self, stamp: Stamp) -> Seen {
@@ -150,7 +183,7 @@ impl Desk {
     /// Makes a saved cell, and a ticket for it.
     pub async fn create(&self, lifetime: Option<Duration>) -> Result<Pass> {
         let (peer, id) = (me(), new_id());
-        peer.create(&id.to_string(), Cell { id, notes: Table::new(), life: None, knot: None }).await?;
+        peer.create(&id.to_string(), Cell::new(id)).await?;
         let authority = Authority { object: id, is_saved: true, tenant: self.tenant, gates: Vec::new() };
         mint(peer.mint::<Cell>(&id.to_string()), authority, lifetime).await
     }
@@ -162,8 +195,38 @@ impl Desk {
         Ok(())
     }
 
-    pub fn take(&self, cell: Ref<Cell>, handle: Id, authority: Authority, depth: u32) {
-        Handle::hold(handle, cell, authority, depth, client::is_settled(&me())).exercise();
+    pub fn take(&self, gift: Gift) {
+        gift.accept().exercise();
+    }
+
+    /// Writes, and at once passes the reference to a tenant of this node, in a call pipelined on `open`.
+    pub fn relay(&self, gift: Gift) {
+        let (mut handle, Some(ticket)) = (gift.accept(), client::next_door()) else { return };
+        (0..client::roll(3)).for_each(|_| handle.note(false));
+        let gift = handle.give();
+        log(Event::Relayed { handle: gift.handle, tenant: self.tenant });
+        me().open::<Desk>(&ticket).keep(gift).on_reply(|kept| _ = noted("relaying a reference", kept));
+    }
+
+    /// Uses the reference for longer than a guest stays.
+    pub fn keep(&self, gift: Gift) {
+        let mut handle = gift.accept();
+        tokio::spawn(async move {
+            for _ in 0..7 {
+                handle.peek();
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+        });
+    }
+
+    pub fn shelve(&self, gift: Gift) -> Ref<Shelf> {
+        Ref::new(Shelf::new(gift.accept()))
+    }
+
+    /// Asks for replies of many sizes, all at once.
+    pub fn drain(&self, gift: Gift) {
+        let mut handle = gift.accept();
+        (0..12).for_each(|_| handle.trade(0, Ballast::any_size() / 4));
     }
 
     pub fn take_ticket(&self, pass: Pass) {
