@@ -25,7 +25,7 @@ struct Arguments {
     /// New references a second on each node.
     #[arg(long, default_value_t = 30)]
     rate: u32,
-    /// Judge the records in this folder again, and run nothing.
+    /// Judge the records in this folder again, list every violation, and run nothing.
     #[arg(long)]
     recheck: Option<PathBuf>,
 }
@@ -36,6 +36,7 @@ fn main() -> Result<ExitCode> {
     let is_clean = match (&arguments.recheck, &arguments.seeds[..]) {
         (Some(folder), _) => {
             let verdict = grano_audit::check(folder)?;
+            verdict.violations.iter().for_each(|it| println!("{:?}: {}", it.rule, it.evidence));
             println!("{verdict}");
             verdict.violations.is_empty()
         }
