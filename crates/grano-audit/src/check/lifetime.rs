@@ -116,7 +116,11 @@ fn certificates(
             let holder = &handle.holders[0];
             handle.messages.first().and_then(|message| message.failure()).is_some_and(|(at, _)| {
                 let nodes = [holder.process.node, host.process.node];
-                at < good_until && holder.is_settled && !history.was_disturbed(nodes, at)
+                // On its host's node a reference comes home by its export's number, and needs no certificate.
+                at < good_until
+                    && holder.process != host.process
+                    && holder.is_settled
+                    && !history.was_disturbed(nodes, at)
             })
         };
         let mut rightful =
