@@ -177,6 +177,14 @@ pub enum Event {
         stamp: Stamp,
         outcome: Result<Option<Seen>, Failure>,
     },
+    /// The call has a deadline, which is no earlier than this.
+    Deadline {
+        stamp: Stamp,
+        due: Time,
+    },
+    Cancelling {
+        stamp: Stamp,
+    },
     /// A large message or reply came, whole or not.
     Weighed {
         stamp: Stamp,

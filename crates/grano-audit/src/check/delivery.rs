@@ -4,7 +4,10 @@ use grano::ErrorKind;
 
 use super::history::{Delivery, Handle, History, Message};
 use super::{Rule, Verdict, seconds};
-use crate::record::{Failure, Id, Origin, Process, Stamp, Time};
+use crate::record::{Failure, Id, Origin, Process, SECOND, Stamp, Time};
+
+/// For the host's estimate of the caller's clock, and for a thread that waits for a core as it starts a method.
+const DEADLINE_SLACK: Time = SECOND;
 
 pub fn check(history: &History, verdict: &mut Verdict) {
     for (&id, handle) in &history.handles {
@@ -72,6 +75,11 @@ fn each_message(history: &History, id: Id, handle: &Handle, breach: &mut impl Fn
         if message.deliveries.len() > 1 {
             breach(Rule::AtMostOnce, format!("message {seq} arrived {} times", message.deliveries.len()));
         }
+        if let Some(deadline) = message.deadline
+            && let Some(late) = message.deliveries.iter().find(|it| it.cleared > deadline + DEADLINE_SLACK)
+        {
+            breach(Rule::Deadline, format!("message {seq} started {} s late", seconds(late.at - deadline)));
+        }
         match &message.answer {
             Some((_, Err(failure))) if is_delivered && failure.rules_out_delivery() => {
                 breach(Rule::Truth, format!("message {seq} ran, but failed with {failure:?}"));
@@ -92,15 +100,18 @@ fn each_message(history: &History, id: Id, handle: &Handle, breach: &mut impl Fn
     }
 }
 
-/// Whether later messages may pass this one, since its sender was told that there was no room for it.
-fn was_turned_away(message: &Message) -> bool {
+/// Whether later messages may pass this one, since its sender was told that there was no room for it, or had
+/// withdrawn it by `at` and it never ran.
+fn may_be_passed(message: &Message, at: Time) -> bool {
+    let was_withdrawn = [message.cancelled, message.deadline].into_iter().flatten().any(|time| time <= at);
     message.failure().is_some_and(|(_, failure)| failure.kind == ErrorKind::Overloaded)
+        || was_withdrawn && message.deliveries.is_empty()
 }
 
 /// The first of these messages that should have arrived by `at`, and had not.
 fn missing(messages: &[Message], at: Time) -> Option<usize> {
     let arrived = |message: &Message| message.deliveries.iter().any(|delivery| delivery.at <= at);
-    messages.iter().position(|message| !arrived(message) && !was_turned_away(message))
+    messages.iter().position(|message| !arrived(message) && !may_be_passed(message, at))
 }
 
 fn order(history: &History, handle: &Handle, breach: &mut impl FnMut(Rule, String)) {
@@ -188,7 +199,9 @@ fn is_needless(history: &History, handle: &Handle, at: Time, failure: &Failure) 
     {
         return false;
     }
-    is_calm(history, at) || failure.kind == ErrorKind::Revoked || is_undisturbed(history, handle, at)
+    let needs_a_cause =
+        matches!(failure.kind, ErrorKind::Revoked | ErrorKind::Cancelled | ErrorKind::TimedOut);
+    is_calm(history, at) || needs_a_cause || is_undisturbed(history, handle, at)
 }
 
 /// Whether this is a working reference that no takeover can break, between nodes that have had no fault lately.

@@ -15,18 +15,27 @@ pub struct Delivery {
     pub host: Process,
 }
 
+#[derive(Default)]
 pub struct Message {
     pub sent: Time,
     pub wants_reply: bool,
     pub deliveries: Vec<Delivery>,
     pub answer: Option<(Time, Result<Option<Seen>, Failure>)>,
     pub has_panicked: bool,
+    pub deadline: Option<Time>,
+    pub cancelled: Option<Time>,
 }
 
 impl Message {
     /// Whether its sender brought this on.
-    fn asked_for(&self, failure: &Failure) -> bool {
-        self.has_panicked && failure.kind == ErrorKind::Failed
+    fn asked_for(&self, (at, failure): (Time, &Failure)) -> bool {
+        let is_past = |time: Option<Time>| time.is_some_and(|time| time <= at);
+        match failure.kind {
+            ErrorKind::Failed => self.has_panicked,
+            ErrorKind::Cancelled => is_past(self.cancelled) || is_past(self.deadline),
+            ErrorKind::TimedOut => is_past(self.deadline),
+            _ => false,
+        }
     }
 
     pub fn failure(&self) -> Option<(Time, &Failure)> {
@@ -68,8 +77,7 @@ impl Handle {
     /// All but those that were asked for.
     pub fn failures(&self) -> impl Iterator<Item = (Time, &Failure)> {
         let broke = self.broke.as_ref().map(|(at, failure)| (*at, failure));
-        let unasked =
-            self.messages.iter().filter_map(|it| it.failure().filter(|(_, why)| !it.asked_for(why)));
+        let unasked = self.messages.iter().filter_map(|it| it.failure().filter(|&why| !it.asked_for(why)));
         unasked.chain(broke)
     }
 
@@ -196,13 +204,7 @@ impl History {
             Event::Dropped { handle } => self.handle(handle).dropped = Some(at),
             Event::Broke { handle, failure } => self.handle(handle).broke = Some((at, failure)),
             Event::Sent { stamp, wants_reply } => {
-                let message = Message {
-                    sent: at,
-                    wants_reply,
-                    deliveries: Vec::new(),
-                    answer: None,
-                    has_panicked: false,
-                };
+                let message = Message { sent: at, wants_reply, ..Message::default() };
                 self.handle(stamp.handle).messages.push(message);
             }
             Event::Delivered { stamp, object, thread } => {
@@ -216,6 +218,10 @@ impl History {
             Event::Answered { stamp, outcome } => {
                 self.message_mut(stamp).expect("it was sent").answer = Some((at, outcome));
             }
+            Event::Deadline { stamp, due } => {
+                self.message_mut(stamp).expect("it was sent").deadline = Some(due)
+            }
+            Event::Cancelling { stamp } => self.message_mut(stamp).expect("it was sent").cancelled = Some(at),
             Event::Weighed { stamp, is_intact } => self.weighed.push((stamp, is_intact)),
             Event::Panicking { stamp } => self.message_mut(stamp).expect("it was sent").has_panicked = true,
             Event::Survived { stamp } => self.survivors.push(stamp),

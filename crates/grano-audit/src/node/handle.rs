@@ -3,7 +3,8 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
-use grano::{Promise, Ref, Reply};
+use futures_util::FutureExt;
+use grano::{CallOptions, Promise, Ref, Reply};
 use grano_vat::probe;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
@@ -13,7 +14,7 @@ use super::ballast::Ballast;
 use super::client::{self, Counter, any_counter, millis_below, noted, roll};
 use super::objects::{Cell, Voucher, me};
 use super::twins;
-use crate::record::{Authority, Event, Id, Origin, Seen, Stamp, log, new_id, now};
+use crate::record::{Authority, Event, Id, Origin, Seen, Stamp, log, new_id, now, span};
 
 /// How many times a reference is derived or passed on, at most.
 const DEEPEST: u32 = 4;
@@ -126,6 +127,8 @@ impl Handle {
                 let Some(counter) = any_counter() else { return };
                 counter.desk.relay(self.give()).on_reply(|taken| _ = noted("passing a reference", taken));
             }
+            10..18 => self.hurry(),
+            18..26 => self.cancel(),
             _ => {}
         }
     }
@@ -186,6 +189,35 @@ impl Handle {
         self.cell.trade(stamp, Ballast::new(stamp, sent), wanted).on_reply(move |reply| {
             log_answer(stamp, reply.inspect(|(_, ballast)| ballast.weigh(stamp)).map(|(seen, _)| seen));
         });
+    }
+
+    /// A write that may have to wait, behind a slow call or for its own bulk.
+    fn waiting_write(&mut self) -> (Stamp, Vec<u8>) {
+        if roll(2) == 0 {
+            self.linger();
+        }
+        let stamp = self.stamp(true);
+        (stamp, vec![stamp.seq as u8; if roll(20) == 0 { roll(500_000) as usize } else { 16 }])
+    }
+
+    fn hurry(&mut self) {
+        let ((stamp, ballast), timeout) = (self.waiting_write(), millis_below(40));
+        log(Event::Deadline { stamp, due: now() + span(timeout) });
+        await_answer(stamp, CallOptions::new().timeout(timeout).apply(|| self.cell.note(stamp, ballast)));
+    }
+
+    fn cancel(&mut self) {
+        let ((stamp, ballast), delay) = (self.waiting_write(), millis_below(30));
+        let (reply, canceller) = CallOptions::new().cancellable(|| self.cell.note(stamp, ballast));
+        await_answer(stamp, reply);
+        let cancel = move || {
+            log(Event::Cancelling { stamp });
+            canceller.cancel();
+        };
+        match roll(3) {
+            0 => cancel(),
+            _ => drop(tokio::spawn(sleep(delay).map(move |()| cancel()))),
+        }
     }
 
     pub fn send_large(&mut self) {
