@@ -288,7 +288,10 @@ pub fn begin(folder: &Path, process: Process) -> Result<()> {
 }
 
 pub fn log(event: Event) {
-    let at = now();
+    log_at(now(), event);
+}
+
+pub fn log_at(at: Time, event: Event) {
     let (by, file) = JOURNAL.get().expect("the record has begun");
     let mut line = serde_json::to_vec(&Entry { at, by: *by, event }).expect("events are plain data");
     line.push(b'\n');

@@ -2,15 +2,22 @@
 
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::client::roll;
-use crate::record::{Event, Stamp, log};
+use crate::record::{Event, Stamp, Time, log, now};
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Ballast {
+    /// When its receiver began to decode it. That takes a while, and comes after the message's delivery.
+    #[serde(deserialize_with = "read_clock")]
+    pub since: Time,
     size: usize,
     bytes: Vec<u8>,
+}
+
+fn read_clock<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Time, D::Error> {
+    Time::deserialize(deserializer).map(|_| now())
 }
 
 impl Ballast {
@@ -23,12 +30,12 @@ impl Ballast {
     pub fn new(stamp: Stamp, size: usize) -> Self {
         let mut bytes = vec![0; size];
         SmallRng::seed_from_u64(stamp.handle ^ u64::from(stamp.seq)).fill_bytes(&mut bytes);
-        Self { size, bytes }
+        Self { since: 0, size, bytes }
     }
 
     pub fn weigh(&self, stamp: Stamp) {
         if self.size > 0 {
-            log(Event::Weighed { stamp, is_intact: *self == Self::new(stamp, self.size) });
+            log(Event::Weighed { stamp, is_intact: self.bytes == Self::new(stamp, self.size).bytes });
         }
     }
 }

@@ -9,7 +9,7 @@ use super::ballast::Ballast;
 use super::client::{self, Pass, noted};
 use super::handle::{Gift, Handle};
 use super::twins::Shelf;
-use crate::record::{Authority, Event, Id, Origin, Seen, Stamp, log, new_id, now, span};
+use crate::record::{Authority, Event, Id, Origin, Seen, Stamp, Time, log, log_at, new_id, now, span};
 
 #[derive(Serialize, Deserialize, grano::Trace)]
 pub struct Cell {
@@ -52,8 +52,12 @@ impl Cell {
     }
 
     fn witness(&self, stamp: Stamp) {
+        self.witness_at(now(), stamp);
+    }
+
+    fn witness_at(&self, at: Time, stamp: Stamp) {
         let thread = rustix::thread::gettid().as_raw_nonzero().get();
-        log(Event::Delivered { stamp, object: self.id, thread });
+        log_at(at, Event::Delivered { stamp, object: self.id, thread });
         if let Some(stamp) = self.botched {
             log(Event::Survived { stamp });
         }
@@ -73,7 +77,7 @@ impl Cell {
 
     /// A large message, a large reply, or both.
     pub fn trade(&self, stamp: Stamp, ballast: Ballast, wanted: usize) -> (Seen, Ballast) {
-        self.witness(stamp);
+        self.witness_at(ballast.since, stamp);
         ballast.weigh(stamp);
         (self.seen(stamp), Ballast::new(stamp, wanted))
     }
