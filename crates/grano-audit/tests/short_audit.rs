@@ -22,7 +22,17 @@ fn main() -> Result<()> {
     let verdict = grano_audit::check(folder.path())?;
     println!("{verdict}");
     ensure!(verdict.violations.is_empty(), "the records are in {}", folder.keep().display());
-    for needed in ["references passed on and used", "guesses", "objects freed", "tickets that stay dead"] {
+    for needed in [
+        "references passed on and used",
+        "guesses",
+        "objects freed",
+        "tickets that stay dead",
+        "references shared after writes through an equal one",
+        "large messages and replies",
+        "methods that panicked",
+        "messages that failed: Cancelled",
+        "one-way messages before a shutdown",
+    ] {
         ensure!(verdict.counts.get(needed).is_some_and(|&times| times > 0), "there were no {needed}");
     }
     Ok(())
