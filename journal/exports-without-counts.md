@@ -1,5 +1,7 @@
 # Every send is a new export
 
+This was protocol 1's choice. It gave wrong answers, and [counted tables](counted-tables.md) replaced it.
+
 ## The problem
 
 The starting design counted: one export for each object and session, a count of sends at the host, a count of receipts at the
