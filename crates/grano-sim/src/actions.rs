@@ -226,6 +226,8 @@ impl Run {
             host(other) == host(sibling) && shadow.handles[other.0].holder.0 == holder.0
         };
         let undisturbed = self.world.shared.shadow.lock().is_undisturbed();
+        // A node with no room for early batches can lose a link with no fault.
+        let undisturbed = undisturbed && !self.world.shared.shadow.lock().tight;
         let id = if self.rng.bool() {
             // Its object is gone, so the host has surely processed the release.
             let gone = self

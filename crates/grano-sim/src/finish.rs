@@ -85,6 +85,8 @@ impl World {
             |of: fn(&Config) -> Duration| self.setup.configs.iter().map(of).max().unwrap_or_default();
         let (lease, ttl) = (longest(|config| config.lease), longest(|config| config.cert_ttl));
 
+        self.keep_every_word();
+
         // A last call on each reference shows any one-way message that was lost before it.
         self.handles().into_iter().for_each(|handle| _ = self.call(handle, Op::Echo, &[]));
         self.cooperate_until(Duration::from_secs(300), |world| world.unfinished().is_none());

@@ -235,7 +235,8 @@ impl World {
         let handle = with.unwrap_or_else(|| self.host(host));
         let mut shadow = self.shared.shadow.lock();
         shadow.log(format_args!("{message:?} is answered with {handle:?}"));
-        shadow.messages[message.0].result = Some(shadow.pass(handle));
+        let caller = shadow.handles[shadow.messages[message.0].handle.0].holder;
+        shadow.messages[message.0].result = Some(shadow.give(shadow.pass(handle), caller));
         drop(shadow);
         self.act_as(host, || responder.reply(Ok(Payload::of_cap(self.cap(handle)))));
         if with.is_none() {

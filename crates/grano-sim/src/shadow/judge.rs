@@ -148,6 +148,9 @@ impl Shadow {
             }
             let Handle { holder, passed, .. } = &self.handles[handle.0];
             open.extend(passed.source);
+            // It waits behind its giver's messages, and they may wait for their arguments' hosts.
+            let arguments = passed.follows.iter().flat_map(|earlier| &self.messages[earlier.0].arguments);
+            open.extend(arguments.filter_map(|argument| argument.source));
             let host = self.object_of(handle).map_or(*holder, |object| self.objects[object].host);
             if self.faults[holder.0] + self.faults[host.0] > 0 {
                 return true;

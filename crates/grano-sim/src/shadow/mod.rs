@@ -41,13 +41,22 @@ pub struct Passed {
     pub source: Option<HandleId>,
     /// Once it has got a message through, none of these may arrive.
     pub follows: Vec<MessageId>,
+    /// The same, unless it comes back to its own holder. A promise is then the same reference as before,
+    /// with no order against its equals.
+    pub follows_if_given_away: Vec<MessageId>,
     /// It says which object it is, as a `Ref` does and a `Promise` need not.
     pub has_identity: bool,
 }
 
 impl From<Meaning> for Passed {
     fn from(meaning: Meaning) -> Passed {
-        Passed { meaning, source: None, follows: Vec::new(), has_identity: false }
+        Passed {
+            meaning,
+            source: None,
+            follows: Vec::new(),
+            follows_if_given_away: Vec::new(),
+            has_identity: false,
+        }
     }
 }
 
@@ -172,7 +181,7 @@ impl Shadow {
     }
 
     pub fn new_handle(&mut self, holder: Tenant, passed: Passed) -> HandleId {
-        let id = HandleId(self.handles.len());
+        let (id, passed) = (HandleId(self.handles.len()), self.give(passed, holder));
         self.log(format_args!("{holder:?} gets {id:?} = {:?} from {:?}", passed.meaning, passed.source));
         let (settled, identified, failed, broken, sent, next, hash, unequal_to) = Default::default();
         self.handles.push(Handle {
@@ -237,11 +246,11 @@ impl Shadow {
 
     /// The same for a copy that a probe makes. It goes in no message, so nothing makes it wait for promises.
     pub fn pass_by_probe(&self, id: HandleId) -> Passed {
-        self.pass_behind(id, |other| other.settled)
+        self.pass_behind(id, |other| other.settled && other.identified.is_some())
     }
 
     fn pass_behind(&self, id: HandleId, counts: impl Fn(&Handle) -> bool) -> Passed {
-        let Handle { holder, passed, sent, identified, .. } = &self.handles[id.0];
+        let Handle { holder, passed, sent, settled, identified, .. } = &self.handles[id.0];
         let object = self.object_of(id).filter(|_| self.as_peers && identified.is_some());
         let is_on_an_equal = |message: &&MessageId| {
             let message = &self.messages[message.0];
@@ -252,13 +261,28 @@ impl Shadow {
             };
             other.holder == *holder && counts(other) && self.resolve(&other.passed.meaning).is_some_and(is_it)
         };
-        let all = passed.follows.iter().chain(sent).chain(self.queued.iter().filter(is_on_an_equal));
+        let mut on_equals: Vec<_> = self.queued.iter().filter(is_on_an_equal).copied().collect();
+        let follows_if_given_away = if *settled { Vec::new() } else { std::mem::take(&mut on_equals) };
+        let all = passed.follows.iter().chain(sent).chain(&on_equals);
         let mut follows: Vec<_> =
             all.copied().filter(|message| !self.messages[message.0].delivered).collect();
         follows.sort_unstable();
         follows.dedup();
         let has_identity = passed.has_identity || identified.is_some();
-        Passed { meaning: passed.meaning.clone(), source: Some(id), follows, has_identity }
+        Passed {
+            meaning: passed.meaning.clone(),
+            source: Some(id),
+            follows,
+            follows_if_given_away,
+            has_identity,
+        }
+    }
+
+    pub fn give(&self, mut passed: Passed, to: Tenant) -> Passed {
+        if passed.source.is_some_and(|source| self.handles[source.0].holder != to) {
+            passed.follows.append(&mut passed.follows_if_given_away);
+        }
+        passed
     }
 
     /// A meaning, and each that it has been answered with. A cycle is cut off once it has been gone round.
