@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use grano_wire::{
-    After, Asked, Body, Contact, Content, Error, ExportId, Fault, Frame, Malformed, ObjectId, Payload,
-    PublicKey, Result, Target,
+    After, Asked, Body, Contact, Content, Descriptor, Error, ExportId, Fault, Frame, Malformed, ObjectId,
+    Payload, PublicKey, Result, Target, each,
 };
 
 use crate::accounts::Resource;
@@ -230,7 +230,17 @@ impl<H: Host> Endpoint<H> {
         else {
             return self.discard(l, content.references);
         };
-        let result = match self.admit_content(s, &content, body.bytes.len() == body.len) {
+        // What was piped on an adopted answer is being delivered, so its promise must not fail. Its one
+        // import takes less than the question did.
+        let is_one_export = adopted
+            && each::<Descriptor<'_>>(content.references).count() == 1
+            && matches!(content.body, Body::Inline(_));
+        let admitted = if is_one_export {
+            Ok(())
+        } else {
+            self.admit_content(s, &content, body.bytes.len() == body.len)
+        };
+        let result = match admitted {
             Ok(()) => Ok(self.read(context, s, content, body.bytes)?),
             Err(error) => {
                 self.discard(l, content.references)?;
