@@ -31,3 +31,10 @@ the choice is made when it is first hashed: by its result if it has one, and oth
 
 Promises that wait for each other across nodes hung. Passing a token around the cycle needs identifiers and state. Instead each exported promise says how many others it waits through, which in a cycle counts up
 without end, and 128 breaks it. That is 128 small frames for a mistake, and nothing otherwise.
+
+## Still open
+
+Three simulator seeds in a million (788987, 907966 and 911135) find a wait for oneself. A claimed promise bounces between nodes, and a message that carries it waits for its confirmation. The first promise of the chain is confirmed,
+but an exporter passes on only resolutions, and this one resolves at a barrier behind that very message. The wait ends after `cert_ttl` with a broken reference, though nothing failed. A fix needs a frame that carries a confirmation alone.
+
+A holder who never lets its own claim be confirmed can also delay other shares of that object to the same recipient, for as long.
