@@ -18,10 +18,12 @@ const MAX_SUBSCRIBERS: usize = 10_000;
 /// Notices that turns have made, and that wait for their lines to be saved.
 const UNSAVED_BYTES: usize = 16 << 20;
 /// Notices that tasks have sent and that have yet to leave the node: in all, and for one subscribing peer.
-const LEAVING_BYTES: usize = 64 << 20;
-const LEAVING_BYTES_PER_HOST: usize = 8 << 20;
-/// A notice that has not left by then stops holding others up. The node's memory budget still counts it.
+const LEAVING_BYTES: usize = 32 << 20;
+const LEAVING_BYTES_PER_HOST: usize = 4 << 20;
+/// A notice that has not left by then is overdue, and stops holding others up.
 const PATIENCE: Duration = Duration::from_millis(250);
+/// Each such amount of overdue notices doubles the patience, so that they do not pile up before a slow network.
+const OVERDUE_BYTES: usize = 32 << 20;
 
 /// Is told of the lines appended to a document.
 #[grano::object]
@@ -39,6 +41,7 @@ struct State {
     subscriptions: BTreeMap<u64, Subscription>,
     next_id: u64,
     unsaved_bytes: usize,
+    overdue_bytes: usize,
     /// The latest line that is saved, if anybody has yet to be told of it.
     latest: Weak<Line>,
     leaving: Arc<Semaphore>,
@@ -79,6 +82,7 @@ impl Feed {
             subscriptions: BTreeMap::new(),
             next_id: 0,
             unsaved_bytes: 0,
+            overdue_bytes: 0,
             latest: Weak::new(),
             leaving: Arc::new(Semaphore::new(LEAVING_BYTES)),
             leaving_by_host: HashMap::new(),
@@ -182,11 +186,11 @@ impl Follower {
         let (leaving, leaving_to_host) = self.state.lock().limits_for(Ref::host(&self.route.subscriber));
         loop {
             self.route.subscriber.ready().await;
-            let bytes = notice_bytes(&line.text).min(LEAVING_BYTES_PER_HOST) as u32;
-            let room_at_host = leaving_to_host.acquire_many(bytes).await;
-            let room = leaving.acquire_many(bytes).await;
+            let bytes = notice_bytes(&line.text);
+            let room_at_host = leaving_to_host.acquire_many(bytes.min(LEAVING_BYTES_PER_HOST) as u32).await;
+            let room = leaving.acquire_many(bytes.min(LEAVING_BYTES) as u32).await;
             match self.route.tell(line.number, &line.text) {
-                Ok(()) => _ = timeout(PATIENCE, self.route.subscriber.ready()).await,
+                Ok(()) => self.until_gone(bytes, (room, room_at_host)).await,
                 Err(error) if error.kind() == ErrorKind::Overloaded => {
                     // Its peer's other subscribers would be refused too, so only they wait.
                     drop(room);
@@ -195,13 +199,23 @@ impl Follower {
                 }
                 Err(error) => return Err(error),
             }
-            drop((room, room_at_host));
             let mut state = self.state.lock();
             let Some(next) = line.next.get().cloned() else {
                 state.subscriptions.entry(self.id).and_modify(|it| it.awaits = Some(line.number + 1));
                 return Ok(());
             };
             line = next;
+        }
+    }
+
+    /// Waits for a notice to leave the node, and keeps its `room` until it has or is overdue.
+    async fn until_gone(&self, bytes: usize, room: impl Send) {
+        let doublings = (self.state.lock().overdue_bytes / OVERDUE_BYTES).min(16);
+        if timeout(PATIENCE * (1 << doublings), self.route.subscriber.ready()).await.is_err() {
+            self.state.lock().overdue_bytes += bytes;
+            scopeguard::defer!(self.state.lock().overdue_bytes -= bytes);
+            drop(room);
+            self.route.subscriber.ready().await;
         }
     }
 }

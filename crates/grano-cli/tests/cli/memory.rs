@@ -1,5 +1,6 @@
 //! What the holders of one ticket can make a node hold in memory.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::TryFutureExt;
@@ -8,7 +9,9 @@ use futures_util::stream::{FuturesUnordered, StreamExt, TryStreamExt};
 use grano::{Node, Peer, Ref, Reply, Result};
 use grano_cli::stock::{Document, Folder, Reader, Subscriber};
 use rustix::process::Signal;
-use tokio::sync::watch;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{RwLock, watch};
 
 use crate::site::Site;
 use crate::stock::open;
@@ -78,17 +81,47 @@ async fn site_with_document() -> Result<(Site, Node, Ref<Document>)> {
     Ok((site, client, document))
 }
 
-#[tokio::test]
-async fn a_large_line_reaches_thousands_of_subscribers_a_few_at_a_time() -> Result<()> {
+/// Passes connections on to `node`. What the node sends is held up while the gate is locked.
+async fn relay(listener: TcpListener, node: String, gate: Arc<RwLock<()>>) -> std::io::Result<()> {
+    loop {
+        let (mut from_client, mut to_client) = listener.accept().await?.0.into_split();
+        let (mut from_node, mut to_node) = TcpStream::connect(&node).await?.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut from_client, &mut to_node).await });
+        let (gate, mut buffer) = (gate.clone(), vec![0; MB]);
+        tokio::spawn(async move {
+            while let Ok(read @ 1..) = from_node.read(&mut buffer).await {
+                drop(gate.read().await);
+                to_client.write_all(&buffer[..read]).await?;
+            }
+            std::io::Result::Ok(())
+        });
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_large_line_reaches_thousands_of_subscribers_no_faster_than_the_network_takes_it() -> Result<()> {
     let _turn = HEAVY.lock().await;
-    let (site, client, document) = site_with_document().await?;
+    let (mut site, gate) = (Site::running(1), Arc::new(RwLock::new(())));
+    site.stop(0, Signal::INT);
+    site.set(0, "advertise", &format!("\"{}\"", site.address(1)));
+    tokio::spawn(relay(TcpListener::bind(site.address(1)).await.unwrap(), site.address(0), gate.clone()));
+    site.start(0);
+    site.await_ready(0);
+    site.furnish("node0", "carol", "document", "plan");
+    let client = Node::builder().threads(2).start().await?;
+    let document = open::<Document>(&client.transient_peer(), &site, "plan").await?;
     let mut followers = Vec::new();
-    for _ in 0..20 {
+    for _ in 0..100 {
         let peer = client.transient_peer();
         let document = open::<Document>(&peer, &site, "plan").await?;
-        followers.extend(try_join_all((0..100).map(|_| Following::start(&peer, &document, false))).await?);
+        followers.extend(try_join_all((0..15).map(|_| Following::start(&peer, &document, false))).await?);
     }
-    document.append(line(1, MB)).await?;
+
+    let outage = gate.write().await;
+    let appended = document.append(line(1, MB));
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    drop(outage);
+    appended.await?;
     document.append(line(2, 0)).await?;
     join_all(followers.iter_mut().map(|follower| follower.hears_up_to(2))).await;
     assert_peak_below(&site, 600 * MB);
