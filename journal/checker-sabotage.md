@@ -35,6 +35,9 @@ The counts are from several runs each; the first four rows span earlier forms of
 shows no promise broken, so it is not among the tests. One run each missed `IdsBelongToSession`, `ConfirmSessionBreak`,
 `DropStaleFrames`, `ChainedBatches`, `ResendInOrder` and `WaitInOrder`. The simulator catches those.
 
+Under protocol 2 that workload missed `Linger`. A killed gifter's exports stay until its link's fence, which outlasts the
+workload's certificates of 8 s. One in four of the held certificates now comes from a peer that is removed at once, and that catches it.
+
 ## Cost
 
 The old and the new checker ran side by side three times, on Brindlewood at a fifth of its rates and a tenth of its objects, on a
