@@ -31,6 +31,12 @@ pub struct GrantInfo {
     pub parents: Vec<GrantId>,
     /// The ledger was restored and may have missed its revocation. See [`Peer::reopen`].
     pub closed: bool,
+    /// See [`Mint::label`](super::Mint::label). It is empty if none was given.
+    #[serde(default)]
+    pub label: String,
+    /// See [`Mint::first_contact`](super::Mint::first_contact).
+    #[serde(default)]
+    pub first_contact: bool,
 }
 
 impl Peer {
@@ -78,7 +84,8 @@ impl Peer {
                     let (expires, parents) = (record.expiry(), record.parents().collect());
                     let closed = record.generation != term.generation;
                     let ObjectName { type_name, key } = record.object;
-                    GrantInfo { id, type_name, key, expires, parents, closed }
+                    let (label, first_contact) = (record.label, record.first_contact);
+                    GrantInfo { id, type_name, key, expires, parents, closed, label, first_contact }
                 };
                 let all = tenant.list_grants(&term, after);
                 let standing = all.filter(|grant| grant.as_ref().map_or(true, |grant| grant.stands));

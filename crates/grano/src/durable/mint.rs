@@ -24,7 +24,15 @@ impl Peer {
     /// [`saved`](crate::NodeBuilder::saved).
     pub fn mint<T: Interface + ?Sized>(&self, key: &str) -> Mint {
         let name = Tenant::of(self).and_then(|tenant| tenant.services().kinds.name::<T>(key));
-        Mint { peer: self.clone(), name, live: None, expires: None, is_checked: false }
+        Mint {
+            peer: self.clone(),
+            name,
+            live: None,
+            expires: None,
+            label: String::new(),
+            first_contact: false,
+            is_checked: false,
+        }
     }
 
     /// Makes a ticket for an object that this peer hosts, and which goes by `key` from now on.
@@ -45,6 +53,8 @@ pub struct Mint {
     live: Option<Cap>,
     /// Milliseconds since 1970.
     expires: Option<u64>,
+    label: String,
+    first_contact: bool,
     is_checked: bool,
 }
 
@@ -57,6 +67,17 @@ impl Mint {
     /// Ends the grant, and every reference opened from it, this long from now.
     pub fn expires_in(self, lifetime: Duration) -> Self {
         self.expires_after_epoch(UNIX_EPOCH.elapsed().unwrap_or_default().saturating_add(lifetime))
+    }
+
+    /// Notes whom or what the grant is for, in up to 1,024 bytes. Listings show it, and the ticket does not.
+    pub fn label(self, label: impl Into<String>) -> Self {
+        Self { label: label.into(), ..self }
+    }
+
+    /// Makes a ticket that only introduces, such as an inbox's. Revoking it ends the references that were
+    /// opened from it, but not what was returned, minted or passed in through them.
+    pub fn first_contact(self) -> Self {
+        Self { first_contact: true, ..self }
     }
 
     /// Restores or loads the object first, so that there is no ticket for a key that would not open.
@@ -72,6 +93,7 @@ impl Mint {
         let (tenant, object) = (Tenant::of(&self.peer)?, self.name?);
         let services = tenant.services();
         services.check_may_save()?;
+        records::check_name("the label", &self.label)?;
         let live = match self.live {
             Some(live) => Some(live.settled().await?),
             None => None,
@@ -94,6 +116,8 @@ impl Mint {
             parents,
             generation: term.generation,
             instance,
+            first_contact: self.first_contact,
+            label: self.label,
         };
         let mut batch = Batch::new();
         batch.put(&tenant.space.grant(id), &records::to_bytes(&record));

@@ -24,7 +24,7 @@ pub(super) const RECORDS_REMOVALS: &[u8] = b"u";
 pub(super) const TRASH: &[u8] = b"x";
 pub(super) const GENERATION: &[u8] = b"n";
 
-/// The longest peer name or object key, in bytes.
+/// The longest peer name, object key or label, in bytes.
 const MAX_NAME: usize = 1024;
 
 pub(super) fn check_name(what: &str, name: &str) -> Result<()> {
@@ -128,13 +128,18 @@ pub(super) struct GrantRecord {
     /// Set if it was minted for an object that cannot be rebuilt: it opens that one and no other.
     #[serde(deserialize_with = "absent_in_old_records")]
     pub instance: Option<u128>,
+    /// It is no membrane. Every grant of the first release is one.
+    #[serde(deserialize_with = "absent_in_old_records")]
+    pub first_contact: bool,
+    #[serde(deserialize_with = "absent_in_old_records")]
+    pub label: String,
 }
 
 /// postcard cannot tell that a record has ended, except by failing to read more.
-fn absent_in_old_records<'de, D: serde::Deserializer<'de>>(
+fn absent_in_old_records<'de, T: Deserialize<'de> + Default, D: serde::Deserializer<'de>>(
     rest: D,
-) -> std::result::Result<Option<u128>, D::Error> {
-    Ok(Option::deserialize(rest).unwrap_or_default())
+) -> std::result::Result<T, D::Error> {
+    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 impl GrantRecord {
