@@ -6,6 +6,7 @@ use std::sync::Arc;
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 
 use crate::keys::{PublicKey, Signature};
+use crate::signers::with_table;
 
 /// The y coordinates of the curve's points of small order, least significant byte first: 0, 1 and -1,
 /// the second spellings of 0 and 1, and the two of order 8.
@@ -36,10 +37,10 @@ impl PublicKey {
 
     /// Whether this key's owner signed `message` for the purpose named by `domain`.
     pub fn verify(&self, domain: &str, message: &[u8], signature: &Signature) -> bool {
+        let message = in_domain(domain, message);
+        let plainly = || UnparsedPublicKey::new(&ED25519, &self.0).verify(&message, signature).is_ok();
         !self.is_weak()
-            && UnparsedPublicKey::new(&ED25519, &self.0)
-                .verify(&in_domain(domain, message), signature)
-                .is_ok()
+            && with_table(*self, |table| table.verify(&message, signature)).unwrap_or_else(plainly)
     }
 }
 

@@ -10,8 +10,13 @@ mod codec;
 mod ed25519;
 mod error;
 mod frame;
+#[cfg(feature = "ed25519")]
+mod key_table;
 mod keys;
 mod payload;
+pub mod prefetch;
+#[cfg(feature = "ed25519")]
+mod signers;
 mod time;
 
 pub use batch::{Acknowledgement, Batch, Hello, MAX_BATCH, Packet, Run, VERSION};

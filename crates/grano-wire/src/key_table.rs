@@ -1,0 +1,159 @@
+//! Checks the signatures of a frequent signer in half the time, from tables of multiples of its key.
+//!
+//! The equation is RFC 8032's without the cofactor, as in aws-lc, so both give the same verdict. All the
+//! arithmetic is curve25519-dalek's. Nothing here is secret, so nothing needs to take constant time.
+
+use std::sync::LazyLock;
+
+use aws_lc_rs::digest::{Context, SHA512};
+use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::{EdwardsPoint, Scalar};
+
+use crate::keys::{PublicKey, Signature};
+use crate::prefetch;
+
+/// A scalar is written with this many digits in base 256, each from -128 to 127.
+const DIGITS: usize = 32;
+const LARGEST_DIGIT: usize = 128;
+
+static BASE: LazyLock<Multiples> = LazyLock::new(|| Multiples::of(ED25519_BASEPOINT_POINT));
+
+/// Every positive digit, in every place, times one point. That is 640 KiB.
+struct Multiples(Vec<EdwardsPoint>);
+
+impl Multiples {
+    fn of(mut unit: EdwardsPoint) -> Multiples {
+        let mut points = Vec::with_capacity(DIGITS * LARGEST_DIGIT);
+        for _ in 0..DIGITS {
+            points.extend(std::iter::successors(Some(unit), |last| Some(last + unit)).take(LARGEST_DIGIT));
+            unit = points[points.len() - 1] + points[points.len() - 1];
+        }
+        Multiples(points)
+    }
+
+    /// The points that add up to `scalar` times this one, each with whether it is subtracted.
+    fn terms(&self, scalar: &Scalar) -> impl Iterator<Item = (&EdwardsPoint, bool)> + Clone {
+        // A scalar is below 2^253, so the last digit carries nothing.
+        let digits = scalar.to_bytes().into_iter().scan(0, |carry, byte| {
+            let sum = i16::from(byte) + *carry;
+            *carry = i16::from(sum >= 128);
+            Some(sum - 256 * *carry)
+        });
+        let places = self.0.chunks(LARGEST_DIGIT).zip(digits).filter(|(_, digit)| *digit != 0);
+        places.map(|(points, digit)| (&points[usize::from(digit.unsigned_abs()) - 1], digit < 0))
+    }
+}
+
+pub(crate) struct KeyTable {
+    key: PublicKey,
+    negated: Multiples,
+}
+
+impl KeyTable {
+    /// `None` unless the key is the one right spelling of a point.
+    pub fn new(key: PublicKey) -> Option<KeyTable> {
+        let point = CompressedEdwardsY(key.0).decompress().filter(|point| point.compress().0 == key.0)?;
+        Some(KeyTable { key, negated: Multiples::of(-point) })
+    }
+
+    pub fn verify(&self, message: &[u8], signature: &Signature) -> bool {
+        let ([commitment, response], _) = signature.as_chunks::<32>() else {
+            unreachable!("it has 64 bytes")
+        };
+        let Some(response) = Scalar::from_canonical_bytes(*response).into_option() else { return false };
+        let mut hash = Context::new(&SHA512);
+        [commitment, &self.key.0, message].iter().for_each(|part| hash.update(part));
+        let challenge =
+            Scalar::from_bytes_mod_order_wide(hash.finish().as_ref().try_into().expect("it has 64 bytes"));
+
+        let terms = BASE.terms(&response).chain(self.negated.terms(&challenge));
+        terms.clone().for_each(|(point, _)| prefetch::value(point));
+        let add = |sum, (point, is_negative)| if is_negative { sum - point } else { sum + point };
+        terms.fold(EdwardsPoint::default(), add).compress().0 == *commitment
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+    use curve25519_dalek::constants::EIGHT_TORSION;
+
+    use super::*;
+
+    /// Returns the verdict, which must be aws-lc's.
+    fn judge(table: &KeyTable, message: &[u8], signature: &Signature) -> bool {
+        let expected = UnparsedPublicKey::new(&ED25519, &table.key.0).verify(message, signature).is_ok();
+        assert_eq!(table.verify(message, signature), expected, "{message:?} {signature:?}");
+        expected
+    }
+
+    #[test]
+    fn every_digit_in_every_place_multiplies_rightly() {
+        for byte in 0..=255 {
+            let mut bytes = [byte; 32];
+            bytes[31] &= 15;
+            for scalar in [Scalar::from_bytes_mod_order(bytes), -Scalar::from(byte)] {
+                let terms = BASE.terms(&scalar).map(|(point, minus)| if minus { -point } else { *point });
+                assert_eq!(terms.sum::<EdwardsPoint>(), ED25519_BASEPOINT_POINT * scalar);
+            }
+        }
+    }
+
+    #[test]
+    fn good_signatures_pass_and_no_altered_one_does() {
+        for seed in 0..4 {
+            let pair = Ed25519KeyPair::from_seed_unchecked(&[seed; 32]).unwrap();
+            let table = KeyTable::new(PublicKey(pair.public_key().as_ref().try_into().unwrap())).unwrap();
+            for bit in 0..512 {
+                let message = vec![seed; bit];
+                let mut signature: Signature = pair.sign(&message).as_ref().try_into().unwrap();
+                assert!(judge(&table, &message, &signature));
+                assert!(!judge(&table, b"another", &signature));
+                signature[bit / 8] ^= 1 << (bit % 8);
+                assert!(!judge(&table, &message, &signature));
+            }
+        }
+    }
+
+    #[test]
+    fn a_response_plus_the_order_of_the_group_is_refused() {
+        let pair = Ed25519KeyPair::from_seed_unchecked(&[1; 32]).unwrap();
+        let table = KeyTable::new(PublicKey(pair.public_key().as_ref().try_into().unwrap())).unwrap();
+        let mut signature: Signature = pair.sign(b"m").as_ref().try_into().unwrap();
+        let mut carry = 1;
+        for (byte, more) in signature[32..].iter_mut().zip((-Scalar::ONE).to_bytes()) {
+            let sum = u16::from(*byte) + u16::from(more) + carry;
+            (*byte, carry) = (sum as u8, sum >> 8);
+        }
+        assert!(!judge(&table, b"m", &signature));
+    }
+
+    /// These are the cases on which Ed25519 libraries are known to differ.
+    #[test]
+    fn keys_and_commitments_of_mixed_order_are_judged_as_aws_lc_does() {
+        let (secret, mut passed) = (Scalar::from(0x1234_5678_u64), 0);
+        for torsion in EIGHT_TORSION {
+            let key = PublicKey((ED25519_BASEPOINT_POINT * secret + torsion).compress().0);
+            let table = KeyTable::new(key).unwrap();
+            for (nonce, torsion) in (0..64_u64).map(Scalar::from).zip(EIGHT_TORSION.iter().cycle()) {
+                let commitment = (ED25519_BASEPOINT_POINT * nonce + torsion).compress().0;
+                let hash = aws_lc_rs::digest::digest(&SHA512, &[&commitment[..], &key.0, b"m"].concat());
+                let challenge = Scalar::from_bytes_mod_order_wide(hash.as_ref().try_into().unwrap());
+                let signature = [commitment, (nonce + challenge * secret).to_bytes()];
+                passed += usize::from(judge(&table, b"m", signature.as_flattened().try_into().unwrap()));
+            }
+        }
+        assert!((20..200).contains(&passed), "about one in eight of 512 should pass, not {passed}");
+    }
+
+    #[test]
+    fn a_key_that_is_no_point_or_is_misspelt_gets_no_table() {
+        let mut unreduced = [0xff; 32];
+        // The prime plus three, where three is the y of a point.
+        (unreduced[0], unreduced[31]) = (0xf0, 0x7f);
+        assert!(CompressedEdwardsY(unreduced).decompress().is_some());
+        let no_point = std::array::from_fn(|i| if i == 0 { 2 } else { 0 });
+        assert!([unreduced, no_point].into_iter().all(|key| KeyTable::new(PublicKey(key)).is_none()));
+    }
+}
