@@ -2,7 +2,7 @@
 
 use std::ops::{Index, IndexMut};
 
-use crate::prefetch;
+use grano_wire::prefetch;
 
 /// Seeded by the host, so that a simulation replays exactly and a stranger cannot aim at one bucket.
 pub type Hasher = foldhash::fast::FixedState;

@@ -2,10 +2,9 @@
 
 use std::hash::BuildHasher;
 
-use grano_wire::{ExportId, Malformed};
+use grano_wire::{ExportId, Malformed, prefetch};
 
 use crate::index::Index;
-use crate::prefetch;
 use crate::rules::Rule;
 use crate::slab::{Hasher, Pages};
 
