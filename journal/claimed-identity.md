@@ -32,9 +32,26 @@ the choice is made when it is first hashed: by its result if it has one, and oth
 Promises that wait for each other across nodes hung. Passing a token around the cycle needs identifiers and state. Instead each exported promise says how many others it waits through, which in a cycle counts up
 without end, and 128 breaks it. That is 128 small frames for a mistake, and nothing otherwise.
 
-## Still open
+## A wait for oneself
 
-Three simulator seeds in a million (788987, 907966 and 911135) find a wait for oneself. A claimed promise bounces between nodes, and a message that carries it waits for its confirmation. The first promise of the chain is confirmed,
-but an exporter passes on only resolutions, and this one resolves at a barrier behind that very message. The wait ends after `cert_ttl` with a broken reference, though nothing failed. A fix needs a frame that carries a confirmation alone.
+Three simulator seeds in a million found a message that waited for itself. A claimed promise went from Alice to another node and back, and she sent the copy to the object in a compared message. The first promise then resolved
+at a barrier behind that message. It was confirmed, but exporters passed on only resolutions. The wait ended after `cert_ttl` with a broken reference, though nothing had failed.
 
-A holder who never lets its own claim be confirmed can also delay other shares of that object to the same recipient, for as long.
+| Option | Why not, or why |
+|---|---|
+| Resolve a promise that returns to its exporter at once | It mends the ring of two nodes. The same wait goes round three. |
+| Leave later messages out of the barrier | The messages that were sent on the promise must be under it, and they join the lane behind the one that waits. |
+| Believe an exporter's "confirmed" | That is protocol 1's forgery again. |
+| A statement that the host signs | It needs an expiry on a clock that the reader may not know, or a challenge passed up the chain, and a signature for each. |
+| **A witness: the object behind a closed gate** | Equality already ignores gates, so it is evidence with no authority. It is counted, certified and redeemed by the code that exists. |
+
+Only the last was built. A witness lets its holder do what the holder of a revoked reference always could. It costs one export for each hand-off that waits at a barrier, and nothing otherwise.
+The staged race goes round five rings, of two to five peers.
+
+## A giver who never finishes
+
+A share waits for the giver's messages on equal references. One of those may be a confirmed promise whose barrier never opens, and each such barrier held up every share of the object for 30 to 40 s.
+A host cannot tell that from an outage. Letting the share pass would break the order, and withholding the confirmation brings back the wait above. So the promise breaks, after 2 s, and only if a share is waiting.
+Promises that wait for this node's own credit have no witness, so load alone breaks none of those.
+
+A message between two peers of one node holds its whole object while it waits for a confirmation. It now gives up after the same 2 s if another sender is waiting.

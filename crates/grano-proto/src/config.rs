@@ -46,6 +46,9 @@ impl Default for Config {
 }
 
 impl Config {
+    /// How long a reference that is not ready may hold up those who had no part in it. Then it breaks.
+    pub const PATIENCE: Duration = Duration::from_secs(2);
+
     /// Checks that these settings can keep the promises.
     pub fn validate(&self) -> Result<()> {
         check_timing(self.lease, self.cert_ttl)

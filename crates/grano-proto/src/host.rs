@@ -17,7 +17,7 @@ pub trait Host: Sized {
     type Caller;
     /// The host's own record of a session, which keeps the local peer from being forgotten.
     type Session;
-    /// Work that [`Host::watch`] or [`Host::follow`] started. Dropping it stops that.
+    /// Work that [`Host::watch`], [`Host::follow`] or [`Host::examine`] started. Dropping it stops that.
     type Watcher;
 
     fn now(&self) -> Time;
@@ -66,6 +66,17 @@ pub trait Host: Sized {
     fn promise(&mut self, claim: Option<Identity>) -> (Self::Cap, Self::Caller);
     /// The promise is the object that it claims to be, so `holder` can see that it equals other references.
     fn confirm(&mut self, promise: &Self::Cap, holder: PeerId);
+    /// A witness for a local object: a reference that equals it, and through which nothing is delivered.
+    fn witness(&mut self, object: &Self::Cap) -> Self::Cap;
+    /// The confirmed promise that `resolver` will resolve waits at a barrier, and `witness` shows what it is.
+    fn set_witness(&mut self, resolver: &Self::Caller, witness: Self::Cap);
+    /// Arranges to call [`Endpoint::witnessed`](crate::Endpoint) if an imported promise's witness settles on an object.
+    fn examine(
+        &mut self,
+        witness: Self::Cap,
+        session: &Self::Session,
+        at: (LinkId, ExportId),
+    ) -> Self::Watcher;
     /// Whether the peer has a confirmed promise for this object that has yet to resolve.
     fn has_confirmed(&self, holder: PeerId, identity: Identity) -> bool;
     /// Messages on a new promise can be piped on this question.
@@ -74,7 +85,8 @@ pub trait Host: Sized {
     fn lengthen(&mut self, promise: &Self::Cap, hops: u8);
     /// Whether nothing but the endpoint's `copies` and its caller refers to the promise, or waits on it.
     fn is_forgotten(promise: &Self::Cap, copies: usize) -> bool;
-    /// Starts to call [`Endpoint::lengthen`](crate::Endpoint) and then `resolve`, as an exported promise moves on.
+    /// Starts to call [`Endpoint::lengthen`](crate::Endpoint), `show_witness` and then `resolve`, as an exported
+    /// promise moves on.
     fn follow(
         &mut self,
         promise: &Self::Cap,

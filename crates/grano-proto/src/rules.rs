@@ -78,6 +78,8 @@ rules! {
     ConfirmIdentity,
     /// A message waits for that confirmation if its receiver could see the difference.
     AwaitConfirmation,
+    /// A promise that waits at a barrier shows the holders of its copies what it is.
+    ShowWitness,
     /// Promises that wait for each other break.
     BreakPromiseCycles,
 }

@@ -199,7 +199,7 @@ impl Mallory {
         let frame = match rng.u8(..44) {
             0 => Frame::Return { question: question % 4, adopted: rng.bool(), content },
             1 => Frame::Fail { question: question % 4, fault: LIE },
-            2 => Frame::Confirm { question: question % 4 },
+            2 => Frame::Confirm { question: question % 4, witness: references },
             3 => Frame::Cancel { question },
             4 => Frame::Finish { question },
             5 => Frame::Resolve { promise: export, reference: references },
@@ -216,6 +216,7 @@ impl Mallory {
             16 => Frame::Broken { session },
             17 => Frame::Leaving,
             18 => Frame::Drained,
+            19 => Frame::Witness { promise: export, witness: references },
             _ => {
                 let asked = (rng.u8(..3) > 0).then(|| Asked { pipelined: rng.bool(), urgent: rng.bool() });
                 let deadline = rng.bool().then(|| Time(rng.u64(..) >> rng.u32(..64)));

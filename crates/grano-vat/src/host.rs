@@ -1,12 +1,12 @@
 //! What the protocol asks of the vat, under its lock.
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use async_task::Task;
 use event_listener::Event;
 use grano_proto::{
-    Declined, Described, Host, Import, Incoming, LinkId, Origin, PeerId, SessionId, absent, prefetch,
+    Config, Declined, Described, Host, Import, Incoming, LinkId, Origin, PeerId, SessionId, absent, prefetch,
 };
 use grano_wire::{
     Error, ErrorKind, ExportId, Identity, ObjectId, PublicKey, Result, Signature, Time, VOUCH_DOMAIN,
@@ -14,6 +14,7 @@ use grano_wire::{
 use ptr_union::Union2;
 
 use crate::flat;
+use crate::gate::{Gate, GateSpec};
 use crate::model::{
     Cap, Delivery, Effect, Kind, Object, Payload, Promise, Remote, Responder, Route, Session, Source, Tables,
     Tenant,
@@ -198,6 +199,33 @@ impl Host for Tables {
         as_promise(promise).confirm(tenant.and_then(|tenant| tenant.peer.upgrade()));
     }
 
+    fn witness(&mut self, object: &Cap) -> Cap {
+        static CLOSED: LazyLock<Arc<Gate>> = LazyLock::new(|| {
+            let gate = Gate::new(GateSpec::default());
+            gate.close(Error::new(ErrorKind::Revoked, "a witness takes no messages"));
+            gate
+        });
+        let object = object.object().expect("the endpoint was given this as an object");
+        Cap(Kind::Object(object.clone())).through(&CLOSED).expect("it is local, and has no other gate")
+    }
+
+    fn set_witness(&mut self, resolver: &Responder, witness: Cap) {
+        let promise = resolver.promise().expect("the endpoint was given this as a resolver").clone();
+        let patience_ends = self.now() + Config::PATIENCE;
+        flat::run(move || promise.set_witness(witness, patience_ends));
+    }
+
+    fn examine(&mut self, witness: Cap, session: &Arc<Session>, at: (LinkId, ExportId)) -> Task<()> {
+        let vat = session.vat.clone();
+        session.local.spawn(async move {
+            if let Ok(witness) = witness.settled().await
+                && let Some(identity) = witness.identity()
+            {
+                vat.lock().witnessed(at.0, at.1, witness, identity);
+            }
+        })
+    }
+
     fn has_confirmed(&self, holder: PeerId, Identity { object, .. }: Identity) -> bool {
         let holder = self.tenants[holder.0 as usize].as_ref().and_then(|tenant| tenant.peer.upgrade());
         holder.is_some_and(|it| {
@@ -217,7 +245,7 @@ impl Host for Tables {
 
     fn is_forgotten(promise: &Cap, copies: usize) -> bool {
         let promise = as_promise(promise);
-        Arc::strong_count(promise) == copies + 1
+        Arc::strong_count(promise) == copies + 1 + usize::from(promise.twin.get().is_some())
             && promise.pending.try_lock().is_some_and(|it| it.parked.is_empty())
     }
 
@@ -229,7 +257,8 @@ impl Host for Tables {
     ) -> Task<()> {
         let (promise, vat) = (promise.clone(), session.vat.clone());
         session.local.spawn(async move {
-            promise.follow(|hops| vat.lock().lengthen(link, export, hops)).await;
+            let show = as_promise(&promise).claim.map(|_| |it| vat.lock().show_witness(link, export, it));
+            promise.follow(|hops| vat.lock().lengthen(link, export, hops), show).await;
             // In a cycle it is the importer who breaks it.
             if !promise.is_pending() {
                 vat.lock().resolve(link, export);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use grano_proto::rules::{Rule, mark};
-use grano_proto::{JAM_DEPTH, LinkId, PeerId, Resource, Verdict, WINDOW, absent, unconfirmed};
+use grano_proto::{Config, JAM_DEPTH, LinkId, PeerId, Resource, Verdict, WINDOW, absent, unconfirmed};
 use grano_wire::{Error, ObjectId, Result, Time, TraceContext};
 
 use crate::gate::Entered;
@@ -167,6 +167,12 @@ impl Mailbox {
 
     /// Gives the messages that were set aside another chance. They are older than any others for their objects.
     pub fn put_back(&mut self) {
+        if !self.aside.is_empty() {
+            let mut senders = BTreeMap::new();
+            let lanes = self.aside.iter().map(Delivery::lane);
+            let shared = lanes.filter(|&(sender, object)| *senders.entry(object).or_insert(sender) != sender);
+            self.contended = shared.map(|(_, object)| object).collect();
+        }
         (self.awaits_lease, self.aside_lanes) = Default::default();
         while let Some(delivery) = self.aside.pop_back() {
             let object = delivery.object().id();
@@ -370,7 +376,10 @@ fn judge(state: &mut State, peer: PeerId, delivery: &mut Delivery, now: Time) ->
             verdict => verdict == Verdict::Run,
         },
         Source::Local { awaits_confirmation: None, .. } => true,
-        &Source::Local { awaits_confirmation: Some(until), .. } => {
+        &Source::Local { awaits_confirmation: Some(since), .. } => {
+            let (object, host) = delivery.target.hosted().expect("only local objects have messages queued");
+            let is_contended = mailbox.contended.contains(&object.id());
+            let until = since + if is_contended { Config::PATIENCE } else { host.vat.config.cert_ttl };
             let mut open = delivery.payload.caps.iter_mut().filter(|cap| cap.unconfirmed_claim().is_some());
             if now >= until {
                 open.for_each(|cap| *cap = Cap::broken(unconfirmed()));

@@ -172,7 +172,7 @@ pub(crate) struct Promise {
     pub hashed_by: AtomicU8,
     /// How many promises on other nodes, or of other peers, it waits through.
     pub hops: AtomicU8,
-    /// It has resolved, its hops have grown, or a message has come to wait on it.
+    /// It has resolved, its hops have grown, it has a witness, or a message has come to wait on it.
     pub changed: Event,
     pub pending: Mutex<Pending>,
 }
@@ -189,10 +189,19 @@ pub(crate) struct Pending {
     pub has_piped: bool,
     pub is_resolving: bool,
     pub has_one_way: bool,
+    pub witness: Option<Box<Witness>>,
     /// A copy of [`Vat::unsent`], once it has both a one-way message and a question.
     pub unsent: Option<Arc<()>>,
     /// See [`Cap::call_for_cap_or`].
     pub recover: Option<Box<dyn FnOnce(Error) -> Cap + Send>>,
+}
+
+/// Shows what a promise is, while it waits at the barrier of whoever gave it.
+pub(crate) struct Witness {
+    /// The object behind a closed gate.
+    pub cap: Cap,
+    /// From then on, the promise breaks rather than hold up a share of an equal reference.
+    pub patience_ends: Time,
 }
 
 /// Waiting bytes on a peer's account, until this is dropped.
@@ -309,7 +318,7 @@ pub(crate) enum Source {
         responder: Responder,
         sender: Option<PeerId>,
         trace: Option<Box<TraceContext>>,
-        /// It has a reference that its receiver could not yet compare rightly, and waits for that until then.
+        /// It has a reference that its receiver could not yet compare rightly, and has waited for that since then.
         awaits_confirmation: Option<Time>,
     },
 }
@@ -349,6 +358,8 @@ pub(crate) struct Mailbox {
     /// Messages that wait for something other than their object, and the lanes that they hold up.
     pub aside: VecDeque<Delivery>,
     pub aside_lanes: BTreeSet<(Sender, ObjectId)>,
+    /// Objects for which several senders had messages set aside, when those were last put back.
+    pub contended: BTreeSet<ObjectId>,
     /// Some of those wait for a ledger's lease.
     pub awaits_lease: bool,
     /// How many async `&self` methods, and how many pauses, each object has.

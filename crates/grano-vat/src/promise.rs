@@ -10,11 +10,11 @@ use std::sync::{Arc, OnceLock};
 use event_listener::Event;
 use grano_proto::rules::{Rule, mark};
 use grano_proto::{MAX_HOPS, Resource, WINDOW};
-use grano_wire::{Error, Identity, MAX_MESSAGE, Result};
+use grano_wire::{Error, Identity, MAX_MESSAGE, Result, Time};
 use parking_lot::Mutex;
 
 use crate::flat::{self, Section};
-use crate::model::{Cap, Charge, Command, Kind, Message, Pending, Promise, Resolver, Route};
+use crate::model::{Cap, Charge, Command, Kind, Message, Pending, Promise, Resolver, Route, Witness};
 use crate::wait::{notify_all, until};
 
 const MAX_PARKED_BYTES: usize = 2 * MAX_MESSAGE;
@@ -63,6 +63,42 @@ impl Promise {
     pub fn lengthen(&self, hops: u8) {
         self.hops.fetch_max(hops, SeqCst);
         self.notify();
+    }
+
+    pub fn witness(&self) -> Option<Cap> {
+        self.pending.lock().witness.as_ref().map(|witness| witness.cap.clone())
+    }
+
+    /// Only the first counts.
+    pub fn set_witness(&self, cap: Cap, patience_ends: Time) {
+        let _section = Section::locked();
+        let mut pending = self.pending.lock();
+        if pending.witness.is_none() && self.resolution().is_none() {
+            pending.witness = Some(Box::new(Witness { cap, patience_ends }));
+        }
+        drop(pending);
+        self.notify();
+    }
+
+    /// Breaks a promise that has waited at its giver's barrier beyond its patience.
+    pub fn give_up(self: &Arc<Self>, now: Time) {
+        let _section = Section::locked();
+        let mut pending = self.pending.lock();
+        if pending.is_resolving || pending.witness.as_ref().is_none_or(|it| now < it.patience_ends) {
+            return;
+        }
+        mark("a promise held up a share for too long");
+        // Only the host can say that what was piped will not run.
+        if let (true, Some(Route::Question(session, question))) = (pending.has_piped, &pending.route) {
+            return session.vat.lock().cancel(session.id, *question);
+        }
+        let why = "the giver's earlier messages on this reference held up another share for too long";
+        let broken = self.resolution.get_or_init(|| Cap::broken(Error::not_delivered(why)));
+        let Pending { parked, .. } = std::mem::take(&mut *pending);
+        drop(pending);
+        parked.into_iter().for_each(|message| _ = broken.dispatch(message));
+        self.notify();
+        self.leave_twins();
     }
 
     pub fn send(&self, message: Message) -> Result<()> {
@@ -152,6 +188,7 @@ impl Promise {
             mark("a promise resolved to the wrong object");
             target = Cap::broken(Error::refused("the reference is not the object that it was said to be"));
         }
+        self.pass_confirmation_to(&target);
         let _done = loop {
             let joining = target.is_pending().then(|| JOINING.lock());
             let end = target.shortest();
@@ -249,8 +286,13 @@ impl Cap {
     }
 
     /// Waits for this reference to settle, on behalf of a copy that another peer holds. `lengthen` is told
-    /// each time that the copy comes to wait through more promises, which in a cycle never stops.
-    pub(crate) async fn follow(&self, mut lengthen: impl FnMut(u8)) -> Cap {
+    /// each time that the copy comes to wait through more promises, which in a cycle never stops. A copy that
+    /// claims an identity also wants the first witness.
+    pub(crate) async fn follow(
+        &self,
+        mut lengthen: impl FnMut(u8),
+        mut on_witness: Option<impl FnOnce(Cap)>,
+    ) -> Cap {
         let mut told = 0;
         while let Kind::Promise(end) = &self.shortest().0 {
             let hops = end.hops.load(SeqCst);
@@ -261,7 +303,14 @@ impl Cap {
                 lengthen(hops.saturating_add(1));
                 told = hops;
             }
-            end.until(|| end.resolution().is_some() || end.hops.load(SeqCst) > hops).await;
+            if let Some(witness) = end.witness()
+                && let Some(on_witness) = on_witness.take()
+            {
+                on_witness(witness);
+            }
+            let wants_witness = on_witness.is_some();
+            let has_news = || end.hops.load(SeqCst) > hops || wants_witness && end.witness().is_some();
+            end.until(|| end.resolution().is_some() || has_news()).await;
         }
         self.shortest().clone()
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use grano_proto::rules::Rule;
-use grano_proto::{Resource, absent, cancelled};
+use grano_proto::{Config, Resource, absent, cancelled};
 use grano_wire::{CallOptions, Error, ErrorKind, Result};
 
 use crate::flat;
@@ -182,7 +182,7 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
         && Rule::AwaitConfirmation.holds()
         && payload.caps.iter().any(is_contested);
     state.accounts.add(host.id, Resource::InboxBytes, payload.cost());
-    let awaits_confirmation = awaits_confirmation.then(|| host.vat.now() + host.vat.config.cert_ttl);
+    let awaits_confirmation = awaits_confirmation.then(|| host.vat.now());
     let source = Source::Local { responder, sender: id, trace, awaits_confirmation };
     let arrived = state.host.refresh();
     state.host.post(host.id, Delivery { target: target.clone(), payload, source, is_urgent, arrived });
@@ -240,7 +240,13 @@ impl Peer {
         resolver.promise().hops.store(end.hops.load(SeqCst).saturating_add(1), SeqCst);
         let holder = self.clone();
         let take_over = async move {
-            let settled = theirs.follow(|hops| resolver.promise().lengthen(hops)).await;
+            let ours = resolver.promise();
+            let on_witness = |witness| {
+                ours.confirm(Some(holder.clone()));
+                ours.set_witness(witness, holder.vat.now() + Config::PATIENCE);
+                holder.vat.lock().host.wake_tenant(holder.id);
+            };
+            let settled = theirs.follow(|hops| ours.lengthen(hops), ours.claim.map(|_| on_witness)).await;
             let mut settled = Payload::of_cap(settled);
             holder.take_over(&mut settled, None);
             resolver.resolve(settled.caps.remove(0));

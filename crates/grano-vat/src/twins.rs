@@ -2,14 +2,17 @@
 //!
 //! A barrier covers what is in its lane. A confirmed promise already equals other references to its object,
 //! but its messages join that lane only when it resolves. Until then the others are passed on as promises.
+//! Whoever gave such a promise can put it off, so it breaks if it holds them up for long.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::fence;
 
-use grano_wire::Identity;
+use grano_proto::Config;
+use grano_wire::{Identity, Time};
 
 use crate::model::{Cap, Kind, Peer, Promise};
+use crate::wait::any;
 
 impl Promise {
     /// The host has said that this is the object which it claims to be.
@@ -28,10 +31,27 @@ impl Promise {
         self.is_confirmed.store(true, SeqCst);
     }
 
-    /// For a promise that has resolved, after a fence.
-    pub fn leave_twins(&self) {
-        if let Some(((holder, place), claim)) = self.twin.get().zip(self.claim) {
-            holder.twins.lock().promises.remove(&(claim.object, *place));
+    /// A promise that a witness confirmed may resolve to a gift, which must then be equal to all that it was.
+    pub fn pass_confirmation_to(&self, target: &Cap) {
+        if let (Some((holder, _)), Kind::Promise(next)) = (self.twin.get(), &target.shortest().0)
+            && !next.is_confirmed.load(SeqCst)
+        {
+            next.confirm(Some(holder.clone()));
+            let patience_ends = holder.vat.now() + Config::PATIENCE;
+            self.witness().into_iter().for_each(|witness| next.set_witness(witness, patience_ends));
+        }
+    }
+
+    /// For a promise that has resolved, after a fence. It keeps its place while its messages wait on another.
+    pub fn leave_twins(self: &Arc<Self>) {
+        let Some(((holder, place), claim)) = self.twin.get().zip(self.claim) else { return };
+        let key = (claim.object, *place);
+        let leave = scopeguard::guard(holder.clone(), move |it| drop(it.twins.lock().promises.remove(&key)));
+        if let Some(next) = self.resolution().filter(|next| next.is_pending()).cloned() {
+            let wait = async move {
+                let (_leave, _) = (leave, next.settled().await);
+            };
+            holder.spawn(wait).detach();
         }
     }
 }
@@ -45,9 +65,26 @@ impl Peer {
         let is_busy = |promise: &&Arc<Promise>| {
             promise.claim == Some(identity)
                 && promise.has_messages.load(SeqCst)
-                && promise.resolution().is_none()
+                && promise.resolution().is_none_or(Cap::is_pending)
         };
         promises.find(is_busy).map(|promise| Cap(Kind::Promise(promise.clone())))
+    }
+
+    /// Waits until `share`, which is placed at `end`, has no busy twin before it.
+    async fn outlast_twins(&self, share: &Promise, identity: Identity, end: u64) {
+        // A witness also starts the patience of the share's own copies, which must outlast that of its twins.
+        let shows_witness = self.vat.now() + Config::PATIENCE / 2;
+        while let Some(twin) = self.busy_twin(identity, end) {
+            let Kind::Promise(twin) = &twin.shortest().0 else { continue };
+            let (mut changes, now) = ([twin.changed.listen(), self.vat.ticked.listen()], self.vat.now());
+            if let Some(witness) = twin.witness().filter(|_| now >= shows_witness) {
+                share.set_witness(witness, Time::NEVER);
+            }
+            twin.give_up(now);
+            if twin.resolution().is_none() {
+                any(&mut changes).await;
+            }
+        }
     }
 }
 
@@ -70,9 +107,7 @@ impl Cap {
         let (peer, end) = (holder.clone(), holder.twins.lock().next_place);
         resolver.promise().confirm(Some(holder.clone()));
         let wait = async move {
-            while let Some(twin) = peer.busy_twin(identity, end) {
-                let _ = twin.settled().await;
-            }
+            peer.outlast_twins(resolver.promise(), identity, end).await;
             resolver.resolve(target);
         };
         holder.spawn(wait).detach();

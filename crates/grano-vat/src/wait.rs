@@ -1,6 +1,10 @@
 //! Waiting for a condition.
 
-use event_listener::Event;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::task::Poll;
+
+use event_listener::{Event, EventListener};
 
 use crate::flat::Section;
 
@@ -18,4 +22,13 @@ pub(crate) async fn until(event: &Event, holds: impl Fn() -> bool) {
             change.await;
         }
     }
+}
+
+/// Waits for the first of several changes.
+pub(crate) async fn any(changes: &mut [EventListener]) {
+    poll_fn(|cx| match changes.iter_mut().any(|change| Pin::new(change).poll(cx).is_ready()) {
+        true => Poll::Ready(()),
+        false => Poll::Pending,
+    })
+    .await;
 }

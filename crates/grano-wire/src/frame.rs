@@ -38,8 +38,9 @@ pub enum Frame<'a> {
     Return { question: u64, adopted: bool, content: Content<'a> },
     /// A call's failure.
     Fail { question: u64, fault: Fault<'a> },
-    /// A redemption's certificate is good, and its Return waits only for a barrier.
-    Confirm { question: u64 },
+    /// A redemption's certificate is good, and its Return waits only for a barrier. `witness` is one
+    /// [`Descriptor`], of the same object behind a closed gate.
+    Confirm { question: u64, witness: Bytes<'a> },
     /// The caller no longer wants the call. Ordered.
     Cancel { question: u64 },
     /// Nothing more will be piped on an adopted answer. Ordered.
@@ -74,6 +75,8 @@ pub enum Frame<'a> {
     Leaving,
     /// Everything that came before Leaving has been delivered or refused. Ordered.
     Drained,
+    /// An exported promise waits at a barrier, and this [`Descriptor`] shows that its claim is true. Ordered.
+    Witness { promise: ExportId, witness: Bytes<'a> },
 }
 
 impl Frame<'_> {
@@ -159,6 +162,11 @@ pub struct Barrier {
     pub after: After,
     /// Their numbers are below this.
     pub number: u64,
+}
+
+impl Barrier {
+    /// It waits for nothing.
+    pub const OPEN: Barrier = Barrier { after: After::Nothing, number: 0 };
 }
 
 /// What a call is addressed to.

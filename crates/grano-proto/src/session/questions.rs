@@ -1,6 +1,6 @@
 //! Our calls that await an answer, and promises that the other side has yet to resolve.
 
-use grano_wire::{After, CallOptions, ObjectId, Payload, Time};
+use grano_wire::{After, CallOptions, Identity, ObjectId, Payload, Time};
 
 use crate::host::Host;
 use crate::slab::Id;
@@ -27,11 +27,19 @@ pub struct Pipe<H: Host> {
     pub is_urgent: bool,
     /// For a redemption: what it will confirm, and when the certificate came.
     pub gift: Option<(Option<Id>, Time)>,
+    /// Its host has sent Confirm.
+    pub is_confirmed: bool,
 }
 
 impl<H: Host> Pipe<H> {
     pub fn new(is_urgent: bool) -> Box<Self> {
-        Box::new(Pipe { last: After::Nothing, messages: Vec::new(), is_urgent, gift: None })
+        Box::new(Pipe {
+            last: After::Nothing,
+            messages: Vec::new(),
+            is_urgent,
+            gift: None,
+            is_confirmed: false,
+        })
     }
 }
 
@@ -48,6 +56,11 @@ pub struct ImportedPromise<H: Host> {
     pub resolver: H::Caller,
     /// Sendings that have arrived and not been released.
     pub received: u32,
+    /// What it says that it will be.
+    pub identity: Option<Identity>,
+    /// Present until that is confirmed.
     pub claim: Option<Id>,
+    /// Present once a witness has come.
+    pub examiner: Option<H::Watcher>,
     pub since: Time,
 }

@@ -1,8 +1,8 @@
 //! Hand-offs in all three roles: the giver certifies, the recipient redeems, and the host honours.
 
 use grano_wire::{
-    After, Barrier, CERTIFICATE_DOMAIN, Certificate, Digest, Error, ExportId, Frame, Identity, Malformed,
-    ObjectId, Payload, PublicKey, Redemption, Result, Signature, Target, Time, Tree, decode, encode,
+    After, Barrier, CERTIFICATE_DOMAIN, Certificate, Digest, Error, ExportId, Identity, Malformed, ObjectId,
+    Payload, PublicKey, Redemption, Result, Signature, Target, Time, Tree, decode, encode,
 };
 
 use crate::accounts::Resource;
@@ -54,14 +54,23 @@ impl<H: Host> Endpoint<H> {
         if Rule::Barrier.holds() {
             Barrier { after: link.last_in(lane), number: link.next_number }
         } else {
-            Barrier { after: After::Nothing, number: 0 }
+            Barrier::OPEN
         }
     }
 
     /// Makes a certificate, and keeps the import until that has expired.
-    pub(crate) fn certify(&mut self, import: Import, recipient: PublicKey) -> Result<Certificate> {
+    fn certify(&mut self, import: Import, recipient: PublicKey) -> Result<Certificate> {
+        self.certify_behind(self.barrier(self.lane_of(import)?), import, recipient)
+    }
+
+    pub(crate) fn certify_behind(
+        &mut self,
+        barrier: Barrier,
+        import: Import,
+        recipient: PublicKey,
+    ) -> Result<Certificate> {
         let lane = self.lane_of(import)?;
-        let (l, now, barrier) = (self.sessions[lane.session].link, self.host.now(), self.barrier(lane));
+        let (l, now) = (self.sessions[lane.session].link, self.host.now());
         let row = self.import_row(lane.session, import).filter(|_| import.export != ExportId::ROOT);
         let (link, unknown) =
             (&mut self.links[l], || Error::refused("the host did not export this reference"));
@@ -224,14 +233,6 @@ impl<H: Host> Endpoint<H> {
         number
     }
 
-    pub(crate) fn on_confirm(&mut self, l: u32, question: u64) {
-        let gift = self.links[l].questions.get(&question).and_then(|question| question.pipe.as_ref()?.gift);
-        if let Some((Some(claim), _)) = gift {
-            let identity = self.claims.get_mut(claim).map(|claim| claim.identity);
-            self.settle_claim(claim, identity);
-        }
-    }
-
     /// For any pipelined question that has ended, with what its result is.
     pub(crate) fn end_redemption(&mut self, pipe: &Pipe<H>, result: Option<Identity>) {
         let Some((claim, since)) = pipe.gift else { return };
@@ -334,7 +335,7 @@ impl<H: Host> Endpoint<H> {
             self.reply(l, question, Ok(Payload { compared: false, ..Payload::of_cap(cap) }));
         } else {
             // Otherwise two messages could each wait for a confirmation that is behind the other.
-            self.tell(l, &Frame::Confirm { question });
+            self.write_confirm(l, question, &cap);
             let recipient = Recipient::Redemption { link: self.link_id(l), question };
             self.await_barrier(lane, barrier, cap, recipient, expiry);
         }
@@ -358,6 +359,8 @@ impl<H: Host> Endpoint<H> {
                 }
                 let (promise, resolver) = self.host.promise(identity);
                 self.host.confirm(&promise, self.sessions[lane.session].peer);
+                let witness = self.host.witness(&cap);
+                self.host.set_witness(&resolver, witness);
                 // An honest message waits for a lost batch, and then perhaps for a confirmation.
                 let expiry = self.host.now() + self.config.lease + self.config.cert_ttl;
                 self.await_barrier(lane, barrier, cap, Recipient::Home(resolver), expiry);

@@ -19,3 +19,4 @@ pub mod severance;
 pub mod transmit;
 pub mod upkeep;
 pub mod watch;
+pub mod witness;

@@ -20,7 +20,7 @@ use crate::steps::references::{Behind, Context, Received};
 
 /// The exporter's side.
 impl<H: Host> Endpoint<H> {
-    fn exported_promise(&self, link: LinkId, promise: ExportId) -> Option<(u32, u32, H::Cap)> {
+    pub(crate) fn exported_promise(&self, link: LinkId, promise: ExportId) -> Option<(u32, u32, H::Cap)> {
         let l = self.links.find(link.0)?;
         let (s, cap) = self.links[l].export(promise)?;
         self.sessions[s].is_live().then_some((l, s, cap))
@@ -77,9 +77,7 @@ impl<H: Host> Endpoint<H> {
                 return Err(Malformed("a promise of another session"));
             }
             known.received = known.received.saturating_add(1);
-            let (cap, claim) = (known.cap.clone(), known.claim);
-            let identity = claim.and_then(|claim| Some(self.claims.get_mut(claim)?.identity));
-            return Ok(Received { cap, identity, claim });
+            return Ok(Received { cap: known.cap.clone(), identity: known.identity, claim: known.claim });
         }
         let (cap, resolver) = self.host.promise(identity);
         self.host.lengthen(&cap, hops);
@@ -89,12 +87,19 @@ impl<H: Host> Endpoint<H> {
             cap: cap.clone(),
             resolver,
             received: 1,
+            identity,
             claim,
+            examiner: None,
             since: self.host.now(),
         };
         self.links[l].promises.insert(promise, row);
         self.add_row(s, Resource::Imports);
         Ok(Received { cap, identity, claim })
+    }
+
+    /// Unless its session has ended.
+    pub(crate) fn imported_promise(&self, l: u32, promise: ExportId) -> Option<&ImportedPromise<H>> {
+        self.links[l].promises.get(&promise).filter(|row| self.sessions[row.session].is_live())
     }
 
     pub(crate) fn on_lengthen(&mut self, l: u32, promise: ExportId, hops: u8) {
@@ -114,20 +119,19 @@ impl<H: Host> Endpoint<H> {
         reference: &[u8],
     ) -> Result<(), Malformed> {
         let l = context.link;
-        let session = self.links[l].promises.get(&promise).map(|row| row.session);
-        let Some(s) = session.filter(|&s| self.sessions[s].is_live()) else {
+        let Some(&ImportedPromise { session: s, .. }) = self.imported_promise(l, promise) else {
             return self.discard(l, reference);
         };
         let received = self.read_one(context, s, decode(reference)?)?;
-        let ImportedPromise { resolver, claim, .. } =
+        let ImportedPromise { resolver, identity: claimed, claim, .. } =
             self.links[l].promises.remove(&promise).expect("just found");
         self.remove_row(s, Resource::Imports);
 
         let mut waits = Waits::new();
         match claim {
+            None if claimed.is_some() => {}
             None => self.note_waits(s, &received, &mut waits),
             Some(outer) => {
-                let claimed = self.claims.get_mut(outer).map(|claim| claim.identity);
                 let inner = received.claim.filter(|&inner| inner != outer && received.identity == claimed);
                 match inner.and_then(|inner| self.claims.get_mut(inner)) {
                     Some(inner) => inner.waiters.push(Waiter::Claim(outer)),

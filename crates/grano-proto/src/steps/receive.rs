@@ -237,7 +237,7 @@ impl<H: Host> Endpoint<H> {
                 self.on_return(context, question, adopted, content)?
             }
             Frame::Fail { question, fault } => self.on_fail(l, question, fault),
-            Frame::Confirm { question } => self.on_confirm(l, question),
+            Frame::Confirm { question, witness } => self.on_confirm(context, question, witness)?,
             Frame::Cancel { question } => self.on_cancel(l, question),
             Frame::Finish { question } => self.on_finish(l, question),
             Frame::Resolve { promise, reference } => self.on_resolve(context, promise, reference)?,
@@ -257,6 +257,7 @@ impl<H: Host> Endpoint<H> {
             Frame::Broken { session } => self.on_broken(l, parties(session)?)?,
             Frame::Leaving => self.note_drained(l),
             Frame::Drained => self.on_drained(l),
+            Frame::Witness { promise, witness } => self.on_witness(context, promise, witness)?,
         }
         Ok(ControlFlow::Continue(()))
     }

@@ -31,6 +31,8 @@ pub(crate) enum Behind {
     All,
     /// It has waited for its turn already.
     Nothing,
+    /// It is a witness, which may overtake even the messages that have been written.
+    NoBarrier,
 }
 
 /// The batch that a frame came in.
@@ -154,8 +156,9 @@ impl<H: Host> Endpoint<H> {
             // Each link numbers its own messages.
             Behind::Message(number) if host_link == l => number,
             Behind::Message(_) | Behind::All => u64::MAX,
-            Behind::Nothing => 0,
+            Behind::Nothing | Behind::NoBarrier => 0,
         };
+        let barrier = if matches!(behind, Behind::NoBarrier) { Barrier::OPEN } else { self.barrier(lane) };
         if self.queue(lane).is_some_and(|queue| queue.has_before(number)) && Rule::PassInTurn.holds() {
             // A barrier cannot name messages that have no batch yet.
             mark("a reference waited behind its giver's messages");
@@ -166,14 +169,13 @@ impl<H: Host> Endpoint<H> {
             let claim = Some(Identity { node: self.links[host_link].remote, object: import.object });
             put(&Descriptor::SenderPromise { promise, claim, hops: 0 }, &mut out.bytes);
         } else if host_link == l {
-            let barrier = self.barrier(lane);
             let (after, is_ordered) = self.links[l].log.follow(barrier.after);
             out.is_ordered |= is_ordered;
             let barrier = Barrier { after, ..barrier };
             put(&Descriptor::ReceiverHosted { export: import.export, barrier }, &mut out.bytes);
         } else {
             let recipient = *self.links[l].names.key(self.sessions[s].parties.remote);
-            let certificate = self.certify(import, recipient)?;
+            let certificate = self.certify_behind(barrier, import, recipient)?;
             let certificate = self.links[l].log.add_certificate(&certificate);
             let link = &self.links[host_link];
             let host = *link.names.key(self.sessions[lane.session].parties.remote);

@@ -56,3 +56,54 @@ fn a_false_claim_equals_nothing_and_holds_a_message_up_no_longer_than_a_certific
         });
     }
 }
+
+/// Alice's promise for Carol's object comes back to her by way of `others`, and she sends that copy to the
+/// object itself. The first promise resolves at a barrier behind that message, which waits for the last.
+fn send_a_promise_that_has_been_round(others: &[Tenant]) {
+    stage(|s, object| {
+        let stops = [&[ALICE], others, &[ALICE]].concat();
+        let ways: Vec<_> = stops.windows(2).map(|pair| s.open(pair[0], pair[1])).collect();
+        s.wait(0.1);
+        let first = s.claim(object, true).unwrap();
+        let last = ways.into_iter().fold(first, |copy, way| {
+            s.send(way, Op::Echo, &[copy], 0);
+            s.wait(0.05);
+            s.copy_of(copy).unwrap()
+        });
+        let (call, _) = s.post(object, Op::Echo, &[last], compared());
+        s.wait(0.1);
+        assert_eq!(s.outcome(call), None);
+        s.keep_word(first);
+        s.wait(0.3);
+        assert_eq!(s.outcome(call), Some(Ok(())), "by way of {others:?}");
+        assert_eq!(s.try_out(s.copy_of(last).unwrap()), Ok(()));
+    });
+}
+
+#[test]
+fn a_message_does_not_wait_for_a_promise_that_waits_at_a_barrier_behind_it() {
+    let (beside_bob, beside_carol) = (Tenant(1, 1), Tenant(2, 1));
+    for others in [&[CAROL][..], &[BOB], &[BOB, DAVE], &[BOB, beside_bob], &[beside_carol, CAROL, DAVE]] {
+        send_a_promise_that_has_been_round(others);
+    }
+}
+
+#[test]
+fn a_gift_whose_barrier_is_stuck_breaks_rather_than_hold_up_a_share_of_an_equal_reference() {
+    stage(|s, object| {
+        let (held, dave) = (s.share(), s.open(BOB, DAVE));
+        s.wait(0.1);
+        s.lose(8.0, |s| s.echo(object));
+        let gift = s.share();
+        let write = s.echo(gift);
+        s.wait(0.1);
+        s.send(dave, Op::Echo, &[held], 0);
+        s.wait(1.0);
+        let daves = s.copy_of(held).unwrap();
+        let read = s.echo(daves);
+        s.wait(0.5);
+        assert_eq!((s.outcome(write), s.outcome(read)), (None, None));
+        s.wait(0.8);
+        assert_eq!((s.outcome(write), s.outcome(read)), (Some(Err(NotDelivered)), Some(Ok(()))));
+    });
+}

@@ -74,28 +74,3 @@ fn a_release_leaves_on_a_link_that_always_has_more_to_send() {
     }
     assert!(host.heard.kinds.contains(&"Release"));
 }
-
-#[test]
-fn a_barrier_that_never_opens_holds_up_shares_of_its_object_only_for_a_while() {
-    let node = default_node();
-    let (mut stranger, held) = meet(&node, 0);
-    let home = |after| Descriptor::ReceiverHosted {
-        export: held.export,
-        barrier: Barrier { after, number: u64::MAX },
-    };
-    let references = [home(After::Nothing), home(After::Batch(stranger.batch))];
-    let _lost = stranger.seal();
-    stranger.call(Target::Export(held.export), After::Nothing, &Payload::call("keep").bytes, &references);
-    stranger.send(&node);
-    let [document, twin] = std::mem::take(&mut node.kept().references).try_into().unwrap();
-    twin.send(Payload::call("note")).unwrap();
-
-    let (shared, resolver) = grano_vat::Cap::promise();
-    grano_vat::Responder::from(resolver).reply(Ok(Payload::of_cap(document)));
-    assert!(shared.is_pending());
-    for _ in 0..45 {
-        node.wait(Duration::from_secs(1));
-        assert!(stranger.send(&node));
-    }
-    assert!(!shared.is_pending() && shared.failure().is_none());
-}

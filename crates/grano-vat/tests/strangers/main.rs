@@ -2,6 +2,7 @@
 //! `node`, `stranger` and `script`.
 
 mod bounds;
+mod claims;
 mod node;
 mod order;
 mod script;

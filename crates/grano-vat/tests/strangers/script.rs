@@ -132,11 +132,12 @@ pub enum Step<'a> {
         message: Message,
     },
     Fail(Recent),
-    Confirm(Recent),
+    Confirm(Recent, Reference),
     Cancel(Recent),
     Finish(Recent),
     Resolve(Own, Reference),
     Lengthen(Own, u8),
+    Witness(Own, Reference),
     Release(Recent, u8),
     Credit(Session, u32),
     Backlog(Session, Own, i32),
@@ -388,7 +389,15 @@ impl Play<'_> {
                 });
             }
             Step::Fail(recent) => Frame::Fail { question: question(recent), fault: FAULT },
-            Step::Confirm(recent) => Frame::Confirm { question: question(recent) },
+            Step::Confirm(recent, witness) => {
+                let question = question(recent);
+                bytes = self.describe(witness, FIRST);
+                Frame::Confirm { question, witness: bytes[..].into() }
+            }
+            Step::Witness(own, witness) => {
+                bytes = self.describe(witness, FIRST);
+                Frame::Witness { promise: own.promise(), witness: bytes[..].into() }
+            }
             Step::Cancel(recent) => Frame::Cancel { question: recent.below(side.stranger.number) },
             Step::Finish(recent) => Frame::Finish { question: recent.below(side.stranger.number) },
             Step::Resolve(own, reference) => {

@@ -191,6 +191,7 @@ impl Stranger {
             }
             Frame::Return { content, .. } => content.references,
             Frame::Resolve { reference, .. } => reference,
+            Frame::Confirm { witness, .. } | Frame::Witness { witness, .. } => witness,
             Frame::Name { name, key, .. } => return self.heard.names.extend([(name, key)]),
             Frame::Forget { name } => return assert!(self.heard.names.remove(&name).is_some()),
             Frame::Break { session, .. } => return self.heard.breaks.extend(self.our_pair(session)),
@@ -228,4 +229,4 @@ macro_rules! kinds {
 }
 
 kinds!(Call Return Fail Confirm Cancel Finish Resolve Lengthen Release Credit Backlog Behind Chunk Watch Gone
-    Name Forget Break Broken Leaving Drained);
+    Name Forget Break Broken Leaving Drained Witness);
