@@ -7,8 +7,9 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-use crate::check::{Histogram, Records};
+use crate::check::{Histogram, Records, TimedShare};
 use crate::plan::Plan;
+use crate::workload::WARM_UP_S;
 
 const MAX_ENCODED: usize = 50 * 1024;
 
@@ -29,6 +30,7 @@ pub struct Summary {
     pub counts: Vec<u64>,
     pub violations: Vec<u64>,
     pub latencies: Vec<Histogram>,
+    pub slowest_shares: Vec<TimedShare>,
     pub seconds: Vec<SecondSummary>,
     pub faults: Vec<FaultSummary>,
     pub violation_notes: Vec<String>,
@@ -74,6 +76,7 @@ impl Summary {
                 .map(|second| second.each_ref().map(|cell| cell.load(Relaxed)))
                 .collect(),
         });
+        let slowest = records.seconds.iter().skip(WARM_UP_S).filter_map(|second| second.slowest_share.read());
         Self {
             workload: plan.workload.digest(),
             node: records.node,
@@ -87,6 +90,7 @@ impl Summary {
             counts: load(&board.counts),
             violations: load(&board.violations),
             latencies: board.latencies.iter().map(|histogram| histogram.snapshot()).collect(),
+            slowest_shares: TimedShare::slowest(slowest),
             seconds: seconds.collect(),
             faults: faults.collect(),
             violation_notes: board.violation_notes.read(),

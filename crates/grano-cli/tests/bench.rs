@@ -218,6 +218,37 @@ fn the_promises_hold_through_kills_pauses_and_cuts() {
 }
 
 #[test]
+fn the_promises_hold_on_an_awkward_network_and_the_slowest_shares_are_listed() {
+    with_namespaces(|| {
+        let overrides = [
+            "duration_s = 13",
+            "nodes = 4",
+            "persistent = [400, 5, 20, 4]",
+            "rtt_ms = [[10]]",
+            "loss_percent = 1",
+            "loss_bursts = [1, 5]",
+            "jitter = [10, 5]",
+            "bottleneck = [50, 40]",
+            "path_mtu = 1280",
+            "nat = [[0, 1], 3]",
+            "tcp_only = [3]",
+        ];
+        let run = report_of(&mut bench(TempDir::new().unwrap().path(), "run", &overrides));
+        assert_clean(&run);
+        let (report, figure) = (run.0, |value: &Value| value.as_f64().unwrap());
+        assert!(number(&report["network"]["lost"]) > 0 && figure(&report["sent_per_s"]["packets"]) > 100.0);
+        let slowest = report["slowest_shares"].as_array().unwrap();
+        assert!(slowest.is_sorted_by_key(|share| -figure(&share["excess_ms"])));
+        assert_eq!(slowest[0]["excess_ms"], report["excess_ms"]["all"]["max"]);
+        for share in slowest {
+            let legs = ["alice_to_bob", "bob_to_reply"].map(|leg| figure(&share["leg_excess_ms"][leg]));
+            assert!(legs[0] >= 0.0 && legs[1] >= 0.0, "{share}");
+            assert!((legs[0] + legs[1] - figure(&share["excess_ms"])).abs() < 0.01, "{share}");
+        }
+    });
+}
+
+#[test]
 fn machines_run_by_themselves_and_their_summaries_merge() {
     let folder = TempDir::new().unwrap();
     let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 20;

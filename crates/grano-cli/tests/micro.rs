@@ -1,6 +1,7 @@
 //! The microbenchmarks and the echo check their own replies. These tests run them small, and time nothing.
 
-use std::process::{Command, Output};
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Output, Stdio};
 
 use grano_bench::conditions::with_namespaces;
 use serde_json::Value;
@@ -48,6 +49,51 @@ fn bad_cores_are_named() {
         let output = bench("micro call").env("CORES", cores).output().unwrap();
         assert!(!output.status.success());
         assert!(String::from_utf8_lossy(&output.stderr).contains("CORES"), "{cores}");
+    }
+}
+
+#[test]
+fn a_stream_crosses_a_lossy_path_with_small_calls_beside_it() {
+    with_namespaces(|| {
+        let figures = figures("micro bulk --size 50000 --seconds 3 --set loss_percent=3");
+        assert!(figures["bytes_per_s"].as_f64() > Some(0.0), "{figures}");
+        assert!(figures["network"]["lost"].as_u64() > Some(0), "{figures}");
+        assert!(figures["call_ms"]["p50"].as_f64() >= Some(40.0), "{figures}");
+    });
+}
+
+#[test]
+fn a_stream_and_a_tcp_flow_together_get_no_more_than_the_bottleneck() {
+    with_namespaces(|| {
+        let figures = figures("micro bottleneck --size 20000 --seconds 5 --rival reno");
+        let [own, rival] = ["bytes_per_s", "rival_bytes_per_s"].map(|field| figures[field].as_f64().unwrap());
+        // What arrived before the clock started may be counted after it.
+        assert!(own > 0.0 && rival > 0.0 && own + rival < 2.0 * 1_250_000.0, "{figures}");
+        assert!((figures["share"].as_f64().unwrap() - own / (own + rival)).abs() < 0.01, "{figures}");
+    });
+}
+
+#[test]
+fn a_stream_runs_between_two_commands() {
+    let (folder, mut carol) = (tempfile::tempdir().unwrap(), bench("micro bulk --listen 127.0.0.1:0"));
+    carol.env("TMPDIR", folder.path());
+    let mut carol = carol.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let ticket = BufReader::new(carol.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    let figures = figures(&format!("micro bulk --size 50000 --seconds 1 --ticket {ticket}"));
+    assert!(figures["bytes_per_s"].as_f64() > Some(0.0), "{figures}");
+    carol.kill().and_then(|()| carol.wait()).unwrap();
+}
+
+#[test]
+fn options_that_a_case_cannot_honour_are_refused() {
+    for (args, named) in
+        [("micro call --set loss_percent=1", "`bulk`"), ("micro bulk --set peers=5", "peers")]
+    {
+        let output = bench(args).output().unwrap();
+        assert!(
+            !output.status.success() && String::from_utf8_lossy(&output.stderr).contains(named),
+            "{args}"
+        );
     }
 }
 

@@ -11,6 +11,7 @@ use memmap2::MmapRaw;
 use super::Promise;
 use super::claims::ClaimRing;
 use super::histogram::SharedHistogram;
+use super::slowest::SlowestShare;
 use crate::plan::Plan;
 
 /// Declares an enum whose variants index an array of `COUNT` entries.
@@ -71,6 +72,9 @@ indices! {
         /// The excess of shares whose recipient's node had a link to the host's, and of the others.
         KnownLinkExcess,
         NewLinkExcess,
+        /// The excess of answered shares, from Alice to Bob and from there to his first reply.
+        FirstLegExcess,
+        SecondLegExcess,
     }
 }
 
@@ -115,6 +119,7 @@ pub struct Second {
     pub ended: [AtomicU32; Kind::COUNT],
     /// The excess of warm shares, then of cold ones.
     pub excess: [SharedHistogram; 2],
+    pub slowest_share: SlowestShare,
 }
 
 #[derive(Zeroable)]
@@ -215,7 +220,7 @@ impl Records {
             faults: carver.take(faults)?,
             recovery: carver.take(faults * plan.seconds())?.chunks(plan.seconds()).collect(),
             lives: carver.take(plan.schedule.lives(node))?,
-            round_trips: carver.take(plan.workload.rtt_ms.len())?,
+            round_trips: carver.take(plan.workload.network.rtt_ms.len())?,
             saves: carver.take(plan.workload.nodes)?,
             deliveries: Vec::new(),
         };

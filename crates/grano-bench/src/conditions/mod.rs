@@ -1,16 +1,21 @@
-//! Delay, loss and cuts between node processes, applied beneath any transport.
+//! Delay, loss, cuts and middleboxes between node processes, applied beneath any transport.
 //!
 //! Each node gets a network namespace whose only way out is a TUN device. Threads of this process
 //! carry IP packets between the devices. The namespaces have no name and the devices are not
 //! persistent, so the kernel removes them with the last process, however it ends.
 
 mod namespace;
+mod nat;
+mod packet;
 mod relay;
 mod rules;
+mod spec;
 mod stats;
 mod testing;
 #[cfg(test)]
 mod tests;
+mod traffic;
+mod uplink;
 
 use std::ffi::OsStr;
 use std::io;
@@ -19,55 +24,37 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::Arc;
 
-use namespace::Namespace;
+use namespace::{Namespace, on_own_thread};
 use relay::Relay;
 pub use rules::Cut;
 use rules::Rules;
+pub use spec::Spec;
 pub use stats::Stats;
 pub use testing::with_namespaces;
+pub use traffic::Traffic;
 
 /// Node addresses are loopback addresses, so that even a process left outside its namespace
 /// cannot send anything off this machine.
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 64, 0, 1);
 
-/// What a workload asks of the network.
-#[derive(Clone, Debug, Default)]
-pub struct Spec {
-    pub nodes: usize,
-    /// Round trips between sites. Node n is in site n mod the number of rows.
-    pub rtt_ms: Vec<Vec<f64>>,
-    pub loss_percent: f64,
-    /// Whether the run has a `partition` or `mute` fault.
-    pub cuts: bool,
-    pub seed: u64,
+fn cannot_honour(spec: &Spec, cause: io::Error) -> io::Error {
+    let keys = spec.keys().join(", ");
+    let needs = "Linux network namespaces and access to /dev/net/tun";
+    io::Error::new(cause.kind(), format!("cannot honour {keys} here (needs {needs}): {cause}"))
 }
 
-impl Spec {
-    /// The workload keys that plain loopback cannot honour.
-    fn keys(&self) -> Vec<&'static str> {
-        let delayed = self.rtt_ms.iter().flatten().any(|&rtt| rtt > 0.0);
-        [(delayed, "`rtt_ms`"), (self.loss_percent > 0.0, "`loss_percent`"), (self.cuts, "`faults`")]
-            .into_iter()
-            .filter_map(|(used, key)| used.then_some(key))
-            .collect()
-    }
-
-    fn cannot_honour(&self, cause: io::Error) -> io::Error {
-        let keys = self.keys().join(", ");
-        let needs = "Linux network namespaces and access to /dev/net/tun";
-        io::Error::new(cause.kind(), format!("cannot honour {keys} here (needs {needs}): {cause}"))
-    }
-}
-
-/// Restarts this program as the root of a new user namespace, if it is not root and `spec` needs
-/// network namespaces. Call it before doing anything else.
+/// Restarts this program as the root of a new user namespace, if it is not root. That may fail only if
+/// `spec` can do without network namespaces. Call it before doing anything else.
 pub fn gain_privileges(spec: &Spec) -> io::Result<()> {
-    if spec.keys().is_empty() || rustix::process::geteuid().is_root() {
+    if rustix::process::geteuid().is_root() {
         return Ok(());
     }
     // A refusal after `exec` could no longer name the key, so ask first.
-    may_become_root().map_err(|error| spec.cannot_honour(error))?;
-    Err(spec.cannot_honour(as_root(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec()))
+    let error = match may_become_root() {
+        Ok(()) => as_root(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec(),
+        Err(error) => error,
+    };
+    if spec.keys().is_empty() { Ok(()) } else { Err(cannot_honour(spec, error)) }
 }
 
 /// Runs `program` as the root of a new user namespace.
@@ -88,24 +75,32 @@ fn may_become_root() -> io::Result<()> {
 /// The network of one run. Dropping it stops all traffic between namespaces.
 pub struct Network {
     rules: Arc<Rules>,
+    /// One for each node. On plain loopback, one for all so that their packets can be counted, or none.
+    namespaces: Vec<Arc<Namespace>>,
     /// Absent when the workload asks for nothing, and nodes talk over plain loopback.
     relay: Option<Relay>,
 }
 
 impl Network {
     pub fn start(spec: &Spec) -> io::Result<Self> {
-        let rules = Arc::new(Rules::new(spec)?);
+        spec.check().map_err(|error| io::Error::new(io::ErrorKind::InvalidInput, error))?;
+        let rules = Arc::new(Rules::new(spec));
         if spec.keys().is_empty() {
-            return Ok(Self { rules, relay: None });
+            let namespaces = Namespace::closed().into_iter().map(Arc::new).collect();
+            return Ok(Self { rules, namespaces, relay: None });
         }
-        // With offloads one "packet" is up to 64 KiB of segments, which must not be lost together.
-        let offload_segments = spec.loss_percent == 0.0;
-        let relay = (0..spec.nodes)
-            .map(|node| Namespace::create(address_of(node), offload_segments))
-            .collect::<io::Result<_>>()
-            .and_then(|namespaces| Relay::start(namespaces, rules.clone(), spec.seed))
-            .map_err(|error| spec.cannot_honour(error))?;
-        Ok(Self { rules, relay: Some(relay) })
+        let relayed = || {
+            let (namespaces, devices): (Vec<_>, _) = (0..spec.nodes)
+                .map(|node| Namespace::with_device(address_of(node), spec.carries_trains()))
+                .collect::<io::Result<_>>()?;
+            let relay = Some(Relay::start(devices, rules.clone())?);
+            Ok(Self { rules, namespaces: namespaces.into_iter().map(Arc::new).collect(), relay })
+        };
+        relayed().map_err(|error| cannot_honour(spec, error))
+    }
+
+    fn namespace(&self, node: usize) -> Option<&Arc<Namespace>> {
+        self.namespaces.get(if self.relay.is_some() { node } else { 0 })
     }
 
     /// The address on which `node` listens, and at which the others reach it.
@@ -115,16 +110,25 @@ impl Network {
 
     /// Makes `command` start its process as `node`.
     pub fn attach(&self, node: usize, command: &mut Command) {
-        if let Some(relay) = &self.relay {
-            let namespace = relay.namespace(node).clone();
+        if let Some(namespace) = self.namespace(node).cloned() {
             // SAFETY: the closure makes one system call and neither allocates nor locks.
             unsafe { command.pre_exec(move || namespace.enter()) };
         }
     }
 
-    /// Begins losing packets. Until then none is lost, so that setup is not slowed.
-    pub fn start_loss(&self) {
-        self.rules.start_loss();
+    /// Makes the calling thread, and those that it starts, part of `node`.
+    pub fn enter(&self, node: usize) -> io::Result<()> {
+        self.namespace(node).map_or(Ok(()), |namespace| namespace.enter())
+    }
+
+    /// Runs `work` as `node`. A socket stays in the namespace in which it was made.
+    pub fn on<T: Send>(&self, node: usize, work: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
+        on_own_thread(|| self.enter(node).and_then(|()| work()))
+    }
+
+    /// Until this, nothing is lost by chance, jittered or queued, so that setup is not slowed.
+    pub fn begin_load(&self) {
+        self.rules.begin_load();
     }
 
     /// Silently loses everything between `nodes` and the rest, until the cut is dropped.
@@ -143,7 +147,13 @@ impl Network {
     }
 
     pub fn stats(&self) -> Stats {
-        self.relay.as_ref().map(Relay::stats).unwrap_or_default()
+        let overflowed = self.namespaces.iter().map(|namespace| namespace.counts.overflowed()).sum();
+        self.relay.as_ref().map(|relay| relay.stats(overflowed)).unwrap_or_default()
+    }
+
+    /// All that the nodes have sent, unless they share the machine's own loopback.
+    pub fn traffic(&self) -> Option<Traffic> {
+        self.namespaces.iter().map(|namespace| namespace.counts.traffic()).reduce(Traffic::plus)
     }
 }
 

@@ -25,7 +25,7 @@ use crate::workload::{WARM_UP_S, Workload};
 
 #[derive(Debug, clap::Args)]
 #[command(
-    after_help = "Only calls, root shares, delay and loss are taken from the workload. The output is JSON."
+    after_help = "Only calls, root shares and the network's keys are taken from the workload. The output is JSON."
 )]
 pub struct Args {
     #[command(flatten)]
@@ -83,13 +83,12 @@ fn resolve(name: &String) -> Result<SocketAddr> {
     found.with_context(|| format!("{name:?} has no address"))
 }
 
-/// Starts every node as a process of this machine, under the workload's delay and loss.
+/// Starts every node as a process of this machine, under the workload's network conditions.
 fn run_here(workload: &Workload) -> Result<Value> {
-    let Workload { nodes, loss_percent, seed, .. } = *workload;
-    let spec = Spec { nodes, rtt_ms: workload.rtt_ms.clone(), loss_percent, cuts: false, seed };
+    let (nodes, spec) = (workload.nodes, Spec { cuts: false, ..workload.network.clone() });
     conditions::gain_privileges(&spec)?;
     let network = Network::start(&spec)?;
-    network.start_loss();
+    network.begin_load();
     // Holding a port on one loopback address keeps other runs from choosing it.
     let reserved = TcpListener::bind("127.0.0.1:0")?;
     let port = reserved.local_addr()?.port();

@@ -12,7 +12,9 @@ use super::objects::{SMALL, Thing, Write};
 use super::padded::Padded;
 use super::tenant::{Contact, Held, Label, Tenant};
 use super::{Plant, Run, Work, exponential};
-use crate::check::{Claim, ClaimKind, Count, Kind, Latency, ObjectId, Operation, Promise, Sample};
+use crate::check::{
+    Claim, ClaimKind, Count, Kind, Latency, ObjectId, Operation, Promise, Sample, TimedShare,
+};
 use crate::clock::{Nanos, from_seconds};
 use crate::workload::{Cascade, WARM_UP_S, Workload};
 
@@ -62,6 +64,7 @@ impl Generation {
 #[derive(Clone, Copy)]
 struct Arrival {
     gift: Gift,
+    at: Nanos,
     warm: bool,
     linked: bool,
     /// For how long Bob will keep the reference after its first reply.
@@ -192,10 +195,10 @@ impl Run {
             self.claim(Claim::naming(ClaimKind::Received, gift.object, workload.node_of(alice) as u32));
         }
 
+        let now = self.now();
         let mut holdings = bob.holdings.lock();
         let mean_s = workload.lifetime_mix[self.lifetimes.draw(&mut holdings.random)].mean_s;
         if mean_s < 0.0 && gift.generation.cascade == 0 {
-            let now = self.now();
             self.excuse(&operation, kind, now);
             return self.disown(bob.index, &label, operation.must_succeed(self.plan, now), now);
         }
@@ -205,6 +208,7 @@ impl Run {
         let has_desk = holdings.desk_of(host).is_some_and(|(desk, _)| Ref::failure(desk).is_none());
         let arrival = Arrival {
             gift,
+            at: now,
             warm: holdings.meet_host(host) || has_desk,
             linked: self.linked[gift.object.node as usize].load(Relaxed),
             lifetime: from_seconds(mean_s.max(0.0) * exponential(&mut holdings.random)),
@@ -238,8 +242,16 @@ impl Run {
         }
         let workload = &self.plan.workload;
         let [alice, bob, host] = operation.peers.map(|peer| workload.node_of(peer));
-        let travel_ms = workload.added_rtt_ms(alice, bob) / 2.0 + workload.added_rtt_ms(bob, host);
-        let excess = error.is_none().then(|| now - operation.scheduled - from_seconds(travel_ms / 1e3));
+        let travel = [workload.added_rtt_ms(alice, bob) / 2.0, workload.added_rtt_ms(bob, host)]
+            .map(|ms| from_seconds(ms / 1e3));
+        let answered = arrival.filter(|_| error.is_none()).map(|arrival| TimedShare {
+            scheduled: operation.scheduled,
+            legs: [arrival.at - operation.scheduled - travel[0], now - arrival.at - travel[1]],
+            nodes: [alice, bob, host].map(|node| node as u16),
+            new_link: (!arrival.linked).into(),
+            after_write: (arrival.gift.write != 0).into(),
+        });
+        let excess = answered.map(|share| share.excess());
         let (warm, linked) = arrival.map_or((false, true), |arrival| (arrival.warm, arrival.linked));
         let second = self.plan.second_of(operation.scheduled);
         self.records.seconds[second].excess[usize::from(!warm)].record(excess);
@@ -248,6 +260,14 @@ impl Run {
             let by_link = if linked { Latency::KnownLinkExcess } else { Latency::NewLinkExcess };
             for latency in [by_warmth, by_link] {
                 self.records.board.latencies[latency as usize].record(excess);
+            }
+            if let Some(share) = answered {
+                for (latency, leg) in
+                    [Latency::FirstLegExcess, Latency::SecondLegExcess].into_iter().zip(share.legs)
+                {
+                    self.records.board.latencies[latency as usize].record(Some(leg));
+                }
+                self.records.seconds[second].slowest_share.offer(share);
             }
         }
     }

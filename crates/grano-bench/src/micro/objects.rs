@@ -119,6 +119,47 @@ impl Sink {
     }
 }
 
+/// A stream's messages: different stretches of bytes that both ends can make, so that checking is cheap.
+pub struct Script {
+    bytes: Vec<u8>,
+}
+
+impl Script {
+    /// A prime number of places at which a message may start.
+    const STARTS: usize = 65_521;
+
+    pub fn new(length: usize) -> Self {
+        let mut bytes = vec![0; length + Self::STARTS];
+        fastrand::Rng::with_seed(length as u64).fill(&mut bytes);
+        Self { bytes }
+    }
+
+    pub fn message(&self, number: usize) -> &[u8] {
+        &self.bytes[number % Self::STARTS..][..self.bytes.len() - Self::STARTS]
+    }
+}
+
+/// Checks every byte of a stream, and its order.
+#[derive(grano::Trace)]
+pub struct Reader {
+    #[trace(skip)]
+    script: Script,
+    messages: usize,
+}
+
+#[grano::object]
+impl Reader {
+    pub fn read(&mut self, data: Bytes) -> Result<()> {
+        ensure!(
+            *data == *self.script.message(self.messages),
+            "message {} is not what was sent",
+            self.messages
+        );
+        self.messages += 1;
+        Ok(())
+    }
+}
+
 /// Does in another party's process what Alice needs done there.
 #[derive(grano::Trace)]
 pub struct Agent {
@@ -141,6 +182,10 @@ impl Agent {
 
     pub fn sink(&self) -> Ref<Sink> {
         Ref::new(Sink::default())
+    }
+
+    pub fn reader(&self, length: usize) -> Ref<Reader> {
+        Ref::new(Reader { script: Script::new(length), messages: 0 })
     }
 
     pub async fn saved_sink(&self, key: String) -> grano::Result<Ref<Sink>> {

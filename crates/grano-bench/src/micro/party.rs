@@ -10,6 +10,8 @@ use rustix::thread::CpuSet;
 
 use super::objects::{Agent, Object, Sink};
 
+pub const LOOPBACK: &str = "127.0.0.1:0";
+
 /// Which cores the parties run on.
 pub struct Cores {
     /// Alice's, Carol's and Bob's.
@@ -34,6 +36,10 @@ impl Cores {
 
     pub fn alice(&self) -> &[usize] {
         &self.named[..1]
+    }
+
+    pub fn carol(&self) -> &[usize] {
+        &self.named[1..2]
     }
 
     /// The host's cores, and one core each for as many callers.
@@ -89,6 +95,26 @@ pub struct Party {
 }
 
 impl Party {
+    /// The command for a node with one worker for each of `cores`.
+    pub fn command(cores: &[usize]) -> io::Result<Command> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(std::env::args_os().skip(1)).args(cores.iter().map(|core| format!("--serve={core}")));
+        Ok(command)
+    }
+
+    pub async fn start(mut command: Command, alice: &Peer) -> Result<Self> {
+        // A killed party cannot delete its own data folder.
+        let folder = tempfile::tempdir()?;
+        let child =
+            command.env("TMPDIR", folder.path()).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+        let mut child = Running(child, folder);
+        let mut ticket = String::new();
+        BufReader::new(child.0.stdout.take().expect("it was piped")).read_line(&mut ticket)?;
+        ensure!(!ticket.is_empty(), "another party did not start");
+        let agent = alice.open::<Agent>(&ticket.trim().parse()?).await?;
+        Ok(Self { agent, process: Process(child.0.id()), child })
+    }
+
     pub fn kill(&mut self) -> io::Result<()> {
         self.child.0.kill()
     }
@@ -113,35 +139,20 @@ pub struct Stage {
 
 impl Stage {
     pub async fn new(cores: Cores) -> Result<Self> {
-        let node = start_node(1).await?;
+        let node = start_node(1, LOOPBACK).await?;
         Ok(Self { alice: node.peer("alice").await?, node, cores })
     }
 
     pub async fn carol(&self) -> Result<Party> {
-        self.start(&self.cores.named[1..2]).await
+        self.start(self.cores.carol()).await
     }
 
     pub async fn bob(&self) -> Result<Party> {
         self.start(&self.cores.named[2..]).await
     }
 
-    /// Starts a node with one worker for each of `cores`.
     pub async fn start(&self, cores: &[usize]) -> Result<Party> {
-        // A killed party cannot delete its own data folder.
-        let folder = tempfile::tempdir()?;
-        let child = Command::new(std::env::current_exe()?)
-            .args(std::env::args_os().skip(1))
-            .args(cores.iter().map(|core| format!("--serve={core}")))
-            .env("TMPDIR", folder.path())
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
-            .spawn()?;
-        let mut child = Running(child, folder);
-        let mut ticket = String::new();
-        BufReader::new(child.0.stdout.take().expect("it was piped")).read_line(&mut ticket)?;
-        ensure!(!ticket.is_empty(), "the party for cores {cores:?} did not start");
-        let agent = self.alice.open::<Agent>(&ticket.trim().parse()?).await?;
-        Ok(Party { agent, process: Process(child.0.id()), child })
+        Party::start(Party::command(cores)?, &self.alice).await
     }
 
     pub async fn close(self) {
@@ -149,15 +160,15 @@ impl Stage {
     }
 }
 
-async fn start_node(threads: usize) -> Result<Node> {
+async fn start_node(threads: usize, address: &str) -> Result<Node> {
     let builder =
         Node::builder().temporary().threads(threads).saved::<Sink>().restore(|_: &str| Ok(Object::new()));
-    Ok(builder.listen("127.0.0.1:0").await?)
+    Ok(builder.listen(address).await?)
 }
 
 /// Prints a ticket to this party's agent, and serves until Alice's end of the pipe closes.
-pub async fn serve(threads: usize) -> Result<()> {
-    let node = start_node(threads).await?;
+pub async fn serve(threads: usize, address: &str) -> Result<()> {
+    let node = start_node(threads, address).await?;
     let peer = node.peer("party").await?;
     let agent = peer.host(Agent::new(node.clone(), peer.clone()));
     println!("{}", peer.mint_for(&agent, "agent").await?.ticket());

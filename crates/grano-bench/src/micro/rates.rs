@@ -27,14 +27,14 @@ pub async fn call(stage: &Stage, args: &Args) -> Result<Value> {
     let object = carol.agent.object().await?;
     let body = |_, laps| echo_loop(object.clone(), length, laps);
     let loops = Loops::start(&stage.alice, calls_in_flight(args, length), 1, body);
-    loops.measure(args.seconds, &[&carol.process]).await
+    loops.measure(args.seconds(), &[&carol.process]).await
 }
 
 pub async fn local(stage: &Stage, args: &Args) -> Result<Value> {
     let length = args.size_or(SMALL);
     let object = stage.node.peer("carol").await?.host(Object::new());
     let body = |_, laps| echo_loop(object.clone(), length, laps);
-    Loops::start(&stage.alice, calls_in_flight(args, length), 1, body).measure(args.seconds, &[]).await
+    Loops::start(&stage.alice, calls_in_flight(args, length), 1, body).measure(args.seconds(), &[]).await
 }
 
 pub async fn oneway(stage: &Stage, args: &Args) -> Result<Value> {
@@ -53,7 +53,7 @@ pub async fn oneway(stage: &Stage, args: &Args) -> Result<Value> {
             Ok(())
         }
     });
-    loops.measure(args.seconds, &[&carol.process]).await
+    loops.measure(args.seconds(), &[&carol.process]).await
 }
 
 pub async fn chain(stage: &Stage, args: &Args, links: usize) -> Result<Value> {
@@ -69,7 +69,7 @@ pub async fn chain(stage: &Stage, args: &Args, links: usize) -> Result<Value> {
             Ok(())
         }
     });
-    let figures = loops.measure(args.seconds, &[&carol.process]).await?;
+    let figures = loops.measure(args.seconds(), &[&carol.process]).await?;
     expect_live(&carol, 1).await?;
     Ok(figures)
 }
@@ -90,7 +90,7 @@ pub async fn share(stage: &Stage, args: &Args) -> Result<Value> {
             Ok(())
         }
     });
-    let figures = loops.measure(args.seconds, &[&carol.process, &bob.process]).await?;
+    let figures = loops.measure(args.seconds(), &[&carol.process, &bob.process]).await?;
     drop(objects);
     expect_live(&carol, 0).await?;
     Ok(figures)
@@ -111,7 +111,7 @@ pub async fn references(stage: &Stage, args: &Args) -> Result<Value> {
             Ok(())
         }
     });
-    loops.measure(args.seconds, &[&carol.process, &bob.process]).await
+    loops.measure(args.seconds(), &[&carol.process, &bob.process]).await
 }
 
 pub async fn crowd(stage: &Stage, args: &Args) -> Result<Value> {
@@ -140,7 +140,7 @@ pub async fn crowd(stage: &Stage, args: &Args) -> Result<Value> {
     let count =
         async || Ok(try_join_all(callers.iter().map(|caller| caller.agent.calls_made())).await?.iter().sum());
     let processes: Vec<_> = [&carol].into_iter().chain(&callers).map(|party| &party.process).collect();
-    let mut figures = measure_rate(args.seconds, &processes, count).await?;
+    let mut figures = measure_rate(args.seconds(), &processes, count).await?;
     try_join_all(callers.iter().map(|caller| caller.agent.stop_calling())).await?;
     if let (Some(busy), Some(rate)) = (figures["busy"][0].as_f64(), figures["per_s"].as_f64()) {
         figures["host_cpu_us"] = json!(rounded(busy / rate * 1e6));
@@ -165,7 +165,7 @@ pub async fn mint(stage: &Stage, args: &Args) -> Result<Value> {
             Ok(())
         }
     });
-    loops.measure(args.seconds, &[&carol.process]).await
+    loops.measure(args.seconds(), &[&carol.process]).await
 }
 
 pub async fn open(stage: &Stage, args: &Args) -> Result<Value> {
@@ -188,7 +188,7 @@ pub async fn open(stage: &Stage, args: &Args) -> Result<Value> {
             Ok(())
         }
     });
-    loops.measure(args.seconds, &[&carol.process]).await
+    loops.measure(args.seconds(), &[&carol.process]).await
 }
 
 pub async fn save(stage: &Stage, args: &Args) -> Result<Value> {
@@ -196,5 +196,5 @@ pub async fn save(stage: &Stage, args: &Args) -> Result<Value> {
     let keys = 0..args.size_or(in_flight);
     let sinks = try_join_all(keys.map(|key| carol.agent.saved_sink(key.to_string()))).await?;
     let body = |index: usize, laps| consume_loop(sinks[index % sinks.len()].clone(), laps);
-    Loops::start(&stage.alice, in_flight, 1, body).measure(args.seconds, &[&carol.process]).await
+    Loops::start(&stage.alice, in_flight, 1, body).measure(args.seconds(), &[&carol.process]).await
 }

@@ -1,7 +1,7 @@
 //! Adding up the nodes' summaries.
 
 use super::*;
-use crate::check::{Count, FaultCount, Histogram, Kind, Latency, Promise, Sample};
+use crate::check::{Count, FaultCount, Histogram, Kind, Latency, Promise, Sample, TimedShare};
 use crate::clock::to_seconds;
 use crate::plan::Plan;
 use crate::summary::Summary;
@@ -57,6 +57,11 @@ impl Report {
             excess_ms: excess(warm, cold),
             known_link_excess_ms: merged.latency(Latency::KnownLinkExcess).spread(),
             new_link_excess_ms: merged.latency(Latency::NewLinkExcess).spread(),
+            leg_excess_ms: Legs {
+                alice_to_bob: merged.latency(Latency::FirstLegExcess).spread(),
+                bob_to_reply: merged.latency(Latency::SecondLegExcess).spread(),
+            },
+            slowest_shares: merged.slowest_shares(),
             bystander_errors: count(Count::BystanderErrors),
             first_bystander_errors: merged.notes(|summary| &summary.error_notes),
             bystander_broken_refs: count(Count::BystanderBrokenRefs),
@@ -82,6 +87,7 @@ impl Report {
             clock_error_ms: 2.0 * merged.max(|summary| summary.clock_error_us) as f64 / 1e3,
             nodes,
             network: None,
+            sent_per_s: None,
             seconds: (0..plan.seconds()).map(|second| merged.second(second)).collect(),
         };
         merged.add_unanswered(&mut report);
@@ -133,6 +139,20 @@ impl Merged<'_> {
             total.infinite += (WARM_UP_S..self.plan.seconds()).map(|t| self.unanswered(t, kind)).sum::<u64>();
         }
         total
+    }
+
+    fn slowest_shares(&self) -> Vec<SlowShare> {
+        let millis = |span| (span / 1000) as f64 / 1e3;
+        let describe = |share: TimedShare| SlowShare {
+            at_s: to_seconds(share.scheduled),
+            nodes: share.nodes,
+            excess_ms: millis(share.excess()),
+            leg_excess_ms: Legs { alice_to_bob: millis(share.legs[0]), bob_to_reply: millis(share.legs[1]) },
+            new_link: share.new_link != 0,
+            after_write: share.after_write != 0,
+        };
+        let shares = self.summaries.iter().flat_map(|summary| summary.slowest_shares.iter().copied());
+        TimedShare::slowest(shares).into_iter().map(describe).collect()
     }
 
     fn add_unanswered(&self, report: &mut Report) {
@@ -205,7 +225,7 @@ impl Merged<'_> {
             let measured = in_site.map(|summary| summary.round_trips_us[to]).filter(|&micros| micros > 0);
             measured.min().map(|micros| micros as f64 / 1e3)
         };
-        let sites = 0..workload.rtt_ms.len();
+        let sites = 0..workload.network.rtt_ms.len();
         sites.clone().map(|from| sites.clone().map(|to| lowest(from, to)).collect()).collect()
     }
 
@@ -233,7 +253,7 @@ impl Merged<'_> {
         }
         for (from, row) in report.round_trips_ms.iter().enumerate() {
             for (to, measured) in row.iter().enumerate() {
-                let added = workload.rtt_ms[from][to];
+                let added = workload.network.rtt_ms[from][to];
                 if let Some(measured) = measured.filter(|&measured| measured < 0.8 * added - 1.0) {
                     reasons.push(format!(
                         "`rtt_ms` adds {added} ms from site {from} to {to}, but {measured} ms was measured"

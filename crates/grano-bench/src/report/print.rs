@@ -4,6 +4,8 @@ use std::fmt::{self, Display, Formatter};
 
 use super::{Report, Spread};
 
+const SLOWEST_SHOWN: usize = 5;
+
 fn figure(value: Option<f64>) -> String {
     value.map_or("inf".into(), |value| format!("{value:.2}"))
 }
@@ -11,12 +13,14 @@ fn figure(value: Option<f64>) -> String {
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "{:<12}{:>12}{:>10}{:>10}{:>10}{:>10}", "ms", "count", "p50", "p99", "p99.9", "max")?;
-        let spreads: [(&str, &Spread); 9] = [
+        let spreads: [(&str, &Spread); 11] = [
             ("share", &self.share_ms),
             ("excess", &self.excess_ms.all),
             ("  warm", &self.excess_ms.warm),
             ("  cold", &self.excess_ms.cold),
             ("  new link", &self.new_link_excess_ms),
+            ("  to Bob", &self.leg_excess_ms.alice_to_bob),
+            ("  to reply", &self.leg_excess_ms.bob_to_reply),
             ("call", &self.call_ms),
             ("mint", &self.mint_ms),
             ("open", &self.open_ms),
@@ -26,9 +30,23 @@ impl Display for Report {
             let [p50, p99, p999, max] = [spread.p50, spread.p99, spread.p999, spread.max].map(figure);
             writeln!(f, "{name:<12}{:>12}{p50:>10}{p99:>10}{p999:>10}{max:>10}", spread.count)?;
         }
+        for share in self.slowest_shares.iter().take(SLOWEST_SHOWN) {
+            let ([alice, bob, host], legs) = (share.nodes, &share.leg_excess_ms);
+            writeln!(
+                f,
+                "slow share  at {:.3} s, {:.1} ms over from node {alice} to {bob}, and {:.1} ms to {host} and back{}",
+                share.at_s,
+                legs.alice_to_bob,
+                legs.bob_to_reply,
+                if share.new_link { " on a new link" } else { "" }
+            )?;
+        }
         let Self { per_s, checked, releases, tickets, .. } = self;
         writeln!(f, "\nrates       {:.0} messages/s, {:.0} shares/s", per_s.messages, per_s.shares)?;
         writeln!(f, "cost        {:.2} cores, {} MiB at the peak", self.cores, self.peak_rss_bytes >> 20)?;
+        if let Some(sent) = &self.sent_per_s {
+            writeln!(f, "sent        {:.0} packets/s, {:.1} MB/s", sent.packets, sent.bytes / 1e6)?;
+        }
         writeln!(
             f,
             "checked     {} deliveries, {} shares, {} probes, {} frees, {} revocations, {} saves",

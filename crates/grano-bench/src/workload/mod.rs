@@ -7,8 +7,11 @@ mod schedule;
 mod tests;
 
 pub use graph::{Graph, Weighted};
+pub use parse::parse_network;
 pub use schedule::{Era, Schedule};
 use serde::{Deserialize, Serialize};
+
+use crate::conditions::Spec;
 
 /// The keys of a workload file. `docs/bench.md` gives their meanings.
 #[derive(Clone, Debug)]
@@ -38,8 +41,7 @@ pub struct Workload {
     pub probe_rate: f64,
     pub bursts: Vec<Burst>,
     pub slow_peers: Vec<SlowPeer>,
-    pub rtt_ms: Vec<Vec<f64>>,
-    pub loss_percent: f64,
+    pub network: Spec,
     pub faults: Vec<Fault>,
 }
 
@@ -168,12 +170,12 @@ impl Workload {
     }
 
     pub fn site_of(&self, node: usize) -> usize {
-        node % self.rtt_ms.len()
+        node % self.network.rtt_ms.len()
     }
 
     /// The round trip that the workload adds between two nodes.
     pub fn added_rtt_ms(&self, from: usize, to: usize) -> f64 {
-        if from == to { 0.0 } else { self.rtt_ms[self.site_of(from)][self.site_of(to)] }
+        if from == to { 0.0 } else { self.network.rtt_ms[self.site_of(from)][self.site_of(to)] }
     }
 
     /// When the drain ends at the latest.

@@ -5,12 +5,22 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::de::DeserializeOwned;
 
-use super::{Community, FaultKind, LifetimeRow, MessageRow, Reshare, Workload};
+use super::{Community, Fault, FaultKind, LifetimeRow, MessageRow, Reshare, Workload};
+use crate::conditions::Spec;
 
 /// The keys not yet read.
 struct Keys(toml::Table);
 
 impl Keys {
+    /// Each override is a `key = value` line that replaces the text's.
+    fn parse(text: &str, overrides: &[String]) -> Result<Self> {
+        let mut keys = Self(text.parse()?);
+        for line in overrides {
+            keys.0.extend(line.parse::<toml::Table>().with_context(|| format!("--set {line:?}"))?);
+        }
+        Ok(keys)
+    }
+
     fn optional<T: DeserializeOwned>(&mut self, key: &str) -> Result<Option<T>> {
         let read =
             |value: toml::Value| value.try_into().map_err(|error| anyhow!("`{key}`: {}", error.message()));
@@ -24,6 +34,36 @@ impl Keys {
     fn required<T: DeserializeOwned>(&mut self, key: &str) -> Result<T> {
         self.optional(key)?.with_context(|| format!("`{key}` is required"))
     }
+
+    fn network(&mut self, nodes: usize, faults: &[Fault]) -> Result<Spec> {
+        Ok(Spec {
+            nodes,
+            rtt_ms: self.or("rtt_ms", vec![vec![0.0]])?,
+            loss_percent: self.or("loss_percent", 0.0)?,
+            loss_bursts: self.optional("loss_bursts")?,
+            jitter: self.optional("jitter")?,
+            bottleneck: self.optional("bottleneck")?,
+            nat: self.optional("nat")?,
+            path_mtu: self.optional("path_mtu")?,
+            tcp_only: self.or("tcp_only", vec![])?,
+            path_change_s: self.optional("path_change_s")?,
+            cuts: faults.iter().any(|fault| fault.kind.cuts()),
+            seed: self.or("seed", 0i64)? as u64,
+        })
+    }
+
+    fn finish(self) -> Result<()> {
+        self.0.keys().next().map_or(Ok(()), |key| bail!("unknown key {key:?}"))
+    }
+}
+
+/// Reads a text that has only `seed` and the keys that describe the network.
+pub fn parse_network(text: &str, overrides: &[String], nodes: usize) -> Result<Spec> {
+    let mut keys = Keys::parse(text, overrides)?;
+    let network = keys.network(nodes, &[])?;
+    keys.finish()?;
+    network.check()?;
+    Ok(network)
 }
 
 impl Workload {
@@ -34,20 +74,19 @@ impl Workload {
     }
 
     pub fn parse(text: &str, overrides: &[String]) -> Result<Self> {
-        let mut keys = Keys(text.parse()?);
-        for line in overrides {
-            keys.0.extend(line.parse::<toml::Table>().with_context(|| format!("--set {line:?}"))?);
-        }
+        let mut keys = Keys::parse(text, overrides)?;
         let source = keys.0.to_string();
         let (objects, share_rate): (u64, f64) = (keys.required("objects")?, keys.required("share_rate")?);
         let small_calls = MessageRow { weight: 1.0, request_bytes: 64, reply_bytes: 64, train: 1 };
         let steady_state = LifetimeRow { weight: 1.0, mean_s: objects.max(1) as f64 / share_rate };
+        let (nodes, faults) = (keys.or("nodes", 10)?, keys.or("faults", vec![])?);
+        let network = keys.network(nodes, &faults)?;
         let workload = Self {
             source,
-            seed: keys.or("seed", 0i64)? as u64,
+            seed: network.seed,
             duration_s: keys.or("duration_s", 60)?,
             peers: keys.required("peers")?,
-            nodes: keys.or("nodes", 10)?,
+            nodes,
             objects,
             tenant_skew: keys.or("tenant_skew", 0.0)?,
             community: keys.or("community", Community { size: 1, locality: 0.0 })?,
@@ -67,13 +106,10 @@ impl Workload {
             probe_rate: keys.or("probe_rate", 0.0)?,
             bursts: keys.or("bursts", vec![])?,
             slow_peers: keys.or("slow_peers", vec![])?,
-            rtt_ms: keys.or("rtt_ms", vec![vec![0.0]])?,
-            loss_percent: keys.or("loss_percent", 0.0)?,
-            faults: keys.or("faults", vec![])?,
+            network,
+            faults,
         };
-        if let Some(key) = keys.0.keys().next() {
-            bail!("unknown key {key:?}");
-        }
+        keys.finish()?;
         workload.check_sizes()?;
         workload.check_mixes()?;
         workload.check_conditions()?;
@@ -159,13 +195,9 @@ impl Workload {
     }
 
     fn check_conditions(&self) -> Result<()> {
-        let sites = self.rtt_ms.len();
-        ensure!(sites > 0 && self.rtt_ms.iter().all(|row| row.len() == sites), "`rtt_ms` must be square");
-        for (i, row) in self.rtt_ms.iter().enumerate() {
-            let usable = row.iter().enumerate().all(|(j, &rtt)| is_amount(rtt) && rtt == self.rtt_ms[j][i]);
-            ensure!(usable, "`rtt_ms` must be symmetric and not negative");
-        }
-        ensure!((0.0..=100.0).contains(&self.loss_percent), "`loss_percent` must be from 0 to 100");
+        self.network.check()?;
+        let changes_in_load = self.network.path_change_s.is_none_or(|at_s| self.is_in_load(at_s));
+        ensure!(changes_in_load, "`path_change_s` must be within the load phase");
         for slow in &self.slow_peers {
             ensure!(slow.peer < self.peers, "`slow_peers` names peer {}, which does not exist", slow.peer);
             ensure!(self.is_in_load(slow.at_s), "`slow_peers` must start within the load phase");
@@ -181,7 +213,7 @@ impl Workload {
             ensure!(aged, "`faults` takes an age above 0 only for `restore`");
             ensure!(fault.age_s <= fault.at_s, "`faults` restores a copy from before the load phase");
             // One process cannot be stopped twice at once. Cuts may overlap anything.
-            let clashes = |other: &super::Fault| {
+            let clashes = |other: &Fault| {
                 !(fault.kind.cuts() || other.kind.cuts())
                     && other.nodes.iter().any(|node| fault.nodes.contains(node))
                     && other.at_s <= fault.end_s()
