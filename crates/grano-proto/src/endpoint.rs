@@ -12,7 +12,7 @@ use crate::host::{Host, Origin};
 use crate::ids::{LinkId, PeerId, SessionId};
 use crate::link::lanes::Line;
 use crate::link::log::Urgency;
-use crate::link::state::Link;
+use crate::link::state::{Link, usable_hints};
 use crate::rules::Rule;
 use crate::session::{Parties, Session};
 use crate::slab::{Hasher, Map, Slab};
@@ -39,6 +39,8 @@ pub struct Endpoint<H: Host> {
     pub(crate) current: Map<PublicKey, u32>,
     /// Links that have ended, and whose holders have yet to be told.
     pub(crate) unfenced: Map<PublicKey, Vec<u32>>,
+    /// The nonce that the next link to a node will have, because its dial was answered so, and until when.
+    pub(crate) offers: Map<PublicKey, (u128, Time)>,
     pub(crate) by_nonce: Map<u128, u32>,
     pub(crate) sessions: Slab<Session<H::Session>>,
     pub(crate) claims: Claims<H>,
@@ -66,12 +68,13 @@ impl<H: Host> Endpoint<H> {
             host,
             config,
             key,
-            hints: hints.join(" "),
+            hints: usable_hints(hints.iter().map(String::as_str)).join(" "),
             peers: Map::with_hasher(hasher.clone()),
             peer_keys: Map::with_hasher(hasher.clone()),
             links: Slab::default(),
             current: Map::with_hasher(hasher.clone()),
             unfenced: Map::with_hasher(hasher.clone()),
+            offers: Map::with_hasher(hasher.clone()),
             by_nonce: Map::with_hasher(hasher.clone()),
             sessions: Slab::default(),
             claims: Claims::new(hasher.clone()),

@@ -28,6 +28,12 @@ const MAX_HINT_BYTES: usize = 120;
 /// With this much output unacknowledged, new messages wait, and so do calls that would add replies.
 const CONGESTED_BYTES: usize = 16 << 20;
 
+/// The hints that are kept. They fit a hello into one datagram.
+pub fn usable_hints<'a>(hints: impl Iterator<Item = &'a str>) -> Vec<&'a str> {
+    let mut seen = BTreeSet::new();
+    hints.filter(|hint| hint.len() <= MAX_HINT_BYTES && seen.insert(*hint)).take(MAX_HINTS).collect()
+}
+
 pub struct Ending {
     pub error: Error,
     /// When the other side can deliver no more.
@@ -264,12 +270,8 @@ impl<H: Host> Link<H> {
         if new == self.hints {
             return false;
         }
-        let mut seen = BTreeSet::new();
-        let merged = new.split_whitespace().take(MAX_HINTS).chain(self.hints.split_whitespace());
-        let merged: Vec<_> = merged
-            .filter(|hint| hint.len() <= MAX_HINT_BYTES && seen.insert(*hint))
-            .take(MAX_HINTS)
-            .collect();
+        let merged =
+            usable_hints(new.split_whitespace().take(MAX_HINTS).chain(self.hints.split_whitespace()));
         let added = merged.iter().any(|hint| !self.hints.split_whitespace().any(|known| known == *hint));
         self.hints = merged.join(" ");
         added

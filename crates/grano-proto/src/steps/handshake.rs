@@ -17,6 +17,8 @@ use crate::rules::mark;
 const MAX_LINKS: usize = 16_384;
 /// One node's certificates may cause unanswered dials up to this part of the room that is left.
 const DIAL_SHARE: usize = 8;
+/// More than a transport can make in a lease.
+const MAX_OFFERS: usize = 65_536;
 
 /// The outcome of a hello from a node that dialled us.
 pub struct Accepted {
@@ -54,7 +56,7 @@ impl<H: Host> Endpoint<H> {
             mark("a giver named too many nodes that have not answered");
             return Err(Error::overloaded("the giver has named too many nodes that have not answered"));
         }
-        let nonce = (u128::from(self.host.random()) << 64 | u128::from(self.host.random())).max(1);
+        let nonce = self.offers.remove(&node).map_or_else(|| self.new_nonce(), |(nonce, _)| nonce);
         let lease = Lease::new(self.host.now(), self.config.lease);
         let mut link = Link::new(node, nonce, self.accounts.open(), lease, &self.hasher);
         link.learn_hints(hints);
@@ -67,6 +69,10 @@ impl<H: Host> Endpoint<H> {
         self.by_nonce.insert(nonce, l);
         self.announce(l);
         Ok(l)
+    }
+
+    fn new_nonce(&mut self) -> u128 {
+        (u128::from(self.host.random()) << 64 | u128::from(self.host.random())).max(1)
     }
 
     /// Drops the link that has been empty for longest. It has no rows, so nobody waits for its fence.
@@ -110,30 +116,85 @@ impl<H: Host> Endpoint<H> {
             Ok((link, cursor)) => {
                 Accepted { reply: self.hello(link).expect("just bound"), link: Some((link, cursor)) }
             }
-            Err(error) => {
-                tracing::debug!(node = ?remote, %error, "refused a hello");
-                Accepted { reply: self.hello_with(0, 0, 0, Time(0)), link: None }
-            }
+            Err(error) => Accepted { reply: self.refusal(remote, &error), link: None },
         }
     }
 
-    fn attach(&mut self, remote: PublicKey, hello: &Hello<'_>) -> Result<(LinkId, Cursor)> {
+    fn refusal(&self, remote: PublicKey, error: &Error) -> Vec<u8> {
+        tracing::debug!(node = ?remote, %error, "refused a hello");
+        self.hello_with(0, 0, 0, Time(0))
+    }
+
+    /// Answers a hello that may be a replay, and so changes no link. Once the dialler has shown that it has
+    /// the reply, pass both to [`Self::accept_offer`].
+    pub fn offer(&mut self, remote: PublicKey, hello: &[u8]) -> Vec<u8> {
+        let now = self.host.now();
+        let reply = parse(hello).and_then(|hello| {
+            let (nonce, received) = match self.link_meant(remote, &hello)? {
+                Some(l) if self.has_other_partner(l, &hello) => {
+                    return Err(Error::refused("that link is over"));
+                }
+                Some(l) => (self.links[l].nonce, self.links[l].arrivals.through),
+                None if self.is_closing || self.offers.len() >= MAX_OFFERS => {
+                    return Err(Error::overloaded("this node takes no link just now"));
+                }
+                None => {
+                    let nonce = self.offers.get(&remote).copied();
+                    let nonce = nonce.map_or_else(|| self.new_nonce(), |(nonce, _)| nonce);
+                    self.offers.insert(remote, (nonce, now + self.config.lease));
+                    (nonce, 0)
+                }
+            };
+            Ok(self.hello_with(nonce, hello.nonce, received, now))
+        });
+        reply.unwrap_or_else(|error| self.refusal(remote, &error))
+    }
+
+    /// Attaches a connection to the link that was offered on it, unless things have changed since.
+    pub fn accept_offer(
+        &mut self,
+        remote: PublicKey,
+        hello: &[u8],
+        reply: &[u8],
+    ) -> Option<(LinkId, Cursor)> {
+        let hello =
+            Hello { knows: parse(reply).ok().filter(|it| it.nonce != 0)?.nonce, ..parse(hello).ok()? };
+        // Two processes with one key can be offered the same link. The slower must not end it.
+        if self.link_meant(remote, &hello).ok()?.is_some_and(|l| self.has_other_partner(l, &hello)) {
+            return None;
+        }
+        let attached = self.attach(remote, &hello).ok();
+        self.settle();
+        // The offer's stamp will be echoed.
+        attached.inspect(|(link, _)| self.links[link.0.slot].lease.last_stamp = self.host.now())
+    }
+
+    /// The open link that a hello is for, or `None` if it is for a new one.
+    fn link_meant(&self, remote: PublicKey, hello: &Hello<'_>) -> Result<Option<u32>> {
         let current = self.current.get(&remote).copied();
-        let l = if hello.nonce == 0 {
-            return Err(Error::refused("a hello without a nonce"));
-        } else if hello.knows != 0 {
+        if hello.nonce == 0 {
+            Err(Error::refused("a hello without a nonce"))
+        } else if hello.knows == 0 {
+            Ok(current.filter(|&l| !self.has_other_partner(l, hello)))
+        } else if self.offers.get(&remote).is_some_and(|&(nonce, _)| nonce == hello.knows) {
+            Ok(None)
+        } else {
             mark("a hello resumed a link");
             let known = current.filter(|&l| self.links[l].nonce == hello.knows);
-            known.ok_or_else(|| Error::refused("that link is over"))?
-        } else {
-            if let Some(old) =
-                current.filter(|&l| self.links[l].terms.is_some_and(|it| it.nonce != hello.nonce))
-            {
-                mark("a fresh hello replaced a link");
-                self.sever(old, "the other node started afresh");
-            }
-            self.link_to(remote, "", None)?
-        };
+            known.map(Some).ok_or_else(|| Error::refused("that link is over"))
+        }
+    }
+
+    fn has_other_partner(&self, l: u32, hello: &Hello<'_>) -> bool {
+        self.links[l].terms.is_some_and(|terms| terms.nonce != hello.nonce)
+    }
+
+    fn attach(&mut self, remote: PublicKey, hello: &Hello<'_>) -> Result<(LinkId, Cursor)> {
+        if let (None, Some(&old)) = (self.link_meant(remote, hello)?, self.current.get(&remote)) {
+            mark("a fresh hello replaced a link");
+            self.sever(old, "the other node started afresh");
+        }
+        let l = self.link_to(remote, "", None)?;
         Ok((self.link_id(l), self.bind(l, hello)?))
     }
 
@@ -166,7 +227,7 @@ impl<H: Host> Endpoint<H> {
             // Later stamps count only in batches, behind all that was sent before them.
             link.lease.count(Heard { stamp, at: now });
             self.end_sponsorship(l);
-        } else if link.terms.is_some_and(|terms| terms.nonce != nonce) {
+        } else if self.has_other_partner(l, hello) {
             self.sever(l, "the other node started afresh");
         }
         let link = &mut self.links[l];

@@ -79,6 +79,12 @@ impl<H: Host> Endpoint<H> {
         Some((log.acknowledged, log.sealed))
     }
 
+    /// Whether a batch of the other side's is needed no more. One that came too early may have been ignored.
+    pub fn has_batch(&self, link: LinkId, number: u64) -> bool {
+        let link = self.links.find(link.0).map(|l| &self.links[l]);
+        link.is_none_or(|link| !link.is_open() || link.arrivals.has(number))
+    }
+
     /// Some of what the other node holds, and where to go on from. Start at zero.
     pub fn holdings(&self, link: LinkId, from: u32) -> (Vec<Holding<H::Cap>>, Option<u32>) {
         let Some(link) = self.links.find(link.0).map(|l| &self.links[l]) else { return (Vec::new(), None) };

@@ -50,9 +50,10 @@ impl<H: Host> Endpoint<H> {
     fn seal(&mut self, l: u32, now: Time) {
         let link = &mut self.links[l];
         let (is_lazy, was_empty) = (link.lazy_ticks > 1, !link.log.has_unsealed());
-        // Chunks and other frames take turns, so that neither waits long for the other.
+        // Chunks and other frames take turns, so that neither waits long for the other. A hand-off stays small.
         link.uploads.is_due = !link.uploads.is_due;
-        if !link.log.has_full() && (was_empty || link.uploads.is_due) && self.has_chunk(l) {
+        let is_due = was_empty || link.uploads.is_due && link.urgency != Some(Urgency::Urgent);
+        if !link.log.has_full() && is_due && self.has_chunk(l) {
             self.write_chunk(l);
         }
         let released = self.write_releases(l);

@@ -29,6 +29,9 @@ impl<H: Host> Endpoint<H> {
         let last = std::mem::replace(&mut self.last_tick, now);
         // Time in which this process stood still is not the other side's fault.
         let (elapsed, is_new_second) = ((now - last).min(2 * TICK), now.0 >> 30 != last.0 >> 30);
+        if is_new_second {
+            self.offers.retain(|_, (_, until)| now < *until);
+        }
         for l in self.links.slots() {
             self.check_lease(l, now);
             self.expire(l, now);
