@@ -10,7 +10,8 @@ use tokio::{
 
 use crate::{
     Config, Error, Folder, Leadership, Result, Transport,
-    node::{self, Node, World},
+    host::World,
+    node::{self, Node},
     seal::Seals,
     store::{Fault, FileStore, MemoryStore, OnDamage, Store},
     time::{BootClock, ms},

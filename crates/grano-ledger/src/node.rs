@@ -3,71 +3,24 @@
 
 use std::{
     collections::{BTreeMap, btree_map},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::Arc,
     time::Duration,
 };
 
 use parking_lot::Mutex;
-use tokio::sync::{SetOnce, mpsc};
+use tokio::sync::mpsc;
 
 use crate::{
-    Config, Error, GroupStatus, Leadership, Member, MemberId, Phase, Result, Transport, codec,
+    Config, Error, GroupStatus, Leadership, Member, MemberId, Phase, Result, codec,
     group::Group,
+    host::{Host, World},
     keys,
-    store::{self, Read, Store, Until},
-    time::{BUSY_TICK, Clock, Time, ms},
+    store::{self, Read, Until},
+    time::{BUSY_TICK, ms},
     wire::{Envelope, Reply},
 };
 
 const DRAIN_TIMEOUT: Duration = ms(2000);
-
-pub(crate) struct World {
-    pub store: Arc<dyn Store>,
-    pub transport: Arc<dyn Transport>,
-    pub clock: Arc<dyn Clock>,
-    pub seed: u64,
-    /// See [`Folder::site`](crate::Folder::site).
-    pub site: u128,
-    /// How many entries a log grows by between compactions.
-    pub compact_entries: u64,
-}
-
-/// What the groups of a node share.
-pub(crate) struct Host {
-    pub config: Config,
-    pub store: Arc<dyn Store>,
-    pub transport: Arc<dyn Transport>,
-    pub site: u128,
-    pub compact_entries: u64,
-    pub replaced_store: bool,
-    /// Why the first group to stop for good did so.
-    pub failed: SetOnce<Error>,
-    clock: Arc<dyn Clock>,
-    rng: Mutex<fastrand::Rng>,
-    draining: AtomicBool,
-    leaderships: Mutex<Option<mpsc::UnboundedSender<Leadership>>>,
-}
-
-impl Host {
-    pub(crate) fn now(&self) -> Time {
-        self.clock.now()
-    }
-
-    pub(crate) fn random(&self) -> u64 {
-        self.rng.lock().u64(..)
-    }
-
-    pub(crate) fn is_draining(&self) -> bool {
-        self.draining.load(Ordering::Relaxed)
-    }
-
-    pub(crate) fn announce(&self, leadership: Leadership) {
-        self.leaderships.lock().iter().for_each(|queue| drop(queue.send(leadership.clone())));
-    }
-}
 
 /// Whether the store belongs to `me` yet. It is an error if it belongs to another node.
 pub(crate) fn is_owned(store: &dyn Read, me: MemberId) -> Result<bool> {
@@ -86,25 +39,12 @@ pub(crate) struct Node {
 
 impl Node {
     pub(crate) fn start(config: Config, world: World) -> Result<(Self, mpsc::UnboundedReceiver<Leadership>)> {
-        let World { store, transport, clock, seed, site, compact_entries } = world;
-        let me = config.me.id;
-        if !is_owned(&*store, me)? {
+        let (me, store) = (config.me.id, &world.store);
+        if !is_owned(&**store, me)? {
             drop(store.write(vec![(keys::OWNER.to_vec(), Some(codec::encode(&me)))], Until::Visible));
         }
         let (sender, leaderships) = mpsc::unbounded_channel();
-        let host = Arc::new(Host {
-            replaced_store: store.get(keys::REPLACED)?.is_some(),
-            failed: SetOnce::new(),
-            config,
-            store,
-            transport,
-            site,
-            compact_entries,
-            clock,
-            rng: Mutex::new(fastrand::Rng::with_seed(seed)),
-            draining: AtomicBool::new(false),
-            leaderships: Mutex::new(Some(sender)),
-        });
+        let host = Arc::new(Host::new(config, world, sender)?);
         let node = Self { host, groups: Mutex::default() };
         node.group(me)?;
         for home in &node.host.config.keeps_for {
@@ -153,7 +93,7 @@ impl Node {
     }
 
     pub(crate) fn set_draining(&self, draining: bool) {
-        self.host.draining.store(draining, Ordering::Relaxed);
+        self.host.set_draining(draining);
         self.groups().iter().for_each(|group| group.wake());
     }
 
@@ -181,7 +121,7 @@ impl Node {
 
     /// Ends every leadership. The runtime must not run the groups' tasks after this.
     pub(crate) fn stop(&self, error: Error) {
-        self.host.leaderships.lock().take();
+        self.host.stop_announcing();
         for group in self.groups() {
             group.stop(error.clone(), Phase::Failed(error.clone()));
         }

@@ -80,7 +80,7 @@ impl State {
     }
 }
 
-pub(super) fn size_of_entry(entry: &Entry) -> usize {
+pub(crate) fn size_of_entry(entry: &Entry) -> usize {
     match &entry.payload {
         EntryPayload::Normal(Command::Write { changes, .. }) => 64 + changes.len(),
         _ => 256,

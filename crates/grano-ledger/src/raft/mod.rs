@@ -1,9 +1,7 @@
-//! What openraft needs from us: types, a log, a state machine and a network.
+//! What openraft needs from us: types, a log and a state machine. Its network is in `group`.
 
-mod feed;
 mod log;
 mod machine;
-mod network;
 
 use std::{fmt, sync::Arc};
 
@@ -11,9 +9,8 @@ use bytes::Bytes;
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use log::Log;
+pub(crate) use log::{Log, size_of_entry};
 pub(crate) use machine::{Holder, Image, Machine, Tenure};
-pub(crate) use network::Network;
 
 use crate::{
     Member, MemberId,

@@ -1,3 +1,5 @@
+//! How openraft reaches the other members of a group.
+
 use std::{sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, Stream, StreamExt, stream};
@@ -12,11 +14,10 @@ use openraft::{
     },
 };
 
-use super::{Image, Snapshot, Types, Vote, feed::Feed};
+use super::{Group, feed::Feed};
 use crate::{
-    Batch, Member, MemberId,
-    group::Group,
-    keys,
+    Batch, Member, MemberId, keys,
+    raft::{Image, Snapshot, Types, Vote},
     time::ms,
     wire::{Appended, Request, Response, SnapshotPiece},
 };

@@ -13,8 +13,12 @@ use futures_util::{Stream, StreamExt};
 use openraft::{EntryPayload, raft::AppendEntriesRequest};
 use tokio::time::Instant;
 
-use super::{Command, Entry, LogId, Types, log::size_of_entry};
-use crate::{MemberId, group::Group, time::ms};
+use super::Group;
+use crate::{
+    MemberId,
+    raft::{Command, Entry, LogId, Types, size_of_entry},
+    time::ms,
+};
 
 type Append = AppendEntriesRequest<Types>;
 

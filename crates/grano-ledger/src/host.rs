@@ -1,0 +1,88 @@
+//! What the groups of one node share, and all that they know of the world.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
+
+use parking_lot::Mutex;
+use tokio::sync::{SetOnce, mpsc};
+
+use crate::{
+    Config, Error, Leadership, Result, Transport, keys,
+    store::Store,
+    time::{Clock, Time},
+};
+
+pub(crate) struct World {
+    pub store: Arc<dyn Store>,
+    pub transport: Arc<dyn Transport>,
+    pub clock: Arc<dyn Clock>,
+    pub seed: u64,
+    /// See [`Folder::site`](crate::Folder::site).
+    pub site: u128,
+    /// How many entries a log grows by between compactions.
+    pub compact_entries: u64,
+}
+
+pub(crate) struct Host {
+    pub config: Config,
+    pub store: Arc<dyn Store>,
+    pub transport: Arc<dyn Transport>,
+    pub site: u128,
+    pub compact_entries: u64,
+    pub replaced_store: bool,
+    /// Why the first group to stop for good did so.
+    pub failed: SetOnce<Error>,
+    clock: Arc<dyn Clock>,
+    rng: Mutex<fastrand::Rng>,
+    draining: AtomicBool,
+    leaderships: Mutex<Option<mpsc::UnboundedSender<Leadership>>>,
+}
+
+impl Host {
+    pub(crate) fn new(
+        config: Config,
+        world: World,
+        leaderships: mpsc::UnboundedSender<Leadership>,
+    ) -> Result<Self> {
+        let World { store, transport, clock, seed, site, compact_entries } = world;
+        Ok(Self {
+            replaced_store: store.get(keys::REPLACED)?.is_some(),
+            failed: SetOnce::new(),
+            config,
+            store,
+            transport,
+            site,
+            compact_entries,
+            clock,
+            rng: Mutex::new(fastrand::Rng::with_seed(seed)),
+            draining: AtomicBool::new(false),
+            leaderships: Mutex::new(Some(leaderships)),
+        })
+    }
+
+    pub(crate) fn now(&self) -> Time {
+        self.clock.now()
+    }
+
+    pub(crate) fn random(&self) -> u64 {
+        self.rng.lock().u64(..)
+    }
+
+    pub(crate) fn is_draining(&self) -> bool {
+        self.draining.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn set_draining(&self, draining: bool) {
+        self.draining.store(draining, Ordering::Relaxed);
+    }
+
+    pub(crate) fn stop_announcing(&self) {
+        self.leaderships.lock().take();
+    }
+
+    pub(crate) fn announce(&self, leadership: Leadership) {
+        self.leaderships.lock().iter().for_each(|queue| drop(queue.send(leadership.clone())));
+    }
+}
