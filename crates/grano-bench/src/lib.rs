@@ -8,7 +8,6 @@ mod clock;
 pub mod conditions;
 mod echo;
 mod files;
-mod harness;
 mod ledger;
 mod load;
 mod local;

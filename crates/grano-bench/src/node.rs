@@ -10,8 +10,7 @@ use grano::Node;
 use crate::WorkloadArgs;
 use crate::check::{ClaimLog, History, Phase, Records};
 use crate::clock::{Clock, MILLISECOND, duration, from_seconds};
-use crate::harness::{Harness, Roster};
-use crate::load::{Parts, Plant, Run, TokenLog, register_objects};
+use crate::load::{Harness, Parts, Plant, Roster, Run, TokenLog, register_objects};
 use crate::plan::Plan;
 
 /// What a supervisor tells the node processes that it starts.

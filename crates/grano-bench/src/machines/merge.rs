@@ -7,11 +7,11 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 
 use super::FAULT_SLACK;
-use super::post::SUMMARY_EXTENSION;
-use super::time::parent_of;
 use crate::WorkloadArgs;
 use crate::check::Sample;
 use crate::clock::from_seconds;
+use crate::load::clock_sync::parent_of;
+use crate::load::post::SUMMARY_EXTENSION;
 use crate::plan::Plan;
 use crate::report::Report;
 use crate::summary::Summary;

@@ -7,10 +7,12 @@ use grano::{Bytes, Contact, Error, Node, Peer, PublicKey, Ref, Reply, Result, Se
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use super::clock_sync::{Reading, read_clock};
+use super::post::{Parcel, Stage, post};
+use super::probes::{host_as_root, root_of};
+use super::run;
 use crate::check::ObjectId;
 use crate::clock::{Nanos, SECOND, monotonic};
-use crate::load::{host_as_root, root_of, run};
-use crate::machines::{Parcel, Reading, Stage};
 
 /// The addresses and keys of a run's nodes.
 pub struct Roster {
@@ -173,21 +175,21 @@ impl Office {
 
     /// The run's time, once this machine knows it.
     pub fn clock(&self) -> Option<Reading> {
-        crate::machines::read_clock()
+        read_clock()
     }
 
     /// Writes part of a file of `sender`'s records.
     pub fn store(&self, sender: usize, parcel: Parcel, offset: u64, bytes: Bytes) -> anyhow::Result<()> {
-        crate::machines::post()?.store(sender, parcel, offset, &bytes)
+        post()?.store(sender, parcel, offset, &bytes)
     }
 
     /// Reads part of the token lists kept for `owner`. Past their end it is empty.
     pub fn tokens_of(&self, owner: usize, offset: u64) -> anyhow::Result<Bytes> {
-        Ok(crate::machines::post()?.tokens_of(owner, offset)?.into())
+        Ok(post()?.tokens_of(owner, offset)?.into())
     }
 
     /// Notes that `node` has reached `stage`, and says whether all have.
     pub fn reached(&self, node: usize, stage: Stage) -> anyhow::Result<bool> {
-        Ok(crate::machines::post()?.reached(node, stage))
+        Ok(post()?.reached(node, stage))
     }
 }

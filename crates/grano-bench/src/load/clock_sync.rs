@@ -5,9 +5,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use serde::{Deserialize, Serialize};
 
+use super::{Run, run};
 use crate::check::Sample;
 use crate::clock::{Nanos, SECOND, duration, from_seconds};
-use crate::load::{Run, run};
 use crate::plan::Plan;
 
 const CHILDREN: usize = 32;

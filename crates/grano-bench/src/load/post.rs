@@ -14,10 +14,11 @@ use futures_util::StreamExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::Run;
+use super::tokens::token_log_path;
 use crate::check::inbox_path;
 use crate::clock::{MILLISECOND, Nanos, SECOND};
 use crate::files::{open_in_place, open_to_append};
-use crate::load::{Run, token_log_path};
 use crate::plan::Plan;
 use crate::summary::Summary;
 
@@ -128,7 +129,7 @@ impl Post {
 
     /// Waits for every surviving machine to reach `stage`, and says whether they did by `deadline`.
     pub async fn meet(&self, run: &Run, stage: Stage, deadline: Nanos) -> bool {
-        let root = super::time::root(self.plan);
+        let root = super::clock_sync::root(self.plan);
         let pause = (self.survivors as Nanos * MILLISECOND).clamp(100 * MILLISECOND, SECOND);
         loop {
             if run.harness.of(root).reached(self.index, stage).await.unwrap_or(false) {
