@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use grano::{Any, Error, Ref, Result};
-use grano_vat::{Call, Cap, Method, Payload, Responder, Servant};
+use grano::{Error, Ref, Result};
+use grano_vat::{Call, Method, Payload, Responder, Servant};
 use parking_lot::Mutex;
 
 use crate::{
-    Ocapn, Value,
+    Value,
     objects::any_method,
     payload,
     value::{invalid, rejection},
@@ -26,7 +26,7 @@ pub fn send<T: ?Sized>(target: &Ref<T>, args: Vec<Value>) -> Result<()> {
     target.as_cap().send(payload::from_args(args)?)
 }
 
-struct Function<F>(F);
+pub(crate) struct Function<F>(pub F);
 
 impl<F: Fn(Vec<Value>) -> Result<Value> + Send + Sync + 'static> Servant for Function<F> {
     fn method(&self, _name: &str) -> Option<Method> {
@@ -80,28 +80,5 @@ impl ResolverObject {
 
     pub fn into_servant(self) -> Box<dyn Servant> {
         Box::new(Function(move |args| self.receive(args)))
-    }
-}
-
-impl Ocapn {
-    /// Hosts an object that takes any arguments. To answer later, return a promise.
-    pub fn function(&self, body: impl Fn(Vec<Value>) -> Result<Value> + Send + Sync + 'static) -> Ref<Any> {
-        Ref::from_cap(self.endpoint().peer.host(Box::new(Function(body))))
-    }
-
-    /// A promise that may resolve to any value, and the object that resolves it with `fulfill` or `break`.
-    pub fn promise(&self) -> (Ref<Any>, Ref<Any>) {
-        let (promise, resolver) = Cap::promise();
-        let objects = self.endpoint().objects.clone();
-        let responder = Responder::callback(move |outcome| {
-            resolver.resolve(outcome.map_or_else(Cap::broken, |value| objects.promised(value, None)));
-        });
-        let resolver = self.endpoint().peer.host(ResolverObject::new(responder).into_servant());
-        (Ref::from_cap(promise), Ref::from_cap(resolver))
-    }
-
-    /// Waits for the value of a promise, which on this wire may be data as well as an object.
-    pub async fn settle<T: ?Sized>(&self, promise: &Ref<T>) -> Result<Value> {
-        payload::to_value(self.endpoint().objects.clone().settle(promise.as_cap().clone()).await?)
     }
 }

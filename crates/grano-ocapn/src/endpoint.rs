@@ -1,82 +1,28 @@
-//! One OCapN peer: its listeners, its sturdy references and its lifetime.
+//! What the sessions of one OCapN peer share.
 
 use std::{
     collections::HashMap,
-    io,
-    sync::{Arc, atomic::AtomicUsize, atomic::Ordering::Relaxed},
+    sync::{Arc, atomic::AtomicUsize},
     time::Duration,
 };
 
-use data_encoding::BASE64URL_NOPAD;
-use grano::{Any, Peer, Promise, Ref, Ticket};
-use grano_vat::{self, Cap, Responder};
+use grano::{Any, Peer, Ticket};
+use grano_vat::{Cap, Responder};
 use parking_lot::Mutex;
-use rustix::process::{Resource, getrlimit};
-use serde::Serialize;
-use tokio::{
-    runtime,
-    sync::{Semaphore, oneshot},
-    task::JoinHandle,
-};
-use tokio_util::{
-    sync::{CancellationToken, DropGuard},
-    task::TaskTracker,
-};
+use tokio::{runtime, sync::Semaphore, task::JoinHandle};
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
-    Config, Locator, SturdyRef, Value,
+    Config, Locator,
     budget::Budget,
-    connect::{Directory, Netlayer},
+    directory::Directory,
     gifts::{Gifts, refused},
-    keys::{Id, KeyPair, double_sha256, random_bytes},
-    netlayer::{problem, testing_tcp::TestingTcp, websocket::WebSocket},
+    keys::{Id, double_sha256},
+    netlayer::{testing_tcp::TestingTcp, websocket::WebSocket},
     objects::Objects,
-    op::{BOOTSTRAP, Target},
-    payload,
-    session::Command,
 };
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
-
-/// A grano peer's presence on OCapN. Dropping the last clone ends its sessions.
-#[derive(Clone)]
-pub struct Ocapn {
-    endpoint: Arc<Endpoint>,
-    _stop: Arc<DropGuard>,
-}
-
-/// Objects may keep an endpoint. What it has published is shared, so it is not theirs to show the collector.
-impl grano::Trace for Ocapn {
-    const PLAIN: bool = true;
-
-    fn trace(&self, _: &mut grano::Tracer<'_>) {}
-}
-
-/// What an endpoint holds now, over all its sessions.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct Stats {
-    pub sessions: usize,
-    /// Our objects, promises and resolvers that foreign peers hold.
-    pub exports: usize,
-    /// Foreign objects that we hold.
-    pub imports: usize,
-    /// Results kept for foreign peers to pipeline on.
-    pub answers: usize,
-    /// Objects deposited for a hand-off and not yet withdrawn.
-    pub gifts: usize,
-    /// What counts against `total_bytes`.
-    pub bytes: usize,
-}
-
-/// One reference that a foreign peer holds.
-#[derive(Clone, Debug)]
-pub struct Holding {
-    /// As that peer gave it, which is only a claim unless we dialled.
-    pub holder: Arc<Locator>,
-    pub target: Cap,
-    /// The holder has deposited it for another peer, and it goes when the gift expires.
-    pub is_gift: bool,
-}
 
 pub(crate) struct Endpoint {
     pub peer: Arc<grano_vat::Peer>,
@@ -93,156 +39,7 @@ pub(crate) struct Endpoint {
     pub tasks: TaskTracker,
     pub runtime: runtime::Handle,
     /// By a hash of the Swiss number, so that the time of a look-up says nothing about the secret.
-    published: Mutex<HashMap<Id, Cap>>,
-}
-
-impl Ocapn {
-    /// Starts an endpoint that acts as `peer`: foreign objects' proxies live there, under its quotas.
-    ///
-    /// Its designator derives from the peer's key, so its locators last as long as the peer does.
-    pub async fn start(peer: &Peer, mut config: Config) -> io::Result<Self> {
-        if !(1..=1 << 20).contains(&config.max_connections) {
-            return Err(problem("max_connections must be between 1 and 1048576"));
-        }
-        // The two directions together leave most descriptors to the node's links and its ledger.
-        let affordable = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize / 8);
-        if affordable < config.max_connections {
-            tracing::warn!(
-                affordable,
-                "the limit on open files allows fewer OCapN connections than max_connections"
-            );
-            config.max_connections = affordable;
-        }
-        let peer = peer.raw().clone();
-        let key = KeyPair::from_seed(&peer.derive_secret("grano OCapN designator"));
-        let (websocket, websocket_listener) =
-            WebSocket::bind(&config, key, peer.vat().contact().hints).await?;
-        let (testing_tcp, tcp_listener) = match config.testing_tcp {
-            Some(address) => Some(
-                TestingTcp::bind(address, config.testing_framing, websocket.locator.designator.clone())
-                    .await?,
-            ),
-            None => None,
-        }
-        .unzip();
-        let endpoint = Arc::new(Endpoint {
-            objects: Objects::new(peer.clone()),
-            gifts: Gifts::new(peer.vat().clone()),
-            websocket,
-            testing_tcp,
-            directory: Mutex::default(),
-            inbound_slots: Semaphore::new(config.max_connections).into(),
-            outbound_slots: Semaphore::new(config.max_connections).into(),
-            bytes_used: Arc::default(),
-            stop: CancellationToken::new(),
-            tasks: TaskTracker::new(),
-            runtime: runtime::Handle::current(),
-            published: Mutex::default(),
-            peer,
-            config,
-        });
-        for (listener, netlayer) in
-            [(websocket_listener, Netlayer::WebSocket), (tcp_listener, Netlayer::TestingTcp)]
-        {
-            if let Some(listener) = listener {
-                endpoint.spawn(endpoint.clone().listen(listener, netlayer));
-            }
-        }
-        endpoint.spawn(endpoint.clone().sweep());
-        Ok(Self { _stop: endpoint.stop.clone().drop_guard().into(), endpoint })
-    }
-
-    pub(crate) fn endpoint(&self) -> &Arc<Endpoint> {
-        &self.endpoint
-    }
-
-    /// Where others find this endpoint: on the testing netlayer if only that listens, else on WebSocket.
-    pub fn locator(&self) -> &Locator {
-        match &self.endpoint.testing_tcp {
-            Some(tcp) if self.endpoint.config.listen.is_none() => &tcp.locator,
-            _ => &self.endpoint.websocket.locator,
-        }
-    }
-
-    /// A ticket of any peer on this node, for foreign peers. It stands and falls with the ticket's grant.
-    pub fn sturdy_ref(&self, ticket: &Ticket) -> SturdyRef {
-        SturdyRef::of_ticket(self.locator().clone(), ticket)
-    }
-
-    /// Offers a live object under a fresh Swiss number, until it is withdrawn or this endpoint ends.
-    pub fn publish<T: ?Sized>(&self, object: &Ref<T>) -> SturdyRef {
-        self.publish_as(BASE64URL_NOPAD.encode(&random_bytes()), object)
-    }
-
-    /// Like [`publish`](Self::publish). Whoever can guess `swiss` gets the object.
-    pub fn publish_as<T: ?Sized>(&self, swiss: impl Into<Vec<u8>>, object: &Ref<T>) -> SturdyRef {
-        let swiss = swiss.into();
-        self.endpoint.published.lock().insert(double_sha256(&swiss), object.as_cap().clone());
-        SturdyRef { peer: self.locator().clone(), swiss }
-    }
-
-    /// Stops offering a published object. References already fetched keep working.
-    pub fn unpublish(&self, sturdy: &SturdyRef) {
-        self.endpoint.published.lock().remove(&double_sha256(&sturdy.swiss));
-    }
-
-    /// Fetches the object behind a sturdy reference. Calls on the promise follow the fetch at once, in order.
-    pub fn open<T: ?Sized>(&self, sturdy: &SturdyRef) -> Promise<T> {
-        let (endpoint, sturdy) = (self.endpoint.clone(), sturdy.clone());
-        if endpoint.is_us(&sturdy.peer) {
-            return Promise::from_cap(endpoint.fetch(&sturdy.swiss));
-        }
-        let (promise, resolver) = Cap::promise();
-        self.endpoint.spawn(async move {
-            let session = match endpoint.session_with(&sturdy.peer).await {
-                Ok(session) => session,
-                Err(error) => return resolver.resolve(Cap::broken(error)),
-            };
-            let fetch = payload::from_args(vec![Value::symbol("fetch"), Value::Bytes(sturdy.swiss.into())]);
-            let fetch = fetch.expect("a symbol and bytes can be encoded");
-            session.call(Target::Export(BOOTSTRAP), fetch, resolver.into()).await;
-        });
-        Promise::from_cap(promise)
-    }
-
-    pub fn stats(&self) -> Stats {
-        let endpoint = &self.endpoint;
-        let mut stats = Stats {
-            gifts: endpoint.gifts.waiting(),
-            bytes: endpoint.bytes_used.load(Relaxed),
-            ..Stats::default()
-        };
-        for session in endpoint.directory.lock().sessions.values() {
-            stats.sessions += 1;
-            stats.exports += session.sizes.exports.load(Relaxed);
-            stats.imports += session.sizes.imports.load(Relaxed);
-            stats.answers += session.sizes.answers.load(Relaxed);
-        }
-        stats
-    }
-
-    /// What foreign peers keep alive. Sessions are asked one by one, so this is not of one instant.
-    pub async fn holdings(&self) -> Vec<Holding> {
-        let sessions: Vec<_> = self.endpoint.directory.lock().sessions.values().cloned().collect();
-        let mut holdings = self.endpoint.gifts.holdings();
-        for session in sessions {
-            let (asker, answer) = oneshot::channel();
-            session.command(Command::ListHeld(asker));
-            let holder = Arc::new(session.locator.clone());
-            // A session that has ended holds nothing.
-            let held = answer.await.unwrap_or_default().into_iter();
-            holdings.extend(held.map(|target| Holding { holder: holder.clone(), target, is_gift: false }));
-        }
-        holdings
-    }
-
-    /// Stops listening, aborts every session and lets go of everything published.
-    pub async fn shutdown(&self) {
-        self.endpoint.stop.cancel();
-        self.endpoint.tasks.close();
-        self.endpoint.tasks.wait().await;
-        drop(std::mem::take(&mut *self.endpoint.published.lock()));
-    }
+    pub published: Mutex<HashMap<Id, Cap>>,
 }
 
 impl Endpoint {
@@ -283,7 +80,7 @@ impl Endpoint {
         }
     }
 
-    async fn sweep(self: Arc<Self>) {
+    pub async fn sweep(self: Arc<Self>) {
         while !self.peer.is_removed() {
             tokio::time::sleep(SWEEP_INTERVAL).await;
             self.gifts.sweep();

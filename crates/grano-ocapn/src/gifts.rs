@@ -10,12 +10,22 @@ use grano_vat::{Cap, Error, ErrorKind, Payload, Responder, Time, Vat};
 use parking_lot::Mutex;
 
 use crate::{
-    Holding, Locator,
+    Locator,
     budget::{Budget, Charge},
     certificate::Give,
     keys::{Id, PublicKey, double_sha256},
     syrup::Syrup,
 };
+
+/// One reference that a foreign peer holds.
+#[derive(Clone, Debug)]
+pub struct Holding {
+    /// As that peer gave it, which is only a claim unless we dialled.
+    pub holder: Arc<Locator>,
+    pub target: Cap,
+    /// The holder has deposited it for another peer, and it goes when the gift expires.
+    pub is_gift: bool,
+}
 
 pub(crate) struct Gifts {
     /// By the session that deposits. Identifiers mean nothing outside it.

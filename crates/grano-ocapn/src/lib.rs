@@ -30,14 +30,16 @@
 mod budget;
 mod certificate;
 mod config;
-mod connect;
+mod directory;
 mod dynamic;
 mod endpoint;
 mod gifts;
+mod handle;
 mod keys;
 mod locator;
 mod netlayer;
 mod objects;
+mod ocapn;
 mod op;
 mod payload;
 mod portable;
@@ -49,8 +51,9 @@ mod value;
 
 pub use config::{Config, Dialect, Framing};
 pub use dynamic::{call, send};
-pub use endpoint::{Holding, Ocapn, Stats};
+pub use gifts::Holding;
 pub use grano::Value;
 pub use locator::{Locator, LocatorError, SturdyRef};
 pub use netlayer::MAX_MESSAGE;
+pub use ocapn::{Ocapn, Stats};
 pub use payload::APPLY;

@@ -1,9 +1,9 @@
 //! Text that Endo cannot read. It drops such a message without a word, or reads other text than was
 //! sent, so the one call fails here instead.
 
-use grano::Result;
+use grano::{Error, ErrorKind, Result};
 
-use crate::{Locator, SturdyRef, Value, value::invalid};
+use crate::{Locator, SturdyRef, Value};
 
 /// Endo assigns each field to a plain object, which fails for what that inherits from its frozen
 /// prototype. Only `toString` and `valueOf` can be overridden.
@@ -51,5 +51,8 @@ fn check_text(text: &str) -> Result<()> {
 }
 
 fn refuse(what: &str) -> Result<()> {
-    Err(invalid(format!("{what} cannot go over OCapN, because JavaScript peers misread it")))
+    Err(Error::new(
+        ErrorKind::Invalid,
+        format!("{what} cannot go over OCapN, because JavaScript peers misread it"),
+    ))
 }

@@ -4,12 +4,13 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use grano_vat::{Payload, Result};
 
-use super::{Session, Violation, inbound::Reply};
+use super::{Session, Violation};
 use crate::{
     Value,
     budget::{Budget, Charge},
     certificate::Receive,
     gifts::refused,
+    handle::Reply,
     locator::swiss_number,
     payload,
     syrup::Syrup,

@@ -3,13 +3,13 @@
 use std::{collections::hash_map::Entry, time::Duration};
 
 use futures_util::FutureExt;
-use grano_vat::{Cap, ErrorKind, Payload, Resolver, Responder, Result};
+use grano_vat::{Cap, ErrorKind, Payload, Responder, Result};
 use tokio::time::{Instant, timeout};
 
 use super::{Command, Session, Violation, references::Exported};
 use crate::{
     Value,
-    budget::Charge,
+    handle::Reply,
     objects::after_earlier_messages,
     op::{BOOTSTRAP, Op, Position, Selector, Target},
     payload, portable,
@@ -21,23 +21,6 @@ use crate::{
 /// for a full inbox, and not again for a while if that did not help.
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 const PAUSE_HOLIDAY: Duration = Duration::from_secs(10);
-
-/// Who waits for the outcome of one of their operations.
-pub(crate) struct Reply {
-    /// Our promise in the answer table.
-    answer: Option<Resolver>,
-    /// Their resolver. We hold one mention of it until it has been told.
-    resolver: Option<Position>,
-    /// Our messages to the outcome, if that is their own object, have been sent.
-    is_flushed: bool,
-    charge: Charge,
-}
-
-impl Reply {
-    fn is_unwanted(&self) -> bool {
-        self.answer.is_none() && self.resolver.is_none()
-    }
-}
 
 impl Session {
     pub(super) fn receive(&mut self, op: Op, size: usize) -> Result<(), Violation> {

@@ -4,7 +4,7 @@
 //! counted is the order on the wire. Queueing, promises, gates and reclamation are the core's.
 
 mod bootstrap;
-mod handle;
+mod connect;
 mod inbound;
 mod marshal;
 mod outbound;
@@ -31,13 +31,15 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-pub(crate) use self::handle::{Command, Handle};
-use self::{bootstrap::UsedCounts, inbound::Reply, references::Exported, releases::Releases, writer::Writer};
+pub(crate) use self::connect::Netlayer;
+use self::{bootstrap::UsedCounts, references::Exported, releases::Releases, writer::Writer};
+pub(crate) use crate::handle::{Command, Handle};
 use crate::{
     Locator,
     budget::{Budget, Charge},
-    connect::Directory,
+    directory::Directory,
     endpoint::Endpoint,
+    handle::{self, Reply},
     keys::{KeyPair, session_id},
     netlayer::{Connection, Heard, Incoming},
     op::{Hello, Op, Position},
@@ -49,7 +51,7 @@ const COMMAND_BATCH: usize = 256;
 type Violation = &'static str;
 
 /// The outcome of an exchange of hellos.
-pub(crate) struct Handshake {
+struct Handshake {
     pub key: KeyPair,
     pub hello: Box<Hello>,
     pub locator: Locator,
@@ -63,7 +65,7 @@ enum End {
     ByUs(String),
 }
 
-pub(crate) struct Session {
+struct Session {
     endpoint: Arc<Endpoint>,
     handle: Arc<Handle>,
     writer: Writer,
@@ -84,7 +86,7 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub fn start(
+    fn start(
         endpoint: &Arc<Endpoint>,
         directory: &mut Directory,
         Handshake { key, hello, locator, is_trusted, reply }: Handshake,

@@ -2,10 +2,9 @@
 
 use std::sync::{Arc, atomic::AtomicUsize};
 
-use grano_vat::{Cap, Error, ErrorKind, Gate, Payload, Responder, Result};
+use grano_vat::{Cap, Error, ErrorKind, Gate, Payload, Resolver, Responder, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc::UnboundedSender, oneshot};
 
-use super::inbound::Reply;
 use crate::{
     Locator,
     budget::{Budget, Charge},
@@ -16,7 +15,7 @@ use crate::{
 };
 
 /// How many bytes of our calls may wait for the socket. Replies and releases never wait for this.
-pub(super) const CALL_WINDOW: usize = 1 << 20;
+pub(crate) const CALL_WINDOW: usize = 1 << 20;
 /// What a call takes of that window besides its payload.
 const CALL_OVERHEAD: usize = 256;
 
@@ -34,8 +33,8 @@ pub(crate) struct Handle {
     pub gate: Arc<Gate>,
     pub budget: Arc<Budget>,
     pub sizes: TableSizes,
-    pub(super) window: Arc<Semaphore>,
-    pub(super) commands: UnboundedSender<Command>,
+    pub window: Arc<Semaphore>,
+    pub commands: UnboundedSender<Command>,
 }
 
 #[derive(Default)]
@@ -43,6 +42,23 @@ pub(crate) struct TableSizes {
     pub exports: AtomicUsize,
     pub imports: AtomicUsize,
     pub answers: AtomicUsize,
+}
+
+/// Who waits for the outcome of one of their operations.
+pub(crate) struct Reply {
+    /// Our promise in the answer table.
+    pub answer: Option<Resolver>,
+    /// Their resolver. We hold one mention of it until it has been told.
+    pub resolver: Option<Position>,
+    /// Our messages to the outcome, if that is their own object, have been sent.
+    pub is_flushed: bool,
+    pub charge: Charge,
+}
+
+impl Reply {
+    pub fn is_unwanted(&self) -> bool {
+        self.answer.is_none() && self.resolver.is_none()
+    }
 }
 
 /// The queue of these needs no bound of its own: each holds window, budget or an import.
@@ -80,12 +96,12 @@ pub(crate) enum Command {
     Abort(&'static str),
 }
 
-pub(super) fn not_sent() -> Error {
+pub(crate) fn not_sent() -> Error {
     Error::new(ErrorKind::NotDelivered, "the OCapN session has ended")
 }
 
 impl Command {
-    pub(super) fn refuse(self) {
+    pub fn refuse(self) {
         if let Self::Call { responder, .. }
         | Self::Listen { responder, .. }
         | Self::Withdraw { responder, .. } = self

@@ -1,11 +1,8 @@
-//! Opening sessions: dialling, accepting, hellos, and which session speaks for which peer.
+//! Opening sessions: dialling, accepting and hellos.
 
-use std::{collections::HashMap, io, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
-use futures_util::{
-    FutureExt,
-    future::{BoxFuture, Shared},
-};
+use futures_util::FutureExt;
 use grano_vat::{Error, ErrorKind, Result};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -14,59 +11,20 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
+use super::{Handshake, Session};
 use crate::{
     Locator,
+    directory::{CROSSED, Dial},
     endpoint::Endpoint,
-    keys::{Id, KeyPair},
-    locator::PeerName,
+    handle::{Command, Handle},
+    keys::KeyPair,
     netlayer::{Connection, problem, testing_tcp, websocket},
     op::{Hello, Op},
-    session::{Command, Handle, Handshake, Session},
 };
 
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 const DIAL_ATTEMPTS: u32 = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-const CROSSED: &str = "crossed hellos";
-
-type Dial = Shared<BoxFuture<'static, Result<Arc<Handle>>>>;
-
-#[derive(Default)]
-pub(crate) struct Directory {
-    pub sessions: HashMap<Id, Arc<Handle>>,
-    /// By the whole locator, so that a liar's hints cannot hold up an honest dial to the same peer.
-    dials: HashMap<String, Dial>,
-    /// Our unanswered hellos: our side's identifier, and a signal that a crossing hello has won.
-    hellos: HashMap<PeerName, (Id, CancellationToken)>,
-}
-
-impl Directory {
-    fn claiming<'a>(&'a self, peer: &'a Locator) -> impl Iterator<Item = &'a Arc<Handle>> {
-        self.sessions.values().filter(|session| session.locator.is_same_peer(peer) && !session.is_ending())
-    }
-
-    /// Only such a session is told a Swiss number, or asked for a gift.
-    fn trusted(&self, peer: &Locator) -> Option<Arc<Handle>> {
-        self.claiming(peer).find(|session| session.is_trusted).cloned()
-    }
-
-    /// Makes way for a trusted caller, unless our own dial to it has the higher identifier.
-    fn admit(&mut self, peer: &Locator, their_side: Id) -> Result<(), &'static str> {
-        let (hello, older) = (self.hellos.get(&peer.name()), self.trusted(peer));
-        let dialled =
-            older.as_ref().filter(|session| session.is_dialled).map(|session| session.key.public().id());
-        if hello.map(|(side, _)| *side).max(dialled).is_some_and(|our_side| our_side > their_side) {
-            return Err(CROSSED);
-        }
-        if let Some((_, lost)) = hello {
-            lost.cancel();
-        }
-        if let Some(older) = older {
-            older.abort("a newer session has replaced this one");
-        }
-        Ok(())
-    }
-}
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Netlayer {
