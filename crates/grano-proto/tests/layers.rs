@@ -1,14 +1,19 @@
-//! Imports point one way, in this crate and in those around it.
+//! Imports point one way, in every crate.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use syn::{Item, UseTree};
+use syn::{Item, UseTree, Visibility};
 
 /// A path from the crate's root.
 type Name = Vec<String>;
 /// What each module imports.
 type Graph = BTreeMap<Name, BTreeSet<Name>>;
+/// Where each name that a module re-exports comes from.
+type ReExports = BTreeMap<Name, Name>;
+
+/// In these, the files within a folder import one way too.
+const STRICT: [&str; 4] = ["grano-wire", "grano-proto", "grano-vat", "grano-runtime"];
 
 fn flatten(tree: &UseTree, mut path: Name, out: &mut BTreeSet<Name>) {
     match tree {
@@ -30,21 +35,41 @@ fn flatten(tree: &UseTree, mut path: Name, out: &mut BTreeSet<Name>) {
 }
 
 /// Adds a module and those in files below it. A path into another crate reads as one of its own items.
-fn read(source: &Path, module: Name, graph: &mut Graph) {
+fn read(source: &Path, module: Name, graph: &mut Graph, re_exports: &mut ReExports) {
     let stem = source.join(module.join("/"));
     let files = [stem.join("lib.rs"), stem.join("mod.rs"), stem.with_extension("rs")];
     let text = files.iter().find_map(|file| std::fs::read_to_string(file).ok()).expect("a module has a file");
     let mut imports = BTreeSet::new();
     for item in syn::parse_file(&text).unwrap().items {
         match item {
-            Item::Use(import) => flatten(&import.tree, module.clone(), &mut imports),
+            Item::Use(import) if matches!(import.vis, Visibility::Inherited) => {
+                flatten(&import.tree, module.clone(), &mut imports);
+            }
+            Item::Use(export) => {
+                let mut sources = BTreeSet::new();
+                flatten(&export.tree, module.clone(), &mut sources);
+                re_exports
+                    .extend(sources.into_iter().map(|it| ([&module, &it[it.len() - 1..]].concat(), it)));
+            }
             Item::Mod(child) if child.content.is_none() && child.ident != "tests" => {
-                read(source, [module.clone(), vec![child.ident.to_string()]].concat(), graph);
+                read(source, [module.clone(), vec![child.ident.to_string()]].concat(), graph, re_exports);
             }
             _ => {}
         }
     }
     graph.insert(module, imports);
+}
+
+/// An import through a re-export counts as one from the module that defines the item.
+fn read_crate(source: &Path) -> Graph {
+    let (mut graph, mut re_exports) = (Graph::new(), ReExports::new());
+    read(source, Vec::new(), &mut graph, &mut re_exports);
+    re_exports.retain(|name, source| name != source && !graph.contains_key(name));
+    let origin = |name: Name| std::iter::successors(Some(name), |it| re_exports.get(it).cloned()).last();
+    graph
+        .into_iter()
+        .map(|(module, imports)| (module, imports.into_iter().filter_map(origin).collect()))
+        .collect()
 }
 
 /// Edges between modules that are `depth` deep at most. A deeper one counts as part of its parent.
@@ -75,17 +100,16 @@ fn in_circles(edges: &Graph) -> Vec<String> {
 
 #[test]
 fn no_modules_import_each_other_in_a_circle() {
-    for name in ["grano-wire", "grano-proto", "grano-vat", "grano-runtime"] {
-        let mut graph = Graph::new();
-        read(
-            &Path::new(env!("CARGO_MANIFEST_DIR")).join("..").join(name).join("src"),
-            Vec::new(),
-            &mut graph,
+    let crates = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
+    for folder in std::fs::read_dir(crates).unwrap().map(Result::unwrap) {
+        let (name, graph) = (folder.file_name(), read_crate(&folder.path().join("src")));
+        let is_strict = STRICT.iter().any(|strict| name == *strict);
+        assert!(
+            !is_strict || edges(&graph, usize::MAX).values().map(BTreeSet::len).sum::<usize>() > graph.len()
         );
-        assert!(edges(&graph, usize::MAX).values().map(BTreeSet::len).sum::<usize>() > graph.len());
         // Between folders, and then between files.
-        for depth in [1, usize::MAX] {
-            assert_eq!(in_circles(&edges(&graph, depth)), [""; 0], "in {name}");
+        for depth in [1].into_iter().chain(is_strict.then_some(usize::MAX)) {
+            assert_eq!(in_circles(&edges(&graph, depth)), [""; 0], "in {name:?}");
         }
     }
 }

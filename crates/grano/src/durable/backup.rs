@@ -4,26 +4,23 @@ use std::path::Path;
 
 use grano_vat::Result;
 
-use super::ledger_error;
-use crate::Node;
+use super::{Durable, ledger_error};
 
-impl Node {
-    /// Writes this running node's key and ledger to one file, which is as secret as they are.
+impl Durable {
     pub async fn backup(&self, file: impl AsRef<Path>) -> Result<()> {
-        let services = &self.durable().services;
+        let services = &self.services;
         let (ledger, file) = (services.ledger.clone(), file.as_ref().to_owned());
         services.blocking(move || ledger.backup(&file).map_err(ledger_error)).await
     }
 
-    /// The same backup a part at a time, for sending elsewhere. It takes no room on this node's disk.
     pub async fn begin_backup(&self) -> Result<Backup> {
-        let services = &self.durable().services;
+        let services = &self.services;
         let ledger = services.ledger.clone();
         services.blocking(move || ledger.begin_backup().map(Backup).map_err(ledger_error)).await
     }
 }
 
-/// The parts of a backup, all as of the instant that it [began](Node::begin_backup). Each blocks
+/// The parts of a backup, all as of the instant that it [began](crate::Node::begin_backup). Each blocks
 /// while it is read.
 pub struct Backup(grano_ledger::Backup);
 
@@ -56,7 +53,7 @@ impl BackupFile {
     }
 }
 
-/// Fills an empty data folder from a [backup](Node::backup). This blocks.
+/// Fills an empty data folder from a [backup](crate::Node::backup). This blocks.
 ///
 /// A node that starts on it catches up from its keepers. If it has none, it cannot know what was
 /// revoked since the backup, so it closes every grant until they are [reopened](crate::Peer::reopen).

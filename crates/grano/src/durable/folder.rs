@@ -2,14 +2,13 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use data_encoding::HEXLOWER_PERMISSIVE;
 use grano_ledger::Provenance;
 use grano_vat::{Error, Result, SecretKey};
 
 use super::{Settings, ledger_error};
-use crate::NodeBuilder;
 
 const KEY_FILE: &str = "node.key";
 
@@ -52,26 +51,14 @@ impl Folder {
     }
 }
 
-impl NodeBuilder {
-    /// Keeps a small file at `path`, outside the data folder, by which the node notices that the
-    /// folder has gone missing or was rolled back to a snapshot.
-    ///
-    /// Without keepers, it then refuses to start on a missing folder until the file is deleted, and
-    /// closes every grant in an old one until they are [reopened](crate::Node::reopen_grants).
-    pub fn witness(mut self, path: impl Into<PathBuf>) -> Self {
-        self.durable.witness = Some(path.into());
-        self
-    }
-}
-
 impl Settings {
-    pub(super) fn provenance(&self, data_dir: &Path) -> Result<Provenance> {
+    pub fn provenance(&self, data_dir: &Path) -> Result<Provenance> {
         Provenance::of(data_dir, self.witness.as_deref()).map_err(ledger_error)
     }
 }
 
 /// The key in a folder that is not open yet. Opening it says what is wrong with one that is damaged.
-pub(super) fn saved_key(folder: &Path) -> Option<SecretKey> {
+pub(crate) fn saved_key(folder: &Path) -> Option<SecretKey> {
     let seed = fs::read_to_string(folder.join(KEY_FILE)).and_then(|text| parse_seed(&text));
     seed.ok().map(SecretKey::from_seed)
 }

@@ -11,10 +11,9 @@ use parking_lot::Mutex;
 
 use super::group::Tenant;
 use super::kinds::Kind;
-use super::ledger_error;
 use super::records::{self, ObjectName, ObjectRecord, Space};
 use super::term::LeaderTerm;
-use crate::Node;
+use super::{Durable, ledger_error};
 
 /// How long the check runs at full speed, and counts as pending.
 const FIRST_LOOK: Duration = Duration::from_secs(2);
@@ -25,7 +24,7 @@ const REST: u32 = 4;
 /// A type that fails usually fails throughout, so only this many of a peer's are reported.
 const FAILURES_PER_TYPE: usize = 10;
 
-/// What a node knows about saved objects that it cannot load. See [`Node::load_check`].
+/// What a node knows about saved objects that it cannot load. See [`Node::load_check`](crate::Node::load_check).
 #[derive(Clone, Debug, Default)]
 pub struct LoadCheck {
     /// The node has only just begun to serve a ledger, and is taking a first look. That lasts about 2 s at most.
@@ -45,14 +44,10 @@ pub struct LoadFailure {
     pub error: Error,
 }
 
-impl Node {
-    /// The saved objects that this node serves and cannot load, as after a bad upgrade. This never waits.
-    ///
-    /// When a node begins to serve a ledger it loads each saved object once, in the background, and logs
-    /// those that fail. It takes every peer and type in turn, so a fault that is common shows at once.
+impl Durable {
     pub fn load_check(&self) -> LoadCheck {
         let mut check = LoadCheck::default();
-        for term in self.durable().groups.values().filter_map(|group| group.leased()) {
+        for term in self.groups.values().filter_map(|group| group.leased()) {
             check.is_pending |= !term.findings.had_first_look.load(SeqCst);
             check.failures.extend(term.findings.failures.lock().values().flatten().cloned());
         }

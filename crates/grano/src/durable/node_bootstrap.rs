@@ -21,7 +21,7 @@ pub(super) fn install(system: &Arc<Peer>, ledger: Ledger, groups: Arc<HashMap<Pu
 }
 
 /// Asks a node where it dials a member of its ledgers. Replies a `Vec<String>`.
-pub(super) fn addresses_call(member: PublicKey) -> Payload {
+pub(crate) fn addresses_call(member: PublicKey) -> Payload {
     request(ADDRESSES, &[&member.0])
 }
 

@@ -3,8 +3,8 @@
 use grano_ledger::{MemberId, Phase};
 use grano_vat::{Contact, Error, PublicKey, Result};
 
-use super::{contact, ledger_error, member};
-use crate::{Node, Peer};
+use super::{Durable, contact, ledger_error, member};
+use crate::Peer;
 
 /// How one ledger looks from one of its members.
 #[derive(Clone, Debug)]
@@ -31,13 +31,11 @@ pub struct LedgerStatus {
     pub peers: usize,
 }
 
-impl Node {
-    /// This node's own ledger, and then each one that it keeps.
+impl Durable {
     pub fn ledger_status(&self) -> Vec<LedgerStatus> {
-        let durable = self.durable();
         let key = |member: MemberId| PublicKey(member.0);
         let describe = |status: grano_ledger::GroupStatus| {
-            let group = durable.groups.get(&key(status.home));
+            let group = self.groups.get(&key(status.home));
             LedgerStatus {
                 home: key(status.home),
                 phase: status.phase.to_string(),
@@ -51,59 +49,40 @@ impl Node {
                 members: status.members.into_iter().map(contact).collect(),
             }
         };
-        let mut all: Vec<_> = durable.services.ledger.status().into_iter().map(describe).collect();
-        all.sort_by_key(|status| (status.home != durable.own.home, status.home));
+        let mut all: Vec<_> = self.services.ledger.status().into_iter().map(describe).collect();
+        all.sort_by_key(|status| (status.home != self.own.home, status.home));
         all
     }
 
-    /// Waits until the ledger has stopped and only a restart can help, as after a write to a full disk.
-    ///
-    /// The node then serves no ticket and keeps nobody's ledger, so a program under a supervisor should exit.
     pub async fn ledger_failure(&self) -> Error {
-        Error::failed(self.durable().services.ledger.failed().await.to_string())
+        Error::failed(self.services.ledger.failed().await.to_string())
     }
 
-    /// The named peers that are here right now, taken-over ones included. This never waits.
     pub fn hosted_peers(&self) -> Vec<Peer> {
-        self.durable().groups.values().flat_map(|group| group.peers()).collect()
+        self.groups.values().flat_map(|group| group.peers()).collect()
     }
 
-    /// Hands every ledger that this node serves to another member, and serves none until
-    /// [`undrain`](Self::undrain). Tickets go on working there. References opened here break.
     pub async fn drain(&self) -> Result<()> {
-        let ledger = self.durable().services.ledger.clone();
-        self.durable().services.finish(async move { ledger.drain().await.map_err(ledger_error) }).await
+        let ledger = self.services.ledger.clone();
+        self.services.finish(async move { ledger.drain().await.map_err(ledger_error) }).await
     }
 
-    /// Takes this node's peers back after a [`drain`](Self::drain).
     pub fn undrain(&self) {
-        self.durable().services.ledger.undrain();
+        self.services.ledger.undrain();
     }
 
-    /// Moves this node's ledger off one keeper, dead or alive, and onto a running node that names
-    /// this one in [`keeps_for`](crate::NodeBuilder::keeps_for).
     pub async fn replace_keeper(&self, old: PublicKey, new: Contact) -> Result<()> {
-        let services = &self.durable().services;
+        let services = &self.services;
         let ledger = services.ledger.clone();
         let replacing = async move { ledger.replace_keeper(MemberId(old.0), member(new)).await };
         services.runtime.spawn(replacing).await.map_err(super::task_error)?.map_err(ledger_error)
     }
 
-    /// Makes the ledger of `home` go on without the members that do not answer.
-    ///
-    /// They may have held revocations that this node lacks, in which case every grant is closed
-    /// until [`reopen_grants`](Self::reopen_grants). Use it only if they are gone for good.
     pub async fn force_ledger(&self, home: PublicKey) -> Result<()> {
-        let ledger = self.durable().services.ledger.clone();
-        self.durable()
-            .services
-            .finish(async move { ledger.force(MemberId(home.0)).await.map_err(ledger_error) })
-            .await
+        let ledger = self.services.ledger.clone();
+        self.services.finish(async move { ledger.force(MemberId(home.0)).await.map_err(ledger_error) }).await
     }
 
-    /// [Reopens](Peer::reopen) every closed grant of this node's peers, and returns how many.
-    ///
-    /// That includes any that was revoked after the backup was made, so revoke those again first.
     pub async fn reopen_grants(&self) -> Result<usize> {
         let mut reopened = 0;
         for peer in self.peers().await? {

@@ -10,15 +10,12 @@ use tokio::sync::mpsc;
 use super::group::Tenant;
 use super::records::{self, Space};
 use super::term::LeaderTerm;
-use super::{Services, ledger_error};
-use crate::{Node, Peer};
+use super::{Durable, Services, ledger_error};
+use crate::Peer;
 
-impl Node {
-    /// The peer of this name, which is created on first use and has the same key ever after.
-    ///
-    /// A node with keepers can answer only once they are up. This waits up to 30 s for them.
+impl Durable {
     pub async fn peer(&self, name: &str) -> Result<Peer> {
-        let group = &self.durable().own;
+        let group = &self.own;
         if let Some(peer) = group.peer(name) {
             return Ok(peer);
         }
@@ -40,32 +37,28 @@ impl Node {
             }
             group.adopt(&term, name, SecretKey::from_seed(seed))
         };
-        self.durable().services.finish(creating).await
+        self.services.finish(creating).await
     }
 
-    /// The peer of this name, if there is one.
     pub async fn find_peer(&self, name: &str) -> Result<Option<Peer>> {
-        let group = &self.durable().own;
+        let group = &self.own;
         if group.peer(name).is_none() {
             group.serving().await?;
         }
         Ok(group.peer(name))
     }
 
-    /// This node's own peers, in order of name.
     pub async fn peers(&self) -> Result<Vec<Peer>> {
-        let group = &self.durable().own;
+        let group = &self.own;
         group.serving().await?;
         let mut peers = group.peers();
         peers.sort_by(|a, b| a.name().cmp(&b.name()));
         Ok(peers)
     }
 
-    /// Removes a peer for good, with its key, tickets and saved objects, and breaks every
-    /// reference to it. Returns whether there was one.
     pub async fn remove_peer(&self, name: &str) -> Result<bool> {
         records::check_name("the peer's name", name)?;
-        let (group, name) = (self.durable().own.clone(), name.to_owned());
+        let (group, name) = (self.own.clone(), name.to_owned());
         let term = group.serving().await?;
         let removing = async move {
             let _name = group.names.lock(name.clone()).await;
@@ -88,17 +81,12 @@ impl Node {
             }
             Ok(true)
         };
-        self.durable().services.finish(removing).await
+        self.services.finish(removing).await
     }
 
-    /// Tells of named peers coming to this node and leaving it, starting with those that are here.
-    ///
-    /// They include the peers that this node takes over as a keeper. Use it to start and stop
-    /// whatever work goes with a peer.
     pub fn peer_events(&self) -> PeerEvents {
-        let durable = self.durable();
         let (watcher, changes) = mpsc::unbounded_channel();
-        durable.services.watchers.lock().push(watcher);
+        self.services.watchers.lock().push(watcher);
         let earlier = self.hosted_peers();
         PeerEvents { earlier, changes, present: HashSet::new() }
     }
@@ -143,7 +131,7 @@ pub enum PeerEvent {
 
 pub(super) type Watcher = mpsc::UnboundedSender<PeerEvent>;
 
-/// See [`Node::peer_events`].
+/// See [`Node::peer_events`](crate::Node::peer_events).
 pub struct PeerEvents {
     earlier: Vec<Peer>,
     changes: mpsc::UnboundedReceiver<PeerEvent>,

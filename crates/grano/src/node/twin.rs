@@ -12,8 +12,9 @@ use grano_vat::{Contact, Error, PublicKey, Result, SecretKey};
 use tokio::net::TcpStream;
 use tokio::sync::OnceCell;
 
-use super::{Settings, folder, node_bootstrap};
-use crate::{DialPolicy, NetConfig, Node, codec};
+use super::Node;
+use crate::durable::{Settings, addresses_call, saved_key};
+use crate::{DialPolicy, NetConfig, codec};
 
 /// How long a silent address may hold up an ordinary restart.
 const GLANCE: Duration = Duration::from_millis(500);
@@ -23,12 +24,12 @@ const SEARCH: Duration = Duration::from_secs(3);
 
 impl Settings {
     /// Looks for this node at its own addresses, and wherever the members of its ledgers know it.
-    pub(crate) async fn refuse_twin(&self, key: Option<&SecretKey>, net: &NetConfig) -> Result<()> {
+    pub(super) async fn refuse_twin(&self, key: Option<&SecretKey>, net: &NetConfig) -> Result<()> {
         let mut neighbours: Vec<_> = self.keepers.iter().chain(&self.keeps_for).collect();
         neighbours.sort_by_key(|neighbour| neighbour.key);
         neighbours.dedup();
         let Some(data_dir) = self.data_dir().filter(|_| !neighbours.is_empty()) else { return Ok(()) };
-        let Some(key) = key.cloned().or_else(|| folder::saved_key(data_dir)) else { return Ok(()) };
+        let Some(key) = key.cloned().or_else(|| saved_key(data_dir)) else { return Ok(()) };
         let patience = if self.provenance(data_dir)? == Provenance::Latest { GLANCE } else { SEARCH };
 
         let scout = Scout { key: key.public(), node: OnceCell::new() };
@@ -67,8 +68,7 @@ impl Scout {
         let address = listening(hints).await?;
         let peer = self.node.get_or_try_init(start_scout).await.ok()?.transient_peer();
         let node_bootstrap = peer.raw().root_of(&Contact { key, hints: vec![address.clone()] }, key);
-        let answer =
-            node_bootstrap.call(node_bootstrap::addresses_call(self.key)).await.and_then(codec::decode);
+        let answer = node_bootstrap.call(addresses_call(self.key)).await.and_then(codec::decode);
         (!answer.as_ref().is_err_and(Error::is_broken)).then_some((address, answer))
     }
 }

@@ -1,5 +1,12 @@
 //! Starting and stopping a node.
 
+#[cfg(feature = "ledger")]
+mod ledger;
+#[cfg(feature = "ledger")]
+mod storage;
+#[cfg(feature = "ledger")]
+mod twin;
+
 use std::fmt;
 use std::net::SocketAddr;
 use std::panic::{RefUnwindSafe, UnwindSafe};
@@ -60,7 +67,7 @@ pub struct NodeBuilder {
     config: Config,
     net: NetConfig,
     #[cfg(feature = "ledger")]
-    pub(crate) durable: Settings,
+    durable: Settings,
 }
 
 impl NodeBuilder {
@@ -279,7 +286,7 @@ impl Node {
     }
 
     #[cfg(feature = "ledger")]
-    pub(crate) fn durable(&self) -> &Durable {
+    fn durable(&self) -> &Durable {
         &self.0.durable
     }
 

@@ -1,0 +1,109 @@
+//! What a program can ask of a node's ledger: its named peers, its keepers and its backups.
+
+use std::path::Path;
+
+use grano_vat::{Contact, Error, PublicKey, Result};
+
+use super::Node;
+use crate::Peer;
+use crate::durable::{Backup, LedgerStatus, LoadCheck, PeerEvents};
+
+impl Node {
+    /// The peer of this name, which is created on first use and has the same key ever after.
+    ///
+    /// A node with keepers can answer only once they are up. This waits up to 30 s for them.
+    pub async fn peer(&self, name: &str) -> Result<Peer> {
+        self.durable().peer(name).await
+    }
+
+    /// The peer of this name, if there is one.
+    pub async fn find_peer(&self, name: &str) -> Result<Option<Peer>> {
+        self.durable().find_peer(name).await
+    }
+
+    /// This node's own peers, in order of name.
+    pub async fn peers(&self) -> Result<Vec<Peer>> {
+        self.durable().peers().await
+    }
+
+    /// Removes a peer for good, with its key, tickets and saved objects, and breaks every
+    /// reference to it. Returns whether there was one.
+    pub async fn remove_peer(&self, name: &str) -> Result<bool> {
+        self.durable().remove_peer(name).await
+    }
+
+    /// Tells of named peers coming to this node and leaving it, starting with those that are here.
+    ///
+    /// They include the peers that this node takes over as a keeper. Use it to start and stop
+    /// whatever work goes with a peer.
+    pub fn peer_events(&self) -> PeerEvents {
+        self.durable().peer_events()
+    }
+
+    /// This node's own ledger, and then each one that it keeps.
+    pub fn ledger_status(&self) -> Vec<LedgerStatus> {
+        self.durable().ledger_status()
+    }
+
+    /// Waits until the ledger has stopped and only a restart can help, as after a write to a full disk.
+    ///
+    /// The node then serves no ticket and keeps nobody's ledger, so a program under a supervisor should exit.
+    pub async fn ledger_failure(&self) -> Error {
+        self.durable().ledger_failure().await
+    }
+
+    /// The named peers that are here right now, taken-over ones included. This never waits.
+    pub fn hosted_peers(&self) -> Vec<Peer> {
+        self.durable().hosted_peers()
+    }
+
+    /// Hands every ledger that this node serves to another member, and serves none until
+    /// [`undrain`](Self::undrain). Tickets go on working there. References opened here break.
+    pub async fn drain(&self) -> Result<()> {
+        self.durable().drain().await
+    }
+
+    /// Takes this node's peers back after a [`drain`](Self::drain).
+    pub fn undrain(&self) {
+        self.durable().undrain();
+    }
+
+    /// Moves this node's ledger off one keeper, dead or alive, and onto a running node that names
+    /// this one in [`keeps_for`](crate::NodeBuilder::keeps_for).
+    pub async fn replace_keeper(&self, old: PublicKey, new: Contact) -> Result<()> {
+        self.durable().replace_keeper(old, new).await
+    }
+
+    /// Makes the ledger of `home` go on without the members that do not answer.
+    ///
+    /// They may have held revocations that this node lacks, in which case every grant is closed
+    /// until [`reopen_grants`](Self::reopen_grants). Use it only if they are gone for good.
+    pub async fn force_ledger(&self, home: PublicKey) -> Result<()> {
+        self.durable().force_ledger(home).await
+    }
+
+    /// [Reopens](Peer::reopen) every closed grant of this node's peers, and returns how many.
+    ///
+    /// That includes any that was revoked after the backup was made, so revoke those again first.
+    pub async fn reopen_grants(&self) -> Result<usize> {
+        self.durable().reopen_grants().await
+    }
+
+    /// The saved objects that this node serves and cannot load, as after a bad upgrade. This never waits.
+    ///
+    /// When a node begins to serve a ledger it loads each saved object once, in the background, and logs
+    /// those that fail. It takes every peer and type in turn, so a fault that is common shows at once.
+    pub fn load_check(&self) -> LoadCheck {
+        self.durable().load_check()
+    }
+
+    /// Writes this running node's key and ledger to one file, which is as secret as they are.
+    pub async fn backup(&self, file: impl AsRef<Path>) -> Result<()> {
+        self.durable().backup(file).await
+    }
+
+    /// The same backup a part at a time, for sending elsewhere. It takes no room on this node's disk.
+    pub async fn begin_backup(&self) -> Result<Backup> {
+        self.durable().begin_backup().await
+    }
+}

@@ -1,0 +1,92 @@
+//! The part of [`NodeBuilder`] that concerns the ledger.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use grano_vat::{Contact, Result};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::NodeBuilder;
+use crate::durable::Storage;
+use crate::{Object, Peer};
+
+impl NodeBuilder {
+    /// Keeps the node's key and its ledger in this folder, which is made if it is missing.
+    ///
+    /// Without a folder a node can open tickets, but its keys last only as long as it runs, and
+    /// it cannot mint.
+    pub fn data_dir(mut self, path: impl Into<PathBuf>) -> Self {
+        self.durable.storage = Storage::Folder(path.into());
+        self
+    }
+
+    /// Keeps the ledger in memory, so that tickets die with the node. For tests and examples.
+    pub fn temporary(mut self) -> Self {
+        self.durable.storage = Storage::Temporary;
+        self
+    }
+
+    /// Replicates this node's ledger to two other nodes, which must name it in
+    /// [`keeps_for`](Self::keeps_for). They learn its peers' keys and saved state.
+    pub fn keepers(mut self, keepers: impl IntoIterator<Item = Contact>) -> Self {
+        self.durable.keepers.extend(keepers);
+        self
+    }
+
+    /// Agrees to keep the ledgers of these nodes. To take over their peers, this node must
+    /// register the same types as they do.
+    pub fn keeps_for(mut self, homes: impl IntoIterator<Item = Contact>) -> Self {
+        self.durable.keeps_for.extend(homes);
+        self
+    }
+
+    /// Whether a keeper serves this node's peers while it is down. On by default.
+    ///
+    /// The price is that this node stops serving tickets while it hears from neither keeper.
+    pub fn takeover(mut self, on: bool) -> Self {
+        self.durable.takeover = Some(on);
+        self
+    }
+
+    /// Says how to rebuild an object from its key, when its ticket is opened and it is not in
+    /// memory. `load` runs on a worker thread: put slow work in [`restore_with`](Self::restore_with).
+    pub fn restore<O: Object>(self, load: impl Fn(&str) -> Result<O> + Send + Sync + 'static) -> Self {
+        self.restore_with(move |_, key| std::future::ready(load(&key)))
+    }
+
+    /// Like [`restore`](Self::restore), but `load` is asynchronous and is told the hosting peer.
+    /// That suits a facet, which can [`load`](Peer::load) the saved object behind it.
+    pub fn restore_with<O, F>(mut self, load: impl Fn(Peer, String) -> F + Send + Sync + 'static) -> Self
+    where
+        O: Object,
+        F: Future<Output = Result<O>> + Send + 'static,
+    {
+        self.durable.register_restored(load);
+        self
+    }
+
+    /// Sets how long a restore may take. The default is 25 s.
+    ///
+    /// Then it is cancelled, the opens that wait for it fail, and the next open tries again.
+    pub fn restore_timeout(mut self, limit: Duration) -> Self {
+        self.durable.set_restore_timeout(limit);
+        self
+    }
+
+    /// Lets objects of this type keep their state in the ledger. See [`Peer::create`].
+    pub fn saved<O: Object + Serialize + DeserializeOwned>(mut self) -> Self {
+        self.durable.register_saved::<O>();
+        self
+    }
+
+    /// Keeps a small file at `path`, outside the data folder, by which the node notices that the
+    /// folder has gone missing or was rolled back to a snapshot.
+    ///
+    /// Without keepers, it then refuses to start on a missing folder until the file is deleted, and
+    /// closes every grant in an old one until they are [reopened](crate::Node::reopen_grants).
+    pub fn witness(mut self, path: impl Into<PathBuf>) -> Self {
+        self.durable.witness = Some(path.into());
+        self
+    }
+}
