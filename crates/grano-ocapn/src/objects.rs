@@ -135,7 +135,11 @@ impl Objects {
     pub async fn settle(self: Arc<Self>, promise: Cap) -> Result<Payload> {
         let cap = promise.settled().await?;
         Ok(match self.role(&cap) {
-            Some(Role::Datum(value)) => Payload::clone(&value),
+            Some(Role::Datum(value)) => {
+                let mut value = Payload::clone(&value);
+                cap.as_if_returned(&mut value);
+                value
+            }
             _ => Payload::of_cap(cap),
         })
     }

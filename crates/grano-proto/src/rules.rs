@@ -56,6 +56,22 @@ rules! {
     GateAtDelivery,
     /// A reference that an object gives to itself keeps the gates of the message being served.
     SelfKeepsGates,
+    /// Closing a gate closes every set of gates that has it.
+    CloseWholeSet,
+    /// What a call through a membrane returns is behind that membrane.
+    GateResults,
+    /// So is whatever a returned promise comes to stand for.
+    GateResolutions,
+    /// So is what is sent to a reference that came in through one.
+    GateNotices,
+    /// Another peer's object goes out through a membrane as a forwarder.
+    Forward,
+    /// A reference that came in through a membrane carries no messages once that has closed.
+    GuardArguments,
+    /// Nor does it while the membrane's ledger lacks its lease.
+    GuardAwaitsLease,
+    /// Nothing passes a message that waits for a ledger's lease at its object.
+    LeaseHoldsObject,
     /// An export stays until every sending of it has been released.
     CountReleases,
     /// A message waits for its predecessor.

@@ -263,7 +263,7 @@ impl World {
         let (object, gates) = shadow.resolve(&shadow.handles[handle.0].passed.meaning)?;
         let id = GateId(self.gates.len());
         let meaning = Meaning::Object(object, [gates, &[id]].concat());
-        shadow.gates.push(shadow::Gate { is_leased: leased, is_revoked: false });
+        shadow.gates.push(shadow::Gate { is_revoked: false });
         drop(shadow);
         self.gates.push(gate);
         Some((id, self.keep(holder, meaning, cap)))

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Acquire;
 use grano_proto::{Import, prefetch};
 use grano_wire::{Error, ErrorKind, PublicKey, Result};
 
-use crate::gate::Gate;
+use crate::gate::{Gate, Gates};
 use crate::model::{Cap, Command, Gated, Kind, Object, Peer, Promise, Remote, Resolver, Servant};
 use crate::turn;
 
@@ -39,10 +39,34 @@ impl Cap {
         cap
     }
 
+    /// The same with its guards taken off too: what it is, as opposed to what its holder may do with it.
+    #[inline]
+    pub(crate) fn end(&self) -> &Cap {
+        let mut cap = self.shortest();
+        while let Kind::Wrapped(wrapped) = &cap.0 {
+            cap = wrapped.cap.shortest();
+        }
+        cap
+    }
+
+    /// The promise that this is, resolved or not, within any guards.
+    fn own_promise(&self) -> Option<&Promise> {
+        let mut cap = self;
+        while let Kind::Wrapped(wrapped) = &cap.0 {
+            cap = &wrapped.cap;
+        }
+        if let Kind::Promise(promise) = &cap.0 { Some(promise) } else { None }
+    }
+
+    /// A copy with no resolved promise in it, behind the same guards.
+    pub(crate) fn shortened(&self) -> Cap {
+        self.map_end(|end| Ok(end.clone())).unwrap_or_else(Cap::broken)
+    }
+
     /// Hints that a message will be sent on this, so that what it needs is loaded while the arguments are encoded.
     #[inline]
     pub fn prefetch(&self) {
-        match &self.shortest().0 {
+        match &self.end().0 {
             Kind::Remote(remote) => prefetch::value(&*remote.session),
             Kind::Object(object) => prefetch::shared(&**object),
             _ => {}
@@ -51,24 +75,24 @@ impl Cap {
 
     /// Whether this is a promise that has yet to settle on an object or an error.
     pub fn is_pending(&self) -> bool {
-        matches!(self.shortest().0, Kind::Promise(_))
+        matches!(self.end().0, Kind::Promise(_))
     }
 
     /// Waits for this promise's own result, which may be a further promise, such as a hand-off under way.
     pub async fn resolved(&self) -> Result<Cap> {
-        if let Kind::Promise(promise) = &self.0 {
+        if let Some(promise) = self.own_promise() {
             promise.until(|| promise.resolution().is_some()).await;
         }
-        match self.shortest() {
-            Cap(Kind::Broken(error)) => Err(error.clone()),
-            cap => Ok(cap.clone()),
+        match self.shortened() {
+            Cap(Kind::Broken(error)) => Err(error),
+            cap => Ok(cap),
         }
     }
 
     /// Like [`Cap::resolved`], for the caller: a method that returned a broken reference has still run.
     pub async fn answered(&self) -> Result<Cap> {
-        self.resolved().await.map_err(|error| match &self.0 {
-            Kind::Promise(promise)
+        self.resolved().await.map_err(|error| match self.own_promise() {
+            Some(promise)
                 if error.kind() == ErrorKind::NotDelivered && promise.has_returned.load(Acquire) =>
             {
                 Error::new(ErrorKind::OutcomeUnknown, error.message())
@@ -80,7 +104,7 @@ impl Cap {
     /// Waits until no promise stands between this reference and its object.
     pub async fn settled(&self) -> Result<Cap> {
         let mut cap = self.resolved().await?;
-        while matches!(cap.0, Kind::Promise(_)) {
+        while cap.own_promise().is_some() {
             cap = cap.resolved().await?;
         }
         Ok(cap)
@@ -88,18 +112,21 @@ impl Cap {
 
     /// Why this reference is broken, if that is known here and now.
     pub fn failure(&self) -> Option<Error> {
-        let cap = self.shortest();
-        match &cap.0 {
+        let (cap, guard) = match self.unwrap() {
+            Ok(unwrapped) => unwrapped,
+            Err(error) => return Some(error),
+        };
+        guard.and_then(|guard| guard.refusal(guard.peer.vat.now())).or_else(|| match &cap.0 {
             Kind::Object(_) | Kind::Gated(_) => cap.hosted()?.1.failure_through(cap.gates()),
             Kind::Remote(remote) => remote.session.failure.get().cloned(),
-            Kind::Promise(_) => None,
+            Kind::Promise(_) | Kind::Wrapped(_) => None,
             Kind::Broken(error) => Some(error.clone()),
-        }
+        })
     }
 
     /// The key of the peer that hosts the object, once known.
     pub fn host(&self) -> Option<PublicKey> {
-        match &self.shortest().0 {
+        match &self.end().0 {
             Kind::Remote(remote) => Some(remote.session.remote),
             _ => Some(self.hosted()?.1.key),
         }
@@ -112,29 +139,33 @@ impl Cap {
 
     /// A copy of this local reference that also needs `gate` to be open.
     pub fn through(&self, gate: &Arc<Gate>) -> Result<Cap> {
-        self.through_all(std::slice::from_ref(gate))
-            .ok_or_else(|| Error::new(ErrorKind::Invalid, "only an object's host can put a gate on it"))
+        self.through_all(&Gates::NONE.with(gate)?)
     }
 
-    pub(crate) fn through_all(&self, more: &[Arc<Gate>]) -> Option<Cap> {
-        let (object, mut gates) = (self.object()?.clone(), self.gates().to_vec());
-        gates
-            .extend(more.iter().filter(|new| !self.gates().iter().any(|old| Arc::ptr_eq(old, new))).cloned());
-        Some(Cap(Kind::Gated(Arc::new(Gated { object, gates }))))
+    /// The same for a set of gates.
+    pub fn through_all(&self, more: &Gates) -> Result<Cap> {
+        self.map_end(|end| {
+            let not_here = || Error::new(ErrorKind::Invalid, "only an object's host can put a gate on it");
+            let (object, gates) = (end.object().ok_or_else(not_here)?, end.gates().union(more)?);
+            Ok(match gates == *end.gates() {
+                true => end.clone(),
+                false => Cap(Kind::Gated(Arc::new(Gated { object: object.clone(), gates }))),
+            })
+        })
     }
 
     /// The gates that this local reference came through.
     #[inline]
-    pub fn gates(&self) -> &[Arc<Gate>] {
-        match &self.shortest().0 {
+    pub fn gates(&self) -> &Gates {
+        match &self.end().0 {
             Kind::Gated(gated) => &gated.gates,
-            _ => &[],
+            _ => Gates::NONE,
         }
     }
 
     #[inline]
     pub(crate) fn object(&self) -> Option<&Arc<Object>> {
-        match &self.shortest().0 {
+        match &self.end().0 {
             Kind::Object(object) => Some(object),
             Kind::Gated(gated) => Some(&gated.object),
             _ => None,
@@ -144,10 +175,10 @@ impl Cap {
 
 impl fmt::Debug for Cap {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match &self.shortest().0 {
+        match &self.end().0 {
             Kind::Object(_) | Kind::Gated(_) => f.write_str("local"),
             Kind::Remote(remote) => write!(f, "remote at {:?}", remote.session.remote),
-            Kind::Promise(_) => f.write_str("promised"),
+            Kind::Promise(_) | Kind::Wrapped(_) => f.write_str("promised"),
             Kind::Broken(error) => write!(f, "broken: {error:?}"),
         }
     }

@@ -99,7 +99,7 @@ impl Object {
 /// Pointers are weak, so that a pass delays no ordinary freeing.
 enum Subject {
     Object(Weak<Object>),
-    /// A gated reference or a resolved promise.
+    /// A gated or guarded reference, or a resolved promise.
     Wrapper(Weak<dyn Send + Sync>),
     /// An object that has died or gone dormant.
     Gone,
@@ -235,6 +235,7 @@ impl Pass {
             let (wrapper, inner): (Weak<dyn Send + Sync>, _) = match &cap.0 {
                 Kind::Promise(promise) => (Arc::downgrade(promise) as _, promise.resolution()),
                 Kind::Gated(gated) => (Arc::downgrade(gated) as _, None),
+                Kind::Wrapped(wrapped) => (Arc::downgrade(wrapped) as _, Some(&wrapped.cap)),
                 _ => break,
             };
             if let Some(&known) = self.wrappers.get(&wrapper.as_ptr().addr()) {

@@ -46,6 +46,7 @@ impl Cap {
                     return promise.claim;
                 }
                 Kind::Promise(promise) => cap = promise.resolution()?,
+                Kind::Wrapped(wrapped) => cap = &wrapped.cap,
                 Kind::Remote(remote) => {
                     return Some(Identity { node: remote.session.node, object: remote.object });
                 }
@@ -60,7 +61,7 @@ impl Cap {
 
     /// Whether it says which object it is, and the host has yet to agree or refuse.
     pub(crate) fn unconfirmed_claim(&self) -> Option<Identity> {
-        match &self.shortest().0 {
+        match &self.end().0 {
             Kind::Promise(promise) if self.identity().is_none() => promise.claim,
             _ => None,
         }
@@ -68,19 +69,29 @@ impl Cap {
 
     /// The first reference in the chain that decides the hash.
     fn anchor(&self) -> &Cap {
+        self.follow_while(|promise| promise.sound_resolution().filter(|_| !promise.is_hashed_by_address()))
+    }
+
+    /// Goes through guards, and through promises that claim nothing for as long as `next` does.
+    fn follow_while(&self, next: impl Fn(&Promise) -> Option<&Cap>) -> &Cap {
         let mut cap = self;
-        while let Kind::Promise(promise) = &cap.0
-            && promise.claim.is_none()
-            && let Some(next) = promise.sound_resolution().filter(|_| !promise.is_hashed_by_address())
-        {
-            cap = next;
+        loop {
+            cap = match &cap.0 {
+                Kind::Wrapped(wrapped) => &wrapped.cap,
+                Kind::Promise(promise)
+                    if promise.claim.is_none()
+                        && let Some(next) = next(promise) =>
+                {
+                    next
+                }
+                _ => return cap,
+            };
         }
-        cap
     }
 
     /// The same for copies of one reference while any of them lives, and for all references to a local object.
     pub fn address(&self) -> *const () {
-        self.shortest().own_address()
+        self.end().own_address()
     }
 
     fn own_address(&self) -> *const () {
@@ -89,29 +100,26 @@ impl Cap {
             Kind::Gated(gated) => Arc::as_ptr(&gated.object).cast(),
             Kind::Remote(remote) => remote.as_ptr().cast(),
             Kind::Promise(promise) => Arc::as_ptr(promise).cast(),
+            Kind::Wrapped(wrapped) => wrapped.cap.own_address(),
             Kind::Broken(error) => error.message().as_ptr().cast(),
         }
     }
 
     /// Whether both lead to one object by one way, so that whatever cuts one off cuts off the other.
     pub fn has_same_path(&self, other: &Cap) -> bool {
-        match (&self.shortest().0, &other.shortest().0) {
+        let is_same = match (&self.end().0, &other.end().0) {
             (Kind::Remote(one), Kind::Remote(other)) => one.import() == other.import(),
-            _ => self.address() == other.address() && self.gate_addresses().eq(other.gate_addresses()),
-        }
+            _ => self.address() == other.address() && self.gates() == other.gates(),
+        };
+        is_same && self.guard_gates() == other.guard_gates()
     }
 
     /// A hash that references with the same path share.
     pub fn path_hash(&self) -> u64 {
-        let start = match &self.shortest().0 {
+        match &self.end().0 {
             Kind::Remote(remote) => remote.object.0 ^ remote.export.0,
-            _ => self.address().addr() as u64,
-        };
-        self.gate_addresses().fold(start, |hash, gate| hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ gate as u64)
-    }
-
-    fn gate_addresses(&self) -> impl Iterator<Item = usize> {
-        self.gates().iter().map(|gate| Arc::as_ptr(gate).addr())
+            _ => self.address().addr() as u64 ^ self.gates().serial().wrapping_mul(0x9e37_79b9_7f4a_7c15),
+        }
     }
 }
 
@@ -138,13 +146,7 @@ impl Eq for Cap {}
 impl Hash for Cap {
     /// Only the object's number, so that the hash stays the same when an object finds its host.
     fn hash<H: Hasher>(&self, state: &mut H) {
-        let mut cap = self;
-        while let Kind::Promise(promise) = &cap.0
-            && promise.claim.is_none()
-            && let Some(next) = promise.hashed_resolution()
-        {
-            cap = next;
-        }
+        let cap = self.follow_while(Promise::hashed_resolution);
         let object = match &cap.0 {
             Kind::Promise(promise) => promise.claim.map(|claim| claim.object),
             Kind::Remote(remote) => Some(remote.object),

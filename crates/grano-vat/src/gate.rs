@@ -1,89 +1,64 @@
-//! Gates: conditions that every message through a reference must meet at delivery.
+//! Gates, which every message through a reference must find open, and the sets of them that references share.
+//!
+//! A set is a counted row: one gate, added to a smaller set. The row sums up what all its gates say, and closing
+//! a gate is pushed down to every row that has it. So a message looks at one row however many gates there are,
+//! and a revocation visits rows, not references.
 
-use std::sync::atomic::Ordering::SeqCst;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use event_listener::{Event, EventListener};
-use grano_wire::{Error, ErrorKind, Time};
+use grano_proto::rules::Rule;
+use grano_wire::{Error, ErrorKind, Result, Time};
+use parking_lot::Mutex;
 
+use crate::flat;
+use crate::tenure::Tenure;
 use crate::wait::{notify_all, until};
 
-/// The lease of one leadership of a ledger.
-///
-/// While it has lapsed, messages through its gates wait. Once it has ended, they fail.
-#[derive(Debug, Default)]
-pub struct Tenure {
-    until: AtomicU64,
-    ended: AtomicBool,
-    reason: OnceLock<Error>,
-    changed: Event,
+/// The most gates that one reference can be behind, with their ancestors.
+pub const MAX_GATES: usize = 1024;
+
+/// Names gates and rows. Unlike addresses, these sort the same way in each replay of a simulation.
+fn next_serial() -> u64 {
+    static NEXT: AtomicU64 = AtomicU64::new(1);
+    NEXT.fetch_add(1, Relaxed)
 }
 
-impl Tenure {
-    /// A tenure whose lease has not begun.
-    pub fn new() -> Arc<Tenure> {
-        Arc::default()
-    }
-
-    /// Lets messages through until `until`.
-    pub fn extend(&self, until: Time) {
-        self.until.fetch_max(until.0, SeqCst);
-    }
-
-    /// Breaks every reference through this tenure's gates.
-    pub fn end(&self, why: Error) {
-        let _ = self.reason.set(why);
-        self.ended.store(true, SeqCst);
-        notify_all(&self.changed);
-    }
-
-    /// Why the tenure ended, if it has.
-    pub fn failure(&self) -> Option<Error> {
-        self.ended.load(SeqCst).then(|| self.reason.get().cloned())?
-    }
-
-    /// Whether the lease covers `now`.
-    pub fn holds_at(&self, now: Time) -> bool {
-        now.0 < self.until.load(SeqCst) && !self.ended.load(SeqCst)
-    }
-}
-
-/// What a gate depends on besides being open.
+/// What a gate depends on besides being open, and how far it reaches.
 #[derive(Clone, Debug, Default)]
 pub struct GateSpec {
     /// The leadership under which it was opened.
     pub tenure: Option<Arc<Tenure>>,
     /// When it closes by itself.
     pub expires: Option<Time>,
-    /// The creator's name for it, such as a grant's identifier.
+    /// The creator's name for it, such as a grant's identifier, or zero.
     pub tag: u128,
+    /// Whatever is behind it is behind these too.
+    pub parents: Gates,
+    /// References that cross it in a call or a result come to depend on it.
+    pub is_membrane: bool,
 }
 
 /// The revocable part of a reference. Every copy of the reference shares it.
-#[derive(Debug)]
 pub struct Gate {
     spec: GateSpec,
-    closed: AtomicBool,
+    serial: u64,
     reason: OnceLock<Error>,
-    /// Turns that were cleared through this gate and have not yet run their synchronous part.
-    starting: AtomicU32,
-    /// It is shut, and no such turn is left.
-    quiet: AtomicBool,
-    changed: Event,
+    /// The rows that add this gate to a set, by the serial of that set.
+    rows: Mutex<BTreeMap<u64, Weak<Row>>>,
+    /// The rows through which a turn was starting when it closed.
+    draining: Mutex<Vec<Weak<Row>>>,
 }
 
 impl Gate {
     /// An open gate.
     pub fn new(spec: GateSpec) -> Arc<Gate> {
-        Arc::new(Gate {
-            spec,
-            closed: false.into(),
-            reason: OnceLock::new(),
-            starting: 0.into(),
-            quiet: false.into(),
-            changed: Event::new(),
-        })
+        let (reason, rows, draining) = Default::default();
+        Arc::new(Gate { spec, serial: next_serial(), reason, rows, draining })
     }
 
     /// What it was made with.
@@ -93,75 +68,465 @@ impl Gate {
 
     /// Clears no more turns. Await [`Gate::drained`] before telling anyone so.
     pub fn close(&self, why: Error) {
-        let _ = self.reason.set(why);
-        self.closed.store(true, SeqCst);
-        notify_all(&self.changed);
-    }
-
-    /// Whether [`Gate::close`] was called.
-    pub fn is_closed(&self) -> bool {
-        self.closed.load(SeqCst)
-    }
-
-    /// Waits until every turn that was cleared before the gate closed has started.
-    pub async fn drained(&self) {
-        until(&self.changed, || self.starting.load(SeqCst) == 0 || self.is_quiet()).await;
-    }
-
-    pub(crate) fn failure(&self, now: Time) -> Option<Error> {
-        if self.is_closed() {
-            self.reason.get().cloned()
-        } else if self.spec.expires.is_some_and(|expiry| now >= expiry) {
-            Some(Error::new(ErrorKind::Revoked, "the grant has expired"))
-        } else {
-            self.spec.tenure.as_ref()?.failure()
+        let why = self.reason.get_or_init(|| why);
+        let mut open: Vec<_> = self.rows.lock().values().cloned().collect();
+        // A row that is closed already is no place to stop: whoever closed it may not have finished.
+        while let Some(weak) = open.pop() {
+            let Some(row) = weak.upgrade() else { continue };
+            row.close(why);
+            if row.starting.load(SeqCst) > 0 {
+                self.draining.lock().push(weak);
+            }
+            if Rule::CloseWholeSet.holds() {
+                open.extend(row.children.lock().values().cloned());
+            }
         }
     }
 
-    pub(crate) fn awaits_lease(&self, now: Time) -> bool {
-        self.spec.tenure.as_ref().is_some_and(|tenure| !tenure.holds_at(now)) && self.failure(now).is_none()
+    /// Whether [`Gate::close`] was called, on it or on an ancestor.
+    pub fn is_closed(&self) -> bool {
+        self.reason.get().is_some() || self.spec.parents.row().is_some_and(Row::is_closed)
+    }
+
+    /// After [`Gate::close`], waits until every turn that was cleared before it has started.
+    pub async fn drained(&self) {
+        let rows: Vec<_> = self.draining.lock().clone();
+        for row in rows.iter().filter_map(Weak::upgrade) {
+            until(&row.changed, || row.is_quiet()).await;
+        }
+    }
+}
+
+impl Drop for Gate {
+    fn drop(&mut self) {
+        self.spec.parents.drop_flat();
+    }
+}
+
+impl fmt::Debug for Gate {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Gate({:x})", self.spec.tag)
+    }
+}
+
+/// What the holder of a guarded reference is told. Its session is whole, and what was sent earlier may still
+/// arrive, so this is never a break.
+pub(crate) fn as_revocation(why: Error) -> Error {
+    let what = "this reference came through a grant that has ended";
+    Error::new(ErrorKind::Revoked, format_args!("{what}: {}", why.message()))
+}
+
+/// A set of gates, with all their ancestors. It is one pointer, and equal sets that were made in the same order
+/// compare equal.
+#[derive(Clone, Default)]
+pub struct Gates(Option<Arc<Row>>);
+
+/// What each message reads comes first, to share a cache line with the count.
+#[repr(C)]
+struct Row {
+    /// Turns that were cleared through this row and have not yet run their synchronous part.
+    starting: AtomicU32,
+    closed: AtomicBool,
+    /// It is shut, and no such turn is left.
+    quiet: AtomicBool,
+    has_membrane: bool,
+    has_tag: bool,
+    expires: Time,
+    /// Gates of several ledgers seldom meet, so the first lease is kept apart from any others.
+    tenure: Option<Arc<Tenure>>,
+    other_tenures: Box<[Arc<Tenure>]>,
+    /// The part that is passed on, or `None` if that is all of it.
+    membranes: OnceLock<Option<Gates>>,
+    gate: Arc<Gate>,
+    rest: Gates,
+    len: usize,
+    serial: u64,
+    reason: OnceLock<Error>,
+    changed: Event,
+    /// The rows that add a gate to this one, by their serials.
+    children: Mutex<BTreeMap<u64, Weak<Row>>>,
+}
+
+impl Gates {
+    pub(crate) const NONE: &Gates = &Gates(None);
+
+    #[inline]
+    fn row(&self) -> Option<&Row> {
+        self.0.as_deref()
+    }
+
+    /// Whether it has no gate.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_none()
+    }
+
+    /// How many gates it has.
+    pub fn len(&self) -> usize {
+        self.row().map_or(0, |row| row.len)
+    }
+
+    /// A number that no other set has had.
+    pub(crate) fn serial(&self) -> u64 {
+        self.row().map_or(0, |row| row.serial)
+    }
+
+    /// Its gates, each before its ancestors. Of those with a tag, the last to be added comes first.
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<Gate>> {
+        std::iter::successors(self.row(), |row| row.rest.row()).map(|row| &row.gate)
+    }
+
+    /// Those of its gates that are no other's ancestor, in the order of [`Gates::iter`].
+    pub fn innermost(&self) -> Vec<&Arc<Gate>> {
+        self.innermost_of(|_| true)
+    }
+
+    fn innermost_of(&self, counts: impl Fn(&Gate) -> bool) -> Vec<&Arc<Gate>> {
+        let (mut ancestors, mut found) = (BTreeSet::new(), Vec::new());
+        for gate in self.iter().filter(|gate| counts(gate)) {
+            if !ancestors.contains(&gate.serial) {
+                ancestors.extend(gate.spec.parents.iter().map(|gate| gate.serial));
+                found.push(gate);
+            }
+        }
+        found
+    }
+
+    /// This set, and `gate` with its ancestors. It fails beyond [`MAX_GATES`].
+    pub fn with(&self, gate: &Arc<Gate>) -> Result<Gates> {
+        self.union(&gate.spec.parents.add(gate)?)
+    }
+
+    /// The gates of both. It fails beyond [`MAX_GATES`].
+    pub fn union(&self, added: &Gates) -> Result<Gates> {
+        if self.is_empty() || self == added {
+            return Ok(added.clone());
+        } else if added.is_empty() {
+            return Ok(self.clone());
+        }
+        // Each gate that is added costs a row. But tagged gates keep their order.
+        let is_turned = !self.row().is_some_and(|row| row.has_tag) && self.len() <= added.len();
+        let (base, added) = if is_turned { (added, self) } else { (self, added) };
+        let (mut ours, mut theirs, mut present, mut missing) = (base, added, Vec::new(), Vec::new());
+        while ours != theirs {
+            match (ours.row(), theirs.row()) {
+                (Some(row), _) if row.len >= theirs.len() => {
+                    present.push(row.gate.serial);
+                    ours = &row.rest;
+                }
+                (_, Some(row)) => {
+                    missing.push(&row.gate);
+                    theirs = &row.rest;
+                }
+                _ => unreachable!("empty sets are equal"),
+            }
+        }
+        if present.is_empty() {
+            return Ok(added.clone());
+        }
+        present.sort_unstable();
+        missing.retain(|gate| present.binary_search(&gate.serial).is_err());
+        missing.into_iter().rev().try_fold(base.clone(), |set, gate| set.add(gate))
+    }
+
+    /// For a gate that it lacks, and whose ancestors it has.
+    fn add(&self, gate: &Arc<Gate>) -> Result<Gates> {
+        if self.len() >= MAX_GATES {
+            return Err(Error::overloaded(format_args!(
+                "a reference can be behind {MAX_GATES} gates at most"
+            )));
+        }
+        let mut rows = gate.rows.lock();
+        if let Some(row) = rows.get(&self.serial()).and_then(Weak::upgrade) {
+            return Ok(Gates(Some(row)));
+        }
+        let row = Arc::new(Row::new(self, gate));
+        rows.insert(self.serial(), Arc::downgrade(&row));
+        if let Some(rest) = self.row() {
+            rest.children.lock().insert(row.serial, Arc::downgrade(&row));
+        }
+        // Either a closer finds the row, or this finds the reason. The lock keeps it from others until then.
+        if let Some(why) = gate.reason.get().or_else(|| self.row()?.reason.get()) {
+            row.close(why);
+        }
+        Ok(Gates(Some(row)))
+    }
+
+    /// Whether any of its gates is a membrane.
+    #[inline]
+    pub(crate) fn has_membrane(&self) -> bool {
+        self.row().is_some_and(|row| row.has_membrane)
+    }
+
+    /// Its membranes, with their ancestors.
+    #[inline]
+    pub fn membranes(&self) -> &Gates {
+        let mut set = self;
+        while let Some(row) = set.row().filter(|row| row.has_membrane) {
+            if row.gate.spec.is_membrane {
+                return row.membranes.get_or_init(|| set.gather_membranes()).as_ref().unwrap_or(set);
+            }
+            set = &row.rest;
+        }
+        Gates::NONE
+    }
+
+    fn gather_membranes(&self) -> Option<Gates> {
+        let mut innermost = self.innermost_of(|gate| gate.spec.is_membrane).into_iter().rev();
+        let part = innermost.try_fold(Gates::default(), |part, gate| part.with(gate));
+        Some(part.expect("a part is no larger than the whole")).filter(|part| part.len() < self.len())
+    }
+
+    /// Why no message may pass, if one of the gates has closed, expired or lost its ledger.
+    #[inline]
+    pub(crate) fn failure(&self, now: Time) -> Option<Error> {
+        let row = self.row()?;
+        if row.is_closed() {
+            row.reason.get().cloned()
+        } else if now >= row.expires {
+            Some(Error::new(ErrorKind::Revoked, "the grant has expired"))
+        } else {
+            row.tenures().find_map(|tenure| tenure.failure())
+        }
     }
 
     /// The failure that holders may be told of. A break waits for the turns that are starting, because
     /// nothing may begin after it. Meanwhile new messages queue behind those turns, and fail there.
     pub(crate) fn visible_failure(&self, now: Time) -> Option<Error> {
-        self.failure(now).filter(|error| !error.is_broken() || self.is_quiet())
+        self.failure(now).filter(|error| !error.is_broken() || self.row().is_some_and(Row::is_quiet))
+    }
+
+    /// Whether its messages must wait, because a ledger's lease has lapsed.
+    #[inline]
+    pub(crate) fn awaits_lease(&self, now: Time) -> bool {
+        self.row().is_some_and(|row| row.tenures().any(|tenure| !tenure.holds_at(now)))
+            && self.failure(now).is_none()
+    }
+
+    #[inline]
+    pub(crate) fn needs_lease(&self) -> bool {
+        self.row().is_some_and(|row| row.tenure.is_some())
+    }
+
+    pub(crate) fn can_expire(&self) -> bool {
+        self.row().is_some_and(|row| row.expires != Time::NEVER)
+    }
+
+    /// What may bring a failure, other than time.
+    pub(crate) fn changes(&self) -> impl Iterator<Item = EventListener> {
+        let events = self.row().into_iter();
+        events.flat_map(|row| row.tenures().map(|it| &it.changed).chain([&row.changed])).map(Event::listen)
+    }
+
+    /// A long chain would overflow the stack.
+    fn drop_flat(&mut self) {
+        if let Some(row) = self.0.take() {
+            flat::run(move || drop(row));
+        }
+    }
+}
+
+impl PartialEq for Gates {
+    #[inline]
+    fn eq(&self, other: &Gates) -> bool {
+        self.0.as_ref().map(Arc::as_ptr) == other.0.as_ref().map(Arc::as_ptr)
+    }
+}
+
+impl Eq for Gates {}
+
+impl fmt::Debug for Gates {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_set().entries(self.iter()).finish()
+    }
+}
+
+impl Row {
+    fn new(rest: &Gates, gate: &Arc<Gate>) -> Row {
+        let (GateSpec { tenure, expires, tag, is_membrane, .. }, above) = (&gate.spec, rest.row());
+        let known = || above.into_iter().flat_map(Row::tenures);
+        let new = tenure.iter().filter(|new| !known().any(|old| Arc::ptr_eq(old, new)));
+        let mut tenures = known().chain(new).cloned();
+        let (starting, closed, quiet, membranes, reason, changed, children) = Default::default();
+        Row {
+            starting,
+            closed,
+            quiet,
+            has_membrane: *is_membrane || rest.has_membrane(),
+            has_tag: *tag != 0 || above.is_some_and(|row| row.has_tag),
+            expires: expires.unwrap_or(Time::NEVER).min(above.map_or(Time::NEVER, |row| row.expires)),
+            tenure: tenures.next(),
+            other_tenures: tenures.collect(),
+            membranes,
+            gate: gate.clone(),
+            rest: rest.clone(),
+            len: rest.len() + 1,
+            serial: next_serial(),
+            reason,
+            changed,
+            children,
+        }
+    }
+
+    #[inline]
+    fn tenures(&self) -> impl Iterator<Item = &Arc<Tenure>> {
+        self.tenure.iter().chain(&self.other_tenures)
+    }
+
+    #[inline]
+    fn is_closed(&self) -> bool {
+        self.closed.load(SeqCst)
+    }
+
+    fn close(&self, why: &Error) {
+        self.reason.get_or_init(|| why.clone());
+        self.closed.store(true, SeqCst);
+        // A waiter listens before it looks.
+        if self.changed.total_listeners() > 0 {
+            notify_all(&self.changed);
+        }
     }
 
     /// Once true it stays so, although refused turns go on entering and leaving.
+    #[inline]
     fn is_quiet(&self) -> bool {
-        let is_shut =
-            self.is_closed() || self.spec.tenure.as_ref().is_some_and(|tenure| tenure.ended.load(SeqCst));
+        let is_shut = self.is_closed() || self.tenures().any(|tenure| tenure.is_ended());
         if is_shut && self.starting.load(SeqCst) == 0 {
             self.quiet.store(true, SeqCst);
         }
         is_shut && self.quiet.load(SeqCst)
     }
+}
 
-    pub(crate) fn changes(&self) -> impl Iterator<Item = EventListener> {
-        let tenure = self.spec.tenure.as_ref().map(|tenure| &tenure.changed);
-        [Some(&self.changed), tenure].into_iter().flatten().map(Event::listen)
+impl Drop for Row {
+    fn drop(&mut self) {
+        // Another row may have taken its place already.
+        let mut rows = self.gate.rows.lock();
+        if rows.get(&self.rest.serial()).is_some_and(|row| row.strong_count() == 0) {
+            rows.remove(&self.rest.serial());
+        }
+        drop(rows);
+        if let Some(rest) = self.rest.row() {
+            rest.children.lock().remove(&self.serial);
+        }
+        self.rest.drop_flat();
     }
 }
 
 /// A turn's place in its target's gates, from before they are checked until its synchronous part has run.
 /// So either the turn sees a closing, or the closer sees the turn.
-pub(crate) struct Entered(Vec<Arc<Gate>>);
+pub(crate) struct Entered(Gates);
 
 impl Entered {
     #[inline]
-    pub fn new(gates: &[Arc<Gate>]) -> Entered {
-        gates.iter().for_each(|gate| _ = gate.starting.fetch_add(1, SeqCst));
-        Entered(gates.to_vec())
+    pub fn new(gates: &Gates) -> Entered {
+        gates.row().into_iter().for_each(|row| _ = row.starting.fetch_add(1, SeqCst));
+        Entered(gates.clone())
     }
 }
 
 impl Drop for Entered {
     #[inline]
     fn drop(&mut self) {
-        for gate in &self.0 {
-            if gate.starting.fetch_sub(1, SeqCst) == 1 && gate.is_quiet() {
-                notify_all(&gate.changed);
+        if let Some(row) = self.0.row()
+            && row.starting.fetch_sub(1, SeqCst) == 1
+            && row.is_quiet()
+        {
+            notify_all(&row.changed);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn membrane(parents: &Gates) -> Arc<Gate> {
+        Gate::new(GateSpec { parents: parents.clone(), is_membrane: true, tag: 1, ..GateSpec::default() })
+    }
+
+    fn of(gate: &Arc<Gate>) -> Gates {
+        Gates::NONE.with(gate).unwrap()
+    }
+
+    fn revoke(gate: &Gate) {
+        gate.close(Error::new(ErrorKind::Revoked, "revoked"));
+    }
+
+    fn is_open(gates: &Gates) -> bool {
+        gates.failure(Time(0)).is_none()
+    }
+
+    fn serials(gates: &Gates) -> Vec<u64> {
+        let mut serials: Vec<_> = gates.iter().map(|gate| gate.serial).collect();
+        serials.sort_unstable();
+        serials
+    }
+
+    #[test]
+    fn the_longest_chain_closes_from_any_link_and_leaves_nothing() {
+        let mut chain = vec![membrane(Gates::NONE)];
+        while chain.len() < MAX_GATES {
+            chain.push(membrane(&of(chain.last().unwrap())));
+        }
+        let (first, last) = (Arc::downgrade(&chain[0]), of(&chain[MAX_GATES - 1]));
+        assert_eq!((last.len(), last.innermost().len(), last.membranes()), (MAX_GATES, 1, &last));
+        assert_eq!(last.with(&membrane(Gates::NONE)).unwrap_err().kind(), ErrorKind::Overloaded);
+        revoke(&chain[500]);
+        assert!(is_open(&of(&chain[499])) && !chain[499].is_closed());
+        assert!(!is_open(&last) && chain[501].is_closed());
+        drop(chain);
+        // A small stack shows any recursion.
+        std::thread::Builder::new().stack_size(64 << 10).spawn(|| drop(last)).unwrap().join().unwrap();
+        assert_eq!(first.strong_count(), 0);
+    }
+
+    #[test]
+    fn objects_with_gates_of_their_own_add_one_row_each_to_a_chain() {
+        let chain = (0..100).fold(Gates::default(), |chain, _| of(&membrane(&chain)));
+        let own = Gate::new(GateSpec::default());
+        let both = of(&own).union(&chain).unwrap();
+        assert_eq!((&both.row().unwrap().rest, both.membranes()), (&chain, &chain));
+        assert_eq!(both.union(&chain).unwrap(), both);
+        assert_eq!(of(&own).union(&chain).unwrap(), both);
+        drop(both);
+        assert!(chain.row().unwrap().children.lock().is_empty() && own.rows.lock().is_empty());
+    }
+
+    #[test]
+    fn random_unions_have_just_their_gates_and_close_with_any_of_them() {
+        for seed in 0..200_u64 {
+            let mut draws = (0_u64..).map(|n| xxhash_rust::xxh3::xxh3_64_with_seed(&n.to_le_bytes(), seed));
+            let mut below = |end: usize| draws.next().unwrap() as usize % end;
+            let (mut gates, mut sets) = (vec![membrane(Gates::NONE)], vec![Gates::default()]);
+            for _ in 0..80 {
+                let (one, other) = (sets[below(sets.len())].clone(), sets[below(sets.len())].clone());
+                match below(20) {
+                    0 => revoke(&gates[below(gates.len())]),
+                    1..8 => {
+                        let (is_membrane, tag) = (below(2) == 0, below(2) as u128);
+                        gates.push(Gate::new(GateSpec {
+                            parents: one,
+                            is_membrane,
+                            tag,
+                            ..GateSpec::default()
+                        }));
+                        sets.push(of(gates.last().unwrap()));
+                    }
+                    _ => {
+                        let mut expected = [serials(&one), serials(&other)].concat();
+                        expected.sort_unstable();
+                        expected.dedup();
+                        sets.push(one.union(&other).unwrap());
+                        assert_eq!(serials(sets.last().unwrap()), expected);
+                    }
+                }
+            }
+            for set in &sets {
+                assert_eq!(is_open(set), set.iter().all(|gate| gate.reason.get().is_none()));
+                let membranes = set.iter().filter(|gate| gate.spec.is_membrane);
+                let passed_on = BTreeSet::from_iter(membranes.flat_map(|gate| serials(&of(gate))));
+                assert_eq!(serials(set.membranes()), Vec::from_iter(passed_on));
             }
         }
     }

@@ -11,23 +11,33 @@ use grano_proto::{
 use grano_wire::{
     Error, ErrorKind, ExportId, Identity, ObjectId, PublicKey, Result, Signature, Time, VOUCH_DOMAIN,
 };
-use ptr_union::Union2;
+use ptr_union::Union4;
 
 use crate::flat;
 use crate::gate::{Gate, GateSpec};
 use crate::model::{
-    Cap, Delivery, Effect, Kind, Object, Payload, Promise, Remote, Responder, Route, Session, Source, Tables,
-    Tenant,
+    Cap, Delivery, Effect, Gated, Kind, Object, Payload, Promise, Remote, Responder, Route, Session, Source,
+    Tables, Tenant,
 };
 use crate::wait::notify_all;
 
-/// One word, for the usual export: an object with no gates.
-pub struct Packed(Union2<Arc<Object>, Box<Cap>>);
+/// One word, which for an object is the reference itself.
+pub struct Packed(Union4<Arc<Object>, Arc<Gated>, Box<Cap>>);
 
 fn as_promise(cap: &Cap) -> &Arc<Promise> {
     match &cap.0 {
         Kind::Promise(promise) => promise,
         _ => unreachable!("the endpoint was given this as a promise"),
+    }
+}
+
+/// A promise is exported as one even after it has resolved.
+#[inline]
+fn as_object(cap: &Cap) -> Option<&Object> {
+    match &cap.0 {
+        Kind::Object(object) => Some(object),
+        Kind::Gated(gated) => Some(&gated.object),
+        _ => None,
     }
 }
 
@@ -100,7 +110,7 @@ impl Host for Tables {
 
     #[inline]
     fn describe(&mut self, cap: &Cap, sender: &Arc<Session>) -> Described<Cap> {
-        let cap = cap.shortest();
+        let cap = cap.end();
         let foreign = || {
             let why = "the reference belongs to another node; it must arrive in a message";
             Described::Broken(Error::new(ErrorKind::Invalid, why))
@@ -131,15 +141,17 @@ impl Host for Tables {
 
     fn pack(cap: Cap) -> Packed {
         let packed = match cap.0 {
-            Kind::Object(object) => Union2::new_a(object).ok(),
-            other => Union2::new_b(Box::new(Cap(other))).ok(),
+            Kind::Object(object) => Union4::new_a(object).ok(),
+            Kind::Gated(gated) => Union4::new_b(gated).ok(),
+            other => Union4::new_c(Box::new(Cap(other))).ok(),
         };
-        Packed(packed.expect("both are at even addresses"))
+        Packed(packed.expect("all are at multiples of four"))
     }
 
     #[inline]
     fn prefetch_target(Packed(packed): &Packed) {
         packed.a().into_iter().for_each(prefetch::shared);
+        packed.b().into_iter().for_each(prefetch::shared);
     }
 
     #[inline]
@@ -150,7 +162,8 @@ impl Host for Tables {
     #[inline]
     fn unpack(Packed(packed): &Packed) -> Cap {
         let object = packed.clone_a().map(|object| Cap(Kind::Object(object)));
-        object.or_else(|| packed.b().cloned()).expect("it is one of the two")
+        let gated = || packed.clone_b().map(|gated| Cap(Kind::Gated(gated)));
+        object.or_else(gated).or_else(|| packed.c().cloned()).expect("it is one of the three")
     }
 
     fn is_same(one: &Cap, other: &Cap) -> bool {
@@ -163,20 +176,15 @@ impl Host for Tables {
 
     #[inline]
     fn object_id(cap: &Cap) -> Option<ObjectId> {
-        match &cap.0 {
-            Kind::Object(object) => Some(object.id()),
-            Kind::Gated(gated) => Some(gated.object.id()),
-            _ => None,
-        }
+        as_object(cap).map(Object::id)
     }
 
     fn export_slot(cap: &Cap) -> Option<Option<u32>> {
-        let Kind::Object(object) = &cap.0 else { return None };
-        Some(object.export_slot.load(Relaxed).checked_sub(1))
+        Some(as_object(cap)?.export_slot.load(Relaxed).checked_sub(1))
     }
 
     fn set_export_slot(cap: &Cap, slot: Option<u32>) {
-        if let Kind::Object(object) = &cap.0 {
+        if let Some(object) = as_object(cap) {
             object.export_slot.store(slot.map_or(0, |slot| slot + 1), Relaxed);
         }
     }
@@ -235,7 +243,7 @@ impl Host for Tables {
 
     fn route(&mut self, promise: &Cap, session: &Arc<Session>, question: u64) {
         // Nobody else has it yet, so its lock can be taken out of order.
-        as_promise(promise).pending.lock().route = Some(Route::Question(session.clone(), question));
+        as_promise(promise).pending.lock().route = Some(Route::Question(session.clone(), question, None));
     }
 
     fn lengthen(&mut self, promise: &Cap, hops: u8) {

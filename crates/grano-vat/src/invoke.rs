@@ -9,7 +9,7 @@ use grano_wire::{Error, ErrorKind, Result};
 
 use crate::flat::contain_panic;
 use crate::mailbox::Cleared;
-use crate::model::{Call, Command, Method, Object, Peer};
+use crate::model::{Call, Command, Membrane, Method, Object, Peer};
 use crate::object::READ;
 use crate::turn::{Context, Origin};
 
@@ -55,7 +55,7 @@ impl Cleared {
     /// Runs the turn. Returns its object, unless an async method goes on holding that.
     #[inline]
     pub fn start(self) -> Option<Arc<Object>> {
-        let Cleared { turn, payload, responder, _entered, .. } = self;
+        let Cleared { turn, mut payload, mut responder, _entered, .. } = self;
         let object = turn.target.object().expect("only local objects have turns").clone();
         if let Origin::Local(_, Some(control)) = &turn.origin
             && let Err(error) = control.begin(object.owner().expect("it is hosted").vat.env.instant())
@@ -76,6 +76,9 @@ impl Cleared {
             contain_panic(|| responder.reply(Err(error)));
             return Some(object);
         };
+        if let Some(membrane) = Membrane::of(&turn.target) {
+            responder = membrane.admit(&mut payload, responder);
+        }
         let (context, call) = (Context::Turn(turn), Call { method: method.index, payload, responder });
         if method.is_async {
             drop((writer, reader));

@@ -22,11 +22,13 @@ mod cycles;
 mod env;
 mod equality;
 mod flat;
+mod forwarder;
 mod gate;
 mod host;
 mod inspect;
 mod invoke;
 mod mailbox;
+mod membrane;
 mod model;
 mod object;
 mod once_arc;
@@ -36,6 +38,8 @@ mod promise;
 mod reply;
 mod schedule;
 mod send;
+mod stall;
+mod tenure;
 pub mod turn;
 mod twins;
 mod vat;
@@ -44,7 +48,7 @@ mod watch;
 
 pub use async_task::Task;
 pub use env::Env;
-pub use gate::{Gate, GateSpec, Tenure};
+pub use gate::{Gate, GateSpec, Gates, MAX_GATES};
 pub use grano_proto::{
     Accepted, Config, Cursor, LinkId, LinkStats, LinkStatus, Quotas, Stats, TICK, Transmit, Urgency, Waits,
     rules,
@@ -58,4 +62,5 @@ pub use inspect::{Holding, Inspection, PeerStats};
 pub use model::{BoxFuture, Call, Cap, Control, Method, Payload, Peer, Resolver, Responder, Servant, Vat};
 pub use object::{Pause, WeakCap};
 pub use reply::Reply;
+pub use tenure::Tenure;
 pub use vat::Links;

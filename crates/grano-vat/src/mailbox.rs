@@ -252,7 +252,7 @@ impl Deliver for State {
                 };
                 let (responder, origin, trace) = self.open(peer, source, payload.cost());
                 return Some(Cleared {
-                    turn: Turn { target, origin, trace },
+                    turn: Turn { target, origin, trace, tally: Default::default() },
                     payload,
                     responder,
                     _entered: entered,
@@ -368,8 +368,7 @@ fn judge(state: &mut State, peer: PeerId, delivery: &mut Delivery, now: Time) ->
     let is_held = |(sender, object)| {
         [sender, Sender::Anyone].iter().any(|&it| mailbox.aside_lanes.contains(&(it, object)))
     };
-    let (follows_aside, awaits_lease) =
-        (!mailbox.aside.is_empty() && is_held(delivery.lane()), mailbox.awaits_lease);
+    let follows_aside = !mailbox.aside.is_empty() && is_held(delivery.lane());
     let may_start = match &delivery.source {
         Source::Remote(_, receipt) => match state.clear(receipt, now) {
             Verdict::Drop => return Err(None),
@@ -392,18 +391,22 @@ fn judge(state: &mut State, peer: PeerId, delivery: &mut Delivery, now: Time) ->
         }
     };
     let gates = delivery.target.gates();
-    // A recipient must not pass its giver's message, which may be waiting for the lease. Such a message does
-    // not hold up its lane: one that needs no lease could then be passed by a recipient who needs none either.
-    if gates.iter().any(|gate| gate.awaits_lease(now) || awaits_lease && gate.spec().tenure.is_some()) {
+    if gates.awaits_lease(now) {
         mark("a message waited for a ledger's lease");
-        state.host.tenant(peer).mailbox.awaits_lease = true;
+        let mailbox = &mut state.host.tenant(peer).mailbox;
+        mailbox.awaits_lease = true;
+        // Its sender may have passed on an equal reference that needs no lease, to anybody.
+        if Rule::LeaseHoldsObject.holds() {
+            mailbox.aside_lanes.insert((Sender::Anyone, delivery.object().id()));
+        }
+        mailbox.aside_lanes.insert(delivery.lane());
         state.host.sleepers.insert(peer);
         return Ok(false);
     } else if follows_aside || !may_start {
         state.host.tenant(peer).mailbox.aside_lanes.insert(delivery.lane());
         return Ok(false);
     }
-    match gates.iter().find_map(|gate| gate.failure(now)).filter(|_| Rule::GateAtDelivery.holds()) {
+    match gates.failure(now).filter(|_| Rule::GateAtDelivery.holds()) {
         Some(error) => Err(Some(error)),
         None => Ok(true),
     }

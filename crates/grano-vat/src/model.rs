@@ -19,7 +19,7 @@ use grano_wire::{
 use parking_lot::{Mutex, RwLock};
 
 use crate::env::Env;
-use crate::gate::Gate;
+use crate::gate::{Gate, Gates};
 use crate::once_arc::OnceArc;
 
 // References: see `cap`, `equality` and `send`.
@@ -38,12 +38,33 @@ pub(crate) enum Kind {
     /// There are millions of these, so they do without a weak count.
     Remote(triomphe::Arc<Remote>),
     Promise(Arc<Promise>),
+    Wrapped(Arc<Wrapped>),
     Broken(Error),
 }
 
 pub(crate) struct Gated {
     pub object: Arc<Object>,
-    pub gates: Vec<Arc<Gate>>,
+    pub gates: Gates,
+}
+
+/// A reference with something that only its holder takes notice of. See `membrane`.
+pub(crate) struct Wrapped {
+    pub cap: Cap,
+    pub role: Role,
+}
+
+pub(crate) enum Role {
+    /// It came in through this membrane. `earlier` is what guarded it before that.
+    Guard { membrane: Membrane, earlier: Gates },
+    /// The call with this number gives it outright.
+    Outright(u64),
+}
+
+/// Gates that references cross, and the peer on their inner side.
+#[derive(Clone)]
+pub(crate) struct Membrane {
+    pub peer: Arc<Peer>,
+    pub gates: Gates,
 }
 
 /// One handle to a row of the import table.
@@ -209,7 +230,8 @@ pub(crate) struct Charge(pub Arc<Peer>, pub usize);
 
 /// Where a promise's messages can go before it has resolved.
 pub(crate) enum Route {
-    Question(Arc<Session>, u64),
+    /// With the guard that the call went through.
+    Question(Arc<Session>, u64, Option<Box<Membrane>>),
     /// See [`Responder::pipeline`].
     Object(Cap),
 }
@@ -232,6 +254,10 @@ pub(crate) enum Recipient {
     Controlled(Arc<Control>),
     /// A peer on this node, which takes over the references in the result.
     Peer(Box<(Arc<Peer>, Responder)>),
+    /// A caller on the far side of a membrane.
+    Outside(Box<(Membrane, Responder)>),
+    /// One on the inner side, who called a guarded reference.
+    Inside(Box<(Membrane, Responder)>),
 }
 
 #[derive(Default)]
@@ -289,8 +315,32 @@ pub struct Peer {
     pub(crate) extension: OnceLock<Box<dyn Any + Send + Sync>>,
     pub(crate) objects: AtomicUsize,
     /// See [`Cap::keep_until_dropped`]. Few objects have any, so they are kept here.
-    pub(crate) keepsakes: Mutex<BTreeMap<ObjectId, Vec<Box<dyn Send>>>>,
+    pub(crate) keepsakes: Mutex<BTreeMap<ObjectId, Vec<Box<dyn Any + Send>>>>,
     pub(crate) twins: Mutex<Twins>,
+    pub(crate) forwarders: Mutex<Forwarders>,
+    /// It changes only while `stalled` is locked.
+    pub(crate) is_stalled: AtomicBool,
+    pub(crate) stalled: Mutex<Stalled>,
+}
+
+/// The path to a target, in two numbers, and the serial of the gates for which its forwarder was made.
+pub(crate) type ForwarderKey = (usize, u64, u64);
+
+/// Each with the gate that closes when it lets go of its target.
+pub(crate) type Forwarders = BTreeMap<ForwarderKey, (Weak<Object>, Arc<Gate>)>;
+
+/// What a peer has sent on guarded references while it lacked a ledger's lease. See `stall`.
+#[derive(Default)]
+pub(crate) struct Stalled {
+    pub steps: VecDeque<Step>,
+    /// The objects that those messages are for, as far as is known.
+    pub objects: BTreeSet<ObjectId>,
+}
+
+pub(crate) enum Step {
+    Send(Cap, Message, Charge),
+    /// A reference that was passed on behind those messages.
+    Pass(Resolver, Cap),
 }
 
 /// A peer's promises that are confirmed, and so equal to other references, but have yet to resolve.

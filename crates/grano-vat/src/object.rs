@@ -1,5 +1,6 @@
 //! Hosted objects: their host, their flags, and their end.
 
+use std::any::Any;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, fence};
 use std::sync::{Arc, Weak};
@@ -119,7 +120,7 @@ impl Cap {
     }
 
     /// Keeps a value until this hosted local object has been freed, and its own `Drop` has returned.
-    pub fn keep_until_dropped(&self, keepsake: impl Send + 'static) {
+    pub fn keep_until_dropped(&self, keepsake: impl Any + Send) {
         if let Some((object, host)) = self.hosted() {
             host.keepsakes.lock().entry(object.id()).or_default().push(Box::new(keepsake));
             let _state = host.vat.lock();
@@ -139,7 +140,7 @@ impl Cap {
 
 /// See [`Cap::downgrade`].
 #[derive(Clone, Default)]
-pub struct WeakCap(Weak<Object>);
+pub struct WeakCap(pub(crate) Weak<Object>);
 
 impl WeakCap {
     /// Whether the object still exists. Unlike an upgrade, asking does not put off the cycle collector.

@@ -11,7 +11,7 @@ use async_task::{Runnable, Task};
 use grano_proto::absent;
 use grano_wire::{Contact, Error, PublicKey, Result, Time};
 
-use crate::gate::Gate;
+use crate::gate::Gates;
 use crate::mailbox::Deliver;
 use crate::model::{Cap, Command, Kind, Object, Peer, Servant, Vat};
 use crate::turn::Context;
@@ -62,7 +62,14 @@ impl Peer {
         self: &Arc<Self>,
         future: impl Future<Output = T> + Send + 'static,
     ) -> Task<T> {
-        let context = Context::Task(self.clone());
+        self.spawn_in(Context::Task(self.clone()), future)
+    }
+
+    pub(crate) fn spawn_in<T: Send + 'static>(
+        self: &Arc<Self>,
+        context: Context,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
         let (runnable, task) = self.task(async move {
             let mut future = pin!(future);
             poll_fn(|cx| context.enter(|| future.as_mut().poll(cx))).await
@@ -124,8 +131,8 @@ impl Peer {
 
     /// Why a reference to one of this peer's objects, through `gates`, is broken.
     #[inline]
-    pub(crate) fn failure_through(&self, gates: &[Arc<Gate>]) -> Option<Error> {
-        let closed = gates.iter().find_map(|gate| gate.visible_failure(self.vat.now()));
+    pub(crate) fn failure_through(&self, gates: &Gates) -> Option<Error> {
+        let closed = if gates.is_empty() { None } else { gates.visible_failure(self.vat.now()) };
         closed.or_else(|| self.is_removed().then(absent))
     }
 

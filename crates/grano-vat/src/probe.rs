@@ -10,7 +10,7 @@ use crate::model::{Cap, Kind, Peer, Promise, Remote, Resolver};
 use crate::turn::Context;
 
 fn remote(cap: &Cap) -> Result<&Remote> {
-    match &cap.shortest().0 {
+    match &cap.end().0 {
         Kind::Remote(remote) => Ok(remote),
         _ => Err(Error::new(ErrorKind::Invalid, "not a settled reference to another node")),
     }

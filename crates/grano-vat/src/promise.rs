@@ -89,7 +89,7 @@ impl Promise {
         }
         mark("a promise held up a share for too long");
         // Only the host can say that what was piped will not run.
-        if let (true, Some(Route::Question(session, question))) = (pending.has_piped, &pending.route) {
+        if let (true, Some(Route::Question(session, question, _))) = (pending.has_piped, &pending.route) {
             return session.vat.lock().cancel(session.id, *question);
         }
         let why = "the giver's earlier messages on this reference held up another share for too long";
@@ -174,7 +174,7 @@ impl Promise {
     /// Whether `target` can be what this promise claims, if it claims anything.
     fn may_become(&self, target: &Cap) -> bool {
         let Some(claim) = self.claim else { return true };
-        match &target.shortest().0 {
+        match &target.end().0 {
             Kind::Broken(_) => true,
             Kind::Promise(next) => next.claim == Some(claim),
             _ => target.identity() == Some(claim),
@@ -191,11 +191,11 @@ impl Promise {
         self.pass_confirmation_to(&target);
         let _done = loop {
             let joining = target.is_pending().then(|| JOINING.lock());
-            let end = target.shortest();
-            let cyclic = matches!(&end.0, Kind::Promise(promise) if Arc::ptr_eq(promise, self));
+            let end = target.shortened();
+            let cyclic = matches!(&end.end().0, Kind::Promise(promise) if Arc::ptr_eq(promise, self));
             let mut pending = self.pending.lock();
             if pending.parked.is_empty() && !cyclic {
-                let _ = self.resolution.set(end.clone());
+                let _ = self.resolution.set(end);
                 break std::mem::take(&mut *pending);
             }
             // Senders keep parking meanwhile, so none of them overtakes these.
@@ -208,6 +208,12 @@ impl Promise {
             }
             for message in parked {
                 let _ = target.dispatch(message);
+            }
+            // If those wait for a lease, so must whoever else follows this promise.
+            if let Ok((_, Some(guard))) = target.unwrap()
+                && let Some(later) = guard.peer.behind_stalled(&target)
+            {
+                target = later;
             }
         };
         self.notify();
@@ -246,13 +252,18 @@ impl Pending {
     /// Sends parked messages ahead on the route, for as long as it takes them.
     fn pipe(&mut self) {
         let Pending { parked, parked_bytes, has_piped, route: Some(route), .. } = self else { return };
-        if let (true, Route::Question(session, _)) = (self.has_one_way, &*route) {
+        if let (true, Route::Question(session, ..)) = (self.has_one_way, &*route) {
             self.unsent.get_or_insert_with(|| session.vat.unsent.clone());
         }
         while let Some(message) = parked.pop_front() {
             let cost = message.payload.cost();
             let sent = match route {
-                Route::Question(session, question) => {
+                Route::Question(_, _, Some(guard)) if !guard.is_clear() => Err((message, ())),
+                Route::Question(session, question, guard) => {
+                    let message = match guard {
+                        Some(guard) => guard.carry_out(message),
+                        None => message,
+                    };
                     let pipe = |message| session.vat.lock().pipe(session.id, *question, message);
                     session.ask(message, |message| pipe(message).map_err(|message| (message, ())))
                 }
@@ -273,7 +284,7 @@ impl Pending {
 
 impl Drop for Promise {
     fn drop(&mut self) {
-        if let Some(next @ Cap(Kind::Promise(_))) = self.resolution.take() {
+        if let Some(next @ Cap(Kind::Promise(_) | Kind::Wrapped(_))) = self.resolution.take() {
             flat::run(move || drop(next));
         }
     }
@@ -294,7 +305,7 @@ impl Cap {
         mut on_witness: Option<impl FnOnce(Cap)>,
     ) -> Cap {
         let mut told = 0;
-        while let Kind::Promise(end) = &self.shortest().0 {
+        while let Kind::Promise(end) = &self.end().0 {
             let hops = end.hops.load(SeqCst);
             if hops >= MAX_HOPS && Rule::BreakPromiseCycles.holds() {
                 lengthen(u8::MAX);
@@ -312,7 +323,7 @@ impl Cap {
             let has_news = || end.hops.load(SeqCst) > hops || wants_witness && end.witness().is_some();
             end.until(|| end.resolution().is_some() || has_news()).await;
         }
-        self.shortest().clone()
+        self.shortened()
     }
 }
 

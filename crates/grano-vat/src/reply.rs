@@ -11,7 +11,8 @@ use parking_lot::Mutex;
 
 use crate::flat;
 use crate::model::{
-    Cap, Control, Message, Payload, Promise, Recipient, Resolver, Responder, Route, Slot, Stage, Tables,
+    Cap, Control, Membrane, Message, Payload, Promise, Recipient, Resolver, Responder, Route, Slot, Stage,
+    Tables,
 };
 use crate::turn;
 
@@ -43,13 +44,30 @@ impl Responder {
 
     /// Answers the call.
     #[inline]
-    pub fn reply(mut self, mut result: Result<Payload>) {
-        result.iter_mut().for_each(turn::add_own_gates);
+    pub fn reply(self, mut result: Result<Payload>) {
+        result.iter_mut().for_each(turn::prepare);
+        self.pass_on(result);
+    }
+
+    /// For a result that whoever is running did not make.
+    #[inline]
+    pub(crate) fn pass_on(mut self, mut result: Result<Payload>) {
         if self.wants_reply() && turn::is_holding_output() {
             return turn::hold(turn::Held::Reply(self, result));
+        } else if !matches!(self.0, Recipient::Outside(_)) {
+            result.iter_mut().flat_map(|payload| &mut payload.caps).for_each(Cap::wait_for_twins);
         }
-        result.iter_mut().flat_map(|payload| &mut payload.caps).for_each(Cap::wait_for_twins);
         std::mem::take(&mut self.0).give(result);
+    }
+
+    /// A responder whose result, once it has crossed any membrane, goes to `relay` together with this one.
+    pub fn intercept(mut self, relay: impl FnOnce(Responder, Result<Payload>) + Send + 'static) -> Responder {
+        if let Recipient::Outside(outside) = &mut self.0 {
+            let inner = std::mem::take(&mut outside.1);
+            outside.1 = Responder::callback(move |result| relay(inner, result));
+            return self;
+        }
+        Responder::callback(move |result| relay(self, result))
     }
 
     /// Whether the caller is on this node, and holds a promise for the result.
@@ -60,7 +78,9 @@ impl Responder {
     /// Sends the messages on that promise to the local object `via`, until the call is answered. Keeping them
     /// ahead of the messages that then go to the result is up to `via`.
     pub fn pipeline(&self, via: Cap) {
-        self.promise().into_iter().for_each(|promise| promise.set_route(Route::Object(via.clone())));
+        if let Some(promise) = self.promise() {
+            promise.set_route(Route::Object(self.guard().map_or(via.clone(), |guard| guard.guard(&via))));
+        }
     }
 
     /// Makes further messages on that promise wait for the answer. Returns whether any went ahead of it.
@@ -83,6 +103,17 @@ impl Responder {
             Recipient::Promise(resolver) => Some(resolver.promise()),
             Recipient::Controlled(control) => control.promise.as_ref(),
             Recipient::Peer(peer) => peer.1.promise(),
+            Recipient::Inside(inside) if !matches!(inside.1.0, Recipient::Inside(_)) => inside.1.promise(),
+            _ => None,
+        }
+    }
+
+    /// What the messages on [`Responder::promise`] must pass if they go ahead of the result.
+    #[inline]
+    pub(crate) fn guard(&self) -> Option<&Membrane> {
+        match &self.0 {
+            Recipient::Inside(inside) => Some(&inside.0),
+            Recipient::Peer(peer) => peer.1.guard(),
             _ => None,
         }
     }
@@ -92,6 +123,7 @@ impl Responder {
         match &self.0 {
             Recipient::Controlled(control) => Some(control),
             Recipient::Peer(peer) => peer.1.control(),
+            Recipient::Inside(inside) => inside.1.control(),
             _ => None,
         }
     }
@@ -101,7 +133,7 @@ impl Responder {
     pub(crate) fn complete(mut self, result: Result<Payload>, declined: Option<Vec<Declined<Tables>>>) {
         if let Some(declined) = declined {
             let sender = self.promise().and_then(|promise| match &promise.pending.lock().route {
-                Some(Route::Question(session, _)) => Some(session.local.clone()),
+                Some(Route::Question(session, ..)) => Some(session.local.clone()),
                 _ => None,
             });
             // From the last, so that each call has its own messages back before it can move.
@@ -164,7 +196,23 @@ impl Recipient {
             Recipient::Controlled(control) => control.finish(result),
             Recipient::Peer(peer) => {
                 result.iter_mut().for_each(|payload| peer.0.take_over(payload, None));
-                peer.1.reply(result);
+                peer.1.pass_on(result);
+            }
+            Recipient::Outside(outside) => {
+                let (membrane, responder) = *outside;
+                for cap in result.iter_mut().flat_map(|payload| &mut payload.caps) {
+                    // What comes out is no longer equal to this, or no longer guarded, so it has to wait now.
+                    if !membrane.hosts(cap) || !cap.guard_gates().is_empty() {
+                        cap.wait_for_twins();
+                    }
+                    *cap = membrane.let_out(cap);
+                    cap.unmark();
+                }
+                responder.pass_on(result);
+            }
+            Recipient::Inside(mut inside) => {
+                result.iter_mut().for_each(|payload| inside.0.guard_all(payload));
+                std::mem::take(&mut inside.1.0).give(result);
             }
         }
     }

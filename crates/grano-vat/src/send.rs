@@ -61,7 +61,7 @@ impl Cap {
         if let Err(error) = payload.check_size() {
             return responder.refuse(error);
         }
-        let may_stay_here = !matches!(self.shortest().0, Kind::Remote(_));
+        let may_stay_here = !matches!(self.end().0, Kind::Remote(_));
         let message = turn::new_message(payload, responder, may_stay_here);
         if !turn::is_holding_output() {
             return self.dispatch_new(message);
@@ -92,6 +92,11 @@ impl Cap {
                 })
             }
             Kind::Promise(promise) => promise.send(message),
+            Kind::Wrapped(_) => match target.unwrap() {
+                Ok((end, Some(guard))) => guard.send(target, end, message),
+                Ok((end, None)) => end.dispatch(message),
+                Err(error) => message.responder.refuse(error),
+            },
             Kind::Broken(error) => message.responder.refuse(error.for_unsent()),
         }
     }
@@ -109,6 +114,7 @@ impl Session {
     ) -> Result<(), (Message, E)> {
         let Message { payload, responder, sender, trace, accepted } = message;
         let (control, promise) = (responder.control().cloned(), responder.promise().cloned());
+        let guard = promise.as_ref().and_then(|_| responder.guard()).cloned().map(Box::new);
         // Held throughout, so that a cancellation finds the call either still here or already sent.
         let _section = control.is_some().then(flat::Section::locked);
         let mut controlled = control.as_ref().map(|control| control.state.lock());
@@ -128,7 +134,7 @@ impl Session {
                     controlled.stage = Stage::Sent(self.clone(), number);
                 }
                 if let Some(promise) = promise {
-                    let route = Route::Question(self.clone(), number);
+                    let route = Route::Question(self.clone(), number, guard);
                     flat::run(move || promise.set_route(route));
                 }
                 Ok(())
@@ -194,7 +200,10 @@ impl Peer {
     /// that it uses this peer's session and credit, and outlives the sender.
     pub(crate) fn take_over(self: &Arc<Self>, payload: &mut Payload, sender: Option<&Arc<Peer>>) {
         for cap in &mut payload.caps {
-            let end = cap.shortest();
+            let (end, guard) = match cap.unwrap() {
+                Ok((end, guard)) => (end, guard.map(|guard| Arc::ptr_eq(&guard.peer, self))),
+                Err(_) => continue,
+            };
             let ours = match &end.0 {
                 Kind::Remote(remote) if Arc::ptr_eq(&remote.session.local, self) => None,
                 Kind::Remote(remote) if Arc::ptr_eq(&remote.session.vat, &self.vat) => {
@@ -213,8 +222,12 @@ impl Peer {
                     None
                 }
             };
-            if let Some(ours) = ours {
-                *cap = ours;
+            // A guard is its holder's own affair, so another peer gets the reference as it came.
+            match (ours, guard) {
+                (None, Some(false)) => *cap = end.clone(),
+                (None, _) => cap.unmark(),
+                (Some(ours), Some(true)) => *cap = cap.map_end(|_| Ok(ours)).unwrap_or_else(Cap::broken),
+                (Some(ours), _) => *cap = ours,
             }
         }
     }

@@ -1,8 +1,11 @@
 //! What running code can learn about its turn, and what that adds to the messages it sends.
 
+use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::future::{pending, poll_fn};
 use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::Instant;
@@ -10,20 +13,46 @@ use std::time::Instant;
 use event_listener::Event;
 use grano_proto::rules::{Rule, mark};
 use grano_proto::{absent, withdrawn};
-use grano_wire::{Error, PublicKey, Result, TraceContext};
+use grano_wire::{Error, ObjectId, PublicKey, Result, TraceContext};
 
+use crate::gate::Gates;
 use crate::model::{Cap, Control, Message, Payload, Peer, Recipient, Responder, Session};
 use crate::wait::{notify_all, until};
 
 pub(crate) enum Context {
     Turn(Turn),
+    Late(Late),
     Task(Arc<Peer>),
+}
+
+/// The rest of a call whose method has returned. It does not keep the object alive.
+pub(crate) struct Late {
+    peer: Arc<Peer>,
+    object: ObjectId,
+    gates: Gates,
+    tally: Tally,
+}
+
+/// What a call has done so far. One thread at a time changes it.
+#[derive(Default)]
+pub(crate) struct Tally {
+    /// Zero until it gives something outright.
+    number: AtomicU64,
+    sent: AtomicU32,
+}
+
+/// The call that running code serves.
+struct Serving<'a> {
+    object: ObjectId,
+    gates: &'a Gates,
+    tally: &'a Tally,
 }
 
 pub(crate) struct Turn {
     pub target: Cap,
     pub origin: Origin,
     pub trace: Option<Box<TraceContext>>,
+    pub tally: Tally,
 }
 
 pub(crate) enum Origin {
@@ -49,7 +78,7 @@ impl Context {
     fn peer(&self) -> Option<&Arc<Peer>> {
         match self {
             Context::Turn(turn) => turn.target.object()?.owner(),
-            Context::Task(peer) => Some(peer),
+            Context::Late(Late { peer, .. }) | Context::Task(peer) => Some(peer),
         }
     }
 
@@ -57,6 +86,27 @@ impl Context {
     pub fn turn(&self) -> Option<&Turn> {
         match self {
             Context::Turn(turn) => Some(turn),
+            Context::Late(_) | Context::Task(_) => None,
+        }
+    }
+
+    #[inline]
+    fn serving(&self) -> Option<Serving<'_>> {
+        match self {
+            Context::Turn(Turn { target, tally, .. }) => {
+                Some(Serving { object: target.object()?.id(), gates: target.gates(), tally })
+            }
+            Context::Late(Late { object, gates, tally, .. }) => {
+                Some(Serving { object: *object, gates, tally })
+            }
+            Context::Task(_) => None,
+        }
+    }
+
+    #[inline]
+    fn tally(&self) -> Option<&Tally> {
+        match self {
+            Context::Turn(Turn { tally, .. }) | Context::Late(Late { tally, .. }) => Some(tally),
             Context::Task(_) => None,
         }
     }
@@ -73,6 +123,11 @@ fn with_turn<R>(read: impl FnOnce(&Turn) -> Option<R>) -> Option<R> {
 }
 
 #[inline]
+fn with_call<R>(read: impl FnOnce(Serving<'_>) -> R) -> Option<R> {
+    with(|context| context?.serving().map(read))
+}
+
+#[inline]
 pub(crate) fn with_peer<R>(read: impl FnOnce(Option<&Arc<Peer>>) -> R) -> R {
     with(|context| read(context.and_then(Context::peer)))
 }
@@ -85,6 +140,50 @@ pub fn peer() -> Option<Arc<Peer>> {
 /// The object whose method is running, with the gates that the message came through.
 pub fn this() -> Option<Cap> {
     with_turn(|turn| Some(turn.target.clone()))
+}
+
+/// The gates that the call being served came through.
+pub fn gates() -> Gates {
+    with_call(|call| call.gates.clone()).unwrap_or_default()
+}
+
+/// Those of them that pass on to whatever the call gives out.
+pub fn membranes() -> Gates {
+    with_call(|call| call.gates.membranes().clone()).unwrap_or_default()
+}
+
+/// How many messages the call being served has sent.
+pub fn messages_sent() -> u32 {
+    with_call(|call| call.tally.sent.load(Relaxed)).unwrap_or_default()
+}
+
+/// The latest [keepsake](Cap::keep_until_dropped) of this type that the object being served has.
+pub fn keepsake<T: Any + Clone>() -> Option<T> {
+    let (peer, object) = peer().zip(with_call(|call| call.object))?;
+    peer.keepsakes.lock().get(&object)?.iter().rev().find_map(|it| it.downcast_ref()).cloned()
+}
+
+/// Runs `future` as a task that goes on serving the present call. Outside a method it is an error.
+pub fn spawn_late(future: impl Future<Output = ()> + Send + 'static) {
+    let peer = peer().expect("methods run as their peer");
+    let late = with_call(|Serving { object, gates, tally }| {
+        let tally =
+            Tally { number: tally.number.load(Relaxed).into(), sent: tally.sent.load(Relaxed).into() };
+        Late { peer: peer.clone(), object, gates: gates.clone(), tally }
+    });
+    peer.spawn_in(Context::Late(late.expect("a method is running")), future).detach();
+}
+
+/// A number that only the call being served has. All code outside calls shares one.
+pub(crate) fn call_number() -> u64 {
+    static NEXT: AtomicU64 = AtomicU64::new(1);
+    let number = with_call(|Serving { tally, .. }| {
+        if tally.number.load(Relaxed) == 0 {
+            tally.number.store(NEXT.fetch_add(1, Relaxed), Relaxed);
+        }
+        tally.number.load(Relaxed)
+    });
+    number.unwrap_or_default()
 }
 
 /// The trace context of the message being served.
@@ -160,23 +259,25 @@ impl Departure {
     }
 }
 
-/// An object's references to itself take on the gates of the message that it is serving, so that they cannot
-/// outlive a revocation.
+/// For a payload that running code is giving out.
+///
+/// A reference is given outright only by the call that marked it. And an object's references to itself take on
+/// the gates of the message that it is serving, membranes or not, so that they cannot outlive a revocation.
 #[inline]
-pub(crate) fn add_own_gates(payload: &mut Payload) {
-    if payload.caps.is_empty() {
-        return;
-    }
-    with_turn(|Turn { target: this, .. }| {
-        let object = this.object().filter(|_| !this.gates().is_empty() && Rule::SelfKeepsGates.holds())?;
-        for cap in
-            payload.caps.iter_mut().filter(|cap| cap.object().is_some_and(|it| Arc::ptr_eq(it, object)))
-        {
-            mark("an object passed itself through a gate");
-            *cap = cap.through_all(this.gates())?;
+pub(crate) fn prepare(payload: &mut Payload) {
+    for cap in &mut payload.caps {
+        if cap.outright_in().is_some_and(|call| call == call_number()) {
+            continue;
         }
-        Some(())
-    });
+        cap.unmark();
+        let Some(id) = cap.object().map(|object| object.id()) else { continue };
+        with_call(|Serving { object, gates, .. }| {
+            if id == object && !gates.is_empty() && Rule::SelfKeepsGates.holds() {
+                mark("an object passed itself through a gate");
+                *cap = cap.through_all(gates).unwrap_or_else(Cap::broken);
+            }
+        });
+    }
 }
 
 /// What [`with_options`] puts on messages.
@@ -199,8 +300,11 @@ pub fn with_options<R>(options: Options, work: impl FnOnce() -> R) -> (R, Vec<Ar
 /// A message from whatever is running. `needs_sender` says whether it may end up at an object on this node.
 #[inline]
 pub(crate) fn new_message(mut payload: Payload, mut responder: Responder, needs_sender: bool) -> Message {
-    add_own_gates(&mut payload);
+    prepare(&mut payload);
     let (sender, mut trace) = with(|context| {
+        if let Some(Tally { sent, .. }) = context.and_then(Context::tally) {
+            sent.store(sent.load(Relaxed).saturating_add(1), Relaxed);
+        }
         let sender = context.filter(|_| needs_sender).and_then(Context::peer).cloned();
         (sender, context.and_then(Context::turn).and_then(|turn| turn.trace.clone()))
     });
@@ -271,7 +375,7 @@ impl Output {
                 Held::Message(target, message) => {
                     _ = target.dispatch_new(Message { accepted: true, ..message })
                 }
-                Held::Reply(responder, result) => responder.reply(result),
+                Held::Reply(responder, result) => responder.pass_on(result),
             }
         }
     }

@@ -33,7 +33,7 @@ impl Promise {
 
     /// A promise that a witness confirmed may resolve to a gift, which must then be equal to all that it was.
     pub fn pass_confirmation_to(&self, target: &Cap) {
-        if let (Some((holder, _)), Kind::Promise(next)) = (self.twin.get(), &target.shortest().0)
+        if let (Some((holder, _)), Kind::Promise(next)) = (self.twin.get(), &target.end().0)
             && !next.is_confirmed.load(SeqCst)
         {
             next.confirm(Some(holder.clone()));
@@ -75,7 +75,7 @@ impl Peer {
         // A witness also starts the patience of the share's own copies, which must outlast that of its twins.
         let shows_witness = self.vat.now() + Config::PATIENCE / 2;
         while let Some(twin) = self.busy_twin(identity, end) {
-            let Kind::Promise(twin) = &twin.shortest().0 else { continue };
+            let Kind::Promise(twin) = &twin.end().0 else { continue };
             let (mut changes, now) = ([twin.changed.listen(), self.vat.ticked.listen()], self.vat.now());
             if let Some(witness) = twin.witness().filter(|_| now >= shows_witness) {
                 share.set_witness(witness, Time::NEVER);
@@ -92,18 +92,23 @@ impl Cap {
     /// For a reference that is being passed on. If it must wait, it is replaced by a promise for itself.
     #[inline]
     pub(crate) fn wait_for_twins(&mut self) {
-        let end = self.shortest();
+        let Ok((end, guard)) = self.unwrap() else { return };
         let holder = match &end.0 {
             Kind::Remote(remote) => Some(&remote.session.local),
             Kind::Promise(promise) => promise.twin.get().map(|(holder, _)| holder),
             _ => end.hosted().map(|(_, host)| host),
         };
+        let sender = guard.as_ref().map(|guard| &guard.peer).or(holder);
+        if let Some(promise) = sender.and_then(|sender| sender.behind_stalled(self.without_mark())) {
+            *self = self.mark_like(promise);
+            return;
+        }
         let Some(holder) = holder.filter(|holder| !holder.twins.lock().promises.is_empty()) else { return };
         let Some(identity) = end.identity().filter(|&it| holder.busy_twin(it, u64::MAX).is_some()) else {
             return;
         };
         let (holder, target, (promise, resolver)) =
-            (holder.clone(), end.clone(), Promise::open(Some(identity)));
+            (holder.clone(), self.shortened(), Promise::open(Some(identity)));
         let (peer, end) = (holder.clone(), holder.twins.lock().next_place);
         resolver.promise().confirm(Some(holder.clone()));
         let wait = async move {
@@ -111,6 +116,6 @@ impl Cap {
             resolver.resolve(target);
         };
         holder.spawn(wait).detach();
-        *self = promise;
+        *self = self.mark_like(promise);
     }
 }

@@ -153,6 +153,9 @@ impl Vat {
             objects: 0.into(),
             keepsakes: Mutex::default(),
             twins: Mutex::default(),
+            forwarders: Mutex::default(),
+            is_stalled: false.into(),
+            stalled: Mutex::default(),
         });
         let Tables { tenants, is_closed, .. } = &mut state.host;
         tenants.resize_with(tenants.len().max(peer.id.0 as usize + 1), || None);

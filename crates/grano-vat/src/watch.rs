@@ -1,44 +1,57 @@
 //! Waiting for a reference to break, or to have room.
 
-use std::future::{pending, poll_fn};
+use std::future::pending;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::Poll;
 
 use event_listener::EventListener;
 use grano_wire::Error;
 
-use crate::gate::Gate;
+use crate::gate::{Gates, as_revocation};
 use crate::model::{Cap, Command, Kind, Peer, Remote, Responder};
-use crate::wait::until;
+use crate::wait::{any, either, until};
 
 /// As much of a reference as shows when it breaks, which is less than would keep its object alive.
 enum Watch {
-    Local(Option<Arc<Peer>>, Vec<Arc<Gate>>),
-    Remote(Pin<Box<dyn Future<Output = Error> + Send>>),
+    Local(Option<Arc<Peer>>, Gates),
+    Waiting(Pin<Box<dyn Future<Output = Error> + Send>>),
     Promised(Cap),
     Broken(Error),
 }
 
 impl Watch {
     fn of(cap: &Cap) -> Watch {
-        let cap = cap.shortest();
+        match cap.unwrap() {
+            Ok((end, None)) => Watch::of_end(end),
+            Ok((end, Some(guard))) => {
+                let (closed, end) = (guard.peer.when_closed(guard.gates.clone()), Watch::of_end(end));
+                Watch::Waiting(Box::pin(either(async { as_revocation(closed.await) }, end.boxed())))
+            }
+            Err(error) => Watch::Broken(error),
+        }
+    }
+
+    fn of_end(cap: &Cap) -> Watch {
         match &cap.0 {
-            Kind::Object(_) | Kind::Gated(_) => Watch::Local(cap.local_peer(), cap.gates().to_vec()),
+            Kind::Object(_) | Kind::Gated(_) => Watch::Local(cap.local_peer(), cap.gates().clone()),
             Kind::Remote(remote) => match remote.session.failure.get() {
                 Some(error) => Watch::Broken(error.clone()),
-                None => Watch::Remote(Box::pin(remote_failure(remote))),
+                None => Watch::Waiting(Box::pin(remote_failure(remote))),
             },
-            Kind::Promise(_) => Watch::Promised(cap.clone()),
+            Kind::Promise(_) | Kind::Wrapped(_) => Watch::Promised(cap.clone()),
             Kind::Broken(error) => Watch::Broken(error.clone()),
         }
+    }
+
+    fn boxed(self) -> Pin<Box<dyn Future<Output = Error> + Send>> {
+        Box::pin(self.failure())
     }
 
     async fn failure(mut self) -> Error {
         loop {
             self = match self {
-                Watch::Local(peer, gates) => return local_failure(peer, &gates).await,
-                Watch::Remote(failure) => return failure.await,
+                Watch::Local(peer, gates) => return local_failure(peer, gates).await,
+                Watch::Waiting(failure) => return failure.await,
                 Watch::Promised(cap) => cap.settled().await.map_or_else(Watch::Broken, |cap| Watch::of(&cap)),
                 Watch::Broken(error) => return error,
             };
@@ -60,27 +73,30 @@ fn remote_failure(remote: &Remote) -> impl Future<Output = Error> + Send + use<>
     }
 }
 
-async fn local_failure(peer: Option<Arc<Peer>>, gates: &[Arc<Gate>]) -> Error {
+async fn local_failure(peer: Option<Arc<Peer>>, gates: Gates) -> Error {
     loop {
-        let mut changes: Vec<EventListener> = gates.iter().flat_map(|gate| gate.changes()).collect();
+        let mut changes: Vec<EventListener> = gates.changes().collect();
         let failure = match &peer {
             Some(peer) => {
                 changes.push(peer.removal.listen());
-                if gates.iter().any(|gate| gate.spec().expires.is_some()) {
+                if gates.can_expire() {
                     changes.push(peer.vat.ticked.listen());
                 }
-                peer.failure_through(gates)
+                peer.failure_through(&gates)
             }
-            None => gates.iter().find_map(|gate| gate.failure(Default::default())),
+            None => gates.failure(Default::default()),
         };
         if let Some(error) = failure {
             return error;
         }
-        poll_fn(|cx| match changes.iter_mut().any(|change| Pin::new(change).poll(cx).is_ready()) {
-            true => Poll::Ready(()),
-            false => Poll::Pending,
-        })
-        .await;
+        any(&mut changes).await;
+    }
+}
+
+impl Peer {
+    /// Completes when one of `gates` closes, or this peer is removed.
+    pub(crate) fn when_closed(self: &Arc<Self>, gates: Gates) -> impl Future<Output = Error> + Send + use<> {
+        local_failure(Some(self.clone()), gates)
     }
 }
 
@@ -93,7 +109,10 @@ impl Cap {
     /// Waits until a message sent now would not join a long queue, or the reference has broken.
     pub async fn ready(&self) {
         loop {
-            let cap = self.shortest();
+            let Ok((cap, guard)) = self.unwrap() else { return };
+            if let Some(guard) = guard.filter(|guard| guard.gates.needs_lease()) {
+                guard.peer.unstalled().await;
+            }
             match (&cap.0, cap.hosted()) {
                 (Kind::Promise(promise), _) if promise.is_congested() => {
                     promise.until(|| promise.resolution().is_some()).await;

@@ -13,7 +13,8 @@ pub struct Revoker {
 }
 
 impl<T: ?Sized> Ref<T> {
-    /// A reference to the same object that can be revoked, along with every copy made of it.
+    /// A reference to the same object that can be revoked, along with every copy made of it and every
+    /// reference that went out or came in through it, unless that was [outright](Self::outright).
     ///
     /// Like any live reference it ends with this process; mint a ticket for access that outlasts a restart.
     ///
@@ -21,8 +22,37 @@ impl<T: ?Sized> Ref<T> {
     ///
     /// If the object is on another node, since only its host can stop a call from being delivered.
     pub fn revocable(&self) -> Result<(Self, Revoker)> {
-        let gate = Gate::new(GateSpec::default());
+        let gate = Gate::new(GateSpec { is_membrane: true, ..GateSpec::default() });
         Ok((Self::from_cap(self.as_cap().through(&gate)?), Revoker { gate }))
+    }
+
+    /// Gives or keeps a reference for good, whatever becomes of the grant that the running call came through.
+    ///
+    /// Return the result, or send it to a listener, and it gains no gate on the way. Keep it, and an argument
+    /// of this call goes on working after a revocation. That holds only for the call in which this was used,
+    /// and never removes a gate that the reference had before.
+    ///
+    /// ```
+    /// use grano::{Ref, Trace};
+    ///
+    /// #[derive(Trace)]
+    /// struct Shelf(Vec<Ref<Shelf>>);
+    ///
+    /// #[grano::object]
+    /// impl Shelf {
+    ///     /// The copy is the caller's own.
+    ///     pub fn empty_copy(&self) -> Ref<Shelf> {
+    ///         Ref::outright(&Ref::new(Shelf(Vec::new())))
+    ///     }
+    ///
+    ///     /// A gift stays when its giver's access ends.
+    ///     pub fn donate(&mut self, gift: Ref<Shelf>) {
+    ///         self.0.push(Ref::outright(&gift));
+    ///     }
+    /// }
+    /// ```
+    pub fn outright(this: &Self) -> Self {
+        Self::from_cap(this.as_cap().outright())
     }
 }
 

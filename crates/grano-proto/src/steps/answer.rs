@@ -1,6 +1,6 @@
 //! The host's side of a call once it has started: replying, and keeping unsent replies within bounds.
 
-use grano_wire::{Body, Content, Error, Frame, ObjectId, Payload, Result};
+use grano_wire::{Body, Content, Error, Frame, Payload, Result};
 
 use crate::accounts::Resource;
 use crate::endpoint::Endpoint;
@@ -20,13 +20,6 @@ const LANE_REPLIES: usize = 4 << 20;
 const SESSION_REPLIES: usize = 64 << 20;
 /// On a congested link a longer reply waits like a large one, so that it is charged to its peer.
 const SMALL_REPLY: usize = 1024;
-/// Beyond this many exempt lanes on a link, an exemption is for its whole session.
-const EXEMPT_LANES: usize = 4096;
-
-/// Stands for all the lanes of a session. No barrier is for a root.
-fn every_lane(session: u32) -> Lane {
-    Lane { session, object: ObjectId::ROOT }
-}
 
 impl<H: Host> Endpoint<H> {
     /// Answers a call. Nothing happens if it is over.
@@ -90,8 +83,7 @@ impl<H: Host> Endpoint<H> {
     ) {
         let l = self.sessions[s].link;
         let described = self.describe(s, &payload.caps, Behind::All);
-        let answer =
-            answer.filter(|answer| answer.asked.pipelined && !answer.declines && payload.as_cap().is_some());
+        let answer = answer.filter(|answer| answer.asked.pipelined && payload.as_cap().is_some());
         let adoption = answer.zip(described.own_export);
         let adopted = adoption.is_some();
         if let Some((answer, (cap, object))) = adoption {
@@ -176,8 +168,7 @@ impl<H: Host> Endpoint<H> {
             || session.unsent_replies >= SESSION_REPLIES
             || session.unsent_replies >= LANE_REPLIES
                 && link.unsent_replies.get(&lane).is_some_and(|&unsent| unsent >= LANE_REPLIES);
-        let is_exempt = |lane| link.exempt.get(&lane).is_some_and(|&below| number < below);
-        is_full && !is_exempt(lane) && !is_exempt(every_lane(lane.session))
+        is_full && link.exempt.get(&lane).is_none_or(|&below| number >= below)
     }
 
     /// Someone has been let in behind a lane's messages, so those may no longer be passed over.
@@ -185,7 +176,6 @@ impl<H: Host> Endpoint<H> {
         let session = &self.sessions[lane.session];
         if session.undelivered > 0 {
             let link = &mut self.links[session.link];
-            let lane = if link.exempt.len() < EXEMPT_LANES { lane } else { every_lane(lane.session) };
             let exempt = link.exempt.entry(lane).or_default();
             *exempt = below.max(*exempt);
             if link.choked.remove(&session.peer) {

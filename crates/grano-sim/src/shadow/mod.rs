@@ -71,7 +71,6 @@ pub struct Object {
 }
 
 pub struct Gate {
-    pub is_leased: bool,
     pub is_revoked: bool,
 }
 
@@ -255,10 +254,7 @@ impl Shadow {
         let is_on_an_equal = |message: &&MessageId| {
             let message = &self.messages[message.0];
             let other = &self.handles[message.handle.0];
-            // A wait for a ledger's lease holds up only those who need one too.
-            let is_it = |(reached, gates): (usize, &[GateId])| {
-                Some(reached) == object && !gates.iter().any(|gate| self.gates[gate.0].is_leased)
-            };
+            let is_it = |(reached, _)| Some(reached) == object;
             other.holder == *holder && counts(other) && self.resolve(&other.passed.meaning).is_some_and(is_it)
         };
         let mut on_equals: Vec<_> = self.queued.iter().filter(is_on_an_equal).copied().collect();

@@ -29,15 +29,36 @@ fn revocation_reaches_every_derived_copy_and_queued_message() {
 }
 
 #[test]
-fn only_gated_messages_wait_for_the_ledgers_lease() {
+fn only_an_object_with_a_gated_message_waits_for_the_ledgers_lease() {
     stage(|s, _| {
-        let own = s.host(CAROL);
-        let (_, gated) = s.gate(own, true).unwrap();
+        let (own, other) = (s.host(CAROL), s.host(CAROL));
+        let ((_, gated), _) = (s.gate(own, true).unwrap(), s.gate(other, true));
+        assert_eq!(s.try_out(own), Ok(()));
         let waiting = s.echo(gated);
-        assert_eq!((s.try_out(own), s.outcome(waiting)), (Ok(()), None));
+        assert_eq!((s.try_out(other), s.outcome(waiting)), (Ok(()), None));
         s.extend_tenure(2, secs(5.0));
         s.wait(0.2);
         assert_eq!(s.outcome(waiting), Some(Ok(())));
+    });
+}
+
+#[test]
+fn an_equal_reference_that_needs_no_lease_does_not_pass_a_write_that_waits_for_one() {
+    stage(|s, _| {
+        let own = s.host(CAROL);
+        let (_, gated) = s.gate(own, true).unwrap();
+        let (leased, plain) = (s.fetch(gated), s.fetch(own));
+        let write = s.send(leased, Op::Echo, &[], 0);
+        let alices_read = s.echo(plain);
+        s.world.send(s.bob, Op::Echo, &[plain], 0);
+        s.wait(0.1);
+        let bobs = s.copy_of(plain).unwrap();
+        let bobs_read = s.echo(bobs);
+        s.wait(1.0);
+        assert_eq!([write, alices_read, bobs_read].map(|it| s.delivered(it)), [false; 3]);
+        s.extend_tenure(2, secs(5.0));
+        s.wait(0.2);
+        assert_eq!([write, alices_read, bobs_read].map(|it| s.delivered(it)), [true; 3]);
     });
 }
 

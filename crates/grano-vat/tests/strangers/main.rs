@@ -5,7 +5,6 @@ mod bounds;
 mod claims;
 mod node;
 mod order;
-mod prices;
 mod script;
 mod stranger;
 

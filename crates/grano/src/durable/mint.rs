@@ -184,7 +184,7 @@ async fn bind(
         (None, _) => {}
     }
 
-    let own_gates = named.as_ref().map_or(&[][..], Cap::gates);
+    let own_gates = named.as_ref().map(|named| named.gates().clone()).unwrap_or_default();
     let inherited = live.gates().iter().filter(|gate| !own_gates.iter().any(|own| Arc::ptr_eq(own, gate)));
     let parents = inherited.map(|gate| tenant.grant_of(term, gate).map(|id| id.0)).collect::<Option<_>>();
     let parents = parents.ok_or_else(|| {

@@ -81,7 +81,7 @@ impl Loaded {
 
 /// Ties the object that is being restored, if any, to a saved object that it has loaded.
 pub(super) fn build_on(saved: &Cap) {
-    let _ = FOUNDATIONS.try_with(|gates| gates.borrow_mut().extend_from_slice(saved.gates()));
+    let _ = FOUNDATIONS.try_with(|gates| gates.borrow_mut().extend(saved.gates().iter().cloned()));
 }
 
 impl Tenant {

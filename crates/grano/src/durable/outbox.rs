@@ -116,9 +116,9 @@ impl Outbox {
     /// Sends a call's reply through this outbox even if it is given after the turn.
     pub fn intercept(self: &Arc<Self>, mut call: Call) -> Call {
         if call.responder.wants_reply() {
-            let (outbox, responder) = (self.clone(), call.responder);
+            let outbox = self.clone();
             self.unanswered.fetch_add(1, Relaxed);
-            call.responder = Responder::callback(move |result| {
+            call.responder = call.responder.intercept(move |responder, result| {
                 outbox.unanswered.fetch_sub(1, Relaxed);
                 if RELEASING.get() == Arc::as_ptr(&outbox).addr() || outbox.is_idle() {
                     return responder.reply(result);

@@ -95,7 +95,7 @@ impl LeaderTerm {
 
     /// A gate that is open only while this term holds the lease.
     pub fn gate(&self, tag: u128, expires: Option<Time>) -> Arc<Gate> {
-        Gate::new(GateSpec { tenure: Some(self.tenure.clone()), expires, tag })
+        Gate::new(GateSpec { tenure: Some(self.tenure.clone()), expires, tag, ..GateSpec::default() })
     }
 
     pub fn memory(&self, space: Space) -> Arc<Memory> {

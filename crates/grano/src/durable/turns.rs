@@ -105,7 +105,7 @@ impl<O: Savable> Saved<O> {
         } else {
             let references = image.references.clone();
             let is_unchanged = contain("Serialize", || save(&mut image)).is_ok_and(|it| it.is_empty())
-                && exactly(&references).eq(exactly(&image.references));
+                && are_exactly(&references, &image.references);
             let panicked = Error::failed("the method panicked");
             if is_unchanged {
                 outbox.end_turn(Ok(Vec::new()), Output::default());
@@ -125,8 +125,9 @@ impl<O: Savable> Saved<O> {
 }
 
 /// Unlike `==`, this tells apart references to one object that came through different gates.
-fn exactly(references: &References) -> impl Iterator<Item = impl PartialEq> {
-    references.iter().map(|cap| (cap.address(), Vec::from_iter(cap.gates().iter().map(Arc::as_ptr))))
+fn are_exactly(one: &References, other: &References) -> bool {
+    one.iter().count() == other.iter().count()
+        && one.iter().zip(other.iter()).all(|(one, other)| one.has_same_path(other))
 }
 
 /// Replaces the state with the last one saved. References to the object, and those in it, go on working.

@@ -2,9 +2,8 @@
 
 use std::borrow::Cow;
 use std::fmt::Write;
-use std::sync::Arc;
 
-use grano_vat::{Call, Error, ErrorKind, Gate, Identity, Payload, Responder, turn};
+use grano_vat::{Call, Error, ErrorKind, Payload, Responder, turn};
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 
@@ -102,7 +101,6 @@ impl Answer {
             Ok(counted) => counted,
             Err(error) => return self.refuse(failed(&error)),
         };
-        let own_gates = OwnGates::of_this_turn();
         let caller_gone = reply.is_work().then(turn::caller_gone);
         let forward = async move {
             let answer = match caller_gone {
@@ -112,12 +110,12 @@ impl Answer {
                 None => reply.into_raw().await,
             };
             drop(counted);
-            match answer.and_then(|payload| own_gates.apply(payload)) {
+            match answer {
                 Ok(payload) => self.responder.reply(Ok(payload)),
                 Err(error) => self.refuse(failed(&error)),
             }
         };
-        peer.spawn(options::in_this_trace(forward)).detach();
+        turn::spawn_late(options::in_this_trace(forward));
     }
 
     pub fn fail(self, error: impl Into<Box<dyn std::error::Error + Send + Sync>>) {
@@ -132,36 +130,16 @@ impl Answer {
     }
 }
 
-/// The gates that a call came through, which the object's references to itself must keep in a late answer.
-///
-/// This holds no reference, so that a waiting caller does not keep the object alive.
-struct OwnGates {
-    object: Option<Identity>,
-    gates: Vec<Arc<Gate>>,
-}
-
-impl OwnGates {
-    fn of_this_turn() -> Self {
-        let this = turn::this().expect("methods run on an object");
-        Self { object: this.identity(), gates: this.gates().to_vec() }
-    }
-
-    fn apply(&self, mut payload: Payload) -> Result<Payload> {
-        for gate in &self.gates {
-            for cap in payload.caps.iter_mut().filter(|cap| cap.identity() == self.object) {
-                *cap = cap.through(gate)?;
-            }
-        }
-        Ok(payload)
-    }
-}
-
 /// The error for a call whose method ran.
 ///
-/// Its kind is always `Failed`. Passing on an inner call's "not delivered" would invite the caller to
-/// repeat a call that did take effect.
+/// Its kind is `Failed`. Passing on an inner call's "not delivered" would invite the caller to repeat a call
+/// that did take effect. But a method whose one message was revoked has only forwarded, and so says `Revoked`.
 fn failed(error: &(dyn std::error::Error + 'static)) -> Error {
-    if let Some(error) = error.downcast_ref::<Error>().filter(|error| error.kind() == ErrorKind::Failed) {
+    let is_kept = |error: &&Error| match error.kind() {
+        ErrorKind::Revoked => turn::messages_sent() == 1,
+        kind => kind == ErrorKind::Failed,
+    };
+    if let Some(error) = error.downcast_ref::<Error>().filter(is_kept) {
         return error.clone();
     }
     let mut text = error.to_string();

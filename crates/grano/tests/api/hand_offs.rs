@@ -122,12 +122,11 @@ async fn revoking_cuts_every_copy_but_not_the_object() {
     assert!(lent.revocable().is_err(), "only the host can revoke");
 
     revoker.revoke().await;
-    for copy in [&lent, &through_bob, &from_itself] {
+    for copy in [&lent, &through_bob, &from_itself, &fork] {
         assert_eq!(copy.append("after").await.unwrap_err().kind(), ErrorKind::Revoked);
     }
     assert_eq!(watcher.await.kind(), ErrorKind::Revoked);
     assert_eq!(doc.read().await.unwrap(), ["before"]);
-    assert_eq!(fork.append("separate").await.unwrap(), 1);
 }
 
 #[derive(Default, grano::Trace)]

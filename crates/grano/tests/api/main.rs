@@ -9,6 +9,7 @@ mod hand_offs;
 mod inspection;
 mod lifetimes;
 mod limits;
+mod membranes;
 mod misuse;
 mod neighbours;
 mod peers;

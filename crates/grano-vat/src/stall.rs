@@ -1,0 +1,109 @@
+//! Messages on guarded references that wait for a ledger's lease.
+//!
+//! Without the lease, a keeper may have acknowledged a revocation that this node knows nothing of. A peer has one
+//! queue for them all, since one reference may be in several guards.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use grano_proto::Resource;
+use grano_proto::rules::mark;
+use grano_wire::Result;
+
+use crate::model::{Cap, Charge, Message, Peer, Promise, Stalled, Step};
+use crate::wait::{either, until};
+
+impl Peer {
+    #[inline]
+    pub(crate) fn is_stalled(&self) -> bool {
+        self.is_stalled.load(SeqCst)
+    }
+
+    pub(crate) fn stall(self: &Arc<Self>, target: &Cap, message: Message) -> Result<()> {
+        mark("a guarded message waited for a ledger's lease");
+        let (cost, must_go) = (message.payload.cost(), message.accepted && !message.responder.wants_reply());
+        let mut state = self.vat.lock();
+        if !must_go && let Err(error) = state.accounts.admit(self.id, Resource::WaitingBytes, 0) {
+            drop(state);
+            return message.responder.refuse(error);
+        }
+        state.accounts.add(self.id, Resource::WaitingBytes, cost);
+        drop(state);
+        let message = Message { accepted: true, ..message };
+        let mut stalled = self.stalled.lock();
+        stalled.objects.extend(target.identity().map(|identity| identity.object));
+        stalled.steps.push_back(Step::Send(target.clone(), message, Charge(self.clone(), cost)));
+        if !self.is_stalled.swap(true, SeqCst) {
+            drop(stalled);
+            // If the node halts, the queue must not keep its peer.
+            let peer = scopeguard::guard(self.clone(), |peer| drop(peer.take_stalled()));
+            let drain = async move {
+                peer.send_stalled().await;
+                scopeguard::ScopeGuard::into_inner(peer);
+            };
+            self.spawn(drain).detach();
+        }
+        Ok(())
+    }
+
+    fn take_stalled(&self) -> Stalled {
+        std::mem::take(&mut *self.stalled.lock())
+    }
+
+    async fn send_stalled(&self) {
+        while let Some(step) = self.next_stalled() {
+            match step {
+                Step::Send(target, message, _charge) => self.send_when_leased(&target, message).await,
+                Step::Pass(resolver, cap) => resolver.resolve(cap),
+            }
+        }
+    }
+
+    fn next_stalled(&self) -> Option<Step> {
+        let mut stalled = self.stalled.lock();
+        let step = stalled.steps.pop_front();
+        if step.is_none() {
+            *stalled = Stalled::default();
+            self.is_stalled.store(false, SeqCst);
+        }
+        step
+    }
+
+    async fn send_when_leased(&self, target: &Cap, message: Message) {
+        let _ = loop {
+            let (tick, now) = (self.vat.ticked.listen(), self.vat.now());
+            match target.unwrap() {
+                Ok((_, Some(guard))) if guard.gates.awaits_lease(now) && !self.is_removed() => {
+                    either(tick, self.removed()).await;
+                }
+                Ok((end, Some(guard))) => break guard.send_now(end, message, now),
+                Ok((end, None)) => break end.dispatch(message),
+                Err(error) => break message.responder.refuse(error),
+            }
+        };
+    }
+
+    pub(crate) async fn unstalled(&self) {
+        if self.is_stalled() {
+            either(until(&self.vat.ticked, || !self.is_stalled()), self.removed()).await;
+        }
+    }
+
+    /// A promise for `cap`, if its recipient could otherwise overtake a message that waits here.
+    #[inline]
+    pub(crate) fn behind_stalled(self: &Arc<Self>, cap: &Cap) -> Option<Cap> {
+        if !self.is_stalled() {
+            return None;
+        }
+        let (identity, mut stalled) = (cap.identity(), self.stalled.lock());
+        let may_follow =
+            |it: grano_wire::Identity| !cap.guard_gates().is_empty() || stalled.objects.contains(&it.object);
+        if !self.is_stalled() || !identity.is_none_or(may_follow) {
+            return None;
+        }
+        let (promise, resolver) = Promise::open(identity);
+        identity.inspect(|_| resolver.promise().confirm(Some(self.clone())));
+        stalled.steps.push_back(Step::Pass(resolver, cap.clone()));
+        Some(promise)
+    }
+}
