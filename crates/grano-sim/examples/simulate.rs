@@ -20,16 +20,20 @@ struct Options {
     /// Run this one seed, printing every event
     #[arg(long)]
     replay: Option<u64>,
+    /// Run only the worlds that pass references through membranes
+    #[arg(long, conflicts_with = "nodes")]
+    membranes: bool,
     /// Run one world of this many nodes, in place of many small ones. Give it again to replay
     #[arg(long, value_parser = clap::value_parser!(u16).range(2..=50_000))]
     nodes: Option<u16>,
 }
 
 fn main() -> ExitCode {
-    let Options { from, seeds, keep_going, replay, nodes } = Options::parse();
+    let Options { from, seeds, keep_going, replay, membranes, nodes } = Options::parse();
     let range = replay.map_or(from..from + seeds, |seed| seed..seed + 1);
     let run = |seed| match nodes {
         Some(nodes) => grano_sim::run_large_seed(seed, nodes.into(), replay.is_some()),
+        None if membranes => grano_sim::run_sharing_seed(seed, replay.is_some()),
         None => grano_sim::run_seed(seed, replay.is_some()),
     };
     if keep_going {
@@ -48,7 +52,8 @@ fn main() -> ExitCode {
             ExitCode::SUCCESS
         }
         Err(failure) => {
-            println!("{failure}{}", nodes.map(|nodes| format!(" --nodes {nodes}")).unwrap_or_default());
+            let world = nodes.map(|nodes| format!(" --nodes {nodes}"));
+            println!("{failure}{}", world.or(membranes.then(|| " --membranes".into())).unwrap_or_default());
             ExitCode::FAILURE
         }
     }

@@ -71,9 +71,8 @@ impl World {
         })
     }
 
-    /// Heals everything, demands an end to every call and then the freeing of every object, and returns the
-    /// promises that were broken at any time.
-    pub fn finish(&mut self) -> Vec<String> {
+    /// Ends every outage, lapse and throttle.
+    pub(crate) fn heal(&mut self) {
         self.shared.shadow.lock().log(format_args!("HEAL"));
         self.network.heal();
         self.tenures.iter().for_each(|tenure| tenure.extend(Time::NEVER));
@@ -81,6 +80,12 @@ impl World {
             machine.paused_until = Duration::ZERO;
             machine.peers.iter().flatten().for_each(|peer| peer.throttle(None));
         }
+    }
+
+    /// Heals everything, demands an end to every call and then the freeing of every object, and returns the
+    /// promises that were broken at any time.
+    pub fn finish(&mut self) -> Vec<String> {
+        self.heal();
         let longest =
             |of: fn(&Config) -> Duration| self.setup.configs.iter().map(of).max().unwrap_or_default();
         let (lease, ttl) = (longest(|config| config.lease), longest(|config| config.cert_ttl));

@@ -14,12 +14,13 @@ mod path;
 mod program;
 mod scenario;
 mod shadow;
+mod sharing;
 mod thing;
 mod world;
 
 pub use certificates::{Fraud, Note};
 pub use program::{Manner, Wants};
-pub use scenario::{Failure, Summary, run_large_seed, run_seed, search};
+pub use scenario::{Failure, Summary, run_large_seed, run_seed, run_sharing_seed, search};
 pub use shadow::{GateId, HandleId, MessageId, Tenant};
 pub use thing::Op;
 pub use world::{Setup, World};

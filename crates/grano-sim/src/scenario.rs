@@ -11,7 +11,7 @@ use rayon::prelude::*;
 
 use crate::actions::{Action, FAULTS, Run, WORK};
 use crate::path::Weather;
-use crate::{Setup, World};
+use crate::{Setup, World, sharing};
 
 /// How much a run judged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -72,13 +72,19 @@ pub fn search(
     Ok(total)
 }
 
-/// Runs one seed to its end. A panic in a vat counts as a failure.
+/// Runs one seed to its end. A panic in a vat counts as a failure. Every fourth also has a run of membranes.
 pub fn run_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
-    judge(seed, || {
+    let summary = judge(seed, || {
         let mut run = Run::new(seed, trace);
         run.play();
         run
-    })
+    })?;
+    Ok(if seed.is_multiple_of(4) { summary + run_sharing_seed(seed, trace)? } else { summary })
+}
+
+/// Runs only a seed's run of membranes.
+pub fn run_sharing_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
+    judge(seed, || sharing::play(Run::new(seed, trace)))
 }
 
 /// Runs one world of many nodes with default settings: 20 s with no fault, and then 30 s with every kind.
