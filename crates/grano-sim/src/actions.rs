@@ -11,7 +11,7 @@ use crate::{Fraud, Manner, Note, Op, Wants, World};
 
 pub type Action = fn(&mut Run) -> Option<()>;
 
-pub const WORK: [(u32, Action); 15] = [
+pub const WORK: [(u32, Action); 16] = [
     (8, Run::open),
     (2, Run::host),
     (40, Run::message),
@@ -25,6 +25,7 @@ pub const WORK: [(u32, Action); 15] = [
     (1, Run::reset),
     (4, Run::cancel),
     (3, Run::claims),
+    (2, Run::circulate),
     (3, Run::compare),
     (2, Run::watch),
 ];
@@ -169,6 +170,34 @@ impl Run {
         }
         let handle = self.handle(None)?;
         self.world.claim(handle, self.rng.bool()).map(drop)
+    }
+
+    /// Passes a promise that claims an object from hand to hand, while each holder writes to that object through
+    /// the promise, or sends it there to be compared.
+    fn circulate(&mut self) -> Option<()> {
+        // A large world cannot stand still for one node.
+        let object = self.handle(None).filter(|_| self.focus.is_none())?;
+        let (first, mut copy) = (self.world.holder(object), self.world.claim(object, true)?);
+        let hops = self.rng.usize(2..5);
+        for hop in 1..=hops {
+            let (holder, next) = (self.world.holder(copy), if hop < hops { self.tenant()? } else { first });
+            self.world.peer(holder)?;
+            let way = self.world.open(holder, next);
+            if self.rng.u8(..4) == 0 {
+                self.world.call(copy, Op::Echo, &[]);
+            }
+            let sent = self.world.send(way, Op::Echo, &[copy], 0);
+            self.world.release(way);
+            for _ in 0..10 {
+                if !self.world.delivered(sent) {
+                    self.pass_time(Duration::from_millis(10));
+                }
+            }
+            copy = self.world.copy_of(copy).filter(|copy| self.world.handles_on(next.0).contains(copy))?;
+        }
+        self.world.peer(first).filter(|_| self.world.handles_on(first.0).contains(&object))?;
+        self.world.post(object, Op::Echo, &[copy], Manner { compared: true, ..Manner::default() });
+        Some(())
     }
 
     fn compare(&mut self) -> Option<()> {
