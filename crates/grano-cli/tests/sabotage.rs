@@ -45,5 +45,5 @@ caught! {
     without_linger: Linger breaks P4,
     without_hold_until_expiry: HoldUntilExpiry breaks P4,
     without_gate_at_delivery: GateAtDelivery breaks P5,
-    without_self_keeps_gates: SelfKeepsGates breaks P5,
+    without_gate_results: GateResults breaks P5,
 }

@@ -81,7 +81,8 @@ impl Servant for Forwarder {
     }
 
     fn call(&self, Call { mut payload, responder, .. }: Call) {
-        let mut target = self.link.target.lock().clone().expect("it is kept until no turn can start");
+        // It is kept until no turn can start.
+        let Some(mut target) = self.link.target.lock().clone() else { return };
         let this = turn::this().expect("a method is running");
         // Handed on as it came, a listener would go on hearing from the target after a revocation.
         if let Some(membrane) = Membrane::of(&this) {

@@ -79,6 +79,7 @@ pub use grano_macros::Trace;
 pub use grano_macros::object;
 pub use grano_runtime::{DialPolicy, NetConfig, NetStats};
 pub use grano_vat::turn::{Caller, caller, caller_gone};
+pub use grano_vat::wire::MAX_MESSAGE;
 pub use grano_vat::{
     Config, Contact, Error, ErrorKind, LinkStats, PeerStats, PublicKey, Quotas, SecretKey, Stats,
     TraceContext, Waits,
@@ -94,7 +95,7 @@ pub use crate::describe::{Description, MethodDescription, ParamDescription};
 #[cfg(feature = "ledger")]
 pub use crate::durable::{
     Backup, BackupFile, Grant, GrantInfo, LedgerStatus, LoadCheck, LoadFailure, Mint, ObjectName, PeerEvent,
-    PeerEvents, Table, restore_backup,
+    PeerEvents, Table, grant, key, restore_backup,
 };
 pub use crate::interface::Interface;
 pub use crate::node::{Node, NodeBuilder};

@@ -60,6 +60,10 @@ impl Dummy {
         reference
     }
 
+    pub fn another(&self) -> Ref<Dummy> {
+        Ref::new(Dummy)
+    }
+
     /// A revocable reference to this object, and the means to revoke it.
     pub fn lend(&self) -> Result<(Ref<Dummy>, Ref<Lender>)> {
         let (lent, revoker) = grano::this::<Dummy>().revocable()?;
@@ -85,7 +89,7 @@ impl Run {
                 let mut at = self.now().max(0) + fastrand::i64(0..SECOND);
                 while !self.is_draining(at) {
                     self.sleep_until(at).await;
-                    _ = self.revoke_what_an_object_gave_of_itself(host).await;
+                    _ = self.revoke_what_an_object_returned(host).await;
                     _ = self.leave_with_a_message_queued(host).await;
                     at = self.now().max(at + PERIOD);
                 }
@@ -112,11 +116,11 @@ impl Run {
         holder.open::<Desk>(&self.harness.desk_ticket(host).await?).dummy().await
     }
 
-    /// Whatever reference to itself an object gives out must end with the one that it was asked through.
-    async fn revoke_what_an_object_gave_of_itself(&self, host: u32) -> Result<()> {
+    /// Whatever an object returns must end with the reference that it was asked through.
+    async fn revoke_what_an_object_returned(&self, host: u32) -> Result<()> {
         let dummy = self.dummy(&self.prober, host).await?;
         let (lent, lender) = dummy.lend().await?;
-        let copy = lent.echo(&dummy).await?;
+        let copy = lent.another().await?;
         lender.revoke().await?;
         for (reference, what) in
             [(lent, "a revoked reference"), (copy, "a reference got through a revoked one")]

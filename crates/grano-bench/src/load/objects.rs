@@ -288,5 +288,7 @@ impl Desk {
 }
 
 pub async fn mint_desk(peer: &Peer, index: u32) -> Result<Ticket> {
-    Ok(peer.mint::<Desk>(&index.to_string()).await?.ticket().clone())
+    let mint = peer.mint::<Desk>(&index.to_string());
+    let mint = if run().plan.workload.desk_membranes { mint } else { mint.first_contact() };
+    Ok(mint.await?.into_ticket())
 }

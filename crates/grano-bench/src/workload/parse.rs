@@ -97,6 +97,7 @@ impl Workload {
             share_rate,
             give_away_prob: keys.or("give_away_prob", 0.0)?,
             write_first_prob: keys.or("write_first_prob", 0.0)?,
+            desk_membranes: keys.or("desk_membranes", false)?,
             reshare: keys.or("reshare", Reshare { prob: 0.0, fanout: 0, max_depth: 1 })?,
             cascades: keys.or("cascades", vec![])?,
             lifetime_mix: keys.or("lifetime_mix", vec![steady_state])?,

@@ -15,7 +15,7 @@ use super::records::{GrantRecord, ObjectName};
 use super::term::{LeaderTerm, moved};
 use super::turns::Resident;
 use super::warmth::Warmth;
-use super::{task_error, within};
+use super::{serving, task_error, within};
 use crate::{Peer, Task};
 
 tokio::task_local! {
@@ -165,7 +165,7 @@ impl Tenant {
         };
         let (object, gates) = restored.flatten().map_err(|error| not_restored(name, &error))?;
         services.instances.enrol(self.space, name, &object, Maker::Node);
-        fill(&mut slot, &object, gates, Origin::Restorable).reference().ok_or_else(moved)
+        fill(&mut slot, name, &object, gates, Origin::Restorable).reference().ok_or_else(moved)
     }
 
     /// Reads a saved object into its slot. Only the reference that is returned holds it.
@@ -207,7 +207,7 @@ impl Tenant {
     pub fn settle_in(&self, slot: &mut Slot, name: &ObjectName, resident: Resident) -> Cap {
         let Resident { object, outbox, warmth } = resident;
         self.services().instances.enrol(self.space, name, &object, Maker::Node);
-        fill(slot, &object, vec![outbox.gate.clone()], Origin::Saved(outbox, warmth));
+        fill(slot, name, &object, vec![outbox.gate.clone()], Origin::Saved(outbox, warmth));
         object
     }
 
@@ -220,11 +220,18 @@ impl Tenant {
             }
             None => Origin::Unique(rand::random()),
         };
-        fill(slot, object, Vec::new(), origin);
+        fill(slot, name, object, Vec::new(), origin);
     }
 }
 
-fn fill<'a>(slot: &'a mut Slot, object: &Cap, gates: Vec<Arc<Gate>>, origin: Origin) -> &'a mut Loaded {
+fn fill<'a>(
+    slot: &'a mut Slot,
+    name: &ObjectName,
+    object: &Cap,
+    gates: Vec<Arc<Gate>>,
+    origin: Origin,
+) -> &'a mut Loaded {
+    serving::name(object, &name.key);
     slot.insert(Loaded { object: object.downgrade().expect("it is hosted on this node"), gates, origin })
 }
 
