@@ -199,6 +199,8 @@ impl Host for Tables {
 
     fn promise(&mut self, claim: Option<Identity>) -> (Cap, Responder) {
         let (promise, resolver) = Promise::open(claim);
+        // Nobody else has it yet, so its lock can be taken out of order.
+        resolver.promise().pending.lock().shutdown = Arc::downgrade(&self.unsent);
         (promise, resolver.into())
     }
 

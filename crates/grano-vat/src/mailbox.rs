@@ -173,7 +173,7 @@ impl Mailbox {
             let shared = lanes.filter(|&(sender, object)| *senders.entry(object).or_insert(sender) != sender);
             self.contended = shared.map(|(_, object)| object).collect();
         }
-        (self.awaits_lease, self.aside_lanes) = Default::default();
+        (self.awaits_lease, self.has_yielded, self.aside_lanes) = Default::default();
         while let Some(delivery) = self.aside.pop_back() {
             let object = delivery.object().id();
             self.backlog_for(&delivery).messages.push_front(delivery);
@@ -265,7 +265,8 @@ impl Deliver for State {
                     self.set_aside(receipt);
                 }
                 let mailbox = &mut self.host.tenant(peer).mailbox;
-                mailbox.aside.push_back(Delivery { arrived: Duration::MAX, ..delivery });
+                let arrived = if mailbox.has_yielded { delivery.arrived } else { Duration::MAX };
+                mailbox.aside.push_back(Delivery { arrived, ..delivery });
             }
             Err(error) => self.refuse(peer, delivery, error),
         }
@@ -369,9 +370,14 @@ fn judge(state: &mut State, peer: PeerId, delivery: &mut Delivery, now: Time) ->
         [sender, Sender::Anyone].iter().any(|&it| mailbox.aside_lanes.contains(&(it, object)))
     };
     let follows_aside = !mailbox.aside.is_empty() && is_held(delivery.lane());
+    let idles = mailbox.idles;
     let may_start = match &delivery.source {
-        Source::Remote(_, receipt) => match state.clear(receipt, now) {
+        Source::Remote(_, receipt) => match state.clear(receipt, now, idles) {
             Verdict::Drop => return Err(None),
+            Verdict::Yield => {
+                state.host.tenant(peer).mailbox.has_yielded = true;
+                false
+            }
             verdict => verdict == Verdict::Run,
         },
         Source::Local { awaits_confirmation: None, .. } => true,

@@ -211,7 +211,9 @@ pub(crate) struct Pending {
     pub is_resolving: bool,
     pub has_one_way: bool,
     pub witness: Option<Box<Witness>>,
-    /// A copy of [`Vat::unsent`], once it has both a one-way message and a question.
+    /// [`Vat::unsent`], if it waits for another node.
+    pub shutdown: Weak<()>,
+    /// A copy of that, once it also has a one-way message.
     pub unsent: Option<Arc<()>>,
     /// See [`Cap::call_for_cap_or`].
     pub recover: Option<Box<dyn FnOnce(Error) -> Cap + Send>>,
@@ -410,6 +412,9 @@ pub(crate) struct Mailbox {
     pub aside_lanes: BTreeSet<(Sender, ObjectId)>,
     /// Objects for which several senders had messages set aside, when those were last put back.
     pub contended: BTreeSet<ObjectId>,
+    /// Some of those wait until the peer has nothing else to do, and how often that has ended such a wait.
+    pub has_yielded: bool,
+    pub idles: u32,
     /// Some of those wait for a ledger's lease.
     pub awaits_lease: bool,
     /// How many async `&self` methods, and how many pauses, each object has.
@@ -458,7 +463,7 @@ pub struct Vat {
     pub(crate) books: Mutex<Books>,
     pub(crate) ticked: Event,
     pub(crate) is_halted: AtomicBool,
-    /// Its copies, besides this and the tables', count the answers that a shutdown has to wait for.
+    /// Its copies, besides this and the tables', count the promises that a shutdown has to wait for.
     pub(crate) unsent: Arc<()>,
 }
 

@@ -141,6 +141,9 @@ impl Promise {
         let mut pending = self.pending.lock();
         // A resolution under way has taken older messages out to send them.
         if self.resolution().is_none() && !pending.is_resolving {
+            if let Route::Question(session, ..) = &route {
+                pending.shutdown = Arc::downgrade(&session.vat.unsent);
+            }
             pending.route = Some(route);
             pending.pipe();
         }
@@ -251,10 +254,10 @@ impl Pending {
 
     /// Sends parked messages ahead on the route, for as long as it takes them.
     fn pipe(&mut self) {
-        let Pending { parked, parked_bytes, has_piped, route: Some(route), .. } = self else { return };
-        if let (true, Route::Question(session, ..)) = (self.has_one_way, &*route) {
-            self.unsent.get_or_insert_with(|| session.vat.unsent.clone());
+        if self.has_one_way && self.unsent.is_none() {
+            self.unsent = self.shutdown.upgrade();
         }
+        let Pending { parked, parked_bytes, has_piped, route: Some(route), .. } = self else { return };
         while let Some(message) = parked.pop_front() {
             let cost = message.payload.cost();
             let sent = match route {

@@ -217,6 +217,11 @@ fn next_tenant_job(state: &mut State, line: usize, now: Time) -> Option<Job> {
         let may_run = tenant.running == 0 || tenant.running < spare_threads;
         let kind = (1..=3).map(|next| (tenant.rotation + next) % 3).find(|&kind| is_ready[usize::from(kind)]);
         let Some(kind) = kind.filter(|_| may_run) else {
+            if line == ALL && tenant.mailbox.has_yielded && tenant.running == 0 {
+                tenant.mailbox.idles = tenant.mailbox.idles.wrapping_add(1);
+                tenant.mailbox.put_back();
+                continue;
+            }
             tenant.is_listed[line] = false;
             tables.runnable[line].pop_front();
             tables.visit_ends[line] = None;
@@ -308,7 +313,7 @@ impl Tables {
             object.into_iter().for_each(|object| tenant.mailbox.release(&object, BUSY));
         }
         let has_work = tenant.mailbox.has_work() || !tenant.tasks.is_empty() || !tenant.remains.is_empty();
-        if has_work || tenant.is_dropped {
+        if has_work || tenant.is_dropped || tenant.mailbox.has_yielded {
             self.list(peer);
         }
         self.end_if_due(peer);

@@ -250,6 +250,8 @@ impl Peer {
         if theirs.identity().is_some() {
             resolver.promise().confirm(Some(self.clone()));
         }
+        let shutdown = end.pending.lock().shutdown.clone();
+        resolver.promise().pending.lock().shutdown = shutdown;
         resolver.promise().hops.store(end.hops.load(SeqCst).saturating_add(1), SeqCst);
         let holder = self.clone();
         let take_over = async move {

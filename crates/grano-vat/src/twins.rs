@@ -111,6 +111,7 @@ impl Cap {
             (holder.clone(), self.shortened(), Promise::open(Some(identity)));
         let (peer, end) = (holder.clone(), holder.twins.lock().next_place);
         resolver.promise().confirm(Some(holder.clone()));
+        resolver.promise().pending.lock().shutdown = Arc::downgrade(&holder.vat.unsent);
         let wait = async move {
             peer.outlast_twins(resolver.promise(), identity, end).await;
             resolver.resolve(target);

@@ -4,11 +4,13 @@ pub mod answers;
 pub mod exports;
 pub mod imports;
 pub mod questions;
+pub mod running;
 
 use grano_wire::{Error, Pair, Time};
 
 use crate::accounts::Resource;
 use crate::ids::PeerId;
+use crate::session::running::Running;
 
 /// The two peers of a session, as rows of its link's table of names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -55,6 +57,7 @@ pub struct Session<S> {
     pub undelivered: usize,
     /// Credit that we have yet to send.
     pub owed: u32,
+    pub running: Running,
 }
 
 impl<S> Session<S> {
@@ -77,6 +80,7 @@ impl<S> Session<S> {
             unsent_replies: 0,
             undelivered: 0,
             owed: 0,
+            running: Running::default(),
         }
     }
 

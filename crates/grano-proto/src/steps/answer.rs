@@ -1,6 +1,6 @@
 //! The host's side of a call once it has started: replying, and keeping unsent replies within bounds.
 
-use grano_wire::{Body, Content, Error, Frame, Payload, Result};
+use grano_wire::{Body, Content, Error, Frame, ObjectId, Payload, Result};
 
 use crate::accounts::Resource;
 use crate::endpoint::Endpoint;
@@ -20,6 +20,13 @@ const LANE_REPLIES: usize = 4 << 20;
 const SESSION_REPLIES: usize = 64 << 20;
 /// On a congested link a longer reply waits like a large one, so that it is charged to its peer.
 const SMALL_REPLY: usize = 1024;
+/// Beyond this many exempt lanes on a link, an exemption is for its whole session.
+const EXEMPT_LANES: usize = 4096;
+
+/// Stands for all the lanes of a session. No barrier is for a root.
+fn every_lane(session: u32) -> Lane {
+    Lane { session, object: ObjectId::ROOT }
+}
 
 impl<H: Host> Endpoint<H> {
     /// Answers a call. Nothing happens if it is over.
@@ -44,6 +51,10 @@ impl<H: Host> Endpoint<H> {
                 None => error,
             })
         });
+        let is_small = admitted.as_ref().is_ok_and(|payload| payload.bytes.len() <= limit);
+        if is_small && answer.object.is_some() && self.sessions[s].running.note_small_reply() {
+            self.host.resume(self.sessions[s].peer);
+        }
         match (admitted, answer.object) {
             (Err(error), _) => {
                 self.links[l].last_message = self.links[l].log.open_number();
@@ -111,6 +122,9 @@ impl<H: Host> Endpoint<H> {
         if answer.asked.pipelined && !link.parked.is_empty() {
             self.lines.push_back((self.link_id(l), Line::Answer { session: answer.session, question }));
         }
+        if matches!(answer.progress, Progress::Running(_) | Progress::Cancelled) {
+            self.sessions[answer.session].running.end();
+        }
         if let Progress::Running(Some(watcher)) = std::mem::replace(&mut answer.progress, Progress::Queued) {
             self.host.complete(watcher, gone.cloned().map_or(Ok(Payload::default()), Err), None);
         }
@@ -161,14 +175,20 @@ impl<H: Host> Endpoint<H> {
 
     /// Whether a call should wait, because its reply would join too many that have not left.
     #[inline]
-    pub(crate) fn is_choked(&self, lane: Lane, number: u64) -> bool {
+    pub(crate) fn is_choked(&self, lane: Lane) -> bool {
         let session = &self.sessions[lane.session];
         let link = &self.links[session.link];
-        let is_full = link.is_congested()
+        link.is_congested()
             || session.unsent_replies >= SESSION_REPLIES
             || session.unsent_replies >= LANE_REPLIES
-                && link.unsent_replies.get(&lane).is_some_and(|&unsent| unsent >= LANE_REPLIES);
-        is_full && link.exempt.get(&lane).is_none_or(|&below| number >= below)
+                && link.unsent_replies.get(&lane).is_some_and(|&unsent| unsent >= LANE_REPLIES)
+    }
+
+    pub(crate) fn is_exempt(&self, lane: Lane, number: u64) -> bool {
+        let exempt = &self.links[self.sessions[lane.session].link].exempt;
+        [lane, every_lane(lane.session)]
+            .iter()
+            .any(|lane| exempt.get(lane).is_some_and(|&below| number < below))
     }
 
     /// Someone has been let in behind a lane's messages, so those may no longer be passed over.
@@ -176,6 +196,7 @@ impl<H: Host> Endpoint<H> {
         let session = &self.sessions[lane.session];
         if session.undelivered > 0 {
             let link = &mut self.links[session.link];
+            let lane = if link.exempt.len() < EXEMPT_LANES { lane } else { every_lane(lane.session) };
             let exempt = link.exempt.entry(lane).or_default();
             *exempt = below.max(*exempt);
             if link.choked.remove(&session.peer) {

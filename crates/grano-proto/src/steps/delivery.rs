@@ -31,6 +31,8 @@ pub enum Verdict {
     Run,
     /// Its session has too many replies unsent. Ask again after [`Host::resume`].
     Wait,
+    /// Several calls of its session are unanswered. Ask again then, or once its peer is idle.
+    Yield,
     /// It must never run. Its caller, if it is still there, has been answered.
     Drop,
 }
@@ -448,8 +450,9 @@ impl<H: Host> Endpoint<H> {
 /// The moment of delivery.
 impl<H: Host> Endpoint<H> {
     /// Judges a queued message just before it would start. `now` must be a fresh reading of the clock.
+    /// `idles` counts the times that its peer has run out of work after a [`Verdict::Yield`].
     #[inline]
-    pub fn clear(&mut self, receipt: &Receipt, now: Time) -> Verdict {
+    pub fn clear(&mut self, receipt: &Receipt, now: Time, idles: u32) -> Verdict {
         let Some(s) = self.sessions.find(receipt.session.0) else { return Verdict::Drop };
         let l = self.sessions[s].link;
         if Rule::LeaseAtDelivery.holds() {
@@ -463,7 +466,11 @@ impl<H: Host> Endpoint<H> {
         }
         let is_late =
             receipt.options.as_ref().and_then(|options| options.deadline).is_some_and(|end| now >= end);
-        let is_choked = self.is_choked(Lane { session: s, object: receipt.object }, receipt.number);
+        let lane = Lane { session: s, object: receipt.object };
+        let is_choked = self.is_choked(lane) && !self.is_exempt(lane, receipt.number);
+        let must_yield = !is_choked
+            && !self.sessions[s].running.has_room(now, idles)
+            && !self.is_exempt(lane, receipt.number);
         let error = match self.links[l].answers.get_mut(&receipt.number) {
             _ if !Rule::CheckCancelled.holds() => return Verdict::Run,
             None => return Verdict::Drop,
@@ -474,7 +481,15 @@ impl<H: Host> Endpoint<H> {
                 self.links[l].choked.insert(receipt.peer);
                 return Verdict::Wait;
             }
+            Some(_) if must_yield => {
+                mark("a call let its peer work on those before it");
+                self.links[l].choked.insert(receipt.peer);
+                return Verdict::Yield;
+            }
             Some(answer) => {
+                if matches!(answer.progress, Progress::Queued) {
+                    self.sessions[s].running.start();
+                }
                 (answer.progress, answer.object) = (Progress::Running(None), Some(receipt.object));
                 return Verdict::Run;
             }

@@ -10,7 +10,7 @@ use crate::host::Host;
 use crate::ids::LinkId;
 use crate::link::lease::{Heard, Lease, Terms};
 use crate::link::log::{Cursor, Urgency};
-use crate::link::state::Link;
+use crate::link::state::{Leaving, Link};
 use crate::rules::mark;
 
 /// Links, live or lingering, beyond which an idle one must make room.
@@ -46,7 +46,8 @@ impl<H: Host> Endpoint<H> {
             }
             return Ok(l);
         }
-        if self.is_closing {
+        // A message that was accepted may be waiting for the promise that this hand-off resolves.
+        if self.is_closing && !(sponsor.is_some() && self.host.has_unsent()) {
             return Err(Error::not_delivered("this node has shut down"));
         } else if node == self.key {
             return Err(Error::refused("a node does not link to itself"));
@@ -60,6 +61,7 @@ impl<H: Host> Endpoint<H> {
         let lease = Lease::new(self.host.now(), self.config.lease);
         let mut link = Link::new(node, nonce, self.accounts.open(), lease, &self.hasher);
         link.learn_hints(hints);
+        link.leaving = self.is_closing.then(|| Leaving { since: self.host.now(), announced: None });
         if let Some(sponsor) = sponsor {
             self.links[sponsor].dials += 1;
             link.sponsor = Some(self.links.id(sponsor));

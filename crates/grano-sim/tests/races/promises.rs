@@ -105,3 +105,38 @@ fn promises_that_are_resolved_to_each_other_across_nodes_break() {
         assert_eq!(s.outcome(call), Some(Err(Failed)));
     });
 }
+
+#[test]
+fn a_node_that_leaves_waits_for_a_promise_that_has_its_one_way_message() {
+    // Alice has no link with Dave's node.
+    for (holder, host) in [(ALICE, BOB), (ALICE, CAROL), (ALICE, DAVE), (Tenant(0, 1), CAROL)] {
+        stage(|s, _| {
+            let (far, inbox, next) = (s.open(BOB, host), s.open(BOB, ALICE), s.open(ALICE, holder));
+            s.wait(0.1);
+            let promise = s.claim(far, true).unwrap();
+            s.send(inbox, Op::Echo, &[promise], 0);
+            s.wait(0.1);
+            let alices = s.copy_of(promise).unwrap();
+            s.send(next, Op::Echo, &[alices], 0);
+            s.wait(0.1);
+            let held = s.copy_of(alices).unwrap();
+            let message = s.send(held, Op::Echo, &[], 0);
+            s.leave(0);
+            s.wait(2.0);
+            s.keep_word(promise);
+            s.wait(1.0);
+            assert!(s.delivered(message), "from {holder:?} to {host:?}");
+            assert!(s.peer(ALICE).is_none(), "it has left");
+        });
+    }
+}
+
+#[test]
+fn calls_that_nobody_answers_do_not_delay_the_next() {
+    stage(|s, object| {
+        (0..1000).for_each(|_| _ = s.call(object, Op::Later, &[]));
+        let last = s.echo(object);
+        s.wait(0.015);
+        assert_eq!(s.outcome(last), Some(Ok(())));
+    });
+}

@@ -107,10 +107,9 @@ async fn a_thousand_pipelined_reads_of_a_large_document_take_bounded_memory() ->
     let (served, peak) = heap::growth(read_all(|| doc.read())).await?;
     assert!(served == 1000 && peak < 256, "{served} were served, and the heap grew by {peak} MiB");
 
-    // A facet starts every read before the first is answered, so the budget refuses some answers.
     let viewer = doc.read_only();
     let (served, peak) = heap::growth(read_all(|| viewer.read())).await?;
-    assert!(served > 0 && peak < LIMIT_MIB, "{served} were served, and the heap grew by {peak} MiB");
+    assert!(served == 1000 && peak < 512, "{served} were served, and the heap grew by {peak} MiB");
     assert_eq!(viewer.read().await?.len(), SIZE);
     Ok(())
 }
