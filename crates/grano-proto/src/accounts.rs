@@ -18,6 +18,8 @@ pub enum Resource {
     Answers,
     Sessions,
     Certificates,
+    /// References that another node has yet to resolve: imported promises, gifts and those at barriers.
+    Promises,
     RunningMethods,
     /// A link's names and spent certificates, in bytes.
     LinkRows,
@@ -42,6 +44,7 @@ impl Resource {
             Exports | Imports => (TABLES, 96),
             Questions | Answers | Sessions => (TABLES, 256),
             Certificates => (TABLES, 16),
+            Promises => (TABLES, 640),
             RunningMethods => (TABLES, 512),
             LinkRows => (TABLES, 1),
             InboxBytes | WaitingBytes | RunningBytes | LinkBytes => (MESSAGES, 1),
@@ -66,6 +69,7 @@ impl Resource {
             WaitingBytes => (quotas.waiting_bytes, "bytes waiting for credit"),
             RunningBytes => (usize::MAX, "running methods"),
             Imports => (usize::MAX, "imports"),
+            Promises => (usize::MAX, "references that have yet to resolve"),
             Answers => (usize::MAX, "calls to answer"),
             LinkRows | LinkBytes => (usize::MAX, "a link's state"),
         }

@@ -10,6 +10,8 @@ pub struct Answer<H: Host> {
     /// What was called. `None` for a redemption, which runs no method.
     pub object: Option<ObjectId>,
     pub progress: Progress<H>,
+    /// Something that was piped on it went unread, so all of that is declined.
+    pub declines: bool,
 }
 
 /// A call that has no row is over, and whatever is piped on it is declined.

@@ -43,6 +43,7 @@ pub struct Session<S> {
     pub exports: u32,
     pub imports: u32,
     pub answers: u32,
+    pub promises: u32,
     /// It is in its link's list of sessions that may be empty.
     pub is_listed: bool,
     /// Our messages in its window that the other side has not credited.
@@ -73,6 +74,7 @@ impl<S> Session<S> {
             exports: 0,
             imports: 0,
             answers: 0,
+            promises: 0,
             is_listed: false,
             outstanding: 0,
             backlog: 0,
@@ -90,9 +92,15 @@ impl<S> Session<S> {
             Resource::Exports => &mut self.exports,
             Resource::Imports => &mut self.imports,
             Resource::Answers => &mut self.answers,
+            Resource::Promises => &mut self.promises,
             _ => return,
         };
         *count = count.strict_add_signed(change);
+    }
+
+    /// How much of its peer's account is for references that came in it.
+    pub fn received_bytes(&self) -> usize {
+        Resource::Imports.bytes(self.imports as usize) + Resource::Promises.bytes(self.promises as usize)
     }
 
     #[inline]

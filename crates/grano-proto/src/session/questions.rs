@@ -3,6 +3,7 @@
 use grano_wire::{After, CallOptions, Identity, ObjectId, Payload, Time};
 
 use crate::host::Host;
+use crate::ids::SessionId;
 use crate::slab::Id;
 
 pub struct Question<H: Host> {
@@ -25,21 +26,23 @@ pub struct Pipe<H: Host> {
     pub messages: Vec<Piped<H>>,
     /// It is a step of a hand-off, and so are they.
     pub is_urgent: bool,
-    /// For a redemption: what it will confirm, and when the certificate came.
-    pub gift: Option<(Option<Id>, Time)>,
+    /// Present for a redemption.
+    pub gift: Option<Gift>,
+}
+
+pub struct Gift {
+    /// What the redemption will confirm.
+    pub claim: Option<Id>,
+    /// The session that it came in, and is a row of.
+    pub giver: SessionId,
+    pub since: Time,
     /// Its host has sent Confirm.
     pub is_confirmed: bool,
 }
 
 impl<H: Host> Pipe<H> {
     pub fn new(is_urgent: bool) -> Box<Self> {
-        Box::new(Pipe {
-            last: After::Nothing,
-            messages: Vec::new(),
-            is_urgent,
-            gift: None,
-            is_confirmed: false,
-        })
+        Box::new(Pipe { last: After::Nothing, messages: Vec::new(), is_urgent, gift: None })
     }
 }
 

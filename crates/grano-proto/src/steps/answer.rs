@@ -94,7 +94,8 @@ impl<H: Host> Endpoint<H> {
     ) {
         let l = self.sessions[s].link;
         let described = self.describe(s, &payload.caps, Behind::All);
-        let answer = answer.filter(|answer| answer.asked.pipelined && payload.as_cap().is_some());
+        let answer =
+            answer.filter(|answer| answer.asked.pipelined && !answer.declines && payload.as_cap().is_some());
         let adoption = answer.zip(described.own_export);
         let adopted = adoption.is_some();
         if let Some((answer, (cap, object))) = adoption {

@@ -52,6 +52,12 @@ fn barrier_failed() -> Error {
     Error::not_delivered("the giver's earlier messages on this reference never arrived")
 }
 
+/// Whether reading these references could make this node dial another, now or when a promise resolves.
+fn may_lead_elsewhere(references: &[u8]) -> bool {
+    each(references)
+        .any(|it| matches!(it, Ok(Descriptor::ThirdPartyHosted { .. } | Descriptor::SenderPromise { .. })))
+}
+
 /// Arrival.
 impl<H: Host> Endpoint<H> {
     /// A break means that the call, and the rest of its batch, must come again behind every earlier batch.
@@ -97,6 +103,13 @@ impl<H: Host> Endpoint<H> {
             return Ok(ControlFlow::Continue(()));
         }
 
+        if let Target::Answer(question) = call.target
+            && self.sessions[s].exports == 0
+            && may_lead_elsewhere(content.references)
+            && let Some(flow) = self.decline_unread(s, question, context.batch, &content, body.len)?
+        {
+            return Ok(flow);
+        }
         let read = self.read(context, s, content, body.bytes)?;
         let object = target.as_ref().map_or(ObjectId::ROOT, |(_, object)| *object);
         if let Some(asked) = call.asked {
@@ -173,6 +186,33 @@ impl<H: Host> Endpoint<H> {
         Ok((s, target))
     }
 
+    /// Anyone may pipe on a call to a root, so a peer that holds nothing here must first get its answer. It
+    /// then sends the message again. `None` if it has that answer already.
+    #[cold]
+    fn decline_unread(
+        &mut self,
+        s: u32,
+        question: u64,
+        batch: u64,
+        content: &Content<'_>,
+        bytes: usize,
+    ) -> Result<Option<ControlFlow<()>>, Malformed> {
+        let l = self.sessions[s].link;
+        let link = &mut self.links[l];
+        match link.answers.get_mut(&question).filter(|answer| answer.session == s) {
+            Some(Answer { progress: Progress::Adopted(..), .. }) => return Ok(None),
+            Some(answer) => answer.declines = true,
+            None if link.arrivals.has_passed(After::Through(batch - 1)) => {}
+            // The question may be in any batch that is missing.
+            None => return Ok(Some(ControlFlow::Break(()))),
+        }
+        mark("a stranger's piped references went unread");
+        self.discard(l, content.references)?;
+        self.owe(s, cost(bytes, each::<Descriptor<'_>>(content.references).count()) as u32);
+        self.list_if_idle(s);
+        Ok(Some(ControlFlow::Continue(())))
+    }
+
     /// Fails a message on arrival, and gives its credit back.
     #[cold]
     fn turn_away(
@@ -228,7 +268,7 @@ impl<H: Host> Endpoint<H> {
         asked: Asked,
         object: Option<ObjectId>,
     ) -> Result<(), Malformed> {
-        let answer = Answer { session: s, asked, object, progress: Progress::Queued };
+        let answer = Answer { session: s, asked, object, progress: Progress::Queued, declines: false };
         match self.links[self.sessions[s].link].answers.try_insert(number, answer) {
             Ok(_) => self.add_row(s, Resource::Answers),
             Err(_) if Rule::DropDuplicateBatches.holds() => return Err(Malformed("a question asked twice")),
@@ -326,7 +366,7 @@ impl<H: Host> Endpoint<H> {
         expiry: Time,
     ) {
         mark("a recipient waited at a barrier");
-        self.add_row(lane.session, Resource::Answers);
+        self.add_row(lane.session, Resource::Promises);
         let (place, item) = (u128::from(barrier.number) * 2, Item::Barrier(cap, recipient, expiry));
         self.park(
             self.sessions[lane.session].link,
@@ -336,7 +376,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     fn end_barrier(&mut self, s: u32, recipient: Recipient<H>, result: Result<H::Cap>) {
-        self.remove_row(s, Resource::Answers);
+        self.remove_row(s, Resource::Promises);
         let result = result.map(|cap| Payload { compared: false, ..Payload::of_cap(cap) });
         match recipient {
             Recipient::Home(resolver) => self.host.complete(resolver, result, None),

@@ -15,7 +15,7 @@ use crate::link::lanes::{Recipient, Waiter};
 use crate::link::log::Urgency;
 use crate::redeeming::{GiftRefusal, GiftRequest};
 use crate::rules::{Rule, mark};
-use crate::session::questions::Pipe;
+use crate::session::questions::{Gift, Pipe};
 use crate::slab::Id;
 use crate::steps::references::{Context, Received};
 use crate::steps::send::plain;
@@ -159,7 +159,7 @@ impl<H: Host> Endpoint<H> {
             Ok(certificate) => {
                 let (certificate, path) = (&encode(&certificate)[..], Default::default());
                 let redemption = Redemption { certificate: certificate.into(), signature: None, path };
-                Some(self.redeem(s, encode(&redemption), resolver, None))
+                Some(self.redeem(s, s, encode(&redemption), resolver, None))
             }
         }
     }
@@ -194,8 +194,9 @@ impl<H: Host> Endpoint<H> {
         let certificate = context.certificates.certificate(index).ok_or(Malformed("no such certificate"))?;
         let identity = Identity { node: place.0, object: decode::<Certificate>(certificate)?.object };
         let redemption = context.certificates.redemption(index, context.signature.map(Into::into));
-        let received =
-            self.present(self.sessions[s].peer, place, Some(context.link), redemption, Some(identity));
+        let received = self
+            .admit_promise(s)
+            .and_then(|()| self.present(self.sessions[s].peer, place, Some(s), redemption, Some(identity)));
         Ok(received.unwrap_or_else(|error| {
             self.totals.shares_failed += 1;
             Received::broken(error)
@@ -212,22 +213,31 @@ impl<H: Host> Endpoint<H> {
         &mut self,
         holder: PeerId,
         (node, hints, host): Place<'_>,
-        sponsor: Option<u32>,
+        giver: Option<u32>,
         redemption: Vec<u8>,
         identity: Option<Identity>,
     ) -> Result<Received<H>> {
-        let l = self.link_to(node, hints, sponsor)?;
+        let l = self.link_to(node, hints, giver.map(|giver| self.sessions[giver].link))?;
         let s = self.session_with(l, holder, host)?;
         let (cap, resolver) = self.host.promise(identity);
         let claim = identity.map(|identity| self.claim(s, &cap, identity, None));
-        let question = self.redeem(s, redemption, resolver, claim);
+        let question = self.redeem(s, giver.unwrap_or(s), redemption, resolver, claim);
         self.host.route(&cap, &self.sessions[s].shared, question);
         Ok(Received { cap, identity, claim })
     }
 
-    fn redeem(&mut self, s: u32, redemption: Vec<u8>, resolver: H::Caller, claim: Option<Id>) -> u64 {
+    fn redeem(
+        &mut self,
+        s: u32,
+        giver: u32,
+        redemption: Vec<u8>,
+        resolver: H::Caller,
+        claim: Option<Id>,
+    ) -> u64 {
         let (number, mut pipe) = (self.links[self.sessions[s].link].take_number(), Pipe::new(true));
-        pipe.gift = Some((claim, self.host.now()));
+        pipe.gift =
+            Some(Gift { claim, giver: self.session_id(giver), since: self.host.now(), is_confirmed: false });
+        self.add_row(giver, Resource::Promises);
         self.ask(s, number, resolver, ObjectId::ROOT, Some(pipe));
         self.write_call(s, &plain(number, redemption), Target::Redeem, After::Nothing, None, true);
         number
@@ -235,7 +245,10 @@ impl<H: Host> Endpoint<H> {
 
     /// For any pipelined question that has ended, with what its result is.
     pub(crate) fn end_redemption(&mut self, pipe: &Pipe<H>, result: Option<Identity>) {
-        let Some((claim, since)) = pipe.gift else { return };
+        let Some(Gift { claim, giver, since, .. }) = pipe.gift else { return };
+        if let Some(giver) = self.sessions.find(giver.0) {
+            self.remove_row(giver, Resource::Promises);
+        }
         claim.into_iter().for_each(|claim| self.settle_claim(claim, result));
         match result {
             Some(_) => self.totals.share_waits.record(self.host.now() - since),
@@ -352,9 +365,7 @@ impl<H: Host> Endpoint<H> {
             Err(error) => Received::broken(error),
             Ok(true) => Received { cap, identity, claim: None },
             Ok(false) => {
-                let session = &self.sessions[lane.session];
-                let culprit = Resource::Answers.bytes(session.answers as usize);
-                if let Err(error) = self.accounts.admit(session.peer, Resource::Answers, culprit) {
+                if let Err(error) = self.admit_promise(lane.session) {
                     return Received::broken(error);
                 }
                 let (promise, resolver) = self.host.promise(identity);

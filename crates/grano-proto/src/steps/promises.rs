@@ -64,6 +64,12 @@ impl<H: Host> Endpoint<H> {
 
 /// The importer's side.
 impl<H: Host> Endpoint<H> {
+    /// Each is asked for by itself, since one message can bring thousands.
+    pub(crate) fn admit_promise(&self, s: u32) -> Result<(), Error> {
+        let session = &self.sessions[s];
+        self.accounts.admit(session.peer, Resource::Promises, session.received_bytes())
+    }
+
     pub(crate) fn import_promise(
         &mut self,
         s: u32,
@@ -79,6 +85,10 @@ impl<H: Host> Endpoint<H> {
             known.received = known.received.saturating_add(1);
             return Ok(Received { cap: known.cap.clone(), identity: known.identity, claim: known.claim });
         }
+        if let Err(error) = self.admit_promise(s) {
+            self.write(l, &Frame::Release { export: promise, count: 1 }, false, None);
+            return Ok(Received::broken(error));
+        }
         let (cap, resolver) = self.host.promise(identity);
         self.host.lengthen(&cap, hops);
         let claim = identity.map(|identity| self.claim(s, &cap, identity, Some(s)));
@@ -93,7 +103,7 @@ impl<H: Host> Endpoint<H> {
             since: self.host.now(),
         };
         self.links[l].promises.insert(promise, row);
-        self.add_row(s, Resource::Imports);
+        self.add_row(s, Resource::Promises);
         Ok(Received { cap, identity, claim })
     }
 
@@ -125,7 +135,7 @@ impl<H: Host> Endpoint<H> {
         let received = self.read_one(context, s, decode(reference)?)?;
         let ImportedPromise { resolver, identity: claimed, claim, .. } =
             self.links[l].promises.remove(&promise).expect("just found");
-        self.remove_row(s, Resource::Imports);
+        self.remove_row(s, Resource::Promises);
 
         let mut waits = Waits::new();
         match claim {
@@ -159,7 +169,7 @@ impl<H: Host> Endpoint<H> {
         if self.sessions[row.session].is_live() {
             self.write(l, &Frame::Release { export, count: row.received }, false, None);
         }
-        self.remove_row(row.session, Resource::Imports);
+        self.remove_row(row.session, Resource::Promises);
         row.claim.into_iter().for_each(|claim| self.settle_claim(claim, None));
         self.host.complete(row.resolver, Err(error), None);
     }

@@ -240,7 +240,7 @@ impl<H: Host> Endpoint<H> {
         } else if content.references.is_empty() {
             Ok(())
         } else {
-            self.accounts.admit(session.peer, Resource::Imports, 0)
+            self.accounts.admit(session.peer, Resource::Imports, session.received_bytes())
         }
     }
 

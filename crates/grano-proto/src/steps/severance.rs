@@ -271,6 +271,7 @@ impl<H: Host> Endpoint<H> {
             let session = self.sessions.remove(s);
             self.accounts.sub(session.peer, Resource::Exports, session.exports as usize);
             self.accounts.sub(session.peer, Resource::Imports, session.imports as usize);
+            self.accounts.sub(session.peer, Resource::Promises, session.promises as usize);
             self.accounts.sub(session.peer, Resource::Sessions, 1);
         }
     }

@@ -43,9 +43,8 @@ impl<H: Host> Endpoint<H> {
         let asked =
             self.links[l].questions.get_mut(&question).filter(|it| self.sessions[it.session].is_live());
         let redemption = asked.and_then(|asked| {
-            let pipe = asked.pipe.as_mut()?;
-            let (claim, _) = pipe.gift?;
-            (!std::mem::replace(&mut pipe.is_confirmed, true)).then_some((asked.session, claim))
+            let gift = asked.pipe.as_mut()?.gift.as_mut()?;
+            (!std::mem::replace(&mut gift.is_confirmed, true)).then_some((asked.session, gift.claim))
         });
         let Some((s, claim)) = redemption else { return self.discard(l, witness) };
         let witness = self.read_one(context, s, descriptor)?;

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use grano_vat::wire::{After, Barrier, Descriptor, ExportId, Frame, ObjectId, Target};
+use grano_vat::wire::{After, Asked, Barrier, Body, Content, Descriptor, ExportId, Frame, ObjectId, Target};
 use grano_vat::{Config, ErrorKind, Payload};
 
 use crate::node::Node;
-use crate::stranger::FIRST;
+use crate::prices::gift;
+use crate::stranger::{FIRST, Stranger};
 use crate::{default_node, meet, meet_with};
 
 const BUDGET: usize = 4 << 20;
@@ -73,4 +74,59 @@ fn a_release_leaves_on_a_link_that_always_has_more_to_send() {
         assert!(host.hear_one(&node));
     }
     assert!(host.heard.kinds.contains(&"Release"));
+}
+
+#[test]
+fn one_message_of_gifts_takes_only_its_sender_s_part_of_the_budget() {
+    let node = small_node();
+    let ((mut greedy, held), (mut modest, other)) = (meet(&node, 0), meet(&node, 20));
+    let keep = Payload::call("keep").bytes;
+    let gifts: Vec<_> = (1..=5000).map(|object| gift(&mut greedy, 30, object)).collect();
+    greedy.call(Target::Export(held.export), After::Nothing, &keep, &gifts);
+    assert!(greedy.send(&node));
+    let taken = node.kept().references.iter().filter(|reference| reference.is_pending()).count();
+    assert!((100..BUDGET / 4 / 1100).contains(&taken), "{taken} gifts were taken");
+
+    let gift = gift(&mut modest, 30, 1);
+    modest.call(Target::Export(other.export), After::Nothing, &keep, &[gift]);
+    modest.send(&node);
+    assert!(node.kept().references[5000].is_pending());
+    node.assert_recovers();
+}
+
+/// Makes a pipelined call to the root, with a `keep` of a gift piped on it. Returns whether that was adopted.
+fn pipe_a_gift(node: &Node, stranger: &mut Stranger) -> bool {
+    let (number, body) = (stranger.number, Payload::call("create").bytes);
+    stranger.number += 1;
+    let call = Frame::Call {
+        session: FIRST,
+        number,
+        after: After::Nothing,
+        target: Target::Export(ExportId::ROOT),
+        asked: Some(Asked { pipelined: true, urgent: false }),
+        options: Default::default(),
+        content: Content {
+            compared: false,
+            references: Default::default(),
+            body: Body::Inline(body[..].into()),
+        },
+    };
+    stranger.write(&call, false);
+    let gift = gift(stranger, 30, 1);
+    stranger.call(Target::Answer(number), After::Nothing, &Payload::call("keep").bytes, &[gift]);
+    stranger.call(Target::Answer(number), After::Nothing, &Payload::call("echo").bytes, &[]);
+    assert!(stranger.send(node));
+    let returns = std::mem::take(&mut stranger.heard.kinds).into_iter().filter(|kind| *kind == "Return");
+    returns.count() > 1
+}
+
+#[test]
+fn a_peer_that_holds_nothing_cannot_make_a_node_dial_or_redeem() {
+    let node = default_node();
+    let mut stranger = Stranger::connect(&node, 0, 1).unwrap();
+    assert!(!pipe_a_gift(&node, &mut stranger));
+    assert_eq!((node.vat.link_stats().len(), node.vat.stats().questions), (1, 0));
+    // That call gave it an object.
+    assert!(pipe_a_gift(&node, &mut stranger));
+    assert_eq!((node.vat.link_stats().len(), node.vat.stats().questions), (2, 1));
 }

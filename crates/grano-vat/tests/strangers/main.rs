@@ -5,6 +5,7 @@ mod bounds;
 mod claims;
 mod node;
 mod order;
+mod prices;
 mod script;
 mod stranger;
 

@@ -1,0 +1,94 @@
+//! What the accounts say, against what the heap does.
+
+use std::time::Duration;
+
+use grano_vat::wire::{After, Barrier, Certificate, Descriptor, ExportId, Frame, ObjectId, Target, encode};
+use grano_vat::{Identity, Payload, Time};
+
+use crate::node::{Node, key};
+use crate::stranger::{Held, Stranger};
+use crate::{default_node, meet};
+
+/// A made-up hand-off of an object on the node with this key.
+pub fn gift(stranger: &mut Stranger, node: u8, object: u64) -> Descriptor<'static> {
+    let certificate = stranger.add_certificate(encode(&Certificate {
+        link: 1,
+        export: ExportId(object),
+        object: ObjectId(object),
+        barrier: Barrier::OPEN,
+        recipient: key(11).public(),
+        gift: object,
+        expiry: Time::NEVER,
+    }));
+    Descriptor::ThirdPartyHosted { certificate, node: key(node).public(), hints: "", host: key(31).public() }
+}
+
+/// By how much the heap and the accounts grow for each of 6,000 references that the node's object keeps.
+fn cost(reference: impl Fn(&mut Stranger, Held, u64) -> Descriptor<'static>) -> (usize, usize) {
+    const COUNT: usize = 6000;
+    let node = default_node();
+    let (mut stranger, held) = meet(&node, 0);
+    node.kept().references.reserve(COUNT);
+    let before = node.vat.stats().budget_bytes;
+    let _lost = stranger.seal();
+    let heap = allocation_counter::measure(|| {
+        for first in (1..=COUNT as u64).step_by(100) {
+            let references: Vec<_> =
+                (first..first + 100).map(|id| reference(&mut stranger, held, id)).collect();
+            stranger.call(
+                Target::Export(held.export),
+                After::Nothing,
+                &Payload::call("keep").bytes,
+                &references,
+            );
+            assert!(stranger.send(&node));
+        }
+        node.wait(Duration::from_millis(100));
+    });
+    assert_eq!(node.kept().references.iter().filter(|it| it.is_pending()).count(), COUNT);
+    (heap.bytes_current as usize / COUNT, (node.vat.stats().budget_bytes - before) / COUNT)
+}
+
+#[test]
+fn a_reference_that_has_yet_to_resolve_is_charged_about_what_it_takes() {
+    let promise = |_: &mut _, _, id| {
+        let claim = Some(Identity { node: key(30).public(), object: ObjectId(id) });
+        Descriptor::SenderPromise { promise: ExportId(id), claim, hops: 0 }
+    };
+    let home = |_: &mut _, Held { export, .. }, _| Descriptor::ReceiverHosted {
+        export,
+        barrier: Barrier { after: After::Batch(3), number: u64::MAX },
+    };
+    let costs = [cost(|stranger, _, id| gift(stranger, 30, id)), cost(promise), cost(home)];
+    assert!(costs.iter().all(|&(heap, charged)| heap < charged * 5 / 4 && charged < heap * 2), "{costs:?}");
+}
+
+#[test]
+fn objects_that_were_passed_back_and_released_leave_little_behind() {
+    let node = default_node();
+    let (mut stranger, held) = meet(&node, 0);
+    let (stuck, root) = (Target::Export(held.export), Target::Export(ExportId::ROOT));
+    stranger.call(root, After::Nothing, &Payload::call("create").bytes, &[]);
+    stranger.send(&node);
+    let other = Target::Export(stranger.heard.exports[1].export);
+    // One message waits throughout.
+    (0..2).for_each(|_| stranger.call(stuck, After::Nothing, &Payload::call("pause").bytes, &[]));
+    let mut churn = |node: &Node, rounds| {
+        for _ in 0..rounds {
+            stranger.heard.exports.clear();
+            stranger.heard.kinds.clear();
+            (0..100).for_each(|_| stranger.call(root, After::Nothing, &Payload::call("create").bytes, &[]));
+            stranger.send(node);
+            for Held { export, .. } in stranger.heard.exports.clone() {
+                let home = Descriptor::ReceiverHosted { export, barrier: Barrier::OPEN };
+                stranger.call(other, After::Nothing, &Payload::call("note").bytes, &[home]);
+                stranger.write(&Frame::Release { export, count: 1 }, true);
+            }
+            assert!(stranger.send(node));
+            node.wait(Duration::from_millis(100));
+        }
+    };
+    churn(&node, 100);
+    let growth = allocation_counter::measure(|| churn(&node, 400)).bytes_current;
+    assert!(growth < 100_000, "40,000 objects left {growth} bytes");
+}
