@@ -462,6 +462,8 @@ pub struct Vat {
     pub(crate) commands: SegQueue<Command>,
     pub(crate) books: Mutex<Books>,
     pub(crate) ticked: Event,
+    /// Those of all its peers that are for its own objects.
+    pub(crate) twins: Mutex<Twins>,
     pub(crate) is_halted: AtomicBool,
     /// Its copies, besides this and the tables', count the promises that a shutdown has to wait for.
     pub(crate) unsent: Arc<()>,

@@ -9,16 +9,17 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::fence;
 
 use grano_proto::Config;
-use grano_wire::{Identity, Time};
+use grano_wire::{Identity, PublicKey, Time};
+use parking_lot::Mutex;
 
-use crate::model::{Cap, Kind, Peer, Promise};
+use crate::model::{Cap, Kind, Peer, Promise, Twins};
 use crate::wait::any;
 
 impl Promise {
     /// The host has said that this is the object which it claims to be.
     pub fn confirm(self: &Arc<Self>, holder: Option<Arc<Peer>>) {
         if let Some((holder, claim)) = holder.zip(self.claim) {
-            let mut twins = holder.twins.lock();
+            let mut twins = holder.twins_at(&claim.node).lock();
             let place = twins.next_place;
             let is_first = self.twin.set((holder.clone(), place)).is_ok();
             // Either this sees the resolution, or `leave_twins` sees the place.
@@ -46,7 +47,8 @@ impl Promise {
     pub fn leave_twins(self: &Arc<Self>) {
         let Some(((holder, place), claim)) = self.twin.get().zip(self.claim) else { return };
         let key = (claim.object, *place);
-        let leave = scopeguard::guard(holder.clone(), move |it| drop(it.twins.lock().promises.remove(&key)));
+        let leave = move |holder: Arc<Peer>| drop(holder.twins_at(&claim.node).lock().promises.remove(&key));
+        let leave = scopeguard::guard(holder.clone(), leave);
         if let Some(next) = self.resolution().filter(|next| next.is_pending()).cloned() {
             let wait = async move {
                 let (_leave, _) = (leave, next.settled().await);
@@ -57,9 +59,14 @@ impl Promise {
 }
 
 impl Peer {
+    /// A reference to a local object does not say which peer holds it, so those have one list for the node.
+    fn twins_at(&self, node: &PublicKey) -> &Mutex<Twins> {
+        if *node == self.vat.key() { &self.vat.twins } else { &self.twins }
+    }
+
     /// The oldest of its confirmed promises for this object that has messages, among those placed below `end`.
     fn busy_twin(&self, identity: Identity, end: u64) -> Option<Cap> {
-        let twins = self.twins.lock();
+        let twins = self.twins_at(&identity.node).lock();
         let mut promises =
             twins.promises.range((identity.object, 0)..(identity.object, end)).map(|(_, it)| it);
         let is_busy = |promise: &&Arc<Promise>| {
@@ -71,16 +78,20 @@ impl Peer {
     }
 
     /// Waits until `share`, which is placed at `end`, has no busy twin before it.
-    async fn outlast_twins(&self, share: &Promise, identity: Identity, end: u64) {
+    async fn outlast_twins(&self, share: &Promise, target: &Cap, identity: Identity, end: u64) {
         // A witness also starts the patience of the share's own copies, which must outlast that of its twins.
-        let shows_witness = self.vat.now() + Config::PATIENCE / 2;
+        let shows_witness = self.vat.now() + Config::PATIENCE / 4;
         while let Some(twin) = self.busy_twin(identity, end) {
             let Kind::Promise(twin) = &twin.end().0 else { continue };
             let (mut changes, now) = ([twin.changed.listen(), self.vat.ticked.listen()], self.vat.now());
-            if let Some(witness) = twin.witness().filter(|_| now >= shows_witness) {
+            // A share of a promise would have had to wait anyway.
+            let is_held_up = !target.is_pending();
+            if let Some(witness) = twin.witness().filter(|_| now >= shows_witness || !is_held_up) {
                 share.set_witness(witness, Time::NEVER);
             }
-            twin.give_up(now);
+            if is_held_up {
+                twin.give_up(now);
+            }
             if twin.resolution().is_none() {
                 any(&mut changes).await;
             }
@@ -103,17 +114,15 @@ impl Cap {
             *self = self.mark_like(promise);
             return;
         }
-        let Some(holder) = holder.filter(|holder| !holder.twins.lock().promises.is_empty()) else { return };
-        let Some(identity) = end.identity().filter(|&it| holder.busy_twin(it, u64::MAX).is_some()) else {
-            return;
-        };
+        let is_busy = |&(holder, identity): &(&Arc<Peer>, _)| holder.busy_twin(identity, u64::MAX).is_some();
+        let Some((holder, identity)) = holder.zip(end.identity()).filter(is_busy) else { return };
         let (holder, target, (promise, resolver)) =
             (holder.clone(), self.shortened(), Promise::open(Some(identity)));
-        let (peer, end) = (holder.clone(), holder.twins.lock().next_place);
+        let (peer, end) = (holder.clone(), holder.twins_at(&identity.node).lock().next_place);
         resolver.promise().confirm(Some(holder.clone()));
         resolver.promise().pending.lock().shutdown = Arc::downgrade(&holder.vat.unsent);
         let wait = async move {
-            peer.outlast_twins(resolver.promise(), identity, end).await;
+            peer.outlast_twins(resolver.promise(), &target, identity, end).await;
             resolver.resolve(target);
         };
         holder.spawn(wait).detach();

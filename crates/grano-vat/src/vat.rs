@@ -71,6 +71,7 @@ impl Vat {
             commands: SegQueue::new(),
             books: Mutex::default(),
             ticked: Event::new(),
+            twins: Mutex::default(),
             is_halted: false.into(),
             unsent,
         })

@@ -132,7 +132,9 @@ impl Shadow {
             }
             ErrorKind::Refused if self.late_redemptions => true,
             ErrorKind::Overloaded if !error.message().contains("shutting down") => self.longest_queue > 64,
-            _ if error.message().contains("held up another share") && self.may_be_held_up(handle) => true,
+            _ if error.message().contains("the giver's earlier messages") && self.may_be_held_up(handle) => {
+                true
+            }
             _ => self.is_touched_by_a_fault(handle),
         };
         drop(calls);
@@ -172,7 +174,7 @@ impl Shadow {
 
     /// Once all is quiet, a one-way message has arrived unless something can explain why not.
     pub fn on_quiet(&mut self) {
-        let is_owed = |&Message { one_way, handle, ref outcome, .. }: &Message| {
+        let is_owed = |&Message { one_way, was_direct, handle, ref outcome, .. }: &Message| {
             let was_given_up =
                 self.lineage(handle).any(|it| self.call_behind(it).is_some_and(|call| call.given_up));
             one_way
@@ -181,6 +183,7 @@ impl Shadow {
                 && !self.is_revoked(handle)
                 && !was_given_up
                 && !self.is_touched_by_a_fault(handle)
+                && (was_direct || !self.may_be_held_up(handle))
         };
         let lost = self.messages.iter().position(|it| !it.delivered && is_owed(it)).map(MessageId);
         self.require(

@@ -107,3 +107,49 @@ fn a_gift_whose_barrier_is_stuck_breaks_rather_than_hold_up_a_share_of_an_equal_
         assert_eq!((s.outcome(write), s.outcome(read)), (Some(Err(NotDelivered)), Some(Ok(()))));
     });
 }
+
+#[test]
+fn a_share_of_a_neighbour_s_object_follows_what_was_sent_on_an_equal_promise() {
+    stage(|s, object| {
+        let neighbour = Tenant(2, 1);
+        let (own, inbox, to_bob) =
+            (s.open(CAROL, neighbour), s.open(ALICE, neighbour), s.open(neighbour, BOB));
+        s.wait(0.1);
+        s.send(inbox, Op::Echo, &[object], 0);
+        s.wait(0.1);
+        let held = s.copy_of(object).unwrap();
+        // The object comes home to Carol behind a lost batch, and she passes that promise next door.
+        let other = s.another();
+        s.lose(0.5, |s| s.echo(object));
+        s.send(other, Op::Echo, &[object], 0);
+        s.wait(0.01);
+        let carols = s.copy_of(object).unwrap();
+        s.send(own, Op::Echo, &[carols], 0);
+        s.wait(0.01);
+        let twin = s.copy_of(carols).unwrap();
+        let write = s.echo(twin);
+        s.send(to_bob, Op::Echo, &[held], 0);
+        s.wait(0.05);
+        let bobs = s.copy_of(held).unwrap();
+        let read = s.echo(bobs);
+        s.wait(0.1);
+        assert!(!s.delivered(write) && !s.delivered(read));
+        s.wait(1.0);
+        assert!(s.delivered(write) && s.delivered(read));
+    });
+}
+
+#[test]
+fn a_gift_that_is_itself_passed_on_outlasts_an_outage() {
+    stage(|s, object| {
+        let dave = s.open(BOB, DAVE);
+        s.lose(5.0, |s| s.echo(object));
+        let gift = s.share();
+        let write = s.echo(gift);
+        s.wait(0.1);
+        s.send(dave, Op::Echo, &[gift], 0);
+        s.wait(6.0);
+        let daves = s.copy_of(gift).unwrap();
+        assert_eq!((s.outcome(write), s.try_out(daves)), (Some(Ok(())), Ok(())));
+    });
+}
