@@ -36,6 +36,30 @@ fn one_in_flight_adds_latencies() {
 }
 
 #[test]
+fn calls_can_come_from_tokio_tasks() {
+    assert!(figures("micro call --caller tokio --in-flight 1 --seconds 1")["p50_us"].as_f64() > Some(0.0));
+    assert!(figures("micro share --caller tokio --in-flight 4 --seconds 1")["per_s"].as_f64() > Some(0.0));
+    let refused = bench("micro hold --caller tokio").output().unwrap();
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("takes no --caller"));
+}
+
+/// The processors that a process may be pinned to, which a quota on its time does not change.
+fn allowed_cores() -> u32 {
+    rustix::thread::sched_getaffinity(None).unwrap().count()
+}
+
+#[test]
+fn scale_reports_both_rates_or_asks_for_more_cores() {
+    let args = "micro scale --size 20 --seconds 1";
+    if allowed_cores() > 4 {
+        let figures = figures(args);
+        assert!(["per_s_1", "per_s_4"].iter().all(|rate| figures[rate].as_f64() > Some(0.0)), "{figures}");
+    } else {
+        assert!(String::from_utf8_lossy(&bench(args).output().unwrap().stderr).contains("4 cores"));
+    }
+}
+
+#[test]
 fn memory_cases_report_both_ends() {
     for case in ["hold", "sessions"] {
         let figures = figures(&format!("micro {case} --size 1000"));

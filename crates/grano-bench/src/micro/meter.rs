@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use grano::{Peer, Task};
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use grano::Peer;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
@@ -46,21 +48,48 @@ impl Laps {
     }
 }
 
-/// Loops that run as tasks of a peer, and so on its node's own workers.
+/// Where calls come from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, clap::ValueEnum)]
+pub enum Caller {
+    /// Tasks of a peer, which run on its node's own workers
+    #[default]
+    Task,
+    /// Tasks of a runtime like that of `#[tokio::main]`. Each party then has two cores
+    Tokio,
+}
+
+/// Loops that run at the same time.
 pub struct Loops {
     tally: Arc<Tally>,
-    tasks: Vec<Task<Result<()>>>,
+    tasks: Mutex<Vec<BoxFuture<'static, Result<()>>>>,
 }
 
 impl Loops {
-    pub fn start<F>(peer: &Peer, count: usize, weight: u64, mut body: impl FnMut(usize, Laps) -> F) -> Self
+    pub fn start<F>(peer: &Peer, count: usize, weight: u64, body: impl FnMut(usize, Laps) -> F) -> Self
+    where
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
+        Self::start_as(Caller::Task, peer, count, weight, body)
+    }
+
+    pub fn start_as<F>(
+        caller: Caller,
+        peer: &Peer,
+        count: usize,
+        weight: u64,
+        mut body: impl FnMut(usize, Laps) -> F,
+    ) -> Self
     where
         F: Future<Output = Result<()>> + Send + 'static,
     {
         let tally = Arc::<Tally>::default();
         let laps =
             || Laps { tally: tally.clone(), weight, running: false, began: (count == 1).then(Instant::now) };
-        let tasks = (0..count).map(|index| peer.spawn(body(index, laps()))).collect();
+        let spawn = |body: F| match caller {
+            Caller::Task => peer.spawn(body).map(|ended| ended?).boxed(),
+            Caller::Tokio => tokio::spawn(body).map(|ended| ended?).boxed(),
+        };
+        let tasks = Mutex::new((0..count).map(|index| spawn(body(index, laps()))).collect());
         Self { tally, tasks }
     }
 
@@ -71,8 +100,8 @@ impl Loops {
     /// Ends the loops, and gives the sorted latencies of a lone one. Any failure in a loop is an error.
     pub async fn stop(self) -> Result<Vec<Duration>> {
         self.tally.stopping.store(true, Relaxed);
-        for task in self.tasks {
-            task.await??;
+        for task in self.tasks.into_inner() {
+            task.await?;
         }
         let mut latencies = std::mem::take(&mut *self.tally.latencies.lock());
         latencies.sort_unstable();

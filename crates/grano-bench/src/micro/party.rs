@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use grano::{Node, Peer, Ref};
 use rustix::thread::CpuSet;
 
+use super::meter::{Caller, Laps, Loops};
 use super::objects::{Agent, Object, Sink};
 
 pub const LOOPBACK: &str = "127.0.0.1:0";
@@ -15,15 +16,15 @@ pub const LOOPBACK: &str = "127.0.0.1:0";
 /// Which cores the parties run on.
 pub struct Cores {
     /// Alice's, Carol's and Bob's.
-    named: [usize; 3],
+    named: [Vec<usize>; 3],
     allowed: Vec<usize>,
 }
 
 impl Cores {
-    pub fn from_environment() -> Result<Self> {
+    pub fn from_environment(caller: Caller) -> Result<Self> {
         let set = rustix::thread::sched_getaffinity(None)?;
         let allowed: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| set.is_set(core)).collect();
-        let named = match std::env::var("CORES") {
+        let named: [usize; 3] = match std::env::var("CORES") {
             Ok(text) => (text.split(',').map(|core| core.trim().parse().ok()).collect::<Option<Vec<_>>>())
                 .and_then(|cores| cores.try_into().ok())
                 .with_context(|| format!("CORES must be three core numbers, such as 2,4,6, not {text:?}"))?,
@@ -31,15 +32,18 @@ impl Cores {
             Err(_) if allowed.len() > 6 => [2, 4, 6].map(|index| allowed[index]),
             Err(_) => [0, 1, 2].map(|index| allowed[index % allowed.len()]),
         };
+        let with_next = |core| [core].into_iter().chain(allowed.iter().copied().find(|&next| next > core));
+        let named =
+            named.map(|core| with_next(core).take(if caller == Caller::Tokio { 2 } else { 1 }).collect());
         Ok(Self { named, allowed })
     }
 
     pub fn alice(&self) -> &[usize] {
-        &self.named[..1]
+        &self.named[0]
     }
 
     pub fn carol(&self) -> &[usize] {
-        &self.named[1..2]
+        &self.named[1]
     }
 
     /// The host's cores, and one core each for as many callers.
@@ -50,6 +54,16 @@ impl Cores {
             "a host with {count} cores and its callers need twice that; there are {have}"
         );
         Ok((&self.allowed[..count], &self.allowed[have - count..]))
+    }
+
+    /// The host's cores, and all the others.
+    pub fn split(&self, count: usize) -> Result<(&[usize], &[usize])> {
+        let have = self.allowed.len();
+        ensure!(
+            count < have,
+            "a host with {count} cores and its callers need more than that; there are {have}"
+        );
+        Ok(self.allowed.split_at(count))
     }
 }
 
@@ -135,12 +149,21 @@ pub struct Stage {
     pub node: Node,
     pub alice: Peer,
     pub cores: Cores,
+    caller: Caller,
 }
 
 impl Stage {
-    pub async fn new(cores: Cores) -> Result<Self> {
-        let node = start_node(1, LOOPBACK).await?;
-        Ok(Self { alice: node.peer("alice").await?, node, cores })
+    pub async fn new(cores: Cores, caller: Caller) -> Result<Self> {
+        let node = start_node(cores.alice().len(), LOOPBACK).await?;
+        Ok(Self { alice: node.peer("alice").await?, node, cores, caller })
+    }
+
+    /// Starts loops in this process.
+    pub fn loops<F>(&self, count: usize, weight: u64, body: impl FnMut(usize, Laps) -> F) -> Loops
+    where
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
+        Loops::start_as(self.caller, &self.alice, count, weight, body)
     }
 
     pub async fn carol(&self) -> Result<Party> {
@@ -148,7 +171,7 @@ impl Stage {
     }
 
     pub async fn bob(&self) -> Result<Party> {
-        self.start(&self.cores.named[2..]).await
+        self.start(&self.cores.named[2]).await
     }
 
     pub async fn start(&self, cores: &[usize]) -> Result<Party> {

@@ -8,14 +8,15 @@ use grano::{Promise, Ticket};
 use serde_json::{Value, json};
 
 use super::lifetimes::{create_many, expect_live};
-use super::meter::{Loops, measure_rate, rounded};
+use super::meter::{measure_rate, rounded};
 use super::objects::{Message, Object, SMALL, consume_loop, echo_loop};
-use super::party::Stage;
+use super::party::{Party, Stage};
 use super::{Args, Case};
 
 const IN_FLIGHT: usize = 1024;
 /// By default, large payloads have about this much in flight.
 const IN_FLIGHT_BYTES: usize = 8 << 20;
+const SCALE_CALLERS: usize = 8;
 const ONEWAY_BATCH: u64 = 256;
 
 fn calls_in_flight(args: &Args, length: usize) -> usize {
@@ -26,7 +27,7 @@ pub async fn call(stage: &Stage, args: &Args) -> Result<Value> {
     let (carol, length) = (stage.carol().await?, args.size_or(SMALL));
     let object = carol.agent.object().await?;
     let body = |_, laps| echo_loop(object.clone(), length, laps);
-    let loops = Loops::start(&stage.alice, calls_in_flight(args, length), 1, body);
+    let loops = stage.loops(calls_in_flight(args, length), 1, body);
     loops.measure(args.seconds(), &[&carol.process]).await
 }
 
@@ -34,12 +35,12 @@ pub async fn local(stage: &Stage, args: &Args) -> Result<Value> {
     let length = args.size_or(SMALL);
     let object = stage.node.peer("carol").await?.host(Object::new());
     let body = |_, laps| echo_loop(object.clone(), length, laps);
-    Loops::start(&stage.alice, calls_in_flight(args, length), 1, body).measure(args.seconds(), &[]).await
+    stage.loops(calls_in_flight(args, length), 1, body).measure(args.seconds(), &[]).await
 }
 
 pub async fn oneway(stage: &Stage, args: &Args) -> Result<Value> {
     let (carol, length) = (stage.carol().await?, args.size_or(SMALL));
-    let loops = Loops::start(&stage.alice, args.in_flight_or(8), ONEWAY_BATCH, |_, mut laps| {
+    let loops = stage.loops(args.in_flight_or(8), ONEWAY_BATCH, |_, mut laps| {
         let sink = carol.agent.sink();
         async move {
             let (sink, mut message, mut sent) = (sink.await?, Message::new(length), 0);
@@ -59,7 +60,7 @@ pub async fn oneway(stage: &Stage, args: &Args) -> Result<Value> {
 pub async fn chain(stage: &Stage, args: &Args, links: usize) -> Result<Value> {
     let carol = stage.carol().await?;
     let first = carol.agent.object().await?;
-    let loops = Loops::start(&stage.alice, args.in_flight_or(IN_FLIGHT.div_ceil(links)), 1, |_, mut laps| {
+    let loops = stage.loops(args.in_flight_or(IN_FLIGHT.div_ceil(links)), 1, |_, mut laps| {
         let (first, mut message) = (first.clone(), Message::new(SMALL));
         async move {
             while laps.another() {
@@ -79,7 +80,7 @@ pub async fn share(stage: &Stage, args: &Args) -> Result<Value> {
     let in_flight = args.in_flight_or(IN_FLIGHT);
     let objects = Arc::new(create_many(&carol, args.size_or(in_flight)).await?);
     let taker = bob.agent.object().await?;
-    let loops = Loops::start(&stage.alice, in_flight, 1, |_, mut laps| {
+    let loops = stage.loops(in_flight, 1, |_, mut laps| {
         let (objects, taker, mut message) = (objects.clone(), taker.clone(), Message::new(SMALL));
         async move {
             while laps.another() {
@@ -101,7 +102,7 @@ pub async fn references(stage: &Stage, args: &Args) -> Result<Value> {
     let objects = create_many(&carol, args.size_or(1000)).await?;
     let objects: Vec<_> = objects.into_iter().map(Promise::from).collect();
     let taker = bob.agent.object().await?;
-    let loops = Loops::start(&stage.alice, args.in_flight_or(1), 1, |_, mut laps| {
+    let loops = stage.loops(args.in_flight_or(1), 1, |_, mut laps| {
         let (objects, taker, mut message) = (objects.clone(), taker.clone(), Message::new(SMALL));
         async move {
             while laps.another() {
@@ -137,9 +138,35 @@ pub async fn crowd(stage: &Stage, args: &Args) -> Result<Value> {
         };
         caller.agent.start_calling(sinks).await?;
     }
+    measure_callers(&carol, &callers, args).await
+}
+
+pub async fn scale(stage: &Stage, args: &Args) -> Result<Value> {
+    let (host_cores, other_cores) = stage.cores.split(4)?;
+    let mut figures = json!({});
+    for count in [1, 4] {
+        let carol = stage.start(&host_cores[..count]).await?;
+        let tenants = (0..args.size_or(1000)).map(|_| carol.agent.neighbour().sink().into_future());
+        let (sinks, mut callers) = (try_join_all(tenants).await?, Vec::new());
+        for &core in other_cores.iter().rev().cycle().take(SCALE_CALLERS) {
+            callers.push(stage.start(&[core]).await?);
+        }
+        for caller in &callers {
+            let in_flight = sinks.iter().cycle().take(args.in_flight_or(sinks.len()));
+            caller.agent.start_calling(in_flight.cloned().collect::<Vec<_>>()).await?;
+        }
+        let measured = measure_callers(&carol, &callers, args).await?;
+        figures[format!("per_s_{count}")] = measured["per_s"].clone();
+        figures[format!("host_busy_{count}")] = measured["busy"][0].clone();
+    }
+    Ok(figures)
+}
+
+/// Times the loops that `callers` have started, and stops them.
+async fn measure_callers(carol: &Party, callers: &[Party], args: &Args) -> Result<Value> {
     let count =
         async || Ok(try_join_all(callers.iter().map(|caller| caller.agent.calls_made())).await?.iter().sum());
-    let processes: Vec<_> = [&carol].into_iter().chain(&callers).map(|party| &party.process).collect();
+    let processes: Vec<_> = [carol].into_iter().chain(callers).map(|party| &party.process).collect();
     let mut figures = measure_rate(args.seconds(), &processes, count).await?;
     try_join_all(callers.iter().map(|caller| caller.agent.stop_calling())).await?;
     if let (Some(busy), Some(rate)) = (figures["busy"][0].as_f64(), figures["per_s"].as_f64()) {
@@ -150,7 +177,7 @@ pub async fn crowd(stage: &Stage, args: &Args) -> Result<Value> {
 
 pub async fn mint(stage: &Stage, args: &Args) -> Result<Value> {
     let carol = stage.carol().await?;
-    let loops = Loops::start(&stage.alice, args.in_flight_or(IN_FLIGHT), 1, |_, mut laps| {
+    let loops = stage.loops(args.in_flight_or(IN_FLIGHT), 1, |_, mut laps| {
         let (agent, alice) = (carol.agent.clone(), stage.alice.clone());
         async move {
             let mut last = None;
@@ -178,7 +205,7 @@ pub async fn open(stage: &Stage, args: &Args) -> Result<Value> {
         tickets.extend(minted.into_iter().map(|(ticket, _)| ticket));
     }
     let tickets = Arc::new(tickets);
-    let loops = Loops::start(&stage.alice, args.in_flight_or(IN_FLIGHT), 1, |_, mut laps| {
+    let loops = stage.loops(args.in_flight_or(IN_FLIGHT), 1, |_, mut laps| {
         let (tickets, alice, mut message) = (tickets.clone(), stage.alice.clone(), Message::new(SMALL));
         async move {
             while laps.another() {
@@ -196,5 +223,5 @@ pub async fn save(stage: &Stage, args: &Args) -> Result<Value> {
     let keys = 0..args.size_or(in_flight);
     let sinks = try_join_all(keys.map(|key| carol.agent.saved_sink(key.to_string()))).await?;
     let body = |index: usize, laps| consume_loop(sinks[index % sinks.len()].clone(), laps);
-    Loops::start(&stage.alice, in_flight, 1, body).measure(args.seconds(), &[&carol.process]).await
+    stage.loops(in_flight, 1, body).measure(args.seconds(), &[&carol.process]).await
 }
