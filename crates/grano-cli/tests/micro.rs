@@ -60,6 +60,19 @@ fn scale_reports_both_rates_or_asks_for_more_cores() {
 }
 
 #[test]
+fn overload_finds_a_peak_and_breaks_no_reference_or_asks_for_more_cores() {
+    let args = "micro overload --size 40 --seconds 1";
+    if allowed_cores() > 4 {
+        let figures = figures(args);
+        assert!(figures["peak_per_s"].as_f64() > Some(0.0), "{figures}");
+        assert!(figures["goodput_2x"].is_f64() && figures["goodput_5x"].is_f64(), "{figures}");
+        assert_eq!(figures["broken_refs"], 0);
+    } else {
+        assert!(String::from_utf8_lossy(&bench(args).output().unwrap().stderr).contains("4 cores"));
+    }
+}
+
+#[test]
 fn memory_cases_report_both_ends() {
     for case in ["hold", "sessions"] {
         let figures = figures(&format!("micro {case} --size 1000"));

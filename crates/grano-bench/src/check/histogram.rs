@@ -85,6 +85,14 @@ impl Histogram {
         }
     }
 
+    /// What was recorded after an earlier snapshot of the same histogram. The maximum is still that of all.
+    pub fn since(&self, earlier: &Self) -> Self {
+        let added =
+            |(bucket, count): (&u16, &u64)| (*bucket, count - earlier.buckets.get(bucket).unwrap_or(&0));
+        let buckets = self.buckets.iter().map(added).filter(|&(_, count)| count > 0).collect();
+        Self { max_us: self.max_us, infinite: self.infinite - earlier.infinite, buckets }
+    }
+
     /// Joins each run of 2^`bits` buckets into its highest, to save space.
     pub fn coarsen(&mut self, bits: u32) {
         for (bucket, count) in std::mem::take(&mut self.buckets) {

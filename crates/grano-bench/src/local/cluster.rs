@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -11,12 +11,14 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
+use rustix::thread::{CpuSet, sched_setaffinity};
 use tempfile::TempDir;
 
-use super::{Args, nap};
+use super::nap;
 use crate::check::Records;
 use crate::clock::{Clock, Nanos};
 use crate::conditions::Network;
+use crate::load::Plant;
 use crate::node::SECRET_FILE;
 use crate::plan::Plan;
 
@@ -41,6 +43,15 @@ impl Drop for Process {
     }
 }
 
+/// What the nodes are started with, besides the workload.
+#[derive(Clone, Copy, Default)]
+pub struct NodeOptions<'a> {
+    pub history: Option<&'a Path>,
+    pub plant: Option<Plant>,
+    /// One for each node, or none to leave them free.
+    pub cores: &'a [usize],
+}
+
 pub struct Cluster<'a> {
     processes: Vec<Process>,
     pub network: Network,
@@ -49,13 +60,13 @@ pub struct Cluster<'a> {
     /// The records are files in memory, so that no disk can stall the load that writes them.
     record_files: Vec<File>,
     hosts: String,
-    args: &'a Args,
+    options: NodeOptions<'a>,
     interrupted: Arc<AtomicBool>,
     pub folder: TempDir,
 }
 
 impl<'a> Cluster<'a> {
-    pub fn start(plan: &Plan, network: Network, args: &'a Args) -> Result<Self> {
+    pub fn start(plan: &Plan, network: Network, options: NodeOptions<'a>) -> Result<Self> {
         let nodes = 0..plan.workload.nodes;
         let interrupted = Arc::new(AtomicBool::new(false));
         for signal in signal_hook::consts::TERM_SIGNALS {
@@ -76,7 +87,7 @@ impl<'a> Cluster<'a> {
             .collect::<Result<_>>()?;
         let (processes, clock) = (Vec::new(), Clock::unset());
         let mut cluster =
-            Self { processes, network, clock, records, record_files, hosts, args, interrupted, folder };
+            Self { processes, network, clock, records, record_files, hosts, options, interrupted, folder };
         for node in nodes {
             cluster.processes.push(cluster.spawn(node, 0).context("cannot honour `nodes`")?);
         }
@@ -96,13 +107,19 @@ impl<'a> Cluster<'a> {
             format!("--hosts={}", self.hosts),
         ]);
         command.arg("--data").arg(self.data_folder(node)).arg("--folder").arg(self.folder.path());
-        if let Some(history) = &self.args.history {
+        if let Some(history) = self.options.history {
             command.arg("--history").arg(std::path::absolute(history)?);
         }
-        command.args(self.args.plant.map(|plant| format!("--plant={plant:?}")));
+        command.args(self.options.plant.map(|plant| format!("--plant={plant:?}")));
         // Its own group keeps Ctrl-C for the supervisor, which then cleans up.
         command.stdin(self.record_files[node].try_clone()?).stdout(Stdio::null()).process_group(0);
         self.network.attach(node, &mut command);
+        if let Some(&core) = self.options.cores.get(node) {
+            let mut only = CpuSet::new();
+            only.set(core);
+            // SAFETY: the closure makes one system call and neither allocates nor locks.
+            unsafe { command.pre_exec(move || Ok(sched_setaffinity(None, &only)?)) };
+        }
         // SAFETY: the closure makes one system call and neither allocates nor locks.
         unsafe {
             command.pre_exec(|| Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?))

@@ -59,10 +59,7 @@ impl Cores {
     /// The host's cores, and all the others.
     pub fn split(&self, count: usize) -> Result<(&[usize], &[usize])> {
         let have = self.allowed.len();
-        ensure!(
-            count < have,
-            "a host with {count} cores and its callers need more than that; there are {have}"
-        );
+        ensure!(count < have, "this case needs more than {count} cores; there are {have}");
         Ok(self.allowed.split_at(count))
     }
 }
