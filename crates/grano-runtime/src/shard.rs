@@ -5,16 +5,16 @@ use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use grano_vat::{LinkId, TICK, Vat};
+use grano_vat::{LinkId, TICK, Time, Vat};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll};
 
 use crate::alarm::{Alarm, Interval};
 use crate::env::SystemEnv;
+use crate::network::Network;
 use crate::output::OutputRule;
 use crate::pool::PATIENCE;
 use crate::stats::Counters;
-use crate::tcp::TcpTransport;
 use crate::wakeup::WAKE;
 
 const EVENTS_PER_TURN: usize = 64;
@@ -25,7 +25,7 @@ pub(crate) struct Shard {
     vat: Arc<Vat>,
     env: Arc<SystemEnv>,
     counters: Arc<Counters>,
-    pub(crate) tcp: TcpTransport,
+    network: Network,
     output: OutputRule<LinkId>,
     poll: Poll,
     events: Events,
@@ -50,7 +50,7 @@ impl Shard {
         env: Arc<SystemEnv>,
         counters: Arc<Counters>,
         poll: Poll,
-        tcp: TcpTransport,
+        network: Network,
     ) -> io::Result<Self> {
         let (alarm, now) = (Alarm::new()?, Instant::now());
         poll.registry().register(&mut SourceFd(&alarm.as_raw_fd()), WAKE, Interest::READABLE)?;
@@ -58,7 +58,7 @@ impl Shard {
             vat,
             env,
             counters,
-            tcp,
+            network,
             output: OutputRule::default(),
             poll,
             events: Events::with_capacity(EVENTS_PER_TURN),
@@ -75,6 +75,7 @@ impl Shard {
         let start = Instant::now();
         self.env.wakeup.clear();
         self.send();
+        self.network.finish_turn();
         let sent = Instant::now();
         self.wait(sent);
         let woken = Instant::now();
@@ -94,19 +95,19 @@ impl Shard {
         }
         drop(links);
         while let Some(link) = self.output.next_urgent() {
-            self.tcp.flush(link);
+            self.network.flush(link, true);
         }
         for link in unconnected {
             self.output.forget(link);
-            self.tcp.maintain(link);
+            self.network.maintain(link);
         }
         for link in std::iter::from_fn(|| self.output.next_ordinary(now)).take(ORDINARY_LINKS_PER_TURN) {
-            self.tcp.flush(link);
+            self.network.flush(link, false);
         }
     }
 
     fn wait(&mut self, now: Instant) {
-        let Self { vat, env, poll, events, output, .. } = self;
+        let Self { vat, env, poll, events, output, network, .. } = self;
         let mut poll = |events: &mut Events, block: bool| match poll
             .poll(events, (!block).then_some(Duration::ZERO))
         {
@@ -114,9 +115,10 @@ impl Shard {
             _ => {}
         };
         let time = vat.now();
-        let deadlines = [env.timers.first_deadline(), output.deadline().map(|due| now + (due - time))];
+        let due = network.deadline().min(output.deadline().unwrap_or(Time::NEVER));
+        let deadlines = [env.timers.first_deadline(), Some(now + (due - time).min(TICK))];
         let deadline = deadlines.into_iter().flatten().fold(self.next_upkeep, Instant::min);
-        if deadline <= now || self.tcp.has_work() || vat.has_jobs() && env.pool.has_room() {
+        if deadline <= now || network.has_work() || vat.has_jobs() && env.pool.has_room() {
             return poll(events, false);
         }
         if let Some(period) = output.poll_interval(time) {
@@ -144,14 +146,12 @@ impl Shard {
     }
 
     fn receive(&mut self, now: Instant) {
-        for event in self.events.iter().filter(|event| event.token() != WAKE) {
-            self.tcp.serve(event).inspect(|&link| self.output.heard(link));
-        }
+        let events = self.events.iter().filter(|event| event.token() != WAKE);
+        self.network.receive(events, |link| self.output.heard(link));
         if self.next_upkeep <= now {
             self.output.review(now - std::mem::replace(&mut self.next_upkeep, now + TICK));
             self.vat.tick();
-            self.tcp.tick(now, !self.output.is_swamped());
+            self.network.tick(now, self.output.protection());
         }
-        self.tcp.advance();
     }
 }

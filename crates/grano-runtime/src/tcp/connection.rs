@@ -13,10 +13,7 @@ use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use smallvec::SmallVec;
 
-use super::loss::{Meter, Tally};
-use super::socket;
 use super::stream::Stream;
-use super::tls::Lane;
 use crate::stats::Counters;
 
 /// A fresh socket follows sooner than TCP's own back-off would try a third time.
@@ -31,7 +28,7 @@ const WRITE_SIZE: usize = 32 * 1024;
 const WRITE_SHARE: usize = 128 * 1024;
 const INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
 
-pub(super) type Batches = SmallVec<[Transmit; 2]>;
+type Batches = SmallVec<[Transmit; 2]>;
 
 /// What all connections use.
 pub(super) struct Context {
@@ -51,8 +48,6 @@ pub(super) struct Connection {
     phase: Phase,
     /// Output is waiting for the socket to report room.
     backlogged: bool,
-    pub(super) lane: Lane,
-    pub(super) meter: Meter,
 }
 
 enum Phase {
@@ -87,8 +82,6 @@ impl Connection {
             stream,
             phase: dialled_for.map_or(Phase::Answering, |(link, remote)| Phase::Dialling(link, remote)),
             backlogged: true,
-            lane: Lane::Main,
-            meter: Meter::default(),
         })
     }
 
@@ -97,11 +90,6 @@ impl Connection {
             Phase::Dialling(link, _) | Phase::Greeted(link) | Phase::Open(link, _) => Some(link),
             Phase::Answering | Phase::Closing(..) => None,
         }
-    }
-
-    /// Whether TCP has connected.
-    pub(super) fn is_connected(&self) -> bool {
-        self.stream.is_connected()
     }
 
     /// Whether it is a dial that has sent its hello, so that the other end may have chosen it.
@@ -132,9 +120,7 @@ impl Connection {
             stream.queue(reply)?;
         }
         if let (false, Phase::Open(..)) = (self.has_opened, phase) {
-            (self.has_opened, self.backlogged, self.lane) = (true, true, stream.lane());
-            // A dial that began in an outage was retransmitted, which says nothing about the path now.
-            socket::tally(stream.socket())?.map(|so_far| self.meter.advance(so_far));
+            (self.has_opened, self.backlogged) = (true, true);
         } else if !self.has_opened && stream.buffered() > MAX_HELLO {
             return Err(io::Error::other("the hello is too long"));
         }
@@ -150,13 +136,13 @@ impl Connection {
         context.registry.reregister(&mut SourceFd(&self.stream.socket().as_raw_fd()), self.token, INTEREST)
     }
 
-    /// Sends what its link has for it, unless it is waiting for room. Adds the hand-offs to `hand_offs`.
-    pub(super) fn flush(&mut self, context: &Context, hand_offs: &mut Batches) -> io::Result<()> {
-        if self.backlogged { Ok(()) } else { self.write(context, hand_offs) }
+    /// Sends what its link has for it, unless it is waiting for room.
+    pub(super) fn flush(&mut self, context: &Context) -> io::Result<()> {
+        if self.backlogged { Ok(()) } else { self.write(context) }
     }
 
     /// Writes what is queued, and then more for as long as the socket has room.
-    pub(super) fn write(&mut self, context: &Context, hand_offs: &mut Batches) -> io::Result<()> {
+    pub(super) fn write(&mut self, context: &Context) -> io::Result<()> {
         let (mut written, mut has_more) = (0, true);
         loop {
             self.backlogged = !self.stream.write(&context.counters)?;
@@ -164,7 +150,7 @@ impl Connection {
                 return Ok(());
             }
             let (link, cursor) = match &mut self.phase {
-                Phase::Open(link, cursor) if self.lane == Lane::Main => (*link, cursor),
+                Phase::Open(link, cursor) => (*link, cursor),
                 Phase::Closing(_, link) => {
                     let status = link.and_then(|link| context.vat.links().status(link));
                     let is_done = status.is_none_or(|status| status.is_fenced);
@@ -186,23 +172,12 @@ impl Connection {
             drop(links);
             has_more = written >= limit;
             batches.iter().try_for_each(|batch| self.stream.queue(&batch.bytes))?;
-            hand_offs.extend(batches.into_iter().filter(|batch| batch.is_hand_off));
         }
-    }
-
-    /// Sends second copies of batches, if there is room.
-    pub(super) fn repeat(&mut self, context: &Context, batches: &[Transmit]) -> io::Result<()> {
-        if !self.backlogged {
-            batches.iter().try_for_each(|batch| self.stream.queue(&batch.bytes))?;
-            context.counters.repeats.add(1);
-            self.backlogged = !self.stream.write(&context.counters)?;
-        }
-        Ok(())
     }
 
     /// Sends the last words of a link that has ended.
     pub(super) fn finish(&mut self, context: &Context) -> io::Result<()> {
-        let (Phase::Open(link, cursor), Lane::Main) = (&mut self.phase, self.lane) else {
+        let Phase::Open(link, cursor) = &mut self.phase else {
             return Err(not_needed());
         };
         loop {
@@ -210,36 +185,18 @@ impl Connection {
             self.stream.queue(&batch.bytes)?;
         }
         self.phase = Phase::Closing(Instant::now(), Some(*link));
-        self.write(context, &mut Batches::new())
+        self.write(context)
     }
 
-    /// Fails if it has taken too long to open or to close.
-    pub(super) fn check_deadline(&self, now: Instant) -> io::Result<()> {
+    /// Whether it has taken too long to open or to close.
+    pub(super) fn is_late(&self, now: Instant) -> bool {
         let deadline = match self.phase {
-            Phase::Open(..) => return Ok(()),
+            Phase::Open(..) => return false,
             Phase::Closing(since, _) => since + CLOSE_DEADLINE,
-            Phase::Dialling(..) if !self.is_connected() => self.started + CONNECT_DEADLINE,
+            Phase::Dialling(..) if !self.stream.is_connected() => self.started + CONNECT_DEADLINE,
             _ => self.started + HANDSHAKE_DEADLINE,
         };
-        if now < deadline { Ok(()) } else { Err(ErrorKind::TimedOut.into()) }
-    }
-
-    /// Picks the congestion control that suits the path. Returns the packets that it has not yet reported.
-    pub(super) fn measure(&mut self) -> io::Result<Option<Tally>> {
-        let is_open = matches!(self.phase, Phase::Open(..));
-        if !is_open || !self.stream.take_activity() && !self.meter.has_suspicion() {
-            return Ok(None);
-        }
-        let (socket, meter) = (self.stream.socket(), &mut self.meter);
-        let before = meter.congestion;
-        let news =
-            socket::tally(socket)?.and_then(|total| meter.confirm(total)).map(|total| meter.advance(total));
-        if meter.congestion != before
-            && let Err(error) = socket::set_congestion(socket, meter.congestion)
-        {
-            tracing::warn!(address = %self.address, %error, "packet loss is slowing a link, and the kernel does not offer BBR");
-        }
-        Ok(news)
+        now >= deadline
     }
 }
 

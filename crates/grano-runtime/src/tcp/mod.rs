@@ -1,15 +1,11 @@
-//! Carries links over TLS on TCP.
+//! Carries links over TLS on TCP, where datagrams do not get through.
 
 mod connection;
 mod framing;
-mod listener;
-pub(crate) mod loss;
 mod randomness;
-mod route;
 pub(crate) mod socket;
 mod stream;
 mod tls;
 mod transport;
 
-pub(crate) use self::listener::Listener;
-pub(crate) use self::transport::TcpTransport;
+pub(crate) use self::transport::{Change, TcpTransport};

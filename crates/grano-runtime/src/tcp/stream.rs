@@ -7,7 +7,7 @@ use grano_vat::PublicKey;
 use socket2::Socket;
 
 use super::framing::{self, Deframer};
-use super::tls::{self, Lane};
+use super::tls;
 use crate::stats::Counters;
 
 pub(crate) struct Stream {
@@ -16,21 +16,13 @@ pub(crate) struct Stream {
     deframer: Deframer,
     remote: Option<PublicKey>,
     has_written: bool,
-    is_active: bool,
 }
 
 impl Stream {
     pub(crate) fn new(socket: Socket, mut tls: rustls::Connection) -> Self {
         // The caller queues more only once the socket has taken everything.
         tls.set_buffer_limit(None);
-        Self {
-            socket,
-            tls,
-            deframer: Deframer::default(),
-            remote: None,
-            has_written: false,
-            is_active: false,
-        }
+        Self { socket, tls, deframer: Deframer::default(), remote: None, has_written: false }
     }
 
     pub(crate) fn socket(&self) -> &Socket {
@@ -40,16 +32,6 @@ impl Stream {
     /// The key that the other end has proved, once the TLS handshake is over.
     pub(crate) fn remote(&self) -> Option<PublicKey> {
         self.remote
-    }
-
-    /// Meaningful once the TLS handshake is over.
-    pub(crate) fn lane(&self) -> Lane {
-        tls::agreed_lane(&self.tls)
-    }
-
-    /// Whether it has written since this was last asked.
-    pub(crate) fn take_activity(&mut self) -> bool {
-        std::mem::take(&mut self.is_active)
     }
 
     /// The bytes of a record that has begun to arrive.
@@ -112,7 +94,7 @@ impl Stream {
         while self.tls.wants_write() {
             match self.tls.write_tls(&mut NoSignal(&self.socket)) {
                 Ok(length) => {
-                    (self.has_written, self.is_active) = (true, true);
+                    self.has_written = true;
                     counters.packets_sent.add(1);
                     counters.bytes_sent.add(length);
                 }

@@ -19,32 +19,14 @@ use rustls::{
 
 use super::randomness::{KernelRandom, KernelSeededX25519};
 
-/// What a connection is for. The dialler says so in its choice of application protocol.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Lane {
-    /// Carries all of a link's batches.
-    Main,
-    /// Carries second copies of hand-offs, when packets are being lost.
-    Spare,
-}
-
-impl Lane {
-    const ALL: [Self; 2] = [Self::Main, Self::Spare];
-
-    fn protocol(self) -> &'static [u8] {
-        match self {
-            Self::Main => b"grano/1",
-            Self::Spare => b"grano-spare/1",
-        }
-    }
-}
-
+/// It names the framing. The hellos name the protocol's version.
+const APPLICATION_PROTOCOL: &[u8] = b"grano/1";
 /// The DER that precedes an Ed25519 key's 32 bytes (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const SECRET_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 pub(crate) struct Tls {
-    clients: [Arc<ClientConfig>; 2],
+    client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
 }
 
@@ -75,27 +57,23 @@ impl Tls {
             .with_custom_certificate_verifier(verifier.clone())
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity.clone())));
         client.resumption = Resumption::disabled();
-        let clients = Lane::ALL.map(|lane| {
-            let mut client = client.clone();
-            client.alpn_protocols = vec![lane.protocol().to_vec()];
-            Arc::new(client)
-        });
+        client.alpn_protocols = vec![APPLICATION_PROTOCOL.to_vec()];
 
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity)));
-        server.alpn_protocols = Lane::ALL.map(|lane| lane.protocol().to_vec()).into();
+        server.alpn_protocols = vec![APPLICATION_PROTOCOL.to_vec()];
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
-        Ok(Self { clients, server: server.into() })
+        Ok(Self { client: client.into(), server: server.into() })
     }
 
-    pub(crate) fn client(&self, lane: Lane) -> Result<Connection, Error> {
+    pub(crate) fn client(&self) -> Result<Connection, Error> {
         // Keys decide who answered. An address as the name keeps it out of the handshake.
         let name = ServerName::from(IpAddr::from(Ipv4Addr::UNSPECIFIED));
-        Ok(ClientConnection::new(self.clients[lane as usize].clone(), name)?.into())
+        Ok(ClientConnection::new(self.client.clone(), name)?.into())
     }
 
     pub(crate) fn server(&self) -> Result<Connection, Error> {
@@ -109,10 +87,6 @@ pub(crate) fn proven_key(connection: &Connection) -> Option<PublicKey> {
         return None;
     }
     parse_key(connection.peer_certificates()?.first()?).ok()
-}
-
-pub(crate) fn agreed_lane(connection: &Connection) -> Lane {
-    if connection.alpn_protocol() == Some(Lane::Spare.protocol()) { Lane::Spare } else { Lane::Main }
 }
 
 fn parse_key(der: &[u8]) -> Result<PublicKey, Error> {
@@ -222,7 +196,7 @@ mod tests {
     }
 
     fn handshake(client: &Tls, server: &Tls) -> Result<(), Error> {
-        let mut ends = [client.client(Lane::Main)?, server.server()?];
+        let mut ends = [client.client()?, server.server()?];
         while ends.iter().any(|end| end.is_handshaking()) {
             let mut bytes = Vec::new();
             ends[0].write_tls(&mut bytes).unwrap();

@@ -2,11 +2,10 @@
 
 use std::time::Duration;
 
-use grano_vat::{ErrorKind, Payload};
+use grano_vat::ErrorKind;
 
 use super::relay::{Relay, intrude};
 use super::support::{Node, echo, eventually};
-use crate::tcp::loss::Tally;
 use crate::{DialPolicy, NetConfig};
 
 #[tokio::test]
@@ -85,59 +84,6 @@ async fn a_stalled_connection_is_replaced_within_the_lease() {
     tokio::time::sleep(Duration::from_millis(50)).await;
     assert_eq!(echo(&cap, b"after").await.unwrap(), 1);
     assert!(alice.driver.stats().handshakes > 1);
-}
-
-#[tokio::test]
-async fn under_loss_a_hand_off_passes_a_stalled_connection() {
-    let ((alice, bob, relay), carol) = (relayed().await, Node::start());
-    let create =
-        async |host| alice.reach(host).call_for_cap(Payload::call("create")).settled().await.unwrap();
-    let (desk, other, gift) = (create(&bob).await, create(&bob).await, create(&carol).await);
-    let share = || {
-        let mut payload = Payload::call("echo");
-        payload.caps.push(gift.clone());
-        desk.call(payload)
-    };
-    share().await.unwrap();
-    assert_eq!(alice.driver.stats().handshakes, 2, "no spare without loss");
-
-    alice.driver.runtime.shard.lock().as_mut().unwrap().tcp.loss.record(Tally {
-        sent: 100,
-        lost: 5,
-        queued: 0,
-    });
-    share().await.unwrap();
-    eventually("a spare opened", || alice.driver.stats().handshakes == 3).await;
-    relay.stall_first();
-    tokio::time::sleep(Duration::from_millis(50)).await;
-    let (delivered, sent) = (bob.peer.stats().delivered, alice.driver.stats().packets_sent);
-    let stalled = echo(&other, b"ordinary");
-    eventually("the ordinary call left", || alice.driver.stats().packets_sent > sent).await;
-    let shared = share();
-    eventually("the share arrived", || bob.peer.stats().delivered > delivered).await;
-
-    // The next connection carries both again, and each arrives once.
-    relay.reset();
-    assert_eq!(stalled.await.unwrap(), 0);
-    shared.await.unwrap();
-    assert_eq!(echo(&desk, b"").await.unwrap(), 3);
-    assert!(alice.driver.stats().repeats > 0);
-}
-
-#[tokio::test]
-async fn a_first_dial_that_goes_unanswered_is_joined_by_a_second() {
-    let (alice, carol) = (Node::start(), Node::start());
-    // The kernel ignores a dial while the listener's queue is full, as if the packet were lost.
-    let listener = crate::tcp::socket::listen(NetConfig::default().listen).unwrap();
-    listener.listen(0).unwrap();
-    let address = listener.local_addr().unwrap().as_socket().unwrap();
-    let _queued = std::net::TcpStream::connect(address).unwrap();
-
-    let reply = echo(&alice.reach_at(&carol, &[address.to_string()]), b"");
-    eventually("two dials were under way", || alice.driver.stats().connections == 2).await;
-    let _by_another_hint = alice.reach(&carol);
-    assert_eq!(reply.await.unwrap(), 0);
-    eventually("both were given up", || alice.driver.stats().connections == 1).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,135 @@
+//! How much may be in flight, and how fast it may leave.
+//!
+//! A loss means congestion only if the path is queueing, as in TCP Veno. The window then shrinks and grows much as
+//! Reno's does, so the two share a bottleneck. With no queue it grows by a factor, whatever is lost at random.
+
+use std::time::Duration;
+
+use grano_vat::Time;
+
+use crate::datagram::BASE_SIZE;
+use crate::rtt::Rtt;
+
+const INITIAL_WINDOW: usize = 16 * BASE_SIZE;
+const LARGEST_WINDOW: usize = 32 << 20;
+/// The window grows to this many times what is used, so that an ordinary burst does not wait.
+const HEADROOM: usize = 4;
+/// Losing more than this is congestion even with no queue to show for it, as at a policer.
+const HEAVY_LOSS: f32 = 0.2;
+/// Round trips between two cuts, short of heavy loss. A rival that ignores loss would otherwise take everything.
+const ROUNDS_BETWEEN_CUTS: u32 = 4;
+/// What may leave back to back: this many datagrams, or this much time's worth.
+const BURST_DATAGRAMS: usize = 12;
+const BURST_TIME: Duration = Duration::from_millis(2);
+/// A queue shorter than this may be nothing but the two nodes' own scheduling.
+const REAL_QUEUE: Duration = Duration::from_millis(5);
+/// How long a path counts as congested after it has shown it.
+const CONGESTION_MEMORY: Duration = Duration::from_secs(2);
+
+pub struct Congestion {
+    window: usize,
+    pub in_flight: usize,
+    /// When the window was last cut. Until then it doubles in each round trip.
+    last_cut: Option<Time>,
+    /// The window is well used until then.
+    used_until: Time,
+    /// The part of the last few dozen datagrams that was lost.
+    recent_loss: f32,
+    congested_until: Time,
+    /// When all that has been sent would have left, at the paced rate.
+    paced_until: Time,
+}
+
+impl Default for Congestion {
+    fn default() -> Self {
+        Self {
+            window: INITIAL_WINDOW,
+            in_flight: 0,
+            last_cut: None,
+            used_until: Time(0),
+            recent_loss: 0.0,
+            congested_until: Time(0),
+            paced_until: Time(0),
+        }
+    }
+}
+
+impl Congestion {
+    pub fn room(&self) -> usize {
+        self.window.saturating_sub(self.in_flight)
+    }
+
+    /// Whether a late acknowledgement could hold the sender up.
+    pub fn is_half_full(&self) -> bool {
+        2 * self.in_flight >= self.window
+    }
+
+    /// Whether anything that is sent besides the data would make matters worse.
+    pub fn is_congested(&self, now: Time) -> bool {
+        now < self.congested_until
+    }
+
+    /// The time that `bytes` take at the paced rate, which leaves the window room to grow.
+    fn pace(&self, bytes: usize, rtt: &Rtt) -> Duration {
+        let gain = if self.last_cut.is_some() { 5 } else { 8 };
+        let nanos = (rtt.smoothed.as_nanos() as u64).saturating_mul(4 * bytes as u64);
+        Duration::from_nanos(nanos / (gain * self.window as u64))
+    }
+
+    fn burst(&self, size: usize, rtt: &Rtt) -> Duration {
+        self.pace(BURST_DATAGRAMS * size, rtt).max(BURST_TIME)
+    }
+
+    pub fn may_send(&self, now: Time, size: usize, rtt: &Rtt) -> bool {
+        self.room() > 0 && (self.paced_until <= now || self.paced_until - now < self.burst(size, rtt))
+    }
+
+    /// When the pacer has room for half a burst, so that one wake-up sends many datagrams.
+    pub fn next_burst(&self, size: usize, rtt: &Rtt) -> Time {
+        Time(self.paced_until.0.saturating_sub(self.burst(size, rtt).as_nanos() as u64 / 2))
+    }
+
+    pub fn sent(&mut self, now: Time, bytes: usize, rtt: &Rtt) {
+        self.in_flight += bytes;
+        self.paced_until = self.paced_until.max(now) + self.pace(bytes, rtt);
+        if self.in_flight * HEADROOM >= self.window {
+            self.used_until = now + rtt.smoothed;
+        }
+    }
+
+    /// Some `datagrams`, of which the last was sent at `sent`, have arrived.
+    pub fn acknowledged(&mut self, sent: Time, datagrams: u32, bytes: usize, size: usize, rtt: &Rtt) {
+        self.recent_loss *= (1.0 - 1.0 / 64.0_f32).powi(datagrams as i32);
+        if sent > self.used_until || self.last_cut.is_some_and(|cut| sent <= cut) {
+            return;
+        }
+        let growth = match self.last_cut {
+            _ if rtt.is_queueing() || self.recent_loss > HEAVY_LOSS => bytes * size / self.window,
+            Some(_) => bytes / 4,
+            None => bytes,
+        };
+        self.window = (self.window + growth).min(LARGEST_WINDOW);
+    }
+
+    /// A datagram that was sent at `sent` did not arrive.
+    pub fn lost(&mut self, now: Time, sent: Time, size: usize, rtt: &Rtt) {
+        self.recent_loss += (1.0 - self.recent_loss) / 64.0;
+        let is_heavy = self.recent_loss > HEAVY_LOSS;
+        if !is_heavy && !rtt.is_queueing() {
+            return;
+        }
+        if sent <= self.used_until && (is_heavy || rtt.queue() > REAL_QUEUE) {
+            self.congested_until = now + CONGESTION_MEMORY;
+        }
+        let pause = if is_heavy { Duration::ZERO } else { (ROUNDS_BETWEEN_CUTS - 1) * rtt.smoothed };
+        if self.last_cut.is_none_or(|cut| sent > cut + pause) {
+            let tenths = if self.last_cut.is_some() { 7 } else { 5 };
+            (self.window, self.last_cut) = ((self.window * tenths / 10).max(2 * size), Some(now));
+        }
+    }
+
+    /// Starts afresh, on a path that has been silent or has changed.
+    pub fn restart(&mut self) {
+        *self = Self { window: self.window.min(INITIAL_WINDOW), in_flight: self.in_flight, ..Self::default() };
+    }
+}

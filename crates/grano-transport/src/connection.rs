@@ -1,0 +1,113 @@
+//! One pair of keys, and the address at which the other end has proved to be.
+
+use std::time::Duration;
+
+use grano_vat::Time;
+
+use crate::datagram::{Header, Item};
+use crate::flight::Kind;
+use crate::link::Link;
+use crate::noise::{Key, Keys};
+use crate::receiver::{Receiver, Signal};
+use crate::sender::{Sender, Shared, Turn};
+use crate::socket::{Address, Socket, Train};
+
+const CHALLENGE_GAP: Duration = Duration::from_millis(50);
+
+/// What all of a node's connections work with.
+pub struct Context<'a> {
+    pub now: Time,
+    pub socket: &'a mut dyn Socket,
+    pub shared: &'a mut Shared,
+    pub buffer: &'a mut Vec<u8>,
+}
+
+pub struct Connection {
+    key: Key,
+    pub address: Address,
+    pub sender: Sender,
+    pub receiver: Receiver,
+    /// A new address that has yet to prove itself, what it must echo, and when it was last asked to.
+    candidate: Option<(Address, [u8; 8], Time)>,
+    pub last_heard: Time,
+}
+
+impl Connection {
+    /// `rtt` is how long the handshake took.
+    pub fn new(keys: Keys, header: Header, address: Address, rtt: Duration, now: Time) -> Self {
+        Self {
+            key: keys.opening,
+            address,
+            sender: Sender::new(keys.sealing, header, address.remote.ip().to_canonical().is_ipv4(), rtt, now),
+            receiver: Receiver::default(),
+            candidate: None,
+            last_heard: now,
+        }
+    }
+
+    /// The body of a datagram, unless that is a forgery or a repeat.
+    pub fn open<'a>(&self, number: u32, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
+        self.receiver.received.is_new(number).then(|| self.key.open(datagram))?
+    }
+
+    /// Takes a body that has been opened. Returns whether it held any part of a batch.
+    pub fn receive(&mut self, link: &mut impl Link, context: &mut Context<'_>, from: Address, number: u32, body: &[u8]) -> bool {
+        let Self { sender, receiver, candidate, address, .. } = self;
+        let (now, is_latest, mut has_data) = (context.now, number > receiver.received.highest, false);
+        receiver.take(link, now, number, body, &mut |signal| match signal {
+            Signal::Ack(number, ack) => sender.acknowledge(now, number, &ack, context.shared),
+            Signal::Challenge(token) => sender.notice = Some(Item::Proof(token)),
+            Signal::Proof(token) => {
+                if let Some((new, ..)) = candidate.take_if(|(_, expected, _)| *expected == token) {
+                    sender.change_address(now, std::mem::replace(address, new).remote.ip() != new.remote.ip());
+                }
+            }
+            Signal::Data => has_data = true,
+        });
+        self.last_heard = now;
+        // A dialler keeps to the address that its policy allowed.
+        if is_latest && from != self.address && self.address.local.is_some() {
+            self.challenge(context, from);
+        }
+        has_data
+    }
+
+    /// Anyone on the path can send a copy from elsewhere, so a new address gets nothing else until it has answered.
+    fn challenge(&mut self, context: &mut Context<'_>, address: Address) {
+        let token = match self.candidate {
+            Some((.., asked)) if context.now < asked + CHALLENGE_GAP => return,
+            Some((candidate, token, _)) if candidate == address => token,
+            _ => context.shared.secret.draw(),
+        };
+        self.candidate = Some((address, token, context.now));
+        self.sender.notice = Some(Item::Challenge(token));
+        self.send_notice(context, address);
+    }
+
+    /// Sends the acknowledgement that it owes, and no more.
+    pub fn settle(&mut self, context: &mut Context<'_>) {
+        if self.receiver.received.ack_due != Time::NEVER {
+            self.send_notice(context, self.address);
+        }
+    }
+
+    fn send_notice(&mut self, context: &mut Context<'_>, address: Address) {
+        let mut turn = turn(context, address, &mut self.receiver);
+        self.sender.write_notice(&mut turn, 0, Kind::Data);
+        turn.train.depart();
+    }
+
+    /// Sends whatever is due.
+    pub fn send(&mut self, link: &mut impl Link, context: &mut Context<'_>) {
+        self.sender.send(link, &mut turn(context, self.address, &mut self.receiver));
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.sender.deadline().min(self.receiver.received.ack_due)
+    }
+}
+
+fn turn<'a>(context: &'a mut Context<'_>, address: Address, receiver: &'a mut Receiver) -> Turn<'a> {
+    let Context { now, socket, shared, buffer } = context;
+    Turn { now: *now, train: Train::new(*socket, address, buffer), received: &mut receiver.received, shared }
+}

@@ -1,0 +1,144 @@
+//! Datagrams, as bytes.
+
+use grano_vat::PublicKey;
+use grano_vat::wire::{Bytes, each};
+use serde::{Deserialize, Serialize};
+
+/// What every path must carry: the payload of IPv6's smallest packet. An initiation is padded to it.
+pub const BASE_SIZE: usize = 1232;
+/// The bytes in front of a sealed datagram's body, and behind it.
+pub const HEADER: usize = 13;
+pub const TAG: usize = 16;
+
+/// One end's random name for a connection.
+pub type ConnectionId = [u8; 4];
+pub type Mac = [u8; 16];
+
+/// Zeros may follow it. A `Sealed` is followed by its encrypted [`Body`].
+#[derive(Serialize, Deserialize)]
+pub enum Datagram<'a> {
+    Sealed(Header),
+    Initiation {
+        from: ConnectionId,
+        /// Zeros, unless the other end has asked for it.
+        cookie: Mac,
+        /// Shows that the sender knows the receiver's key, for the price of a hash.
+        mac: Mac,
+        #[serde(borrow)]
+        noise: Bytes<'a>,
+    },
+    Response {
+        to: ConnectionId,
+        #[serde(borrow)]
+        noise: Bytes<'a>,
+    },
+    /// A busy node wants proof that the initiation's address is real.
+    Cookie { to: ConnectionId, cookie: Mac },
+    /// The sender has no such connection. Anyone who has seen one of its datagrams can forge this.
+    Reset { to: ConnectionId, from: ConnectionId },
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Header {
+    pub to: ConnectionId,
+    pub from: ConnectionId,
+    /// Counts from 1 in each direction. It is the nonce, so no datagram is ever sent twice.
+    #[serde(with = "postcard::fixint::le")]
+    pub number: u32,
+}
+
+/// The payload of an initiation.
+#[derive(Serialize, Deserialize)]
+pub struct Greeting<'a> {
+    pub key: PublicKey,
+    #[serde(borrow)]
+    pub hello: Bytes<'a>,
+}
+
+/// The payload of a response.
+#[derive(Serialize, Deserialize)]
+pub struct Welcome<'a> {
+    pub from: ConnectionId,
+    #[serde(borrow)]
+    pub hello: Bytes<'a>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Body<'a> {
+    /// [`Item`]s follow it.
+    Data {
+        /// How far back its parity group begins, if it is in one.
+        group: Option<u8>,
+        /// How far back the oldest datagram is that the sender still cares about.
+        floor: u32,
+        /// The sender is waiting for the acknowledgement.
+        is_prompt: bool,
+        #[serde(borrow)]
+        ack: Ack<'a>,
+    },
+    /// The XOR of some bodies follows it.
+    Parity {
+        group: u8,
+        /// Bit n stands for the datagram n after the group's beginning.
+        members: u32,
+    },
+}
+
+/// The datagrams that have arrived.
+#[derive(Serialize, Deserialize)]
+pub struct Ack<'a> {
+    pub highest: u32,
+    /// The microseconds since the highest of those that must be acknowledged arrived.
+    pub delay: u32,
+    /// How many were rebuilt from parity, modulo 256. They were lost, though they are acknowledged.
+    pub rebuilt: u8,
+    /// `u32` counts, from `highest` down: of datagrams that arrived, that did not, that did, and so on.
+    #[serde(borrow)]
+    pub runs: Bytes<'a>,
+}
+
+impl Ack<'_> {
+    /// The first and last number of each run that arrived, highest first.
+    pub fn runs(&self) -> impl Iterator<Item = (u32, u32)> {
+        let (mut counts, mut last) = (each::<u32>(self.runs).map_while(Result::ok), Some(self.highest));
+        std::iter::from_fn(move || {
+            let run = (last?.checked_sub(counts.next()?.checked_sub(1)?)?, last?);
+            last = counts.next().and_then(|gap| run.0.checked_sub(gap)?.checked_sub(1));
+            Some(run)
+        })
+    }
+}
+
+/// A datagram with any of these but `End` must be acknowledged.
+#[derive(Serialize, Deserialize)]
+pub enum Item<'a> {
+    /// The rest is padding.
+    End,
+    Piece {
+        /// The batch's number, or zero for a goodbye.
+        batch: u64,
+        offset: u32,
+        is_last: bool,
+        #[serde(borrow)]
+        bytes: Bytes<'a>,
+    },
+    Ping,
+    /// Asks for proof that a new address is the other end's.
+    Challenge([u8; 8]),
+    Proof([u8; 8]),
+}
+
+/// The most that an [`Item::Piece`] adds to its bytes.
+pub const PIECE_OVERHEAD: usize = 20;
+/// The most that a [`Body::Parity`] adds to its XOR.
+pub const PARITY_OVERHEAD: usize = 7;
+
+/// A record, and the bytes behind it.
+pub fn split<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<(T, &'a [u8])> {
+    postcard::take_from_bytes(bytes).ok()
+}
+
+/// The items behind a [`Body::Data`], up to the padding or the first that does not parse.
+pub fn items(bytes: &[u8]) -> impl Iterator<Item = Item<'_>> {
+    each(bytes).map_while(Result::ok).take_while(|item| !matches!(item, Item::End))
+}

@@ -1,0 +1,121 @@
+//! The datagrams that have been sent, until each is known to have arrived or been lost.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use grano_vat::Time;
+use smallvec::SmallVec;
+
+use crate::datagram::Ack;
+use crate::outbox::Piece;
+use crate::rtt::Rtt;
+
+/// Timers on a busy node are no finer than this.
+const GRANULARITY: Duration = Duration::from_millis(1);
+/// Probes slow down no further, so that a link comes back promptly after an outage.
+const LONGEST_PROBE_GAP: Duration = Duration::from_millis(250);
+
+pub struct Sent {
+    pub number: u32,
+    pub at: Time,
+    pub size: usize,
+    /// What it counts for in the window, with any parity that followed it.
+    pub charge: usize,
+    pub pieces: SmallVec<[Piece; 1]>,
+    /// How long its acknowledgement may be held, and how long it may wait to be rebuilt.
+    pub ack_delay: Duration,
+    pub parity_delay: Duration,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Data,
+    /// It was sent outside the window.
+    Express,
+    MtuProbe,
+}
+
+#[derive(Default)]
+pub struct Flight {
+    /// By number. Datagrams that need no acknowledgement are left out.
+    sent: VecDeque<Sent>,
+    /// The numbers lately given up for lost, and when.
+    lost: VecDeque<(u32, Time)>,
+    highest_arrived: u32,
+    /// By how many eighths of a round trip more than one the path has been seen to reorder.
+    reordering: u32,
+    /// Probes since anything arrived, and when the last was sent.
+    pub probes: u32,
+    last_probe: Time,
+}
+
+impl Flight {
+    pub fn push(&mut self, sent: Sent) {
+        self.sent.push_back(sent);
+    }
+
+    pub fn last_mut(&mut self) -> Option<&mut Sent> {
+        self.sent.back_mut()
+    }
+
+    /// The first datagram that is waiting for its acknowledgement.
+    pub fn oldest(&self) -> Option<&Sent> {
+        self.sent.iter().find(|sent| sent.kind != Kind::MtuProbe)
+    }
+
+    /// The lowest number whose arrival would still be news.
+    pub fn floor(&self) -> Option<u32> {
+        self.lost.front().map(|lost| lost.0).or(self.sent.front().map(|sent| sent.number))
+    }
+
+    /// Passes on the datagrams that an acknowledgement is the first to cover, roughly the latest first.
+    pub fn acknowledge(&mut self, ack: &Ack<'_>, mut arrived: impl FnMut(Sent)) {
+        let floor = self.floor().unwrap_or(u32::MAX);
+        for (first, last) in ack.runs().take_while(|run| run.1 >= floor) {
+            self.highest_arrived = self.highest_arrived.max(last);
+            let start = self.sent.partition_point(|sent| sent.number < first);
+            let end = self.sent.partition_point(|sent| sent.number <= last);
+            self.sent.drain(start..end).rev().for_each(&mut arrived);
+            let start = self.lost.partition_point(|lost| lost.0 < first);
+            let end = self.lost.partition_point(|lost| lost.0 <= last);
+            if self.lost.drain(start..end).len() > 0 {
+                self.reordering = (self.reordering + 1).min(7);
+            }
+        }
+    }
+
+    /// When the first datagram counts as lost, if a later one has arrived. This is TCP's RACK.
+    fn loss_time(&self, rtt: &Rtt) -> Option<Time> {
+        let first = self.sent.front().filter(|first| first.number < self.highest_arrived)?;
+        let slack = (rtt.smoothed / 8).max(GRANULARITY) * (1 + self.reordering);
+        Some(first.at + rtt.smoothed.max(rtt.latest()) + slack + first.parity_delay)
+    }
+
+    pub fn next_lost(&mut self, now: Time, rtt: &Rtt) -> Option<Sent> {
+        while self.lost.pop_front_if(|lost| now - lost.1 > 2 * rtt.smoothed + GRANULARITY).is_some() {}
+        self.loss_time(rtt).filter(|&time| time <= now)?;
+        self.sent.pop_front().inspect(|sent| self.lost.push_back((sent.number, now)))
+    }
+
+    /// When to stop waiting in silence, and send something that must be acknowledged.
+    fn probe_time(&self, rtt: &Rtt) -> Option<Time> {
+        let wait = rtt.smoothed + (4 * rtt.variation).max(2 * GRANULARITY);
+        Some(match self.probes {
+            0 => self.oldest().map(|oldest| oldest.at + wait + oldest.ack_delay + oldest.parity_delay)?,
+            probes => self.last_probe + (wait * (1 << probes.min(8))).min(LONGEST_PROBE_GAP.max(wait)),
+        })
+    }
+
+    /// If a probe is due, gives up the pieces of the first datagram that has any, for the probe to carry.
+    pub fn start_probe(&mut self, now: Time, rtt: &Rtt) -> Option<SmallVec<[Piece; 1]>> {
+        self.probe_time(rtt).filter(|&time| time <= now && self.loss_time(rtt).is_none())?;
+        (self.probes, self.last_probe) = (self.probes + 1, now);
+        let first = self.sent.iter_mut().find(|sent| !sent.pieces.is_empty());
+        Some(first.map(|first| std::mem::take(&mut first.pieces)).unwrap_or_default())
+    }
+
+    pub fn deadline(&self, rtt: &Rtt) -> Time {
+        self.loss_time(rtt).or_else(|| self.probe_time(rtt)).unwrap_or(Time::NEVER)
+    }
+}

@@ -1,0 +1,35 @@
+//! Carries a vat's links in encrypted datagrams. `docs/network.md` specifies them.
+//!
+//! It has no sockets, clock or threads: a driver gives [`Transport`] the datagrams that arrive, and a [`Socket`]
+//! for those that leave. Batches commute, so a lost datagram delays only the batches that it held, and parity
+//! usually rebuilds it without a round trip.
+//!
+//! `transport` finds each datagram's connection, and `handshakes` makes connections. A `connection` is a
+//! `sender` and a `receiver`.
+
+mod admission;
+mod congestion;
+mod connection;
+mod datagram;
+mod flight;
+mod handshakes;
+mod link;
+mod loss;
+mod mtu;
+mod noise;
+mod outbox;
+mod parity;
+mod reassembly;
+mod received;
+mod receiver;
+mod rtt;
+mod secret;
+mod sender;
+mod socket;
+#[cfg(test)]
+mod tests;
+mod transport;
+
+pub use loss::Protection;
+pub use socket::{Address, Socket};
+pub use transport::{Totals, Transport};

@@ -1,0 +1,37 @@
+//! What a connection carries.
+
+use grano_vat::{Cursor, LinkId, Transmit, Vat};
+
+/// The number that a goodbye has in place of a batch's.
+pub const GOODBYE: u64 = 0;
+
+pub trait Link {
+    /// Gives out batches until they add up to `bytes`. Returns whether more may be left.
+    fn pull(&mut self, cursor: &mut Cursor, bytes: usize, each: &mut dyn FnMut(Transmit)) -> bool;
+    /// Whether a batch is needed no more.
+    fn has(&self, number: u64) -> bool;
+    /// Takes a whole batch. Returns false if it must come again.
+    fn take(&mut self, number: u64, batch: &[u8]) -> bool;
+}
+
+impl Link for (&Vat, LinkId) {
+    fn pull(&mut self, cursor: &mut Cursor, mut bytes: usize, each: &mut dyn FnMut(Transmit)) -> bool {
+        let mut links = self.0.links();
+        while bytes > 0 {
+            let Some(batch) = links.transmit(self.1, cursor) else { return false };
+            bytes = bytes.saturating_sub(batch.bytes.len());
+            each(batch);
+        }
+        true
+    }
+
+    fn has(&self, number: u64) -> bool {
+        number != GOODBYE && self.0.links().has_batch(self.1, number)
+    }
+
+    fn take(&mut self, number: u64, batch: &[u8]) -> bool {
+        let mut links = self.0.links();
+        // A violation ends the link, which then needs nothing more.
+        links.receive(self.1, batch).is_err() || links.has_batch(self.1, number)
+    }
+}

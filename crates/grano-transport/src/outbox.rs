@@ -1,0 +1,68 @@
+//! The parts of batches that wait to be sent, or sent again.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use grano_vat::Transmit;
+
+use crate::datagram::Item;
+
+/// A hand-off's batch that is larger than this has mostly other things in it.
+const SMALL_BATCH: usize = 8 << 10;
+
+pub struct Piece {
+    batch: u64,
+    offset: u32,
+    is_last: bool,
+    bytes: Bytes,
+    /// A hand-off waits for it.
+    pub is_urgent: bool,
+}
+
+impl Piece {
+    pub fn item(&self) -> Item<'_> {
+        let Self { batch, offset, is_last, .. } = *self;
+        Item::Piece { batch, offset, is_last, bytes: self.bytes[..].into() }
+    }
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    /// Urgent pieces, then lost ones, then the rest.
+    queues: [VecDeque<Piece>; 3],
+    pub bytes: usize,
+}
+
+impl Outbox {
+    pub fn push(&mut self, Transmit { number, bytes, is_hand_off }: Transmit) {
+        let is_urgent = is_hand_off && bytes.len() <= SMALL_BATCH;
+        self.enqueue(Piece { batch: number, offset: 0, is_last: true, bytes, is_urgent }, 2);
+    }
+
+    pub fn push_lost(&mut self, piece: Piece) {
+        self.enqueue(piece, 1);
+    }
+
+    fn enqueue(&mut self, piece: Piece, queue: usize) {
+        self.bytes += piece.bytes.len();
+        self.queues[if piece.is_urgent { 0 } else { queue }].push_back(piece);
+    }
+
+    pub fn has_urgent(&self) -> bool {
+        !self.queues[0].is_empty()
+    }
+
+    /// Takes up to `room` bytes of the first piece.
+    pub fn pop(&mut self, room: usize, only_urgent: bool) -> Option<Piece> {
+        let queues = if only_urgent { 1 } else { 3 };
+        let queue = self.queues[..queues].iter_mut().find(|queue| !queue.is_empty())?;
+        let first = queue.front_mut()?;
+        self.bytes -= first.bytes.len().min(room);
+        if first.bytes.len() <= room {
+            return queue.pop_front();
+        }
+        let piece = Piece { is_last: false, bytes: first.bytes.split_to(room), ..*first };
+        first.offset += room as u32;
+        Some(piece)
+    }
+}

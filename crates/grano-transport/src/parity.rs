@@ -1,0 +1,77 @@
+//! XOR parity, from which the receiver rebuilds any one lost datagram of a group.
+
+use std::collections::VecDeque;
+
+/// A group's members, and its parity, lie this close to its beginning.
+const SPAN: u32 = u32::BITS;
+/// Groups that the receiver keeps while their datagrams may still come.
+const OPEN_GROUPS: usize = 16;
+
+/// The XOR of some bodies, as if each ended in zeros. Zeros are padding, so lengths need not be kept.
+pub struct Group {
+    pub first: u32,
+    /// Bit n stands for the datagram `first + n`.
+    pub members: u32,
+    pub sum: Vec<u8>,
+}
+
+impl Group {
+    pub fn new(first: u32) -> Self {
+        Self { first, members: 0, sum: Vec::new() }
+    }
+
+    pub fn has_room_for(&self, number: u32) -> bool {
+        number - self.first < SPAN
+    }
+
+    pub fn add(&mut self, number: u32, body: &[u8]) {
+        self.members |= 1 << (number - self.first);
+        self.mix(body);
+    }
+
+    fn mix(&mut self, bytes: &[u8]) {
+        let (common, rest) = bytes.split_at(bytes.len().min(self.sum.len()));
+        self.sum.iter_mut().zip(common).for_each(|(sum, byte)| *sum ^= byte);
+        self.sum.extend_from_slice(rest);
+    }
+}
+
+/// The receiver's side. Each group has the members that have arrived, and all that its parity names once that has.
+#[derive(Default)]
+pub struct Rebuilder(VecDeque<(Group, Option<u32>)>);
+
+/// A datagram's number and body.
+pub type Rebuilt = (u32, Vec<u8>);
+
+impl Rebuilder {
+    pub fn member(&mut self, number: u32, back: u8, body: &[u8]) -> Option<Rebuilt> {
+        // One that was refused for want of room may be replayed, and must not cancel itself out.
+        let is_new = |group: &Group| group.has_room_for(number) && group.members >> back & 1 == 0;
+        let index = self.find(number, back).filter(|&index| is_new(&self.0[index].0))?;
+        self.0[index].0.add(number, body);
+        self.rebuild(index)
+    }
+
+    pub fn parity(&mut self, number: u32, back: u8, members: u32, sum: &[u8]) -> Option<Rebuilt> {
+        let index = self.find(number, back)?;
+        self.0[index].0.mix(sum);
+        self.0[index].1 = Some(members);
+        self.rebuild(index)
+    }
+
+    fn find(&mut self, number: u32, back: u8) -> Option<usize> {
+        let first = number.checked_sub(back.into())?;
+        self.0.iter().rposition(|(group, _)| group.first == first).or_else(|| {
+            self.0.drain(..(self.0.len() + 1).saturating_sub(OPEN_GROUPS));
+            self.0.push_back((Group::new(first), None));
+            Some(self.0.len() - 1)
+        })
+    }
+
+    fn rebuild(&mut self, index: usize) -> Option<Rebuilt> {
+        let (group, named) = &self.0[index];
+        let missing = named.map(|named| named ^ group.members).filter(|missing| missing.count_ones() <= 1)?;
+        let (group, _) = self.0.remove(index)?;
+        Some((group.first.checked_add(missing.checked_ilog2()?)?, group.sum))
+    }
+}

@@ -1,0 +1,103 @@
+//! Which datagrams have arrived, and when to say so.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use grano_vat::Time;
+use grano_vat::wire::put;
+use smallvec::SmallVec;
+
+use crate::datagram::Ack;
+
+/// How long an acknowledgement waits for a datagram to ride on: usually, and when its sender is waiting for it.
+pub const ACK_DELAY: Duration = Duration::from_millis(40);
+pub const PROMPT_ACK_DELAY: Duration = Duration::from_millis(1);
+/// The runs that are remembered, and those that one acknowledgement lists.
+const MAX_RUNS: usize = 1024;
+const LISTED_RUNS: usize = 32;
+/// With this many prompt bytes to acknowledge, nothing is gained by waiting.
+const PLENTY: usize = 64 << 10;
+
+pub struct Received {
+    /// The first and last number of each, rising.
+    runs: VecDeque<(u32, u32)>,
+    /// Datagrams below this are ignored. Their sender has sent again whatever they held.
+    floor: u32,
+    pub highest: u32,
+    /// The highest that must be acknowledged, and when it arrived.
+    latest: (u32, Time),
+    pub rebuilt: u8,
+    pub ack_due: Time,
+    prompt_bytes: usize,
+    listed: Vec<u8>,
+}
+
+impl Default for Received {
+    fn default() -> Self {
+        Self {
+            runs: VecDeque::new(),
+            floor: 1,
+            highest: 0,
+            latest: (0, Time(0)),
+            rebuilt: 0,
+            ack_due: Time::NEVER,
+            prompt_bytes: 0,
+            listed: Vec::new(),
+        }
+    }
+}
+
+impl Received {
+    pub fn is_new(&self, number: u32) -> bool {
+        let run = || self.runs.get(self.runs.partition_point(|run| run.1 < number));
+        number >= self.floor && (number > self.highest || run().is_none_or(|run| number < run.0))
+    }
+
+    /// Records a datagram that [is new](Self::is_new). Returns whether it came in turn.
+    pub fn insert(&mut self, number: u32) -> bool {
+        let is_in_turn = number - 1 == self.highest;
+        self.highest = self.highest.max(number);
+        let place = self.runs.partition_point(|run| run.1 < number);
+        let next = self.runs.get(place).filter(|next| next.0 - 1 == number).copied();
+        let last = next.and_then(|_| self.runs.remove(place)).map_or(number, |next| next.1);
+        match place.checked_sub(1).map(|place| &mut self.runs[place]).filter(|run| run.1 + 1 == number) {
+            Some(previous) => previous.1 = last,
+            None => self.runs.insert(place, (number, last)),
+        }
+        if self.runs.len() > MAX_RUNS {
+            self.raise_floor(self.runs[1].0);
+        }
+        is_in_turn
+    }
+
+    pub fn raise_floor(&mut self, floor: u32) {
+        self.floor = self.floor.max(floor);
+        while self.runs.pop_front_if(|run| run.1 < floor).is_some() {}
+    }
+
+    /// Notes a datagram that must be acknowledged.
+    pub fn owe_ack(&mut self, now: Time, number: u32, bytes: usize, is_prompt: bool) {
+        self.latest = self.latest.max((number, now));
+        self.prompt_bytes += if is_prompt { bytes } else { 0 };
+        let delay = match is_prompt {
+            true if self.prompt_bytes >= PLENTY => Duration::ZERO,
+            true => PROMPT_ACK_DELAY,
+            false => ACK_DELAY,
+        };
+        self.ack_due = self.ack_due.min(now + delay);
+    }
+
+    /// The acknowledgement for a datagram that is leaving.
+    pub fn ack(&mut self, now: Time) -> Ack<'_> {
+        (self.ack_due, self.prompt_bytes) = (Time::NEVER, 0);
+        let (mut counts, mut above) = (SmallVec::<[u32; 2 * LISTED_RUNS]>::new(), None);
+        for &(first, last) in self.runs.iter().rev().take(LISTED_RUNS) {
+            counts.extend(above.replace(first).map(|above| above - last - 1));
+            counts.push(last - first.max(self.floor) + 1);
+        }
+        self.listed.clear();
+        counts.iter().for_each(|count| put(count, &mut self.listed));
+        let delay = (now - self.latest.1).as_micros().try_into().unwrap_or(u32::MAX);
+        Ack { highest: self.highest, delay, rebuilt: self.rebuilt, runs: self.listed[..].into() }
+    }
+}

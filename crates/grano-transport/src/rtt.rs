@@ -1,0 +1,65 @@
+//! A path's round trip, and how much of it is a queue.
+
+use std::time::Duration;
+
+use grano_vat::Time;
+
+/// The least round trip is that of this period or the one before, so a new route is noticed.
+const PERIOD: Duration = Duration::from_secs(30);
+/// Jitter delays some datagrams, and a queue all of them. So the queue is judged by the quickest of this many.
+const RECENT: usize = 8;
+
+pub struct Rtt {
+    pub smoothed: Duration,
+    pub variation: Duration,
+    recent: [Duration; RECENT],
+    samples: usize,
+    least: [Duration; 2],
+    period_ends: Time,
+}
+
+impl Rtt {
+    /// `guess` is how long the handshake took. It serves until the first sample.
+    pub fn new(guess: Duration) -> Self {
+        Self {
+            smoothed: guess,
+            variation: guess / 4,
+            recent: [Duration::ZERO; RECENT],
+            samples: 0,
+            least: [Duration::MAX; 2],
+            period_ends: Time(0),
+        }
+    }
+
+    pub fn record(&mut self, sample: Duration, now: Time) {
+        if self.samples == 0 {
+            *self = Self::new(sample);
+        }
+        if now >= self.period_ends {
+            (self.least, self.period_ends) = ([sample, self.least[0]], now + PERIOD);
+        }
+        self.least[0] = self.least[0].min(sample);
+        self.variation = (3 * self.variation + self.smoothed.abs_diff(sample)) / 4;
+        self.smoothed = (7 * self.smoothed + sample) / 8;
+        self.recent[self.samples % RECENT] = sample;
+        self.samples += 1;
+    }
+
+    pub fn latest(&self) -> Duration {
+        self.recent[(self.samples + RECENT - 1) % RECENT]
+    }
+
+    fn least(&self) -> Duration {
+        self.least[0].min(self.least[1])
+    }
+
+    /// How long datagrams are waiting somewhere on the path.
+    pub fn queue(&self) -> Duration {
+        self.recent.into_iter().fold(Duration::MAX, Duration::min).saturating_sub(self.least())
+    }
+
+    /// Whether the queue is long enough to explain a loss.
+    pub fn is_queueing(&self) -> bool {
+        self.queue() > self.least() / 8
+    }
+}

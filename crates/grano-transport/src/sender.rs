@@ -1,0 +1,376 @@
+//! The half of a connection that sends: what goes into each datagram, and when.
+
+use std::time::Duration;
+
+use grano_vat::wire::put;
+use grano_vat::{Cursor, Time};
+use smallvec::SmallVec;
+
+use crate::congestion::Congestion;
+use crate::datagram::{Ack, BASE_SIZE, Body, Header, Item, PARITY_OVERHEAD, PIECE_OVERHEAD};
+use crate::flight::{Flight, Kind, Sent};
+use crate::link::Link;
+use crate::loss::{Loss, Pool, Protection};
+use crate::mtu::Mtu;
+use crate::noise::Key;
+use crate::outbox::{Outbox, Piece};
+use crate::parity::Group;
+use crate::received::{ACK_DELAY, PROMPT_ACK_DELAY, Received};
+use crate::rtt::Rtt;
+use crate::secret::Secret;
+use crate::socket::Train;
+
+/// How long parity waits for more datagrams to cover: after a hand-off's, and after any other.
+const URGENT_PARITY_DELAY: Duration = Duration::from_millis(1);
+const PARITY_DELAY: Duration = Duration::from_millis(4);
+/// What hand-offs may have in flight beyond the window.
+const EXPRESS_BYTES: usize = 16 << 10;
+/// What is taken from the link at once. The rest waits there, where small frames can pass large ones.
+const PULL_BYTES: usize = 64 << 10;
+/// What one connection may send before the others get their turn.
+const TURN_BYTES: usize = 256 << 10;
+/// A datagram with less room than this is full.
+const SCRAP: usize = 64;
+/// This many unanswered probes are an outage, which says nothing about how much the path loses or carries.
+const OUTAGE: u32 = 3;
+
+/// What all of a node's senders share.
+pub struct Shared {
+    pub secret: Secret,
+    pub protection: Protection,
+    pub pool: Pool,
+    pub lost: u64,
+    pub parities: u64,
+}
+
+impl Shared {
+    pub fn new(random: [u8; 32]) -> Self {
+        let (protection, pool) = Default::default();
+        Self { secret: Secret::new(random), protection, pool, lost: 0, parities: 0 }
+    }
+}
+
+/// What a sender works with for one turn.
+pub struct Turn<'a> {
+    pub now: Time,
+    pub train: Train<'a>,
+    pub received: &'a mut Received,
+    pub shared: &'a mut Shared,
+}
+
+pub struct Sender {
+    key: Key,
+    /// That of the last datagram.
+    header: Header,
+    /// How far it has got through the link's batches. `None` while another connection carries them.
+    cursor: Option<Cursor>,
+    /// The link may have batches to give.
+    has_more: bool,
+    outbox: Outbox,
+    /// What the next datagram must say.
+    pub notice: Option<Item<'static>>,
+    flight: Flight,
+    express: usize,
+    rtt: Rtt,
+    congestion: Congestion,
+    mtu: Mtu,
+    loss: Loss,
+    /// The other end's count of datagrams that it rebuilt, and the acknowledgement that gave it.
+    rebuilt: (u8, u32),
+    /// The losses of datagrams sent before this were an outage's.
+    outage_ended: Time,
+    /// The datagrams that wait for their parity, and when that is due.
+    group: Option<(Group, Time)>,
+    /// The usual time between two turns that send data, and the last of them.
+    gap: (Duration, Time),
+    /// The last datagram that is known to have arrived, and when it was sent.
+    pub proven: (u32, Time),
+}
+
+impl Sender {
+    pub fn new(key: Key, header: Header, is_ipv4: bool, rtt: Duration, now: Time) -> Self {
+        Self {
+            key,
+            header,
+            cursor: None,
+            has_more: false,
+            outbox: Outbox::default(),
+            notice: None,
+            flight: Flight::default(),
+            express: 0,
+            rtt: Rtt::new(rtt),
+            congestion: Congestion::default(),
+            mtu: Mtu::new(is_ipv4),
+            loss: Loss::new(now),
+            rebuilt: (0, 0),
+            outage_ended: Time(0),
+            group: None,
+            gap: (2 * PARITY_DELAY, now),
+            proven: (0, Time(0)),
+        }
+    }
+
+    pub fn header(&self) -> Header {
+        self.header
+    }
+
+    /// Starts or stops carrying the link's batches.
+    pub fn carry(&mut self, cursor: Option<Cursor>) {
+        (self.cursor, self.has_more, self.outbox) = (cursor, cursor.is_some(), Outbox::default());
+    }
+
+    pub fn is_carrying(&self) -> bool {
+        self.cursor.is_some()
+    }
+
+    /// Notes that the link has output. A hand-off is taken at once, so that it can pass what is waiting.
+    pub fn flush(&mut self, link: &mut impl Link, now: Time, is_urgent: bool) {
+        self.has_more = true;
+        let would_wait = || self.outbox.bytes > 0 || !self.congestion.may_send(now, self.mtu.size, &self.rtt);
+        if is_urgent && would_wait() && self.outbox.bytes < 4 * PULL_BYTES {
+            self.pull(link, 1);
+        }
+    }
+
+    fn pull(&mut self, link: &mut impl Link, bytes: usize) {
+        let Self { cursor, outbox, .. } = self;
+        self.has_more = cursor.as_mut().is_some_and(|cursor| link.pull(cursor, bytes, &mut |it| outbox.push(it)));
+    }
+
+    /// Whether all that it was given has arrived.
+    pub fn is_done(&self) -> bool {
+        !self.has_more && self.outbox.bytes == 0 && self.flight.oldest().is_none()
+    }
+
+    fn is_in_outage(&self) -> bool {
+        self.flight.probes >= OUTAGE
+    }
+
+    /// Notes that the other end has moved. A new port alone is a NAT's doing, and the path is the same.
+    pub fn change_address(&mut self, now: Time, is_new_path: bool) {
+        self.outage_ended = now;
+        if is_new_path {
+            self.congestion.restart();
+            self.mtu.restart();
+        }
+    }
+
+    /// `number` is that of the datagram that brought `ack`.
+    pub fn acknowledge(&mut self, now: Time, number: u32, ack: &Ack<'_>, shared: &mut Shared) {
+        if ack.highest > self.header.number {
+            return;
+        }
+        let (mut datagrams, mut bytes, mut latest) = (0, 0, None);
+        self.flight.acknowledge(ack, |sent| {
+            release(&sent, &mut self.congestion, &mut self.express);
+            latest = latest.max(Some((sent.number, sent.at)));
+            if sent.kind == Kind::MtuProbe {
+                return self.mtu.probe_ended(sent.size, true);
+            }
+            self.mtu.arrived(sent.number, sent.size);
+            (datagrams, bytes) = (datagrams + 1, bytes + sent.charge);
+        });
+        let Some((last, sent)) = latest else { return };
+        if last > self.proven.0 {
+            let delay = Duration::from_micros(ack.delay.into());
+            (now - sent).checked_sub(delay).into_iter().for_each(|sample| self.rtt.record(sample, now));
+        }
+        if self.is_in_outage() {
+            self.outage_ended = sent;
+            self.congestion.restart();
+        }
+        (self.flight.probes, self.proven) = (0, self.proven.max((last, sent)));
+        self.congestion.acknowledged(sent, datagrams, bytes, self.mtu.size, &self.rtt);
+        self.loss.arrived(now, datagrams, &mut shared.pool);
+        if number > self.rebuilt.1 {
+            let rebuilt = ack.rebuilt.wrapping_sub(std::mem::replace(&mut self.rebuilt, (ack.rebuilt, number)).0);
+            (0..rebuilt).for_each(|_| self.count_loss(now, sent, shared));
+        }
+    }
+
+    fn count_loss(&mut self, now: Time, sent: Time, shared: &mut Shared) {
+        if sent >= self.outage_ended {
+            shared.lost += 1;
+            self.loss.lost(now, &mut shared.pool);
+            self.congestion.lost(now, sent, self.mtu.size, &self.rtt);
+        }
+    }
+
+    fn requeue(&mut self, pieces: SmallVec<[Piece; 1]>) {
+        pieces.into_iter().filter(|_| self.cursor.is_some()).for_each(|piece| self.outbox.push_lost(piece));
+    }
+
+    /// When [`Self::send`] next has something to do.
+    pub fn deadline(&self) -> Time {
+        let is_waiting = (self.has_more || self.outbox.bytes > 0) && self.congestion.room() > 0;
+        let data = match is_waiting {
+            _ if self.notice.is_some() || self.may_express() => Time(0),
+            true => self.congestion.next_burst(self.mtu.size, &self.rtt),
+            false => Time::NEVER,
+        };
+        data.min(self.flight.deadline(&self.rtt)).min(self.group.as_ref().map_or(Time::NEVER, |it| it.1))
+    }
+
+    fn may_express(&self) -> bool {
+        self.outbox.has_urgent() && self.express < EXPRESS_BYTES
+    }
+
+    /// Sends whatever is due.
+    pub fn send(&mut self, link: &mut impl Link, turn: &mut Turn<'_>) {
+        let now = turn.now;
+        while let Some(sent) = self.flight.next_lost(now, &self.rtt) {
+            release(&sent, &mut self.congestion, &mut self.express);
+            if sent.kind == Kind::MtuProbe {
+                self.mtu.probe_ended(sent.size, false);
+                continue;
+            }
+            self.mtu.lost(sent.number, sent.size);
+            self.count_loss(now, sent.at, turn.shared);
+            self.requeue(sent.pieces);
+        }
+        if let Some(pieces) = self.flight.start_probe(now, &self.rtt) {
+            self.requeue(pieces);
+            self.notice.get_or_insert(Item::Ping);
+            // The silence may mean that the path has shrunk.
+            self.write_data(turn, Kind::Data, BASE_SIZE);
+        }
+        // Output that was waiting for company takes the acknowledgement along.
+        self.has_more |= turn.received.ack_due <= now;
+        let bytes = self.write_batches(link, turn);
+        if turn.received.ack_due <= now || self.notice.is_some() {
+            self.write_notice(turn, 0, Kind::Data);
+        }
+        if bytes > 0 {
+            let gap = (now - self.gap.1).min(4 * PARITY_DELAY);
+            self.gap = ((7 * self.gap.0 + gap) / 8, now);
+        }
+        // On a quiet link nothing else is likely to join the group.
+        if self.group.as_ref().is_some_and(|&(_, due)| due <= now + self.gap.0 / 2) {
+            self.write_parity(turn);
+        }
+        if bytes > self.mtu.size
+            && let Some(size) = self.mtu.next_probe(now)
+        {
+            turn.train.depart();
+            self.notice = Some(Item::Ping);
+            self.write_notice(turn, size, Kind::MtuProbe);
+        }
+        turn.train.depart();
+    }
+
+    fn write_batches(&mut self, link: &mut impl Link, turn: &mut Turn<'_>) -> usize {
+        let mut bytes = 0;
+        while bytes < TURN_BYTES {
+            let may_send = self.congestion.may_send(turn.now, self.mtu.size, &self.rtt);
+            if may_send && self.has_more && self.outbox.bytes < self.mtu.size {
+                self.pull(link, self.congestion.room().min(PULL_BYTES));
+            }
+            let kind = match may_send && self.outbox.bytes > 0 {
+                true => Kind::Data,
+                false if self.may_express() => Kind::Express,
+                false => break,
+            };
+            bytes += self.write_data(turn, kind, self.mtu.size);
+        }
+        bytes
+    }
+
+    /// How long the next datagram may wait for its parity, if it gets any.
+    fn parity_delay(&self, turn: &Turn<'_>) -> Option<Duration> {
+        let is_wanted = self.loss.is_lossy(turn.now, &turn.shared.pool) && !self.congestion.is_congested(turn.now);
+        match turn.shared.protection {
+            _ if !is_wanted => None,
+            Protection::Everything | Protection::HandOffs if self.outbox.has_urgent() => Some(URGENT_PARITY_DELAY),
+            Protection::Everything => Some(PARITY_DELAY),
+            _ => None,
+        }
+    }
+
+    /// Starts a datagram, and returns its number.
+    fn begin(&mut self, turn: &mut Turn<'_>, is_protected: bool, is_prompt: bool) -> u32 {
+        if self.group.as_ref().is_some_and(|(group, _)| !group.has_room_for(self.header.number + 1)) {
+            self.write_parity(turn);
+        }
+        self.header.number += 1;
+        let number = self.header.number;
+        let group = is_protected.then(|| self.group.get_or_insert_with(|| (Group::new(number), Time::NEVER)));
+        let group = group.map(|(group, _)| (number - group.first) as u8);
+        let floor = number - self.flight.floor().unwrap_or(number);
+        turn.train.begin(self.header);
+        put(&Body::Data { group, floor, is_prompt, ack: turn.received.ack(turn.now) }, turn.train.bytes);
+        self.notice.take().inspect(|notice| put(notice, turn.train.bytes));
+        number
+    }
+
+    /// Writes a datagram of pieces, and returns its size.
+    fn write_data(&mut self, turn: &mut Turn<'_>, kind: Kind, limit: usize) -> usize {
+        let is_probe = self.flight.probes > 0 && self.notice.is_some();
+        let parity_delay = self.parity_delay(turn).filter(|_| !self.is_in_outage());
+        let may_be_lost = match parity_delay {
+            Some(_) => self.loss.is_severe(),
+            None => self.loss.is_lossy(turn.now, &turn.shared.pool),
+        };
+        let can_afford = turn.shared.protection == Protection::Everything;
+        let is_prompt = is_probe || self.congestion.is_half_full() || may_be_lost && can_afford;
+        let number = self.begin(turn, parity_delay.is_some(), is_prompt);
+
+        let (mut pieces, full) = (SmallVec::new(), limit - PARITY_OVERHEAD);
+        while turn.train.len() + SCRAP <= full
+            && let Some(piece) = self.outbox.pop(full - turn.train.len() - PIECE_OVERHEAD, kind == Kind::Express)
+        {
+            put(&piece.item(), turn.train.bytes);
+            pieces.push(piece);
+        }
+        if let (Some(delay), Some((group, due))) = (parity_delay, &mut self.group) {
+            group.add(number, turn.train.body());
+            *due = (turn.now + delay).min(*due);
+        }
+        let size = self.finish(turn, limit);
+        let ack_delay = if is_prompt { PROMPT_ACK_DELAY } else { ACK_DELAY };
+        let parity_delay = parity_delay.unwrap_or_default();
+        self.flight.push(Sent { number, at: turn.now, size, charge: size, pieces, ack_delay, parity_delay, kind });
+        self.congestion.sent(turn.now, size, &self.rtt);
+        self.express += if kind == Kind::Express { size } else { 0 };
+        if self.group.as_ref().is_some_and(|(group, _)| group.members.count_ones() >= self.loss.group_size()) {
+            self.write_parity(turn);
+        }
+        size
+    }
+
+    /// A datagram that is nearly full is padded, since only those of one size can leave together.
+    fn finish(&self, turn: &mut Turn<'_>, limit: usize) -> usize {
+        let is_full = turn.train.len() + SCRAP + PARITY_OVERHEAD > limit;
+        turn.train.finish(&self.key, if is_full { limit } else { 0 })
+    }
+
+    /// Writes a datagram with the acknowledgement and the notice, if any, but no pieces.
+    pub fn write_notice(&mut self, turn: &mut Turn<'_>, at_least: usize, kind: Kind) {
+        let is_tracked = matches!(self.notice, Some(Item::Ping));
+        let number = self.begin(turn, false, is_tracked);
+        let size = turn.train.finish(&self.key, at_least);
+        if is_tracked {
+            let (pieces, ack_delay, parity_delay) = (SmallVec::new(), PROMPT_ACK_DELAY, Duration::ZERO);
+            self.flight.push(Sent { number, at: turn.now, size, charge: 0, pieces, ack_delay, parity_delay, kind });
+        }
+    }
+
+    fn write_parity(&mut self, turn: &mut Turn<'_>) {
+        let Some((Group { first, members, sum }, _)) = self.group.take() else { return };
+        self.header.number += 1;
+        turn.train.begin(self.header);
+        put(&Body::Parity { group: (self.header.number - first) as u8, members }, turn.train.bytes);
+        turn.train.bytes.extend_from_slice(&sum);
+        let size = self.finish(turn, self.mtu.size);
+        turn.shared.parities += 1;
+        // Nothing acknowledges parity, so it stays in the window for as long as the datagram before it.
+        if let Some(last) = self.flight.last_mut() {
+            last.charge += size;
+            self.congestion.sent(turn.now, size, &self.rtt);
+        }
+    }
+}
+
+fn release(sent: &Sent, congestion: &mut Congestion, express: &mut usize) {
+    congestion.in_flight -= sent.charge;
+    *express -= if sent.kind == Kind::Express { sent.size } else { 0 };
+}

@@ -1,0 +1,365 @@
+//! A node's connections: which one a datagram is for, which one carries a link, and their timers.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use grano_vat::{Cursor, LinkId, SecretKey, Time, Vat};
+use smallvec::SmallVec;
+use tracing::debug;
+
+use crate::admission::{Initiation, Rate};
+use crate::connection::{Connection, Context};
+use crate::datagram::{BASE_SIZE, ConnectionId, Datagram, HEADER, Header, TAG, split};
+use crate::handshakes::{Handshakes, Opened};
+use crate::loss::Protection;
+use crate::sender::Shared;
+use crate::socket::{Address, Socket, send_plain};
+
+/// Connections that one link may have. Crossed dials give it two.
+const MAX_CONNECTIONS: usize = 4;
+/// How long a connection stays: after its link has ended, unheard while another carries the link, and unheard.
+const CLOSING: Duration = Duration::from_secs(2);
+const SUPERSEDED: Duration = Duration::from_secs(3);
+const SILENT: Duration = Duration::from_secs(60);
+const TIDY_GAP: Duration = Duration::from_secs(1);
+/// After this many datagrams a connection asks to be replaced, and after twice as many nearly, it ends.
+const WORN: u32 = 1 << 31;
+const WORN_OUT: u32 = u32::MAX - (1 << 28);
+const RESET_GAP: Duration = Duration::from_micros(200);
+const RESET_BURST: u32 = 1024;
+
+/// What a transport has done since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Totals {
+    /// Connections that are open now.
+    pub connections: usize,
+    pub dials: u64,
+    pub handshakes: u64,
+    pub handshakes_failed: u64,
+    /// Datagrams that were lost, outages apart, whether they were sent again or rebuilt.
+    pub lost: u64,
+    pub parities: u64,
+}
+
+struct Entry {
+    link: LinkId,
+    connection: Connection,
+    /// The time of its entry in `timers`. Any others are stale.
+    timer: Time,
+    /// The other end seems to have forgotten it.
+    is_reset: bool,
+    /// Since when its link has been over.
+    closing: Option<Time>,
+    /// It gives way to whichever connection the other end sends on.
+    follows: bool,
+}
+
+/// Carries a vat's links in datagrams.
+pub struct Transport {
+    vat: Arc<Vat>,
+    handshakes: Handshakes,
+    entries: HashMap<ConnectionId, Box<Entry>>,
+    /// Each link's connections. The last carries its batches, and the others only listen.
+    links: HashMap<LinkId, SmallVec<[ConnectionId; MAX_CONNECTIONS]>>,
+    timers: BinaryHeap<Reverse<(Time, ConnectionId)>>,
+    next_tidy: Time,
+    changed: VecDeque<LinkId>,
+    resets: Rate,
+    opened: u64,
+    shared: Shared,
+    buffer: Vec<u8>,
+}
+
+/// Borrows only the fields that a [`Context`] needs.
+macro_rules! context {
+    ($self:ident, $socket:ident, $now:ident) => {
+        &mut Context { now: $now, socket: $socket, shared: &mut $self.shared, buffer: &mut $self.buffer }
+    };
+}
+
+impl Transport {
+    /// `key` must be the vat's own, and `random` bytes that nobody can guess.
+    pub fn new(vat: Arc<Vat>, key: &SecretKey, random: [u8; 32]) -> Self {
+        Self {
+            vat,
+            handshakes: Handshakes::new(key),
+            entries: HashMap::default(),
+            links: HashMap::default(),
+            timers: BinaryHeap::new(),
+            next_tidy: Time(0),
+            changed: VecDeque::new(),
+            resets: Rate::new(RESET_GAP, RESET_BURST),
+            opened: 0,
+            shared: Shared::new(random),
+            buffer: Vec::new(),
+        }
+    }
+
+    /// Says how much parity the node can afford.
+    pub fn set_protection(&mut self, protection: Protection) {
+        self.shared.protection = protection;
+    }
+
+    pub fn totals(&self) -> Totals {
+        Totals {
+            connections: self.entries.len(),
+            dials: self.handshakes.dialled,
+            handshakes: self.opened,
+            handshakes_failed: self.handshakes.failed,
+            lost: self.shared.lost,
+            parities: self.shared.parities,
+        }
+    }
+
+    /// When `link`'s connection was last shown to work both ways: zero if never, and `None` if it has none.
+    pub fn proven(&self, link: LinkId) -> Option<Time> {
+        let entry = &self.entries[self.links.get(&link)?.last()?];
+        let sender = &entry.connection.sender;
+        (!entry.is_reset && sender.header().number < WORN).then_some(sender.proven.1)
+    }
+
+    /// A link that has gained a connection, or may have lost its only one.
+    pub fn next_changed(&mut self) -> Option<LinkId> {
+        self.changed.pop_front()
+    }
+
+    fn new_id(&mut self) -> ConnectionId {
+        loop {
+            let id = self.shared.secret.draw();
+            if !self.entries.contains_key(&id) && !self.handshakes.has(id) {
+                return id;
+            }
+        }
+    }
+
+    /// Sends a handshake's first datagram. Call it again, less and less often, until the link has changed.
+    pub fn dial(&mut self, socket: &mut dyn Socket, now: Time, link: LinkId, remote: SocketAddr) {
+        let id = self.new_id();
+        self.handshakes.dial(&self.vat, context!(self, socket, now), id, link, Address { remote, local: None });
+    }
+
+    /// Sends a link's new output, if it has a connection.
+    pub fn flush(&mut self, socket: &mut dyn Socket, now: Time, link: LinkId, is_urgent: bool) {
+        let Some(&id) = self.links.get(&link).and_then(|ids| ids.last()) else { return };
+        let entry = self.entries.get_mut(&id).expect("a link's connections exist");
+        entry.connection.sender.flush(&mut (&*self.vat, link), now, is_urgent);
+        entry.connection.send(&mut (&*self.vat, link), context!(self, socket, now));
+        entry.set_timer(id, &mut self.timers);
+    }
+
+    /// Says the goodbye of a link that has ended, and then drops its connections.
+    pub fn close(&mut self, socket: &mut dyn Socket, now: Time, link: LinkId) {
+        self.handshakes.stop_dialling(link);
+        self.flush(socket, now, link, true);
+        for id in self.links.get(&link).cloned().unwrap_or_default() {
+            self.entries.get_mut(&id).expect("a link's connections exist").closing.get_or_insert(now);
+        }
+        self.drop_if_done(socket, now, link);
+    }
+
+    /// Takes a datagram. Returns its link if it held any part of a batch. Call [`Self::send`] soon after.
+    pub fn receive(&mut self, socket: &mut dyn Socket, now: Time, address: Address, bytes: &mut [u8]) -> Option<LinkId> {
+        match split(bytes)?.0 {
+            Datagram::Sealed(header) if bytes.len() > HEADER + TAG => {
+                return self.receive_sealed(socket, now, address, header, bytes);
+            }
+            // Its size makes sure that no answer is larger.
+            Datagram::Initiation { from, cookie, mac, noise } if bytes.len() == BASE_SIZE && address.local.is_some() => {
+                let initiation = Initiation { address, from, mac, noise: noise.to_vec() };
+                self.handshakes.take_initiation(context!(self, socket, now), initiation, cookie);
+            }
+            Datagram::Response { to, noise } => {
+                let opened = self.handshakes.take_response(&self.vat, now, to, noise)?;
+                self.add(opened);
+            }
+            Datagram::Cookie { to, cookie } => self.handshakes.take_cookie(context!(self, socket, now), to, cookie),
+            Datagram::Reset { to, from } => self.take_reset(socket, now, to, from),
+            _ => {}
+        }
+        None
+    }
+
+    fn receive_sealed(
+        &mut self,
+        socket: &mut dyn Socket,
+        now: Time,
+        address: Address,
+        Header { to: id, from, number }: Header,
+        bytes: &mut [u8],
+    ) -> Option<LinkId> {
+        let Some(entry) = self.entries.get_mut(&id) else {
+            if let Some(opened) = self.handshakes.take_proof(&self.vat, now, id, bytes) {
+                self.add(opened);
+                return self.receive_sealed(socket, now, address, Header { to: id, from, number }, bytes);
+            } else if !self.handshakes.has(id) && self.resets.take(now) {
+                send_plain(socket, address, &Datagram::Reset { to: from, from: id }, 0);
+            }
+            return None;
+        };
+        let (link, body) = (entry.link, entry.connection.open(number, bytes)?);
+        let context = context!(self, socket, now);
+        let has_data = entry.connection.receive(&mut (&*self.vat, link), context, address, number, body);
+        entry.is_reset = false;
+        entry.set_timer(id, &mut self.timers);
+        if entry.closing.is_some() {
+            self.drop_if_done(socket, now, link);
+        } else if has_data && entry.follows && !entry.connection.sender.is_carrying() {
+            self.choose(link, id, Cursor::default());
+        }
+        has_data.then_some(link)
+    }
+
+    /// It may be forged, so the connection goes on listening while another is made.
+    fn take_reset(&mut self, socket: &mut dyn Socket, now: Time, id: ConnectionId, from: ConnectionId) {
+        let Some(entry) = self.entries.get_mut(&id).filter(|it| it.connection.sender.header().to == from) else {
+            return;
+        };
+        let (link, was_reset) = (entry.link, std::mem::replace(&mut entry.is_reset, true));
+        if entry.connection.sender.is_carrying() && !was_reset {
+            match self.links[&link].iter().rfind(|other| !self.entries[*other].is_reset) {
+                Some(&other) => self.choose(link, other, Cursor::default()),
+                None => self.changed.push_back(link),
+            }
+        }
+        self.drop_if_done(socket, now, link);
+    }
+
+    fn add(&mut self, Opened { link, cursor, connection }: Opened) {
+        let id = connection.sender.header().from;
+        let remote = self.vat.links().status(link).map(|status| status.remote);
+        debug!(node = ?remote, address = %connection.address.remote, "connected");
+        // After crossed dials the ends may disagree on which is newest, so only one of them chooses.
+        let follows = remote.is_some_and(|remote| remote.0 < self.vat.key().0);
+        let entry = Entry { link, connection, timer: Time::NEVER, is_reset: false, closing: None, follows };
+        self.entries.insert(id, entry.into());
+        self.choose(link, id, cursor);
+        if let [oldest, ref others @ ..] = self.links[&link][..]
+            && others.len() == MAX_CONNECTIONS
+        {
+            self.remove(oldest);
+        }
+        self.handshakes.stop_dialling(link);
+        self.changed.push_back(link);
+        self.opened += 1;
+    }
+
+    /// Makes a connection the one that carries its link.
+    fn choose(&mut self, link: LinkId, id: ConnectionId, cursor: Cursor) {
+        let ids = self.links.entry(link).or_default();
+        ids.retain(|other| *other != id);
+        ids.push(id);
+        for &each in ids.iter() {
+            let entry = self.entries.get_mut(&each).expect("a link's connections exist");
+            entry.connection.sender.carry((each == id).then_some(cursor));
+            entry.set_timer(each, &mut self.timers);
+        }
+    }
+
+    fn remove(&mut self, id: ConnectionId) {
+        let Some(entry) = self.entries.remove(&id) else { return };
+        debug!(address = %entry.connection.address.remote, "connection ended");
+        let ids = self.links.get_mut(&entry.link).expect("a connection's link is listed");
+        ids.retain(|other| *other != id);
+        match ids.last() {
+            Some(&last) if entry.connection.sender.is_carrying() => self.choose(entry.link, last, Cursor::default()),
+            Some(_) => {}
+            None => {
+                self.links.remove(&entry.link);
+                self.changed.push_back(entry.link);
+            }
+        }
+    }
+
+    /// Drops the connections of a link that has ended, once both goodbyes have arrived or none can.
+    fn drop_if_done(&mut self, socket: &mut dyn Socket, now: Time, link: LinkId) {
+        let Some(carrier) = self.links.get(&link).and_then(|ids| ids.last()).map(|id| &self.entries[id]) else { return };
+        let is_fenced = || self.vat.links().status(link).is_none_or(|status| status.is_fenced);
+        let is_done = |since| now > since + CLOSING || carrier.is_reset || carrier.connection.sender.is_done() && is_fenced();
+        if carrier.closing.is_some_and(is_done) {
+            for id in self.links.remove(&link).unwrap_or_default() {
+                let mut entry = self.entries.remove(&id).expect("a link's connections exist");
+                entry.connection.settle(context!(self, socket, now));
+            }
+        }
+    }
+
+    /// Sends whatever has become due: answers, acknowledgements, parity, repairs and output that was waiting.
+    pub fn send(&mut self, socket: &mut dyn Socket, now: Time) {
+        let mut due = SmallVec::<[ConnectionId; 16]>::new();
+        while self.first_timer() <= now {
+            due.extend(self.timers.pop().map(|Reverse((_, id))| id));
+            due.last().and_then(|id| self.entries.get_mut(id)).into_iter().for_each(|it| it.timer = Time::NEVER);
+        }
+        for id in due {
+            let entry = self.entries.get_mut(&id).expect("its timer was live");
+            entry.connection.send(&mut (&*self.vat, entry.link), context!(self, socket, now));
+            entry.set_timer(id, &mut self.timers);
+        }
+        if self.handshakes.admission.deadline() <= now {
+            let id = self.new_id();
+            self.handshakes.answer(&self.vat, context!(self, socket, now), id);
+        }
+        if self.next_tidy <= now {
+            self.next_tidy = now + TIDY_GAP;
+            self.tidy(socket, now);
+        }
+    }
+
+    /// When to call [`Self::send`] next. It must also be called at least once a second.
+    pub fn deadline(&mut self) -> Time {
+        self.first_timer().min(self.handshakes.admission.deadline())
+    }
+
+    /// Most timers become needless before they are due, and are put back only when they come to the top.
+    fn first_timer(&mut self) -> Time {
+        while let Some(&Reverse((time, id))) = self.timers.peek() {
+            let entry = self.entries.get_mut(&id).filter(|entry| entry.timer == time);
+            if entry.as_ref().is_some_and(|entry| entry.connection.deadline() <= time) {
+                return time;
+            }
+            self.timers.pop();
+            if let Some(entry) = entry {
+                entry.timer = Time::NEVER;
+                entry.set_timer(id, &mut self.timers);
+            }
+        }
+        Time::NEVER
+    }
+
+    fn tidy(&mut self, socket: &mut dyn Socket, now: Time) {
+        self.handshakes.expire(now);
+        let mut ids: Vec<_> = self.entries.keys().copied().collect();
+        // In one order, so that a simulation repeats.
+        ids.sort_unstable();
+        for id in ids {
+            let Some(Entry { link, connection, closing, .. }) = self.entries.get_mut(&id).map(|it| &mut **it) else {
+                continue;
+            };
+            let (link, number) = (*link, connection.sender.header().number);
+            connection.receiver.reassembly.tidy(&(&*self.vat, link));
+            let patience = if connection.sender.is_carrying() { SILENT } else { SUPERSEDED };
+            if closing.is_some() {
+                self.drop_if_done(socket, now, link);
+            } else if now > connection.last_heard + patience || number > WORN_OUT {
+                self.remove(id);
+            } else if number >= WORN {
+                self.changed.push_back(link);
+            }
+        }
+    }
+}
+
+impl Entry {
+    fn set_timer(&mut self, id: ConnectionId, timers: &mut BinaryHeap<Reverse<(Time, ConnectionId)>>) {
+        let deadline = self.connection.deadline();
+        if deadline < self.timer {
+            self.timer = deadline;
+            timers.push(Reverse((deadline, id)));
+        }
+    }
+}
