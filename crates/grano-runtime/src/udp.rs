@@ -109,9 +109,7 @@ impl UdpSockets {
     /// The socket to dial from. A listening socket that is bound to one address may have no route elsewhere.
     fn dialler(&mut self, remote: SocketAddr) -> io::Result<usize> {
         let (ours, theirs) = (self.listening.ip(), remote.ip());
-        if ours.is_ipv4() == theirs.is_ipv4()
-            && (ours.is_unspecified() || ours.is_loopback() && theirs.is_loopback())
-        {
+        if ours == theirs || ours.is_unspecified() && ours.is_ipv4() == theirs.is_ipv4() {
             return Ok(0);
         }
         let (index, any) = match theirs {

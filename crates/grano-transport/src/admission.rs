@@ -82,7 +82,12 @@ impl Admission {
     }
 
     /// The next initiation. One that `is_answered` already costs nothing, and any other needs `may_work`.
-    pub fn next(&mut self, now: Time, may_work: bool, is_answered: impl Fn(&Initiation) -> bool) -> Option<Initiation> {
+    pub fn next(
+        &mut self,
+        now: Time,
+        may_work: bool,
+        is_answered: impl Fn(&Initiation) -> bool,
+    ) -> Option<Initiation> {
         self.waiting.pop_front_if(|first| is_answered(first) || may_work && self.rate.take(now))
     }
 

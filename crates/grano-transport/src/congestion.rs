@@ -130,6 +130,7 @@ impl Congestion {
 
     /// Starts afresh, on a path that has been silent or has changed.
     pub fn restart(&mut self) {
-        *self = Self { window: self.window.min(INITIAL_WINDOW), in_flight: self.in_flight, ..Self::default() };
+        *self =
+            Self { window: self.window.min(INITIAL_WINDOW), in_flight: self.in_flight, ..Self::default() };
     }
 }

@@ -51,7 +51,14 @@ impl Connection {
     }
 
     /// Takes a body that has been opened. Returns whether it held any part of a batch.
-    pub fn receive(&mut self, link: &mut impl Link, context: &mut Context<'_>, from: Address, number: u32, body: &[u8]) -> bool {
+    pub fn receive(
+        &mut self,
+        link: &mut impl Link,
+        context: &mut Context<'_>,
+        from: Address,
+        number: u32,
+        body: &[u8],
+    ) -> bool {
         let Self { sender, receiver, candidate, address, .. } = self;
         let (now, is_latest, mut has_data) = (context.now, number > receiver.received.highest, false);
         receiver.take(link, now, number, body, &mut |signal| match signal {
@@ -59,7 +66,8 @@ impl Connection {
             Signal::Challenge(token) => sender.notice = Some(Item::Proof(token)),
             Signal::Proof(token) => {
                 if let Some((new, ..)) = candidate.take_if(|(_, expected, _)| *expected == token) {
-                    sender.change_address(now, std::mem::replace(address, new).remote.ip() != new.remote.ip());
+                    sender
+                        .change_address(now, std::mem::replace(address, new).remote.ip() != new.remote.ip());
                 }
             }
             Signal::Data => has_data = true,

@@ -33,9 +33,15 @@ pub enum Datagram<'a> {
         noise: Bytes<'a>,
     },
     /// A busy node wants proof that the initiation's address is real.
-    Cookie { to: ConnectionId, cookie: Mac },
+    Cookie {
+        to: ConnectionId,
+        cookie: Mac,
+    },
     /// The sender has no such connection. Anyone who has seen one of its datagrams can forge this.
-    Reset { to: ConnectionId, from: ConnectionId },
+    Reset {
+        to: ConnectionId,
+        from: ConnectionId,
+    },
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

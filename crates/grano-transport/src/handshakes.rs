@@ -94,7 +94,14 @@ impl Handshakes {
     }
 
     /// Sends an initiation, or repeats a recent one. `id` is for a new one.
-    pub fn dial(&mut self, vat: &Vat, context: &mut Context<'_>, id: ConnectionId, link: LinkId, address: Address) {
+    pub fn dial(
+        &mut self,
+        vat: &Vat,
+        context: &mut Context<'_>,
+        id: ConnectionId,
+        link: LinkId,
+        address: Address,
+    ) {
         let mut earlier = self.dials_of.get(&link).into_iter().flatten().map(|id| (*id, &self.dials[id]));
         let last = earlier.rfind(|(_, dial)| dial.address == address);
         if let Some((id, dial)) = last.filter(|(_, dial)| context.now < dial.started + STALE) {
@@ -135,14 +142,16 @@ impl Handshakes {
         let Dial { link, address, started, .. } = *dial;
         self.stop_dialling(link);
         let cursor = vat.links().confirm(link, &reply).inspect_err(|_| self.failed += 1).ok()?;
-        let connection = Connection::new(keys, Header { to, from: id, number: 0 }, address, now - started, now);
+        let connection =
+            Connection::new(keys, Header { to, from: id, number: 0 }, address, now - started, now);
         Some(Opened { link, cursor, connection })
     }
 
     pub fn take_initiation(&mut self, context: &mut Context<'_>, initiation: Initiation, cookie: Mac) {
         let Initiation { address, from, .. } = initiation;
         if initiation.mac == initiation_mac(self.key, from, &initiation.noise)
-            && let Some(cookie) = self.admission.admit(context.now, &context.shared.secret, initiation, cookie)
+            && let Some(cookie) =
+                self.admission.admit(context.now, &context.shared.secret, initiation, cookie)
         {
             send_plain(context.socket, address, &Datagram::Cookie { to: from, cookie }, 0);
         }
@@ -151,7 +160,9 @@ impl Handshakes {
     /// Answers one new initiation, as `id`, and the copies of those that have been answered.
     pub fn answer(&mut self, vat: &Vat, context: &mut Context<'_>, id: ConnectionId) {
         let mut has_worked = false;
-        while let Some(initiation) = self.admission.next(context.now, !has_worked, |it| self.answered.contains_key(&it.mac)) {
+        while let Some(initiation) =
+            self.admission.next(context.now, !has_worked, |it| self.answered.contains_key(&it.mac))
+        {
             if !self.answered.contains_key(&initiation.mac) {
                 has_worked = true;
                 let Some(answer) = self.make_answer(vat, context.now, id, &initiation) else {

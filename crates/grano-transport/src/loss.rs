@@ -63,7 +63,8 @@ impl Loss {
     }
 
     pub fn is_lossy(&self, now: Time, pool: &Pool) -> bool {
-        self.run < CLEAN_RUN && (now < self.lossy_until || pool.0 < CLEAN_RUN || self.arrivals < FIRST_DATAGRAMS)
+        self.run < CLEAN_RUN
+            && (now < self.lossy_until || pool.0 < CLEAN_RUN || self.arrivals < FIRST_DATAGRAMS)
     }
 
     /// How many datagrams one parity may cover.

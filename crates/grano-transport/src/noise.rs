@@ -31,7 +31,12 @@ impl Identity {
     }
 
     /// `remote` is the responder's X25519 key, which only a dialler knows.
-    fn start(&self, responder: PublicKey, dial: ConnectionId, remote: Option<[u8; 32]>) -> Option<HandshakeState> {
+    fn start(
+        &self,
+        responder: PublicKey,
+        dial: ConnectionId,
+        remote: Option<[u8; 32]>,
+    ) -> Option<HandshakeState> {
         // Two Ed25519 keys share each X25519 key, so the prologue says which one is meant.
         let prologue = [PROLOGUE, &responder.0, &dial].concat();
         let builder = Builder::new(PATTERN.parse().ok()?).local_private_key(&*self.scalar).ok()?;
@@ -43,7 +48,12 @@ impl Identity {
     }
 
     /// The first message. There is none for a key that nobody can own.
-    pub fn initiate(&self, remote: PublicKey, id: ConnectionId, hello: &[u8]) -> Option<(Initiator, Vec<u8>)> {
+    pub fn initiate(
+        &self,
+        remote: PublicKey,
+        id: ConnectionId,
+        hello: &[u8],
+    ) -> Option<(Initiator, Vec<u8>)> {
         let mut state = self.start(remote, id, Some(montgomery(remote)?))?;
         let message = write(&mut state, &encode(&Greeting { key: self.key, hello: hello.into() }))?;
         Some((Initiator(state.into()), message))

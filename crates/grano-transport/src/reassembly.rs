@@ -28,7 +28,8 @@ struct Partial {
 
 impl Partial {
     fn insert(&mut self, offset: usize, bytes: &[u8]) {
-        let before = self.parts.range(..=offset).next_back().filter(|(start, part)| *start + part.len() >= offset);
+        let before =
+            self.parts.range(..=offset).next_back().filter(|(start, part)| *start + part.len() >= offset);
         let start = before.map_or(offset, |(start, _)| *start);
         let mut part = self.take(start).unwrap_or_default();
         part.extend_from_slice(bytes.get(start + part.len() - offset..).unwrap_or_default());
@@ -51,7 +52,14 @@ impl Partial {
 
 impl Reassembly {
     /// Gives the link the batch if this piece completes it. Returns false if the piece must come again.
-    pub fn add(&mut self, link: &mut impl Link, batch: u64, offset: usize, is_last: bool, bytes: &[u8]) -> bool {
+    pub fn add(
+        &mut self,
+        link: &mut impl Link,
+        batch: u64,
+        offset: usize,
+        is_last: bool,
+        bytes: &[u8],
+    ) -> bool {
         let known = self.batches.get(&batch).map(|partial| partial.bytes);
         if offset == 0 && is_last {
             return link.take(batch, bytes);

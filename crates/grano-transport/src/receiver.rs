@@ -27,13 +27,22 @@ pub struct Receiver {
 
 impl Receiver {
     /// Takes the body of a new datagram, and any that it allows to be rebuilt.
-    pub fn take(&mut self, link: &mut impl Link, now: Time, number: u32, body: &[u8], signal: &mut impl FnMut(Signal<'_>)) {
+    pub fn take(
+        &mut self,
+        link: &mut impl Link,
+        now: Time,
+        number: u32,
+        body: &[u8],
+        signal: &mut impl FnMut(Signal<'_>),
+    ) {
         let rebuilt = match split(body) {
             Some((Body::Parity { group, members }, sum)) => {
                 self.received.insert(number);
                 self.rebuilder.parity(number, group, members, sum)
             }
-            _ => self.take_data(link, now, number, body, signal).and_then(|back| self.rebuilder.member(number, back, body)),
+            _ => self
+                .take_data(link, now, number, body, signal)
+                .and_then(|back| self.rebuilder.member(number, back, body)),
         };
         if let Some((number, body)) = rebuilt.filter(|(number, _)| self.received.is_new(*number)) {
             self.received.rebuilt = self.received.rebuilt.wrapping_add(1);

@@ -134,7 +134,8 @@ impl Sender {
 
     fn pull(&mut self, link: &mut impl Link, bytes: usize) {
         let Self { cursor, outbox, .. } = self;
-        self.has_more = cursor.as_mut().is_some_and(|cursor| link.pull(cursor, bytes, &mut |it| outbox.push(it)));
+        self.has_more =
+            cursor.as_mut().is_some_and(|cursor| link.pull(cursor, bytes, &mut |it| outbox.push(it)));
     }
 
     /// Whether all that it was given has arrived.
@@ -183,7 +184,8 @@ impl Sender {
         self.congestion.acknowledged(sent, datagrams, bytes, self.mtu.size, &self.rtt);
         self.loss.arrived(now, datagrams, &mut shared.pool);
         if number > self.rebuilt.1 {
-            let rebuilt = ack.rebuilt.wrapping_sub(std::mem::replace(&mut self.rebuilt, (ack.rebuilt, number)).0);
+            let rebuilt =
+                ack.rebuilt.wrapping_sub(std::mem::replace(&mut self.rebuilt, (ack.rebuilt, number)).0);
             (0..rebuilt).for_each(|_| self.count_loss(now, sent, shared));
         }
     }
@@ -277,10 +279,13 @@ impl Sender {
 
     /// How long the next datagram may wait for its parity, if it gets any.
     fn parity_delay(&self, turn: &Turn<'_>) -> Option<Duration> {
-        let is_wanted = self.loss.is_lossy(turn.now, &turn.shared.pool) && !self.congestion.is_congested(turn.now);
+        let is_wanted =
+            self.loss.is_lossy(turn.now, &turn.shared.pool) && !self.congestion.is_congested(turn.now);
         match turn.shared.protection {
             _ if !is_wanted => None,
-            Protection::Everything | Protection::HandOffs if self.outbox.has_urgent() => Some(URGENT_PARITY_DELAY),
+            Protection::Everything | Protection::HandOffs if self.outbox.has_urgent() => {
+                Some(URGENT_PARITY_DELAY)
+            }
             Protection::Everything => Some(PARITY_DELAY),
             _ => None,
         }
@@ -316,7 +321,8 @@ impl Sender {
 
         let (mut pieces, full) = (SmallVec::new(), limit - PARITY_OVERHEAD);
         while turn.train.len() + SCRAP <= full
-            && let Some(piece) = self.outbox.pop(full - turn.train.len() - PIECE_OVERHEAD, kind == Kind::Express)
+            && let Some(piece) =
+                self.outbox.pop(full - turn.train.len() - PIECE_OVERHEAD, kind == Kind::Express)
         {
             put(&piece.item(), turn.train.bytes);
             pieces.push(piece);
@@ -328,10 +334,20 @@ impl Sender {
         let size = self.finish(turn, limit);
         let ack_delay = if is_prompt { PROMPT_ACK_DELAY } else { ACK_DELAY };
         let parity_delay = parity_delay.unwrap_or_default();
-        self.flight.push(Sent { number, at: turn.now, size, charge: size, pieces, ack_delay, parity_delay, kind });
+        self.flight.push(Sent {
+            number,
+            at: turn.now,
+            size,
+            charge: size,
+            pieces,
+            ack_delay,
+            parity_delay,
+            kind,
+        });
         self.congestion.sent(turn.now, size, &self.rtt);
         self.express += if kind == Kind::Express { size } else { 0 };
-        if self.group.as_ref().is_some_and(|(group, _)| group.members.count_ones() >= self.loss.group_size()) {
+        if self.group.as_ref().is_some_and(|(group, _)| group.members.count_ones() >= self.loss.group_size())
+        {
             self.write_parity(turn);
         }
         size
@@ -350,7 +366,16 @@ impl Sender {
         let size = turn.train.finish(&self.key, at_least);
         if is_tracked {
             let (pieces, ack_delay, parity_delay) = (SmallVec::new(), PROMPT_ACK_DELAY, Duration::ZERO);
-            self.flight.push(Sent { number, at: turn.now, size, charge: 0, pieces, ack_delay, parity_delay, kind });
+            self.flight.push(Sent {
+                number,
+                at: turn.now,
+                size,
+                charge: 0,
+                pieces,
+                ack_delay,
+                parity_delay,
+                kind,
+            });
         }
     }
 

@@ -140,7 +140,13 @@ impl Transport {
     /// Sends a handshake's first datagram. Call it again, less and less often, until the link has changed.
     pub fn dial(&mut self, socket: &mut dyn Socket, now: Time, link: LinkId, remote: SocketAddr) {
         let id = self.new_id();
-        self.handshakes.dial(&self.vat, context!(self, socket, now), id, link, Address { remote, local: None });
+        self.handshakes.dial(
+            &self.vat,
+            context!(self, socket, now),
+            id,
+            link,
+            Address { remote, local: None },
+        );
     }
 
     /// Sends a link's new output, if it has a connection.
@@ -163,13 +169,21 @@ impl Transport {
     }
 
     /// Takes a datagram. Returns its link if it held any part of a batch. Call [`Self::send`] soon after.
-    pub fn receive(&mut self, socket: &mut dyn Socket, now: Time, address: Address, bytes: &mut [u8]) -> Option<LinkId> {
+    pub fn receive(
+        &mut self,
+        socket: &mut dyn Socket,
+        now: Time,
+        address: Address,
+        bytes: &mut [u8],
+    ) -> Option<LinkId> {
         match split(bytes)?.0 {
             Datagram::Sealed(header) if bytes.len() > HEADER + TAG => {
                 return self.receive_sealed(socket, now, address, header, bytes);
             }
             // Its size makes sure that no answer is larger.
-            Datagram::Initiation { from, cookie, mac, noise } if bytes.len() == BASE_SIZE && address.local.is_some() => {
+            Datagram::Initiation { from, cookie, mac, noise }
+                if bytes.len() == BASE_SIZE && address.local.is_some() =>
+            {
                 let initiation = Initiation { address, from, mac, noise: noise.to_vec() };
                 self.handshakes.take_initiation(context!(self, socket, now), initiation, cookie);
             }
@@ -177,7 +191,9 @@ impl Transport {
                 let opened = self.handshakes.take_response(&self.vat, now, to, noise)?;
                 self.add(opened);
             }
-            Datagram::Cookie { to, cookie } => self.handshakes.take_cookie(context!(self, socket, now), to, cookie),
+            Datagram::Cookie { to, cookie } => {
+                self.handshakes.take_cookie(context!(self, socket, now), to, cookie)
+            }
             Datagram::Reset { to, from } => self.take_reset(socket, now, to, from),
             _ => {}
         }
@@ -216,7 +232,8 @@ impl Transport {
 
     /// It may be forged, so the connection goes on listening while another is made.
     fn take_reset(&mut self, socket: &mut dyn Socket, now: Time, id: ConnectionId, from: ConnectionId) {
-        let Some(entry) = self.entries.get_mut(&id).filter(|it| it.connection.sender.header().to == from) else {
+        let Some(entry) = self.entries.get_mut(&id).filter(|it| it.connection.sender.header().to == from)
+        else {
             return;
         };
         let (link, was_reset) = (entry.link, std::mem::replace(&mut entry.is_reset, true));
@@ -266,7 +283,9 @@ impl Transport {
         let ids = self.links.get_mut(&entry.link).expect("a connection's link is listed");
         ids.retain(|other| *other != id);
         match ids.last() {
-            Some(&last) if entry.connection.sender.is_carrying() => self.choose(entry.link, last, Cursor::default()),
+            Some(&last) if entry.connection.sender.is_carrying() => {
+                self.choose(entry.link, last, Cursor::default())
+            }
             Some(_) => {}
             None => {
                 self.links.remove(&entry.link);
@@ -277,9 +296,14 @@ impl Transport {
 
     /// Drops the connections of a link that has ended, once both goodbyes have arrived or none can.
     fn drop_if_done(&mut self, socket: &mut dyn Socket, now: Time, link: LinkId) {
-        let Some(carrier) = self.links.get(&link).and_then(|ids| ids.last()).map(|id| &self.entries[id]) else { return };
+        let Some(carrier) = self.links.get(&link).and_then(|ids| ids.last()).map(|id| &self.entries[id])
+        else {
+            return;
+        };
         let is_fenced = || self.vat.links().status(link).is_none_or(|status| status.is_fenced);
-        let is_done = |since| now > since + CLOSING || carrier.is_reset || carrier.connection.sender.is_done() && is_fenced();
+        let is_done = |since| {
+            now > since + CLOSING || carrier.is_reset || carrier.connection.sender.is_done() && is_fenced()
+        };
         if carrier.closing.is_some_and(is_done) {
             for id in self.links.remove(&link).unwrap_or_default() {
                 let mut entry = self.entries.remove(&id).expect("a link's connections exist");
@@ -293,7 +317,10 @@ impl Transport {
         let mut due = SmallVec::<[ConnectionId; 16]>::new();
         while self.first_timer() <= now {
             due.extend(self.timers.pop().map(|Reverse((_, id))| id));
-            due.last().and_then(|id| self.entries.get_mut(id)).into_iter().for_each(|it| it.timer = Time::NEVER);
+            due.last()
+                .and_then(|id| self.entries.get_mut(id))
+                .into_iter()
+                .for_each(|it| it.timer = Time::NEVER);
         }
         for id in due {
             let entry = self.entries.get_mut(&id).expect("its timer was live");
@@ -337,7 +364,8 @@ impl Transport {
         // In one order, so that a simulation repeats.
         ids.sort_unstable();
         for id in ids {
-            let Some(Entry { link, connection, closing, .. }) = self.entries.get_mut(&id).map(|it| &mut **it) else {
+            let Some(Entry { link, connection, closing, .. }) = self.entries.get_mut(&id).map(|it| &mut **it)
+            else {
                 continue;
             };
             let (link, number) = (*link, connection.sender.header().number);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use grano_vat::ErrorKind;
 
 use super::relay::{Relay, intrude};
-use super::support::{Node, echo, eventually};
+use super::support::{Node, echo, eventually, relayed};
 use crate::{DialPolicy, NetConfig};
 
 #[tokio::test]
@@ -25,17 +25,25 @@ async fn calls_of_every_size_come_back_in_order() {
 async fn a_caller_who_waits_for_each_reply_costs_one_packet_each_way() {
     let (alice, carol) = (Node::start(), Node::start());
     let cap = alice.reach(&carol);
-    for number in 0..2000 {
-        assert_eq!(echo(&cap, b"ping").await.unwrap(), number);
-    }
-    for node in [alice, carol] {
-        let packets = node.driver.stats().packets_sent;
-        assert!((2000..2100).contains(&packets), "{packets}");
+    let sent = || [&alice, &carol].map(|node| node.driver.stats());
+    for numbers in [0..2100, 2100..4100] {
+        let before = sent();
+        for number in numbers.clone() {
+            assert_eq!(echo(&cap, b"ping").await.unwrap(), number);
+        }
+        for (before, after) in before.into_iter().zip(sent()) {
+            // There is parity besides, until the path has proved clean.
+            let parity = if numbers.start == 0 { after.repeats } else { 0 };
+            let (packets, calls) =
+                (after.packets_sent - before.packets_sent - parity, numbers.end - numbers.start);
+            assert!((calls - 1..calls + 100).contains(&packets), "{packets}");
+        }
     }
 }
 
 #[tokio::test]
 async fn crossed_dials_end_in_one_connection() {
+    let mut pairs = Vec::new();
     for _ in 0..20 {
         let (alice, carol) = (Node::start(), Node::start());
         let (there, back) = (alice.reach(&carol), carol.reach(&alice));
@@ -43,20 +51,13 @@ async fn crossed_dials_end_in_one_connection() {
             let (first, second) = (echo(&there, b"there"), echo(&back, b"back"));
             assert_eq!((first.await.unwrap(), second.await.unwrap()), (number, number));
         }
+        pairs.push((alice, carol, there));
+    }
+    for (alice, carol, there) in pairs {
         let single = |node: &Node| node.driver.stats().connections == 1;
         eventually("one connection was left", || single(&alice) && single(&carol)).await;
         assert_eq!(echo(&there, b"still").await.unwrap(), 10);
     }
-}
-
-/// Two nodes that can only meet through a relay.
-async fn relayed() -> (Node, Node, Relay) {
-    let (alice, relay) = (Node::start(), Relay::bind().await);
-    // Keeps Carol from dialling back.
-    let dial_policy = DialPolicy::PublicOnly;
-    let carol = Node::with(NetConfig { advertise: relay.hints.clone(), dial_policy, ..NetConfig::default() });
-    relay.forward_to(carol.driver.local_addr());
-    (alice, carol, relay)
 }
 
 #[tokio::test]

@@ -1,0 +1,161 @@
+//! Two connections on a modelled path, in virtual time. The simulator runs whole transports under real vats.
+
+mod path;
+
+use std::time::Duration;
+
+use grano_vat::MAX_BATCH;
+
+use self::path::{Conditions, Pair};
+use crate::Protection;
+use crate::datagram::BASE_SIZE;
+use crate::link::Link;
+use crate::reassembly::Reassembly;
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+const CLEAN: Conditions =
+    Conditions { rtt: ms(40), loss: 0.0, repeats: 0.0, jitter: ms(0), mtu: 1472, rate: None };
+const LOSSY: Conditions = Conditions { loss: 0.01, ..CLEAN };
+/// 10 Mbit/s, and a queue as long as the round trip.
+const NARROW: Conditions = Conditions { rate: Some((1_250_000, ms(40))), ..CLEAN };
+
+#[test]
+fn every_batch_arrives_whole_on_any_path() {
+    for seed in 0..60 {
+        let loss = [0.0, 0.001, 0.01, 0.03, 0.1, 0.3][seed as usize % 6];
+        let (jitter, mtu) = (ms(seed % 4 * 10), [BASE_SIZE, 1472, 65_000][seed as usize / 20]);
+        let mut pair = Pair::new(seed, Conditions { loss, repeats: 0.05, jitter, mtu, ..CLEAN });
+        for round in 0..300 {
+            pair.offer(round % 2, [1, 100, 1150, 1500, 9000, 70_000, 30][round % 7], round % 3 == 0);
+            pair.run(ms(round as u64 % 5));
+        }
+        pair.finish();
+    }
+}
+
+/// The delays of 10,000 batches beyond the path's own, sorted. The window has opened before the first.
+fn excess(conditions: Conditions, protection: Protection, gap: Duration, is_hand_off: bool) -> Vec<Duration> {
+    let mut pair = Pair::new(1, conditions);
+    pair.ends[0].shared.protection = protection;
+    for _ in 0..10_500 {
+        pair.offer(0, 400, is_hand_off);
+        pair.run(gap);
+    }
+    let mut delays: Vec<_> =
+        pair.finish().into_iter().skip(500).map(|delay| delay - conditions.rtt / 2).collect();
+    delays.sort();
+    delays
+}
+
+#[test]
+fn parity_repairs_a_loss_without_a_round_trip() {
+    assert_eq!(excess(LOSSY, Protection::Everything, ms(100), true)[9990], ms(0));
+    assert!(excess(LOSSY, Protection::Everything, ms(1) / 2, true)[9990] <= ms(1));
+    assert!(excess(LOSSY, Protection::Everything, ms(1), false)[9990] <= ms(4));
+    assert_eq!(excess(LOSSY, Protection::HandOffs, ms(100), true)[9990], ms(0));
+    assert!(excess(LOSSY, Protection::HandOffs, ms(100), false)[9990] >= ms(40));
+}
+
+#[test]
+fn a_path_that_has_proved_clean_gets_no_parity_until_it_loses_again() {
+    let mut pair = Pair::new(1, CLEAN);
+    let mut parities = |loss| {
+        let before = pair.ends[0].shared.parities;
+        pair.conditions.loss = loss;
+        for _ in 0..3000 {
+            pair.offer(0, 400, true);
+            pair.run(ms(1));
+        }
+        pair.ends[0].shared.parities - before
+    };
+    assert!(parities(0.0) > 1000);
+    assert_eq!(parities(0.0), 0);
+    assert!(parities(0.01) > 1000);
+    assert!(parities(0.01) > 1000, "losses that were rebuilt still count");
+}
+
+#[test]
+fn random_loss_does_not_shrink_the_window() {
+    let mut pair = Pair::new(1, LOSSY);
+    (0..1000).for_each(|_| pair.offer(0, 48_000, false));
+    let slowest = pair.finish().into_iter().max().unwrap();
+    assert!(slowest < ms(1000), "48 MB took {slowest:?}");
+}
+
+#[test]
+fn a_bottleneck_is_filled_without_parity_and_hand_offs_pass_the_backlog() {
+    let mut pair = Pair::new(1, NARROW);
+    (0..250).for_each(|_| pair.offer(0, 48_000, false));
+    pair.run(ms(2000));
+    let parities = pair.ends[0].shared.parities;
+    pair.run(ms(5000));
+    assert_eq!(pair.ends[0].shared.parities, parities);
+    pair.offer_ahead(0, 400);
+    let delays = pair.finish();
+    assert!(delays[250] <= ms(61), "the hand-off took {:?}", delays[250]);
+    assert!(delays[249] < ms(11_000), "12 MB took {:?}", delays[249]);
+    assert!(pair.dropped * 50 < pair.sent, "{} of {} were dropped", pair.dropped, pair.sent);
+}
+
+#[test]
+fn a_policer_is_not_flooded() {
+    let mut pair = Pair::new(1, Conditions { rate: Some((1_250_000, ms(3))), ..CLEAN });
+    (0..250).for_each(|_| pair.offer(0, 48_000, false));
+    let slowest = pair.finish().into_iter().max().unwrap();
+    assert!(slowest < ms(14_000), "12 MB took {slowest:?}");
+    assert!(pair.dropped * 4 < pair.sent, "{} of {} were dropped", pair.dropped, pair.sent);
+}
+
+#[test]
+fn the_datagram_size_follows_the_path_up_and_down() {
+    let mut pair = Pair::new(1, CLEAN);
+    for (mtu, found) in [(1472, 1472), (1400, 1372), (1252, BASE_SIZE)] {
+        pair.conditions.mtu = mtu;
+        for _ in 0..300 {
+            pair.offer(0, 5000, false);
+            pair.run(ms(10));
+        }
+        pair.offer(0, 5000, false);
+        assert_eq!(pair.last_sizes[0], found);
+        pair.finish();
+    }
+}
+
+#[test]
+fn a_link_comes_back_promptly_after_an_outage() {
+    let mut pair = Pair::new(1, CLEAN);
+    pair.conditions.loss = 1.0;
+    (0..10).for_each(|_| pair.offer(0, 400, false));
+    pair.run(ms(4000));
+    assert!(pair.sent < 40, "{} datagrams went into the void", pair.sent);
+    pair.conditions.loss = 0.0;
+    assert!(pair.finish().into_iter().all(|delay| delay < ms(4350)));
+    assert_eq!(pair.ends[0].shared.lost, 0, "an outage says nothing about the path");
+}
+
+#[test]
+fn a_batch_that_the_link_had_no_room_for_comes_again() {
+    let mut pair = Pair::new(1, LOSSY);
+    pair.ends[1].link.is_full = true;
+    [100, 5000, 100, 50_000].into_iter().for_each(|size| pair.offer(0, size, false));
+    pair.run(ms(1000));
+    pair.ends[1].link.is_full = false;
+    assert!(pair.finish().into_iter().all(|delay| delay >= ms(1000)));
+}
+
+#[test]
+fn pieces_that_never_make_a_batch_take_bounded_room() {
+    let (mut reassembly, mut link) = (Reassembly::default(), path::Batches::default());
+    assert!(!reassembly.add(&mut link, 5, MAX_BATCH, true, &[0]));
+    let kept =
+        (2..).take_while(|batch| reassembly.add(&mut link, batch * 2, 1 << 20, false, &[0; 1000])).count();
+    assert!((10_000..20_000).contains(&kept), "{kept}");
+    // The batch that the link needs next still fits.
+    assert!(
+        reassembly.add(&mut link, 1, 1, true, &[1; 7]) && reassembly.add(&mut link, 1, 0, false, &[1; 3])
+    );
+    assert!(link.has(1));
+}
