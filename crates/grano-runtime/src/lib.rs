@@ -20,6 +20,7 @@ mod pool;
 mod port;
 mod route;
 mod shard;
+mod socket;
 mod stats;
 mod tcp;
 #[cfg(test)]

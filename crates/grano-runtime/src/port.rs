@@ -9,10 +9,14 @@ use mio::{Interest, Registry, Token};
 use parking_lot::Mutex;
 use socket2::Socket;
 
-use crate::tcp::socket;
-use crate::udp;
+use crate::socket;
+use crate::wakeup::WAKE;
 
-pub(crate) const LISTENER: Token = Token(udp::LAST_TOKEN.0 + 1);
+/// The listening UDP socket, and then those that dial over IPv4 and IPv6.
+pub(crate) const UDP_SOCKETS: usize = 3;
+pub(crate) const FIRST_UDP_TOKEN: usize = WAKE.0 + 1;
+/// TCP connections get the tokens after this.
+pub(crate) const LISTENER: Token = Token(FIRST_UDP_TOKEN + UDP_SOCKETS);
 /// How many ports the kernel may pick for TCP before one is free for UDP too.
 const PICKS: usize = 64;
 
@@ -29,7 +33,7 @@ impl Port {
             let listener = socket::listen(wanted)?;
             let address = listener.local_addr()?.as_socket().ok_or(ErrorKind::InvalidData)?;
             // A socket shares its port only if both allow it, so this displaces none but one that was freed.
-            let datagrams = udp::unbound(address)?;
+            let datagrams = socket::for_datagrams(address)?;
             datagrams.set_reuse_address(wanted.port() != 0)?;
             match datagrams.bind(&address.into()) {
                 Err(error) if error.kind() == ErrorKind::AddrInUse && picks.next().is_some() => continue,

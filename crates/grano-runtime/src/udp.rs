@@ -9,28 +9,15 @@ use grano_transport::Address;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
-use socket2::{Domain, Socket, Type};
+use socket2::Socket;
 
-use crate::port::Port;
+use crate::port::{FIRST_UDP_TOKEN, Port, UDP_SOCKETS};
+use crate::socket;
 use crate::stats::Counters;
-use crate::wakeup::WAKE;
 
-/// The listening socket's token, then those of the sockets that dial over IPv4 and IPv6.
-const FIRST_TOKEN: usize = WAKE.0 + 1;
-const SOCKETS: usize = 3;
-pub(crate) const LAST_TOKEN: Token = Token(FIRST_TOKEN + SOCKETS - 1);
-/// The kernel gives as much of this as its limits allow. One buffer serves all links.
-const BUFFER_BYTES: usize = 4 << 20;
 /// What one read may return. The kernel merges datagrams up to this size.
 const READS: usize = 16;
 const READ_BYTES: usize = 1 << 16;
-
-pub(crate) fn unbound(address: SocketAddr) -> io::Result<Socket> {
-    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
-    socket.set_recv_buffer_size(BUFFER_BYTES)?;
-    socket.set_send_buffer_size(BUFFER_BYTES)?;
-    Ok(socket)
-}
 
 struct Bound {
     socket: Socket,
@@ -39,7 +26,7 @@ struct Bound {
 }
 
 pub(crate) struct UdpSockets {
-    sockets: [Option<Bound>; SOCKETS],
+    sockets: [Option<Bound>; UDP_SOCKETS],
     listening: SocketAddr,
     registry: Registry,
     counters: Arc<Counters>,
@@ -67,7 +54,7 @@ impl UdpSockets {
 
     fn add(&mut self, index: usize, socket: Socket) -> io::Result<()> {
         let state = UdpSocketState::new((&socket).into())?;
-        let token = Token(FIRST_TOKEN + index);
+        let token = Token(FIRST_UDP_TOKEN + index);
         self.registry.register(&mut SourceFd(&socket.as_raw_fd()), token, Interest::READABLE)?;
         self.sockets[index] = Some(Bound { socket, state, may_have_input: true });
         Ok(())
@@ -75,7 +62,7 @@ impl UdpSockets {
 
     /// Notes an event. Returns whether it was for one of these sockets.
     pub(crate) fn notice(&mut self, token: Token) -> bool {
-        let bound = self.sockets.get_mut(token.0 - FIRST_TOKEN).and_then(Option::as_mut);
+        let bound = self.sockets.get_mut(token.0 - FIRST_UDP_TOKEN).and_then(Option::as_mut);
         bound.map(|bound| bound.may_have_input = true).is_some()
     }
 
@@ -85,7 +72,7 @@ impl UdpSockets {
 
     /// Reads each socket once. `take` gets the sockets back, so that it can reply.
     pub(crate) fn read(&mut self, inbox: &mut Inbox, mut take: impl FnMut(&mut Self, Address, &mut [u8])) {
-        for index in 0..SOCKETS {
+        for index in 0..UDP_SOCKETS {
             let Some(bound) = self.sockets[index].as_mut().filter(|bound| bound.may_have_input) else {
                 continue;
             };
@@ -117,7 +104,7 @@ impl UdpSockets {
             IpAddr::V6(_) => (2, SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0))),
         };
         if self.sockets[index].is_none() {
-            let socket = unbound(any)?;
+            let socket = socket::for_datagrams(any)?;
             socket.bind(&any.into())?;
             self.add(index, socket)?;
         }

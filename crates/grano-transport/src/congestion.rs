@@ -18,6 +18,8 @@ const HEADROOM: usize = 4;
 const HEAVY_LOSS: f32 = 0.2;
 /// Round trips between two cuts, short of heavy loss. A rival that ignores loss would otherwise take everything.
 const ROUNDS_BETWEEN_CUTS: u32 = 4;
+/// Round trips after a cut in which the window grows slowly even with no queue, since a rival has backed off too.
+const CAUTIOUS_ROUNDS: u32 = 12;
 /// What may leave back to back: this many datagrams, or this much time's worth.
 const BURST_DATAGRAMS: usize = 12;
 const BURST_TIME: Duration = Duration::from_millis(2);
@@ -31,8 +33,9 @@ pub struct Congestion {
     pub in_flight: usize,
     /// When the window was last cut. Until then it doubles in each round trip.
     last_cut: Option<Time>,
-    /// The window is well used until then.
+    /// Until when the window counts as well used, and as full.
     used_until: Time,
+    full_until: Time,
     /// The part of the last few dozen datagrams that was lost.
     recent_loss: f32,
     congested_until: Time,
@@ -47,6 +50,7 @@ impl Default for Congestion {
             in_flight: 0,
             last_cut: None,
             used_until: Time(0),
+            full_until: Time(0),
             recent_loss: 0.0,
             congested_until: Time(0),
             paced_until: Time(0),
@@ -55,6 +59,10 @@ impl Default for Congestion {
 }
 
 impl Congestion {
+    pub fn window(&self) -> usize {
+        self.window
+    }
+
     pub fn room(&self) -> usize {
         self.window.saturating_sub(self.in_flight)
     }
@@ -95,16 +103,25 @@ impl Congestion {
         if self.in_flight * HEADROOM >= self.window {
             self.used_until = now + rtt.smoothed;
         }
+        if self.room() == 0 {
+            self.full_until = now + rtt.smoothed;
+        }
     }
 
     /// Some `datagrams`, of which the last was sent at `sent`, have arrived.
     pub fn acknowledged(&mut self, sent: Time, datagrams: u32, bytes: usize, size: usize, rtt: &Rtt) {
         self.recent_loss *= (1.0 - 1.0 / 64.0_f32).powi(datagrams as i32);
+        if sent <= self.full_until
+            && (self.recent_loss > HEAVY_LOSS || rtt.is_queueing() && rtt.queue() > REAL_QUEUE)
+        {
+            self.congested_until = sent + CONGESTION_MEMORY;
+        }
         if sent > self.used_until || self.last_cut.is_some_and(|cut| sent <= cut) {
             return;
         }
         let growth = match self.last_cut {
             _ if rtt.is_queueing() || self.recent_loss > HEAVY_LOSS => bytes * size / self.window,
+            Some(cut) if sent < cut + CAUTIOUS_ROUNDS * rtt.smoothed => bytes * size / self.window,
             Some(_) => bytes / 4,
             None => bytes,
         };
@@ -118,14 +135,17 @@ impl Congestion {
         if !is_heavy && !rtt.is_queueing() {
             return;
         }
-        if sent <= self.used_until && (is_heavy || rtt.queue() > REAL_QUEUE) {
-            self.congested_until = now + CONGESTION_MEMORY;
-        }
         let pause = if is_heavy { Duration::ZERO } else { (ROUNDS_BETWEEN_CUTS - 1) * rtt.smoothed };
-        if self.last_cut.is_none_or(|cut| sent > cut + pause) {
-            let tenths = if self.last_cut.is_some() { 7 } else { 5 };
-            (self.window, self.last_cut) = ((self.window * tenths / 10).max(2 * size), Some(now));
-        }
+        let kept = match self.last_cut {
+            None => 0.5,
+            Some(cut) if sent <= cut + pause => return,
+            Some(_) if is_heavy => 0.7,
+            // The last cut did not end the losses, so whoever fills the queue is not backing off.
+            Some(cut) if sent <= cut + 2 * pause => 0.85,
+            // A little more than drains the queue.
+            Some(_) => (1.0 - 1.5 * rtt.queue().div_duration_f32(rtt.latest())).clamp(0.5, 0.85),
+        };
+        (self.window, self.last_cut) = (((self.window as f32 * kept) as usize).max(2 * size), Some(now));
     }
 
     /// Starts afresh, on a path that has been silent or has changed.

@@ -6,8 +6,14 @@ use grano_vat::{Cursor, LinkId, Transmit, Vat};
 pub const GOODBYE: u64 = 0;
 
 pub trait Link {
-    /// Gives out batches until they add up to `bytes`. Returns whether more may be left.
-    fn pull(&mut self, cursor: &mut Cursor, bytes: usize, each: &mut dyn FnMut(Transmit)) -> bool;
+    /// Gives out batches until they add up to `bytes`, with large bodies cut into `chunk`s. Returns whether more may be left.
+    fn pull(
+        &mut self,
+        cursor: &mut Cursor,
+        bytes: usize,
+        chunk: usize,
+        each: &mut dyn FnMut(Transmit),
+    ) -> bool;
     /// Whether a batch is needed no more.
     fn has(&self, number: u64) -> bool;
     /// Takes a whole batch. Returns false if it must come again.
@@ -15,10 +21,16 @@ pub trait Link {
 }
 
 impl Link for (&Vat, LinkId) {
-    fn pull(&mut self, cursor: &mut Cursor, mut bytes: usize, each: &mut dyn FnMut(Transmit)) -> bool {
+    fn pull(
+        &mut self,
+        cursor: &mut Cursor,
+        mut bytes: usize,
+        chunk: usize,
+        each: &mut dyn FnMut(Transmit),
+    ) -> bool {
         let mut links = self.0.links();
         while bytes > 0 {
-            let Some(batch) = links.transmit(self.1, cursor) else { return false };
+            let Some(batch) = links.transmit_chunked(self.1, cursor, chunk) else { return false };
             bytes = bytes.saturating_sub(batch.bytes.len());
             each(batch);
         }

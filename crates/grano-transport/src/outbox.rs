@@ -31,6 +31,8 @@ pub struct Outbox {
     /// Urgent pieces, then lost ones, then the rest.
     queues: [VecDeque<Piece>; 3],
     pub bytes: usize,
+    /// The queue that is served first.
+    first: usize,
 }
 
 impl Outbox {
@@ -52,10 +54,15 @@ impl Outbox {
         !self.queues[0].is_empty()
     }
 
-    /// Takes up to `room` bytes of the first piece.
+    /// The queues take turns at starting a datagram. Later batches wait for earlier ones, so none may starve.
+    pub fn rotate(&mut self) {
+        self.first = (self.first + 1) % self.queues.len();
+    }
+
+    /// Takes up to `room` bytes of the next piece.
     pub fn pop(&mut self, room: usize, only_urgent: bool) -> Option<Piece> {
-        let queues = if only_urgent { 1 } else { 3 };
-        let queue = self.queues[..queues].iter_mut().find(|queue| !queue.is_empty())?;
+        let order = if only_urgent { &[0][..] } else { &[self.first, 0, 1, 2] };
+        let queue = &mut self.queues[*order.iter().find(|&&queue| !self.queues[queue].is_empty())?];
         let first = queue.front_mut()?;
         self.bytes -= first.bytes.len().min(room);
         if first.bytes.len() <= room {

@@ -27,6 +27,7 @@ const PARITY_DELAY: Duration = Duration::from_millis(4);
 const EXPRESS_BYTES: usize = 16 << 10;
 /// What is taken from the link at once. The rest waits there, where small frames can pass large ones.
 const PULL_BYTES: usize = 64 << 10;
+const CHUNKS_IN_WINDOW: usize = 8;
 /// What one connection may send before the others get their turn.
 const TURN_BYTES: usize = 256 << 10;
 /// A datagram with less room than this is full.
@@ -133,9 +134,11 @@ impl Sender {
     }
 
     fn pull(&mut self, link: &mut impl Link, bytes: usize) {
-        let Self { cursor, outbox, .. } = self;
+        let Self { cursor, outbox, congestion, .. } = self;
+        // What comes after a chunk waits for it, so on a slow path it is small.
+        let chunk = congestion.window() / CHUNKS_IN_WINDOW;
         self.has_more =
-            cursor.as_mut().is_some_and(|cursor| link.pull(cursor, bytes, &mut |it| outbox.push(it)));
+            cursor.as_mut().is_some_and(|cursor| link.pull(cursor, bytes, chunk, &mut |it| outbox.push(it)));
     }
 
     /// Whether all that it was given has arrived.
@@ -330,6 +333,9 @@ impl Sender {
         if let (Some(delay), Some((group, due))) = (parity_delay, &mut self.group) {
             group.add(number, turn.train.body());
             *due = (turn.now + delay).min(*due);
+        }
+        if kind == Kind::Data {
+            self.outbox.rotate();
         }
         let size = self.finish(turn, limit);
         let ack_delay = if is_prompt { PROMPT_ACK_DELAY } else { ACK_DELAY };

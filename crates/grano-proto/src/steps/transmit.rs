@@ -11,7 +11,8 @@ use crate::ids::LinkId;
 use crate::link::log::{Cursor, Transmit, Urgency};
 use crate::link::uploads::{Large, Upload};
 
-const CHUNK_BYTES: usize = 48 << 10;
+const SMALLEST_CHUNK: usize = 2 << 10;
+const LARGEST_CHUNK: usize = 48 << 10;
 /// No chunk is made while this much is unacknowledged.
 const CHUNKS_IN_FLIGHT: usize = 8 << 20;
 const RELEASES_PER_BATCH: usize = 4096;
@@ -24,6 +25,16 @@ impl<H: Host> Endpoint<H> {
 
     /// The next packet for a connection: an unacknowledged batch that it has not sent, or else a new one.
     pub fn transmit(&mut self, link: LinkId, cursor: &mut Cursor) -> Option<Transmit> {
+        self.transmit_chunked(link, cursor, LARGEST_CHUNK)
+    }
+
+    /// The same, for a path on which other frames should not wait behind more than `chunk_bytes` of a large body.
+    pub fn transmit_chunked(
+        &mut self,
+        link: LinkId,
+        cursor: &mut Cursor,
+        chunk_bytes: usize,
+    ) -> Option<Transmit> {
         let l = self.links.find(link.0).filter(|&l| self.links[l].terms.is_some())?;
         let link = &self.links[l];
         let is_due = link.urgency.is_some() || self.has_chunk(l);
@@ -32,7 +43,7 @@ impl<H: Host> Endpoint<H> {
             // An echo after a lapse would revive the other side's lease.
             self.check_lease(l, now);
             if self.links[l].is_open() {
-                self.seal(l, now);
+                self.seal(l, now, chunk_bytes.clamp(SMALLEST_CHUNK, LARGEST_CHUNK));
             }
         }
         let link = &mut self.links[l];
@@ -47,14 +58,14 @@ impl<H: Host> Endpoint<H> {
         Some(batch.clone())
     }
 
-    fn seal(&mut self, l: u32, now: Time) {
+    fn seal(&mut self, l: u32, now: Time, chunk_bytes: usize) {
         let link = &mut self.links[l];
         let (is_lazy, was_empty) = (link.lazy_ticks > 1, !link.log.has_unsealed());
         // Chunks and other frames take turns, so that neither waits long for the other. A hand-off stays small.
         link.uploads.is_due = !link.uploads.is_due;
         let is_due = was_empty || link.uploads.is_due && link.urgency != Some(Urgency::Urgent);
         if !link.log.has_full() && is_due && self.has_chunk(l) {
-            self.write_chunk(l);
+            self.write_chunk(l, chunk_bytes);
         }
         let released = self.write_releases(l);
 
@@ -121,11 +132,11 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Writes a chunk of the next upload in turn, and the frame that uses it if it was the last.
-    fn write_chunk(&mut self, l: u32) {
+    fn write_chunk(&mut self, l: u32, most: usize) {
         let link = &mut self.links[l];
         let Some((index, mut upload)) = link.uploads.next() else { return };
         let (bytes, sent) = (&upload.payload().bytes, upload.sent);
-        let end = bytes.len().min(sent + CHUNK_BYTES);
+        let end = bytes.len().min(sent + most);
         link.log
             .write(&Frame::Chunk { upload: index, first: sent == 0, bytes: bytes[sent..end].into() }, true);
         link.last_message = link.log.open_number();

@@ -3,7 +3,6 @@
 mod connection;
 mod framing;
 mod randomness;
-pub(crate) mod socket;
 mod stream;
 mod tls;
 mod transport;

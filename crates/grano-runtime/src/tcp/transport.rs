@@ -15,10 +15,10 @@ use socket2::Socket;
 use tracing::{debug, warn};
 
 use super::connection::{Connection, Context, not_needed};
-use super::socket;
 use super::stream::Stream;
 use super::tls::Tls;
 use crate::port::{LISTENER, Port};
+use crate::socket;
 use crate::stats::Counters;
 
 /// Accepted connections that have not opened yet. One more ends the oldest, so idlers cannot lock others out.

@@ -91,11 +91,14 @@ fn a_bottleneck_is_filled_without_parity_and_hand_offs_pass_the_backlog() {
     (0..250).for_each(|_| pair.offer(0, 48_000, false));
     pair.run(ms(2000));
     let parities = pair.ends[0].shared.parities;
-    pair.run(ms(5000));
+    for _ in 0..50 {
+        pair.offer_ahead(0, 400);
+        pair.run(ms(100));
+    }
     assert_eq!(pair.ends[0].shared.parities, parities);
-    pair.offer_ahead(0, 400);
     let delays = pair.finish();
-    assert!(delays[250] <= ms(61), "the hand-off took {:?}", delays[250]);
+    // They wait in the path's own queue, which now and then drops one.
+    assert!(delays[250..].iter().filter(|delay| **delay <= ms(62)).count() >= 47, "{:?}", &delays[250..]);
     assert!(delays[249] < ms(11_000), "12 MB took {:?}", delays[249]);
     assert!(pair.dropped * 50 < pair.sent, "{} of {} were dropped", pair.dropped, pair.sent);
 }

@@ -41,7 +41,7 @@ pub struct Batches {
 }
 
 impl Link for Batches {
-    fn pull(&mut self, _: &mut Cursor, mut bytes: usize, each: &mut dyn FnMut(Transmit)) -> bool {
+    fn pull(&mut self, _: &mut Cursor, mut bytes: usize, _: usize, each: &mut dyn FnMut(Transmit)) -> bool {
         while let Some(batch) = self.unsent.pop_front_if(|_| bytes > 0) {
             bytes = bytes.saturating_sub(batch.bytes.len());
             each(batch);

@@ -1,4 +1,4 @@
-//! Non-blocking TCP sockets, set up for small packets that must not wait.
+//! Sockets, set up for small packets that must not wait.
 
 use std::io;
 use std::net::SocketAddr;
@@ -9,8 +9,17 @@ use socket2::{Domain, Socket, Type};
 /// pass large ones.
 const UNSENT_LIMIT: u32 = 32 * 1024;
 const BACKLOG: i32 = 4096;
+/// The kernel gives as much of this as its limits allow. One buffer serves all links.
+const BUFFER_BYTES: usize = 4 << 20;
 
-fn socket(address: SocketAddr) -> io::Result<Socket> {
+pub(crate) fn for_datagrams(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    socket.set_recv_buffer_size(BUFFER_BYTES)?;
+    socket.set_send_buffer_size(BUFFER_BYTES)?;
+    Ok(socket)
+}
+
+fn for_stream(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     socket.set_tcp_nodelay(true)?;
     // Some kernels default to BBR, which stalls small packets whenever it probes the round trip.
@@ -21,7 +30,7 @@ fn socket(address: SocketAddr) -> io::Result<Socket> {
 
 /// Accepted sockets inherit the listener's options.
 pub(crate) fn listen(address: SocketAddr) -> io::Result<Socket> {
-    let listener = socket(address)?;
+    let listener = for_stream(address)?;
     listener.set_reuse_address(true)?;
     listener.bind(&address.into())?;
     listener.listen(BACKLOG)?;
@@ -35,7 +44,7 @@ pub(crate) fn accept(listener: &Socket) -> io::Result<(Socket, SocketAddr)> {
 
 /// Starts to connect. Writes would block until that succeeds, and fail if it does not.
 pub(crate) fn connect(address: SocketAddr) -> io::Result<Socket> {
-    let socket = socket(address)?;
+    let socket = for_stream(address)?;
     // Or the port that the kernel picks could keep a restarting node on this machine from listening.
     socket.set_reuse_address(true)?;
     match socket.connect(&address.into()) {
