@@ -13,7 +13,7 @@ type Graph = BTreeMap<Name, BTreeSet<Name>>;
 type ReExports = BTreeMap<Name, Name>;
 
 /// In these, the files within a folder import one way too.
-const STRICT: [&str; 4] = ["grano-wire", "grano-proto", "grano-vat", "grano-runtime"];
+const STRICT: [&str; 5] = ["grano-wire", "grano-proto", "grano-vat", "grano-transport", "grano-runtime"];
 
 fn flatten(tree: &UseTree, mut path: Name, out: &mut BTreeSet<Name>) {
     match tree {
