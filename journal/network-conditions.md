@@ -47,3 +47,18 @@ One run each. Our reading, not traced, is that BBR's periodic probe for the roun
 packets, which many small writes exhaust at once. The echo and the runtime now ask for Reno.
 
 Setting the device's queue length with an `ioctl` worked as root and failed in a user namespace. Netlink works in both.
+
+## Awkward networks, for a datagram transport
+
+Each of these had a simpler model that would have tested the wrong thing. The simpler ones were not built.
+
+| Condition | Simpler model | Why not | Chosen |
+|---|---|---|---|
+| Bursts | A chain that steps once for each packet, as netem's does | On a quiet link one burst would swallow every retransmission, however far apart. | Bursts last a time, so spacing a repeat helps, as it does on a real path. |
+| NAT | Rewrite every source port | A node that is dialled would answer from another port, which no port forward does. | One mapping for each remote socket, and forwarded ports answer as themselves. |
+| A narrow path | Drop large TCP segments too | The kernel's TCP would hang, and say nothing about grano. | TCP's segment size is clamped. UDP must find out for itself. |
+| Counting packets | The relay's count, or the protocols' own | Plain loopback has no relay. The kernel counts a TCP train as its segments, but a UDP train as one. | The devices' counts, with plain loopback in a namespace of its own. |
+| The slowest shares | The slowest 40 | At 20,000 shares a second, one stall fills the list. | At most one for each recipient's node and second. |
+
+Jitter ended the one queue for each delay, so packets in flight are now in one ordered map. Twelve senders of bare 700-byte datagrams, with the delays and
+loss of `federation.toml`, put 165,000 packets a second through it. The relay took 1.3 cores and dropped none of its own accord (one run of 4 s, on a machine too busy to judge lateness).
