@@ -29,6 +29,7 @@ mod socket;
 #[cfg(test)]
 mod tests;
 mod transport;
+mod x25519;
 
 pub use loss::Protection;
 pub use socket::{Address, Socket};

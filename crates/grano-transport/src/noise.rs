@@ -9,6 +9,7 @@ use snow::{Builder, HandshakeState};
 use zeroize::Zeroizing;
 
 use crate::datagram::{BASE_SIZE, ConnectionId, Greeting, HEADER, TAG, Welcome};
+use crate::x25519::Resolver;
 
 const PATTERN: &str = "Noise_IK_25519_ChaChaPoly_SHA256";
 const PROLOGUE: &[u8] = b"grano/2/datagrams";
@@ -39,7 +40,8 @@ impl Identity {
     ) -> Option<HandshakeState> {
         // Two Ed25519 keys share each X25519 key, so the prologue says which one is meant.
         let prologue = [PROLOGUE, &responder.0, &dial].concat();
-        let builder = Builder::new(PATTERN.parse().ok()?).local_private_key(&*self.scalar).ok()?;
+        let builder = Builder::with_resolver(PATTERN.parse().ok()?, Box::new(Resolver));
+        let builder = builder.local_private_key(&*self.scalar).ok()?;
         let builder = builder.prologue(&prologue).ok()?;
         match &remote {
             Some(remote) => builder.remote_public_key(remote).ok()?.build_initiator().ok(),

@@ -16,7 +16,9 @@ pub struct Piece {
     is_last: bool,
     bytes: Bytes,
     /// A hand-off waits for it.
-    pub is_urgent: bool,
+    is_urgent: bool,
+    /// Nobody does.
+    is_upkeep: bool,
 }
 
 impl Piece {
@@ -36,9 +38,9 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    pub fn push(&mut self, Transmit { number, bytes, is_hand_off }: Transmit) {
+    pub fn push(&mut self, Transmit { number, bytes, is_hand_off, is_upkeep }: Transmit) {
         let is_urgent = is_hand_off && bytes.len() <= SMALL_BATCH;
-        self.enqueue(Piece { batch: number, offset: 0, is_last: true, bytes, is_urgent }, 2);
+        self.enqueue(Piece { batch: number, offset: 0, is_last: true, bytes, is_urgent, is_upkeep }, 2);
     }
 
     pub fn push_lost(&mut self, piece: Piece) {
@@ -52,6 +54,10 @@ impl Outbox {
 
     pub fn has_urgent(&self) -> bool {
         !self.queues[0].is_empty()
+    }
+
+    pub fn has_messages(&self) -> bool {
+        self.queues.iter().flatten().any(|piece| !piece.is_upkeep)
     }
 
     /// The queues take turns at starting a datagram. Later batches wait for earlier ones, so none may starve.

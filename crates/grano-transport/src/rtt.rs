@@ -5,7 +5,7 @@ use std::time::Duration;
 use grano_vat::Time;
 
 /// The least round trip is that of this period or the one before, so a new route is noticed.
-const PERIOD: Duration = Duration::from_secs(30);
+const PERIOD: Duration = Duration::from_secs(10);
 /// Jitter delays some datagrams, and a queue all of them. So the queue is judged by the quickest of this many.
 const RECENT: usize = 8;
 
@@ -58,8 +58,8 @@ impl Rtt {
         self.recent.into_iter().fold(Duration::MAX, Duration::min).saturating_sub(self.least())
     }
 
-    /// Whether the queue is long enough to explain a loss.
+    /// Whether the queue is long enough to explain a loss, and stands out from the jitter.
     pub fn is_queueing(&self) -> bool {
-        self.queue() > self.least() / 8
+        self.queue() > (self.least() / 8).max(self.variation)
     }
 }

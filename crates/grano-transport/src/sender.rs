@@ -280,18 +280,23 @@ impl Sender {
         bytes
     }
 
-    /// How long the next datagram may wait for its parity, if it gets any.
-    fn parity_delay(&self, turn: &Turn<'_>) -> Option<Duration> {
-        let is_wanted =
-            self.loss.is_lossy(turn.now, &turn.shared.pool) && !self.congestion.is_congested(turn.now);
-        match turn.shared.protection {
-            _ if !is_wanted => None,
+    /// How long the next datagram may wait for its parity, if it gets any, and whether it may well need a repair.
+    fn protection(&self, turn: &Turn<'_>) -> (Option<Duration>, bool) {
+        if !self.loss.is_lossy(turn.now, &turn.shared.pool) || !self.outbox.has_messages() {
+            return (None, false);
+        }
+        let delay = match turn.shared.protection {
+            _ if self.congestion.is_congested(turn.now) || self.is_in_outage() => None,
             Protection::Everything | Protection::HandOffs if self.outbox.has_urgent() => {
                 Some(URGENT_PARITY_DELAY)
             }
             Protection::Everything => Some(PARITY_DELAY),
             _ => None,
-        }
+        };
+        (
+            delay,
+            turn.shared.protection == Protection::Everything && (delay.is_none() || self.loss.is_severe()),
+        )
     }
 
     /// Starts a datagram, and returns its number.
@@ -313,13 +318,8 @@ impl Sender {
     /// Writes a datagram of pieces, and returns its size.
     fn write_data(&mut self, turn: &mut Turn<'_>, kind: Kind, limit: usize) -> usize {
         let is_probe = self.flight.probes > 0 && self.notice.is_some();
-        let parity_delay = self.parity_delay(turn).filter(|_| !self.is_in_outage());
-        let may_be_lost = match parity_delay {
-            Some(_) => self.loss.is_severe(),
-            None => self.loss.is_lossy(turn.now, &turn.shared.pool),
-        };
-        let can_afford = turn.shared.protection == Protection::Everything;
-        let is_prompt = is_probe || self.congestion.is_half_full() || may_be_lost && can_afford;
+        let (parity_delay, is_at_risk) = self.protection(turn);
+        let is_prompt = is_probe || is_at_risk || self.congestion.is_half_full();
         let number = self.begin(turn, parity_delay.is_some(), is_prompt);
 
         let (mut pieces, full) = (SmallVec::new(), limit - PARITY_OVERHEAD);

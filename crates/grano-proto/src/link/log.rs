@@ -39,6 +39,8 @@ pub struct Transmit {
     pub bytes: bytes::Bytes,
     /// A hand-off waits for it, so it is worth repeating.
     pub is_hand_off: bool,
+    /// It has no message or reply, so nobody waits for it.
+    pub is_upkeep: bool,
 }
 
 /// A batch that has its number and frames, but no header yet.
@@ -135,7 +137,7 @@ impl Log {
     }
 
     /// Seals the next batch. `header` is given its number, and whether it is time to ask for an acknowledgement.
-    pub fn seal(&mut self, header: impl FnOnce(u64, &Draft, bool) -> Vec<u8>) -> Transmit {
+    pub fn seal(&mut self, last_message: u64, header: impl FnOnce(u64, &Draft, bool) -> Vec<u8>) -> Transmit {
         let full = self.full.pop_front();
         self.backlog -= full.as_ref().map_or(0, Draft::len);
         let draft = full.as_ref().unwrap_or(&self.open);
@@ -144,7 +146,9 @@ impl Log {
         let prompt = self.unprompted >= PROMPT_BYTES;
         let bytes = header(self.sealed, draft, prompt);
         let digest = self.digest_through(self.sealed - 1) ^ hash(&bytes);
-        let batch = Transmit { number: self.sealed, bytes: bytes.into(), is_hand_off: draft.is_hand_off };
+        let (number, is_hand_off) = (self.sealed, draft.is_hand_off);
+        let is_upkeep = last_message < number && !is_hand_off;
+        let batch = Transmit { number, bytes: bytes.into(), is_hand_off, is_upkeep };
         if prompt {
             self.unprompted = 0;
         }

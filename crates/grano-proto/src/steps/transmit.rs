@@ -51,7 +51,12 @@ impl<H: Host> Endpoint<H> {
             link.urgency = None;
             let goodbye = || encode(&Packet::Goodbye { reason: clip(ending.error.message()) }).into();
             let is_first = !std::mem::replace(&mut cursor.said_goodbye, true);
-            return is_first.then(|| Transmit { number: 0, bytes: goodbye(), is_hand_off: false });
+            return is_first.then(|| Transmit {
+                number: 0,
+                bytes: goodbye(),
+                is_hand_off: false,
+                is_upkeep: false,
+            });
         }
         let batch = link.log.after(cursor.sent)?;
         cursor.sent = batch.number;
@@ -75,7 +80,7 @@ impl<H: Host> Endpoint<H> {
         link.arrivals.beyond.iter().for_each(|run| put(run, &mut beyond));
         let (through, digest) = (link.arrivals.through, link.arrivals.digest);
         let history = link.log.digest_through(link.log.sealed);
-        let batch = link.log.seal(|number, draft, is_time| {
+        let batch = link.log.seal(link.last_message, |number, draft, is_time| {
             let tree = Tree::new(&draft.certificates).expect("a batch's own certificates parse");
             let signature = tree.root().map(|root| self.host.sign(CERTIFICATE_DOMAIN, root).into());
             totals.signatures_made += usize::from(signature.is_some());

@@ -106,7 +106,7 @@ impl Pair {
         let offered = &mut self.ends[end].link.offered;
         offered.push((length, self.now));
         let number = offered.len() as u64;
-        Transmit { number, bytes: content(number, length).into(), is_hand_off }
+        Transmit { number, bytes: content(number, length).into(), is_hand_off, is_upkeep: false }
     }
 
     pub fn offer(&mut self, end: usize, length: usize, is_hand_off: bool) {
