@@ -12,6 +12,8 @@ use crate::rtt::Rtt;
 
 /// Timers on a busy node are no finer than this.
 const GRANULARITY: Duration = Duration::from_millis(1);
+/// A datagram may be this late, or a round trip, on a path that has been seen to reorder so much.
+const REORDERING: Duration = Duration::from_millis(40);
 /// Probes slow down no further, so that a link comes back promptly after an outage.
 const LONGEST_PROBE_GAP: Duration = Duration::from_millis(250);
 
@@ -80,7 +82,7 @@ impl Flight {
             let start = self.lost.partition_point(|lost| lost.0 < first);
             let end = self.lost.partition_point(|lost| lost.0 <= last);
             if self.lost.drain(start..end).len() > 0 {
-                self.reordering = (self.reordering + 1).min(7);
+                self.reordering = (self.reordering + 1).min(REORDERING.as_millis() as u32);
             }
         }
     }
@@ -88,12 +90,17 @@ impl Flight {
     /// When the first datagram counts as lost, if a later one has arrived. This is TCP's RACK.
     fn loss_time(&self, rtt: &Rtt) -> Option<Time> {
         let first = self.sent.front().filter(|first| first.number < self.highest_arrived)?;
-        let slack = (rtt.smoothed / 8).max(GRANULARITY) * (1 + self.reordering);
-        Some(first.at + rtt.smoothed.max(rtt.latest()) + slack + first.parity_delay)
+        Some(first.at + rtt.smoothed.max(rtt.latest()) + self.slack(rtt) + first.parity_delay)
+    }
+
+    /// Round trips are measured on the datagrams that pass the others, so a short one does not bound the rest.
+    fn slack(&self, rtt: &Rtt) -> Duration {
+        ((rtt.smoothed / 8).max(GRANULARITY) * (1 + self.reordering)).min(rtt.smoothed.max(REORDERING))
     }
 
     pub fn next_lost(&mut self, now: Time, rtt: &Rtt) -> Option<Sent> {
-        while self.lost.pop_front_if(|lost| now - lost.1 > 2 * rtt.smoothed + GRANULARITY).is_some() {}
+        let memory = 2 * rtt.smoothed + self.slack(rtt);
+        while self.lost.pop_front_if(|lost| now - lost.1 > memory).is_some() {}
         self.loss_time(rtt).filter(|&time| time <= now)?;
         self.sent.pop_front().inspect(|sent| self.lost.push_back((sent.number, now)))
     }

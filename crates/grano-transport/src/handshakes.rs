@@ -3,6 +3,7 @@
 //! An initiation may be a replay, so answering one changes no link. The first sealed datagram proves that the
 //! dialler is live and at its address, and can already carry frames.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -56,8 +57,9 @@ pub struct Handshakes {
     dials_of: HashMap<LinkId, SmallVec<[ConnectionId; 2]>>,
     pub admission: Admission,
     answers: HashMap<ConnectionId, Answer>,
-    /// The answer to each initiation, for its copies.
-    answered: HashMap<Mac, ConnectionId>,
+    /// The answer to each initiation, for its copies. One from another address gets its own keys, or else a
+    /// proof from either address would count for the first.
+    answered: HashMap<(Mac, SocketAddr), ConnectionId>,
     pub dialled: u64,
     pub failed: u64,
 }
@@ -159,20 +161,20 @@ impl Handshakes {
 
     /// Answers one new initiation, as `id`, and the copies of those that have been answered.
     pub fn answer(&mut self, vat: &Vat, context: &mut Context<'_>, id: ConnectionId) {
-        let mut has_worked = false;
+        let (mut has_worked, name) = (false, |it: &Initiation| (it.mac, it.address.remote));
         while let Some(initiation) =
-            self.admission.next(context.now, !has_worked, |it| self.answered.contains_key(&it.mac))
+            self.admission.next(context.now, !has_worked, |it| self.answered.contains_key(&name(it)))
         {
-            if !self.answered.contains_key(&initiation.mac) {
+            if !self.answered.contains_key(&name(&initiation)) {
                 has_worked = true;
                 let Some(answer) = self.make_answer(vat, context.now, id, &initiation) else {
                     self.failed += 1;
                     continue;
                 };
                 self.answers.insert(id, answer);
-                self.answered.insert(initiation.mac, id);
+                self.answered.insert(name(&initiation), id);
             }
-            if let Some(answer) = self.answers.get(&self.answered[&initiation.mac]) {
+            if let Some(answer) = self.answers.get(&self.answered[&name(&initiation)]) {
                 let response = Datagram::Response { to: initiation.from, noise: answer.noise[..].into() };
                 send_plain(context.socket, initiation.address, &response, 0);
             }

@@ -20,7 +20,7 @@ pub struct Reassembly {
 /// It holds only bytes that have arrived, so an offset alone cannot make it large.
 #[derive(Default)]
 struct Partial {
-    /// By offset. They neither touch nor overlap.
+    /// By offset. Only the one at zero takes in those after it, so that no order of arrival copies a byte often.
     parts: BTreeMap<usize, Vec<u8>>,
     length: Option<usize>,
     bytes: usize,
@@ -33,9 +33,11 @@ impl Partial {
         let start = before.map_or(offset, |(start, _)| *start);
         let mut part = self.take(start).unwrap_or_default();
         part.extend_from_slice(bytes.get(start + part.len() - offset..).unwrap_or_default());
-        while let Some((&next, _)) = self.parts.range(start..=start + part.len()).next() {
+        while start == 0
+            && let Some((&next, _)) = self.parts.range(..=part.len()).next()
+        {
             let later = self.take(next).expect("just found");
-            part.extend_from_slice(later.get(start + part.len() - next..).unwrap_or_default());
+            part.extend_from_slice(later.get(part.len() - next..).unwrap_or_default());
         }
         self.bytes += part.len() + PART_COST;
         self.parts.insert(start, part);

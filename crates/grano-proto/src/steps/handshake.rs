@@ -136,7 +136,11 @@ impl<H: Host> Endpoint<H> {
                 Some(l) if self.has_other_partner(l, &hello) => {
                     return Err(Error::refused("that link is over"));
                 }
-                Some(l) => (self.links[l].nonce, self.links[l].arrivals.through),
+                Some(l) => {
+                    // After crossed dials, the echo of this stamp can come by the other connection.
+                    self.links[l].lease.last_stamp = now;
+                    (self.links[l].nonce, self.links[l].arrivals.through)
+                }
                 None if self.is_closing || self.offers.len() >= MAX_OFFERS => {
                     return Err(Error::overloaded("this node takes no link just now"));
                 }

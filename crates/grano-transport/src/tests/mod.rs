@@ -162,3 +162,25 @@ fn pieces_that_never_make_a_batch_take_bounded_room() {
     );
     assert!(link.has(1));
 }
+
+#[test]
+fn jitter_is_not_taken_for_a_queue() {
+    for loss in [0.001, 0.03] {
+        let mut pair = Pair::new(1, Conditions { rtt: ms(1), jitter: ms(20), loss, ..CLEAN });
+        (0..100).for_each(|_| pair.offer(0, 48_000, false));
+        let slowest = pair.finish().into_iter().max().unwrap();
+        assert!(slowest < ms(2000), "4.8 MB took {slowest:?} at a loss of {loss}");
+    }
+}
+
+#[test]
+fn a_batch_is_put_together_from_overlapping_pieces_in_any_order() {
+    let (mut reassembly, mut link) = (Reassembly::default(), path::Batches::default());
+    let batch: Vec<u8> = (0..8_000_000_usize).map(|index| (index % 251) as u8).collect();
+    // If each piece copied all that lay after it, this would be 320 GB.
+    for offset in (0..batch.len()).step_by(100).rev() {
+        let end = batch.len().min(offset + if offset % 700 == 0 { 150 } else { 100 });
+        assert!(reassembly.add(&mut link, 1, offset, end == batch.len(), &batch[offset..end]));
+    }
+    assert!(link.arrived[&1].0 == batch);
+}

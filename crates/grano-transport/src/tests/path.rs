@@ -35,7 +35,7 @@ pub struct Batches {
     unsent: VecDeque<Transmit>,
     /// The length of each that was offered, and when.
     offered: Vec<(usize, Time)>,
-    arrived: BTreeMap<u64, (Vec<u8>, Time)>,
+    pub arrived: BTreeMap<u64, (Vec<u8>, Time)>,
     now: Time,
     pub is_full: bool,
 }
