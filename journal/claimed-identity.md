@@ -51,7 +51,16 @@ The staged race goes round five rings, of two to five peers.
 ## A giver who never finishes
 
 A share waits for the giver's messages on equal references. One of those may be a confirmed promise whose barrier never opens, and each such barrier held up every share of the object for 30 to 40 s.
-A host cannot tell that from an outage. Letting the share pass would break the order, and withholding the confirmation brings back the wait above. So the promise breaks, after 2 s, and only if a share is waiting.
+A host cannot tell that from an outage. Letting the share pass would break the order, and withholding the confirmation brings back the wait above. So the promise breaks, after a lease, and only if a share is waiting.
 Promises that wait for this node's own credit have no witness, so load alone breaks none of those.
 
-A message between two peers of one node holds its whole object while it waits for a confirmation. It now gives up after the same 2 s if another sender is waiting.
+The first version waited 2 s. The outside check then saw 31 references break in a phase with nothing worse than 4 s cuts, which must break nothing. So the stall is now a third or a quarter of what it was, and not a fifteenth.
+A witness can also be followed by a wait for credit, so a lane with a passed reference now gets its larger window at the next tick, and not the next second.
+
+Breaking has a price even so. The giver's message may be waiting for an argument whose host is paused or dead, and the promise then breaks where it used to wait and work. The first version did so in 5 seeds of a million, and the shadow now excuses it
+when a fault touched such an argument. That version also broke a promise for holding up its own share, which would have waited anyway.
+
+Once the simulator sent claimed promises round on purpose, it met the first wait in 82 of 1,000 seeds with witnesses taken out. It also found a wrong order, in 6 of a million: a share of a neighbour's object looked for
+equal promises only among its host's. A local reference does not say who holds it, so those now have one list for the node.
+
+A message between two peers of one node holds its whole object while it waits for a confirmation. It now gives up after the same time if another sender is waiting.

@@ -46,8 +46,11 @@ impl Default for Config {
 }
 
 impl Config {
-    /// How long a reference that is not ready may hold up those who had no part in it. Then it breaks.
-    pub const PATIENCE: Duration = Duration::from_secs(2);
+    /// How long a reference that is not ready may hold up those who had no part in it. Then it breaks. Any
+    /// less, and an outage that its giver's link survives would break it.
+    pub fn patience(&self) -> Duration {
+        self.lease
+    }
 
     /// Checks that these settings can keep the promises.
     pub fn validate(&self) -> Result<()> {

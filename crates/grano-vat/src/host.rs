@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock, OnceLock};
 use async_task::Task;
 use event_listener::Event;
 use grano_proto::{
-    Config, Declined, Described, Host, Import, Incoming, LinkId, Origin, PeerId, SessionId, absent, prefetch,
+    Declined, Described, Host, Import, Incoming, LinkId, Origin, PeerId, SessionId, absent, prefetch,
 };
 use grano_wire::{
     Error, ErrorKind, ExportId, Identity, ObjectId, PublicKey, Result, Signature, Time, VOUCH_DOMAIN,
@@ -221,8 +221,7 @@ impl Host for Tables {
 
     fn set_witness(&mut self, resolver: &Responder, witness: Cap) {
         let promise = resolver.promise().expect("the endpoint was given this as a resolver").clone();
-        let patience_ends = self.now() + Config::PATIENCE;
-        flat::run(move || promise.set_witness(witness, patience_ends));
+        flat::run(move || promise.start_patience(witness));
     }
 
     fn examine(&mut self, witness: Cap, session: &Arc<Session>, at: (LinkId, ExportId)) -> Task<()> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use grano_proto::rules::{Rule, mark};
-use grano_proto::{Config, JAM_DEPTH, LinkId, PeerId, Resource, Verdict, WINDOW, absent, unconfirmed};
+use grano_proto::{JAM_DEPTH, LinkId, PeerId, Resource, Verdict, WINDOW, absent, unconfirmed};
 use grano_wire::{Error, ObjectId, Result, Time, TraceContext};
 
 use crate::gate::Entered;
@@ -383,8 +383,9 @@ fn judge(state: &mut State, peer: PeerId, delivery: &mut Delivery, now: Time) ->
         Source::Local { awaits_confirmation: None, .. } => true,
         &Source::Local { awaits_confirmation: Some(since), .. } => {
             let (object, host) = delivery.target.hosted().expect("only local objects have messages queued");
-            let is_contended = mailbox.contended.contains(&object.id());
-            let until = since + if is_contended { Config::PATIENCE } else { host.vat.config.cert_ttl };
+            let (is_contended, config) = (mailbox.contended.contains(&object.id()), &host.vat.config);
+            let until =
+                since + config.cert_ttl.min(if is_contended { config.patience() } else { Duration::MAX });
             let mut open = delivery.payload.caps.iter_mut().filter(|cap| cap.unconfirmed_claim().is_some());
             if now >= until {
                 open.for_each(|cap| *cap = Cap::broken(unconfirmed()));

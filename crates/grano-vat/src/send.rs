@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use grano_proto::rules::Rule;
-use grano_proto::{Config, Resource, absent, cancelled};
+use grano_proto::{Resource, absent, cancelled};
 use grano_wire::{CallOptions, Error, ErrorKind, Result};
 
 use crate::flat;
@@ -258,7 +258,7 @@ impl Peer {
             let ours = resolver.promise();
             let on_witness = |witness| {
                 ours.confirm(Some(holder.clone()));
-                ours.set_witness(witness, holder.vat.now() + Config::PATIENCE);
+                ours.start_patience(witness);
                 holder.vat.lock().host.wake_tenant(holder.id);
             };
             let settled = theirs.follow(|hops| ours.lengthen(hops), ours.claim.map(|_| on_witness)).await;

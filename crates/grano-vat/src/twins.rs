@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::fence;
 
-use grano_proto::Config;
 use grano_wire::{Identity, PublicKey, Time};
 use parking_lot::Mutex;
 
@@ -32,14 +31,19 @@ impl Promise {
         self.is_confirmed.store(true, SeqCst);
     }
 
+    /// For a confirmed promise that has come to wait at its giver's barrier.
+    pub fn start_patience(&self, witness: Cap) {
+        let vat = self.twin.get().map(|(holder, _)| &holder.vat);
+        self.set_witness(witness, vat.map_or(Time::NEVER, |vat| vat.now() + vat.config.patience()));
+    }
+
     /// A promise that a witness confirmed may resolve to a gift, which must then be equal to all that it was.
     pub fn pass_confirmation_to(&self, target: &Cap) {
         if let (Some((holder, _)), Kind::Promise(next)) = (self.twin.get(), &target.end().0)
             && !next.is_confirmed.load(SeqCst)
         {
             next.confirm(Some(holder.clone()));
-            let patience_ends = holder.vat.now() + Config::PATIENCE;
-            self.witness().into_iter().for_each(|witness| next.set_witness(witness, patience_ends));
+            self.witness().into_iter().for_each(|witness| next.start_patience(witness));
         }
     }
 
@@ -80,7 +84,7 @@ impl Peer {
     /// Waits until `share`, which is placed at `end`, has no busy twin before it.
     async fn outlast_twins(&self, share: &Promise, target: &Cap, identity: Identity, end: u64) {
         // A witness also starts the patience of the share's own copies, which must outlast that of its twins.
-        let shows_witness = self.vat.now() + Config::PATIENCE / 4;
+        let shows_witness = self.vat.now() + self.vat.config.patience() / 8;
         while let Some(twin) = self.busy_twin(identity, end) {
             let Kind::Promise(twin) = &twin.end().0 else { continue };
             let (mut changes, now) = ([twin.changed.listen(), self.vat.ticked.listen()], self.vat.now());

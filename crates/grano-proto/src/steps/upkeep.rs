@@ -74,9 +74,7 @@ impl<H: Host> Endpoint<H> {
             self.release_forgotten_promises(l);
             self.end_unconfirmed_promises(l, now);
         }
-        if is_new_second {
-            self.press_passes(l);
-        }
+        self.press_passes(l);
         self.resume_choked(l);
 
         for s in std::mem::take(&mut self.links[l].idle) {

@@ -88,24 +88,41 @@ fn a_message_does_not_wait_for_a_promise_that_waits_at_a_barrier_behind_it() {
     }
 }
 
-#[test]
-fn a_gift_whose_barrier_is_stuck_breaks_rather_than_hold_up_a_share_of_an_equal_reference() {
+/// Bob writes through a gift whose barrier `block` holds up, and passes an equal reference to Dave, who reads.
+/// Neither call has ended after `seconds`, and a second later the write has ended in this way.
+fn share_behind_a_gift(block: fn(&mut Stage, HandleId), seconds: f64, outcome: Result<(), ErrorKind>) {
     stage(|s, object| {
         let (held, dave) = (s.share(), s.open(BOB, DAVE));
         s.wait(0.1);
-        s.lose(8.0, |s| s.echo(object));
+        block(s, object);
         let gift = s.share();
         let write = s.echo(gift);
         s.wait(0.1);
         s.send(dave, Op::Echo, &[held], 0);
-        s.wait(1.0);
+        s.wait(0.1);
         let daves = s.copy_of(held).unwrap();
         let read = s.echo(daves);
-        s.wait(0.5);
+        s.wait(seconds - 0.2);
         assert_eq!((s.outcome(write), s.outcome(read)), (None, None));
-        s.wait(0.8);
-        assert_eq!((s.outcome(write), s.outcome(read)), (Some(Err(NotDelivered)), Some(Ok(()))));
+        s.wait(1.0);
+        assert_eq!((s.outcome(write), s.outcome(read)), (Some(outcome), Some(Ok(()))));
     });
+}
+
+#[test]
+fn a_gift_that_holds_up_a_share_outlasts_an_outage_of_its_giver_s_link() {
+    share_behind_a_gift(|s, object| _ = s.lose(6.0, |s| s.echo(object)), 5.5, Ok(()));
+}
+
+#[test]
+fn a_gift_whose_giver_stalls_for_a_lease_breaks_rather_than_hold_up_a_share() {
+    let stall = |s: &mut Stage, object| {
+        // The shadow expects no failure without a fault.
+        s.cut(0, 2, secs(0.0));
+        let never_resolved = s.claim(object, false).unwrap();
+        s.post(object, Op::Echo, &[never_resolved], compared());
+    };
+    share_behind_a_gift(stall, 9.5, Err(NotDelivered));
 }
 
 #[test]

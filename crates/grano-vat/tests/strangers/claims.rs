@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use grano_vat::wire::{After, Barrier, Descriptor, ExportId, Frame, ObjectId, Target, encode};
-use grano_vat::{Cap, Config, ErrorKind, Identity, Payload, Responder, probe};
+use grano_vat::{Cap, ErrorKind, Identity, Payload, Responder, probe};
 
 use crate::node::Node;
 use crate::stranger::{FIRST, Held, Stranger};
@@ -35,7 +35,7 @@ fn show(node: &Node, stranger: &mut Stranger, witness: Descriptor<'_>) {
 
 fn outlast_patience(node: &Node, stranger: &mut Stranger) {
     for _ in 0..11 {
-        node.wait(Config::PATIENCE / 10);
+        node.wait(node.vat.config().patience() / 10);
         assert!(stranger.send(node));
     }
 }
