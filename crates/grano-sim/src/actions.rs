@@ -7,7 +7,7 @@ use grano_vat::probe;
 
 use crate::mallory::Mallory;
 use crate::shadow::{GateId, HandleId, MessageId, Tenant};
-use crate::{Fraud, Manner, Note, Op, Wants, World};
+use crate::{Carrier, Fraud, Manner, Note, Op, Wants, World};
 
 pub type Action = fn(&mut Run) -> Option<()>;
 
@@ -30,6 +30,9 @@ pub const WORK: [(u32, Action); 16] = [
     (2, Run::watch),
 ];
 
+/// What only datagrams meet.
+pub const PATH_CHANGES: [(u32, Action); 2] = [(8, Run::meddle), (1, Run::change_mtu)];
+
 pub const FAULTS: [Action; 8] = [
     Run::cut,
     Run::pause,
@@ -40,6 +43,8 @@ pub const FAULTS: [Action; 8] = [
     Run::withhold,
     Run::leave,
 ];
+
+pub const MTUS: [usize; 6] = [1280, 1280, 1400, 1500, 9000, 65_535];
 
 pub struct Run {
     pub world: World,
@@ -310,6 +315,18 @@ impl Run {
         self.two_nodes().map(|(one, other)| self.world.reset(one, other))
     }
 
+    fn meddle(&mut self) -> Option<()> {
+        let node = self.focus.unwrap_or_else(|| self.node());
+        self.world.meddle(node);
+        Some(())
+    }
+
+    fn change_mtu(&mut self) -> Option<()> {
+        let ((from, to), mtu) = (self.two_nodes()?, self.rng.choice(MTUS)?);
+        self.world.set_mtu(from, to, mtu);
+        Some(())
+    }
+
     fn cut(&mut self) -> Option<()> {
         let ((from, to), span) = (self.two_nodes()?, self.outage());
         self.world.cut(from, to, span);
@@ -352,7 +369,15 @@ impl Run {
         const FOR_GOOD: Duration = Duration::from_secs(86_400);
         let ((from, to), span) = (self.two_nodes()?, self.outage() / (1 << self.rng.u32(..6)));
         let span = if self.rng.u8(..4) == 0 { FOR_GOOD } else { span };
-        self.world.network.weather.is_disorderly().then(|| self.world.withhold(from, to, span))
+        match self.world.setup.carrier {
+            Carrier::Batches(weather) => weather.is_disorderly().then(|| self.world.withhold(from, to, span)),
+            // Datagrams cannot single out a batch.
+            Carrier::Datagrams(_) => {
+                let queue = Duration::from_millis(2 << self.rng.u32(..7));
+                self.world.squeeze(from, to, [250e3, 1.25e6][self.rng.usize(..2)], queue);
+                Some(())
+            }
+        }
     }
 
     fn leave(&mut self) -> Option<()> {
@@ -361,7 +386,8 @@ impl Run {
 
     fn impersonate(&mut self) -> Option<()> {
         // A batch that comes early is read before anything can show whose batches it follows.
-        (!self.world.network.weather.is_disorderly()).then_some(())?;
+        matches!(self.world.setup.carrier, Carrier::Batches(weather) if !weather.is_disorderly())
+            .then_some(())?;
         self.two_nodes().map(|(from, to)| self.world.impersonate(from, to))
     }
 }

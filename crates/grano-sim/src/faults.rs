@@ -17,16 +17,40 @@ impl World {
 
     /// Sets the delay from one node to another.
     pub fn set_delay(&mut self, from: usize, to: usize, delay: Duration) {
-        self.network.path_mut(from, to).delay = delay;
+        self.network.paths().change(from, to).delay = delay;
     }
 
-    /// Holds back everything from one node to another for `span`.
+    /// Sets the largest packet from one node to another, which only datagrams notice.
+    pub fn set_mtu(&mut self, from: usize, to: usize, mtu: usize) {
+        self.shared.shadow.lock().log(format_args!("the MTU from {from} to {to} is {mtu}"));
+        self.network.paths().change(from, to).mtu = mtu;
+    }
+
+    /// Limits datagrams from one node to another to `rate` bytes a second, and drops those that would wait
+    /// longer than `queue`.
+    pub fn set_bottleneck(&mut self, from: usize, to: usize, rate: f64, queue: Duration) {
+        self.network.paths().change(from, to).bottleneck = Some((rate, queue));
+    }
+
+    /// A bottleneck so narrow that a large message may outlast a certificate or a deadline.
+    pub fn squeeze(&mut self, from: usize, to: usize, rate: f64, queue: Duration) {
+        self.disturb(&[from, to], format_args!("squeeze to {rate} bytes a second"));
+        self.set_bottleneck(from, to, rate, queue);
+    }
+
+    /// Someone on the path forges, damages or replays a datagram to a node. That must break nothing.
+    pub fn meddle(&mut self, node: usize) {
+        self.shared.shadow.lock().log(format_args!("someone meddles with the datagrams to {node}"));
+        self.network.meddle(node, self.clock.now());
+    }
+
+    /// Lets nothing through from one node to another for `span`.
     pub fn cut(&mut self, from: usize, to: usize, span: Duration) {
         self.disturb(&[from, to], format_args!("cut for {span:?}"));
-        self.network.path_mut(from, to).cut_until = self.now() + span;
+        self.network.paths().change(from, to).cut_until = self.now() + span;
     }
 
-    /// Loses the connections between two nodes. That alone must break nothing.
+    /// Loses the connections between two nodes, or has a NAT change the first one's port. That alone must break nothing.
     pub fn reset(&mut self, one: usize, other: usize) {
         self.shared.shadow.lock().log(format_args!("connections between {one} and {other} are lost"));
         self.network.reset(one, other);
@@ -35,13 +59,13 @@ impl World {
     /// Swaps the next batch from one node to another for one that a copy of the sender might have sealed.
     pub fn impersonate(&mut self, from: usize, to: usize) {
         self.disturb(&[from, to], format_args!("a copy speaks"));
-        self.network.path_mut(from, to).impersonate = true;
+        self.network.paths().change(from, to).impersonate = true;
     }
 
     /// Delays the next batch with frames from one node to another by `span`, while later ones pass it.
     pub fn withhold(&mut self, from: usize, to: usize, span: Duration) {
         self.disturb(&[from, to], format_args!("a batch is withheld for {span:?}"));
-        self.network.path_mut(from, to).withhold = Some(span);
+        self.network.paths().change(from, to).withhold = Some(span);
     }
 
     /// Begins a node's orderly shutdown. Its process ends once that is done.

@@ -74,7 +74,7 @@ impl World {
     /// Ends every outage, lapse and throttle.
     pub(crate) fn heal(&mut self) {
         self.shared.shadow.lock().log(format_args!("HEAL"));
-        self.network.heal();
+        self.network.paths().heal();
         self.tenures.iter().for_each(|tenure| tenure.extend(Time::NEVER));
         for machine in &mut self.machines {
             machine.paused_until = Duration::ZERO;
@@ -134,6 +134,8 @@ impl World {
         self.cooperate_until(Duration::from_secs(60), |world| charged(world) == 0);
         let (bytes, mut shadow) = (charged(self), self.shared.shadow.lock());
         shadow.require(bytes == 0, "P4", format_args!("{bytes} bytes are charged with no link left"));
+        let violation = self.network.violation();
+        shadow.require(violation.is_none(), "network", format_args!("{violation:?}"));
         std::mem::take(&mut shadow.violations)
     }
 }

@@ -10,7 +10,6 @@ mod finish;
 mod machine;
 mod mallory;
 mod network;
-mod path;
 mod program;
 mod scenario;
 mod shadow;
@@ -19,6 +18,7 @@ mod thing;
 mod world;
 
 pub use certificates::{Fraud, Note};
+pub use network::{Carrier, Climate, Weather};
 pub use program::{Manner, Wants};
 pub use scenario::{Failure, Summary, run_large_seed, run_seed, run_sharing_seed, search};
 pub use shadow::{GateId, HandleId, MessageId, Tenant};

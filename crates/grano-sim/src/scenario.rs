@@ -9,9 +9,8 @@ use fastrand::Rng;
 use grano_vat::{Config, Quotas};
 use rayon::prelude::*;
 
-use crate::actions::{Action, FAULTS, Run, WORK};
-use crate::path::Weather;
-use crate::{Setup, World, sharing};
+use crate::actions::{Action, FAULTS, MTUS, PATH_CHANGES, Run, WORK};
+use crate::{Carrier, Climate, Setup, Weather, World, sharing};
 
 /// How much a run judged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -88,12 +87,19 @@ pub fn run_sharing_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
 }
 
 /// Runs one world of many nodes with default settings: 20 s with no fault, and then 30 s with every kind.
+/// An odd seed has datagrams.
 pub fn run_large_seed(seed: u64, nodes: usize, trace: bool) -> Result<Summary, Failure> {
     judge(seed, || {
         let (config, delay) = (Config::default(), Duration::from_millis(20));
-        let mut world = World::new(Setup { seed, configs: vec![config; nodes], peers: 2, delay, trace });
+        let carrier = match seed % 2 {
+            0 => {
+                Carrier::Batches(Weather { stalls: 0.002, drops: 0.01, reorders: 0.02, ..Weather::default() })
+            }
+            _ => Carrier::Datagrams(Climate { loss: 0.01, jitter: delay / 4, ..Climate::default() }),
+        };
+        let mut world =
+            World::new(Setup { seed, configs: vec![config; nodes], peers: 2, delay, carrier, trace });
         (world.grain, world.laziness) = (delay / 4, 0.2);
-        world.network.weather = Weather { stalls: 0.002, drops: 0.01, reorders: 0.02, ..Weather::default() };
         let mut run = Run::on(world, Rng::with_seed(seed ^ 0x5eed));
         // Until the first fault, the shadow accepts no failure that the programs did not ask for.
         run.play_everywhere(20, &WORK);
@@ -124,10 +130,32 @@ fn judge(seed: u64, play: impl FnOnce() -> Run + UnwindSafe) -> Result<Summary, 
     }
 }
 
+/// A third of the worlds have datagrams.
+fn draw_carrier(rng: &mut Rng) -> Carrier {
+    if rng.u8(..3) == 0 {
+        let loss = [0.0, 0.001, 0.01, 0.03, 0.1][rng.usize(..5)];
+        let (burst, jitter) =
+            ([0, 0, 2, 15][rng.usize(..4)], Duration::from_millis([0, 0, 2, 20][rng.usize(..4)]));
+        return Carrier::Datagrams(Climate { loss, burst, jitter, duplicates: [0.0, 0.05][rng.usize(..2)] });
+    }
+    let mut chance = |low, high| [0.0, 0.0, low, high][rng.usize(..4)];
+    Carrier::Batches(Weather {
+        stalls: chance(0.0, 0.02),
+        drops: chance(0.02, 0.2),
+        reorders: chance(0.05, 0.4),
+        duplicates: chance(0.0, 0.1),
+        rewinds: chance(0.0, 0.2),
+        fills: chance(0.1, 0.7),
+    })
+}
+
 impl Run {
     fn new(seed: u64, trace: bool) -> Run {
         let mut rng = Rng::with_seed(seed ^ 0x5eed);
-        let (defaults, tight) = (rng.u8(..40) == 0, rng.u8(..12) == 0);
+        let carrier = draw_carrier(&mut rng);
+        // Under heavy loss a megabyte takes seconds, which is longer than a shortened certificate lasts.
+        let is_slow = matches!(carrier, Carrier::Datagrams(climate) if climate.loss > 0.01);
+        let (defaults, tight) = (rng.u8(..40) == 0 || is_slow, rng.u8(..12) == 0);
         let configs: Vec<Config> = (0..rng.usize(3..=4))
             .map(|_| {
                 let mut config = Config::default();
@@ -156,22 +184,23 @@ impl Run {
             .collect();
         let nodes = configs.len();
         let mut world =
-            World::new(Setup { seed, configs, peers: rng.usize(1..=3), trace, ..Setup::default() });
+            World::new(Setup { seed, configs, peers: rng.usize(1..=3), carrier, trace, ..Setup::default() });
         for (from, to) in (0..nodes).flat_map(|from| (0..nodes).map(move |to| (from, to))) {
             world.set_delay(from, to, Duration::from_micros(100 << rng.u32(..10)));
+            if let Carrier::Datagrams(_) = carrier {
+                world.set_mtu(from, to, MTUS[rng.usize(..MTUS.len())]);
+                if rng.u8(..4) == 0 {
+                    world.set_bottleneck(from, to, 50e6, Duration::from_millis(1 << rng.u32(..6)));
+                }
+            }
         }
         world.shared.shadow.lock().tight = tight;
         world.shared.shadow.lock().as_peers = rng.u8(..4) > 0;
         world.laziness = [0.0, 0.2, 0.6][rng.usize(..3)];
-        let mut chance = |low, high| [0.0, 0.0, low, high][rng.usize(..4)];
-        world.network.weather = Weather {
-            stalls: chance(0.0, 0.02),
-            drops: chance(0.02, 0.2),
-            reorders: chance(0.05, 0.4),
-            duplicates: chance(0.0, 0.1),
-            rewinds: chance(0.0, 0.2),
-            fills: chance(0.1, 0.7),
-        };
+        if let Carrier::Datagrams(_) = carrier {
+            // A busy node reads its socket no more often.
+            world.grain = Duration::from_micros(300);
+        }
         Run::on(world, rng)
     }
 
@@ -199,6 +228,9 @@ impl Run {
         // Leaving whole kinds of action out of a run makes the others meet more often.
         let mut actions = WORK.map(|(weight, action)| (weight * self.rng.u32(..4), action)).to_vec();
         actions.extend([WORK[0], WORK[2]]);
+        if let Carrier::Datagrams(_) = self.world.setup.carrier {
+            actions.extend(PATH_CHANGES.map(|(weight, action)| (weight * self.rng.u32(..3), action)));
+        }
         if self.rng.u8(..4) > 0 {
             actions.extend(FAULTS.map(|fault| (self.rng.u32(..5).saturating_sub(2), fault)));
         }

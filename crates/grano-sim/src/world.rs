@@ -7,7 +7,7 @@ use std::time::Duration;
 use grano_vat::{Config, ErrorKind, Gate, Peer, Stats, TICK, Tenure};
 
 use crate::machine::{Machine, TrueClock, key};
-use crate::network::Network;
+use crate::network::{Carrier, Network, Paths, Weather};
 use crate::shadow::{Meaning, Shadow, Tenant};
 use crate::thing::{Shared, Thing};
 
@@ -22,6 +22,8 @@ pub struct Setup {
     pub peers: usize,
     /// One-way delay between any two nodes, until changed.
     pub delay: Duration,
+    /// The kind of network.
+    pub carrier: Carrier,
     /// Prints every event.
     pub trace: bool,
 }
@@ -34,6 +36,7 @@ impl Default for Setup {
             configs: vec![Config::default(); 4],
             peers: 2,
             delay: Duration::from_millis(5),
+            carrier: Carrier::Batches(Weather::default()),
             trace: false,
         }
     }
@@ -44,7 +47,7 @@ pub struct World {
     pub(crate) setup: Setup,
     pub(crate) clock: TrueClock,
     pub(crate) machines: Vec<Machine>,
-    pub(crate) network: Network,
+    pub(crate) network: Box<dyn Network>,
     pub(crate) shared: Arc<Shared>,
     pub(crate) rng: fastrand::Rng,
     /// Each peer's current root object.
@@ -74,7 +77,7 @@ impl World {
             machines: (0..nodes)
                 .map(|n| Machine::start(n, setup.configs[n].clone(), &clock, &mut rng))
                 .collect(),
-            network: Network::new(nodes, setup.delay, rng.fork()),
+            network: setup.carrier.build(nodes, Paths::new(setup.delay), rng.fork(), setup.trace),
             shared: Arc::new(Shared { shadow: shadow.into(), hands: Default::default() }),
             roots: vec![vec![0; setup.peers]; nodes],
             gates: Vec::new(),
@@ -85,7 +88,6 @@ impl World {
             clock,
             rng,
         };
-        world.network.trace = world.setup.trace;
         (0..nodes).for_each(|node| world.add_peers(node));
         world
     }

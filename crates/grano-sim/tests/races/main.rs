@@ -2,6 +2,7 @@
 
 mod cancelling;
 mod credit;
+mod datagrams;
 mod equality;
 mod gates;
 mod hand_offs;

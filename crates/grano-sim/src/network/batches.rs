@@ -7,8 +7,9 @@ use bytes::Bytes;
 use grano_runtime::OutputRule;
 use grano_vat::{Cursor, LinkId, Transmit};
 
+use super::path::{Paths, Weather, summarise};
+use super::{Network, Ready, machine_of};
 use crate::machine::Machine;
-use crate::path::{Path, Weather, summarise};
 
 const REDIAL: Duration = Duration::from_millis(150);
 /// How long a lost segment holds up a stream.
@@ -43,13 +44,11 @@ struct Connection {
     reset: bool,
 }
 
-pub struct Network {
-    /// Those that have been changed. The others are `plain`.
-    paths: BTreeMap<(usize, usize), Path>,
-    plain: Path,
-    pub weather: Weather,
+pub struct Batches {
+    paths: Paths,
+    weather: Weather,
     /// Prints every packet that arrives.
-    pub trace: bool,
+    trace: bool,
     /// Every connection that there has been. One that no port lists is empty.
     connections: Vec<Connection>,
     ports: Vec<Port>,
@@ -69,29 +68,10 @@ struct Port {
     is_blocked: bool,
 }
 
-impl Network {
-    pub fn new(nodes: usize, delay: Duration, rng: fastrand::Rng) -> Network {
-        let (paths, weather, connections) = Default::default();
+impl Batches {
+    pub fn new(nodes: usize, paths: Paths, weather: Weather, rng: fastrand::Rng, trace: bool) -> Batches {
         let ports = (0..nodes).map(|_| Port::default()).collect();
-        Network { paths, plain: Path::new(delay), weather, trace: false, connections, ports, rng }
-    }
-
-    fn path(&self, from: usize, to: usize) -> &Path {
-        self.paths.get(&(from, to)).unwrap_or(&self.plain)
-    }
-
-    pub fn path_mut(&mut self, from: usize, to: usize) -> &mut Path {
-        self.paths.entry((from, to)).or_insert_with(|| self.plain.clone())
-    }
-
-    pub fn heal(&mut self) {
-        self.paths.values_mut().for_each(Path::heal);
-    }
-
-    /// The nodes that `node` has a connection with.
-    pub fn neighbours(&self, node: usize) -> Vec<usize> {
-        let other = |&(index, side): &(usize, usize)| self.connections[index].ends[1 - side].node;
-        self.ports[node].connections.iter().map(other).collect()
+        Batches { paths, weather, trace, connections: Vec::new(), ports, rng }
     }
 
     fn close(&mut self, node: usize, is_over: impl Fn(&Connection) -> bool) {
@@ -104,35 +84,11 @@ impl Network {
         }
     }
 
-    /// Loses every connection between two nodes, with whatever was in flight.
-    pub fn reset(&mut self, node: usize, other: usize) {
-        self.close(node, |connection| connection.ends.iter().any(|end| end.node == other));
-    }
-
-    /// Loses all that a node's process had of the network.
-    pub fn unplug(&mut self, node: usize) {
-        self.close(node, |_| true);
-        self.ports[node] = Port::default();
-    }
-
-    /// When a machine that is awake next gets a packet, or notices that one was dropped.
-    pub fn next_event(&self, machines: &[Machine]) -> Option<Duration> {
-        let ends = self.ports.iter().filter(|port| port.is_expecting).flat_map(|port| &port.connections);
-        ends.filter_map(|&(index, side)| {
-            let [to, from] = [side, 1 - side].map(|side| &self.connections[index].ends[side]);
-            let arrival =
-                to.inbound.front().map(|(due, _)| self.path(from.node, to.node).cut_until.max(*due));
-            let next = arrival.into_iter().chain(to.repairs.front().map(|(due, ..)| *due)).min()?;
-            Some(next.max(machines[to.node].paused_until))
-        })
-        .min()
-    }
-
     /// Puts a packet behind those before it. With `lateness`, it gives up that place for a later one.
     fn carry(&mut self, (index, side): (usize, usize), bytes: Bytes, now: Duration, lateness: Duration) {
         let [from, to] = [side, 1 - side].map(|side| self.connections[index].ends[side].node);
         let stall = if self.rng.f64() < self.weather.stalls { STALL } else { Duration::ZERO };
-        let delay = self.path(from, to).delay.mul_f64(1.0 + self.rng.f64() / 4.0) + stall;
+        let delay = self.paths.get(from, to).delay.mul_f64(1.0 + self.rng.f64() / 4.0) + stall;
         let end = &mut self.connections[index].ends[1 - side];
         let due = end.last_due.max(now + delay) + lateness;
         if lateness.is_zero() {
@@ -145,7 +101,7 @@ impl Network {
     fn send(&mut self, (index, side): (usize, usize), packet: Transmit, drops: u8, now: Duration) {
         let [from, to] = [side, 1 - side].map(|side| self.connections[index].ends[side].node);
         let end = &mut self.connections[index].ends[side];
-        let path = self.paths.get_mut(&(from, to)).unwrap_or(&mut self.plain);
+        let path = self.paths.get(from, to);
         let (bytes, withheld) = path.tamper(end.link.expect("it is bound"), &packet, now);
         let (round_trip, weather) = (path.delay * 2 + Duration::from_millis(5), self.weather);
         if self.rng.f64() < weather.drops && drops < MOST_DROPS {
@@ -161,15 +117,99 @@ impl Network {
         self.carry((index, side), bytes, now, round_trip.mul_f64(lateness) + withheld);
     }
 
-    /// Hands `node` what has arrived, and repairs what it has lost. Returns whether anything arrived.
-    pub fn receive(&mut self, node: usize, machines: &[Machine], now: Duration) -> bool {
+    fn repair(&mut self, (index, side): (usize, usize), machine: &Machine, now: Duration) {
+        while let end = &mut self.connections[index].ends[side]
+            && let Some((_, number, drops)) = end.repairs.pop_front_if(|(due, ..)| *due <= now)
+        {
+            let (link, mut cursor) = (end.link.expect("it is bound"), Cursor::default());
+            cursor.sent = number.saturating_sub(1);
+            let mut links = machine.vat.links();
+            let is_wanted = number == 0 || links.progress(link).is_some_and(|(done, _)| done < number);
+            let packet = is_wanted.then(|| links.transmit(link, &mut cursor)).flatten();
+            drop(links);
+            packet.into_iter().for_each(|packet| self.send((index, side), packet, drops, now));
+        }
+    }
+
+    /// A node that is short of room treats an early batch as lost.
+    fn rewind_stalled(&mut self, node: usize, machine: &Machine) {
+        for &(index, side) in &self.ports[node].connections {
+            let end = &mut self.connections[index].ends[side];
+            let Some((done, sealed)) = end.link.and_then(|link| machine.vat.links().progress(link)) else {
+                continue;
+            };
+            let ticks = if done == end.acknowledged.0 && done < sealed { end.acknowledged.1 + 1 } else { 0 };
+            end.acknowledged = (done, ticks % PATIENCE);
+            if let Some(cursor) = end.cursor.as_mut().filter(|_| ticks == PATIENCE) {
+                (cursor.sent, end.is_due) = (0, true);
+            }
+        }
+    }
+
+    fn dial(&mut self, node: usize, link: LinkId, machines: &[Machine], now: Duration) {
+        let (port, vat) = (&mut self.ports[node], &machines[node].vat);
+        let Some(status) = vat.links().status(link).filter(|status| !status.is_closed) else { return };
+        let open = port.connections.iter().map(|&(index, side)| (&self.connections[index], side));
+        let newest =
+            open.filter(|(it, side)| it.ends[*side].link == Some(link)).map(|(it, _)| it.opened).max();
+        let connected =
+            newest.is_some_and(|opened| now < opened + 6 * REDIAL || !status.until_overdue.is_zero());
+        if connected || port.last_dial.get(&link).is_some_and(|last| now < *last + REDIAL) {
+            return;
+        }
+        port.last_dial.insert(link, now);
+        let Some(other) = machine_of(vat, link, machines).filter(|&other| machines[other].alive) else {
+            return;
+        };
+        let end = |node, link| End { node, link, ..End::default() };
+        let index = self.connections.len();
+        let ends = [end(node, Some(link)), end(other, None)];
+        self.connections.push(Connection { ends, opened: now, reset: false });
+        self.ports[node].connections.push((index, 0));
+        self.ports[other].connections.push((index, 1));
+        self.carry((index, 0), vat.links().hello(link).expect("it has a status").into(), now, Duration::ZERO);
+    }
+}
+
+impl Network for Batches {
+    fn paths(&mut self) -> &mut Paths {
+        &mut self.paths
+    }
+
+    fn neighbours(&self, node: usize) -> Vec<usize> {
+        let other = |&(index, side): &(usize, usize)| self.connections[index].ends[1 - side].node;
+        self.ports[node].connections.iter().map(other).collect()
+    }
+
+    fn reset(&mut self, node: usize, other: usize) {
+        self.close(node, |connection| connection.ends.iter().any(|end| end.node == other));
+    }
+
+    fn unplug(&mut self, node: usize) {
+        self.close(node, |_| true);
+        self.ports[node] = Port::default();
+    }
+
+    fn next_event(&self, machines: &[Machine]) -> Option<Duration> {
+        let ends = self.ports.iter().filter(|port| port.is_expecting).flat_map(|port| &port.connections);
+        ends.filter_map(|&(index, side)| {
+            let [to, from] = [side, 1 - side].map(|side| &self.connections[index].ends[side]);
+            let arrival =
+                to.inbound.front().map(|(due, _)| self.paths.cut_until(from.node, to.node).max(*due));
+            let next = arrival.into_iter().chain(to.repairs.front().map(|(due, ..)| *due)).min()?;
+            Some(next.max(machines[to.node].paused_until))
+        })
+        .min()
+    }
+
+    fn receive(&mut self, node: usize, machines: &[Machine], now: Duration) -> bool {
         if !std::mem::take(&mut self.ports[node].is_expecting) {
             return false;
         }
         let (vat, mut any) = (&machines[node].vat, false);
         for (index, side) in self.ports[node].connections.clone() {
             let from = self.connections[index].ends[1 - side].node;
-            while now >= self.path(from, node).cut_until
+            while now >= self.paths.cut_until(from, node)
                 && let connection = &mut self.connections[index]
                 && !connection.reset
                 && let end = &mut connection.ends[side]
@@ -203,47 +243,15 @@ impl Network {
         any
     }
 
-    fn repair(&mut self, (index, side): (usize, usize), machine: &Machine, now: Duration) {
-        while let end = &mut self.connections[index].ends[side]
-            && let Some((_, number, drops)) = end.repairs.pop_front_if(|(due, ..)| *due <= now)
-        {
-            let (link, mut cursor) = (end.link.expect("it is bound"), Cursor::default());
-            cursor.sent = number.saturating_sub(1);
-            let mut links = machine.vat.links();
-            let is_wanted = number == 0 || links.progress(link).is_some_and(|(done, _)| done < number);
-            let packet = is_wanted.then(|| links.transmit(link, &mut cursor)).flatten();
-            drop(links);
-            packet.into_iter().for_each(|packet| self.send((index, side), packet, drops, now));
-        }
-    }
-
-    /// Whether `node` has output that waits for a tick or for room.
-    pub fn has_output(&self, node: usize) -> bool {
+    fn has_output(&self, node: usize) -> bool {
         self.ports[node].is_blocked || self.ports[node].output.deadline().is_some()
     }
 
-    /// The links that the runtime's rule lets send now.
-    fn due_links(&mut self, node: usize, machines: &[Machine], now: Duration) -> Vec<LinkId> {
-        let (vat, mut due) = (&machines[node].vat, Vec::new());
-        while let Some(link) = { vat.links().next_ready_link() } {
-            let (status, output) = (vat.links().status(link), &mut self.ports[node].output);
-            match status.filter(|status| status.is_bound && !status.is_closed) {
-                Some(status) => status.urgency.into_iter().for_each(|it| output.offer(vat.now(), link, it)),
-                None => {
-                    output.forget(link);
-                    self.dial(node, link, machines, now);
-                    due.push(link);
-                }
-            }
-        }
-        let output = &mut self.ports[node].output;
-        due.extend(std::iter::from_fn(|| output.next_urgent().or_else(|| output.next_ordinary(vat.now()))));
-        due
-    }
-
-    /// Sends what `node` has ready.
-    pub fn flush(&mut self, node: usize, machines: &[Machine], now: Duration) {
-        let due = self.due_links(node, machines, now);
+    fn flush(&mut self, node: usize, machines: &[Machine], now: Duration) {
+        let Ready { unconnected, urgent, ordinary } =
+            Ready::take(&machines[node].vat, &mut self.ports[node].output);
+        unconnected.iter().for_each(|&link| self.dial(node, link, machines, now));
+        let due = [unconnected, urgent, ordinary].concat();
         self.ports[node].is_blocked = false;
         for (index, side) in self.ports[node].connections.clone() {
             let End { link: Some(link), cursor: Some(cursor), is_due, .. } =
@@ -266,8 +274,7 @@ impl Network {
         }
     }
 
-    /// Drops connections that serve nothing any more, and dials for links that need one.
-    pub fn maintain(&mut self, node: usize, machines: &[Machine], now: Duration) {
+    fn maintain(&mut self, node: usize, machines: &[Machine], now: Duration) {
         let finished = |end: &End| {
             let status = end.link.and_then(|link| machines[end.node].vat.links().status(link));
             status.is_none_or(|status| status.is_fenced)
@@ -279,47 +286,5 @@ impl Network {
         self.ports[node].output.review(Duration::ZERO);
         let links = machines[node].vat.links().link_ids();
         links.into_iter().for_each(|link| self.dial(node, link, machines, now));
-    }
-
-    /// A node that is short of room treats an early batch as lost.
-    fn rewind_stalled(&mut self, node: usize, machine: &Machine) {
-        for &(index, side) in &self.ports[node].connections {
-            let end = &mut self.connections[index].ends[side];
-            let Some((done, sealed)) = end.link.and_then(|link| machine.vat.links().progress(link)) else {
-                continue;
-            };
-            let ticks = if done == end.acknowledged.0 && done < sealed { end.acknowledged.1 + 1 } else { 0 };
-            end.acknowledged = (done, ticks % PATIENCE);
-            if let Some(cursor) = end.cursor.as_mut().filter(|_| ticks == PATIENCE) {
-                (cursor.sent, end.is_due) = (0, true);
-            }
-        }
-    }
-
-    fn dial(&mut self, node: usize, link: LinkId, machines: &[Machine], now: Duration) {
-        let (port, mut links) = (&mut self.ports[node], machines[node].vat.links());
-        let Some(status) = links.status(link).filter(|status| !status.is_closed) else { return };
-        let open = port.connections.iter().map(|&(index, side)| (&self.connections[index], side));
-        let newest =
-            open.filter(|(it, side)| it.ends[*side].link == Some(link)).map(|(it, _)| it.opened).max();
-        let connected =
-            newest.is_some_and(|opened| now < opened + 6 * REDIAL || !status.until_overdue.is_zero());
-        if connected || port.last_dial.get(&link).is_some_and(|last| now < *last + REDIAL) {
-            return;
-        }
-        port.last_dial.insert(link, now);
-        let contact = links.contact(link).expect("it has a status");
-        let found = machines.iter().position(|m| m.contact.key == contact.key && m.alive);
-        let Some(other) = found.filter(|other| contact.hints.contains(&machines[*other].contact.hints[0]))
-        else {
-            return;
-        };
-        let end = |node, link| End { node, link, ..End::default() };
-        let index = self.connections.len();
-        let ends = [end(node, Some(link)), end(other, None)];
-        self.connections.push(Connection { ends, opened: now, reset: false });
-        self.ports[node].connections.push((index, 0));
-        self.ports[other].connections.push((index, 1));
-        self.carry((index, 0), links.hello(link).expect("it has a status").into(), now, Duration::ZERO);
     }
 }

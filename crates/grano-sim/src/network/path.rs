@@ -1,5 +1,6 @@
 //! What can happen to a packet on its way.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,8 +25,39 @@ pub struct Weather {
 }
 
 impl Weather {
-    pub fn is_disorderly(&self) -> bool {
+    pub(crate) fn is_disorderly(&self) -> bool {
         self.drops + self.reorders > 0.0
+    }
+}
+
+/// Those that have been changed. The others are `plain`.
+pub struct Paths {
+    changed: BTreeMap<(usize, usize), Path>,
+    plain: Path,
+}
+
+impl Paths {
+    pub fn new(delay: Duration) -> Paths {
+        Paths { changed: BTreeMap::new(), plain: Path { delay, mtu: 1500, ..Path::default() } }
+    }
+
+    pub fn get(&mut self, from: usize, to: usize) -> &mut Path {
+        self.changed.get_mut(&(from, to)).unwrap_or(&mut self.plain)
+    }
+
+    pub fn cut_until(&self, from: usize, to: usize) -> Duration {
+        self.changed.get(&(from, to)).map_or(Duration::ZERO, |path| path.cut_until)
+    }
+
+    pub fn change(&mut self, from: usize, to: usize) -> &mut Path {
+        self.changed.entry((from, to)).or_insert_with(|| self.plain.clone())
+    }
+
+    /// Ends every fault, though a batch that is being withheld still takes its time.
+    pub fn heal(&mut self) {
+        for path in self.changed.values_mut() {
+            (path.cut_until, path.impersonate, path.withhold) = Default::default();
+        }
     }
 }
 
@@ -35,6 +67,10 @@ pub struct Path {
     pub delay: Duration,
     /// Nothing arrives before this.
     pub cut_until: Duration,
+    /// A larger datagram is lost without a word.
+    pub mtu: usize,
+    /// The bytes of datagrams that it takes in a second, and the longest that one may wait for that.
+    pub bottleneck: Option<(f64, Duration)>,
     /// The next batch with frames arrives without them, as if a copy of its sender had sealed it.
     pub impersonate: bool,
     /// The next batch with frames takes this much longer, however often it is sent. Later ones pass it.
@@ -43,15 +79,6 @@ pub struct Path {
 }
 
 impl Path {
-    pub fn new(delay: Duration) -> Path {
-        Path { delay, ..Path::default() }
-    }
-
-    /// Ends every fault, though a batch that is being withheld still takes its time.
-    pub fn heal(&mut self) {
-        (self.cut_until, self.impersonate, self.withhold) = Default::default();
-    }
-
     /// What arrives in a packet's place, and how much later than it should.
     pub fn tamper(&mut self, link: LinkId, packet: &Transmit, now: Duration) -> (Bytes, Duration) {
         let mut bytes = packet.bytes.clone();
