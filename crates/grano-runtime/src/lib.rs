@@ -21,6 +21,7 @@ mod port;
 mod route;
 mod shard;
 mod socket;
+mod spin;
 mod stats;
 mod tcp;
 #[cfg(test)]

@@ -14,6 +14,7 @@ use crate::env::SystemEnv;
 use crate::network::Network;
 use crate::output::OutputRule;
 use crate::pool::PATIENCE;
+use crate::spin::Spin;
 use crate::stats::Counters;
 use crate::wakeup::WAKE;
 
@@ -34,6 +35,7 @@ pub(crate) struct Shard {
     interval: Interval,
     next_upkeep: Instant,
     last_sleep: Duration,
+    spin: Spin,
 }
 
 /// What a turn at the sockets says about the jobs that follow it.
@@ -67,6 +69,7 @@ impl Shard {
             interval: Interval::new()?,
             next_upkeep: now,
             last_sleep: Duration::ZERO,
+            spin: Spin::default(),
         })
     }
 
@@ -131,6 +134,13 @@ impl Shard {
             }
             return;
         }
+        let spin_until = deadline.min(now + self.spin.limit());
+        while spin_until > now && Instant::now() < spin_until {
+            poll(events, false);
+            if !events.is_empty() || env.wakeup.is_pending() {
+                return self.spin.record(now.elapsed());
+            }
+        }
         if deadline < self.alarm_at || self.alarm_at <= now {
             self.alarm.set(deadline - now);
             self.alarm_at = deadline;
@@ -143,6 +153,7 @@ impl Shard {
             poll(events, block && !env.pool.has_stopped());
         });
         self.last_sleep = now.elapsed();
+        self.spin.record(self.last_sleep);
     }
 
     fn receive(&mut self, now: Instant) {
