@@ -241,15 +241,28 @@ pub(crate) enum ObjectCommand {
     Delete(ObjectName),
 }
 
+/// What a grant is minted with.
+#[derive(Args, Default, serde::Serialize, serde::Deserialize)]
+pub(crate) struct GrantOptions {
+    /// Note whom or what it is for. Listings show this, and the ticket does not
+    #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
+    pub label: String,
+    /// Let the ticket expire after a time such as 90m or 7d
+    #[arg(long, value_name = "TIME", value_parser = parse_lifetime)]
+    pub expires_in: Option<Duration>,
+    /// Only introduce, as for an inbox: what is returned, minted or passed in through it outlasts its revocation
+    #[arg(long)]
+    pub first_contact: bool,
+}
+
 #[derive(Subcommand)]
 pub(crate) enum TicketCommand {
     /// Make a ticket for an object. It is shown once, and whoever has it can use the object
     Mint {
         #[command(flatten)]
         object: ObjectName,
-        /// Let the ticket expire after a time such as 90m or 7d
-        #[arg(long, value_name = "TIME", value_parser = parse_lifetime)]
-        expires_in: Option<Duration>,
+        #[command(flatten)]
+        options: GrantOptions,
         /// Write the ticket to a new file that only you can read
         #[arg(short, long, value_name = "FILE")]
         out: Option<PathBuf>,
@@ -258,8 +271,21 @@ pub(crate) enum TicketCommand {
         ocapn: bool,
     },
     /// List a tenant's grants. The node does not know the tickets themselves
-    List { tenant: String },
-    /// Revoke a ticket, and every reference that came from it
+    List {
+        tenant: String,
+        /// Only the grants of one object, of this kind
+        #[arg(requires = "name")]
+        kind: Option<String>,
+        /// That object's name
+        name: Option<String>,
+    },
+    /// Show who re-shared to whom: each grant, and below it those that were minted under it
+    Tree {
+        tenant: String,
+        /// Start at this grant: its id, its ticket, or a file that holds that [default: every grant]
+        grant: Option<String>,
+    },
+    /// Revoke a ticket, and every reference and ticket that came from it
     Revoke {
         tenant: String,
         /// A grant's id, a ticket, a file that holds one, or - for standard input

@@ -1,21 +1,27 @@
 //! The kinds of object that a node can host, by the names that operators type.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use grano::{Error, ErrorKind, Grant, Interface, NodeBuilder, Object, Peer, Result};
+use grano::{
+    Error, ErrorKind, Grant, GrantId, GrantInfo, Interface, Mint, NodeBuilder, Object, Peer, Result,
+};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+use crate::args::GrantOptions;
 
 /// Something done to a tenant's object of a given name.
 type Action<T> = Box<dyn Fn(Peer, String) -> BoxFuture<'static, Result<T>> + Send + Sync>;
 
+type Page = BoxFuture<'static, Result<Vec<GrantInfo>>>;
+
 pub(crate) struct Kind {
     type_name: &'static str,
     register: Box<dyn Fn(NodeBuilder) -> NodeBuilder + Send + Sync>,
-    mint: fn(Peer, String, Option<Duration>) -> BoxFuture<'static, Result<Grant>>,
+    mint: fn(&Peer, &str) -> Mint,
+    grants: fn(Peer, String, Option<GrantId>, usize) -> Page,
     storage: Option<Storage>,
 }
 
@@ -31,7 +37,8 @@ impl Kind {
         Self {
             type_name: <T::Interface as Interface>::NAME,
             register: Box::new(NodeBuilder::saved::<T>),
-            mint: mint::<T>,
+            mint: Peer::mint::<T::Interface>,
+            grants: grants::<T>,
             storage: Some(Storage {
                 create: Box::new(|peer, name| {
                     async move { peer.create(&name, T::default()).await.map(drop) }.boxed()
@@ -55,33 +62,51 @@ impl Kind {
         Self {
             type_name: <T::Interface as Interface>::NAME,
             register: Box::new(move |builder| builder.restore_with(restore)),
-            mint: mint::<T>,
+            mint: Peer::mint::<T::Interface>,
+            grants: grants::<T>,
             storage: None,
         }
     }
 
     /// Mints a ticket, once it is clear that the ticket would open.
-    pub(crate) async fn mint(&self, peer: Peer, name: String, lifetime: Option<Duration>) -> Result<Grant> {
-        // A missing object is a slip of the operator's, not a want of authority.
-        (self.mint)(peer, name, lifetime).await.map_err(|error| match error.kind() {
-            ErrorKind::Refused => Error::new(ErrorKind::Invalid, error.message().to_owned()),
-            _ => error,
-        })
+    pub(crate) async fn mint(&self, peer: Peer, name: String, options: GrantOptions) -> Result<Grant> {
+        let mut minting = (self.mint)(&peer, &name).checked().label(options.label);
+        if let Some(lifetime) = options.expires_in {
+            minting = minting.expires_in(lifetime);
+        }
+        if options.first_contact {
+            minting = minting.first_contact();
+        }
+        minting.await.map_err(as_slip)
+    }
+
+    /// One page of an object's grants.
+    pub(crate) async fn grants(
+        &self,
+        peer: Peer,
+        name: String,
+        after: Option<GrantId>,
+        limit: usize,
+    ) -> Result<Vec<GrantInfo>> {
+        let page = (self.grants)(peer.clone(), name.clone(), after, limit).await?;
+        // An empty list for a mistyped name would say that nobody has access.
+        if let Some(storage) = self.storage.as_ref().filter(|_| page.is_empty() && after.is_none()) {
+            (storage.object_id)(peer, name).await.map_err(as_slip)?;
+        }
+        Ok(page)
     }
 }
 
-fn mint<T: Object>(
-    peer: Peer,
-    name: String,
-    lifetime: Option<Duration>,
-) -> BoxFuture<'static, Result<Grant>> {
-    Box::pin(async move {
-        let minting = peer.mint::<T::Interface>(&name).checked();
-        match lifetime {
-            Some(lifetime) => minting.expires_in(lifetime).await,
-            None => minting.await,
-        }
-    })
+/// A missing object is a slip of the operator's, not a want of authority.
+fn as_slip(error: Error) -> Error {
+    match error.kind() {
+        ErrorKind::Refused => Error::new(ErrorKind::Invalid, error.message().to_owned()),
+        _ => error,
+    }
+}
+
+fn grants<T: Object>(peer: Peer, name: String, after: Option<GrantId>, limit: usize) -> Page {
+    Box::pin(async move { peer.grants_of::<T::Interface>(&name, after, limit).await })
 }
 
 #[derive(Default)]

@@ -85,7 +85,6 @@ impl Driver {
             None => Arc::new(MemoryStore::default()),
         };
         let run = || -> Result<Run, Fault> {
-            self.folder.iter().try_for_each(Folder::mark_format)?;
             seals.zip(disk.as_deref()).map_or(Ok(()), |(seals, disk)| seals.start(disk, &self.config))?;
             let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
             let world = World {
@@ -100,11 +99,16 @@ impl Driver {
                 let _context = runtime.enter();
                 Node::start(self.config.clone(), world)
             };
+            // Only now, so that the earlier release can still open a folder after a refused start.
+            let started = started.map_err(Fault::from).and_then(|started| {
+                self.folder.iter().try_for_each(Folder::mark_format)?;
+                Ok(started)
+            });
             match started {
                 Ok((node, leaderships)) => Ok(Run { node: Arc::new(node), runtime, disk, leaderships }),
                 Err(error) => {
                     runtime.shutdown_background();
-                    Err(error.into())
+                    Err(error)
                 }
             }
         };

@@ -9,7 +9,9 @@ use std::{
 use crate::{Error, Result};
 
 /// The layout of the folder and of every record in it. Backups carry it too.
-pub(crate) const FORMAT_VERSION: u32 = 1;
+///
+/// Format 1 reads as it is. Its programs must not read format 2, whose grants do not name all their ancestors.
+pub(crate) const FORMAT_VERSION: u32 = 2;
 const FORMAT: &str = "FORMAT";
 const FORMAT_PREFIX: &str = "grano data folder, format ";
 const LOCK: &str = "LOCK";
@@ -83,7 +85,7 @@ impl Folder {
 
     /// Records the format, unless that has been done.
     pub(crate) fn mark_format(&self) -> io::Result<()> {
-        if self.format()?.is_some() {
+        if self.format()? == Some(FORMAT_VERSION) {
             return Ok(());
         }
         write_atomically(&self.path.join(FORMAT), |file| writeln!(file, "{FORMAT_PREFIX}{FORMAT_VERSION}"))

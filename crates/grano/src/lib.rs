@@ -94,8 +94,8 @@ pub use crate::codec::MAX_DEPTH;
 pub use crate::describe::{Description, MethodDescription, ParamDescription};
 #[cfg(feature = "ledger")]
 pub use crate::durable::{
-    Backup, BackupFile, Grant, GrantInfo, LedgerStatus, LoadCheck, LoadFailure, Mint, ObjectName, PeerEvent,
-    PeerEvents, Table, grant, key, restore_backup,
+    Backup, BackupFile, Grant, GrantInfo, GrantTree, GrantTreeEntry, LedgerStatus, LoadCheck, LoadFailure,
+    Mint, ObjectName, PeerEvent, PeerEvents, Table, grant, key, restore_backup,
 };
 pub use crate::interface::Interface;
 pub use crate::node::{Node, NodeBuilder};

@@ -1,4 +1,4 @@
-//! The admin file, and the door that its secret opens.
+//! The admin file, and the bootstrap object that checks its secret.
 //!
 //! Administration does not go through the ledger, as tickets do, because an operator needs it most when the
 //! ledger is down.
@@ -73,9 +73,9 @@ impl AdminCapability {
 
     /// Asks the node for its [`Admin`] object.
     pub(crate) async fn open(&self, client: &Peer) -> Outcome<Ref<Admin>> {
-        let door = Ref::<Door>::from_cap(client.raw().root_of(&self.node, self.peer));
+        let bootstrap = Ref::<AdminBootstrap>::from_cap(client.raw().root_of(&self.node, self.peer));
         let refusal = "the node refused this admin file: it has been replaced, or is another node's";
-        door.open(self.secret).await?.ok_or_else(|| Failure::new(Exit::Refused, refusal))
+        bootstrap.open(self.secret).await?.ok_or_else(|| Failure::new(Exit::Refused, refusal))
     }
 }
 
@@ -90,8 +90,8 @@ pub(crate) fn install(node: &Node, node_key: &SecretKey, path: &Path, admin: Adm
     let capability = AdminCapability { node: contact_from_here(node), peer: key.public(), secret };
     capability.write(path)?;
     let peer = Peer::from_raw(node.raw().add_peer(key));
-    let door = peer.host(Door { lock: blake3::hash(&secret), admin: peer.host(admin) });
-    peer.raw().set_root(door.into_cap());
+    let bootstrap = peer.host(AdminBootstrap { secret_hash: blake3::hash(&secret), admin: peer.host(admin) });
+    peer.raw().set_root(bootstrap.into_cap());
     Ok(capability.peer)
 }
 
@@ -112,17 +112,17 @@ fn from_here(mut socket: SocketAddr) -> SocketAddr {
 }
 
 #[derive(grano::Trace)]
-struct Door {
+struct AdminBootstrap {
     #[trace(skip)]
-    lock: blake3::Hash,
+    secret_hash: blake3::Hash,
     admin: Ref<Admin>,
 }
 
 #[grano::object]
-impl Door {
+impl AdminBootstrap {
     pub fn open(&self, secret: [u8; 32]) -> Option<Ref<Admin>> {
         // `blake3::Hash` compares in constant time.
-        let fits = blake3::hash(&secret) == self.lock;
+        let fits = blake3::hash(&secret) == self.secret_hash;
         if !fits {
             tracing::warn!("refused a wrong admin secret");
         }

@@ -1,18 +1,20 @@
 //! Commands for tenants, and their objects and tickets.
 
 use std::path::Path;
-use std::time::Duration;
 
 use grano::{GrantId, Ref, Reply};
 use grano_ocapn::{Locator, SturdyRef};
 use serde_json::json;
 
-use crate::admin::{Admin, GrantRow, ObjectRow, TenantRow};
-use crate::args::{ObjectCommand, ObjectName, TenantCommand, TicketCommand};
+use crate::admin::{Admin, GrantRow, ObjectRow, TenantRow, TreeRow};
+use crate::args::{GrantOptions, ObjectCommand, ObjectName, TenantCommand, TicketCommand};
 use crate::failure::{Exit, Failure, Outcome};
 use crate::output::{Output, progress, short, table};
 use crate::secrets::PrivateFile;
 use crate::shell::ticket;
+
+/// Deeper levels of a tree are told apart by their numbers.
+const MAX_INDENT: usize = 12;
 
 /// Waits for an answer that needs the ledger.
 pub(super) async fn answer<T>(reply: Reply<crate::admin::Answer<T>>) -> Outcome<T>
@@ -62,22 +64,38 @@ pub(super) async fn object(command: ObjectCommand, admin: &Ref<Admin>, output: O
 
 pub(super) async fn ticket(command: TicketCommand, admin: &Ref<Admin>, output: Output) -> Outcome {
     match command {
-        TicketCommand::Mint { object, expires_in, out, ocapn } => {
+        TicketCommand::Mint { object, options, out, ocapn } => {
             let locator = if ocapn { Some(ocapn_locator(admin).await?) } else { None };
-            mint(admin, object, expires_in, out.as_deref(), locator, output).await
+            mint(admin, object, options, out.as_deref(), locator, output).await
         }
-        TicketCommand::List { tenant } => {
+        TicketCommand::List { tenant, kind, name } => {
+            let object = kind.zip(name).map(|(kind, name)| ObjectName { tenant: tenant.clone(), kind, name });
             let mut after = None;
             let next = async || {
-                let page = answer(admin.grants(&tenant, after)).await?;
+                let page = match &object {
+                    Some(object) => answer(admin.grants_of(object, after)).await?,
+                    None => answer(admin.grants(&tenant, after)).await?,
+                };
                 after = page.last().map(|grant| grant_id(&grant.id)).transpose()?;
                 Ok(page)
             };
-            let row = |grant: &GrantRow| {
-                let expires = grant.expires.clone().unwrap_or_else(|| "never".to_owned());
-                [grant.id.clone(), grant.kind.clone(), grant.name.clone(), expires, grant.state.clone()]
+            let row = |GrantRow { id, kind, name, expires, state, first_contact, label, .. }: &GrantRow| {
+                let membrane = if *first_contact { "no" } else { "yes" };
+                [id, kind, name, expires.as_deref().unwrap_or("never"), state, membrane, label]
+                    .map(String::from)
             };
-            output.show_pages(["GRANT", "KIND", "NAME", "EXPIRES", "STATE"], row, next).await
+            output
+                .show_pages(["GRANT", "KIND", "NAME", "EXPIRES", "STATE", "MEMBRANE", "LABEL"], row, next)
+                .await
+        }
+        TicketCommand::Tree { tenant, grant } => {
+            let rows = answer(admin.grant_tree(tenant, grant.as_deref().map(grant_id).transpose()?)).await?;
+            let row = |TreeRow { depth, tenant, grant }: &TreeRow| {
+                let id = "  ".repeat(MAX_INDENT.min(*depth)) + &grant.id;
+                [&depth.to_string(), &id, tenant, &grant.kind, &grant.name, &grant.label].map(String::from)
+            };
+            let heading = ["DEPTH", "GRANT", "TENANT", "KIND", "NAME", "LABEL"];
+            output.show_pages(heading, row, async || Ok(rows.next().await?)).await
         }
         TicketCommand::Revoke { tenant, grant } => {
             let id = grant_id(&grant)?;
@@ -109,13 +127,13 @@ async fn ocapn_locator(admin: &Ref<Admin>) -> Outcome<Locator> {
 async fn mint(
     admin: &Ref<Admin>,
     object: ObjectName,
-    lifetime: Option<Duration>,
+    options: GrantOptions,
     out: Option<&Path>,
     ocapn: Option<Locator>,
     output: Output,
 ) -> Outcome {
     let file = out.map(PrivateFile::stage_new).transpose()?;
-    let ticket = answer(admin.mint(object, lifetime)).await?;
+    let ticket = answer(admin.mint(object, options)).await?;
     let grant = ticket.grant_id().to_string();
     let ticket = match ocapn {
         Some(peer) => SturdyRef::of_ticket(peer, &ticket).to_string(),

@@ -1,13 +1,13 @@
 //! A hand-off, a host restart and a revocation. This process is Alice.
 
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use grano::{ErrorKind, Peer, Ref, Ticket};
 
 use super::{Narrator, expect};
 use crate::admin::Admin;
-use crate::args::ObjectName;
+use crate::args::{GrantOptions, ObjectName};
 use crate::cluster::{self, NodeProcess, Plan};
 use crate::commands::connect;
 use crate::failure::{Exit, Failure, Outcome};
@@ -53,7 +53,7 @@ async fn furnish(alice: &Peer, node: &NodeProcess, tenant: &str, kind: &str, nam
     let object = ObjectName { tenant: tenant.to_owned(), kind: kind.to_owned(), name: name.to_owned() };
     admin.add_tenant(tenant).await??;
     admin.create_object(&object).await??;
-    admin.mint(&object, None::<Duration>).await?
+    admin.mint(&object, GrantOptions::default()).await?
 }
 
 impl Story<'_> {

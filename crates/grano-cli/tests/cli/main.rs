@@ -10,6 +10,7 @@ mod ocapn;
 mod operations;
 mod released;
 mod retention;
+mod sharing;
 mod shell;
 mod shortages;
 mod site;

@@ -27,6 +27,8 @@ fn check(site: &Site, text: &str) {
     for ended in ["revoked", "deleted"] {
         assert_eq!(site.run(&format!("call {ended}.ticket read")).code, 77);
     }
+    let readers = site.run("ticket list carol reader plan --json").json();
+    assert_eq!((readers.as_array().unwrap().len(), &readers[0]["first_contact"]), (1, &json!(false)));
     let objects = site.run("object list carol").text();
     assert!(objects.contains("plan") && objects.contains("files") && !objects.contains("scrap"), "{objects}");
 }

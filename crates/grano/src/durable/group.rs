@@ -8,12 +8,14 @@ use grano_vat::{Error, ErrorKind, PublicKey, Result, SecretKey};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use super::grant_record::GrantKey;
 use super::objects::Loaded;
 use super::records::{self, ObjectName, Space};
 use super::slots::Slots;
 use super::term::{LeaderTerm, moved};
 use super::{PATIENCE, PeerEvent, Services, bootstrap, within};
 use crate::Peer;
+use crate::tickets::GrantId;
 
 pub(super) struct Group {
     pub services: Arc<Services>,
@@ -60,6 +62,10 @@ impl Tenant {
     pub fn peer(&self) -> Result<Peer> {
         let gone = || Error::new(ErrorKind::NotDelivered, format!("peer {:?} has left this node", self.name));
         self.peer.upgrade().filter(|peer| !peer.is_removed()).map(Peer::from_raw).ok_or_else(gone)
+    }
+
+    pub fn grant_key(&self, id: GrantId) -> GrantKey {
+        GrantKey { host: self.key, id }
     }
 
     pub fn services(&self) -> &Services {

@@ -63,6 +63,11 @@ impl Kinds {
         self.registered.get(type_name).map(|registered| &registered.kind)
     }
 
+    /// The names of the types that a restore function rebuilds.
+    pub fn restorable(&self) -> impl Iterator<Item = &'static str> {
+        self.registered.iter().filter(|(_, it)| matches!(it.kind, Kind::Restored(_))).map(|(&name, _)| name)
+    }
+
     /// The name of the `T` that goes by `key`, unless that would stand for an object of another type.
     pub fn name<T: Interface + ?Sized>(&self, key: &str) -> Result<ObjectName> {
         match self.registered.get(T::NAME) {

@@ -8,8 +8,8 @@ use grano_vat::{PublicKey, Result};
 use tokio::task::JoinSet;
 
 use super::group::Group;
-use super::sweep;
 use super::term::LeaderTerm;
+use super::{grants, sweep};
 
 pub(super) async fn run(ledger: Ledger, groups: Arc<HashMap<PublicKey, Arc<Group>>>) {
     let mut serving = JoinSet::new();
@@ -43,6 +43,7 @@ async fn host_peers(group: &Arc<Group>, leadership: &Leadership) -> Result<()> {
         );
     }
     let term = Arc::new(LeaderTerm::begin(leadership.clone(), &group.services.core).await?);
+    grants::index_old_grants(&group.services, &term).await?;
     group.install(term.clone())?;
     tracing::info!(home = %group.home, term = leadership.term(), "serving a ledger");
     sweep::run(group, &term).await;

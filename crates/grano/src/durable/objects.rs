@@ -7,11 +7,12 @@ use std::time::Instant;
 use grano_vat::{Cap, Error, ErrorKind, Gate, Result, WeakCap};
 use tokio::sync::OwnedMutexGuard;
 
+use super::grant_record::GrantRecord;
 use super::group::Tenant;
 use super::instances::Maker;
 use super::kinds::{Kind, Load, Restore};
 use super::outbox::Outbox;
-use super::records::{GrantRecord, ObjectName};
+use super::records::ObjectName;
 use super::term::{LeaderTerm, moved};
 use super::turns::Resident;
 use super::warmth::Warmth;

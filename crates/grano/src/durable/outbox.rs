@@ -72,7 +72,7 @@ impl State {
 impl Outbox {
     pub fn new(tenant: Arc<Tenant>, term: Arc<LeaderTerm>) -> Result<Arc<Self>> {
         Ok(Arc::new(Self {
-            gate: term.gate(0, None),
+            gate: term.gate(0),
             peer: tenant.peer()?,
             admission: term.admission(tenant.space),
             tenant,

@@ -79,6 +79,7 @@ impl Durable {
             if let Some(peer) = peer {
                 peer.raw().removed().await;
             }
+            term.close_grants_of(public).await;
             Ok(true)
         };
         self.services.finish(removing).await
@@ -95,12 +96,11 @@ impl Durable {
 /// Whether a peer that this ledger does not hold is known to be gone for good. One that it never
 /// heard of may come back, along with the data that the node is missing.
 pub(super) fn was_removed(term: &LeaderTerm, peer: &PublicKey) -> Result<bool> {
-    let has = |key: &[u8]| term.read::<()>(key).map(|record| record.is_some());
-    if has(&records::tombstone_key(peer))? {
+    if term.has_removed(peer)? {
         return Ok(true);
     }
     // In a ledger from before tombstones, absence is the only sign.
-    Ok(!has(records::RECORDS_REMOVALS)? && has_peers(term)?)
+    Ok(term.read::<()>(records::RECORDS_REMOVALS)?.is_none() && has_peers(term)?)
 }
 
 fn has_peers(term: &LeaderTerm) -> Result<bool> {

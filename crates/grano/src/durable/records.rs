@@ -3,26 +3,31 @@
 //! | Key | Value |
 //! |---|---|
 //! | `p` name | a peer's secret key |
-//! | `d` peer `g` grant id | [`GrantRecord`] |
+//! | `d` peer `g` grant id | [`GrantRecord`](super::grant_record::GrantRecord) |
+//! | `d` peer `i` type `\0` key `\xff` grant id | nothing: that grant is for that object |
+//! | `d` peer `c` grant id, a child's id | nothing, or the child's host if that is another peer |
 //! | `d` peer `o` type `\0` key | [`ObjectRecord`] |
 //! | `d` peer `r` table id, row hash | one row of a [`Table`](super::Table) |
 //! | `t` peer's public key | nothing: that peer was removed |
 //! | `u` | nothing: every removal has left a `t`, which in the first release none did |
 //! | `x` prefix | nothing: every key under that prefix is yet to be deleted |
+//! | `i` | `None` once every grant is indexed, and until then the key of the last that is |
 //! | `n` | how many times the ledger was restored with nobody to vouch for it |
-
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use grano_vat::{Error, ErrorKind, PublicKey, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::GrantId;
+use crate::tickets::GrantId;
 
 pub(super) const PEERS: &[u8] = b"p";
 pub(super) const RECORDS_REMOVALS: &[u8] = b"u";
 pub(super) const TRASH: &[u8] = b"x";
+pub(super) const INDEXED: &[u8] = b"i";
 pub(super) const GENERATION: &[u8] = b"n";
+
+/// No text has this byte.
+const END_OF_KEY: u8 = 0xff;
 
 /// The longest peer name, object key or label, in bytes.
 const MAX_NAME: usize = 1024;
@@ -70,6 +75,19 @@ impl Space {
         [self.all(), b"g", &id.0].concat()
     }
 
+    pub fn grants_of(&self, name: &ObjectName) -> Vec<u8> {
+        [self.grants_of_keys_from(name), vec![END_OF_KEY]].concat()
+    }
+
+    /// The prefix of the grants of each object of that type whose key starts with that key.
+    pub fn grants_of_keys_from(&self, name: &ObjectName) -> Vec<u8> {
+        [self.all(), b"i", name.type_name.as_bytes(), b"\0", name.key.as_bytes()].concat()
+    }
+
+    pub fn children_of(&self, parent: GrantId) -> Vec<u8> {
+        [self.all(), b"c", &parent.0].concat()
+    }
+
     pub fn objects(&self) -> Vec<u8> {
         [self.all(), b"o"].concat()
     }
@@ -114,46 +132,14 @@ impl std::fmt::Display for ObjectName {
     }
 }
 
-#[derive(Serialize, Deserialize)]
-pub(super) struct GrantRecord {
-    /// The half of the secret's hash that is not the grant's id.
-    pub proof: [u8; 16],
-    pub object: ObjectName,
-    /// Milliseconds since 1970.
-    pub expires: Option<u64>,
-    /// Every grant that the minted reference had come through. It dies with any of them.
-    pub parents: Vec<[u8; 16]>,
-    /// The grant is closed unless this is the ledger's [`GENERATION`].
-    pub generation: u64,
-    /// Set if it was minted for an object that cannot be rebuilt: it opens that one and no other.
-    #[serde(deserialize_with = "absent_in_old_records")]
-    pub instance: Option<u128>,
-    /// It is no membrane. Every grant of the first release is one.
-    #[serde(deserialize_with = "absent_in_old_records")]
-    pub first_contact: bool,
-    #[serde(deserialize_with = "absent_in_old_records")]
-    pub label: String,
+/// Reads back the id at the end of a grant's key or index entry.
+pub(super) fn grant_id(suffix: &[u8]) -> Result<GrantId> {
+    suffix.try_into().map(GrantId).map_err(|_| unreadable("a grant's id"))
 }
 
-/// postcard cannot tell that a record has ended, except by failing to read more.
-fn absent_in_old_records<'de, T: Deserialize<'de> + Default, D: serde::Deserializer<'de>>(
-    rest: D,
-) -> std::result::Result<T, D::Error> {
-    Ok(T::deserialize(rest).unwrap_or_default())
-}
-
-impl GrantRecord {
-    pub fn expiry(&self) -> Option<SystemTime> {
-        self.expires.map(|millis| UNIX_EPOCH + Duration::from_millis(millis))
-    }
-
-    pub fn is_expired(&self) -> bool {
-        self.expiry().is_some_and(|expiry| expiry <= SystemTime::now())
-    }
-
-    pub fn parents(&self) -> impl Iterator<Item = GrantId> {
-        self.parents.iter().copied().map(GrantId)
-    }
+/// Reads back the rest of an object's key from what follows [`Space::grants_of_keys_from`].
+pub(super) fn indexed_key(suffix: &[u8]) -> Result<&str> {
+    str::from_utf8(suffix.split(|&byte| byte == END_OF_KEY).next().unwrap_or_default()).map_err(unreadable)
 }
 
 #[derive(Serialize, Deserialize)]

@@ -70,6 +70,9 @@ impl Peer {
 
     /// Deletes a saved object, which ends its tickets and references. Returns whether there was one.
     ///
+    /// Its grants are revoked, with all that came from them. So are those of a facet that can no longer be
+    /// restored, if the facet's key is `key` or starts with `key/`.
+    ///
     /// Its key cannot be used again, so that no old ticket can ever reach a new object.
     pub async fn delete<T: Interface + ?Sized>(&self, key: &str) -> Result<bool> {
         let (tenant, name) = self.saved_name::<T>(key)?;
@@ -77,17 +80,21 @@ impl Peer {
         let services = tenant.group.services.clone();
         let deleting = async move {
             let mut slot = tenant.slot(&term, &name).await;
-            discard(&mut slot, &term, Error::new(ErrorKind::Revoked, "the object was deleted by its host"))
-                .await?;
+            let why = Error::new(ErrorKind::Revoked, "the object was deleted by its host");
+            discard(&mut slot, &term, why.clone()).await?;
             let key = tenant.space.object(&name);
             let Some(ObjectRecord::Saved { tables, .. }) = term.read(&key)? else {
                 return Ok(false);
             };
+            // First, so that no crash leaves their descendants standing with nothing to revoke them by.
+            tenant.revoke_all(&term, &name, &why).await?;
             let mut batch = Batch::new();
             batch.put(&key, &records::to_bytes(&ObjectRecord::Deleted));
             state::erase(tenant.space, &name, tables, &mut batch);
             term.write(batch)?.await?;
             term.note_load(&tenant, &name, None);
+            drop(slot);
+            tenant.revoke_facets(&term, name, why).await;
             Ok(true)
         };
         services.finish(deleting).await

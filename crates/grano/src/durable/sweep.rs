@@ -17,6 +17,9 @@ const MEMORY_EVERY: Duration = Duration::from_secs(5);
 /// Expired and orphaned grants are already refused, so deleting them only saves room.
 const GRANTS_EVERY: Duration = Duration::from_secs(3600);
 
+/// How soon it is done again if listings find many.
+const GRANTS_AT_MOST_EVERY: Duration = Duration::from_secs(60);
+
 /// Never returns.
 pub(super) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) {
     let memory = every(MEMORY_EVERY, || async {
@@ -27,7 +30,10 @@ pub(super) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) {
         Ok(())
     });
     let trash = every(MEMORY_EVERY, || empty_trash(term));
-    let grants = every(GRANTS_EVERY, || delete_dead_grants(group, term));
+    let grants = every(GRANTS_AT_MOST_EVERY, || async {
+        let _ = tokio::time::timeout(GRANTS_EVERY, term.cluttered.notified()).await;
+        delete_dead_grants(group, term).await
+    });
     tokio::join!(memory, trash, grants, load_check::run(tenants(group), term));
 }
 
@@ -55,20 +61,23 @@ async fn empty_trash(term: &LeaderTerm) -> Result<()> {
 
 async fn delete_dead_grants(group: &Group, term: &Arc<LeaderTerm>) -> Result<()> {
     for tenant in tenants(group) {
-        let finding = {
-            let term = term.clone();
-            move || {
-                let mut dead = Vec::new();
-                for grant in tenant.list_grants(&term, None) {
-                    let grant = grant?;
-                    if !grant.stands {
-                        dead.push(tenant.space.grant(grant.id));
-                    }
+        let mut dead = tenant.dead_grants(term);
+        loop {
+            let page = move || {
+                let mut batch = Batch::new();
+                for grant in dead.by_ref().take(PAGE) {
+                    let (key, record) = grant?;
+                    record.delete(key, &mut batch);
                 }
-                Ok(dead)
+                Ok((batch, dead))
+            };
+            let batch;
+            (batch, dead) = group.services.blocking(page).await?;
+            if batch.is_empty() {
+                break;
             }
-        };
-        delete(term, group.services.blocking(finding).await?.into_iter().map(Ok)).await?;
+            term.write(batch)?.await?;
+        }
     }
     Ok(())
 }

@@ -1,21 +1,23 @@
 //! One leadership of a group's records, and the memory that is valid only within it.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use grano_ledger::{Batch, Leadership, Lease};
-use grano_vat::{Error, ErrorKind, Gate, GateSpec, Result, Tenure, Time, Vat};
+use grano_vat::{Error, ErrorKind, Gate, GateSpec, PublicKey, Result, Tenure, Time, Vat};
 use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
+use tokio::sync::Notify;
 
 use super::admission::{Admission, Budget, Place};
+use super::grant_gates::GrantGates;
+use super::ledger_error;
 use super::load_check::Findings;
 use super::objects::Loaded;
 use super::records::{self, Space};
-use super::slots::{Slots, shrink};
-use super::{GrantId, ledger_error};
+use super::slots::Slots;
 
 /// How many records a scan reads at a time.
 pub(super) const PAGE: usize = 1024;
@@ -30,22 +32,26 @@ pub(super) struct LeaderTerm {
     /// Grants of any other generation are closed.
     pub generation: u64,
     pub tenure: Arc<Tenure>,
+    pub gates: GrantGates,
     pub findings: Findings,
+    /// Told when a listing has had to skip many grants that have ended.
+    pub cluttered: Notify,
     budget: Budget,
     /// `None` after the end, because loaded objects hold their term.
     memories: RwLock<Option<HashMap<Space, Arc<Memory>>>>,
 }
 
-/// What one peer has in memory. Nothing here keeps a gate alive, nor an object for long.
+/// What one peer has in memory. Nothing here keeps an object alive for long.
 pub(super) struct Memory {
-    pub gates: Mutex<HashMap<GrantId, Weak<Gate>>>,
+    /// Held from reading one of its grants until acting on that, so that no revocation passes in between.
+    pub grants: Mutex<()>,
     pub objects: Slots<records::ObjectName, Option<Loaded>>,
     budget: Budget,
 }
 
 impl Default for Memory {
     fn default() -> Self {
-        Self { gates: Mutex::default(), objects: Slots::default(), budget: Budget::of_a_tenant() }
+        Self { grants: Mutex::default(), objects: Slots::default(), budget: Budget::of_a_tenant() }
     }
 }
 
@@ -63,7 +69,9 @@ impl LeaderTerm {
             leadership,
             generation: 0,
             tenure,
+            gates: GrantGates::default(),
             findings: Findings::default(),
+            cluttered: Notify::new(),
             budget: Budget::of_a_ledger(),
             memories: RwLock::new(Some(HashMap::new())),
         };
@@ -94,8 +102,8 @@ impl LeaderTerm {
     }
 
     /// A gate that is open only while this term holds the lease.
-    pub fn gate(&self, tag: u128, expires: Option<Time>) -> Arc<Gate> {
-        Gate::new(GateSpec { tenure: Some(self.tenure.clone()), expires, tag, ..GateSpec::default() })
+    pub fn gate(&self, tag: u128) -> Arc<Gate> {
+        Gate::new(GateSpec { tenure: Some(self.tenure.clone()), tag, ..GateSpec::default() })
     }
 
     pub fn memory(&self, space: Space) -> Arc<Memory> {
@@ -116,10 +124,8 @@ impl LeaderTerm {
         let memories: Vec<_> = self.memories.read().iter().flat_map(HashMap::values).cloned().collect();
         for memory in memories {
             memory.objects.sweep(Loaded::age);
-            let mut gates = memory.gates.lock();
-            gates.retain(|_, gate| gate.strong_count() > 0);
-            shrink(&mut gates);
         }
+        self.gates.sweep();
     }
 
     /// Queues a write behind all earlier ones. After an error here, nothing will be written.
@@ -160,18 +166,35 @@ impl LeaderTerm {
         self.leadership.get(key).map_err(ledger_error)?.map(|bytes| records::from_bytes(&bytes)).transpose()
     }
 
+    /// Whether the ledger has recorded the removal of this peer.
+    pub fn has_removed(&self, peer: &PublicKey) -> Result<bool> {
+        Ok(self.read::<()>(&records::tombstone_key(peer))?.is_some())
+    }
+
     /// Every record under a prefix, as the rest of its key and its value.
     pub fn scan(&self, prefix: Vec<u8>) -> impl Iterator<Item = Result<(Vec<u8>, Vec<u8>)>> + use<> {
+        self.scan_after(prefix, None, PAGE)
+    }
+
+    /// Like [`Self::scan`], from after the key that ends in `after`, for a caller that may want only a few.
+    pub fn scan_after(
+        &self,
+        prefix: Vec<u8>,
+        after: Option<&[u8]>,
+        wanted: usize,
+    ) -> impl Iterator<Item = Result<(Vec<u8>, Vec<u8>)>> + use<> {
         let leadership = self.leadership.clone();
         let mut page = Vec::new().into_iter();
-        let (mut last, mut more) = (None::<Vec<u8>>, true);
+        let (mut last, mut more) = (after.map(|after| [&prefix, after].concat()), true);
+        let mut size = wanted.clamp(1, PAGE);
         std::iter::from_fn(move || {
             if page.len() == 0 && std::mem::take(&mut more) {
-                let records = match leadership.scan(&prefix, last.as_deref(), PAGE) {
+                let records = match leadership.scan(&prefix, last.as_deref(), size) {
                     Ok(records) => records,
                     Err(error) => return Some(Err(ledger_error(error))),
                 };
-                more = records.len() == PAGE;
+                more = records.len() == size;
+                size = PAGE.min(2 * size);
                 last = records.last().map(|(key, _)| key.clone());
                 page = records.into_iter();
             }

@@ -1,6 +1,7 @@
 //! Tickets, saved objects and keepers, on running nodes with real disks.
 
 mod bursts;
+mod grants;
 mod idling;
 mod instances;
 mod keepers;

@@ -11,7 +11,12 @@ use serde::{Deserialize, Serialize};
 
 /// A builder that knows every type here.
 pub fn builder() -> NodeBuilder {
-    Node::builder().threads(2).restore(Note::load).saved::<Shelf>().restore_with(Reader::load)
+    Node::builder()
+        .threads(2)
+        .restore(Note::load)
+        .saved::<Shelf>()
+        .restore_with(Reader::load)
+        .restore(|_| Ok(Cabinet))
 }
 
 /// Rebuilt from its key.
@@ -48,6 +53,47 @@ impl Note {
     pub async fn mint_again(&self) -> Result<Ticket> {
         let (peer, this) = (Peer::current().unwrap(), grano::this::<Note>());
         Ok(peer.mint_for(&this, &self.key).await?.into_ticket())
+    }
+}
+
+/// Gives out notes and tickets in each way that a method can.
+pub struct Cabinet;
+
+fn host() -> Peer {
+    Peer::current().unwrap()
+}
+
+#[grano::object]
+impl Cabinet {
+    pub fn note(&self, key: &str) -> Result<Ref<Note>> {
+        Note::load(key).map(Ref::new)
+    }
+
+    pub async fn share(&self, key: String) -> Result<Ticket> {
+        Ok(host().mint::<Note>(&key).await?.into_ticket())
+    }
+
+    pub fn share_later(&self, key: String) -> Reply<Ticket> {
+        Reply::later(async move {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            Ok(host().mint::<Note>(&key).await?.into_ticket())
+        })
+    }
+
+    pub async fn reshare(&self, label: String) -> Result<Ticket> {
+        Ok(host().mint::<Self>("cabinet").label(label).await?.into_ticket())
+    }
+
+    pub async fn invite(&self) -> Result<Ticket> {
+        Ok(host().mint::<Self>("cabinet").first_contact().await?.into_ticket())
+    }
+
+    pub async fn give(&self, key: String) -> Result<Ticket> {
+        Ok(host().mint::<Note>(&key).outright().await?.into_ticket())
+    }
+
+    pub async fn give_itself(&self) -> Result<Ticket> {
+        Ok(host().mint_for(&grano::this::<Self>(), "cabinet").outright().await?.into_ticket())
     }
 }
 
@@ -131,6 +177,16 @@ impl Shelf {
 
     pub fn count_broken(&self) -> (usize, usize) {
         (self.held.iter().filter(|note| Ref::failure(note).is_some()).count(), self.held.len())
+    }
+
+    pub async fn share_note(&self) -> Result<Ticket> {
+        Ok(host().mint::<Note>("plan").await?.into_ticket())
+    }
+
+    pub async fn share_reader(&self, key: String) -> Result<(Ref<Reader>, Ticket)> {
+        let reader = Ref::new(Reader(grano::this()));
+        let grant = host().mint_for(&reader, &key).await?;
+        Ok((reader, grant.into_ticket()))
     }
 
     pub async fn follow_ticket(&self) -> Result<String> {

@@ -132,6 +132,14 @@ impl Release {
         let grant = |name| grants.iter().find(|grant| grant.id == ticket(name).grant_id()).unwrap();
         assert_eq!(grant("expiring").expires, Some(UNIX_EPOCH + Duration::from_secs(10_000_000_000)));
         assert_eq!(grant("child").parents, [ticket("parent").grant_id()]);
+        assert_eq!(grant("grandchild").parents, [ticket("child").grant_id()]);
+        assert!(grants.iter().all(|grant| !grant.first_contact && grant.label.is_empty()));
+        let mut family = ["parent", "child", "grandchild"].map(|name| ticket(name).grant_id());
+        let tree = carol.grant_tree(Some(family[0])).await?.next_page(10).await?;
+        assert!(tree.iter().map(|entry| (entry.depth, entry.grant.id)).eq(family.into_iter().enumerate()));
+        family.sort();
+        assert!(carol.grants_of::<Note>("family", None, 10).await?.iter().map(|grant| grant.id).eq(family));
+        assert_eq!(peers[1].grants_of::<dyn Counter>("clicks", None, 10).await?, [grant("clicks").clone()]);
         assert_eq!((&*grant("clicks").type_name, &*grant("clicks").key), ("Counter", "clicks"));
         Ok(())
     }
@@ -143,7 +151,9 @@ impl Release {
     }
 
     async fn check_that_revoking_reaches_descendants(&self, node: &Node) -> Result<()> {
+        let copy = self.open::<Note>("grandchild").copy().await?;
         assert!(node.peer("carol").await?.revoke(self.tickets["parent"].grant_id()).await?);
+        assert_eq!(copy.key().await.unwrap_err().kind(), ErrorKind::Revoked, "old grants are membranes");
         for name in ["parent", "child", "grandchild"] {
             self.assert_refused(name).await;
         }
@@ -169,6 +179,10 @@ async fn a_killed_nodes_folder_opens_whole_and_takes_changes() -> Result<()> {
     }
     let node = start_lone(release.path()).await?;
     node.peers().await?;
+    assert_eq!(
+        fs::read_to_string(release.path().join("data/FORMAT")).unwrap(),
+        "grano data folder, format 2\n"
+    );
     release.check_tickets().await?;
     release.check_that_revoking_reaches_descendants(&node).await?;
     node.shutdown().await;
@@ -184,6 +198,7 @@ async fn a_lone_nodes_backup_opens_whole_once_its_grants_are_reopened() -> Resul
     release.assert_refused("note").await;
     node.reopen_grants().await?;
     release.check_tickets().await?;
+    release.check_that_revoking_reaches_descendants(&node).await?;
     node.shutdown().await;
     Ok(())
 }

@@ -28,6 +28,11 @@ impl Note {
         &self.0
     }
 
+    /// Added after the release, since it changes no data.
+    pub fn copy(&self) -> Ref<Note> {
+        Ref::new(Self(self.0.clone()))
+    }
+
     pub async fn mint_again(&self) -> Result<Ticket> {
         let (peer, this) = (Peer::current().unwrap(), grano::this::<Note>());
         Ok(peer.mint_for(&this, &self.0).await?.into_ticket())

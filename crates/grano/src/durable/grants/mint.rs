@@ -5,16 +5,20 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures_util::future::BoxFuture;
 use grano_ledger::Batch;
-use grano_vat::{Cap, Error, ErrorKind, Result};
+use grano_vat::{Cap, Error, ErrorKind, Gate, Gates, Result, turn};
 
-use super::group::Tenant;
-use super::kinds::Kind;
-use super::objects::{Loaded, not_saved};
-use super::records::{self, GrantRecord, ObjectName, ObjectRecord};
-use super::term::LeaderTerm;
-use super::{GrantId, Ticket, contact};
-use crate::tickets::Secret;
-use crate::{Interface, Peer, Ref};
+use super::parents;
+use crate::durable::contact;
+use crate::durable::grant_record::GrantRecord;
+use crate::durable::group::Tenant;
+use crate::durable::kinds::Kind;
+use crate::durable::objects::{Loaded, not_saved};
+use crate::durable::records::{self, ObjectName, ObjectRecord};
+use crate::durable::term::LeaderTerm;
+use crate::interface::Interface;
+use crate::peer::Peer;
+use crate::reference::Ref;
+use crate::tickets::{GrantId, Secret, Ticket};
 
 impl Peer {
     /// Makes a ticket for the object of type `T` that goes by `key`. It is saved, on a majority of
@@ -22,12 +26,16 @@ impl Peer {
     ///
     /// `T` must be registered with [`restore`](crate::NodeBuilder::restore) or
     /// [`saved`](crate::NodeBuilder::saved).
+    ///
+    /// A ticket that a method mints ends with the grants that its call came through, unless it is
+    /// [`outright`](Mint::outright).
     pub fn mint<T: Interface + ?Sized>(&self, key: &str) -> Mint {
         let name = Tenant::of(self).and_then(|tenant| tenant.services().kinds.name::<T>(key));
         Mint {
             peer: self.clone(),
             name,
             live: None,
+            call_gates: turn::membranes(),
             expires: None,
             label: String::new(),
             first_contact: false,
@@ -51,6 +59,8 @@ pub struct Mint {
     peer: Peer,
     name: Result<ObjectName>,
     live: Option<Cap>,
+    /// The membranes that the call being served came through.
+    call_gates: Gates,
     /// Milliseconds since 1970.
     expires: Option<u64>,
     label: String,
@@ -80,6 +90,13 @@ impl Mint {
         Self { first_contact: true, ..self }
     }
 
+    /// Makes a ticket that outlasts the grants that the running method's call came through, as for a fork or a gift.
+    ///
+    /// With [`mint_for`](Peer::mint_for), it still ends with any grant that the given reference came from.
+    pub fn outright(self) -> Self {
+        Self { call_gates: Gates::default(), ..self }
+    }
+
     /// Restores or loads the object first, so that there is no ticket for a key that would not open.
     pub fn checked(self) -> Self {
         Self { is_checked: true, ..self }
@@ -99,9 +116,15 @@ impl Mint {
             None => None,
         };
         let term = tenant.serving().await?;
-        let (parents, instance) = match &live {
-            Some(live) => bind(&tenant, &term, &object, live).await?,
-            None => check_restorable(&tenant, &term, &object).map(|()| (Vec::new(), None))?,
+        let mut gates = self.call_gates;
+        if let Some(live) = &live {
+            check_hosted(&tenant, live)?;
+            gates = gates.union(live.gates())?;
+        }
+        let parents = parents::among(&term, &gates)?;
+        let instance = match &live {
+            Some(live) => bind(&tenant, &term, &object, live, &gates).await?,
+            None => check_restorable(&tenant, &term, &object).map(|()| None)?,
         };
         if self.is_checked && live.is_none() {
             tenant.object(&term, &object).await?;
@@ -109,18 +132,21 @@ impl Mint {
 
         let secret = Secret::random();
         let (id, proof) = secret.digest();
+        let (own, foreign): (Vec<_>, Vec<_>) = parents.into_iter().partition(|it| it.host == tenant.key);
         let record = GrantRecord {
             proof,
             object,
             expires: self.expires,
-            parents,
+            own_parents: own.iter().map(|parent| parent.id.0).collect(),
+            foreign_parents: foreign.iter().map(|parent| (parent.host, parent.id.0)).collect(),
             generation: term.generation,
             instance,
             first_contact: self.first_contact,
             label: self.label,
         };
         let mut batch = Batch::new();
-        batch.put(&tenant.space.grant(id), &records::to_bytes(&record));
+        record.put(tenant.grant_key(id), &mut batch);
+        record.index(tenant.grant_key(id), &mut batch);
         let (writer, space) = (term.clone(), tenant.space);
         services.finish(async move { writer.write_in_turn(space, batch).await }).await?;
 
@@ -161,13 +187,7 @@ fn check_restorable(tenant: &Tenant, term: &LeaderTerm, name: &ObjectName) -> Re
     }
 }
 
-/// Makes `name` stand for a live object, and returns the grant's parents and instance.
-async fn bind(
-    tenant: &Arc<Tenant>,
-    term: &LeaderTerm,
-    name: &ObjectName,
-    live: &Cap,
-) -> Result<(Vec<[u8; 16]>, Option<u128>)> {
+fn check_hosted(tenant: &Tenant, live: &Cap) -> Result<()> {
     if let Some(failure) = live.failure() {
         return Err(failure);
     }
@@ -175,25 +195,32 @@ async fn bind(
     if live.local_peer().is_none_or(|host| host.key() != tenant.key) {
         return Err(invalid("only an object's host can mint a ticket for it"));
     }
+    Ok(())
+}
+
+/// Makes `name` stand for a live object that is being minted under `gates`, and returns the grant's instance.
+async fn bind(
+    tenant: &Arc<Tenant>,
+    term: &LeaderTerm,
+    name: &ObjectName,
+    live: &Cap,
+    gates: &Gates,
+) -> Result<Option<u128>> {
     let mut slot = tenant.slot(term, name).await;
     let named = slot.as_mut().and_then(Loaded::reference);
-    match (&named, tenant.kind(name)) {
+    let held = || live.inspect().map(|it| it.holds).unwrap_or_default();
+    let is_parent = |gate: &Arc<Gate>| gate.spec().tag != 0 && gates.iter().any(|it| Arc::ptr_eq(it, gate));
+    match (named, tenant.kind(name)) {
         (Some(named), _) if named.identity() == live.identity() => {}
         (_, Some(Kind::Saved { .. })) => return Err(invalid(format!("this object is not the saved {name}"))),
+        // A facet that is made anew for each share.
+        (Some(_), Some(Kind::Restored(_))) if !held().is_empty() => {}
         (Some(_), _) => return Err(invalid(format!("another live object is already minted as {name}"))),
-        (None, _) => {}
+        // It works only while this sharer's access does, so other tickets for its name must not reach it.
+        (None, Some(Kind::Restored(_))) if held().iter().any(|it| it.gates().iter().any(is_parent)) => {}
+        (None, _) => tenant.take_in(&mut slot, name, live),
     }
-
-    let own_gates = named.as_ref().map(|named| named.gates().clone()).unwrap_or_default();
-    let inherited = live.gates().iter().filter(|gate| !own_gates.iter().any(|own| Arc::ptr_eq(own, gate)));
-    let parents = inherited.map(|gate| tenant.grant_of(term, gate).map(|id| id.0)).collect::<Option<_>>();
-    let parents = parents.ok_or_else(|| {
-        invalid("this reference is revocable only in memory, and a ticket for it would outlast a restart")
-    })?;
-    if named.is_none() {
-        tenant.take_in(&mut slot, name, live);
-    }
-    Ok((parents, slot.as_ref().and_then(Loaded::instance)))
+    Ok(slot.as_ref().and_then(Loaded::instance))
 }
 
 /// A saved grant. The host keeps no copy of the ticket, so this is the only chance to read it.

@@ -1,0 +1,77 @@
+//! Grants as the `ticket` commands show them.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use grano::{GrantInfo, GrantTree, Trace};
+use serde::{Deserialize, Serialize};
+
+use super::host::{Host, PAGE};
+use crate::kinds::Kinds;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GrantRow {
+    pub id: String,
+    pub kind: String,
+    pub name: String,
+    pub expires: Option<String>,
+    pub state: String,
+    pub first_contact: bool,
+    pub label: String,
+    pub parents: Vec<String>,
+}
+
+impl GrantRow {
+    pub(super) fn new(grant: GrantInfo, kinds: &Kinds) -> Self {
+        let expired = grant.expires.is_some_and(|expires| expires <= SystemTime::now());
+        Self {
+            id: grant.id.to_string(),
+            kind: kinds.name_of(&grant.type_name),
+            name: grant.key,
+            expires: grant.expires.map(|expires| humantime::format_rfc3339_seconds(expires).to_string()),
+            state: match (expired, grant.closed) {
+                (true, _) => "expired",
+                (false, true) => "closed",
+                (false, false) => "open",
+            }
+            .to_owned(),
+            first_contact: grant.first_contact,
+            label: grant.label,
+            parents: grant.parents.iter().map(ToString::to_string).collect(),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TreeRow {
+    pub depth: usize,
+    pub tenant: String,
+    #[serde(flatten)]
+    pub grant: GrantRow,
+}
+
+/// A tree of grants, which may be too large for one reply.
+#[derive(Trace)]
+pub(crate) struct TreeRows {
+    #[trace(skip)]
+    pub(super) tree: GrantTree,
+    #[trace(skip)]
+    pub(super) host: Arc<Host>,
+}
+
+#[grano::object]
+impl TreeRows {
+    /// The next page, which is empty at the end.
+    pub async fn next(&mut self) -> grano::Result<Vec<TreeRow>> {
+        let page = self.tree.next_page(PAGE).await?;
+        let names: HashMap<_, _> =
+            self.host.node.hosted_peers().into_iter().map(|peer| (peer.key(), peer)).collect();
+        let rows = page.into_iter().map(|entry| {
+            let name = names.get(&entry.host).and_then(|peer| peer.name());
+            let tenant = name.map_or_else(|| entry.host.to_string(), str::to_owned);
+            TreeRow { depth: entry.depth, tenant, grant: GrantRow::new(entry.grant, &self.host.kinds) }
+        });
+        Ok(rows.collect())
+    }
+}

@@ -1,0 +1,71 @@
+//! A running node as its operator names it.
+
+use std::sync::Arc;
+
+use grano::{Node, Peer};
+
+use crate::config::NodeConfig;
+use crate::failure::{Exit, Failure, Outcome};
+use crate::kinds::Kinds;
+use crate::monitor::Monitor;
+
+/// How many rows of a listing go in one reply.
+pub(super) const PAGE: usize = 4096;
+
+/// A running node, and what its operator knows of it.
+pub(crate) struct Host {
+    pub node: Node,
+    pub config: NodeConfig,
+    pub kinds: Kinds,
+    pub monitor: Arc<Monitor>,
+    pub ocapn: Option<grano_ocapn::Ocapn>,
+}
+
+impl Host {
+    /// A tenant that is served here, by its name or by the start of its key. That includes those taken over, whose
+    /// tickets must be revocable while their home is down.
+    pub(super) async fn tenant(&self, name: &str) -> Outcome<Peer> {
+        let own = self.node.contact().key;
+        let has_key = |peer: &Peer| name.len() >= 12 && peer.key().to_string().starts_with(name);
+        let mut found = self.node.hosted_peers();
+        found.retain(|peer| peer.name() == Some(name) || has_key(peer));
+        match &found[..] {
+            [peer] if peer.home() != Some(own) => Ok(peer.clone()),
+            [_, _, ..] => {
+                Err(bad_input(format!("several tenants here are called `{name}`; give the key of one")))
+            }
+            _ => self.own_tenant(found.first().and_then(Peer::name).unwrap_or(name)).await,
+        }
+    }
+
+    pub(super) async fn own_tenant(&self, name: &str) -> Outcome<Peer> {
+        self.check_not_away()?;
+        let missing =
+            || bad_input(format!("no tenant `{name}`; see `grano tenant list`, or `grano tenant add`"));
+        self.node.find_peer(name).await?.ok_or_else(missing)
+    }
+
+    /// Fails at once, rather than after a wait for tenants that are elsewhere.
+    pub(super) fn check_not_away(&self) -> Outcome {
+        let Some(keeper) = self.monitor.stand_in() else { return Ok(()) };
+        let message = format!(
+            "keeper {keeper} serves this node's tenants just now; run the command there, or `grano undrain`"
+        );
+        Err(Failure::new(Exit::NotDelivered, message))
+    }
+
+    /// The number of the object that an operator named by that number, or as KIND/NAME.
+    pub(super) async fn object_id(&self, tenant: &Peer, object: &str) -> Outcome<u64> {
+        match object.split_once('/') {
+            Some((kind, name)) => {
+                Ok((self.kinds.storage(kind)?.object_id)(tenant.clone(), name.to_owned()).await?)
+            }
+            None => u64::from_str_radix(object, 16)
+                .map_err(|_| bad_input(format!("`{object}` is neither an object's id nor KIND/NAME"))),
+        }
+    }
+}
+
+pub(super) fn bad_input(message: String) -> Failure {
+    Failure::new(Exit::BadInput, message)
+}

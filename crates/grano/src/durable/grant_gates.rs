@@ -1,0 +1,64 @@
+//! The gates of a ledger's grants that are in use.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+
+use grano_vat::{Gate, PublicKey};
+use parking_lot::Mutex;
+
+use super::grant_record::GrantKey;
+use super::slots::shrink;
+use crate::tickets::GrantId;
+
+/// It keeps no gate alive. A gate keeps its ancestors', so a grant with none here has no descendant in use.
+#[derive(Default)]
+pub(super) struct GrantGates(Mutex<HashMap<GrantId, Row>>);
+
+struct Row {
+    host: PublicKey,
+    gate: Weak<Gate>,
+}
+
+impl GrantId {
+    /// The grant that a [gate](grano_vat::GateSpec::tag) stands for, if any.
+    pub fn of_gate_tag(tag: u128) -> Option<Self> {
+        (tag != 0).then(|| Self(tag.to_be_bytes()))
+    }
+
+    pub(super) fn gate_tag(self) -> u128 {
+        u128::from_be_bytes(self.0)
+    }
+}
+
+impl GrantGates {
+    /// The one gate that all live references from a grant share.
+    pub fn get(&self, id: GrantId) -> Option<Arc<Gate>> {
+        self.0.lock().get(&id)?.gate.upgrade()
+    }
+
+    /// For a grant that has no gate in use, under its host's [lock](super::term::Memory::grants).
+    pub fn insert(&self, GrantKey { host, id }: GrantKey, gate: Arc<Gate>) -> Arc<Gate> {
+        self.0.lock().insert(id, Row { host, gate: Arc::downgrade(&gate) });
+        gate
+    }
+
+    /// The grant that a gate stands for, if it is in this table.
+    pub fn grant_of(&self, gate: &Arc<Gate>) -> Option<GrantKey> {
+        let id = GrantId::of_gate_tag(gate.spec().tag)?;
+        let rows = self.0.lock();
+        let row = rows.get(&id).filter(|row| row.gate.as_ptr() == Arc::as_ptr(gate))?;
+        Some(GrantKey { host: row.host, id })
+    }
+
+    /// The gates of one peer's grants.
+    pub fn of_host(&self, host: PublicKey) -> Vec<Arc<Gate>> {
+        self.0.lock().values().filter(|row| row.host == host).filter_map(|row| row.gate.upgrade()).collect()
+    }
+
+    /// Forgets the gates that have been freed.
+    pub fn sweep(&self) {
+        let mut rows = self.0.lock();
+        rows.retain(|_, row| row.gate.strong_count() > 0);
+        shrink(&mut rows);
+    }
+}

@@ -1,0 +1,101 @@
+//! A grant in the ledger: its record, and its entries in the two indexes.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use grano_ledger::Batch;
+use grano_vat::PublicKey;
+use serde::{Deserialize, Deserializer, Serialize};
+
+use super::records::{self, ObjectName, Space};
+use crate::tickets::GrantId;
+
+/// One grant of one of a ledger's peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct GrantKey {
+    pub host: PublicKey,
+    pub id: GrantId,
+}
+
+impl GrantKey {
+    pub fn space(&self) -> Space {
+        Space::of(&self.host)
+    }
+
+    pub fn record(&self) -> Vec<u8> {
+        self.space().grant(self.id)
+    }
+
+    /// The prefix of its entries in the index of children.
+    pub fn children(&self) -> Vec<u8> {
+        self.space().children_of(self.id)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct GrantRecord {
+    /// The half of the secret's hash that is not the grant's id.
+    pub proof: [u8; 16],
+    pub object: ObjectName,
+    /// Milliseconds since 1970.
+    pub expires: Option<u64>,
+    /// The grants of the same peer that it was minted under. The first release listed every ancestor.
+    pub own_parents: Vec<[u8; 16]>,
+    /// The grant is closed unless this is the ledger's [`GENERATION`](records::GENERATION).
+    pub generation: u64,
+    /// Set if it was minted for an object that cannot be rebuilt: it opens that one and no other.
+    #[serde(deserialize_with = "absent_in_old_records")]
+    pub instance: Option<u128>,
+    /// It is no membrane. Every grant of the first release is one.
+    #[serde(deserialize_with = "absent_in_old_records")]
+    pub first_contact: bool,
+    #[serde(deserialize_with = "absent_in_old_records")]
+    pub label: String,
+    /// The grants of the ledger's other peers that it was minted under.
+    #[serde(deserialize_with = "absent_in_old_records")]
+    pub foreign_parents: Vec<(PublicKey, [u8; 16])>,
+}
+
+/// postcard cannot tell that a record has ended, except by failing to read more.
+fn absent_in_old_records<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
+    rest: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(rest).unwrap_or_default())
+}
+
+impl GrantRecord {
+    pub fn expiry(&self) -> Option<SystemTime> {
+        self.expires.map(|millis| UNIX_EPOCH + Duration::from_millis(millis))
+    }
+
+    pub fn is_expired(&self) -> bool {
+        self.expiry().is_some_and(|expiry| expiry <= SystemTime::now())
+    }
+
+    /// The parents of this grant of `host`.
+    pub fn parents(&self, host: PublicKey) -> impl Iterator<Item = GrantKey> {
+        let own = self.own_parents.iter().map(move |&id| (host, id));
+        own.chain(self.foreign_parents.iter().copied()).map(|(host, id)| GrantKey { host, id: GrantId(id) })
+    }
+
+    pub fn put(&self, key: GrantKey, batch: &mut Batch) {
+        batch.put(&key.record(), &records::to_bytes(self));
+    }
+
+    pub fn index(&self, key: GrantKey, batch: &mut Batch) {
+        self.entries(key, |entry, value| batch.put(entry, value));
+    }
+
+    /// Deletes the record and its entries.
+    pub fn delete(&self, key: GrantKey, batch: &mut Batch) {
+        batch.delete(&key.record());
+        self.entries(key, |entry, _| batch.delete(entry));
+    }
+
+    fn entries(&self, key: GrantKey, mut visit: impl FnMut(&[u8], &[u8])) {
+        visit(&[&key.space().grants_of(&self.object)[..], &key.id.0].concat(), &[]);
+        for parent in self.parents(key.host) {
+            let host = if parent.host == key.host { &[][..] } else { &key.host.0 };
+            visit(&[&parent.children()[..], &key.id.0].concat(), host);
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! Listing a peer's grants, and telling those that can still open from those that cannot.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use grano_vat::Result;
+use serde::{Deserialize, Serialize};
+
+use crate::durable::grant_record::{GrantKey, GrantRecord};
+use crate::durable::group::Tenant;
+use crate::durable::kinds::Kind;
+use crate::durable::records::{self, ObjectName, ObjectRecord};
+use crate::durable::term::{LeaderTerm, PAGE};
+use crate::interface::Interface;
+use crate::peer::Peer;
+use crate::tickets::GrantId;
+
+/// How many objects, and how many ancestors, a listing remembers.
+const REMEMBERED: usize = 1 << 16;
+
+/// How many ended grants a listing skips before it asks for them to be deleted.
+const CLUTTER: usize = 4 * PAGE;
+
+/// What a host knows of one of its grants. The ticket is no part of that.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GrantInfo {
+    /// What to pass to [`Peer::revoke`].
+    pub id: GrantId,
+    /// The type of the object that it opens.
+    pub type_name: String,
+    /// That object's key.
+    pub key: String,
+    /// When it ends by itself.
+    pub expires: Option<SystemTime>,
+    /// The grants that it was minted under, without their own ancestors. It ends with any of them.
+    pub parents: Vec<GrantId>,
+    /// The ledger was restored and may have missed its revocation. See [`Peer::reopen`].
+    pub closed: bool,
+    /// See [`Mint::label`](super::Mint::label). It is empty if none was given.
+    #[serde(default)]
+    pub label: String,
+    /// See [`Mint::first_contact`](super::Mint::first_contact).
+    #[serde(default)]
+    pub first_contact: bool,
+}
+
+impl Peer {
+    /// One grant of this peer, unless it is revoked or has expired.
+    pub async fn grant(&self, id: GrantId) -> Result<Option<GrantInfo>> {
+        let find =
+            move |tenant: &Tenant, term: &Arc<LeaderTerm>| read(term, tenant.grant_key(id)).transpose();
+        Ok(self.standing(1, find).await?.pop())
+    }
+
+    /// Every grant of this peer that is neither revoked nor expired, in order of id.
+    pub async fn grants(&self) -> Result<Vec<GrantInfo>> {
+        self.grants_after(None, usize::MAX).await
+    }
+
+    /// One page of [`grants`](Self::grants): up to `limit` of those whose ids come after `after`.
+    pub async fn grants_after(&self, after: Option<GrantId>, limit: usize) -> Result<Vec<GrantInfo>> {
+        self.standing(limit, move |tenant, term| tenant.all_grants(term, after, limit)).await
+    }
+
+    /// Like [`grants_after`](Self::grants_after), for the `T` that goes by `key`. It reads no other object's grants.
+    pub async fn grants_of<T: Interface + ?Sized>(
+        &self,
+        key: &str,
+        after: Option<GrantId>,
+        limit: usize,
+    ) -> Result<Vec<GrantInfo>> {
+        let object = Tenant::of(self)?.services().kinds.name::<T>(key)?;
+        let find = move |tenant: &Tenant, term: &Arc<LeaderTerm>| {
+            let (host, term, after) = (tenant.key, term.clone(), after.as_ref().map(|id| &id.0[..]));
+            let entries = term.scan_after(tenant.space.grants_of(&object), after, limit);
+            let key =
+                move |entry: Result<(Vec<u8>, _)>| Ok(GrantKey { host, id: records::grant_id(&entry?.0)? });
+            entries.filter_map(move |entry| key(entry).and_then(|key| read(&term, key)).transpose())
+        };
+        self.standing(limit, find).await
+    }
+
+    /// Up to `limit` of the grants that `find` gives, leaving out those that have ended.
+    async fn standing<I: IntoIterator<Item = Result<Stored>>>(
+        &self,
+        limit: usize,
+        find: impl FnOnce(&Tenant, &Arc<LeaderTerm>) -> I + Send + 'static,
+    ) -> Result<Vec<GrantInfo>> {
+        let tenant = Tenant::of(self)?;
+        let (term, services) = (tenant.serving().await?, tenant.group.services.clone());
+        let listing = move || {
+            let grants = find(&tenant, &term).into_iter();
+            let mut standing = Standing::new(tenant, term);
+            grants
+                .filter_map(|grant| grant.and_then(|it| standing.describe(it)).transpose())
+                .take(limit)
+                .collect()
+        };
+        services.blocking(listing).await
+    }
+}
+
+pub(in crate::durable) type Stored = (GrantKey, GrantRecord);
+
+pub(super) fn read(term: &LeaderTerm, key: GrantKey) -> Result<Option<Stored>> {
+    Ok(term.read(&key.record())?.map(|record| (key, record)))
+}
+
+impl Tenant {
+    /// The records whose ids come after `after`, in order.
+    pub(super) fn all_grants(
+        &self,
+        term: &LeaderTerm,
+        after: Option<GrantId>,
+        wanted: usize,
+    ) -> impl Iterator<Item = Result<Stored>> + use<> {
+        let (host, after) = (self.key, after.as_ref().map(|id| &id.0[..]));
+        term.scan_after(self.space.grants(), after, wanted).map(move |record| {
+            let (id, record) = record?;
+            Ok((GrantKey { host, id: records::grant_id(&id)? }, records::from_bytes(&record)?))
+        })
+    }
+
+    /// The records of the grants that can never open again.
+    pub fn dead_grants(
+        self: &Arc<Self>,
+        term: &Arc<LeaderTerm>,
+    ) -> impl Iterator<Item = Result<Stored>> + use<> {
+        let mut standing = Standing::new(self.clone(), term.clone());
+        let mut if_dead = move |grant: Stored| Ok((!standing.stands(&grant)?).then_some(grant));
+        self.all_grants(term, None, PAGE).filter_map(move |grant| grant.and_then(&mut if_dead).transpose())
+    }
+}
+
+/// Finds out which grants stand. One does not once it has expired, or lost an ancestor or its object.
+pub(super) struct Standing {
+    tenant: Arc<Tenant>,
+    term: Arc<LeaderTerm>,
+    ancestors: HashMap<GrantKey, bool>,
+    /// By key. Many grants name one object, and reading it can mean reading megabytes: its whole
+    /// state, and any file that shares its block on the disk.
+    is_deleted: HashMap<Vec<u8>, bool>,
+    skipped: usize,
+}
+
+impl Standing {
+    pub fn new(tenant: Arc<Tenant>, term: Arc<LeaderTerm>) -> Self {
+        Self { tenant, term, ancestors: HashMap::new(), is_deleted: HashMap::new(), skipped: 0 }
+    }
+
+    /// `None` unless it stands.
+    pub fn describe(&mut self, grant: Stored) -> Result<Option<GrantInfo>> {
+        if !self.stands(&grant)? {
+            self.skipped += 1;
+            if self.skipped == CLUTTER {
+                self.term.cluttered.notify_one();
+            }
+            return Ok(None);
+        }
+        let (GrantKey { host, id }, record) = grant;
+        let (expires, parents) = (record.expiry(), record.parents(host).map(|parent| parent.id).collect());
+        let GrantRecord { object: ObjectName { type_name, key }, generation, label, first_contact, .. } =
+            record;
+        let closed = generation != self.term.generation;
+        Ok(Some(GrantInfo { id, type_name, key, expires, parents, closed, label, first_contact }))
+    }
+
+    fn stands(&mut self, (key, record): &Stored) -> Result<bool> {
+        for parent in record.parents(key.host) {
+            if !self.ancestor_stands(parent)? {
+                return Ok(false);
+            }
+        }
+        Ok(!record.is_expired()
+            && self.is_hosted(*key)?
+            && !self.has_lost_its_object(*key, &record.object)?)
+    }
+
+    /// A removed peer's records are deleted only later.
+    fn is_hosted(&self, key: GrantKey) -> Result<bool> {
+        Ok(key.host == self.tenant.key || !self.term.has_removed(&key.host)?)
+    }
+
+    fn ancestor_stands(&mut self, key: GrantKey) -> Result<bool> {
+        if self.ancestors.len() >= REMEMBERED {
+            self.ancestors.clear();
+        }
+        let mut wanted = vec![key];
+        while let Some(next) = wanted.pop() {
+            if self.ancestors.contains_key(&next) {
+                continue;
+            }
+            let record = self.term.read::<GrantRecord>(&next.record())?.filter(|it| !it.is_expired());
+            let parents: Vec<_> = record.iter().flat_map(|record| record.parents(next.host)).collect();
+            match parents.iter().find(|parent| !self.ancestors.contains_key(parent)) {
+                Some(&unknown) => wanted.extend([next, unknown]),
+                None => {
+                    let has_parents = parents.iter().all(|parent| self.ancestors[parent]);
+                    self.ancestors.insert(next, record.is_some() && has_parents && self.is_hosted(next)?);
+                }
+            }
+        }
+        Ok(self.ancestors[&key])
+    }
+
+    /// A deletion revokes the object's grants, but not in the first release, and a mint can cross it.
+    fn has_lost_its_object(&mut self, grant: GrantKey, object: &ObjectName) -> Result<bool> {
+        if !matches!(self.tenant.kind(object), Some(Kind::Saved { .. })) {
+            return Ok(false);
+        }
+        let key = grant.space().object(object);
+        if let Some(&known) = self.is_deleted.get(&key) {
+            return Ok(known);
+        }
+        if self.is_deleted.len() == REMEMBERED {
+            self.is_deleted.clear();
+        }
+        let is_deleted = matches!(self.term.read(&key)?, Some(ObjectRecord::Deleted));
+        self.is_deleted.insert(key, is_deleted);
+        Ok(is_deleted)
+    }
+}

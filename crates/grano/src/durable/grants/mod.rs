@@ -1,0 +1,18 @@
+//! Grants: minting, opening, listing and revoking them.
+//!
+//! A grant records only the grants that it was minted under, its *parents*. It stands while they all do, so a
+//! revocation is one write however many descendants it has.
+
+mod listing;
+mod mint;
+mod open;
+mod parents;
+mod reopen;
+mod revoke;
+mod tree;
+mod upgrade;
+
+pub use self::listing::GrantInfo;
+pub use self::mint::{Grant, Mint};
+pub use self::tree::{GrantTree, GrantTreeEntry};
+pub(super) use self::upgrade::index_old_grants;

@@ -1,0 +1,108 @@
+//! Opening a ticket: checking its grant and that grant's ancestors, and making their gates.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use grano_vat::{Cap, Error, ErrorKind, Gate, GateSpec, Gates, Result, Time};
+
+use crate::durable::grant_record::{GrantKey, GrantRecord};
+use crate::durable::group::Tenant;
+use crate::durable::term::LeaderTerm;
+use crate::tickets::Secret;
+
+/// How far [`Tenant::try_gate`] got.
+enum Attempt {
+    Done(Arc<Gate>),
+    Needs(Vec<GrantKey>),
+}
+
+fn unknown() -> Error {
+    let why = "the host does not know this ticket: it was revoked, has expired or was never minted";
+    Error::new(ErrorKind::Refused, why)
+}
+
+impl Tenant {
+    /// The reference that a ticket's secret stands for.
+    pub async fn open(self: &Arc<Self>, term: &Arc<LeaderTerm>, secret: &Secret) -> Result<Cap> {
+        let (record, gate) = self.check(term, secret)?;
+        self.granted(term, &record).await?.through(&gate)
+    }
+
+    fn check(&self, term: &LeaderTerm, secret: &Secret) -> Result<(GrantRecord, Arc<Gate>)> {
+        let (id, proof) = secret.digest();
+        let key = self.grant_key(id);
+        // Both sides are hashes, so the time that this takes tells nothing of the secret.
+        let record =
+            term.read::<GrantRecord>(&key.record())?.filter(|it| it.proof == proof).ok_or_else(unknown)?;
+        let gate = self.gate(term, key)?;
+        let now = self.services().core.now();
+        let has_expired = |gate: &Arc<Gate>| gate.spec().expires.is_some_and(|expiry| expiry <= now);
+        if gate.is_closed() || record.is_expired() || gate.spec().parents.iter().any(has_expired) {
+            return Err(unknown());
+        }
+        Ok((record, gate))
+    }
+
+    /// A grant's gate. Only the ancestors that have none in use are read.
+    fn gate(&self, term: &LeaderTerm, key: GrantKey) -> Result<Arc<Gate>> {
+        let (mut made, mut wanted) = (HashMap::new(), vec![key]);
+        loop {
+            let next = *wanted.last().expect("the first one returns");
+            match self.try_gate(term, next, &made)? {
+                Attempt::Done(gate) if next == key => return Ok(gate),
+                Attempt::Done(gate) => {
+                    made.insert(next, gate);
+                    wanted.pop();
+                }
+                Attempt::Needs(parents) => wanted.extend(parents),
+            }
+        }
+    }
+
+    fn try_gate(
+        &self,
+        term: &LeaderTerm,
+        key: GrantKey,
+        made: &HashMap<GrantKey, Arc<Gate>>,
+    ) -> Result<Attempt> {
+        let memory = term.memory(key.space());
+        // Locked before the read: a revocation either finds the gate made here, or has left a
+        // closed one, or has already removed the record.
+        let _lock = memory.grants.lock();
+        if let Some(gate) = term.gates.get(key.id) {
+            return Ok(Attempt::Done(gate));
+        }
+        let record =
+            term.read::<GrantRecord>(&key.record())?.filter(|it| !it.is_expired()).ok_or_else(unknown)?;
+        if record.generation != term.generation {
+            let why = "this ticket is closed until its host reopens it, because the host's data was restored or copied";
+            return Err(Error::new(ErrorKind::Refused, why));
+        }
+        let missing: Vec<_> = record.parents(key.host).filter(|parent| !made.contains_key(parent)).collect();
+        if !missing.is_empty() {
+            return Ok(Attempt::Needs(missing));
+        }
+        // A removed peer's records are deleted only later. A removal after this check finds the parent's gate.
+        for (host, _) in &record.foreign_parents {
+            if term.has_removed(host)? {
+                return Err(unknown());
+            }
+        }
+
+        let gate = Gate::new(GateSpec {
+            tenure: Some(term.tenure.clone()),
+            expires: self.deadline(&record),
+            tag: key.id.gate_tag(),
+            parents: record.parents(key.host).try_fold(Gates::default(), |set, it| set.with(&made[&it]))?,
+            is_membrane: !record.first_contact,
+        });
+        Ok(Attempt::Done(term.gates.insert(key, gate)))
+    }
+
+    /// A grant's expiry on the node's monotonic clock.
+    fn deadline(&self, record: &GrantRecord) -> Option<Time> {
+        let left = record.expiry()?.duration_since(SystemTime::now()).unwrap_or_default();
+        self.services().core.now().0.checked_add(left.as_nanos().try_into().ok()?).map(Time)
+    }
+}

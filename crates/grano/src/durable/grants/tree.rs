@@ -1,0 +1,108 @@
+//! The tree of who re-shared to whom.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use grano_vat::{Error, PublicKey, Result};
+use parking_lot::Mutex;
+
+use super::listing::{self, GrantInfo, Standing, Stored};
+use crate::durable::Services;
+use crate::durable::grant_record::GrantKey;
+use crate::durable::group::Tenant;
+use crate::durable::records;
+use crate::durable::term::{LeaderTerm, PAGE};
+use crate::peer::Peer;
+use crate::tickets::GrantId;
+
+/// One line of a [`GrantTree`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct GrantTreeEntry {
+    /// 0 for a root. Any other was minted under the last entry before it that is one less deep.
+    pub depth: usize,
+    /// The peer that minted it. That is another tenant if a share led to one of that tenant's objects.
+    pub host: PublicKey,
+    /// The grant.
+    pub grant: GrantInfo,
+}
+
+/// A walk through grants and their descendants, from [`Peer::grant_tree`].
+pub struct GrantTree {
+    services: Arc<Services>,
+    walk: Arc<Mutex<Walk>>,
+}
+
+impl Peer {
+    /// A grant and all that were minted under it, each followed by its own. With no `root`, every grant of this peer.
+    ///
+    /// A grant with several parents is shown under one of them. A root that does not stand gives an empty tree.
+    pub async fn grant_tree(&self, root: Option<GrantId>) -> Result<GrantTree> {
+        let tenant = Tenant::of(self)?;
+        let (term, services) = (tenant.serving().await?, tenant.group.services.clone());
+        let is_root =
+            |grant: &Result<Stored>| grant.as_ref().map_or(true, |(_, it)| it.own_parents.is_empty());
+        let roots: Level = match root {
+            Some(id) => Box::new(listing::read(&term, tenant.grant_key(id))?.into_iter().map(Ok)),
+            None => Box::new(tenant.all_grants(&term, None, PAGE).filter(is_root)),
+        };
+        let standing = Standing::new(tenant, term.clone());
+        let walk = Walk { term, standing, levels: vec![roots], shown: HashSet::new() };
+        Ok(GrantTree { services, walk: Arc::new(Mutex::new(walk)) })
+    }
+}
+
+impl GrantTree {
+    /// Up to `limit` more entries, or none at the end. Mints and revocations go on between pages.
+    pub async fn next_page(&mut self, limit: usize) -> Result<Vec<GrantTreeEntry>> {
+        let walk = self.walk.clone();
+        let page = move || {
+            let mut walk = walk.lock();
+            std::iter::from_fn(|| walk.next().transpose()).take(limit).collect()
+        };
+        self.services.blocking(page).await
+    }
+}
+
+/// The grants at one depth that are yet to be shown.
+type Level = Box<dyn Iterator<Item = Result<Stored>> + Send>;
+
+struct Walk {
+    term: Arc<LeaderTerm>,
+    standing: Standing,
+    levels: Vec<Level>,
+    /// Only those that the walk could reach again.
+    shown: HashSet<GrantId>,
+}
+
+impl Walk {
+    fn next(&mut self) -> Result<Option<GrantTreeEntry>> {
+        while let Some(level) = self.levels.last_mut() {
+            let Some((key, record)) = level.next().transpose()? else {
+                self.levels.pop();
+                continue;
+            };
+            let has_one_way_in = record.own_parents.len() <= 1 && record.foreign_parents.is_empty();
+            if (has_one_way_in || self.shown.insert(key.id))
+                && let Some(grant) = self.standing.describe((key, record))?
+            {
+                let depth = self.levels.len() - 1;
+                self.levels.push(children(self.term.clone(), key));
+                return Ok(Some(GrantTreeEntry { depth, host: key.host, grant }));
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn children(term: Arc<LeaderTerm>, parent: GrantKey) -> Level {
+    let key = move |(id, host): (Vec<u8>, Vec<u8>)| {
+        let host = host.try_into().map_or(parent.host, PublicKey);
+        Ok::<_, Error>(GrantKey { host, id: records::grant_id(&id)? })
+    };
+    let entries = term.scan(parent.children());
+    Box::new(
+        entries
+            .filter_map(move |entry| entry.and_then(key).and_then(|it| listing::read(&term, it)).transpose()),
+    )
+}

@@ -1,0 +1,95 @@
+//! Indexing the grants that the first release stored, once, before the ledger is served.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use grano_ledger::Batch;
+use grano_vat::{PublicKey, Result, SecretKey};
+
+use crate::durable::Services;
+use crate::durable::grant_record::{GrantKey, GrantRecord};
+use crate::durable::records::{self, Space};
+use crate::durable::term::{LeaderTerm, PAGE};
+
+/// How much one write holds.
+const STEP_BYTES: usize = 1 << 20;
+
+/// Each write says how far it got, so the next term goes on from there.
+pub(in crate::durable) async fn index_old_grants(services: &Services, term: &Arc<LeaderTerm>) -> Result<()> {
+    let indexed = match term.read::<Option<Vec<u8>>>(records::INDEXED)? {
+        Some(None) => return Ok(()),
+        Some(Some(last)) => last,
+        None => Vec::new(),
+    };
+    let mut hosts = Vec::new();
+    for peer in term.scan(records::PEERS.to_vec()) {
+        hosts.push(SecretKey::from_seed(records::from_bytes(&peer?.1)?).public());
+    }
+    if !hosts.is_empty() {
+        tracing::info!("indexing the grants of an earlier release");
+    }
+    hosts.sort();
+    let mut grants = unindexed(term.clone(), hosts, indexed);
+    loop {
+        let reader = term.clone();
+        let (batch, is_last);
+        (batch, is_last, grants) = services
+            .blocking(move || {
+                next_step(&reader, &mut grants).map(|(batch, is_last)| (batch, is_last, grants))
+            })
+            .await?;
+        term.write(batch)?.await?;
+        if is_last {
+            return Ok(());
+        }
+    }
+}
+
+/// The grants whose records' keys come after `indexed`, in that order.
+fn unindexed(
+    term: Arc<LeaderTerm>,
+    hosts: Vec<PublicKey>,
+    indexed: Vec<u8>,
+) -> impl Iterator<Item = Result<(GrantKey, Vec<u8>)>> {
+    hosts.into_iter().flat_map(move |host| {
+        let prefix = Space::of(&host).grants();
+        let after = indexed.strip_prefix(&prefix[..]);
+        let records = (after.is_some() || prefix > indexed).then(|| term.scan_after(prefix, after, PAGE));
+        records.into_iter().flatten().map(move |record| {
+            let (id, record) = record?;
+            Ok((GrantKey { host, id: records::grant_id(&id)? }, record))
+        })
+    })
+}
+
+fn next_step(
+    term: &LeaderTerm,
+    grants: &mut impl Iterator<Item = Result<(GrantKey, Vec<u8>)>>,
+) -> Result<(Batch, bool)> {
+    let (mut batch, mut unfinished) = (Batch::new(), None);
+    for grant in grants {
+        let (key, record) = grant?;
+        let mut record: GrantRecord = records::from_bytes(&record)?;
+        if record.own_parents.len() > 1 {
+            drop_implied_parents(term, key.host, &mut record)?;
+            record.put(key, &mut batch);
+        }
+        record.index(key, &mut batch);
+        if batch.size() >= STEP_BYTES {
+            unfinished = Some(key.record());
+            break;
+        }
+    }
+    batch.put(records::INDEXED, &records::to_bytes(&unfinished));
+    Ok((batch, unfinished.is_none()))
+}
+
+/// The first release listed every ancestor as a parent. One that has been revoked stays, or is a parent's.
+fn drop_implied_parents(term: &LeaderTerm, host: PublicKey, record: &mut GrantRecord) -> Result<()> {
+    let mut implied = HashSet::new();
+    for parent in record.parents(host) {
+        implied.extend(term.read::<GrantRecord>(&parent.record())?.into_iter().flat_map(|it| it.own_parents));
+    }
+    record.own_parents.retain(|parent| !implied.contains(parent));
+    Ok(())
+}
