@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use grano::{Contact, GrantId, Node, Peer, SecretKey, Table, Ticket};
+use grano::{Contact, GrantId, GrantInfo, Node, Peer, SecretKey, Table, Ticket};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, clap::Args)]
@@ -75,6 +75,24 @@ pub struct Desk;
 impl Desk {
     pub async fn mint(&self, key: String) -> grano::Result<Ticket> {
         Ok(host().mint::<Token>(&key).await?.into_ticket())
+    }
+
+    pub async fn reshare(&self) -> grano::Result<Ticket> {
+        Ok(host().mint::<Desk>("desk").await?.into_ticket())
+    }
+
+    pub async fn grants_of(&self, key: String, limit: usize) -> grano::Result<Vec<GrantInfo>> {
+        host().grants_of::<Token>(&key, None, limit).await
+    }
+
+    pub async fn tree_size(&self, root: GrantId) -> grano::Result<usize> {
+        let (mut tree, mut size) = (host().grant_tree(Some(root)).await?, 0);
+        loop {
+            match tree.next_page(4096).await?.len() {
+                0 => return Ok(size),
+                page => size += page,
+            }
+        }
     }
 
     pub async fn revoke(&self, id: GrantId) -> grano::Result<bool> {

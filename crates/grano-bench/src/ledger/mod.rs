@@ -2,7 +2,9 @@
 
 mod history;
 mod member;
+mod members;
 mod outage;
+mod sharing;
 mod speed;
 
 use std::path::PathBuf;
@@ -19,6 +21,8 @@ use self::outage::Outages;
 pub enum Command {
     /// Start three members on this machine, and time mints, revocations, restarts and a takeover
     Speed(speed::Args),
+    /// The same for a long chain of re-shares, and for a grant with very many descendants
+    Sharing(sharing::Args),
     /// Run one of the three members. The first prints the ticket that `endure` needs
     Member(member::Args),
     /// Mint, save and revoke while you inject faults, then check everything that was acknowledged
@@ -40,6 +44,7 @@ pub fn run(command: Command) -> Result<()> {
     tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(async {
         match command {
             Command::Speed(args) => speed::run(args).await,
+            Command::Sharing(args) => sharing::run(args).await,
             Command::Member(args) => member::run(args).await,
             Command::Endure { ticket_file, seconds, clients } => {
                 let text =

@@ -1,20 +1,16 @@
-//! Three member processes on this machine, timed from a client.
+//! Mints, revocations and restarts, timed from a client.
 
-use std::net::TcpListener;
 use std::path::PathBuf;
-use std::process::Stdio;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
 use grano::{Node, Peer, Ticket};
-use tempfile::TempDir;
-use tokio::io::{AsyncBufReadExt, BufReader};
-use tokio::process::{Child, Command};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::history::{History, Minted, Standing, check_tickets};
 use super::member::Desk;
+use super::members::Members;
 use super::outage::Outages;
 
 const LONE_OPERATIONS: usize = 2000;
@@ -40,60 +36,8 @@ pub struct Args {
     skip_outages: bool,
 }
 
-struct Members {
-    running: [Option<Child>; 3],
-    addresses: String,
-    seed: u128,
-    no_takeover: bool,
-    folder: TempDir,
-}
-
-impl Members {
-    fn new(args: &Args) -> Result<Self> {
-        let ports: Vec<_> = (0..3).map(|_| TcpListener::bind("127.0.0.1:0")).collect::<Result<_, _>>()?;
-        let addresses =
-            ports.iter().map(|port| Ok(port.local_addr()?.to_string())).collect::<Result<Vec<_>>>()?;
-        let folder = TempDir::with_prefix_in("grano-ledger-", &args.dir)?;
-        let (seed, no_takeover) = (fastrand::u128(..), args.no_takeover);
-        Ok(Self { running: Default::default(), addresses: addresses.join(","), seed, no_takeover, folder })
-    }
-
-    fn data(&self, index: usize) -> PathBuf {
-        self.folder.path().join(index.to_string())
-    }
-
-    /// Starts members, and returns the ticket that the first mints once it serves, and how long that took.
-    async fn start(&mut self, indices: &[usize]) -> Result<(Ticket, f64)> {
-        let start = Instant::now();
-        for &index in indices {
-            self.spawn(index)?;
-        }
-        let output =
-            self.running[0].as_mut().and_then(|home| home.stdout.take()).context("the home is not new")?;
-        let line = timeout(Duration::from_secs(60), BufReader::new(output).lines().next_line()).await;
-        let line = line.context("the home did not serve within a minute")??.context("the home exited")?;
-        Ok((line.parse()?, start.elapsed().as_secs_f64()))
-    }
-
-    fn spawn(&mut self, index: usize) -> Result<()> {
-        let mut command = Command::new(std::env::current_exe()?);
-        command.args(["bench", "ledger", "member", "--nodes", &self.addresses]);
-        command.args(["--index", &index.to_string(), "--seed", &self.seed.to_string()]);
-        command.arg("--data").arg(self.data(index)).args(self.no_takeover.then_some("--no-takeover"));
-        self.running[index] = Some(command.stdout(Stdio::piped()).kill_on_drop(true).spawn()?);
-        Ok(())
-    }
-
-    async fn kill(&mut self, indices: &[usize]) -> Result<()> {
-        for &index in indices {
-            self.running[index].take().context("it is not running")?.kill().await?;
-        }
-        Ok(())
-    }
-}
-
 pub async fn run(args: Args) -> Result<()> {
-    let mut members = Members::new(&args)?;
+    let mut members = Members::new(&args.dir, !args.no_takeover)?;
     let (desk, _) = members.start(&[0, 1, 2]).await?;
     let node = Node::builder().start().await?;
     let peer = node.transient_peer();
