@@ -48,19 +48,28 @@ at a barrier behind that message. It was confirmed, but exporters passed on only
 Only the last was built. A witness lets its holder do what the holder of a revoked reference always could. It costs one export for each hand-off that waits at a barrier, and nothing otherwise.
 The staged race goes round five rings, of two to five peers.
 
+## Sending promises round on purpose
+
+With witnesses taken out, a new action of the simulator met that wait in 82 of 1,000 seeds. With them it found more:
+
+| Found | Fix |
+|---|---|
+| **Wrong order**, 6 in a million. A share of a neighbour's object looked for equal promises only among its host's. | A local reference does not say who holds it, so those have one list for the node. |
+| A barrier expired behind a message whose argument's host was paused, so a fault broke a reference that it had no part in. | The message goes on with that argument broken. |
+| A share behind a slow upload, or behind a wait for a ledger's lease, broke when a compared message had waited a lifetime for it. | A promise that waits only for its exporter's own messages gets four lifetimes. It needs some bound, since those may be stuck behind that message. |
+
 ## A giver who never finishes
 
-A share waits for the giver's messages on equal references. One of those may be a confirmed promise whose barrier never opens, and each such barrier held up every share of the object for 30 to 40 s.
-A host cannot tell that from an outage. Letting the share pass would break the order, and withholding the confirmation brings back the wait above. So the promise breaks, after a lease, and only if a share is waiting.
-Promises that wait for this node's own credit have no witness, so load alone breaks none of those.
+A share waits for the giver's messages on equal references. One of those may be a confirmed promise whose barrier never opens, and it then holds up every share of the object by that holder for 30 to 40 s.
 
-The first version waited 2 s. The outside check then saw 31 references break in a phase with nothing worse than 4 s cuts, which must break nothing. So the stall is now a third or a quarter of what it was, and not a fifteenth.
-A witness can also be followed by a wait for credit, so a lane with a passed reference now gets its larger window at the next tick, and not the next second.
+| Option | Result |
+|---|---|
+| Let the share pass | It breaks the promise of order. |
+| Do not confirm before the barrier | The wait for oneself comes back. |
+| Break the promise once it has held up a share for 2 s (`b4937a1`) | A host cannot tell a stall from an outage or a busy object. 5 seeds in a million lost a reference to a fault on an unrelated node, and one to load alone. The outside check saw 31 break in a phase with nothing worse than 4 s cuts. |
+| The same after a lease | The simulator's judge would still have needed an excuse for the unrelated node. |
+| **Wait as long as the barrier does** | A fault costs time, and never an answer. The stall remains. |
 
-Breaking has a price even so. The giver's message may be waiting for an argument whose host is paused or dead, and the promise then breaks where it used to wait and work. The first version did so in 5 seeds of a million, and the shadow now excuses it
-when a fault touched such an argument. That version also broke a promise for holding up its own share, which would have waited anyway.
+A promise that a witness confirmed has no barrier of its own, so it gets the same 40 s.
 
-Once the simulator sent claimed promises round on purpose, it met the first wait in 82 of 1,000 seeds with witnesses taken out. It also found a wrong order, in 6 of a million: a share of a neighbour's object looked for
-equal promises only among its host's. A local reference does not say who holds it, so those now have one list for the node.
-
-A message between two peers of one node holds its whole object while it waits for a confirmation. It now gives up after the same time if another sender is waiting.
+A message between two peers of one node holds its whole object while it waits for a confirmation. There only the unconfirmed argument is at stake, so it gives up after a lease if another sender is waiting.

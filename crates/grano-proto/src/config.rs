@@ -46,8 +46,8 @@ impl Default for Config {
 }
 
 impl Config {
-    /// How long a reference that is not ready may hold up those who had no part in it. Then it breaks. Any
-    /// less, and an outage that its giver's link survives would break it.
+    /// How long a neighbour's unconfirmed reference may keep other senders from an object. Any less, and an
+    /// outage that the link to its host survives would break it.
     pub fn patience(&self) -> Duration {
         self.lease
     }

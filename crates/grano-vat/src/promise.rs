@@ -84,14 +84,12 @@ impl Promise {
     pub fn give_up(self: &Arc<Self>, now: Time) {
         let _section = Section::locked();
         let mut pending = self.pending.lock();
-        if pending.is_resolving || pending.witness.as_ref().is_none_or(|it| now < it.patience_ends) {
+        let is_due = pending.witness.as_ref().is_some_and(|witness| now >= witness.patience_ends);
+        // Only the host can say that what was piped will not run, which it does when the certificate expires.
+        if !is_due || pending.is_resolving || pending.has_piped {
             return;
         }
         mark("a promise held up a share for too long");
-        // Only the host can say that what was piped will not run.
-        if let (true, Some(Route::Question(session, question, _))) = (pending.has_piped, &pending.route) {
-            return session.vat.lock().cancel(session.id, *question);
-        }
         let why = "the giver's earlier messages on this reference held up another share for too long";
         let broken = self.resolution.get_or_init(|| Cap::broken(Error::not_delivered(why)));
         let Pending { parked, .. } = std::mem::take(&mut *pending);

@@ -7,12 +7,19 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::fence;
+use std::time::Duration;
 
+use grano_proto::Config;
 use grano_wire::{Identity, PublicKey, Time};
 use parking_lot::Mutex;
 
 use crate::model::{Cap, Kind, Peer, Promise, Twins};
 use crate::wait::any;
+
+/// No honest promise waits longer with a witness, since its host's own barrier would have ended.
+fn longest_barrier(config: &Config) -> Duration {
+    config.lease + config.cert_ttl
+}
 
 impl Promise {
     /// The host has said that this is the object which it claims to be.
@@ -34,7 +41,7 @@ impl Promise {
     /// For a confirmed promise that has come to wait at its giver's barrier.
     pub fn start_patience(&self, witness: Cap) {
         let vat = self.twin.get().map(|(holder, _)| &holder.vat);
-        self.set_witness(witness, vat.map_or(Time::NEVER, |vat| vat.now() + vat.config.patience()));
+        self.set_witness(witness, vat.map_or(Time::NEVER, |vat| vat.now() + longest_barrier(&vat.config)));
     }
 
     /// A promise that a witness confirmed may resolve to a gift, which must then be equal to all that it was.
@@ -84,7 +91,7 @@ impl Peer {
     /// Waits until `share`, which is placed at `end`, has no busy twin before it.
     async fn outlast_twins(&self, share: &Promise, target: &Cap, identity: Identity, end: u64) {
         // A witness also starts the patience of the share's own copies, which must outlast that of its twins.
-        let shows_witness = self.vat.now() + self.vat.config.patience() / 8;
+        let shows_witness = self.vat.now() + self.vat.config.lease / 8;
         while let Some(twin) = self.busy_twin(identity, end) {
             let Kind::Promise(twin) = &twin.end().0 else { continue };
             let (mut changes, now) = ([twin.changed.listen(), self.vat.ticked.listen()], self.vat.now());

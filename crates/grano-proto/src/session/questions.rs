@@ -65,5 +65,6 @@ pub struct ImportedPromise<H: Host> {
     pub claim: Option<Id>,
     /// Present once a witness has come.
     pub examiner: Option<H::Watcher>,
-    pub since: Time,
+    /// From then on it breaks, if it is unconfirmed and holds up a message.
+    pub confirm_by: Time,
 }

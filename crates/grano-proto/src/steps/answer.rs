@@ -150,13 +150,10 @@ impl<H: Host> Endpoint<H> {
     }
 
     pub(crate) fn on_cancel(&mut self, l: u32, question: u64) {
-        let Some(answer) = self.links[l].answers.get_mut(&question) else { return };
+        let Some(answer) = self.links[l].answers.get_mut(&question).filter(|it| it.object.is_some()) else {
+            return;
+        };
         match &mut answer.progress {
-            Progress::Queued if answer.object.is_none() => {
-                mark("a redemption was given up");
-                let why = "the giver's earlier messages on this reference held up another share for too long";
-                self.reply(l, question, Err(Error::not_delivered(why)));
-            }
             Progress::Queued => self.reply(l, question, Err(cancelled())),
             Progress::Running(watcher) => {
                 mark("a running call was cancelled");

@@ -13,7 +13,7 @@ use grano_wire::{
 use crate::accounts::Resource;
 use crate::claims::Waiter;
 use crate::endpoint::Endpoint;
-use crate::errors::{cancelled, too_late};
+use crate::errors::{cancelled, too_late, unconfirmed};
 use crate::host::{Host, Incoming, Receipt};
 use crate::ids::Lane;
 use crate::link::lanes::{Arrived, Item, Line, Parked, Recipient};
@@ -460,8 +460,34 @@ impl<H: Host> Endpoint<H> {
         Some(())
     }
 
+    /// Lets the messages before an overdue barrier go on without the references that they wait to have
+    /// confirmed. Otherwise a fault at one of those hosts would break a reference that it had no part in.
+    fn hurry_to_barriers(&mut self, l: u32, now: Time) {
+        let is_overdue = |parked: &Parked<H>| match parked.item {
+            Item::Barrier(_, Recipient::Home(_), expiry) => now + self.config.lease >= expiry,
+            Item::Barrier(_, _, expiry) => now >= expiry,
+            Item::Message(_) => false,
+        };
+        let id = self.link_id(l);
+        for (&line, queue) in &mut self.links[l].parked {
+            let Some(barrier) = queue.iter().rposition(is_overdue) else { continue };
+            for parked in queue.range_mut(..barrier) {
+                let Item::Message(Arrived { payload, waits, .. }) = &mut parked.item else { continue };
+                for claim in std::mem::take(waits) {
+                    let Some(claim) = self.claims.get_mut(claim) else { continue };
+                    mark("a message went on without its confirmation");
+                    let copies = payload.caps.iter_mut().filter(|cap| H::is_same(cap, &claim.cap));
+                    copies.for_each(|cap| *cap = H::broken(unconfirmed()));
+                }
+            }
+            self.lines.push_back((id, line));
+        }
+        self.settle();
+    }
+
     /// Fails the barriers that have waited too long.
     pub(crate) fn expire_barriers(&mut self, l: u32, now: Time) {
+        self.hurry_to_barriers(l, now);
         let (id, mut expired) = (self.link_id(l), Vec::new());
         let has_expired =
             |parked: &Parked<H>| matches!(parked.item, Item::Barrier(_, _, expiry) if now >= expiry);

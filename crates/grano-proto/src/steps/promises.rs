@@ -18,6 +18,10 @@ use crate::session::questions::ImportedPromise;
 use crate::slab::Id;
 use crate::steps::references::{Behind, Context, Received};
 
+/// A promise with no hops waits only for its exporter's own messages to leave. Those may be large, but they may
+/// also be stuck behind the message that waits for the promise.
+const OWN_WAIT_LIFETIMES: u32 = 4;
+
 /// The exporter's side.
 impl<H: Host> Endpoint<H> {
     pub(crate) fn exported_promise(&self, link: LinkId, promise: ExportId) -> Option<(u32, u32, H::Cap)> {
@@ -100,7 +104,8 @@ impl<H: Host> Endpoint<H> {
             identity,
             claim,
             examiner: None,
-            since: self.host.now(),
+            confirm_by: self.host.now()
+                + self.config.cert_ttl * if hops == 0 { OWN_WAIT_LIFETIMES } else { 1 },
         };
         self.links[l].promises.insert(promise, row);
         self.add_row(s, Resource::Promises);
@@ -174,11 +179,11 @@ impl<H: Host> Endpoint<H> {
         self.host.complete(row.resolver, Err(error), None);
     }
 
-    /// A promise need never resolve, so it holds messages up for no longer than a certificate could.
+    /// A promise need never resolve, so it holds messages up only for a while.
     pub(crate) fn end_unconfirmed_promises(&mut self, l: u32, now: Time) {
         self.end_promises(l, |endpoint, row| {
             let is_awaited = row.claim.is_some_and(|claim| endpoint.claims.is_awaited(claim));
-            (is_awaited && now - row.since > endpoint.config.cert_ttl).then(unconfirmed)
+            (is_awaited && now > row.confirm_by).then(unconfirmed)
         });
     }
 

@@ -132,21 +132,11 @@ impl Shadow {
             }
             ErrorKind::Refused if self.late_redemptions => true,
             ErrorKind::Overloaded if !error.message().contains("shutting down") => self.longest_queue > 64,
-            _ if error.message().contains("the giver's earlier messages") && self.may_be_held_up(handle) => {
-                true
-            }
             _ => self.is_touched_by_a_fault(handle),
         };
         drop(calls);
         self.require(excused, "P3", format_args!("{handle:?} failed for no reason: {error}"));
         self.handles[handle.0].broken |= error.is_broken();
-    }
-
-    /// A promise gets its barrier when it resolves, so it can also wait behind messages that were sent after it
-    /// was passed on. Whether any message to its object has an argument that a fault could have held up.
-    fn may_be_held_up(&self, handle: HandleId) -> bool {
-        let to_it = self.messages.iter().filter(|it| self.object_of(it.handle) == self.object_of(handle));
-        to_it.flat_map(|it| &it.arguments).filter_map(|it| it.source).any(|it| self.is_touched_by_a_fault(it))
     }
 
     /// Whether any node that had a part in giving a handle its meaning has had a fault.
@@ -174,7 +164,7 @@ impl Shadow {
 
     /// Once all is quiet, a one-way message has arrived unless something can explain why not.
     pub fn on_quiet(&mut self) {
-        let is_owed = |&Message { one_way, was_direct, handle, ref outcome, .. }: &Message| {
+        let is_owed = |&Message { one_way, handle, ref outcome, .. }: &Message| {
             let was_given_up =
                 self.lineage(handle).any(|it| self.call_behind(it).is_some_and(|call| call.given_up));
             one_way
@@ -183,7 +173,6 @@ impl Shadow {
                 && !self.is_revoked(handle)
                 && !was_given_up
                 && !self.is_touched_by_a_fault(handle)
-                && (was_direct || !self.may_be_held_up(handle))
         };
         let lost = self.messages.iter().position(|it| !it.delivered && is_owed(it)).map(MessageId);
         self.require(

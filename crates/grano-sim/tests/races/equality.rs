@@ -89,8 +89,8 @@ fn a_message_does_not_wait_for_a_promise_that_waits_at_a_barrier_behind_it() {
 }
 
 /// Bob writes through a gift whose barrier `block` holds up, and passes an equal reference to Dave, who reads.
-/// Neither call has ended after `seconds`, and a second later the write has ended in this way.
-fn share_behind_a_gift(block: fn(&mut Stage, HandleId), seconds: f64, outcome: Result<(), ErrorKind>) {
+/// Neither call has ended after `seconds`, and a second later both have run.
+fn share_behind_a_gift(block: fn(&mut Stage, HandleId), seconds: f64) {
     stage(|s, object| {
         let (held, dave) = (s.share(), s.open(BOB, DAVE));
         s.wait(0.1);
@@ -105,24 +105,38 @@ fn share_behind_a_gift(block: fn(&mut Stage, HandleId), seconds: f64, outcome: R
         s.wait(seconds - 0.2);
         assert_eq!((s.outcome(write), s.outcome(read)), (None, None));
         s.wait(1.0);
-        assert_eq!((s.outcome(write), s.outcome(read)), (Some(outcome), Some(Ok(()))));
+        assert_eq!((s.outcome(write), s.outcome(read)), (Some(Ok(())), Some(Ok(()))));
     });
 }
 
 #[test]
 fn a_gift_that_holds_up_a_share_outlasts_an_outage_of_its_giver_s_link() {
-    share_behind_a_gift(|s, object| _ = s.lose(6.0, |s| s.echo(object)), 5.5, Ok(()));
+    share_behind_a_gift(|s, object| _ = s.lose(6.0, |s| s.echo(object)), 5.5);
 }
 
 #[test]
-fn a_gift_whose_giver_stalls_for_a_lease_breaks_rather_than_hold_up_a_share() {
+fn a_gift_outlasts_a_message_before_it_whose_argument_is_never_confirmed() {
     let stall = |s: &mut Stage, object| {
-        // The shadow expects no failure without a fault.
-        s.cut(0, 2, secs(0.0));
         let never_resolved = s.claim(object, false).unwrap();
         s.post(object, Op::Echo, &[never_resolved], compared());
     };
-    share_behind_a_gift(stall, 9.5, Err(NotDelivered));
+    share_behind_a_gift(stall, 29.5);
+}
+
+#[test]
+fn a_share_outlasts_its_giver_s_wait_for_credit() {
+    stage(|s, object| {
+        let (bob, _held) = (s.bob, s.share());
+        s.call(object, Op::Write, &[]);
+        (0..40).for_each(|_| _ = s.send(object, Op::Echo, &[], WINDOW));
+        let (share, _) = s.post(bob, Op::Echo, &[object], compared());
+        s.wait(45.0);
+        assert_eq!(s.outcome(share), None);
+        s.wake_methods();
+        s.wait(1.0);
+        let copy = s.copy_of(object).unwrap();
+        assert_eq!(s.try_out(copy), Ok(()));
+    });
 }
 
 #[test]

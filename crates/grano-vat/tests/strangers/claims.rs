@@ -1,4 +1,4 @@
-//! A reference that claims to be some object is believed only on its host's word, and delays nobody else for long.
+//! A reference that claims to be some object is believed only on its host's word, and delays others only for a while.
 
 use std::time::Duration;
 
@@ -33,9 +33,9 @@ fn show(node: &Node, stranger: &mut Stranger, witness: Descriptor<'_>) {
     assert!(stranger.send(node));
 }
 
-fn outlast_patience(node: &Node, stranger: &mut Stranger) {
-    for _ in 0..11 {
-        node.wait(node.vat.config().patience() / 10);
+fn outlast(span: Duration, node: &Node, stranger: &mut Stranger) {
+    for _ in 0..41 {
+        node.wait(span / 40);
         assert!(stranger.send(node));
     }
 }
@@ -48,7 +48,7 @@ fn assert_gives_way(node: &Node, stranger: &mut Stranger, [document, twin]: [Cap
     Responder::from(resolver).reply(Ok(Payload::of_cap(document)));
     node.wait(Duration::from_millis(100));
     assert!(shared.is_pending());
-    outlast_patience(node, stranger);
+    outlast(node.vat.config().lease + node.vat.config().cert_ttl, node, stranger);
     assert!(!shared.is_pending() && shared.failure().is_none());
     assert_eq!(twin.failure().map(|error| error.kind()), Some(ErrorKind::NotDelivered));
 }
@@ -110,6 +110,6 @@ fn a_neighbour_that_passes_on_an_unconfirmed_claim_does_not_keep_others_from_an_
     stranger.call(Target::Export(held.export), After::Nothing, &note(2, Vec::new()).bytes, &[]);
     stranger.send(&node);
     assert!(node.kept().notes.is_empty());
-    outlast_patience(&node, &mut stranger);
+    outlast(node.vat.config().lease, &node, &mut stranger);
     assert_eq!(node.kept().notes, [1, 2]);
 }
