@@ -1,7 +1,8 @@
 //! A shared document with live subscribers.
 //!
-//! Carol hosts the document. Alice and Bob open its ticket from nodes of their own and each pass it a
-//! listener, so that every edit reaches both. Run it with `cargo run --example live_document`.
+//! Carol hosts the document. Alice and Bob open their tickets from nodes of their own and each pass it a
+//! listener, so that every edit reaches both, until Carol revokes Bob's. Run it with
+//! `cargo run --example live_document`.
 
 use grano::{Node, Ref, Result, Ticket, Trace};
 use tokio::sync::mpsc;
@@ -21,7 +22,7 @@ impl Doc {
     }
 
     pub fn append(&mut self, line: String) {
-        // A send fails if the listener has gone or is far behind. Either way it has missed a line.
+        // A send fails if the listener is revoked, gone or far behind. In each case it has missed a line.
         self.listeners.retain(|listener| listener.oneway().appended(&line).is_ok());
         self.lines.push(line);
     }
@@ -78,22 +79,27 @@ async fn main() -> Result<()> {
     let node = Node::builder().temporary().listen("127.0.0.1:0").await?;
     let carol = node.peer("carol").await?;
     let doc = carol.host(Doc::default());
-    let grant = carol.mint_for(&doc, "minutes").await?;
+    let alices = carol.mint_for(&doc, "minutes").label("Alice").await?;
+    let bobs = carol.mint_for(&doc, "minutes").label("Bob").await?;
 
-    let mut alice = Editor::open(grant.ticket()).await?;
+    let mut alice = Editor::open(alices.ticket()).await?;
     alice.doc.append("Agenda: the roof.").await?;
-    let mut bob = Editor::open(grant.ticket()).await?;
+    let mut bob = Editor::open(bobs.ticket()).await?;
     tokio::try_join!(bob.doc.append("Bob: it leaks."), alice.doc.append("Alice: I know a roofer."))?;
 
     println!("Alice sees {:?}", alice.wait_for_lines(3).await);
     println!("Bob sees   {:?}", bob.wait_for_lines(3).await);
     assert_eq!(alice.lines, bob.lines);
 
-    bob.node.shutdown().await;
+    carol.revoke(bobs.id()).await?;
     alice.doc.append("Bob has left.").await?;
     println!("Alice sees {:?}", alice.wait_for_lines(4).await);
     println!("The document has {} listener", doc.listeners().await?);
-    node.shutdown().await;
+
+    // Carol's node has dropped Bob's listener, which closes his channel with no further line in it.
+    assert_eq!(bob.changes.recv().await, None);
+    println!("Bob sees   {:?}", bob.lines);
+    tokio::join!(alice.node.shutdown(), bob.node.shutdown(), node.shutdown());
     Ok(())
 }
 

@@ -1,13 +1,12 @@
 use grano::{Error, Peer, Ref, Reply, Result, Table, Trace};
 use serde::{Deserialize, Serialize};
 
-use super::behind_current_gates;
 use super::feed::{Feed, Subscriber};
 use super::pace::Pace;
 use super::room::Room;
 
 /// `read` returns the whole text, which must fit in one message.
-const MAX_BYTES: usize = grano_vat::wire::MAX_MESSAGE - (1 << 20);
+const MAX_BYTES: usize = grano::MAX_MESSAGE - (1 << 20);
 
 /// Lines of text, saved in the ledger.
 #[derive(Default, Serialize, Deserialize, Trace)]
@@ -77,13 +76,11 @@ impl Reader {
 
     /// The whole text.
     pub async fn read(&mut self) -> Result<Reply<String>> {
-        let document = behind_current_gates(&self.document)?;
-        Ok(self.pace.forward(|| document.read(), String::len).await)
+        Ok(self.pace.forward(|| self.document.read(), String::len).await)
     }
 
     /// Returns the text so far, then tells the subscriber of each new line for as long as this reference works.
     pub async fn subscribe(&mut self, subscriber: Ref<dyn Subscriber>) -> Result<Reply<String>> {
-        let document = behind_current_gates(&self.document)?;
-        Ok(self.pace.forward(|| document.subscribe(subscriber), String::len).await)
+        Ok(self.pace.forward(|| self.document.subscribe(subscriber), String::len).await)
     }
 }

@@ -15,6 +15,8 @@ use tokio::time::{sleep, timeout};
 
 const MAX_SUBSCRIBERS: usize = 10_000;
 
+/// What a message is charged besides its length.
+const NOTICE_OVERHEAD: usize = 256;
 /// Notices that turns have made, and that wait for their lines to be saved.
 const UNSAVED_BYTES: usize = 16 << 20;
 /// Notices that tasks have sent and that have yet to leave the node: in all, and for one subscribing peer.
@@ -58,7 +60,7 @@ struct Subscription {
 #[derive(Clone)]
 struct Route {
     subscriber: Ref<dyn Subscriber>,
-    /// The reference that the subscriber came through: once that is revoked, it must hear no more.
+    /// The reference that the subscriber came through. Even one for first contact ends its subscriptions.
     access: Ref<Any>,
 }
 
@@ -73,7 +75,7 @@ struct Line {
 struct Publisher(#[trace(skip)] Arc<Mutex<State>>);
 
 fn notice_bytes(text: &str) -> usize {
-    grano_vat::wire::cost(text.len(), 0)
+    text.len() + NOTICE_OVERHEAD
 }
 
 impl Feed {

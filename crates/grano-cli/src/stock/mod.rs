@@ -7,8 +7,6 @@ mod pace;
 mod room;
 mod share;
 
-use grano::{Interface, Ref, Result};
-
 pub use self::bot::Bot;
 pub use self::document::{Document, Reader};
 pub use self::feed::Subscriber;
@@ -22,13 +20,4 @@ pub(crate) fn register(app: App) -> App {
         .saved::<Share>("share")
         .restored("folder", Folder::restore)
         .saved::<Bot>("bot")
-}
-
-/// `inner` behind the gates of the message now being served.
-///
-/// A facet reaches its object only this way, so revoking the facet's ticket also cuts what it forwarded and
-/// every narrower facet that it gave out.
-fn behind_current_gates<T: ?Sized + Interface>(inner: &Ref<T>) -> Result<Ref<T>> {
-    let this = grano_vat::turn::this().expect("a method is running");
-    this.gates().iter().try_fold(inner.as_cap().clone(), |cap, gate| cap.through(gate)).map(Ref::from_cap)
 }

@@ -4,7 +4,6 @@ use grano::{Bytes, Error, Peer, Ref, Reply, Result, Table, Trace};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
-use super::behind_current_gates;
 use super::pace::Pace;
 use super::room::Room;
 
@@ -112,7 +111,7 @@ impl Folder {
         // Waiting here slows the sender. Its files would otherwise pile up in the tenant's inbox.
         let bytes = size(&path, &content).min(UNSAVED_BYTES) as u32;
         let room = self.unsaved.clone().acquire_many_owned(bytes).await.expect("it is never closed");
-        let saving = behind_current_gates(&self.share)?.put(self.within(&path)?, content);
+        let saving = self.share.put(self.within(&path)?, content);
         Ok(Reply::later(async move {
             let _until_saved = room;
             saving.await
@@ -121,27 +120,26 @@ impl Folder {
 
     /// A file's content.
     pub async fn get(&mut self, path: String) -> Result<Reply<Bytes>> {
-        let (share, path) = (behind_current_gates(&self.share)?, self.within(&path)?);
-        Ok(self.pace.forward(|| share.get(path), Bytes::len).await)
+        let path = self.within(&path)?;
+        Ok(self.pace.forward(|| self.share.get(path), Bytes::len).await)
     }
 
     /// Removes a file, and says whether it was there.
     pub fn remove(&self, path: String) -> Result<Reply<bool>> {
-        Ok(behind_current_gates(&self.share)?.remove(self.within(&path)?))
+        Ok(self.share.remove(self.within(&path)?))
     }
 
     /// Every file, or every file at any depth in one folder.
     pub async fn list(&mut self, folder: Option<String>) -> Result<Reply<Vec<Entry>>> {
         let folder = folder.map_or_else(|| Ok(self.path.clone()), |folder| self.within(&folder))?;
-        let share = behind_current_gates(&self.share)?;
         let bytes =
             |entries: &Vec<Entry>| entries.iter().map(|entry| entry.path.len() + size_of::<Entry>()).sum();
-        Ok(self.pace.forward(|| share.list(Some(folder)), bytes).await)
+        Ok(self.pace.forward(|| self.share.list(Some(folder)), bytes).await)
     }
 
     /// A reference to one folder, which reaches nothing outside it.
     pub fn folder(&self, path: String) -> Result<Ref<Folder>> {
-        Ok(Ref::new(Folder::new(behind_current_gates(&self.share)?, self.within(&path)?, self.pace.clone())))
+        Ok(Ref::new(Folder::new(self.share.clone(), self.within(&path)?, self.pace.clone())))
     }
 }
 

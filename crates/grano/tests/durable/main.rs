@@ -5,6 +5,7 @@ mod grants;
 mod idling;
 mod instances;
 mod keepers;
+mod membranes;
 mod names;
 mod objects;
 mod panics;

@@ -8,6 +8,7 @@ use grano::testing::Network;
 use grano::{Contact, Node, NodeBuilder, Peer, SecretKey};
 use tempfile::TempDir;
 
+use crate::membranes;
 use crate::objects::{builder, eventually};
 
 /// What stays of a node between its starts: a key, an address and a folder.
@@ -38,7 +39,7 @@ impl Site {
     }
 
     pub fn builder(&self) -> NodeBuilder {
-        builder().key(self.key.clone()).data_dir(self.data())
+        membranes::register(builder()).key(self.key.clone()).data_dir(self.data())
     }
 
     /// Starts it on its socket, with no keepers.
