@@ -25,6 +25,10 @@ struct Arguments {
     /// New references a second on each node.
     #[arg(long, default_value_t = 30)]
     rate: u32,
+    /// Apply only these conditions to datagrams, or `None`: Loss, Bursts, Delay, Duplicates, Damage, Replays, Mtu,
+    /// NewPorts, Firewall.
+    #[arg(long, value_delimiter = ',')]
+    weather: Vec<String>,
     /// Judge the records in this folder again, list every violation, and run nothing.
     #[arg(long)]
     recheck: Option<PathBuf>,
@@ -56,6 +60,7 @@ fn run_one(arguments: &Arguments, seed: u64) -> Result<bool> {
         storm: Duration::from_secs(arguments.storm),
         long_outage: Duration::from_secs(26),
         cert_ttl: grano_vat::Config::default().cert_ttl,
+        weather: arguments.weather.clone(),
     };
     let folder = tempfile::Builder::new().prefix(&format!("grano-audit-{seed}-")).tempdir()?;
     eprintln!("seed {seed}: recording in {}", folder.path().display());
@@ -69,10 +74,11 @@ fn run_one(arguments: &Arguments, seed: u64) -> Result<bool> {
 }
 
 /// A process keeps one record, so each seed gets its own.
-fn run_all(Arguments { seeds, calm, storm, nodes, rate, .. }: &Arguments) -> Result<bool> {
+fn run_all(Arguments { seeds, calm, storm, nodes, rate, weather, .. }: &Arguments) -> Result<bool> {
     let start = |seed| {
         let line = format!("--seeds {seed} --calm {calm} --storm {storm} --nodes {nodes} --rate {rate}");
-        Command::new(std::env::current_exe()?).args(line.split(' ')).spawn()
+        let weather = weather.iter().flat_map(|name| ["--weather", name]);
+        Command::new(std::env::current_exe()?).args(line.split(' ').chain(weather)).spawn()
     };
     let mut is_clean = true;
     for mut run in seeds.iter().map(start).collect::<std::io::Result<Vec<_>>>()? {

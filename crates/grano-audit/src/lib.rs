@@ -8,6 +8,7 @@ mod check;
 mod cluster;
 mod node;
 mod record;
+mod starvation;
 
 pub use check::{Rule, Verdict, Violation, check};
 pub use cluster::{Plan, audit};

@@ -49,24 +49,47 @@ pub struct Stamp {
 }
 
 /// What a reference is meant to lead to, and what can cut it off.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Authority {
     pub object: Id,
     pub is_saved: bool,
     /// Removing the tenant closes it like a gate.
     pub tenant: Id,
-    /// Grants and revocable references.
+    /// The grants and revocable references that the object's host checks.
     pub gates: Vec<Id>,
+    /// Those of them that are no membrane.
+    pub first_contacts: Vec<Id>,
+    /// The gates and tenants of the forwarders that its messages pass.
+    pub forwarders: Vec<Id>,
+    /// The gates that its holder checks before sending, and that holder.
+    pub guards: Vec<Id>,
+    /// Gates that it came through, and that must not end it.
+    pub spared_outright: Vec<Id>,
+    pub spared_by_first_contact: Vec<Id>,
+    pub way: Way,
 }
 
 impl Authority {
-    pub fn through(&self, gate: Id) -> Self {
-        Self { gates: [&self.gates[..], &[gate]].concat(), ..self.clone() }
+    pub fn closers(&self) -> impl Iterator<Item = Id> {
+        [&self.gates, &self.forwarders, &self.guards].into_iter().flatten().copied().chain([self.tenant])
     }
 
-    pub fn closers(&self) -> impl Iterator<Item = Id> {
-        self.gates.iter().copied().chain([self.tenant])
+    pub fn is_forwarded(&self) -> bool {
+        !self.forwarders.is_empty()
     }
+}
+
+/// How a reference came out of a share.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Way {
+    #[default]
+    Direct,
+    Returned,
+    Forwarded,
+    Listener,
+    SentToListener,
+    Minted,
+    Reshared,
 }
 
 /// How a handle came to be.
@@ -135,6 +158,16 @@ impl Fault {
     pub fn ends_process(self) -> bool {
         matches!(self, Self::Kill | Self::Stop | Self::OldDisk | Self::EmptyDisk)
     }
+}
+
+/// What a node says of its own connections, once a second.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Traffic {
+    pub over_udp: u64,
+    pub over_tcp: u64,
+    /// These count from its start.
+    pub lost: u64,
+    pub parities: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -263,6 +296,21 @@ pub enum Event {
         process: Process,
         fault: Fault,
         from: Time,
+    },
+    /// What this node's paths do to datagrams from now on. It is for whoever reads the records, and no rule uses it.
+    Weather {
+        node: usize,
+        conditions: String,
+    },
+    /// How often the relays did this to a datagram.
+    Datagrams {
+        what: String,
+        times: usize,
+    },
+    Traffic(Traffic),
+    /// One of the process's threads spent this much of the last second waiting for a core. It excuses nothing.
+    Starved {
+        wait: Time,
     },
     /// The cluster did not do what it should by itself: a node exited, or never became ready.
     Mishap {

@@ -16,6 +16,7 @@ fn main() -> Result<()> {
         storm: Duration::from_secs(12),
         long_outage: Duration::from_secs(3),
         cert_ttl: Duration::from_secs(3),
+        weather: Vec::new(),
     };
     let folder = tempfile::tempdir()?;
     grano_audit::audit(&plan, folder.path())?;
@@ -25,6 +26,11 @@ fn main() -> Result<()> {
     for needed in [
         "references passed on and used",
         "guesses",
+        "connection seconds over UDP",
+        "references that a revocation ended: Returned",
+        "references that a revocation ended: Forwarded",
+        "references that a revocation ended: Listener",
+        "references that outlasted a revocation: outright",
         "objects freed",
         "tickets that stay dead",
         "references shared after writes through an equal one",

@@ -14,11 +14,14 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         let mut breach = |rule, what: String| verdict.breach(rule, format!("handle {id}: {what}"));
         each_message(history, id, handle, &mut breach);
         order(history, handle, &mut breach);
-        after_the_end(history, handle, &mut breach);
+        after_a_break(handle, &mut breach);
         if let Some((at, failure)) =
             handle.failures().find(|(at, failure)| is_needless(history, handle, *at, failure))
         {
-            breach(Rule::NeedlessFailure, format!("{:?}, at {at}: {failure:?}", handle.origin));
+            breach(
+                Rule::NeedlessFailure,
+                format!("{:?}, {:?}, at {at}: {failure:?}", handle.authority.way, handle.origin),
+            );
         }
         count(history, handle, verdict);
     }
@@ -75,7 +78,7 @@ fn each_message(history: &History, id: Id, handle: &Handle, breach: &mut impl Fn
         if message.deliveries.len() > 1 {
             breach(Rule::AtMostOnce, format!("message {seq} arrived {} times", message.deliveries.len()));
         }
-        if let Some(deadline) = message.deadline
+        if let Some(deadline) = message.deadline.filter(|_| !handle.authority.is_forwarded())
             && let Some(late) = message.deliveries.iter().find(|it| it.cleared > deadline + DEADLINE_SLACK)
         {
             breach(Rule::Deadline, format!("message {seq} started {} s late", seconds(late.at - deadline)));
@@ -143,7 +146,10 @@ fn hand_off_order(
     let was_purged = |seq: &usize| {
         let lost = &giver.messages[*seq..given_after.seq as usize];
         let holder = &giver.holders[0];
-        let is_cut_off = |host: Process| history.was_disturbed([holder.process.node, host.node], first);
+        let is_cut_off = |host: Process| {
+            history.was_disturbed([holder.process.node, host.node], first)
+                || giver.authority.is_forwarded() && history.was_any_node_disturbed(first)
+        };
         let may_have_broken = !is_calm(history, first)
             && (!holder.is_settled || handle.deliveries().any(|(_, delivery)| is_cut_off(delivery.host)));
         // An equal handle has gates of its own, and may be a hand-off that was never completed.
@@ -161,19 +167,15 @@ fn hand_off_order(
     }
 }
 
-fn after_the_end(history: &History, handle: &Handle, breach: &mut impl FnMut(Rule, String)) {
+fn after_a_break(handle: &Handle, breach: &mut impl FnMut(Rule, String)) {
     let broke = handle.failures().filter(|(_, failure)| failure.is_break()).min_by_key(|(at, _)| *at);
-    let closed = history.first(&handle.authority, |gate| gate.closed);
-    let expired = history.first(&handle.authority, |gate| gate.expired);
     for (seq, delivery) in handle.deliveries() {
         let sent = handle.messages[seq].sent;
-        let cleared = delivery.cleared.max(sent);
+        // Delivery to a forwarder is all that counts, and the records show only that it came after the send.
+        let cleared = if handle.authority.is_forwarded() { sent } else { delivery.cleared.max(sent) };
         if let Some((at, failure)) = broke.filter(|(at, _)| cleared > *at) {
             let late = seconds(delivery.at - at);
             breach(Rule::BrokenStaysBroken, format!("message {seq} came {late} s after {failure:?}"));
-        }
-        if let Some(at) = closed.filter(|at| cleared > *at).or(expired.filter(|at| sent > *at)) {
-            breach(Rule::Revocation, format!("message {seq} came {} s too late", seconds(delivery.at - at)));
         }
     }
 }
@@ -199,8 +201,13 @@ fn is_needless(history: &History, handle: &Handle, at: Time, failure: &Failure) 
     {
         return false;
     }
-    let needs_a_cause =
-        matches!(failure.kind, ErrorKind::Revoked | ErrorKind::Cancelled | ErrorKind::TimedOut);
+    let needs_a_cause = match failure.kind {
+        // A guard closes when its grant's ledger moves.
+        ErrorKind::Revoked => {
+            handle.authority.guards.is_empty() || !history.is_behind_a_grant(&handle.authority)
+        }
+        kind => matches!(kind, ErrorKind::Cancelled | ErrorKind::TimedOut),
+    };
     is_calm(history, at) || needs_a_cause || is_undisturbed(history, handle, at)
 }
 
@@ -211,9 +218,13 @@ pub fn is_undisturbed(history: &History, handle: &Handle, at: Time) -> bool {
     else {
         return false;
     };
-    let first_failure = handle.failures().map(|(at, _)| at).fold(at, Time::min);
+    // A reference goes on working after `Overloaded`.
+    let ends = handle.failures().filter(|(_, failure)| failure.kind != ErrorKind::Overloaded);
+    let first_failure = ends.map(|(at, _)| at).fold(at, Time::min);
+    let needs_third_nodes = handle.authority.is_forwarded() || history.is_behind_a_grant(&handle.authority);
     handle.proven().is_some_and(|proven| proven < first_failure)
         && object.host.is_settled
         && holder.is_settled
         && !history.was_disturbed([holder.process.node, object.host.process.node], first_failure)
+        && !(needs_third_nodes && history.was_any_node_disturbed(first_failure))
 }

@@ -17,11 +17,15 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         // One that failed may never have been confirmed.
         let works = |handle: &Handle| handle.deliveries().any(|(seq, _)| handle.messages[seq].sent > at);
         let hashes_differ = one.hashes.first().zip(other.hashes.first()).is_some_and(|(a, b)| a != b);
+        // Each gate at the object's host gives another forwarder.
+        let is_same_route = !one.authority.is_forwarded() || one.authority.gates == other.authority.gates;
         let mut breach = |what| verdict.breach(Rule::Equality, format!("handles {handles:?} {what}"));
         match is_equal {
             true if !is_same => breach("were equal, and are not one object"),
             true if hashes_differ => breach("were equal, and hashed differently"),
-            false if is_same && works(one) && works(other) => breach("were unequal, and are one object"),
+            false if is_same && is_same_route && works(one) && works(other) => {
+                breach("were unequal, and are one object")
+            }
             _ => {}
         }
         verdict.count(if is_forged { "comparisons with a forgery" } else { "comparisons" }, 1);

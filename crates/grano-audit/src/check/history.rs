@@ -4,7 +4,9 @@ use std::collections::HashMap;
 
 use grano::ErrorKind;
 
-use crate::record::{Authority, Entry, Event, Failure, Fault, Id, Origin, Process, Seen, Stamp, Time};
+use crate::record::{
+    Authority, Entry, Event, Failure, Fault, Id, Origin, Process, Seen, Stamp, Time, Traffic,
+};
 
 pub struct Delivery {
     pub at: Time,
@@ -103,6 +105,15 @@ pub struct Gate {
     pub closed: Option<Time>,
     pub expired: Option<Time>,
     pub left: Option<Time>,
+    /// Who made it, if it is a grant.
+    pub minter: Option<Process>,
+    pub closer: Option<Process>,
+}
+
+impl Gate {
+    pub fn was_closed_by_a_successor(&self) -> bool {
+        self.minter.is_some_and(|minter| self.closer != Some(minter))
+    }
 }
 
 pub struct Comparison {
@@ -156,6 +167,9 @@ pub struct History {
     pub phantoms: Vec<Stamp>,
     /// Deliveries that came right after one on another thread of the same process.
     pub side_by_side: usize,
+    pub starved: usize,
+    pub datagrams: Vec<(String, usize)>,
+    pub traffic: HashMap<Process, Vec<Traffic>>,
 }
 
 fn keep_earliest(slot: &mut Option<Time>, time: Time) {
@@ -234,9 +248,17 @@ impl History {
             Event::Certified { certificate, after, began } => {
                 self.certificates.insert(certificate, Certificate { after, began, signed: at });
             }
-            Event::Minted { .. } => self.minted += 1,
+            Event::Minted { authority, .. } => {
+                self.minted += 1;
+                self.gates.entry(*authority.gates.last().expect("it has a grant")).or_default().minter =
+                    Some(by);
+            }
             Event::Closing { gate } => keep_earliest(&mut self.gates.entry(gate).or_default().closing, at),
-            Event::Closed { gate } => keep_earliest(&mut self.gates.entry(gate).or_default().closed, at),
+            Event::Closed { gate } => {
+                let gate = self.gates.entry(gate).or_default();
+                keep_earliest(&mut gate.closed, at);
+                gate.closer.get_or_insert(by);
+            }
             Event::Left { gate } => self.gates.entry(gate).or_default().left = Some(at),
             Event::Expires { gate, earliest, latest } => {
                 self.gates
@@ -248,7 +270,10 @@ impl History {
             Event::Audited { authority, outcome } => self.audited.push(Audited { at, authority, outcome }),
             Event::Began { lease, cert_ttl } => (self.lease, self.cert_ttl) = (lease, cert_ttl),
             Event::Storm => self.storm = Some(at),
-            Event::Fault { .. } => {}
+            Event::Datagrams { what, times } => self.datagrams.push((what, times)),
+            Event::Traffic(traffic) => self.traffic.entry(by).or_default().push(traffic),
+            Event::Starved { .. } => self.starved += 1,
+            Event::Fault { .. } | Event::Weather { .. } => {}
             Event::Mishap { what } => self.mishaps.push(what),
             Event::Ended => self.ended = Some(at),
         }
@@ -275,6 +300,11 @@ impl History {
         self.first(authority, |gate| gate.closing).is_some_and(|closing| closing <= at)
     }
 
+    /// Whether it depends on a ledger's lease, and so on keepers.
+    pub fn is_behind_a_grant(&self, authority: &Authority) -> bool {
+        authority.closers().any(|gate| self.gates.get(&gate).is_some_and(|gate| gate.minter.is_some()))
+    }
+
     /// A time by which the process was dead, if it died.
     pub fn death(&self, process: Process) -> Option<Time> {
         let mut ends = self.outages.iter().filter(|outage| outage.fault.ends_process());
@@ -288,9 +318,16 @@ impl History {
     }
 
     pub fn was_disturbed_between(&self, nodes: [usize; 2], from: Time, until: Time) -> bool {
-        self.outages.iter().any(|outage| {
+        self.disturbances(from, until).any(|outage| nodes.contains(&outage.process.node))
+    }
+
+    pub fn was_any_node_disturbed(&self, at: Time) -> bool {
+        self.disturbances(at, at).next().is_some()
+    }
+
+    fn disturbances(&self, from: Time, until: Time) -> impl Iterator<Item = &Outage> {
+        self.outages.iter().filter(move |outage| {
             self.storm.is_some_and(|storm| outage.from >= storm)
-                && nodes.contains(&outage.process.node)
                 && outage.from <= until
                 && from < outage.until + self.lease * 5 / 2
         })

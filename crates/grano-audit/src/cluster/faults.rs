@@ -10,19 +10,19 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
 
-use super::relay::Relays;
+use super::network::Network;
 use crate::node::{SPEC_VARIABLE, Spec};
 use crate::record::{Event, Fault, log, now};
 
 pub struct Member {
     spec: Spec,
     child: Child,
-    relays: Arc<Relays>,
+    network: Arc<Network>,
 }
 
-fn spawn(spec: &Spec, relays: &Relays) -> Result<Child> {
+fn spawn(spec: &Spec, network: &Network) -> Result<Child> {
     let log = spec.folder.0.join(format!("{}.{}.log", spec.process.node, spec.process.life));
-    let mut pids = relays.pids.lock();
+    let mut pids = network.pids.lock();
     let child = Command::new(std::env::current_exe()?)
         .env(SPEC_VARIABLE, serde_json::to_string(spec)?)
         .stderr(fs::File::create(log)?)
@@ -38,8 +38,8 @@ async fn copy(from: &Path, to: &Path) -> Result<()> {
 }
 
 impl Member {
-    pub fn start(spec: Spec, relays: Arc<Relays>) -> Result<Self> {
-        Ok(Self { child: spawn(&spec, &relays)?, spec, relays })
+    pub fn start(spec: Spec, network: Arc<Network>) -> Result<Self> {
+        Ok(Self { child: spawn(&spec, &network)?, spec, network })
     }
 
     pub fn is_ready(&self) -> bool {
@@ -82,21 +82,21 @@ impl Member {
             }
             _ => Vec::new(),
         };
-        self.relays.cut(&cuts);
+        self.network.cut(&cuts);
         match fault {
             Fault::Pause => self.signal(Signal::STOP)?,
-            Fault::Reset => self.relays.reset(me),
+            Fault::Reset => self.network.reset(me),
             _ if fault.ends_process() => self.end(fault).await?,
             _ => {}
         }
         sleep(length).await;
         log(Event::Fault { process, fault, from });
-        self.relays.heal(&cuts);
+        self.network.heal(&cuts);
         if fault == Fault::Pause {
             self.signal(Signal::CONT)?;
         } else if fault.ends_process() {
             self.spec.process.life += 1;
-            self.child = spawn(&self.spec, &self.relays)?;
+            self.child = spawn(&self.spec, &self.network)?;
         }
         Ok(())
     }
@@ -105,8 +105,7 @@ impl Member {
         self.signal(if fault == Fault::Stop { Signal::TERM } else { Signal::KILL })?;
         let exit = timeout(Duration::from_secs(60), self.child.wait()).await.context("it did not stop")??;
         ensure!(fault != Fault::Stop || exit.success(), "{:?} stopped badly: {exit}", self.spec.process);
-        // Its port may go to some other program now.
-        let _ = fs::remove_file(self.spec.folder.address(self.spec.process.node));
+        self.network.forget_address(self.spec.process.node);
         let data = self.spec.folder.data(self.spec.process.node);
         if matches!(fault, Fault::OldDisk | Fault::EmptyDisk) {
             fs::remove_dir_all(&data)?;

@@ -17,7 +17,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::handle::{Gift, Handle};
 use super::objects::{Cell, Desk};
-use super::{Phase, Spec, TENANTS};
+use super::{Phase, Spec, TENANTS, sharing};
 use crate::record::{Authority, Event, Id, Origin, log, new_id};
 
 /// A ticket, and what it should open.
@@ -165,6 +165,7 @@ async fn start_references() {
             (15, Some(pass)) => open(&pass, &pass.ticket.with_random_secret(), Origin::Forged).try_once(),
             (16, Some(pass)) => drop(tokio::spawn(revoke(pass))),
             (17, Some(pass)) => drop(tokio::spawn(sublet(pass))),
+            (18, Some(pass)) if roll(2) == 0 => drop(tokio::spawn(sublet(pass))),
             _ => drop(tokio::spawn(create(counter))),
         }
     }
@@ -172,7 +173,7 @@ async fn start_references() {
 
 pub fn make(counter: &Counter) -> Handle {
     let object = new_id();
-    let authority = Authority { object, is_saved: false, tenant: counter.tenant, gates: Vec::new() };
+    let authority = Authority::of(object, counter.tenant);
     Handle::obtain(authority, Origin::Made, true, || counter.desk.make(object).into_ref())
 }
 
@@ -196,21 +197,41 @@ async fn create(counter: Counter) {
 
 async fn sublet(parent: Pass) {
     // This is expected to fail whenever the parent is closed, so a failure is no trouble.
-    if let Ok(pass) = client().me.open::<Cell>(&parent.ticket).sublet(parent.authority).await {
+    let (cell, Pass { authority, .. }) = (client().me.open::<Cell>(&parent.ticket), parent);
+    let (object, is_outright) = (new_id(), roll(4) == 0);
+    let minted = match (roll(4), neighbour_of(authority.tenant)) {
+        (0, _) => cell.issue(authority.minted(object, is_outright), is_outright),
+        (1, Some((tenant, desk))) if tenant != authority.tenant && !authority.membranes().is_empty() => {
+            cell.refer(desk).issue(authority.minted_next_door(object, tenant), false)
+        }
+        _ => cell.sublet(authority),
+    };
+    if let Ok(pass) = minted.await {
         spread(pass);
     }
 }
 
+/// A lasting tenant with the same home, and its desk.
+fn neighbour_of(tenant: Id) -> Option<(Id, Ticket)> {
+    let slot =
+        client().counters.lock().iter().position(|it| it.as_ref().is_some_and(|it| it.tenant == tenant))?;
+    client().spec.folder.read_desk(slot / (TENANTS + 1), roll(TENANTS as u64) as usize)
+}
+
 fn counter_of(host: PublicKey) -> Option<Counter> {
-    client().counters.lock().iter().flatten().find(|counter| counter.ticket.host() == host).cloned()
+    let is_open = |counter: &&Counter| counter.ticket.host() == host && Ref::failure(&counter.desk).is_none();
+    client().counters.lock().iter().flatten().find(is_open).cloned()
 }
 
 async fn revoke(pass: Pass) {
-    let Some(counter) = counter_of(pass.ticket.host()) else { return };
     let gate = *pass.authority.gates.last().expect("a ticket has a grant");
     // Some users are under way when the revocation comes.
     open(&pass, &pass.ticket, Origin::Opened).exercise();
-    sleep(millis_below(300)).await;
+    // Some revocations come late enough to find another process in charge.
+    let delay = millis_below(if roll(4) == 0 { cert_ttl().as_millis() as u64 } else { 300 });
+    sharing::spread(open(&pass, &pass.ticket, Origin::Opened), delay * 5 / 4 + Duration::from_millis(300));
+    sleep(delay).await;
+    let Some(counter) = counter_of(pass.ticket.host()).filter(|_| !is_resting()) else { return };
     noted("revoking", counter.desk.revoke(pass.ticket.grant_id(), gate).await);
 }
 

@@ -4,7 +4,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use grano::{CallOptions, Promise, Ref, Reply};
+use grano::{CallOptions, ErrorKind, Promise, Ref, Reply};
 use grano_vat::probe;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
@@ -31,6 +31,10 @@ pub struct Gift {
 }
 
 impl Gift {
+    pub fn outright(self) -> Self {
+        Self { cell: Ref::outright(&self.cell), ..self }
+    }
+
     /// Call this in the method that it came to.
     pub fn accept(self) -> Handle {
         self.ballast.weigh(Stamp { handle: self.handle, seq: 0 });
@@ -129,6 +133,7 @@ impl Handle {
             }
             10..18 => self.hurry(),
             18..26 => self.cancel(),
+            26 => self.subscribe(millis_below(1000)),
             _ => {}
         }
     }
@@ -138,10 +143,10 @@ impl Handle {
         match roll(100) {
             0..8 if may_branch => self.pass_on(),
             8..10 if may_branch => self.itself().exercise(),
-            10..12 if may_branch => self.fork().exercise(),
+            10..12 if may_branch => self.another_object().exercise(),
             12..14 if may_branch => self.borrow().exercise(),
             14..16 if may_branch => self.bounce().exercise(),
-            16 => self.certify(),
+            16 if !self.authority.is_forwarded() => self.certify(),
             17 => client::impersonate(&self.cell, self.authority.clone()),
             18..21 => self.linger(),
             21..45 => (0..=roll(4)).for_each(|_| self.note(false)),
@@ -243,16 +248,15 @@ impl Handle {
     }
 
     pub fn give(&self) -> Gift {
-        let handle = issue(&self.authority, Origin::Passed(self.next));
+        self.give_as(self.authority.clone())
+    }
+
+    /// For a gift that gains gates on its way.
+    pub fn give_as(&self, authority: Authority) -> Gift {
+        let handle = issue(&authority, Origin::Passed(self.next));
         let size = if roll(100) == 0 { Ballast::any_size() / 4 } else { 0 };
         let ballast = Ballast::new(Stamp { handle, seq: 0 }, size);
-        Gift {
-            cell: self.cell.clone(),
-            handle,
-            authority: self.authority.clone(),
-            depth: self.depth + 1,
-            ballast,
-        }
+        Gift { cell: self.cell.clone(), handle, authority, depth: self.depth + 1, ballast }
     }
 
     pub fn pass_to(&self, counter: &Counter) {
@@ -279,10 +283,53 @@ impl Handle {
         self.derive(self.authority.clone(), |cell, stamp| cell.itself(stamp))
     }
 
+    fn another_object(&mut self) -> Self {
+        match roll(4) {
+            0 => self.give_away(),
+            1 => self.fork(),
+            _ => self.fetch().unwrap_or_else(|| self.fork()),
+        }
+    }
+
     pub fn fork(&mut self) -> Self {
-        let (object, tenant) = (new_id(), self.authority.tenant);
-        let authority = Authority { object, is_saved: false, tenant, gates: Vec::new() };
-        self.derive(authority, |cell, stamp| cell.fork(stamp, object))
+        let object = new_id();
+        self.derive(self.authority.returned(object), |cell, stamp| cell.fork(stamp, object))
+    }
+
+    pub fn give_away(&mut self) -> Self {
+        let object = new_id();
+        self.derive(self.authority.given(object), |cell, stamp| cell.give_away(stamp, object))
+    }
+
+    /// Gets another tenant's object through a membrane, if there is one.
+    pub fn fetch(&mut self) -> Option<Self> {
+        let is_other = |counter: &Counter| self.authority.closers().all(|closer| closer != counter.tenant);
+        let counter = any_counter().filter(is_other).filter(|_| !self.authority.membranes().is_empty())?;
+        let (object, stamp) = (new_id(), self.stamp(false));
+        let authority = self.authority.forwarded(object, counter.tenant);
+        let handle = issue(&authority, Origin::Returned(stamp));
+        let promise = self.cell.fetch(stamp, counter.ticket, object);
+        // Any other error may be the other tenant's, and is judged as the new handle's.
+        tokio::spawn(promise.clone().into_future().map(move |outcome| match outcome {
+            Err(error) if error.kind() == ErrorKind::Overloaded => log_answer(stamp, Err(error)),
+            _ => {}
+        }));
+        Some(Self::hold(handle, promise.into_ref(), authority, self.depth + 1, self.is_settled))
+    }
+
+    /// Passes a new object in, which the host then uses for `length`.
+    pub fn subscribe(&mut self, length: Duration) {
+        let Some(counter) = any_counter() else { return };
+        let (mut listener, is_outright) = (client::make(&counter), roll(4) == 0);
+        (0..roll(3)).for_each(|_| listener.note(false));
+        let gift = listener.give_as(self.authority.passed_in(&listener.authority, is_outright));
+        let stamp = self.stamp(true);
+        await_answer(stamp, self.cell.subscribe(stamp, self.authority.tenant, gift, is_outright, length));
+    }
+
+    pub fn hand(&mut self, gift: Gift, length: Duration) {
+        let stamp = self.stamp(true);
+        await_answer(stamp, self.cell.hand(stamp, gift, length));
     }
 
     pub fn borrow(&mut self) -> Self {

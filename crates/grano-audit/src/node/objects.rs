@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use grano::{Error, GrantId, Mint, Peer, Ref, Reply, Result, Table, Ticket};
+use grano::{Error, GrantId, Mint, Peer, Promise, Ref, Reply, Result, Table, Ticket};
 use serde::{Deserialize, Serialize};
 
 use super::ballast::Ballast;
 use super::client::{self, Pass, noted};
 use super::handle::{Gift, Handle};
+use super::sharing;
 use super::twins::Shelf;
 use crate::record::{Authority, Event, Id, Origin, Seen, Stamp, Time, log, log_at, new_id, now, span};
 
@@ -46,9 +47,9 @@ impl Cell {
         Self { id, notes: Table::new(), botched: None, life: None, knot: None }
     }
 
-    fn live(id: Id) -> Ref<Cell> {
-        log(Event::Made { object: id, is_settled: client::is_settled(&me()) });
-        Ref::new(Cell { life: Some(Life(id)), ..Cell::new(id) })
+    pub(super) fn live(host: &Peer, id: Id) -> Ref<Cell> {
+        log(Event::Made { object: id, is_settled: client::is_settled(host) });
+        host.host(Cell { life: Some(Life(id)), ..Cell::new(id) })
     }
 
     fn witness(&self, stamp: Stamp) {
@@ -127,7 +128,43 @@ impl Cell {
 
     pub fn fork(&self, stamp: Stamp, id: Id) -> Ref<Cell> {
         self.witness(stamp);
-        Cell::live(id)
+        Cell::live(&me(), id)
+    }
+
+    pub fn give_away(&self, stamp: Stamp, id: Id) -> Ref<Cell> {
+        Ref::outright(&self.fork(stamp, id))
+    }
+
+    /// Returns a new object of another tenant.
+    pub fn fetch(&self, stamp: Stamp, desk: Ticket, id: Id) -> Promise<Cell> {
+        self.witness(stamp);
+        me().open::<Desk>(&desk).make(id)
+    }
+
+    /// The same, for an object that is only asked for a ticket.
+    pub fn refer(&self, desk: Ticket) -> Promise<Cell> {
+        me().open::<Desk>(&desk).make(new_id())
+    }
+
+    pub fn subscribe(
+        &self,
+        stamp: Stamp,
+        tenant: Id,
+        listener: Gift,
+        is_outright: bool,
+        length: Duration,
+    ) -> Seen {
+        self.witness(stamp);
+        let listener = if is_outright { listener.outright() } else { listener };
+        tokio::spawn(sharing::notify(me(), tenant, listener.accept(), length));
+        self.seen(stamp)
+    }
+
+    /// A listener is sent a reference.
+    pub fn hand(&self, stamp: Stamp, gift: Gift, length: Duration) -> Seen {
+        self.witness(stamp);
+        sharing::persist(gift.accept(), length);
+        self.seen(stamp)
     }
 
     /// Returns a reference that the caller has passed, which may be to an object anywhere.
@@ -151,8 +188,24 @@ impl Cell {
 
     /// A ticket that depends on the ticket that the call came through.
     pub fn sublet(&self, parent: Authority) -> Reply<Pass> {
-        Reply::later(mint(me().mint_for(&grano::this::<Cell>(), &self.id.to_string()), parent, None))
+        Reply::later(mint(
+            me().mint_for(&grano::this::<Cell>(), &self.id.to_string()),
+            parent.reshared(),
+            None,
+        ))
     }
+
+    /// Makes a saved cell, and a ticket for it.
+    pub fn issue(&self, authority: Authority, is_outright: bool) -> Reply<Pass> {
+        Reply::later(create(authority, is_outright, None))
+    }
+}
+
+async fn create(authority: Authority, is_outright: bool, lifetime: Option<Duration>) -> Result<Pass> {
+    let (peer, key) = (me(), authority.object.to_string());
+    peer.create(&key, Cell::new(authority.object)).await?;
+    let ticket = peer.mint::<Cell>(&key);
+    mint(if is_outright { ticket.outright() } else { ticket }, authority, lifetime).await
 }
 
 async fn mint(mut mint: Mint, parent: Authority, lifetime: Option<Duration>) -> Result<Pass> {
@@ -163,8 +216,12 @@ async fn mint(mut mint: Mint, parent: Authority, lifetime: Option<Duration>) -> 
         mint = mint.expires_in(lifetime);
         log(Event::Expires { gate, earliest: earliest - margin, latest: now() + span(lifetime) + margin });
     }
+    let is_first_contact = client::roll(5) == 0;
+    let authority = parent.granted(gate, is_first_contact);
+    if is_first_contact {
+        mint = mint.first_contact();
+    }
     let ticket: Ticket = mint.await?.into_ticket();
-    let authority = parent.through(gate);
     log(Event::Minted { authority: authority.clone(), ticket: ticket.to_string() });
     Ok(Pass { ticket, authority })
 }
@@ -181,15 +238,12 @@ impl Desk {
     }
 
     pub fn make(&self, id: Id) -> Ref<Cell> {
-        Cell::live(id)
+        Cell::live(&me(), id)
     }
 
     /// Makes a saved cell, and a ticket for it.
     pub async fn create(&self, lifetime: Option<Duration>) -> Result<Pass> {
-        let (peer, id) = (me(), new_id());
-        peer.create(&id.to_string(), Cell::new(id)).await?;
-        let authority = Authority { object: id, is_saved: true, tenant: self.tenant, gates: Vec::new() };
-        mint(peer.mint::<Cell>(&id.to_string()), authority, lifetime).await
+        create(Authority { is_saved: true, ..Authority::of(new_id(), self.tenant) }, false, lifetime).await
     }
 
     pub async fn revoke(&self, grant: GrantId, gate: Id) -> Result<()> {
@@ -221,6 +275,10 @@ impl Desk {
                 tokio::time::sleep(Duration::from_secs(1)).await;
             }
         });
+    }
+
+    pub fn persist(&self, gift: Gift, length: Duration) {
+        sharing::persist(gift.accept(), length);
     }
 
     pub fn shelve(&self, gift: Gift) -> Ref<Shelf> {

@@ -29,7 +29,7 @@ pub async fn run(spec: &Spec) -> Result<()> {
 /// Sends one-way messages that have to wait: for credit, or at a busy object.
 async fn send(counter: &Counter, gate: Id) {
     let object = new_id();
-    let authority = Authority { object, is_saved: false, tenant: counter.tenant, gates: vec![gate] };
+    let authority = Authority::of(object, counter.tenant).through(gate);
     let mut handle = Handle::obtain(authority, Origin::Made, false, || counter.desk.make(object).into_ref());
     // Half of the time they are all pipelined.
     if roll(2) == 0 {
@@ -47,7 +47,7 @@ async fn send(counter: &Counter, gate: Id) {
 /// Lets a tenant ask for large replies.
 async fn serve(me: &Peer, counter: &Counter, gate: Id) {
     let object = new_id();
-    let authority = Authority { object, is_saved: false, tenant: gate, gates: Vec::new() };
+    let authority = Authority::of(object, gate);
     let handle = Handle::obtain(authority, Origin::Made, false, || me.host(Cell::new(object)));
     noted("passing a reference", counter.desk.drain(handle.give()).await);
     sleep(millis_below(5)).await;
