@@ -105,6 +105,11 @@ impl Accounts {
         self.total = [TABLES, MESSAGES].map(|pool| self.total[pool] - pools[pool]);
     }
 
+    #[inline]
+    pub(crate) fn prefetch(&self, owner: PeerId) {
+        self.accounts.prefetch(owner.0);
+    }
+
     pub fn used(&self, owner: PeerId, resource: Resource) -> usize {
         self.accounts[owner.0].used[resource as usize]
     }

@@ -48,7 +48,10 @@ pub trait Host: Sized {
     fn pack(cap: Self::Cap) -> Self::Packed;
     /// Hints that these will soon be needed.
     fn prefetch_target(packed: &Self::Packed);
-    fn prefetch_session(session: &Self::Session);
+    fn prefetch_caller(caller: &Self::Caller);
+    fn prefetch_mailbox(&self, session: &Self::Session, peer: PeerId);
+    /// Where an object's own state is, for the same purpose.
+    fn state_of(packed: &Self::Packed) -> Option<*const ()>;
     fn unpack(packed: &Self::Packed) -> Self::Cap;
     /// Whether two described references are one object behind the same gates, or one promise.
     fn is_same(one: &Self::Cap, other: &Self::Cap) -> bool;
@@ -177,7 +180,7 @@ pub struct Receipt {
     pub is_urgent: bool,
     /// The deadline is on this node's clock.
     pub options: Option<Box<CallOptions>>,
-    pub(crate) peer: PeerId,
+    pub peer: PeerId,
     pub(crate) object: ObjectId,
     pub(crate) cost: u32,
     /// It counts in its lane's backlog, and no longer in its session's window.

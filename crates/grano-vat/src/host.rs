@@ -16,8 +16,8 @@ use ptr_union::Union4;
 use crate::flat;
 use crate::gate::{Gate, GateSpec};
 use crate::model::{
-    Cap, Delivery, Effect, Gated, Kind, Object, Payload, Promise, Remote, Responder, Route, Session, Source,
-    Tables, Tenant,
+    Cap, Delivery, Effect, Gated, Kind, Object, Payload, Promise, Recipient, Remote, Responder, Route,
+    Session, Source, Tables, Tenant,
 };
 use crate::wait::notify_all;
 
@@ -155,8 +155,23 @@ impl Host for Tables {
     }
 
     #[inline]
-    fn prefetch_session(session: &Arc<Session>) {
+    fn prefetch_caller(caller: &Responder) {
+        match &caller.0 {
+            Recipient::Future(slot) => prefetch::shared(&**slot),
+            Recipient::Promise(resolver) => prefetch::shared(&**resolver.promise()),
+            _ => {}
+        }
+    }
+
+    #[inline]
+    fn prefetch_mailbox(&self, session: &Arc<Session>, peer: PeerId) {
         prefetch::shared(&**session);
+        self.tenants[peer.0 as usize].as_deref().into_iter().for_each(prefetch::value);
+    }
+
+    #[inline]
+    fn state_of(Packed(packed): &Packed) -> Option<*const ()> {
+        packed.a()?.state_address()
     }
 
     #[inline]
@@ -286,9 +301,7 @@ impl Host for Tables {
 
     #[inline]
     fn deliver(&mut self, session: &Arc<Session>, Incoming { target, payload, receipt }: Incoming<Cap>) {
-        let (peer, is_urgent) =
-            (session.local.id, receipt.is_urgent || payload.caps.iter().any(Cap::is_pending));
-        target.prefetch_servant();
+        let (peer, is_urgent) = (receipt.peer, receipt.is_urgent || payload.caps.iter().any(Cap::is_pending));
         let source = Source::Remote(session.clone(), receipt);
         let delivery = Delivery { target, payload, source, is_urgent, arrived: self.awake };
         // A refusal is a break, which must wait for the turns that are starting.

@@ -75,6 +75,12 @@ impl Object {
         self.owner.get().expect("just set")
     }
 
+    /// Where the servant is, as a hint for the cache.
+    #[inline]
+    pub fn state_address(&self) -> Option<*const ()> {
+        Some(std::ptr::from_ref(self.servant.try_read()?.as_deref()?).cast())
+    }
+
     /// What is left to drop, in order, now that the servant has been taken out.
     pub fn remains(&self, servant: Option<Box<dyn Servant>>) -> Option<Box<dyn Send>> {
         match self.owner().filter(|_| self.has(KEEPSAKES)) {
@@ -109,9 +115,7 @@ impl Cap {
     /// For a message that is being queued, so that the object's state is in the cache by its turn.
     #[inline]
     pub(crate) fn prefetch_servant(&self) {
-        if let Some(servant) = self.object().and_then(|object| object.servant.try_read()) {
-            servant.as_deref().into_iter().for_each(|servant| prefetch::line(servant));
-        }
+        self.object().and_then(|object| object.state_address()).into_iter().for_each(prefetch::line);
     }
 
     /// A pointer to the local object that does not keep it alive, and carries no gates.

@@ -71,6 +71,11 @@ impl Names {
         &self.parties[party].key
     }
 
+    #[inline]
+    pub fn prefetch(&self, party: u32) {
+        self.parties.prefetch(party);
+    }
+
     pub fn is_vouched(&self, party: u32) -> bool {
         self.parties[party].is_vouched
     }

@@ -11,6 +11,7 @@ pub mod handoff;
 pub mod handshake;
 pub mod inspect;
 pub mod leave;
+mod look_ahead;
 pub mod promises;
 pub mod receive;
 pub mod references;

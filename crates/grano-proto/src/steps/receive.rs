@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use grano_wire::{
-    Batch, Body, Error, Frame, MAX_MESSAGE, MAX_REFERENCES, Malformed, Packet, PublicKey, Result, Target,
-    Time, Tree, VOUCH_DOMAIN, buffer, clip, decode, each,
+    Batch, Body, Error, Frame, MAX_MESSAGE, MAX_REFERENCES, Malformed, Packet, PublicKey, Result, Time, Tree,
+    VOUCH_DOMAIN, buffer, clip, decode, each,
 };
 use smallvec::SmallVec;
 
@@ -19,10 +19,9 @@ use crate::link::uploads::Download;
 use crate::rules::{Rule, mark};
 use crate::steps::credit::INLINE_BYTES;
 use crate::steps::delivery::Call;
+use crate::steps::look_ahead::LOOK_AHEAD;
 use crate::steps::references::Context;
 
-/// How many frames are parsed before the first of them takes effect.
-const LOOK_AHEAD: usize = 12;
 /// Each is checked at once. A batch holds a few hundred, and those of the one message that filled it.
 const MAX_VOUCHES: usize = MAX_REFERENCES + 1000;
 
@@ -200,25 +199,6 @@ impl<H: Host> Endpoint<H> {
                 index += 1;
             }
         }
-    }
-
-    /// Loads the rows of several frames at once. Each pass needs what the one before has asked for.
-    #[inline]
-    fn look_ahead(&self, l: u32, frames: &[Frame<'_>]) {
-        let exports = &self.links[l].exports;
-        let named = frames.iter().filter_map(|frame| match *frame {
-            Frame::Call { target: Target::Export(export), .. } | Frame::Release { export, .. } => {
-                Some(export)
-            }
-            _ => None,
-        });
-        named.clone().for_each(|export| exports.prefetch(export));
-        let rows = named.filter_map(|export| exports.get(export));
-        for row in rows.clone() {
-            H::prefetch_target(row.target());
-            self.sessions.prefetch(row.session());
-        }
-        rows.for_each(|row| H::prefetch_session(&self.sessions[row.session()].shared));
     }
 
     #[inline]

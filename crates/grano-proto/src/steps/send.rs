@@ -34,6 +34,7 @@ impl<H: Host> Endpoint<H> {
         target: &H::Cap,
         message: Message<H>,
     ) -> Result<u64, (Message<H>, Error)> {
+        self.sessions.prefetch(import.session.0.slot);
         let Some(s) = self.sessions.find(import.session.0) else {
             return Err((message, Error::not_delivered("the link to that node has ended")));
         };
