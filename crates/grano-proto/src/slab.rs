@@ -1,5 +1,6 @@
 //! The containers that tables are made of.
 
+use std::hash::Hash;
 use std::ops::{Index, IndexMut};
 
 use grano_wire::prefetch;
@@ -7,6 +8,13 @@ use grano_wire::prefetch;
 /// Seeded by the host, so that a simulation replays exactly and a stranger cannot aim at one bucket.
 pub type Hasher = foldhash::fast::FixedState;
 pub(crate) type Map<K, V> = hashbrown::HashMap<K, V, Hasher>;
+
+/// Gives back the room that a burst took. A few rows that are scattered over it are never in the cache.
+pub(crate) fn trim<K: Eq + Hash, V>(map: &mut Map<K, V>) {
+    if map.capacity() > 8 * (map.len() + 4) {
+        map.shrink_to(2 * (map.len() + 4));
+    }
+}
 
 const PAGE: usize = 1024;
 

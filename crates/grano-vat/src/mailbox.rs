@@ -17,6 +17,8 @@ use crate::object::{BACKLOGGED, BUSY, PAUSED, READ};
 use crate::turn::{Origin, Turn};
 use crate::wait::notify_all;
 
+const SPARE_QUEUES: usize = 64;
+
 /// A message that has been cleared to start. Its object is [`BUSY`].
 pub(crate) struct Cleared {
     pub turn: Turn,
@@ -139,11 +141,6 @@ impl Mailbox {
         let delivery = self.queue.pop_front()?;
         self.queue_bytes -= delivery.payload.cost();
         self.urgent -= usize::from(delivery.is_urgent);
-        if self.queue.is_empty() {
-            // Rewinds the ring, so that the next message goes where the cache is warm.
-            self.queue.clear();
-            self.queue.shrink_to(1024);
-        }
         Some(delivery)
     }
 
@@ -187,6 +184,9 @@ impl Tables {
     #[inline]
     pub(crate) fn post(&mut self, peer: PeerId, delivery: Delivery) {
         let (limit, now) = (self.queue_delay, self.awake);
+        if self.tenant(peer).mailbox.queue.capacity() == 0 {
+            self.tenant(peer).mailbox.queue = self.spare_queues.pop().unwrap_or_default();
+        }
         let mailbox = &mut self.tenant(peer).mailbox;
         if is_jammed(&mailbox.queue, &delivery, now, limit) {
             self.refused.push_back((peer, delivery, jammed()));
@@ -196,6 +196,16 @@ impl Tables {
         mailbox.urgent += usize::from(delivery.is_urgent);
         mailbox.queue.push_back(delivery);
         self.list(peer);
+    }
+
+    #[inline]
+    fn keep_spare(&mut self, mut queue: VecDeque<Delivery>) {
+        if self.spare_queues.len() < SPARE_QUEUES {
+            // Rewinds the ring.
+            queue.clear();
+            queue.shrink_to(1024);
+            self.spare_queues.push(queue);
+        }
     }
 
     fn offer_room(&mut self, peer: PeerId) {
@@ -343,6 +353,11 @@ fn next_free(state: &mut State, peer: PeerId) -> Option<(Delivery, usize)> {
         return mailbox.pop_backlog();
     }
     let mut delivery = mailbox.pop_queue()?;
+    if mailbox.queue.is_empty() {
+        let queue = std::mem::take(&mut mailbox.queue);
+        state.host.keep_spare(queue);
+    }
+    let mailbox = &mut state.host.tenant(peer).mailbox;
     if !delivery.object().has(BACKLOGGED) && delivery.can_start() {
         return Some((delivery, mailbox.queue.len()));
     }

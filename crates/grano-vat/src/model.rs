@@ -483,6 +483,8 @@ pub struct Tables {
     pub(crate) runnable: [VecDeque<PeerId>; 2],
     /// When the peer at the front of each has had its share.
     pub(crate) visit_ends: [Option<Time>; 2],
+    /// The rings of empty mailboxes. The next message takes the last, which is still in the cache.
+    pub(crate) spare_queues: Vec<VecDeque<Delivery>>,
     pub(crate) effects: VecDeque<Effect>,
     /// Messages that were turned away on arrival.
     pub(crate) refused: VecDeque<(PeerId, Delivery, Error)>,

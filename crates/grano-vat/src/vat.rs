@@ -51,6 +51,7 @@ impl Vat {
             tenants: Vec::new(),
             runnable: Default::default(),
             visit_ends: [None; 2],
+            spare_queues: Vec::new(),
             effects: Default::default(),
             refused: Default::default(),
             sleepers: Default::default(),

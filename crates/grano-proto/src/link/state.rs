@@ -21,7 +21,7 @@ use crate::session::answers::Answer;
 use crate::session::exports::Exports;
 use crate::session::imports::Imports;
 use crate::session::questions::{ImportedPromise, Question};
-use crate::slab::{Hasher, Id, Map};
+use crate::slab::{Hasher, Id, Map, trim};
 
 const MAX_HINTS: usize = 8;
 const MAX_HINT_BYTES: usize = 120;
@@ -263,6 +263,14 @@ impl<H: Host> Link<H> {
             self.last_sent.reserve(self.last_sent.len());
         }
         self.last_sent.insert(lane, last);
+    }
+
+    /// Shrinks the tables whose rows come and go with each message.
+    pub fn trim(&mut self) {
+        self.last_sent.retain(|_, last| last.batch() > self.log.acknowledged);
+        trim(&mut self.last_sent);
+        trim(&mut self.questions);
+        trim(&mut self.answers);
     }
 
     /// Puts `new` ahead of the hints already known. Returns whether that added any.

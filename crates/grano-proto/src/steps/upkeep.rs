@@ -74,6 +74,9 @@ impl<H: Host> Endpoint<H> {
             self.release_forgotten_promises(l);
             self.end_unconfirmed_promises(l, now);
         }
+        if is_new_second {
+            self.links[l].trim();
+        }
         self.press_passes(l);
         self.resume_choked(l);
 
