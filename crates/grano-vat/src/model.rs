@@ -265,7 +265,12 @@ pub(crate) enum Recipient {
 #[derive(Default)]
 pub(crate) struct Slot {
     pub result: Option<Result<Payload>>,
-    pub waker: Option<Waker>,
+    pub waiter: Option<Waiter>,
+}
+
+pub(crate) enum Waiter {
+    Task(Waker),
+    Callback(Box<dyn FnOnce(Result<Payload>) + Send>),
 }
 
 /// A call that can be cancelled or given up, from [`turn::with_options`](crate::turn::with_options).

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use crate::flat;
 use crate::model::{
     Cap, Control, Membrane, Message, Payload, Promise, Recipient, Resolver, Responder, Route, Slot, Stage,
-    Tables,
+    Tables, Waiter,
 };
 use crate::turn;
 
@@ -176,13 +176,18 @@ impl Recipient {
         match self {
             Recipient::Nobody => {}
             Recipient::Future(slot) => {
-                let waker = {
-                    let mut slot = slot.lock();
-                    slot.result = Some(result);
-                    slot.waker.take()
-                };
-                if let Some(waker) = waker {
-                    waker.wake();
+                let mut slot = slot.lock();
+                match slot.waiter.take() {
+                    Some(Waiter::Callback(on_reply)) => {
+                        drop(slot);
+                        on_reply(result);
+                    }
+                    Some(Waiter::Task(waker)) => {
+                        slot.result = Some(result);
+                        drop(slot);
+                        waker.wake();
+                    }
+                    None => slot.result = Some(result),
                 }
             }
             Recipient::Promise(resolver) => {
@@ -233,6 +238,22 @@ impl Drop for Responder {
 /// The result of a call that is already on its way. Dropping this discards only the result.
 pub struct Reply(Arc<Mutex<Slot>>);
 
+impl Reply {
+    /// Gives the result to `callback`, here if it has come, and otherwise on the thread that brings it. A panic
+    /// in the callback harms nothing else.
+    #[inline]
+    pub fn on_reply(self, callback: impl FnOnce(Result<Payload>) + Send + 'static) {
+        let callback = |result| flat::contain_panic(|| callback(result));
+        let mut slot = self.0.lock();
+        let Some(result) = slot.result.take() else {
+            let earlier = slot.waiter.replace(Waiter::Callback(Box::new(callback)));
+            return drop((slot, earlier));
+        };
+        drop(slot);
+        callback(result);
+    }
+}
+
 impl Future for Reply {
     type Output = Result<Payload>;
 
@@ -242,9 +263,9 @@ impl Future for Reply {
         match slot.result.take() {
             Some(result) => Poll::Ready(result),
             None => {
-                match &mut slot.waker {
-                    Some(waker) => waker.clone_from(cx.waker()),
-                    empty => *empty = Some(cx.waker().clone()),
+                match &mut slot.waiter {
+                    Some(Waiter::Task(waker)) => waker.clone_from(cx.waker()),
+                    other => *other = Some(Waiter::Task(cx.waker().clone())),
                 }
                 Poll::Pending
             }

@@ -86,6 +86,9 @@ impl<R> Reply<R> {
     where
         R: DeserializeOwned + 'static,
     {
+        if let Source::Call(reply) = self.source {
+            return reply.on_reply(|answer| callback(read(answer)));
+        }
         let run_in_place = |runnable: async_task::Runnable| _ = runnable.run();
         let (first_poll, task) = async_task::Builder::new()
             .propagate_panic(true)
@@ -133,12 +136,15 @@ impl<R: DeserializeOwned> Future for Reply<R> {
 
     #[inline]
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Result<R>> {
-        Pin::new(&mut self.source).poll(context).map(|answer| {
-            // The method ran, so this is not `Invalid`, which says that the call was turned away.
-            codec::decode(answer?)
-                .map_err(|error| Error::failed(format!("the reply cannot be read: {}", error.message())))
-        })
+        Pin::new(&mut self.source).poll(context).map(read)
     }
+}
+
+#[inline]
+fn read<R: DeserializeOwned>(answer: Result<Payload>) -> Result<R> {
+    // The method ran, so this is not `Invalid`, which says that the call was turned away.
+    codec::decode(answer?)
+        .map_err(|error| Error::failed(format!("the reply cannot be read: {}", error.message())))
 }
 
 impl<R> fmt::Debug for Reply<R> {
