@@ -69,8 +69,9 @@ impl KeyTable {
 
         let terms = BASE.terms(&response).chain(self.negated.terms(&challenge));
         terms.clone().for_each(|(point, _)| prefetch::value(point));
-        let add = |sum, (point, is_negative)| if is_negative { sum - point } else { sum + point };
-        terms.fold(EdwardsPoint::default(), add).compress().0 == *commitment
+        let mut sum = EdwardsPoint::default();
+        terms.for_each(|(point, is_negative)| if is_negative { sum -= point } else { sum += point });
+        sum.compress().0 == *commitment
     }
 }
 
