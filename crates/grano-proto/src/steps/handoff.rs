@@ -280,12 +280,15 @@ impl<H: Host> Endpoint<H> {
         let redemption: Redemption<'_> = decode(bytes)?;
         let certificate: Certificate = decode(redemption.certificate)?;
         let (giver, _) = self.giver(l, question, &certificate)?;
-        let root = redemption.root()?;
-        if giver == l || self.links[giver].verified.contains(&root) || !Rule::CheckSignature.holds() {
+        let (root, is_shared) = (redemption.root()?, !redemption.path.is_empty());
+        if giver == l
+            || is_shared && self.links[giver].verified.contains(&root)
+            || !Rule::CheckSignature.holds()
+        {
             return self.honour(l, question, &certificate).map(|()| None);
         }
         let signature = redemption.signature.ok_or_else(unsigned)?.into_array();
-        let (key, is_shared) = (self.links[giver].remote, !redemption.path.is_empty());
+        let key = self.links[giver].remote;
         Ok(Some(Check { key, root, signature, certificate, is_shared, link: self.link_id(l), question }))
     }
 
