@@ -193,9 +193,14 @@ impl Node {
         while links.next_ready_link().is_some() {}
     }
 
-    pub fn wait(&self, span: Duration) {
+    /// Moves the clock on, and leaves what that causes to the caller.
+    pub fn pass(&self, span: Duration) {
         self.clock.now.fetch_add(span.as_nanos() as u64, Relaxed);
         self.vat.tick();
+    }
+
+    pub fn wait(&self, span: Duration) {
+        self.pass(span);
         self.run();
     }
 
