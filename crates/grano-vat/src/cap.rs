@@ -91,13 +91,15 @@ impl Cap {
 
     /// Like [`Cap::resolved`], for the caller: a method that returned a broken reference has still run.
     pub async fn answered(&self) -> Result<Cap> {
-        self.resolved().await.map_err(|error| match self.own_promise() {
-            Some(promise)
-                if error.kind() == ErrorKind::NotDelivered && promise.has_returned.load(Acquire) =>
-            {
-                Error::new(ErrorKind::OutcomeUnknown, error.message())
+        let has_returned = || self.own_promise().is_some_and(|promise| promise.has_returned.load(Acquire));
+        self.resolved().await.or_else(|error| match error.kind() {
+            ErrorKind::NotDelivered if has_returned() => {
+                Err(Error::new(ErrorKind::OutcomeUnknown, error.message()))
             }
-            _ => error,
+            ErrorKind::Overloaded if has_returned() => Err(Error::failed(error.message())),
+            // Just as if it had been revoked a moment later.
+            ErrorKind::Revoked if has_returned() => Ok(Cap::broken(error)),
+            _ => Err(error),
         })
     }
 

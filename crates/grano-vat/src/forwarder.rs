@@ -82,17 +82,19 @@ impl Servant for Forwarder {
 
     fn call(&self, Call { mut payload, responder, .. }: Call) {
         // It is kept until no turn can start.
-        let Some(mut target) = self.link.target.lock().clone() else { return };
+        let Some(target) = self.link.target.lock().clone() else { return };
         let this = turn::this().expect("a method is running");
         // Handed on as it came, a listener would go on hearing from the target after a revocation.
         if let Some(membrane) = Membrane::of(&this) {
             payload.caps.iter_mut().for_each(|cap| *cap = membrane.let_out(cap));
-            // A neighbour can check these gates itself, and then what it mints depends on them too.
-            if target.object().is_some() {
-                target = target.through_all(&membrane.gates).unwrap_or_else(Cap::broken);
-            }
         }
         let is_one_way = !responder.wants_reply();
+        // A neighbour finds these gates in the responder. Any other host must be told that it cannot.
+        if is_one_way || target.object().is_none() {
+            payload.mark_forwarded();
+        }
+        // The mark can make it too large.
+        let target = payload.check_size().map_or_else(Cap::broken, |()| target);
         let (sender, trace) = (Some(self.peer.clone()), turn::trace().map(Box::new));
         match target.dispatch(Message { payload, responder, sender, trace, accepted: is_one_way }) {
             // Nothing may arrive after a message that was lost.

@@ -55,7 +55,7 @@ impl Cleared {
     /// Runs the turn. Returns its object, unless an async method goes on holding that.
     #[inline]
     pub fn start(self) -> Option<Arc<Object>> {
-        let Cleared { turn, mut payload, mut responder, _entered, .. } = self;
+        let Cleared { mut turn, mut payload, mut responder, _entered, .. } = self;
         let object = turn.target.object().expect("only local objects have turns").clone();
         if let Origin::Local(_, Some(control)) = &turn.origin
             && let Err(error) = control.begin(object.owner().expect("it is hosted").vat.env.instant())
@@ -76,6 +76,10 @@ impl Cleared {
             contain_panic(|| responder.reply(Err(error)));
             return Some(object);
         };
+        match responder.forwarded_through() {
+            Ok(gates) if !payload.is_forwarded() => turn.tally.forwarded_through = gates,
+            _ => turn.tally.is_forwarded_unseen = true,
+        }
         if let Some(membrane) = Membrane::of(&turn.target) {
             responder = membrane.admit(&mut payload, responder);
         }

@@ -163,6 +163,24 @@ impl Membrane {
     }
 }
 
+impl Responder {
+    /// The membranes that its result will go out through, at forwarders on this node.
+    #[inline]
+    pub(crate) fn forwarded_through(&self) -> Result<Gates> {
+        let (mut responder, mut gates) = (self, Gates::default());
+        loop {
+            responder = match &responder.0 {
+                Recipient::Peer(peer) => &peer.1,
+                Recipient::Outside(outside) => {
+                    gates = gates.union(&outside.0.gates)?;
+                    &outside.1
+                }
+                _ => return Ok(gates),
+            };
+        }
+    }
+}
+
 impl Cap {
     fn wrap(&self, role: Role) -> Cap {
         Cap(Kind::Wrapped(Arc::new(Wrapped { cap: self.clone(), role })))
@@ -248,7 +266,7 @@ impl Cap {
     /// This reference without the guard that the running call put on it, and marked so that it gains no gate
     /// when that call returns or sends it. It keeps every gate that it had before.
     pub fn outright(&self) -> Cap {
-        let (cap, added) = (self.without_mark(), turn::membranes());
+        let (cap, added) = (self.without_mark(), turn::gates().membranes().clone());
         let kept = match &cap.0 {
             Kind::Wrapped(wrapped)
                 if let Role::Guard { membrane, earlier } = &wrapped.role

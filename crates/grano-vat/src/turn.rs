@@ -13,7 +13,7 @@ use std::time::Instant;
 use event_listener::Event;
 use grano_proto::rules::{Rule, mark};
 use grano_proto::{absent, withdrawn};
-use grano_wire::{Error, ObjectId, PublicKey, Result, TraceContext};
+use grano_wire::{Error, ErrorKind, ObjectId, PublicKey, Result, TraceContext};
 
 use crate::gate::Gates;
 use crate::model::{Cap, Control, Message, Payload, Peer, Recipient, Responder, Session};
@@ -33,9 +33,12 @@ pub(crate) struct Late {
     tally: Tally,
 }
 
-/// What a call has done so far. One thread at a time changes it.
+/// How a call was forwarded, and what it has done so far. One thread at a time changes it.
 #[derive(Default)]
 pub(crate) struct Tally {
+    /// The membranes of the forwarders on this node that it came through.
+    pub forwarded_through: Gates,
+    pub is_forwarded_unseen: bool,
     /// Zero until it gives something outright.
     number: AtomicU64,
     sent: AtomicU32,
@@ -147,9 +150,18 @@ pub fn gates() -> Gates {
     with_call(|call| call.gates.clone()).unwrap_or_default()
 }
 
-/// Those of them that pass on to whatever the call gives out.
-pub fn membranes() -> Gates {
-    with_call(|call| call.gates.membranes().clone()).unwrap_or_default()
+/// The membranes that whatever the call mints must depend on: its own, and those of any forwarders on its way.
+///
+/// It fails if some of those are out of this node's sight.
+pub fn membranes() -> Result<Gates> {
+    let membranes = with_call(|Serving { gates, tally, .. }| match tally.is_forwarded_unseen {
+        true => Err(Error::new(
+            ErrorKind::Invalid,
+            "this call was forwarded through another host's share, whose revocation could not end the ticket",
+        )),
+        false => gates.membranes().union(&tally.forwarded_through),
+    });
+    membranes.unwrap_or(Ok(Gates::default()))
 }
 
 /// How many messages the call being served has sent.
@@ -167,8 +179,12 @@ pub fn keepsake<T: Any + Clone>() -> Option<T> {
 pub fn spawn_late(future: impl Future<Output = ()> + Send + 'static) {
     let peer = peer().expect("methods run as their peer");
     let late = with_call(|Serving { object, gates, tally }| {
-        let tally =
-            Tally { number: tally.number.load(Relaxed).into(), sent: tally.sent.load(Relaxed).into() };
+        let tally = Tally {
+            forwarded_through: tally.forwarded_through.clone(),
+            is_forwarded_unseen: tally.is_forwarded_unseen,
+            number: tally.number.load(Relaxed).into(),
+            sent: tally.sent.load(Relaxed).into(),
+        };
         Late { peer: peer.clone(), object, gates: gates.clone(), tally }
     });
     peer.spawn_in(Context::Late(late.expect("a method is running")), future).detach();

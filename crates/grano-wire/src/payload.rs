@@ -9,6 +9,8 @@ pub const MAX_REFERENCES: usize = 10_000;
 
 /// MessagePack for extension type 0 holding index 0: the first reference.
 const FIRST_REFERENCE: [u8; 6] = [0xd6, 0, 0, 0, 0, 0];
+/// MessagePack for `true`, which a forwarder puts before the name of the method.
+const FORWARDED: u8 = 0xc3;
 /// What a message, and each reference in it, costs in credit and quotas beyond its bytes.
 const OVERHEAD: usize = 256;
 
@@ -56,10 +58,23 @@ impl<C> Payload<C> {
         Self::of_bytes(bytes)
     }
 
+    /// Says that this call came through a membrane which its receiver cannot see.
+    pub fn mark_forwarded(&mut self) {
+        if !self.is_forwarded() {
+            self.bytes.insert(0, FORWARDED);
+        }
+    }
+
+    /// See [`Payload::mark_forwarded`].
+    #[inline]
+    pub fn is_forwarded(&self) -> bool {
+        self.bytes.first() == Some(&FORWARDED)
+    }
+
     /// The method's name and the encoded arguments, if this is a call. Names have at most 255 bytes.
     #[inline]
     pub fn split_call(&self) -> Option<(&str, &[u8])> {
-        let (len, rest) = match self.bytes.as_slice() {
+        let (len, rest) = match &self.bytes[usize::from(self.is_forwarded())..] {
             [tag @ 0xa0..=0xbf, rest @ ..] => (tag & 0x1f, rest),
             [0xd9, len, rest @ ..] => (*len, rest),
             _ => return None,

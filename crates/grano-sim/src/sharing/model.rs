@@ -121,15 +121,11 @@ impl Model {
 
     /// Each peer that a message on this path visits, with the membranes that it enters there.
     fn crossings(&self, target: &Path) -> Vec<(Tenant, GateSet)> {
-        let mut crossings: Vec<(Tenant, GateSet)> = Vec::new();
-        for (peer, gates) in &target.hops {
-            // A forwarder's neighbour is inside its membranes too.
-            let inherited = crossings.last().filter(|(last, _)| last.0 == peer.0).map(|(_, gates)| gates);
-            let all = gates.iter().chain(inherited.into_iter().flatten()).map(|&gate| &self.gates[gate]);
-            let membranes = all.filter(|gate| gate.is_membrane).flat_map(|gate| &gate.lineage);
-            crossings.push((*peer, membranes.copied().collect()));
-        }
-        crossings
+        let membranes = |gates: &GateSet| {
+            let membranes = gates.iter().map(|&gate| &self.gates[gate]).filter(|gate| gate.is_membrane);
+            membranes.flat_map(|gate| &gate.lineage).copied().collect()
+        };
+        target.hops.iter().map(|(peer, gates)| (*peer, membranes(gates))).collect()
     }
 
     fn argument_path(&mut self, message: usize, place: usize, is_kept: bool) -> Option<Path> {

@@ -71,6 +71,10 @@ impl Folder {
         bot.keep(Ref::outright(&self.docs[index]))
     }
 
+    pub fn reflect(&self, doc: Ref<Doc>) -> Ref<Doc> {
+        doc
+    }
+
     pub fn fork_of(&self, doc: Ref<Doc>) -> Promise<Doc> {
         doc.fork()
     }
@@ -232,6 +236,8 @@ async fn another_peers_object_goes_through_a_forwarder_that_ends_with_the_share(
         assert_eq!(Ref::describe(&folder).await, Ref::describe(&daves).await);
         assert_eq!((folder.watch(&listener).await, folder.watch(&listener).await), (Ok(1), Ok(1)));
         let (doc, fork) = (folder.get(0).await.unwrap(), folder.get(0).fork().await.unwrap());
+        assert_eq!(doc.itself().await.unwrap(), doc);
+        assert_eq!(folder.reflect(&doc).await.unwrap(), doc);
         let given_away = folder.give_away(0).await.unwrap();
         let lines: Vec<_> = (0..2000).map(|line| format!("{line:>2000}")).collect();
         lines.iter().for_each(|line| fork.oneway().append(line).unwrap());
@@ -319,6 +325,17 @@ async fn a_facet_that_only_forwards_passes_a_revocation_on() {
     assert!(!works(&facet.give_away(0)).await);
     // This one did something else first, which `Revoked` would deny.
     assert_eq!(facet.note_and_watch(&log, &bot).await.unwrap_err().kind(), ErrorKind::Failed);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_ran_does_not_fail_as_revoked_when_the_promise_that_it_returned_is() {
+    let Scene { network: _network, lent, revoker, .. } = Scene::new().await;
+    let promised = lent.next();
+    sleep(Duration::from_secs(1)).await;
+    revoker.revoke().await;
+    sleep(Duration::from_secs(1)).await;
+    assert!(!works(&promised.await.unwrap()).await);
+    assert_eq!(lent.next().await.unwrap_err().kind(), ErrorKind::Revoked);
 }
 
 #[tokio::test(start_paused = true)]

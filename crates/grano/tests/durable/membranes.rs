@@ -59,6 +59,10 @@ impl Doc {
         Reply::later(async { Ok(host().mint::<View>(&grano::key().unwrap()).await?.into_ticket()) })
     }
 
+    pub async fn give(&self) -> Result<Ticket> {
+        Ok(host().mint::<Doc>(&grano::key().unwrap()).outright().await?.into_ticket())
+    }
+
     pub fn fork(&self) -> Ref<Doc> {
         Ref::outright(&Ref::new(Doc { lines: self.lines.clone(), listeners: Vec::new() }))
     }
@@ -260,6 +264,31 @@ async fn desk_of(cluster: &Cluster, carol: &Peer) -> Result<(Ref<Desk>, Ref<Doc>
     let (dave, doc) = (cluster.network().peer().await, carol.host(Doc::default()));
     let tally = grano::testing::give(&dave, &dave.host(Tally::default()), carol).await?;
     Ok((carol.host(Desk(tally, doc.clone())), doc))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_ticket_minted_behind_a_forwarder_ends_with_the_grant_or_is_not_minted() -> Result<()> {
+    let cluster = Cluster::in_memory(true).await;
+    let (bob, carol) = (&cluster.alice, cluster.carol().await);
+    let elsewhere = cluster.network().node(register(grano::Node::builder()).temporary()).await?;
+    for (node, key) in [(cluster.node(0), "neighbour"), (&elsewhere, "stranger")] {
+        let dave = node.peer("dave").await?;
+        let daves = grano::testing::give(&dave, &dave.create("plan", Doc::default()).await?, &carol).await?;
+        let desk = carol.host(Desk(carol.host(Tally::default()), daves.clone()));
+        let grant = carol.mint_for(&desk, key).await?;
+        let doc = bob.open::<Desk>(grant.ticket()).doc().await?;
+        let (tickets, gift) = ([doc.share().await, doc.share_read_only().await], doc.give().await?);
+        carol.revoke(grant.id()).await?;
+        for ticket in tickets {
+            match key {
+                "neighbour" => assert_refused(bob, &ticket?).await,
+                _ => assert!(ticket.unwrap_err().message().contains("was forwarded")),
+            }
+        }
+        bob.open::<Doc>(&gift).read().await?;
+        bob.open::<Doc>(&daves.share().await?).read().await?;
+    }
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -28,7 +28,7 @@ impl Peer {
     /// [`saved`](crate::NodeBuilder::saved).
     ///
     /// A ticket that a method mints ends with the grants that its call came through, unless it is
-    /// [`outright`](Mint::outright).
+    /// [`outright`](Mint::outright). Where it could not, as when another node has forwarded the call, the mint fails.
     pub fn mint<T: Interface + ?Sized>(&self, key: &str) -> Mint {
         let name = Tenant::of(self).and_then(|tenant| tenant.services().kinds.name::<T>(key));
         Mint {
@@ -60,7 +60,7 @@ pub struct Mint {
     name: Result<ObjectName>,
     live: Option<Cap>,
     /// The membranes that the call being served came through.
-    call_gates: Gates,
+    call_gates: Result<Gates>,
     /// Milliseconds since 1970.
     expires: Option<u64>,
     label: String,
@@ -94,7 +94,7 @@ impl Mint {
     ///
     /// With [`mint_for`](Peer::mint_for), it still ends with any grant that the given reference came from.
     pub fn outright(self) -> Self {
-        Self { call_gates: Gates::default(), ..self }
+        Self { call_gates: Ok(Gates::default()), ..self }
     }
 
     /// Restores or loads the object first, so that there is no ticket for a key that would not open.
@@ -116,7 +116,7 @@ impl Mint {
             None => None,
         };
         let term = tenant.serving().await?;
-        let mut gates = self.call_gates;
+        let mut gates = self.call_gates?;
         if let Some(live) = &live {
             check_hosted(&tenant, live)?;
             gates = gates.union(live.gates())?;
