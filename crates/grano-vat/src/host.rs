@@ -131,8 +131,11 @@ impl Host for Tables {
             (Kind::Remote(remote), _) if !Arc::ptr_eq(&remote.session.vat, &sender.vat) => foreign(),
             (Kind::Remote(remote), _) => Described::Import(remote.import()),
             (Kind::Promise(promise), _) => {
-                let (hops, path) =
-                    (promise.hops.load(SeqCst).saturating_add(1), Arc::as_ptr(promise).addr() as u64);
+                let hops = match promise.hops.load(SeqCst) {
+                    0 if promise.is_confirmed.load(SeqCst) => 0,
+                    hops => hops.saturating_add(1),
+                };
+                let path = Arc::as_ptr(promise).addr() as u64;
                 Described::Promise { cap: cap.clone(), claim: promise.claim, hops, path }
             }
             (_, None) => Described::Broken(cap.failure().expect("nothing else is left")),

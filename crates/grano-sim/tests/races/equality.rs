@@ -125,18 +125,24 @@ fn a_gift_outlasts_a_message_before_it_whose_argument_is_never_confirmed() {
 
 #[test]
 fn a_share_outlasts_its_giver_s_wait_for_credit() {
-    stage(|s, object| {
-        let (bob, _held) = (s.bob, s.share());
-        s.call(object, Op::Write, &[]);
-        (0..40).for_each(|_| _ = s.send(object, Op::Echo, &[], WINDOW));
-        let (share, _) = s.post(bob, Op::Echo, &[object], compared());
-        s.wait(45.0);
-        assert_eq!(s.outcome(share), None);
-        s.wake_methods();
-        s.wait(1.0);
-        let copy = s.copy_of(object).unwrap();
-        assert_eq!(s.try_out(copy), Ok(()));
-    });
+    for giver in [ALICE, Tenant(0, 1)] {
+        stage(|s, object| {
+            let (next_door, bob) = (s.open(ALICE, giver), s.open(giver, BOB));
+            let _held = s.share();
+            s.call(object, Op::Write, &[]);
+            (0..40).for_each(|_| _ = s.send(object, Op::Echo, &[], WINDOW));
+            s.send(next_door, Op::Echo, &[object], 0);
+            s.wait(0.1);
+            let given = s.copy_of(object).unwrap();
+            let (share, _) = s.post(bob, Op::Echo, &[given], compared());
+            s.wait(45.0);
+            assert_eq!(s.outcome(share), None, "from {giver:?}");
+            s.wake_methods();
+            s.wait(1.0);
+            let bobs = s.copy_of(given).unwrap();
+            assert_eq!(s.try_out(bobs), Ok(()));
+        });
+    }
 }
 
 #[test]
