@@ -56,7 +56,7 @@ impl Paths {
     /// Ends every fault, though a batch that is being withheld still takes its time.
     pub fn heal(&mut self) {
         for path in self.changed.values_mut() {
-            (path.cut_until, path.impersonate, path.withhold) = Default::default();
+            (path.cut_until, path.bottleneck, path.impersonate, path.withhold) = Default::default();
         }
     }
 }
