@@ -45,7 +45,7 @@ impl Bot {
 
 async fn host_bot(address: &str, folder: &str) -> Result<(Node, Ticket)> {
     let node = Node::builder().data_dir(folder).restore(|_key: &str| Ok(Bot)).listen(address).await?;
-    let grant = node.peer("bob").await?.mint::<Bot>("bot").await?;
+    let grant = node.peer("bob").await?.mint::<Bot>("bot").first_contact().await?;
     Ok((node, grant.ticket().clone()))
 }
 
