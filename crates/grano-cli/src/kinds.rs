@@ -7,6 +7,7 @@ use futures_util::future::BoxFuture;
 use grano::{
     Error, ErrorKind, Grant, GrantId, GrantInfo, Interface, Mint, NodeBuilder, Object, Peer, Result,
 };
+use grano_vat::untyped::AsCap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

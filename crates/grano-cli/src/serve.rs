@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures_util::future::OptionFuture;
 use grano::{Node, NodeBuilder, Peer, SecretKey};
 use grano_ocapn::Ocapn;
+use grano_vat::untyped::Raw;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 use tokio::net::TcpListener;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use grano::{Error, Ref, Result};
+use grano_vat::untyped::AsCap;
 use grano_vat::{Call, Method, Payload, Responder, Servant};
 use parking_lot::Mutex;
 

@@ -7,6 +7,7 @@ use std::{
 };
 
 use grano::{Any, Peer, Ticket};
+use grano_vat::untyped::IntoCap;
 use grano_vat::{Cap, Responder};
 use parking_lot::Mutex;
 use tokio::{runtime, sync::Semaphore, task::JoinHandle};

@@ -6,6 +6,7 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use grano_proto::{GiftRefusal, GiftRequest};
+use grano_vat::untyped::AsCap;
 use grano_vat::{Cap, Error, ErrorKind, Payload, Responder, Time, Vat};
 use parking_lot::Mutex;
 
@@ -22,9 +23,15 @@ use crate::{
 pub struct Holding {
     /// As that peer gave it, which is only a claim unless we dialled.
     pub holder: Arc<Locator>,
-    pub target: Cap,
+    pub(crate) target: Cap,
     /// The holder has deposited it for another peer, and it goes when the gift expires.
     pub is_gift: bool,
+}
+
+impl AsCap for Holding {
+    fn as_cap(&self) -> &Cap {
+        &self.target
+    }
 }
 
 pub(crate) struct Gifts {

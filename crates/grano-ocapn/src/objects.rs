@@ -13,9 +13,9 @@ use tokio::sync::Semaphore;
 
 use crate::{
     budget::Charge,
+    handle::{Command, Handle},
     op::{Position, Target},
     payload,
-    session::{Command, Handle},
     value::invalid,
 };
 

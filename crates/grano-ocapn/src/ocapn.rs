@@ -7,6 +7,7 @@ use std::{
 
 use data_encoding::BASE64URL_NOPAD;
 use grano::{Any, Peer, Promise, Ref, Result, Ticket};
+use grano_vat::untyped::{AsCap, Raw};
 use grano_vat::{self, Cap, Responder};
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};

@@ -2,7 +2,11 @@
 
 use std::collections::HashSet;
 
-use grano::{Value, codec};
+use grano::{
+    Value,
+    internals::{Codec, decode},
+};
+use grano_vat::untyped::Encode;
 use grano_vat::{Payload, Result};
 use rmp::{Marker, decode};
 use rmpv::ValueRef;
@@ -32,7 +36,7 @@ pub(crate) fn null() -> Payload {
 }
 
 pub(crate) fn from_value(value: Value) -> Result<Payload> {
-    codec::encode(&value)
+    Codec::encode(&value)
 }
 
 /// A leading symbol becomes the method's name.
@@ -42,13 +46,13 @@ pub(crate) fn from_args(args: Vec<Value>) -> Result<Payload> {
         all => (APPLY, all),
     };
     let mut payload = Payload::call(method);
-    codec::encode_into(args, &mut payload).map(|()| payload)
+    Codec::encode_into(args, &mut payload).map(|()| payload)
 }
 
 /// Refuses whatever would make a foreign peer end the session, so that only the one call fails.
 pub(crate) fn to_value(payload: Payload) -> Result<Value> {
     let mut size = Size::of(&payload.bytes)?;
-    let value = codec::decode(payload)?;
+    let value = decode(payload)?;
     size.check(&value, 0).map(|()| value)
 }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use grano::{Any, ErrorKind, Node, Ref};
 use grano_ocapn::Value;
+use grano_vat::untyped::Raw;
 use support::{Bot, Doc, Party, Summary, counted_doc, eventually, listening};
 
 #[tokio::test]

@@ -42,6 +42,7 @@ mod stall;
 mod tenure;
 pub mod turn;
 mod twins;
+pub mod untyped;
 mod vat;
 mod wait;
 mod watch;

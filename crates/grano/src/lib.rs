@@ -45,10 +45,6 @@
 extern crate self as grano;
 
 mod arg;
-#[cfg(feature = "internals")]
-#[doc(hidden)]
-pub mod codec;
-#[cfg(not(feature = "internals"))]
 mod codec;
 mod describe;
 #[cfg(feature = "ledger")]
@@ -56,6 +52,9 @@ mod durable;
 #[doc(hidden)]
 pub mod glue;
 mod interface;
+#[cfg(feature = "internals")]
+#[doc(hidden)]
+pub mod internals;
 mod memory;
 mod node;
 mod object;
@@ -99,7 +98,6 @@ pub use crate::durable::{
 };
 pub use crate::interface::Interface;
 pub use crate::node::{Node, NodeBuilder};
-#[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
 pub(crate) use crate::object::Hosted;
 pub use crate::object::{Object, this};
 pub use crate::options::{CallOptions, Canceller, Sent, trace_context};

@@ -64,7 +64,6 @@ impl Peer {
     }
 
     /// The peer in the untyped runtime.
-    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
     pub(crate) fn raw(&self) -> &Arc<grano_vat::Peer> {
         &self.0
     }

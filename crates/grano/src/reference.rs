@@ -90,13 +90,11 @@ impl<T: ?Sized> Ref<T> {
     }
 
     /// The untyped reference.
-    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
     pub(crate) fn as_cap(&self) -> &Cap {
         &self.cap
     }
 
     /// The untyped reference.
-    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
     pub(crate) fn into_cap(self) -> Cap {
         self.cap
     }

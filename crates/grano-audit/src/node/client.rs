@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use grano::{Node, Peer, PublicKey, Ref, Ticket};
 use grano_vat::probe;
+use grano_vat::untyped::AsCap;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};

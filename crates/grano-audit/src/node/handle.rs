@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use grano::{CallOptions, ErrorKind, Promise, Ref, Reply};
 use grano_vat::probe;
+use grano_vat::untyped::AsCap;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use grano::{Error, GrantId, Mint, Peer, Promise, Ref, Reply, Result, Table, Ticket};
+use grano_vat::untyped::Raw;
 use serde::{Deserialize, Serialize};
 
 use super::ballast::Ballast;

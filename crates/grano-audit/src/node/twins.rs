@@ -2,6 +2,7 @@
 
 use grano::{Promise, Ref};
 use grano_vat::probe;
+use grano_vat::untyped::AsCap;
 use tokio::time::sleep;
 
 use super::client::{any_counter, millis_below, noted, roll};

@@ -4,6 +4,7 @@
 use fastrand::Rng;
 use grano::{Contact, Error, Node, Object, Peer, PublicKey, Ref, Result, SecretKey};
 use grano_vat::probe;
+use grano_vat::untyped::{AsCap, IntoCap, Raw};
 use serde_json::json;
 
 use super::objects::{Desk, Request, Thing};

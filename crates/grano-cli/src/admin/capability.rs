@@ -7,6 +7,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::Path;
 
 use grano::{Contact, Node, Peer, PublicKey, Ref, SecretKey};
+use grano_vat::untyped::{IntoCap, Raw};
 use serde::{Deserialize, Serialize};
 
 use super::Admin;

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use grano_vat::untyped::IntoCap;
 use grano_vat::{Payload, Result};
 
 use super::{Session, Violation};

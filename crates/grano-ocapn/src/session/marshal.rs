@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use grano::Ref;
+use grano_vat::untyped::IntoCap;
 use grano_vat::{Cap, Payload, Responder, Result};
 use tokio::{sync::oneshot, time::timeout};
 

@@ -33,13 +33,12 @@ use tokio::{
 
 pub(crate) use self::connect::Netlayer;
 use self::{bootstrap::UsedCounts, references::Exported, releases::Releases, writer::Writer};
-pub(crate) use crate::handle::{Command, Handle};
 use crate::{
     Locator,
     budget::{Budget, Charge},
     directory::Directory,
     endpoint::Endpoint,
-    handle::{self, Reply},
+    handle::{self, Command, Handle, Reply},
     keys::{KeyPair, session_id},
     netlayer::{Connection, Heard, Incoming},
     op::{Hello, Op, Position},

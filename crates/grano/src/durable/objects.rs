@@ -17,7 +17,7 @@ use super::term::{LeaderTerm, moved};
 use super::turns::Resident;
 use super::warmth::Warmth;
 use super::{serving, task_error, within};
-use crate::{Peer, Task};
+use crate::{Any, Peer, Ref, Task};
 
 tokio::task_local! {
     /// The gates of the saved objects that the running restore function has loaded.
@@ -268,9 +268,9 @@ fn not_restored(name: &ObjectName, error: &Error) -> Error {
 impl Peer {
     /// This peer's saved and restored objects that are in memory, for reports. It loads none, and keeps none warm.
     #[doc(hidden)]
-    pub fn loaded_objects(&self) -> Vec<(ObjectName, Cap)> {
+    pub fn loaded_objects(&self) -> Vec<(ObjectName, Ref<Any>)> {
         let Ok(tenant) = Tenant::of(self) else { return Vec::new() };
         let Some(term) = tenant.group.leased() else { return Vec::new() };
-        term.memory(tenant.space).objects.peek(|slot| slot.as_ref()?.object.upgrade())
+        term.memory(tenant.space).objects.peek(|slot| slot.as_ref()?.object.upgrade().map(Ref::from_cap))
     }
 }

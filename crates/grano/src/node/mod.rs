@@ -280,7 +280,6 @@ impl Node {
     }
 
     /// The node in the untyped runtime.
-    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
     pub(crate) fn raw(&self) -> &Arc<Vat> {
         self.0.system.vat()
     }
@@ -291,7 +290,6 @@ impl Node {
     }
 
     /// The node's threads and sockets. A node on a [test network](crate::testing) has none.
-    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
     pub(crate) fn driver(&self) -> Option<&Driver> {
         match &self.0.transport {
             Transport::Sockets(driver) => Some(driver),

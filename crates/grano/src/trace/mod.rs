@@ -12,7 +12,6 @@ pub struct Tracer<'a>(&'a mut dyn FnMut(&Cap));
 
 impl<'a> Tracer<'a> {
     /// One that passes each reference to `visit`.
-    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
     pub(crate) fn new(visit: &'a mut dyn FnMut(&Cap)) -> Self {
         Self(visit)
     }

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread::{self, JoinHandle};
 
 use grano::{Peer, Promise, Ref, SecretKey, Trace};
+use grano_vat::untyped::AsCap;
 use grano_vat::{Config, Env, Time, Vat};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};

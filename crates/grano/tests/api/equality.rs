@@ -9,6 +9,7 @@ use std::time::Duration;
 use grano::testing::{Network, give};
 use grano::{Node, Promise, Ref, Reply, Result, Trace};
 use grano_vat::probe;
+use grano_vat::untyped::{AsCap, IntoCap};
 use tokio::time::{sleep, timeout};
 
 use crate::support::{Doc, offer};

@@ -9,6 +9,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use grano::testing::Network;
 use grano::{Error, ErrorKind, Fallible, Node, NodeBuilder, Peer, Ref, Reply, Result, SecretKey};
+use grano_vat::untyped::Raw;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 
@@ -238,7 +239,7 @@ async fn relay(listener: &TcpListener, target: &Node) {
     loop {
         tokio::select! {
             Ok((mut from, _)) = listener.accept() => connections.push(async move {
-                let mut to = TcpStream::connect(target.driver().unwrap().local_addr()).await?;
+                let mut to = TcpStream::connect(target.local_addr()).await?;
                 tokio::io::copy_bidirectional(&mut from, &mut to).await
             }),
             Some(_) = connections.next() => {}

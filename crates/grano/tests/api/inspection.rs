@@ -3,6 +3,7 @@
 use std::sync::Barrier;
 
 use grano::{Node, Trace, Tracer};
+use grano_vat::untyped::AsCap;
 use tokio::time::timeout;
 
 use crate::support::PATIENCE;

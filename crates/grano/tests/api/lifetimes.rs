@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use grano::testing::{Network, give};
 use grano::{Node, Object, Peer, Ref, Trace};
+use grano_vat::untyped::{AsCap, Raw};
 use tokio::time::{Instant, sleep};
 
 use crate::support::{Bot, Census, Doc, PATIENCE, Site, eventually, offer, pair};
@@ -207,6 +208,9 @@ async fn the_derive_finds_references_inside_containers_and_only_there() {
         #[trace(skip)]
         _skipped: Ref<Doc>,
     }
+
+    #[grano::object]
+    impl Index {}
     #[derive(Trace)]
     struct Data {
         _by_address: HashMap<IpAddr, Vec<String>>,
@@ -221,8 +225,8 @@ async fn the_derive_finds_references_inside_containers_and_only_there() {
         },
         _skipped: skipped,
     };
-    let mut found = Vec::new();
-    index.trace(&mut grano::Tracer::new(&mut |cap| found.push(Ref::from_cap(cap.clone()))));
+    let index = site.peer.host(index);
+    let found: Vec<_> = index.as_cap().inspect().unwrap().holds.into_iter().map(Ref::from_cap).collect();
     assert_eq!(found, [one, two]);
 
     // Objects without references cost the collector nothing, with or without the derive.

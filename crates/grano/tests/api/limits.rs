@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use grano::testing::{Network, give};
 use grano::{Error, ErrorKind, Node, Peer, Quotas, Ref, Reply, Result};
+use grano_vat::untyped::AsCap;
 use grano_vat::wire::{MAX_MESSAGE, MAX_REFERENCES};
 use tokio::time::{Instant, sleep};
 

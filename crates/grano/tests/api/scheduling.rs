@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use grano::testing::{Network, give};
 use grano::{ErrorKind, Node, Trace};
+use grano_vat::untyped::Raw;
 use tokio::time::{sleep, timeout};
 
 use crate::support::{Census, Doc, PATIENCE, Site, eventually, offer, pair};

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use grano::codec::{self, MAX_DEPTH};
+use grano::MAX_DEPTH;
+use grano::internals::{Codec, decode};
 use grano::{Any, Bytes, ErrorKind, Ref, Value};
 use grano_vat::Payload;
+use grano_vat::untyped::{AsCap, Encode};
 use proptest::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -169,19 +171,19 @@ proptest! {
 
     #[test]
     fn any_value_survives_the_wire_and_no_prefix_of_it_decodes(value in any_value(), cut: prop::sample::Index) {
-        let mut payload = codec::encode(&value).unwrap();
+        let mut payload = Codec::encode(&value).unwrap();
         prop_assert_eq!(Value::of(&value).unwrap(), value);
         payload.bytes.truncate(cut.index(payload.bytes.len()));
-        prop_assert_eq!(codec::decode::<Value>(payload).unwrap_err().kind(), ErrorKind::Invalid);
+        prop_assert_eq!(decode::<Value>(payload).unwrap_err().kind(), ErrorKind::Invalid);
     }
 
     #[test]
     fn damaged_bytes_give_a_value_or_an_error(value in any_value(), damage: Vec<(prop::sample::Index, u8)>) {
-        let mut payload = codec::encode(&value).unwrap();
+        let mut payload = Codec::encode(&value).unwrap();
         for (at, byte) in damage {
             *at.get_mut(&mut payload.bytes) = byte;
         }
-        match codec::decode::<Value>(payload) {
+        match decode::<Value>(payload) {
             Ok(value) => prop_assert!(Value::of(&value).is_ok()),
             Err(error) => prop_assert_eq!(error.kind(), ErrorKind::Invalid),
         }

@@ -2,6 +2,7 @@ use std::collections::BTreeMap;
 
 use futures_util::future::try_join_all;
 use grano::{ErrorKind, Result};
+use grano_vat::untyped::Raw;
 
 use crate::objects::{Note, Reader, Shelf, eventually, files_of};
 use crate::tickets::{assert_refused, pair};

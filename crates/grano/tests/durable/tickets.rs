@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use grano::{ErrorKind, Node, Peer, Result, Ticket};
+use grano_vat::untyped::Raw;
 
 use crate::objects::{Note, Tally, builder, eventually};
 use crate::sites::Site;

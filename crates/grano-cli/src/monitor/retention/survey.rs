@@ -6,6 +6,7 @@ use std::collections::hash_map::Entry;
 
 use grano::{GrantId, Node, Peer, PublicKey};
 use grano_vat::Cap;
+use grano_vat::untyped::{AsCap, IntoCap, Raw};
 
 use super::{HeldObject, Holder, Place, Retention};
 
@@ -55,6 +56,7 @@ pub(crate) fn survey(node: &Node, foreign: Vec<grano_ocapn::Holding>, question: 
         unfollowed: Vec::new(),
     };
     for (name, object) in loaded {
+        let object = object.into_cap();
         survey.names.extend(object.object_id().map(|id| (id, name.key)));
         survey.reach(&object);
     }
@@ -71,8 +73,9 @@ pub(crate) fn survey(node: &Node, foreign: Vec<grano_ocapn::Holding>, question: 
             });
         });
     }
-    for grano_ocapn::Holding { holder, target, is_gift } in foreign {
-        survey.count(HolderId::Foreign(holder.designator.clone()), &target, is_gift, || Holder {
+    for held in &foreign {
+        let holder = &held.holder;
+        survey.count(HolderId::Foreign(holder.designator.clone()), held.as_cap(), held.is_gift, || Holder {
             place: Place::Ocapn,
             peer: holder.designator.clone(),
             address: holder.to_string(),

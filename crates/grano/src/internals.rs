@@ -1,0 +1,51 @@
+//! What grano's own tools need of the untyped runtime. Each way to it is a trait of [`grano_vat::untyped`].
+
+use std::sync::Arc;
+
+use grano_vat::untyped::{AsCap, Encode, IntoCap, Raw};
+use grano_vat::{Cap, Payload, Vat};
+use serde::Serialize;
+
+pub use crate::codec::decode;
+use crate::{Node, Peer, Ref, Result, codec};
+
+impl Raw for Node {
+    type Raw = Arc<Vat>;
+
+    fn raw(&self) -> &Arc<Vat> {
+        Node::raw(self)
+    }
+}
+
+impl Raw for Peer {
+    type Raw = Arc<grano_vat::Peer>;
+
+    fn raw(&self) -> &Self::Raw {
+        Peer::raw(self)
+    }
+}
+
+impl<T: ?Sized> AsCap for Ref<T> {
+    fn as_cap(&self) -> &Cap {
+        Ref::as_cap(self)
+    }
+}
+
+impl<T: ?Sized> IntoCap for Ref<T> {
+    fn into_cap(self) -> Cap {
+        Ref::into_cap(self)
+    }
+}
+
+/// The encoding of values in messages.
+pub struct Codec;
+
+impl<T: Serialize + ?Sized> Encode<T> for Codec {
+    fn encode(value: &T) -> Result<Payload> {
+        codec::encode(value)
+    }
+
+    fn encode_into(value: &T, payload: &mut Payload) -> Result<()> {
+        codec::encode_into(value, payload)
+    }
+}
