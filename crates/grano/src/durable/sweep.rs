@@ -95,3 +95,42 @@ async fn delete(term: &LeaderTerm, mut keys: impl Iterator<Item = Result<Vec<u8>
         term.write(batch)?.await?;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Node, Peer, Ticket};
+
+    struct Thing;
+
+    #[crate::object]
+    impl Thing {
+        pub async fn share(&self) -> Result<Ticket> {
+            Ok(Peer::current().unwrap().mint::<Thing>("thing").await?.into_ticket())
+        }
+    }
+
+    #[tokio::test]
+    async fn a_revoked_chain_leaves_no_record_and_a_standing_one_loses_none() -> Result<()> {
+        let node = Node::builder().temporary().restore(|_| Ok(Thing)).start().await?;
+        let carol = node.peer("carol").await?;
+        let tenant = Tenant::of(&carol)?;
+        let term = tenant.serving().await?;
+        let records = || term.scan(tenant.space.all().to_vec()).collect::<Result<Vec<_>>>();
+        let chain = async || {
+            let first = carol.mint::<Thing>("thing").await?;
+            let mut last = first.ticket().clone();
+            for _ in 0..10 {
+                last = carol.open::<Thing>(&last).share().await?;
+            }
+            Ok::<_, grano_vat::Error>(first.id())
+        };
+        chain().await?;
+        let standing = records()?;
+        carol.revoke(chain().await?).await?;
+        assert!(records()?.len() > standing.len());
+        delete_dead_grants(&tenant.group, &term).await?;
+        assert_eq!(records()?, standing);
+        Ok(())
+    }
+}

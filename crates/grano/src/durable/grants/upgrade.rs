@@ -93,3 +93,50 @@ fn drop_implied_parents(term: &LeaderTerm, host: PublicKey, record: &mut GrantRe
     record.own_parents.retain(|parent| !implied.contains(parent));
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::try_join_all;
+
+    use super::*;
+    use crate::Node;
+    use crate::durable::group::Tenant;
+
+    struct Thing;
+
+    #[crate::object]
+    impl Thing {}
+
+    #[tokio::test]
+    async fn indexing_goes_on_from_where_an_earlier_term_stopped() -> Result<()> {
+        // With this key, one peer's entries take more than one write.
+        let (key, grants) = ("k".repeat(1024), 1200);
+        let node = Node::builder().temporary().restore(|_| Ok(Thing)).start().await?;
+        let peers = [node.peer("carol").await?, node.peer("dave").await?, node.peer("erin").await?];
+        let tenant = Tenant::of(&peers[0])?;
+        let term = tenant.serving().await?;
+        let mut batch = Batch::new();
+        batch.delete(records::INDEXED);
+        for peer in &peers {
+            try_join_all((0..grants).map(|_| peer.mint::<Thing>(&key).into_future())).await?;
+            let index = Space::of(&peer.key()).grants_of(&records::ObjectName::new("Thing", &key)?);
+            term.scan(index.clone())
+                .for_each(|entry| batch.delete(&[&index[..], &entry.unwrap().0].concat()));
+        }
+        term.write(batch)?.await?;
+
+        let mut hosts: Vec<_> = peers.iter().map(|peer| peer.key()).collect();
+        hosts.sort();
+        let mut earlier = unindexed(term.clone(), hosts, Vec::new());
+        for _ in 0..2 {
+            let (batch, is_last) = next_step(&term, &mut earlier)?;
+            assert!(!is_last);
+            term.write(batch)?.await?;
+        }
+        index_old_grants(tenant.services(), &term).await?;
+        for peer in &peers {
+            assert_eq!(peer.grants_of::<Thing>(&key, None, usize::MAX).await?.len(), grants);
+        }
+        Ok(())
+    }
+}
