@@ -145,3 +145,12 @@ fn an_echoed_share_takes_three_one_way_trips() {
         assert!(figures["call_ms"]["p50"].as_f64() >= Some(40.0), "{figures}");
     });
 }
+
+#[test]
+fn the_sharing_benchmark_revokes_its_chain_and_its_descendants() {
+    let folder = tempfile::tempdir().unwrap();
+    let output =
+        bench("ledger sharing --chain 5 --descendants 150 --dir").arg(folder.path()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert!(String::from_utf8_lossy(&output.stdout).contains("revoke them"));
+}
