@@ -98,13 +98,11 @@ impl<R> Reply<R> {
     }
 
     /// Gives a type to an untyped reply.
-    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
     pub(crate) fn from_raw(reply: grano_vat::Reply) -> Self {
         Self { source: Source::Call(reply), result: PhantomData }
     }
 
     /// The answer, still encoded.
-    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
     pub(crate) fn into_raw(self) -> impl Future<Output = Result<Payload>> + Send + use<R> {
         self.source
     }
