@@ -58,6 +58,7 @@ The machine was oversubscribed, so those runs say nothing about the p99, and hal
   It also found that the queue outlived its node.
 - **A forwarder first put its gates on a neighbour's object**, so that the neighbour's mints would depend on them. The outside check found that `this()` then came back as a second, unequal forwarder. The gates now travel with the responder.
 - **Another node's object could mint its way out.** The outside check found it. A forwarder now marks its calls, and such a mint fails unless it is outright.
+- **A facet could mint through the object behind it**, which it calls with none of the caller's gates. A call to the same peer now carries them for its mints.
 - **A call that had returned a promise failed with `Revoked`**, which says that it did not run. It now succeeds, with a revoked reference.
 
 ## What is left

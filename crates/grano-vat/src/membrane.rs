@@ -164,13 +164,19 @@ impl Membrane {
 }
 
 impl Responder {
-    /// The membranes that its result will go out through, at forwarders on this node.
+    /// The membranes that its result will go out through, at forwarders on this node or facets of the callee's peer.
     #[inline]
     pub(crate) fn forwarded_through(&self) -> Result<Gates> {
         let (mut responder, mut gates) = (self, Gates::default());
+        let mut is_own = true;
         loop {
             responder = match &responder.0 {
-                Recipient::Peer(peer) => &peer.1,
+                Recipient::Peer(peer) => {
+                    is_own = false;
+                    &peer.1
+                }
+                Recipient::Serving(serving) if is_own => return gates.union(&serving.0.clone()?),
+                Recipient::Inside(inside) => &inside.1,
                 Recipient::Outside(outside) => {
                     gates = gates.union(&outside.0.gates)?;
                     &outside.1

@@ -260,6 +260,8 @@ pub(crate) enum Recipient {
     Outside(Box<(Membrane, Responder)>),
     /// One on the inner side, who called a guarded reference.
     Inside(Box<(Membrane, Responder)>),
+    /// A method that serves a call through these membranes. What its own peer mints for it depends on them.
+    Serving(Box<(Result<Gates>, Responder)>),
 }
 
 #[derive(Default)]

@@ -103,6 +103,7 @@ impl Responder {
             Recipient::Promise(resolver) => Some(resolver.promise()),
             Recipient::Controlled(control) => control.promise.as_ref(),
             Recipient::Peer(peer) => peer.1.promise(),
+            Recipient::Serving(serving) => serving.1.promise(),
             Recipient::Inside(inside) if !matches!(inside.1.0, Recipient::Inside(_)) => inside.1.promise(),
             _ => None,
         }
@@ -123,6 +124,7 @@ impl Responder {
         match &self.0 {
             Recipient::Controlled(control) => Some(control),
             Recipient::Peer(peer) => peer.1.control(),
+            Recipient::Serving(serving) => serving.1.control(),
             Recipient::Inside(inside) => inside.1.control(),
             _ => None,
         }
@@ -215,6 +217,7 @@ impl Recipient {
                 }
                 responder.pass_on(result);
             }
+            Recipient::Serving(mut serving) => std::mem::take(&mut serving.1.0).give(result),
             Recipient::Inside(mut inside) => {
                 result.iter_mut().for_each(|payload| inside.0.guard_all(payload));
                 std::mem::take(&mut inside.1.0).give(result);

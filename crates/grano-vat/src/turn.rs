@@ -36,7 +36,7 @@ pub(crate) struct Late {
 /// How a call was forwarded, and what it has done so far. One thread at a time changes it.
 #[derive(Default)]
 pub(crate) struct Tally {
-    /// The membranes of the forwarders on this node that it came through.
+    /// The membranes of the forwarders on this node, and of its own peer's methods, that it came through.
     pub forwarded_through: Gates,
     pub is_forwarded_unseen: bool,
     /// Zero until it gives something outright.
@@ -49,6 +49,15 @@ struct Serving<'a> {
     object: ObjectId,
     gates: &'a Gates,
     tally: &'a Tally,
+}
+
+impl Serving<'_> {
+    /// Whether [`membranes`] has anything to say.
+    fn is_shared(&self) -> bool {
+        self.gates.has_membrane()
+            || !self.tally.forwarded_through.is_empty()
+            || self.tally.is_forwarded_unseen
+    }
 }
 
 pub(crate) struct Turn {
@@ -150,7 +159,7 @@ pub fn gates() -> Gates {
     with_call(|call| call.gates.clone()).unwrap_or_default()
 }
 
-/// The membranes that whatever the call mints must depend on: its own, and those of any forwarders on its way.
+/// The membranes that whatever the call mints must depend on: its own, and those of whatever passed it on.
 ///
 /// It fails if some of those are out of this node's sight.
 pub fn membranes() -> Result<Gates> {
@@ -333,6 +342,9 @@ pub(crate) fn new_message(mut payload: Payload, mut responder: Responder, needs_
                 responder = Responder(Recipient::Controlled(control));
             }
         });
+    }
+    if needs_sender && responder.wants_reply() && with_call(|call| call.is_shared()) == Some(true) {
+        responder = Responder(Recipient::Serving(Box::new((membranes(), responder))));
     }
     Message { payload, responder, sender, trace, accepted: false }
 }

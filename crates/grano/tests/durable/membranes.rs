@@ -85,6 +85,10 @@ impl View {
         self.0.read()
     }
 
+    pub fn share(&self) -> Reply<Ticket> {
+        self.0.share_read_only()
+    }
+
     pub fn subscribe(&self, listener: Ref<Listener>) -> Reply<()> {
         self.0.subscribe(listener)
     }
@@ -132,6 +136,8 @@ struct Shares {
     own: Ticket,
     /// For a read-only view, minted through `own` and given to Frank.
     franks: Ticket,
+    /// Minted for Frank by the document, which his view called with no gate of his.
+    graces: Ticket,
 }
 
 /// The references that come of those tickets.
@@ -148,7 +154,8 @@ impl Shares {
         let grant = carol.mint::<Folder>("folder").await?;
         let own = editor.open::<Folder>(grant.ticket()).doc("plan").share().await?;
         let franks = editor.open::<Doc>(&own).share_read_only().await?;
-        Ok(Self { grant, own, franks })
+        let graces = editor.open::<View>(&franks).share().await?;
+        Ok(Self { grant, own, franks, graces })
     }
 
     async fn open(&self, editor: &Peer) -> Result<Access> {
@@ -162,7 +169,7 @@ impl Shares {
     }
 
     async fn assert_refused(&self, editor: &Peer) {
-        for ticket in [self.grant.ticket(), &self.own, &self.franks] {
+        for ticket in [self.grant.ticket(), &self.own, &self.franks, &self.graces] {
             assert_refused(editor, ticket).await;
         }
     }
