@@ -9,9 +9,6 @@ use crate::check::Count;
 use crate::clock::{MILLISECOND, NEVER, Nanos, SECOND, from_seconds};
 use crate::workload::{Burst, Weighted, Workload};
 
-/// Arrivals other than shares may wait this long to be issued together. They are still timed from
-/// their scheduled instants.
-const GATHERING: Nanos = MILLISECOND / 2;
 const LONGEST_SLEEP: Nanos = 20 * MILLISECOND;
 /// The generator lets the node's other work run after this many arrivals of a kind. It then waits
 /// behind every busy peer, so a small batch would let a loaded node slow down its own load.
@@ -159,12 +156,8 @@ impl Lane {
             } else if now >= end {
                 return;
             } else {
-                let latest =
-                    |stream: &Stream| stream.due + if stream.source == Source::Share { 0 } else { GATHERING };
-                run.sleep_until(
-                    self.streams.iter().map(latest).fold(end.min(now + LONGEST_SLEEP), Nanos::min),
-                )
-                .await;
+                let dues = self.streams.iter().map(|stream| stream.due);
+                run.sleep_until(dues.fold(end.min(now + LONGEST_SLEEP), Nanos::min)).await;
             }
         }
     }
