@@ -40,5 +40,10 @@ The check, not the signing, is the cost. The best of ten rounds on one core (AMD
 | Its batch check, each of 2, 4, 8 and 32 | | 22, 16, 15, 14 |
 | Its precomputed tables for a known key, the scalars split in eight | | 30.1 |
 
-A turn of the main job holds less than one check, so batches would have to wait. A table of our own for each gifter's key would take about 12 µs, by the cost of 64 point additions, and save 0.2 cores.
-That is signature code of our own, for 4%, so it was not written. [A thread for the checks](several-workers.md) was built, and removed.
+A turn of the main job holds less than one check, so batches would have to wait. A table for each frequent giver's key was first judged not worth code of our own. It was built once the checks were
+the largest item left: 64 additions and no doublings, all on curve25519-dalek's public points. On an 8-core virtual machine under the main job, signing and checking together fell from 0.71 to 0.88 cores to 0.41 to 0.56.
+
+A check then takes about 20 µs under load, not the 12 of a warm loop. Wider digits would save about 1% of the main job for 150 MiB more, and were not built. The library offers no cheaper form of point.
+Tests compare every verdict with aws-lc's, on keys and commitments of mixed order too, since that is where Ed25519 libraries differ.
+
+[A thread for the checks](several-workers.md) was built, and removed.

@@ -49,3 +49,7 @@ Huge pages stay, as the p99 and the cores come before memory. Their price is a t
 A cache miss costs about 300 ns here, and a call's host takes four in a row: slot, session, object and state. A batch now prefetches them a level at a time.
 At four times the main job with one worker a node, that took the workers' time outside the kernel and cryptography from 2.53 cores to 2.24, with signatures level as a yardstick (one profile each).
 The sender's two misses remain, since a call arrives alone.
+
+## Since then
+
+The command has [jemalloc](tuning-cores.md#the-allocator) in place of mimalloc.
