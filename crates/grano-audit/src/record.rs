@@ -61,6 +61,8 @@ pub struct Authority {
     pub first_contacts: Vec<Id>,
     /// The gates and tenants of the forwarders that its messages pass.
     pub forwarders: Vec<Id>,
+    /// How many forwarders those are.
+    pub hops: u64,
     /// The gates that its holder checks before sending, and that holder.
     pub guards: Vec<Id>,
     /// Gates that it came through, and that must not end it.
@@ -75,7 +77,7 @@ impl Authority {
     }
 
     pub fn is_forwarded(&self) -> bool {
-        !self.forwarders.is_empty()
+        self.hops > 0
     }
 }
 

@@ -17,8 +17,9 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         // One that failed may never have been confirmed.
         let works = |handle: &Handle| handle.deliveries().any(|(seq, _)| handle.messages[seq].sent > at);
         let hashes_differ = one.hashes.first().zip(other.hashes.first()).is_some_and(|(a, b)| a != b);
-        // Each gate at the object's host gives another forwarder.
-        let is_same_route = !one.authority.is_forwarded() || one.authority.gates == other.authority.gates;
+        // A membrane beyond a forwarder makes forwarders of its own, which are other objects.
+        let is_plain = |it: &Handle| it.authority.hops == 1 && it.authority.gates.is_empty();
+        let is_same_route = !one.authority.is_forwarded() || is_plain(one) && is_plain(other);
         let mut breach = |what| verdict.breach(Rule::Equality, format!("handles {handles:?} {what}"));
         match is_equal {
             true if !is_same => breach("were equal, and are not one object"),

@@ -45,7 +45,9 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         let wait =
             time_kept(history, object, unwanted.fold(object.host.since.max(last_certificate), Time::max));
         slowest = slowest.max(wait);
-        if wait > 60 * SECOND {
+        // Each forwarder is a holder too, which has its own minute in which to be freed.
+        let hops = handles.iter().map(|handle| handle.authority.hops).max().unwrap_or(0);
+        if wait > (1 + hops) * 60 * SECOND {
             verdict.breach(Rule::FreedLate, format!("object {id} was kept {} s", seconds(wait)));
         }
     }

@@ -30,6 +30,7 @@ impl Authority {
         Self {
             gates: self.membranes(),
             forwarders: self.forwarders.clone(),
+            hops: self.hops,
             guards: self.guards.clone(),
             spared_by_first_contact: [&self.first_contacts[..], &self.spared_by_first_contact].concat(),
             way: if self.way == Way::Direct { Way::Returned } else { self.way },
@@ -45,7 +46,7 @@ impl Authority {
     /// Another tenant's object, in the result of a call through a membrane.
     pub fn forwarded(&self, object: Id, tenant: Id) -> Self {
         let forwarders = [self.forwarders.clone(), self.membranes(), vec![self.tenant]].concat();
-        Self { forwarders, way: Way::Forwarded, ..Self::of(object, tenant) }
+        Self { forwarders, hops: self.hops + 1, way: Way::Forwarded, ..Self::of(object, tenant) }
     }
 
     /// A reference with no gates, as the host holds it after it has come in an argument.
@@ -54,11 +55,12 @@ impl Authority {
         if is_outright {
             spared_outright = std::mem::take(&mut guards);
         }
-        if !guards.is_empty() || !self.forwarders.is_empty() {
+        if !guards.is_empty() {
             guards.push(self.tenant);
         }
         Self {
             forwarders: self.forwarders.clone(),
+            hops: self.hops,
             guards,
             spared_outright,
             spared_by_first_contact: self.first_contacts.clone(),
@@ -78,9 +80,10 @@ impl Authority {
         Self { is_saved: true, way: Way::Minted, ..inner }
     }
 
-    /// The same, if the method is that of another tenant with the same home, behind a forwarder.
-    pub fn minted_next_door(&self, object: Id, tenant: Id) -> Self {
-        Self { tenant, ..self.through(self.tenant).minted(object, false) }
+    /// The same, if the method is another tenant's, behind a forwarder. On another node that mint is meant to fail,
+    /// and a ticket that it makes all the same is held to this.
+    pub fn minted_by(&self, tenant: Id, object: Id, is_outright: bool) -> Self {
+        Self { tenant, ..self.through(self.tenant).minted(object, is_outright) }
     }
 
     /// The same object, by a ticket that was minted for this reference.

@@ -200,10 +200,10 @@ async fn sublet(parent: Pass) {
     // This is expected to fail whenever the parent is closed, so a failure is no trouble.
     let (cell, Pass { authority, .. }) = (client().me.open::<Cell>(&parent.ticket), parent);
     let (object, is_outright) = (new_id(), roll(4) == 0);
-    let minted = match (roll(4), neighbour_of(authority.tenant)) {
+    let minted = match (roll(4), neighbour_or_stranger(authority.tenant)) {
         (0, _) => cell.issue(authority.minted(object, is_outright), is_outright),
         (1, Some((tenant, desk))) if tenant != authority.tenant && !authority.membranes().is_empty() => {
-            cell.refer(desk).issue(authority.minted_next_door(object, tenant), false)
+            cell.refer(desk).issue(authority.minted_by(tenant, object, is_outright), is_outright)
         }
         _ => cell.sublet(authority),
     };
@@ -212,11 +212,12 @@ async fn sublet(parent: Pass) {
     }
 }
 
-/// A lasting tenant with the same home, and its desk.
-fn neighbour_of(tenant: Id) -> Option<(Id, Ticket)> {
-    let slot =
-        client().counters.lock().iter().position(|it| it.as_ref().is_some_and(|it| it.tenant == tenant))?;
-    client().spec.folder.read_desk(slot / (TENANTS + 1), roll(TENANTS as u64) as usize)
+/// A lasting tenant and its desk. Half of the time it has the same home as this one.
+fn neighbour_or_stranger(tenant: Id) -> Option<(Id, Ticket)> {
+    let Client { spec, counters, .. } = client();
+    let slot = counters.lock().iter().position(|it| it.as_ref().is_some_and(|it| it.tenant == tenant))?;
+    let node = if roll(2) == 0 { slot / (TENANTS + 1) } else { roll(spec.relays.len() as u64) as usize };
+    spec.folder.read_desk(node, roll(TENANTS as u64) as usize)
 }
 
 fn counter_of(host: PublicKey) -> Option<Counter> {

@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 use super::client::{self, any_counter, millis_below, noted, roll};
 use super::handle::Handle;
 use super::objects::Cell;
-use crate::record::{Id, Origin, new_id};
+use crate::record::{Authority, Id, Origin, Way, new_id};
 
 /// Gets references out of `share` by every way, and uses them all for `length`.
 pub fn spread(mut share: Handle, length: Duration) {
@@ -28,8 +28,8 @@ pub fn spread(mut share: Handle, length: Duration) {
 
 /// Uses a reference for `length`, and may pass it on for others to do the same.
 pub fn persist(mut handle: Handle, length: Duration) {
-    // A guard stays behind when its reference is passed on.
-    if handle.authority.guards.is_empty()
+    // A guard stays behind when its reference is passed on, and any listener may have one.
+    if handle.authority.way != Way::Listener
         && roll(3) == 0
         && let Some(counter) = any_counter()
     {
@@ -54,9 +54,9 @@ pub async fn notify(host: Peer, tenant: Id, mut listener: Handle, length: Durati
     if roll(3) == 0 {
         persist(listener.fork(), length);
     }
-    if roll(2) == 0 && listener.authority.forwarders.is_empty() {
+    if roll(2) == 0 && !listener.authority.is_forwarded() {
         let (object, is_settled) = (new_id(), client::is_settled(&host));
-        let bare = crate::record::Authority::of(object, tenant);
+        let bare = Authority::of(object, tenant);
         let own = Handle::obtain(bare, Origin::Made, is_settled, || Cell::live(&host, object));
         listener.hand(own.give_as(listener.authority.sent_out(object, tenant)), length);
     }
