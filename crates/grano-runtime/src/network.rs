@@ -103,8 +103,7 @@ impl Network {
         let now = self.vat.now();
         self.datagrams.send(&mut self.sockets, now);
         while let Some(link) = self.datagrams.next_changed() {
-            if let Some(route) = self.routes.get_mut(&link).filter(|_| self.datagrams.proven(link).is_some())
-            {
+            if let Some(route) = self.routes.get_mut(&link).filter(|_| self.datagrams.is_new(link)) {
                 route.opened(now);
             }
             self.maintain(link);

@@ -159,12 +159,12 @@ impl Route {
                 return Step::FallBack(address);
             }
         }
-        let is_connected = proven.is_some() || !self.streams.is_empty();
-        let check = match is_connected {
-            true if now < self.last_opened + PROBATION => return Step::Wait(self.last_opened + PROBATION),
-            true if !status.until_overdue.is_zero() => Some(now + status.until_overdue),
-            _ => None,
-        };
+        let probation = self.last_opened + PROBATION;
+        if now < probation && (proven.is_some() || !self.streams.is_empty()) {
+            return Step::Wait(probation);
+        }
+        let is_carried = proven > Some(Time(0)) || !self.streams.is_empty();
+        let check = (is_carried && !status.until_overdue.is_zero()).then(|| now + status.until_overdue);
         let need = match (check, proven) {
             (Some(check), Some(_)) => {
                 self.fallbacks.clear();
@@ -198,12 +198,14 @@ impl Route {
             return Some(refusal.map_or(Step::Resolve, Step::GiveUp));
         };
         if self.need == Need::Connection && self.fallbacks.iter().all(|(_, other)| *other != address) {
-            // Some firewalls pass a handshake and nothing after it.
+            // Datagrams that have stalled have had their head start.
             let has_failed = self.has_fallen_back || proven == Some(Time(0));
             self.fallbacks.push_back((if has_failed { now } else { now + HEAD_START }, address));
         }
         // Strangers choose these addresses, so one that has never answered is sent little.
         let is_worth_it = status.is_bound || (self.rounds + 1).is_power_of_two();
+        // A connection that has stalled keeps probing, and in most outages a new one would do no better.
+        let is_worth_it = is_worth_it && (proven.is_none() || status.until_overdue.is_zero());
         self.next_dial = now + NEXT_ADDRESS;
         if self.untried.is_empty() {
             self.end_round(now);

@@ -22,8 +22,8 @@ pub(crate) fn for_datagrams(address: SocketAddr) -> io::Result<Socket> {
 fn for_stream(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     socket.set_tcp_nodelay(true)?;
-    // Some kernels default to BBR, which stalls small packets whenever it probes the round trip.
-    socket.set_tcp_congestion(b"reno")?;
+    // The others take random loss for congestion, and a busy link then collapses. A kernel may not offer it.
+    let _ = socket.set_tcp_congestion(b"bbr");
     socket.set_tcp_notsent_lowat(UNSENT_LIMIT)?;
     Ok(socket)
 }

@@ -1,20 +1,36 @@
 //! Puts batches together from their pieces.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use grano_vat::MAX_BATCH;
 
 use crate::link::Link;
 
+/// For all of a node's connections. One may grow only while it holds less than is still free.
+const NODE_BYTES: usize = 256 << 20;
 /// Beyond this only the batch that the link needs next may grow.
 const MAX_BYTES: usize = 16 << 20;
+/// That batch may always reach this, which is more than an ordinary one.
+const ASSURED_BYTES: usize = 128 << 10;
 /// What a part takes besides its bytes.
 const PART_COST: usize = 128;
+
+/// The bytes that all of a node's connections hold.
+pub type Held = Arc<AtomicUsize>;
 
 #[derive(Default)]
 pub struct Reassembly {
     batches: BTreeMap<u64, Partial>,
     bytes: usize,
+    held: Held,
+}
+
+impl Drop for Reassembly {
+    fn drop(&mut self) {
+        self.held.fetch_sub(self.bytes, Relaxed);
+    }
 }
 
 /// It holds only bytes that have arrived, so an offset alone cannot make it large.
@@ -53,6 +69,10 @@ impl Partial {
 }
 
 impl Reassembly {
+    pub fn new(held: Held) -> Self {
+        Self { batches: BTreeMap::new(), bytes: 0, held }
+    }
+
     /// Gives the link the batch if this piece completes it. Returns false if the piece must come again.
     pub fn add(
         &mut self,
@@ -67,30 +87,39 @@ impl Reassembly {
             return link.take(batch, bytes);
         } else if known.is_none() && link.has(batch) {
             return true;
-        } else if offset + bytes.len() > MAX_BATCH || !self.has_room(link, batch) {
+        } else if offset + bytes.len() > MAX_BATCH || !self.has_room(link, batch, known.unwrap_or(0)) {
             return false;
         }
         let partial = self.batches.entry(batch).or_default();
         partial.insert(offset, bytes);
         partial.length = partial.length.or(is_last.then_some(offset + bytes.len()));
-        self.bytes = self.bytes + partial.bytes - known.unwrap_or(0);
-        let Some(is_taken) = partial.whole().map(|whole| link.take(batch, whole)) else { return true };
-        if is_taken {
-            self.bytes -= partial.bytes;
+        let is_taken = partial.whole().map(|whole| link.take(batch, whole));
+        let bytes = partial.bytes;
+        self.recount(known.unwrap_or(0), bytes);
+        if is_taken == Some(true) {
+            self.recount(bytes, 0);
             self.batches.remove(&batch);
         }
-        is_taken
+        is_taken != Some(false)
     }
 
-    fn has_room(&self, link: &impl Link, batch: u64) -> bool {
+    fn recount(&mut self, before: usize, after: usize) {
+        self.bytes = self.bytes + after - before;
+        self.held.fetch_add(after.wrapping_sub(before), Relaxed);
+    }
+
+    /// `known` is what the batch holds already.
+    fn has_room(&self, link: &impl Link, batch: u64, known: usize) -> bool {
+        let free = NODE_BYTES.saturating_sub(self.held.load(Relaxed));
         let is_next = || batch <= 1 || link.has(batch - 1);
-        self.bytes < MAX_BYTES || self.bytes < MAX_BYTES + 2 * MAX_BATCH && is_next()
+        self.bytes < MAX_BYTES.min(free) || known < free.clamp(ASSURED_BYTES, 2 * MAX_BATCH) && is_next()
     }
 
     /// Drops the batches that have come by another connection.
     pub fn tidy(&mut self, link: &impl Link) {
         while let Some(first) = self.batches.first_entry().filter(|first| link.has(*first.key())) {
-            self.bytes -= first.remove().bytes;
+            let bytes = first.remove().bytes;
+            self.recount(bytes, 0);
         }
     }
 }

@@ -8,6 +8,11 @@ use grano_vat::Time;
 const PERIOD: Duration = Duration::from_secs(10);
 /// Jitter delays some datagrams, and a queue all of them. So the queue is judged by the quickest of this many.
 const RECENT: usize = 8;
+/// A queue this long explains a loss, however long the path.
+const AMPLE_QUEUE: Duration = Duration::from_millis(3);
+/// A sample that exceeds twice the average by more than this shows that a node was paused, and is cut short.
+const PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_GUESS: Duration = Duration::from_millis(500);
 
 pub struct Rtt {
     pub smoothed: Duration,
@@ -21,6 +26,7 @@ pub struct Rtt {
 impl Rtt {
     /// `guess` is how long the handshake took. It serves until the first sample.
     pub fn new(guess: Duration) -> Self {
+        let guess = guess.min(LONGEST_GUESS);
         Self {
             smoothed: guess,
             variation: guess / 4,
@@ -32,6 +38,7 @@ impl Rtt {
     }
 
     pub fn record(&mut self, sample: Duration, now: Time) {
+        let sample = sample.min(2 * self.smoothed + PAUSE);
         if self.samples == 0 {
             *self = Self::new(sample);
         }
@@ -60,6 +67,6 @@ impl Rtt {
 
     /// Whether the queue is long enough to explain a loss, and stands out from the jitter.
     pub fn is_queueing(&self) -> bool {
-        self.queue() > (self.least() / 8).max(self.variation)
+        self.queue() > (self.least() / 8).min(AMPLE_QUEUE).max(self.variation)
     }
 }

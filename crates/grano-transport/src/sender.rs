@@ -15,6 +15,7 @@ use crate::mtu::Mtu;
 use crate::noise::Key;
 use crate::outbox::{Outbox, Piece};
 use crate::parity::Group;
+use crate::reassembly::Held;
 use crate::received::{ACK_DELAY, PROMPT_ACK_DELAY, Received};
 use crate::rtt::Rtt;
 use crate::secret::Secret;
@@ -34,20 +35,23 @@ const TURN_BYTES: usize = 256 << 10;
 const SCRAP: usize = 64;
 /// This many unanswered probes are an outage, which says nothing about how much the path loses or carries.
 const OUTAGE: u32 = 3;
+/// An outage that has lasted this long may be a firewall's doing.
+const STALL: Duration = Duration::from_millis(500);
 
 /// What all of a node's senders share.
 pub struct Shared {
     pub secret: Secret,
     pub protection: Protection,
     pub pool: Pool,
+    pub held: Held,
     pub lost: u64,
     pub parities: u64,
 }
 
 impl Shared {
     pub fn new(random: [u8; 32]) -> Self {
-        let (protection, pool) = Default::default();
-        Self { secret: Secret::new(random), protection, pool, lost: 0, parities: 0 }
+        let (protection, pool, held) = Default::default();
+        Self { secret: Secret::new(random), protection, pool, held, lost: 0, parities: 0 }
     }
 }
 
@@ -144,6 +148,10 @@ impl Sender {
     /// Whether all that it was given has arrived.
     pub fn is_done(&self) -> bool {
         !self.has_more && self.outbox.bytes == 0 && self.flight.oldest().is_none()
+    }
+
+    pub fn is_stalled(&self, now: Time) -> bool {
+        self.is_in_outage() && self.flight.oldest().is_some_and(|oldest| now > oldest.at + STALL)
     }
 
     fn is_in_outage(&self) -> bool {

@@ -16,6 +16,7 @@ use crate::connection::{Connection, Context};
 use crate::datagram::{BASE_SIZE, ConnectionId, Datagram, HEADER, Header, TAG, split};
 use crate::handshakes::{Handshakes, Opened};
 use crate::loss::Protection;
+use crate::reassembly::Reassembly;
 use crate::sender::Shared;
 use crate::socket::{Address, Socket, send_plain};
 
@@ -53,6 +54,8 @@ struct Entry {
     timer: Time,
     /// The other end seems to have forgotten it.
     is_reset: bool,
+    /// What it sends has gone unanswered for a while.
+    is_stalled: bool,
     /// Since when its link has been over.
     closing: Option<Time>,
     /// It gives way to whichever connection the other end sends on.
@@ -116,14 +119,25 @@ impl Transport {
         }
     }
 
-    /// When `link`'s connection was last shown to work both ways: zero if never, and `None` if it has none.
+    /// When `link`'s connection was last shown to work both ways: zero if never or if it has stalled since, and
+    /// `None` if it has none.
     pub fn proven(&self, link: LinkId) -> Option<Time> {
         let entry = &self.entries[self.links.get(&link)?.last()?];
         let sender = &entry.connection.sender;
-        (!entry.is_reset && sender.header().number < WORN).then_some(sender.proven.1)
+        (!entry.is_reset && sender.header().number < WORN).then_some(if entry.is_stalled {
+            Time(0)
+        } else {
+            sender.proven.1
+        })
     }
 
-    /// A link that has gained a connection, or may have lost its only one.
+    /// Whether `link`'s connection has opened, and has yet to be answered or to stall.
+    pub fn is_new(&self, link: LinkId) -> bool {
+        let entry = self.links.get(&link).and_then(|ids| ids.last()).map(|id| &self.entries[id]);
+        entry.is_some_and(|it| !it.is_reset && !it.is_stalled && it.connection.sender.proven.0 == 0)
+    }
+
+    /// A link that has gained a connection, or whose connection has stalled or may have been lost.
     pub fn next_changed(&mut self) -> Option<LinkId> {
         self.changed.pop_front()
     }
@@ -221,6 +235,7 @@ impl Transport {
         let context = context!(self, socket, now);
         let has_data = entry.connection.receive(&mut (&*self.vat, link), context, address, number, body);
         entry.is_reset = false;
+        entry.is_stalled = entry.is_stalled && entry.connection.sender.is_stalled(now);
         entry.set_timer(id, &mut self.timers);
         if entry.closing.is_some() {
             self.drop_if_done(socket, now, link);
@@ -246,13 +261,22 @@ impl Transport {
         self.drop_if_done(socket, now, link);
     }
 
-    fn add(&mut self, Opened { link, cursor, connection }: Opened) {
+    fn add(&mut self, Opened { link, cursor, mut connection }: Opened) {
+        connection.receiver.reassembly = Reassembly::new(self.shared.held.clone());
         let id = connection.sender.header().from;
         let remote = self.vat.links().status(link).map(|status| status.remote);
         debug!(node = ?remote, address = %connection.address.remote, "connected");
         // After crossed dials the ends may disagree on which is newest, so only one of them chooses.
         let follows = remote.is_some_and(|remote| remote.0 < self.vat.key().0);
-        let entry = Entry { link, connection, timer: Time::NEVER, is_reset: false, closing: None, follows };
+        let entry = Entry {
+            link,
+            connection,
+            timer: Time::NEVER,
+            is_reset: false,
+            is_stalled: false,
+            closing: None,
+            follows,
+        };
         self.entries.insert(id, entry.into());
         self.choose(link, id, cursor);
         if let [oldest, ref others @ ..] = self.links[&link][..]
@@ -325,6 +349,10 @@ impl Transport {
         for id in due {
             let entry = self.entries.get_mut(&id).expect("its timer was live");
             entry.connection.send(&mut (&*self.vat, entry.link), context!(self, socket, now));
+            if !entry.is_stalled && entry.connection.sender.is_stalled(now) {
+                entry.is_stalled = true;
+                self.changed.push_back(entry.link);
+            }
             entry.set_timer(id, &mut self.timers);
         }
         if self.handshakes.admission.deadline() <= now {

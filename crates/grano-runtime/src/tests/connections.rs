@@ -34,6 +34,7 @@ async fn a_caller_who_waits_for_each_reply_costs_one_packet_each_way() {
         for (before, after) in before.into_iter().zip(sent()) {
             // There is parity besides, until the path has proved clean.
             let parity = if numbers.start == 0 { after.repeats } else { 0 };
+            assert!(parity <= 2010, "{parity}");
             let (packets, calls) =
                 (after.packets_sent - before.packets_sent - parity, numbers.end - numbers.start);
             assert!((calls - 1..calls + 100).contains(&packets), "{packets}");

@@ -48,6 +48,19 @@ async fn a_first_call_rides_on_the_third_packet() {
 }
 
 #[tokio::test]
+async fn a_handshake_whose_first_datagrams_are_lost_is_repeated() {
+    for lose_initiations in [true, false] {
+        let ((alice, carol, relay), mut lost) = (relayed().await, 0);
+        relay.refuse_streams();
+        relay.filter(move |is_dialler, _| {
+            lost += usize::from(is_dialler == lose_initiations);
+            is_dialler != lose_initiations || lost > 2
+        });
+        assert_eq!(echo(&alice.reach(&carol), b"").await.unwrap(), 0);
+    }
+}
+
+#[tokio::test]
 async fn loss_and_small_paths_lose_and_repeat_nothing() {
     let (alice, _carol, relay, cap) = connected().await;
     burst(&cap, 1).await;
@@ -73,8 +86,10 @@ async fn a_link_moves_to_tcp_and_back_as_a_firewall_changes() {
     for blocks_replies_only in [false, true] {
         let (alice, carol, relay, cap) = connected().await;
         relay.filter(move |is_dialler, _| is_dialler && blocks_replies_only);
+        let handshakes = alice.driver.stats().dials;
         burst(&cap, 1).await;
         assert_eq!(alice.driver.stats().tcp_connections, 1);
+        assert_eq!(alice.driver.stats().dials, handshakes + 1, "TCP came before the link was overdue");
         relay.filter(|_, _| true);
         eventually("datagrams took over", || uses_datagrams(&alice) && uses_datagrams(&carol)).await;
         burst(&cap, 101).await;

@@ -2,15 +2,17 @@
 
 mod path;
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use grano_vat::MAX_BATCH;
+use grano_vat::{MAX_BATCH, Time};
 
 use self::path::{Conditions, Pair};
 use crate::Protection;
 use crate::datagram::BASE_SIZE;
 use crate::link::Link;
-use crate::reassembly::Reassembly;
+use crate::reassembly::{Held, Reassembly};
+use crate::rtt::Rtt;
 
 const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -99,6 +101,7 @@ fn a_bottleneck_is_filled_without_parity_and_hand_offs_pass_the_backlog() {
     let delays = pair.finish();
     // They wait in the path's own queue, which now and then drops one.
     assert!(delays[250..].iter().filter(|delay| **delay <= ms(62)).count() >= 47, "{:?}", &delays[250..]);
+    assert!(delays[250..].iter().all(|delay| *delay < ms(200)), "one repair is enough");
     assert!(delays[249] < ms(11_000), "12 MB took {:?}", delays[249]);
     assert!(pair.dropped * 50 < pair.sent, "{} of {} were dropped", pair.dropped, pair.sent);
 }
@@ -183,4 +186,32 @@ fn a_batch_is_put_together_from_overlapping_pieces_in_any_order() {
         assert!(reassembly.add(&mut link, 1, offset, end == batch.len(), &batch[offset..end]));
     }
     assert!(link.arrived[&1].0 == batch);
+}
+
+#[test]
+fn strangers_together_cannot_take_all_the_room_for_pieces() {
+    let (held, mut link) = (Held::default(), path::Batches::default());
+    let mut fill = |_| {
+        let mut reassembly = Reassembly::new(held.clone());
+        (2..).take_while(|batch| reassembly.add(&mut link, batch * 2, 1, false, &[0; 50_000])).count();
+        reassembly
+    };
+    let strangers: Vec<_> = (0..100).map(&mut fill).collect();
+    assert!(held.load(Relaxed) < 257 << 20);
+    let mut honest = Reassembly::new(held.clone());
+    assert!(
+        honest.add(&mut link, 1, 0, false, &[1; 50_000])
+            && honest.add(&mut link, 1, 50_000, true, &[1; 50_000])
+    );
+    assert!(link.has(1));
+    drop(strangers);
+    assert_eq!(held.load(Relaxed), 0);
+}
+
+#[test]
+fn a_pause_of_the_other_end_does_not_slow_the_next_repair() {
+    let mut rtt = Rtt::new(ms(4000));
+    rtt.record(ms(40), Time(1));
+    rtt.record(ms(4000), Time(2));
+    assert!(rtt.smoothed + 4 * rtt.variation < ms(250) && rtt.latest() < ms(250));
 }
