@@ -42,21 +42,21 @@ macro_rules! counters {
 }
 
 counters! {
-    /// Connections that are open now, and those over TCP that are being set up.
+    /// Connections that are open or being set up now.
     connections,
-    /// Those of them that are over TCP, because datagrams did not get through.
+    /// Those of them that are over TCP. This transport has none.
     tcp_connections,
-    /// Datagrams sent, and writes to TCP sockets.
+    /// Writes to sockets. Each is one packet, unless it is larger than the path allows.
     packets_sent,
-    /// Datagrams received, and reads from TCP sockets that returned data.
+    /// Reads from sockets that returned data.
     packets_received,
     /// Bytes written to sockets, encryption included.
     bytes_sent,
     /// Bytes read from sockets, encryption included.
     bytes_received,
-    /// Datagrams that were lost on the way, outages apart.
+    /// Packets that had to be retransmitted, outages apart.
     packets_lost,
-    /// Datagrams of parity, from which a lost one can be rebuilt.
+    /// Writes that were second copies of hand-offs.
     repeats,
     /// Outgoing connections started.
     dials,

@@ -1,7 +1,6 @@
 //! Real nodes on loopback.
 
 mod connections;
-mod datagrams;
 mod driver;
 mod relay;
 mod support;
