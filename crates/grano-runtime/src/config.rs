@@ -10,7 +10,7 @@ use crate::address::DialPolicy;
 /// Where a node listens, whom it may dial and how many cores it may use.
 #[derive(Clone, Debug)]
 pub struct NetConfig {
-    /// The UDP address to listen on. Port 0 picks a free one.
+    /// The address to listen on, for UDP and TCP. Port 0 picks a free one.
     pub listen: SocketAddr,
     /// The `host:port` hints that others get for this node. If empty, they get the listening address, or
     /// the machine's addresses when that is a wildcard.

@@ -14,8 +14,9 @@ use crate::address::own_hints;
 use crate::address_book::{AddressBook, Resolver};
 use crate::config::NetConfig;
 use crate::env::SystemEnv;
+use crate::network::Network;
 use crate::pool::WorkerPool;
-use crate::quic::{QuicTransport, Socket};
+use crate::port::Port;
 use crate::shard::Shard;
 use crate::stats::{Counters, NetStats};
 use crate::timers::Sleep;
@@ -27,7 +28,7 @@ const GRACE: Duration = Duration::from_secs(1);
 /// A running node: a vat, its threads and its sockets. Dropping it [closes](Self::close) it.
 pub struct Driver {
     pub(crate) runtime: Arc<Runtime>,
-    address: SocketAddr,
+    port: Arc<Port>,
     addresses: Arc<AddressBook>,
     counters: Arc<Counters>,
     stopping: Once,
@@ -36,6 +37,8 @@ pub struct Driver {
 impl Driver {
     /// Listens, and starts to run a new vat. If this is called within a tokio runtime, methods and tasks
     /// can use that runtime's timers and sockets.
+    ///
+    /// A link that falls back to TCP takes a file descriptor, and the process's limit on them is left as it is.
     pub fn start(net: NetConfig, config: Config, key: SecretKey) -> io::Result<Self> {
         let invalid = |problem: String| io::Error::new(io::ErrorKind::InvalidInput, problem);
         config.validate().map_err(|error| invalid(error.to_string()))?;
@@ -43,22 +46,22 @@ impl Driver {
             return Err(invalid("threads must be at least 1".into()));
         }
         let (poll, counters) = (Poll::new()?, Arc::new(Counters::default()));
-        let socket = Socket::bind(net.listen, poll.registry(), counters.clone()).map_err(|error| {
+        let port = Arc::new(Port::bind(net.listen, poll.registry()).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen on {}: {error}", net.listen))
-        })?;
-        let address = socket.address;
-        let hints = own_hints(&net.advertise, address)?;
+        })?);
+        let hints = own_hints(&net.advertise, port.address)?;
         let addresses = Arc::new(AddressBook::new(net.dial_policy, &hints));
         net.trusted.into_iter().for_each(|contact| addresses.trust(contact));
-        info!(node = %key.public(), %address, ?hints, "listening");
+        info!(node = %key.public(), address = %port.address, ?hints, "listening");
 
         let env = Arc::new(SystemEnv::new(poll.registry(), WorkerPool::new(net.threads, counters.clone())?)?);
         let vat = Vat::new(config, key.clone(), hints, env.clone());
         let resolver = Resolver::new(addresses.clone(), counters.clone(), env.wakeup.clone());
-        let quic = QuicTransport::new(&key, vat.clone(), socket, resolver, counters.clone())?;
-        let shard = Shard::new(vat.clone(), env.clone(), counters.clone(), poll, quic)?;
+        let network =
+            Network::new(&key, vat.clone(), poll.registry(), port.clone(), resolver, counters.clone())?;
+        let shard = Shard::new(vat.clone(), env.clone(), counters.clone(), poll, network)?;
         let runtime = Runtime::start(vat, env, shard)?;
-        Ok(Self { runtime, address, addresses, counters, stopping: Once::new() })
+        Ok(Self { runtime, port, addresses, counters, stopping: Once::new() })
     }
 
     /// The vat that this runs.
@@ -68,7 +71,7 @@ impl Driver {
 
     /// The address that the node listens on, with its real port.
     pub fn local_addr(&self) -> SocketAddr {
-        self.address
+        self.port.address
     }
 
     /// Exempts a contact that the operator supplied from the dial policy, as [`NetConfig::trusted`] does.
@@ -92,7 +95,7 @@ impl Driver {
         self.stop(true);
     }
 
-    /// Says goodbye on every link, frees the port and stops the threads. Blocks for a round trip, and for
+    /// Frees the port, says goodbye on every link and stops the threads. Blocks for a round trip, and for
     /// a second at most. If some node does not answer, the calls to it may not fail before its lease
     /// has run out, so the rest then happens in the background.
     pub fn close(&self) {
@@ -101,17 +104,18 @@ impl Driver {
 
     fn stop(&self, is_orderly: bool) {
         self.stopping.call_once(|| {
-            let runtime = self.runtime.clone();
+            let (runtime, port) = (self.runtime.clone(), self.port.clone());
             // A worker cannot wait for its own job to end.
             let may_block = !runtime.is_on_worker();
             if is_orderly {
                 runtime.vat.leave();
                 wait_until(|| !may_block || runtime.vat.has_left());
             } else {
+                port.free();
                 runtime.vat.close();
             }
             let counters = self.counters.clone();
-            let finish = move || wind_down(&runtime, &counters);
+            let finish = move || wind_down(&runtime, &port, &counters);
             match Builder::new().name("grano-shutdown".into()).spawn(finish.clone()) {
                 Ok(closer) => wait_briefly_until(|| !may_block || closer.is_finished()),
                 Err(_) => finish(),
@@ -120,8 +124,9 @@ impl Driver {
     }
 }
 
-fn wind_down(runtime: &Runtime, counters: &Counters) {
+fn wind_down(runtime: &Runtime, port: &Port, counters: &Counters) {
     wait_until(|| runtime.vat.has_left());
+    port.free();
     runtime.vat.close();
     // A fence always comes within a lease.
     wait_until(|| runtime.vat.is_fenced());

@@ -1,10 +1,10 @@
-//! Runs a [`grano_vat::Vat`] on worker threads, and carries its links over mutually authenticated QUIC.
+//! Runs a [`grano_vat::Vat`] on worker threads, and carries its links in datagrams, or over TLS on TCP.
 //!
 //! Programs use this crate through `grano::Node`. It needs Linux. `docs/network.md` describes the transport,
 //! the dial policy and the limits.
 //!
 //! A `shard` is a node's sockets, and one thread owns it at a time. `worker` is what each thread does, and
-//! `pool` gives the threads their roles. `output` says when a link's batches leave, and `quic` carries them.
+//! `pool` gives the threads their roles. `output` says when a link's batches leave, and `network` carries them.
 
 mod address;
 mod address_book;
@@ -14,14 +14,20 @@ mod config;
 mod dns;
 mod driver;
 mod env;
+mod network;
 mod output;
 mod pool;
-mod quic;
+mod port;
+mod route;
 mod shard;
+mod socket;
+mod spin;
 mod stats;
+mod tcp;
 #[cfg(test)]
 mod tests;
 mod timers;
+mod udp;
 mod wakeup;
 mod worker;
 

@@ -11,6 +11,7 @@ use std::hash::Hash;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use grano_transport::Protection;
 use grano_vat::{TICK, Time, Urgency};
 
 /// How often a busy node reads its sockets. A share waits for up to four readings.
@@ -30,7 +31,7 @@ const LONGEST_LEAD: Duration = Duration::from_millis(30);
 /// much of a packet's cost falls in the kernel or a hypervisor.
 const LATE: Duration = Duration::from_millis(3);
 const SHORTEST_STRETCH: Duration = Duration::from_millis(2);
-/// Beyond this, TCP's delayed acknowledgements leave in packets of their own.
+/// Beyond this, acknowledgements leave in packets of their own.
 const SWAMPED_STRETCH: Duration = Duration::from_millis(32);
 /// With fewer ordinary packets or links than these between reviews, packets are not what slows the machine.
 const MANY_PACKETS: u32 = 150;
@@ -158,8 +159,16 @@ impl<Link: Copy + Eq + Hash> OutputRule<Link> {
         self.stretch
     }
 
-    /// Whether the machine cannot afford to send anything twice.
-    pub fn is_swamped(&self) -> bool {
+    /// How much parity the machine can afford.
+    pub fn protection(&self) -> Protection {
+        match self.stretch {
+            Duration::ZERO => Protection::Everything,
+            _ if self.is_swamped() => Protection::Nothing,
+            _ => Protection::HandOffs,
+        }
+    }
+
+    fn is_swamped(&self) -> bool {
         self.stretch > SWAMPED_STRETCH
     }
 

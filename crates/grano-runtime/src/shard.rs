@@ -5,15 +5,16 @@ use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use grano_vat::{LinkId, TICK, Vat};
+use grano_vat::{LinkId, TICK, Time, Vat};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll};
 
 use crate::alarm::{Alarm, Interval};
 use crate::env::SystemEnv;
+use crate::network::Network;
 use crate::output::OutputRule;
 use crate::pool::PATIENCE;
-use crate::quic::QuicTransport;
+use crate::spin::Spin;
 use crate::stats::Counters;
 use crate::wakeup::WAKE;
 
@@ -25,7 +26,7 @@ pub(crate) struct Shard {
     vat: Arc<Vat>,
     env: Arc<SystemEnv>,
     counters: Arc<Counters>,
-    quic: QuicTransport,
+    network: Network,
     output: OutputRule<LinkId>,
     poll: Poll,
     events: Events,
@@ -34,6 +35,7 @@ pub(crate) struct Shard {
     interval: Interval,
     next_upkeep: Instant,
     last_sleep: Duration,
+    spin: Spin,
 }
 
 /// What a turn at the sockets says about the jobs that follow it.
@@ -50,7 +52,7 @@ impl Shard {
         env: Arc<SystemEnv>,
         counters: Arc<Counters>,
         poll: Poll,
-        quic: QuicTransport,
+        network: Network,
     ) -> io::Result<Self> {
         let (alarm, now) = (Alarm::new()?, Instant::now());
         poll.registry().register(&mut SourceFd(&alarm.as_raw_fd()), WAKE, Interest::READABLE)?;
@@ -58,7 +60,7 @@ impl Shard {
             vat,
             env,
             counters,
-            quic,
+            network,
             output: OutputRule::default(),
             poll,
             events: Events::with_capacity(EVENTS_PER_TURN),
@@ -67,6 +69,7 @@ impl Shard {
             interval: Interval::new()?,
             next_upkeep: now,
             last_sleep: Duration::ZERO,
+            spin: Spin::default(),
         })
     }
 
@@ -75,6 +78,7 @@ impl Shard {
         let start = Instant::now();
         self.env.wakeup.clear();
         self.send();
+        self.network.finish_turn();
         let sent = Instant::now();
         self.wait(sent);
         let woken = Instant::now();
@@ -94,20 +98,19 @@ impl Shard {
         }
         drop(links);
         while let Some(link) = self.output.next_urgent() {
-            self.quic.flush(link);
+            self.network.flush(link, true);
         }
         for link in unconnected {
             self.output.forget(link);
-            self.quic.maintain(link);
+            self.network.maintain(link);
         }
         for link in std::iter::from_fn(|| self.output.next_ordinary(now)).take(ORDINARY_LINKS_PER_TURN) {
-            self.quic.flush(link);
+            self.network.flush(link, false);
         }
-        self.quic.send_rest();
     }
 
     fn wait(&mut self, now: Instant) {
-        let Self { vat, env, poll, events, output, quic, .. } = self;
+        let Self { vat, env, poll, events, output, network, .. } = self;
         let mut poll = |events: &mut Events, block: bool| match poll
             .poll(events, (!block).then_some(Duration::ZERO))
         {
@@ -115,10 +118,10 @@ impl Shard {
             _ => {}
         };
         let time = vat.now();
-        let deadlines =
-            [env.timers.first_deadline(), quic.deadline(), output.deadline().map(|due| now + (due - time))];
+        let due = network.deadline().min(output.deadline().unwrap_or(Time::NEVER));
+        let deadlines = [env.timers.first_deadline(), Some(now + (due - time).min(TICK))];
         let deadline = deadlines.into_iter().flatten().fold(self.next_upkeep, Instant::min);
-        if deadline <= now || quic.has_work() || vat.has_jobs() && env.pool.has_room() {
+        if deadline <= now || network.has_work() || vat.has_jobs() && env.pool.has_room() {
             return poll(events, false);
         }
         if let Some(period) = output.poll_interval(time) {
@@ -127,9 +130,16 @@ impl Shard {
             if events.is_empty() && !env.wakeup.is_pending() {
                 self.counters.wakeups.add(1);
                 self.interval.wait(period);
-                quic.expect_input();
+                poll(events, false);
             }
             return;
+        }
+        let spin_until = deadline.min(now + self.spin.limit());
+        while spin_until > now && Instant::now() < spin_until {
+            poll(events, false);
+            if !events.is_empty() || env.wakeup.is_pending() {
+                return self.spin.record(now.elapsed());
+            }
         }
         if deadline < self.alarm_at || self.alarm_at <= now {
             self.alarm.set(deadline - now);
@@ -143,18 +153,16 @@ impl Shard {
             poll(events, block && !env.pool.has_stopped());
         });
         self.last_sleep = now.elapsed();
+        self.spin.record(self.last_sleep);
     }
 
     fn receive(&mut self, now: Instant) {
-        if self.events.iter().any(|event| event.token() != WAKE) {
-            self.quic.expect_input();
-        }
-        self.quic.receive(|link| self.output.heard(link));
+        let events = self.events.iter().filter(|event| event.token() != WAKE);
+        self.network.receive(events, |link| self.output.heard(link));
         if self.next_upkeep <= now {
             self.output.review(now - std::mem::replace(&mut self.next_upkeep, now + TICK));
             self.vat.tick();
-            self.quic.tick(now, !self.output.is_swamped());
+            self.network.tick(now, self.output.protection());
         }
-        self.quic.advance(now);
     }
 }

@@ -42,21 +42,21 @@ macro_rules! counters {
 }
 
 counters! {
-    /// Connections that are open or being set up now.
+    /// Connections that are open now, and those over TCP that are being set up.
     connections,
-    /// Those of them that are over TCP. This transport has none.
+    /// Those of them that are over TCP, because datagrams did not get through.
     tcp_connections,
-    /// Writes to sockets. Each is one packet, unless it is larger than the path allows.
+    /// Datagrams sent, and writes to TCP sockets.
     packets_sent,
-    /// Reads from sockets that returned data.
+    /// Datagrams received, and reads from TCP sockets that returned data.
     packets_received,
     /// Bytes written to sockets, encryption included.
     bytes_sent,
     /// Bytes read from sockets, encryption included.
     bytes_received,
-    /// Packets that had to be retransmitted, outages apart.
+    /// Datagrams that were lost on the way, outages apart.
     packets_lost,
-    /// Writes that were second copies of hand-offs.
+    /// Datagrams of parity, from which a lost one can be rebuilt.
     repeats,
     /// Outgoing connections started.
     dials,

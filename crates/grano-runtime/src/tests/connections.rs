@@ -1,9 +1,11 @@
 //! Dialling, and links whose connections fail.
 
+use std::time::Duration;
+
 use grano_vat::ErrorKind;
 
-use super::relay::Relay;
-use super::support::{Node, echo, eventually};
+use super::relay::{Relay, intrude};
+use super::support::{Node, echo, eventually, relayed};
 use crate::{DialPolicy, NetConfig};
 
 #[tokio::test]
@@ -23,17 +25,26 @@ async fn calls_of_every_size_come_back_in_order() {
 async fn a_caller_who_waits_for_each_reply_costs_one_packet_each_way() {
     let (alice, carol) = (Node::start(), Node::start());
     let cap = alice.reach(&carol);
-    for number in 0..2000 {
-        assert_eq!(echo(&cap, b"ping").await.unwrap(), number);
-    }
-    for node in [alice, carol] {
-        let packets = node.driver.stats().packets_sent;
-        assert!((2000..2100).contains(&packets), "{packets}");
+    let sent = || [&alice, &carol].map(|node| node.driver.stats());
+    for numbers in [0..2100, 2100..4100] {
+        let before = sent();
+        for number in numbers.clone() {
+            assert_eq!(echo(&cap, b"ping").await.unwrap(), number);
+        }
+        for (before, after) in before.into_iter().zip(sent()) {
+            // There is parity besides, until the path has proved clean.
+            let parity = if numbers.start == 0 { after.repeats } else { 0 };
+            assert!(parity <= 2010, "{parity}");
+            let (packets, calls) =
+                (after.packets_sent - before.packets_sent - parity, numbers.end - numbers.start);
+            assert!((calls - 1..calls + 100).contains(&packets), "{packets}");
+        }
     }
 }
 
 #[tokio::test]
 async fn crossed_dials_end_in_one_connection() {
+    let mut pairs = Vec::new();
     for _ in 0..20 {
         let (alice, carol) = (Node::start(), Node::start());
         let (there, back) = (alice.reach(&carol), carol.reach(&alice));
@@ -41,38 +52,29 @@ async fn crossed_dials_end_in_one_connection() {
             let (first, second) = (echo(&there, b"there"), echo(&back, b"back"));
             assert_eq!((first.await.unwrap(), second.await.unwrap()), (number, number));
         }
+        pairs.push((alice, carol, there));
+    }
+    for (alice, carol, there) in pairs {
         let single = |node: &Node| node.driver.stats().connections == 1;
         eventually("one connection was left", || single(&alice) && single(&carol)).await;
         assert_eq!(echo(&there, b"still").await.unwrap(), 10);
     }
 }
 
-/// Two nodes that can only meet through a relay.
-async fn relayed() -> (Node, Node, Relay) {
-    let (alice, relay) = (Node::start(), Relay::bind().await);
-    // Keeps Carol from dialling back.
-    let dial_policy = DialPolicy::PublicOnly;
-    let carol = Node::with(NetConfig { advertise: relay.hints.clone(), dial_policy, ..NetConfig::default() });
-    relay.forward_to(carol.driver.local_addr());
-    (alice, carol, relay)
-}
-
 #[tokio::test]
-async fn lost_packets_lose_and_repeat_nothing() {
+async fn lost_connections_lose_and_repeat_nothing() {
     let (alice, carol, relay) = relayed().await;
-    let mut packets = 0u32;
-    relay.lose(move |_, _| {
-        packets += 1;
-        packets.is_multiple_of(7)
-    });
     let cap = alice.reach(&carol);
-    for round in 0..20 {
-        let replies = [10, 2000, 20_000, 300_000, 5].map(|size| echo(&cap, &vec![7; size]));
-        for (number, reply) in (0..).zip(replies) {
-            assert_eq!(reply.await.unwrap(), round * 5 + number);
+    for round in 0..4 {
+        let mut replies = (0..200).map(|_| echo(&cap, &[7; 2000])).collect::<Vec<_>>().into_iter();
+        assert_eq!(replies.next().unwrap().await.unwrap(), round * 200);
+        relay.reset();
+        for (number, reply) in (1..).zip(replies) {
+            assert_eq!(reply.await.unwrap(), round * 200 + number);
         }
     }
-    assert_eq!(alice.driver.stats().handshakes, 1);
+    assert_eq!(echo(&cap, b"last").await.unwrap(), 800);
+    assert!(alice.driver.stats().handshakes > 1);
 }
 
 #[tokio::test]
@@ -80,24 +82,10 @@ async fn a_stalled_connection_is_replaced_within_the_lease() {
     let (alice, carol, relay) = relayed().await;
     let cap = alice.reach(&carol);
     assert_eq!(echo(&cap, b"before").await.unwrap(), 0);
-    // Nothing passes until a new handshake, which has a long header, begins.
-    let mut is_stalled = true;
-    relay.lose(move |_, packet| {
-        is_stalled &= packet[0] & 0x80 == 0;
-        is_stalled
-    });
+    relay.stall();
+    tokio::time::sleep(Duration::from_millis(50)).await;
     assert_eq!(echo(&cap, b"after").await.unwrap(), 1);
-    assert!(alice.driver.stats().dials > 1);
-}
-
-#[tokio::test]
-async fn the_first_call_leaves_in_the_third_flight() {
-    let (alice, carol, relay) = relayed().await;
-    // Alice hears Carol's first packet and no other.
-    let mut has_answered = false;
-    relay.lose(move |is_alice, _| !is_alice && std::mem::replace(&mut has_answered, true));
-    let _reply = echo(&alice.reach(&carol), b"first");
-    eventually("the call arrived", || carol.peer.stats().delivered > 0).await;
+    assert!(alice.driver.stats().handshakes > 1);
 }
 
 #[tokio::test]
@@ -144,13 +132,11 @@ async fn the_dial_policy_binds_hints_but_not_trusted_contacts() {
 }
 
 #[tokio::test]
-async fn junk_breaks_nothing() {
+async fn junk_and_silence_end_only_their_own_connection() {
     let (alice, carol) = (Node::start(), Node::start());
     let (cap, address) = (alice.reach(&carol), carol.driver.local_addr());
     assert_eq!(echo(&cap, b"").await.unwrap(), 0);
-    let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
-    for length in (0..1500).step_by(25) {
-        socket.send_to(&(0..length).map(|_| rand::random()).collect::<Vec<u8>>(), address).unwrap();
-    }
+    tokio::join!(intrude(address, b"GET / HTTP/1.1\r\n\r\n"), intrude(address, b""));
+    eventually("both were counted", || carol.driver.stats().handshakes_failed >= 2).await;
     assert_eq!(echo(&cap, b"").await.unwrap(), 1);
 }

@@ -1,6 +1,7 @@
 //! Real nodes on loopback.
 
 mod connections;
+mod datagrams;
 mod driver;
 mod relay;
 mod support;

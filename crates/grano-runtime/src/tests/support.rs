@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use grano_vat::{Call, Cap, Config, Contact, Method, Payload, Peer, Result, SecretKey, Servant};
 
-use crate::{Driver, NetConfig};
+use super::relay::Relay;
+use crate::{DialPolicy, Driver, NetConfig};
 
 /// Long enough that only a hang reaches it.
 const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Node {
     pub driver: Driver,
+    pub key: SecretKey,
     pub peer: Arc<Peer>,
 }
 
@@ -26,10 +28,14 @@ impl Node {
     }
 
     pub fn configured(net: NetConfig, lease: Duration) -> Self {
-        let driver = Driver::start(net, Config { lease, ..Config::default() }, new_key()).unwrap();
+        Self::keyed(net, Config { lease, ..Config::default() }, new_key())
+    }
+
+    pub fn keyed(net: NetConfig, config: Config, key: SecretKey) -> Self {
+        let driver = Driver::start(net, config, key.clone()).unwrap();
         let peer = driver.vat().add_peer(new_key());
         peer.set_root(peer.host(Box::new(Echo::default())));
-        Self { driver, peer }
+        Self { driver, key, peer }
     }
 
     pub fn contact(&self) -> Contact {
@@ -44,6 +50,16 @@ impl Node {
     pub fn reach(&self, other: &Node) -> Cap {
         self.reach_at(other, &other.contact().hints)
     }
+}
+
+/// Two nodes that can only meet through a relay. It starts by passing only TCP.
+pub async fn relayed() -> (Node, Node, Relay) {
+    let (alice, relay) = (Node::start(), Relay::bind().await);
+    // Keeps Carol from dialling back.
+    let dial_policy = DialPolicy::PublicOnly;
+    let carol = Node::with(NetConfig { advertise: relay.hints.clone(), dial_policy, ..NetConfig::default() });
+    relay.forward_to(carol.driver.local_addr());
+    (alice, carol, relay)
 }
 
 pub fn new_key() -> SecretKey {

@@ -1,5 +1,6 @@
 //! TLS 1.3 in which both ends prove a raw Ed25519 public key (RFC 7250).
 
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 
 use grano_vat::{PublicKey, SecretKey};
@@ -12,21 +13,21 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::sign::CertifiedKey;
 use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible,
-    ServerConfig, SignatureScheme,
+    CertificateError, ClientConfig, ClientConnection, Connection, DigitallySignedStruct, DistinguishedName,
+    Error, PeerIncompatible, ServerConfig, ServerConnection, SignatureScheme,
 };
 
 use super::randomness::{KernelRandom, KernelSeededX25519};
 
-const PROTOCOL: &[u8] = b"grano/2";
-
+/// It names the framing. The hellos name the protocol's version.
+const APPLICATION_PROTOCOL: &[u8] = b"grano/1";
 /// The DER that precedes an Ed25519 key's 32 bytes (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const SECRET_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 pub(crate) struct Tls {
-    pub(super) client: Arc<ClientConfig>,
-    pub(super) server: Arc<ServerConfig>,
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
 }
 
 impl Tls {
@@ -56,27 +57,36 @@ impl Tls {
             .with_custom_certificate_verifier(verifier.clone())
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity.clone())));
         client.resumption = Resumption::disabled();
-        client.alpn_protocols = vec![PROTOCOL.to_vec()];
+        client.alpn_protocols = vec![APPLICATION_PROTOCOL.to_vec()];
 
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity)));
-        server.alpn_protocols = vec![PROTOCOL.to_vec()];
+        server.alpn_protocols = vec![APPLICATION_PROTOCOL.to_vec()];
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
         Ok(Self { client: client.into(), server: server.into() })
     }
+
+    pub(crate) fn client(&self) -> Result<Connection, Error> {
+        // Keys decide who answered. An address as the name keeps it out of the handshake.
+        let name = ServerName::from(IpAddr::from(Ipv4Addr::UNSPECIFIED));
+        Ok(ClientConnection::new(self.client.clone(), name)?.into())
+    }
+
+    pub(crate) fn server(&self) -> Result<Connection, Error> {
+        Ok(ServerConnection::new(self.server.clone())?.into())
+    }
 }
 
 /// The key that the other end has proved, once the handshake is over.
-pub(crate) fn proven_key(connection: &quinn_proto::Connection) -> Option<PublicKey> {
+pub(crate) fn proven_key(connection: &Connection) -> Option<PublicKey> {
     if connection.is_handshaking() {
         return None;
     }
-    let keys = connection.crypto_session().peer_identity()?.downcast::<Vec<CertificateDer>>().ok()?;
-    parse_key(keys.first()?).ok()
+    parse_key(connection.peer_certificates()?.first()?).ok()
 }
 
 fn parse_key(der: &[u8]) -> Result<PublicKey, Error> {
@@ -154,8 +164,8 @@ impl ClientCertVerifier for ProofOfKey {
 
 #[cfg(test)]
 mod tests {
+    use rustls::SignatureAlgorithm;
     use rustls::sign::{Signer, SigningKey};
-    use rustls::{ClientConnection, Connection, ServerConnection, SignatureAlgorithm};
 
     use super::*;
 
@@ -186,10 +196,7 @@ mod tests {
     }
 
     fn handshake(client: &Tls, server: &Tls) -> Result<(), Error> {
-        let mut ends = [
-            Connection::from(ClientConnection::new(client.client.clone(), "a".try_into().unwrap())?),
-            Connection::from(ServerConnection::new(server.server.clone())?),
-        ];
+        let mut ends = [client.client()?, server.server()?];
         while ends.iter().any(|end| end.is_handshaking()) {
             let mut bytes = Vec::new();
             ends[0].write_tls(&mut bytes).unwrap();

@@ -1,0 +1,198 @@
+//! A node's links, and the two transports that may carry each.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::Instant;
+
+use foldhash::HashMap;
+use grano_transport::{Protection, Totals, Transport};
+use grano_vat::{LinkId, SecretKey, Time, Vat};
+use mio::Registry;
+use mio::event::Event;
+use tracing::debug;
+
+use crate::address_book::Resolver;
+use crate::port::Port;
+use crate::route::{Route, Step};
+use crate::stats::Counters;
+use crate::tcp::{Change, TcpTransport};
+use crate::udp::{Inbox, UdpSockets};
+
+pub(crate) struct Network {
+    vat: Arc<Vat>,
+    counters: Arc<Counters>,
+    datagrams: Transport,
+    sockets: UdpSockets,
+    inbox: Inbox,
+    tcp: TcpTransport,
+    resolver: Resolver,
+    routes: HashMap<LinkId, Route>,
+    /// Each route, by when it is due.
+    agenda: BTreeSet<(Time, LinkId)>,
+    /// What has been added to `counters`.
+    reported: Totals,
+}
+
+impl Network {
+    pub(crate) fn new(
+        key: &SecretKey,
+        vat: Arc<Vat>,
+        registry: &Registry,
+        port: Arc<Port>,
+        resolver: Resolver,
+        counters: Arc<Counters>,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            datagrams: Transport::new(vat.clone(), key, rand::random()),
+            sockets: UdpSockets::new(&port, registry, counters.clone())?,
+            inbox: Inbox::default(),
+            tcp: TcpTransport::new(key, vat.clone(), registry, port, counters.clone())?,
+            vat,
+            counters,
+            resolver,
+            routes: HashMap::default(),
+            agenda: BTreeSet::new(),
+            reported: Totals::default(),
+        })
+    }
+
+    /// Reads the sockets that `events` name, and tells `heard` of each link that brought something.
+    pub(crate) fn receive<'a>(
+        &mut self,
+        events: impl Iterator<Item = &'a Event>,
+        mut heard: impl FnMut(LinkId),
+    ) {
+        for event in events.filter(|event| !self.sockets.notice(event.token())) {
+            self.tcp.serve(event).map(&mut heard);
+        }
+        if self.sockets.has_input() {
+            let mut now = None;
+            self.sockets.read(&mut self.inbox, |sockets, address, datagram| {
+                let now = *now.get_or_insert_with(|| self.vat.now());
+                self.datagrams.receive(sockets, now, address, datagram).map(&mut heard);
+            });
+        }
+        self.tcp.advance();
+    }
+
+    /// Whether a turn has something to do though no socket reports anything new.
+    pub(crate) fn has_work(&self) -> bool {
+        self.sockets.has_input() || self.tcp.has_work() || self.resolver.has_answers()
+    }
+
+    /// When [`Self::finish_turn`] next has something to do.
+    pub(crate) fn deadline(&mut self) -> Time {
+        self.datagrams.deadline().min(self.agenda.first().map_or(Time::NEVER, |(due, _)| *due))
+    }
+
+    /// Sends a link's output on whatever connections it has.
+    pub(crate) fn flush(&mut self, link: LinkId, is_urgent: bool) {
+        self.datagrams.flush(&mut self.sockets, self.vat.now(), link, is_urgent);
+        if self.tcp.connections() > 0 {
+            self.routes
+                .get(&link)
+                .into_iter()
+                .flat_map(|route| &route.streams)
+                .for_each(|&it| self.tcp.flush(it));
+        }
+    }
+
+    /// Does all that has become due. It comes after the flushes, so that acknowledgements can ride on those.
+    pub(crate) fn finish_turn(&mut self) {
+        let now = self.vat.now();
+        self.datagrams.send(&mut self.sockets, now);
+        while let Some(link) = self.datagrams.next_changed() {
+            if let Some(route) = self.routes.get_mut(&link).filter(|_| self.datagrams.is_new(link)) {
+                route.opened(now);
+            }
+            self.maintain(link);
+        }
+        while let Some(change) = self.tcp.next_change() {
+            self.follow(change, now);
+        }
+        while let Some((link, addresses)) = self.resolver.next_answer() {
+            self.routes.get_mut(&link).into_iter().for_each(|route| route.resolved(addresses.clone(), now));
+            self.maintain(link);
+        }
+        while let Some(&(_, link)) = self.agenda.first().filter(|(due, _)| *due <= now) {
+            self.maintain(link);
+        }
+        self.report();
+    }
+
+    fn follow(&mut self, change: Change, now: Time) {
+        match change {
+            Change::Opened(link, token) => {
+                let Some(status) = self.vat.links().status(link) else { return self.tcp.discard(token) };
+                let route = self.routes.entry(link).or_insert_with(|| Route::new(status.remote, now));
+                route.attach(token, self.vat.key(), now).into_iter().for_each(|it| self.tcp.discard(it));
+                // What the link has said since then found no connection.
+                self.tcp.flush(token);
+                self.maintain(link);
+            }
+            Change::Closed { link, token, was_accepted, failure } => {
+                let Some(route) = self.routes.get_mut(&link) else { return };
+                route.detach(token, was_accepted, now);
+                failure.inspect(|(address, error)| route.failed(*address, error));
+                self.maintain(link);
+            }
+        }
+    }
+
+    /// Does whatever a link needs apart from sending: a dial, giving up, or closing.
+    pub(crate) fn maintain(&mut self, link: LinkId) {
+        let (status, now) = (self.vat.links().status(link), self.vat.now());
+        self.routes.get(&link).map(|route| self.agenda.remove(&(route.due, link)));
+        let Some(status) = status.filter(|status| !status.is_closed) else {
+            let streams = self.routes.remove(&link).into_iter().flat_map(|mut route| route.take_streams());
+            streams.for_each(|token| self.tcp.finish(token));
+            return self.datagrams.close(&mut self.sockets, now, link);
+        };
+        let route = self.routes.entry(link).or_insert_with(|| Route::new(status.remote, now));
+        loop {
+            match route.next_step(&status, now, self.datagrams.proven(link), self.tcp.dialling()) {
+                Step::Wait(due) => {
+                    route.due = due;
+                    self.agenda.insert((due, link));
+                    return;
+                }
+                Step::Resolve => {
+                    let contact = self.vat.links().contact(link);
+                    let addresses = contact.and_then(|contact| self.resolver.resolve(link, contact));
+                    addresses.into_iter().for_each(|addresses| route.resolved(addresses, now));
+                }
+                Step::Dial(address) => self.datagrams.dial(&mut self.sockets, now, link, address),
+                Step::FallBack(address) => match self.tcp.dial(link, status.remote, address) {
+                    Ok(token) => route.dialled(token, address, now),
+                    Err(error) => route.failed(address, &error),
+                },
+                Step::Close(streams) => streams.into_iter().for_each(|token| self.tcp.close_needless(token)),
+                Step::GiveUp(refusal) => {
+                    debug!(node = %status.remote, refusal, "cannot reach a node");
+                    let why = format!("cannot reach node {}: {refusal}", status.remote);
+                    return self.vat.links().abandon(link, &why);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn tick(&mut self, now: Instant, protection: Protection) {
+        self.datagrams.set_protection(protection);
+        self.tcp.tick(now);
+    }
+
+    fn report(&mut self) {
+        let (new, counters) = (self.datagrams.totals(), &self.counters);
+        counters.connections.set(new.connections + self.tcp.connections());
+        counters.tcp_connections.set(self.tcp.connections());
+        let old = std::mem::replace(&mut self.reported, new);
+        if new != old {
+            counters.dials.add((new.dials - old.dials) as usize);
+            counters.handshakes.add((new.handshakes - old.handshakes) as usize);
+            counters.handshakes_failed.add((new.handshakes_failed - old.handshakes_failed) as usize);
+            counters.packets_lost.set(new.lost as usize);
+            counters.repeats.set(new.parities as usize);
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! The node's port, for TCP and UDP. Any thread may free it, so that it is free as soon as the node stops.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Token};
+use parking_lot::Mutex;
+use socket2::Socket;
+
+use crate::socket;
+use crate::wakeup::WAKE;
+
+/// The listening UDP socket, and then those that dial over IPv4 and IPv6.
+pub(crate) const UDP_SOCKETS: usize = 3;
+pub(crate) const FIRST_UDP_TOKEN: usize = WAKE.0 + 1;
+/// TCP connections get the tokens after this.
+pub(crate) const LISTENER: Token = Token(FIRST_UDP_TOKEN + UDP_SOCKETS);
+/// How many ports the kernel may pick for TCP before one is free for UDP too.
+const PICKS: usize = 64;
+
+pub(crate) struct Port {
+    /// The TCP listener and the UDP socket.
+    sockets: Mutex<Option<(Socket, Socket)>>,
+    pub(crate) address: SocketAddr,
+}
+
+impl Port {
+    pub(crate) fn bind(wanted: SocketAddr, registry: &Registry) -> io::Result<Self> {
+        let mut picks = if wanted.port() == 0 { 1..PICKS } else { 0..0 };
+        loop {
+            let listener = socket::listen(wanted)?;
+            let address = listener.local_addr()?.as_socket().ok_or(ErrorKind::InvalidData)?;
+            // A socket shares its port only if both allow it, so this displaces none but one that was freed.
+            let datagrams = socket::for_datagrams(address)?;
+            datagrams.set_reuse_address(wanted.port() != 0)?;
+            match datagrams.bind(&address.into()) {
+                Err(error) if error.kind() == ErrorKind::AddrInUse && picks.next().is_some() => continue,
+                result => {
+                    result.map_err(|error| io::Error::new(error.kind(), format!("for UDP: {error}")))?
+                }
+            }
+            datagrams.set_reuse_address(false)?;
+            registry.register(&mut SourceFd(&listener.as_raw_fd()), LISTENER, Interest::READABLE)?;
+            return Ok(Self { sockets: Mutex::new(Some((listener, datagrams))), address });
+        }
+    }
+
+    pub(crate) fn datagrams(&self) -> io::Result<Socket> {
+        self.sockets.lock().as_ref().ok_or(ErrorKind::NotConnected)?.1.try_clone()
+    }
+
+    pub(crate) fn accept(&self) -> io::Result<(Socket, SocketAddr)> {
+        socket::accept(&self.sockets.lock().as_ref().ok_or(ErrorKind::WouldBlock)?.0)
+    }
+
+    /// The UDP socket still has goodbyes to carry, so it only lets another take the port over.
+    pub(crate) fn free(&self) {
+        self.sockets.lock().take().map(|(_, datagrams)| datagrams.set_reuse_address(true));
+    }
+}

@@ -1,0 +1,248 @@
+//! Decides when a link is dialled, where, and whether over TCP too.
+//!
+//! Datagrams come first. An address that does not answer them is dialled over TCP as well, and a TCP connection
+//! goes once datagrams have been shown to work. Every connection carries all of a link's batches and repeats are
+//! ignored, so one can be added or dropped at any moment.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use grano_vat::{LinkStatus, PublicKey, Time};
+use mio::Token;
+use smallvec::SmallVec;
+
+use crate::address_book::Addresses;
+
+/// The head start of one address over the next.
+const NEXT_ADDRESS: Duration = Duration::from_millis(50);
+/// The head start of datagrams over TCP, and of the end that dialled before over the other.
+const HEAD_START: Duration = Duration::from_millis(250);
+/// How long a new connection gets to prove itself before it is replaced or the back-off is forgotten.
+const PROBATION: Duration = Duration::from_secs(1);
+/// How long a node that was never reached may refuse connections, as one does while it starts.
+const PATIENCE: Duration = Duration::from_secs(2);
+const FIRST_BACKOFF: Duration = Duration::from_millis(100);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// How seldom a link that TCP carries tries datagrams again.
+const MAX_UPGRADE_BACKOFF: Duration = Duration::from_secs(60);
+/// Open TCP connections that the end which does not choose among them will keep.
+const MAX_OPEN: usize = 3;
+
+pub(crate) type Tokens = SmallVec<[Token; 2]>;
+
+pub(crate) struct Route {
+    remote: PublicKey,
+    /// The open TCP connections, oldest first.
+    pub(crate) streams: Tokens,
+    /// When it has asked to be looked at again.
+    pub(crate) due: Time,
+    attempts: Vec<Attempt>,
+    /// Addresses to dial over TCP unless they answer first, and when.
+    fallbacks: VecDeque<(Time, SocketAddr)>,
+    created: Time,
+    last_opened: Time,
+    /// When a TCP connection was last dialled or opened.
+    last_stream: Time,
+    /// TCP has been needed, so it gives datagrams no head start.
+    has_fallen_back: bool,
+    need: Need,
+    /// The addresses that this round has yet to try.
+    untried: VecDeque<SocketAddr>,
+    is_resolving: bool,
+    rounds: u32,
+    next_dial: Time,
+    /// Why the last attempt failed.
+    refusal: Option<String>,
+    /// An attempt in this round had no answer.
+    timed_out: bool,
+}
+
+/// A TCP dial under way.
+struct Attempt {
+    token: Token,
+    address: SocketAddr,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Need {
+    Connection,
+    /// TCP carries the link, and datagrams would be better.
+    Upgrade,
+}
+
+pub(crate) enum Step {
+    Wait(Time),
+    /// Find the node's addresses, and pass them to [`Route::resolved`].
+    Resolve,
+    Dial(SocketAddr),
+    /// Dial over TCP, and call [`Route::dialled`] or [`Route::failed`].
+    FallBack(SocketAddr),
+    Close(Tokens),
+    GiveUp(String),
+}
+
+impl Route {
+    pub(crate) fn new(remote: PublicKey, now: Time) -> Self {
+        Self {
+            remote,
+            streams: Tokens::new(),
+            due: Time::NEVER,
+            attempts: Vec::new(),
+            fallbacks: VecDeque::new(),
+            created: now,
+            last_opened: now,
+            last_stream: now,
+            has_fallen_back: false,
+            need: Need::Connection,
+            untried: VecDeque::new(),
+            is_resolving: false,
+            rounds: 0,
+            next_dial: now,
+            refusal: None,
+            timed_out: false,
+        }
+    }
+
+    /// Gives up its TCP connections, open or not.
+    pub(crate) fn take_streams(&mut self) -> Tokens {
+        self.streams.drain(..).chain(self.attempts.drain(..).map(|attempt| attempt.token)).collect()
+    }
+
+    /// Notes that a connection of either kind has opened.
+    pub(crate) fn opened(&mut self, now: Time) {
+        self.untried.clear();
+        self.fallbacks.clear();
+        self.last_opened = now;
+    }
+
+    /// Adds a TCP connection that has just opened, and returns those that it makes needless.
+    pub(crate) fn attach(&mut self, token: Token, own_key: PublicKey, now: Time) -> Tokens {
+        self.opened(now);
+        (self.last_stream, self.has_fallen_back) = (now, true);
+        self.attempts.retain(|attempt| attempt.token != token);
+        self.streams.push(token);
+        // After crossed dials the ends may disagree on which is newest, so only one of them chooses.
+        let keep = if own_key.0 < self.remote.0 { 1 } else { MAX_OPEN };
+        let older = self.streams.drain(..self.streams.len().saturating_sub(keep));
+        older.chain(self.attempts.iter().map(|attempt| attempt.token)).collect()
+    }
+
+    /// Removes a TCP connection that has ended. If the other end dialled it, that end gets to redial first.
+    pub(crate) fn detach(&mut self, token: Token, was_accepted: bool, now: Time) {
+        self.attempts.retain(|attempt| attempt.token != token);
+        self.streams.retain(|stream| *stream != token);
+        if was_accepted {
+            (self.need, self.next_dial) = (Need::Connection, now + HEAD_START);
+        }
+    }
+
+    /// What to do now. `proven` is [`grano_transport::Transport::proven`], and the node has `dialling` TCP dials
+    /// under way out of the most that it may.
+    pub(crate) fn next_step(
+        &mut self,
+        status: &LinkStatus,
+        now: Time,
+        proven: Option<Time>,
+        (dialling, max_dialling): (usize, usize),
+    ) -> Step {
+        let has_streams = !self.streams.is_empty() || !self.attempts.is_empty();
+        if has_streams && proven.is_some_and(|proven| proven > self.last_stream) {
+            self.has_fallen_back = false;
+            return Step::Close(self.take_streams());
+        }
+        // So unreachable nodes cannot keep a reachable one waiting.
+        let may_fall_back = dialling < if self.rounds > 2 { max_dialling / 2 } else { max_dialling };
+        while let Some((_, address)) = self.fallbacks.pop_front_if(|(time, _)| *time <= now) {
+            if may_fall_back && self.attempts.iter().all(|attempt| attempt.address != address) {
+                return Step::FallBack(address);
+            }
+        }
+        let probation = self.last_opened + PROBATION;
+        if now < probation && (proven.is_some() || !self.streams.is_empty()) {
+            return Step::Wait(probation);
+        }
+        let is_carried = proven > Some(Time(0)) || !self.streams.is_empty();
+        let check = (is_carried && !status.until_overdue.is_zero()).then(|| now + status.until_overdue);
+        let need = match (check, proven) {
+            (Some(check), Some(_)) => {
+                self.fallbacks.clear();
+                self.rounds = 0;
+                return Step::Wait(if has_streams { check.min(now + PROBATION) } else { check });
+            }
+            (Some(_), None) => Need::Upgrade,
+            (None, _) => Need::Connection,
+        };
+        if need != self.need {
+            (self.need, self.rounds, self.next_dial) = (need, 0, now);
+        }
+        self.next_dial(status, now, proven).unwrap_or_else(|| {
+            let next_dial = (!self.is_resolving).then_some(self.next_dial);
+            let times = [next_dial, check, self.fallbacks.front().map(|(time, _)| *time)];
+            Step::Wait(times.into_iter().flatten().fold(Time::NEVER, Time::min))
+        })
+    }
+
+    fn next_dial(&mut self, status: &LinkStatus, now: Time, proven: Option<Time>) -> Option<Step> {
+        if self.is_resolving || now < self.next_dial {
+            return None;
+        }
+        let Some(address) = self.untried.pop_front() else {
+            let is_hopeless = !status.is_bound
+                && !self.timed_out
+                && self.attempts.is_empty()
+                && now > self.created + PATIENCE;
+            let refusal = self.refusal.take_if(|_| is_hopeless);
+            (self.is_resolving, self.timed_out) = (refusal.is_none(), false);
+            return Some(refusal.map_or(Step::Resolve, Step::GiveUp));
+        };
+        if self.need == Need::Connection && self.fallbacks.iter().all(|(_, other)| *other != address) {
+            // Datagrams that have stalled have had their head start.
+            let has_failed = self.has_fallen_back || proven == Some(Time(0));
+            self.fallbacks.push_back((if has_failed { now } else { now + HEAD_START }, address));
+        }
+        // Strangers choose these addresses, so one that has never answered is sent little.
+        let is_worth_it = status.is_bound || (self.rounds + 1).is_power_of_two();
+        // A connection that has stalled keeps probing, and in most outages a new one would do no better.
+        let is_worth_it = is_worth_it && (proven.is_none() || status.until_overdue.is_zero());
+        self.next_dial = now + NEXT_ADDRESS;
+        if self.untried.is_empty() {
+            self.end_round(now);
+        }
+        is_worth_it.then_some(Step::Dial(address))
+    }
+
+    pub(crate) fn resolved(&mut self, addresses: Addresses, now: Time) {
+        self.is_resolving = false;
+        match addresses {
+            Ok(addresses) if addresses.is_empty() => self.next_dial = now + FIRST_BACKOFF,
+            Ok(addresses) => self.untried = addresses.into(),
+            Err(problem) => {
+                self.refusal = Some(problem);
+                self.end_round(now);
+            }
+        }
+    }
+
+    pub(crate) fn dialled(&mut self, token: Token, address: SocketAddr, now: Time) {
+        self.attempts.push(Attempt { token, address });
+        self.last_stream = now;
+    }
+
+    pub(crate) fn failed(&mut self, address: SocketAddr, error: &io::Error) {
+        self.timed_out |= error.kind() == ErrorKind::TimedOut;
+        self.refusal = Some(format!("{address}: {error}"));
+    }
+
+    /// The jitter keeps a crowd of nodes out of step.
+    fn end_round(&mut self, now: Time) {
+        let (first, most) = match self.need {
+            Need::Connection => (FIRST_BACKOFF, MAX_BACKOFF),
+            Need::Upgrade => (MAX_BACKOFF, MAX_UPGRADE_BACKOFF),
+        };
+        let backoff = (first * (1 << self.rounds.min(8))).min(most);
+        self.next_dial = now + backoff.mul_f64(rand::random_range(0.5..1.0));
+        self.rounds += 1;
+    }
+}

@@ -1,0 +1,54 @@
+//! Sockets, set up for small packets that must not wait.
+
+use std::io;
+use std::net::SocketAddr;
+
+use socket2::{Domain, Socket, Type};
+
+/// Unsent bytes that the kernel may hold. Beyond this, output waits in the vat, where small frames can
+/// pass large ones.
+const UNSENT_LIMIT: u32 = 32 * 1024;
+const BACKLOG: i32 = 4096;
+/// The kernel gives as much of this as its limits allow. One buffer serves all links.
+const BUFFER_BYTES: usize = 4 << 20;
+
+pub(crate) fn for_datagrams(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    socket.set_recv_buffer_size(BUFFER_BYTES)?;
+    socket.set_send_buffer_size(BUFFER_BYTES)?;
+    Ok(socket)
+}
+
+fn for_stream(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    socket.set_tcp_nodelay(true)?;
+    // The others take random loss for congestion, and a busy link then collapses. A kernel may not offer it.
+    let _ = socket.set_tcp_congestion(b"bbr");
+    socket.set_tcp_notsent_lowat(UNSENT_LIMIT)?;
+    Ok(socket)
+}
+
+/// Accepted sockets inherit the listener's options.
+pub(crate) fn listen(address: SocketAddr) -> io::Result<Socket> {
+    let listener = for_stream(address)?;
+    listener.set_reuse_address(true)?;
+    listener.bind(&address.into())?;
+    listener.listen(BACKLOG)?;
+    Ok(listener)
+}
+
+pub(crate) fn accept(listener: &Socket) -> io::Result<(Socket, SocketAddr)> {
+    let (socket, address) = listener.accept4(libc::SOCK_CLOEXEC | libc::SOCK_NONBLOCK)?;
+    Ok((socket, address.as_socket().ok_or(io::ErrorKind::InvalidData)?))
+}
+
+/// Starts to connect. Writes would block until that succeeds, and fail if it does not.
+pub(crate) fn connect(address: SocketAddr) -> io::Result<Socket> {
+    let socket = for_stream(address)?;
+    // Or the port that the kernel picks could keep a restarting node on this machine from listening.
+    socket.set_reuse_address(true)?;
+    match socket.connect(&address.into()) {
+        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
+        _ => Ok(socket),
+    }
+}

@@ -1,0 +1,74 @@
+//! Decides when to wait for work without sleeping.
+//!
+//! A call from another thread wakes four threads in turn, and each wake-up costs more than the call's own work.
+//! So in a quick conversation the owner keeps looking instead, as the kernel's halt polling does.
+
+use std::time::Duration;
+
+/// A wait that is shorter than this is worth spinning through, and a spin lasts no longer.
+const SHORT: Duration = Duration::from_micros(150);
+/// Short waits in a row before the first spin. Traffic at random times seldom has so many.
+const SHORTEST_STREAK: u32 = 8;
+const LONGEST_STREAK: u32 = 1024;
+
+pub(crate) struct Spin {
+    streak: u32,
+    /// It doubles when spins fail, as they do if the other end needs this very core.
+    needed: u32,
+}
+
+impl Default for Spin {
+    fn default() -> Self {
+        Self { streak: 0, needed: SHORTEST_STREAK }
+    }
+}
+
+impl Spin {
+    /// How long the next wait should spin.
+    pub(crate) fn limit(&self) -> Duration {
+        if self.streak >= self.needed { SHORT } else { Duration::ZERO }
+    }
+
+    /// Notes how long a wait took, spin and sleep together.
+    pub(crate) fn record(&mut self, wait: Duration) {
+        if wait < SHORT {
+            self.streak = self.streak.saturating_add(1);
+            return;
+        }
+        self.needed = match self.streak.checked_sub(self.needed) {
+            Some(SHORTEST_STREAK..) => SHORTEST_STREAK,
+            Some(_) => (2 * self.needed).min(LONGEST_STREAK),
+            None => self.needed,
+        };
+        self.streak = 0;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many of 10,000 waits spin. `wait` is told whether this one does.
+    fn spins(mut wait: impl FnMut(bool) -> Duration) -> usize {
+        let mut spin = Spin::default();
+        let next = |_: &u32| {
+            let spins = !spin.limit().is_zero();
+            spin.record(wait(spins));
+            spins
+        };
+        (0..10_000).filter(next).count()
+    }
+
+    #[test]
+    fn only_a_quick_conversation_spins() {
+        assert!(spins(|_| SHORT / 2) > 9900);
+        assert_eq!(spins(|_| 2 * SHORT), 0);
+        let at_random = |_| (2 * SHORT).mul_f64(-rand::random_range(1e-9..1.0_f64).ln());
+        assert!(spins(at_random) < 20);
+    }
+
+    #[test]
+    fn spins_that_keep_the_other_end_waiting_become_rare() {
+        assert!(spins(|spins| if spins { 2 * SHORT } else { SHORT / 4 }) < 20);
+    }
+}

@@ -1,0 +1,235 @@
+//! One connection's life: the TLS handshake, the exchange of hellos, a link's batches, and the end.
+//!
+//! An error from any method means that the connection must be dropped.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use grano_vat::{Cursor, LinkId, PublicKey, Transmit, Vat};
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Token};
+use smallvec::SmallVec;
+
+use super::stream::Stream;
+use crate::stats::Counters;
+
+/// A fresh socket follows sooner than TCP's own back-off would try a third time.
+const CONNECT_DEADLINE: Duration = Duration::from_secs(2);
+const HANDSHAKE_DEADLINE: Duration = Duration::from_secs(5);
+/// How long a connection that has said its last may wait for the other end to close.
+const CLOSE_DEADLINE: Duration = Duration::from_secs(2);
+/// What a connection may make us keep before it has a link.
+const MAX_HELLO: usize = 8 * 1024;
+/// What is taken from a link for one write, and what one connection may write before the others get their turn.
+const WRITE_SIZE: usize = 32 * 1024;
+const WRITE_SHARE: usize = 128 * 1024;
+const INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
+
+type Batches = SmallVec<[Transmit; 2]>;
+
+/// What all connections use.
+pub(super) struct Context {
+    pub(super) vat: Arc<Vat>,
+    pub(super) registry: Registry,
+    pub(super) counters: Arc<Counters>,
+}
+
+pub(super) struct Connection {
+    token: Token,
+    pub(super) address: SocketAddr,
+    pub(super) dialled: bool,
+    /// Whether it has ever carried a link.
+    pub(super) has_opened: bool,
+    started: Instant,
+    stream: Stream,
+    phase: Phase,
+    /// Output is waiting for the socket to report room.
+    backlogged: bool,
+}
+
+enum Phase {
+    /// We dialled, and wait for the other end to prove this key.
+    Dialling(LinkId, PublicKey),
+    /// We dialled and sent our hello.
+    Greeted(LinkId),
+    /// They dialled, and we wait for their hello.
+    Answering,
+    Open(LinkId, Cursor),
+    /// We have said our last. Closing with input unread would reset the connection and could lose it.
+    /// It may hold the answer to the link's goodbye.
+    Closing(Instant, Option<LinkId>),
+}
+
+impl Connection {
+    /// A connection that was dialled for a link to a node, or else accepted.
+    pub(super) fn new(
+        context: &Context,
+        token: Token,
+        address: SocketAddr,
+        stream: Stream,
+        dialled_for: Option<(LinkId, PublicKey)>,
+    ) -> io::Result<Self> {
+        context.registry.register(&mut SourceFd(&stream.socket().as_raw_fd()), token, INTEREST)?;
+        Ok(Self {
+            token,
+            address,
+            dialled: dialled_for.is_some(),
+            has_opened: false,
+            started: Instant::now(),
+            stream,
+            phase: dialled_for.map_or(Phase::Answering, |(link, remote)| Phase::Dialling(link, remote)),
+            backlogged: true,
+        })
+    }
+
+    pub(super) fn link(&self) -> Option<LinkId> {
+        match self.phase {
+            Phase::Dialling(link, _) | Phase::Greeted(link) | Phase::Open(link, _) => Some(link),
+            Phase::Answering | Phase::Closing(..) => None,
+        }
+    }
+
+    /// Whether it is a dial that has sent its hello, so that the other end may have chosen it.
+    pub(super) fn awaits_hello(&self) -> bool {
+        matches!(self.phase, Phase::Greeted(_))
+    }
+
+    /// Whether it may have something to write though its link reports nothing new.
+    pub(super) fn wants_write(&self) -> bool {
+        self.backlogged || !matches!(self.phase, Phase::Open(..))
+    }
+
+    /// Reads once. Returns whether anything came.
+    pub(super) fn read(&mut self, context: &Context, hung_up: bool, scratch: &mut [u8]) -> io::Result<bool> {
+        let Self { stream, phase, .. } = self;
+        let mut reply = None;
+        let length = stream.read(scratch, &context.counters, |remote, record| {
+            phase.receive(&context.vat, remote, record, &mut reply)
+        })?;
+        if let (Phase::Dialling(link, wanted), Some(remote)) = (&*phase, stream.remote()) {
+            if remote != *wanted {
+                return Err(io::Error::other(format!("another node answered, with the key {remote}")));
+            }
+            reply = Some(context.vat.links().hello(*link).ok_or_else(not_needed)?);
+            *phase = Phase::Greeted(*link);
+        }
+        if let Some(reply) = &reply {
+            stream.queue(reply)?;
+        }
+        if let (false, Phase::Open(..)) = (self.has_opened, phase) {
+            (self.has_opened, self.backlogged) = (true, true);
+        } else if !self.has_opened && stream.buffered() > MAX_HELLO {
+            return Err(io::Error::other("the hello is too long"));
+        }
+        // A short read emptied the socket, so the next data will be a new edge. A hang-up will not.
+        if length == scratch.len() || (hung_up && length > 0) {
+            self.requeue(context)?;
+        }
+        Ok(length > 0)
+    }
+
+    /// Reports the socket again if it is still ready, behind the others that are.
+    fn requeue(&self, context: &Context) -> io::Result<()> {
+        context.registry.reregister(&mut SourceFd(&self.stream.socket().as_raw_fd()), self.token, INTEREST)
+    }
+
+    /// Sends what its link has for it, unless it is waiting for room.
+    pub(super) fn flush(&mut self, context: &Context) -> io::Result<()> {
+        if self.backlogged { Ok(()) } else { self.write(context) }
+    }
+
+    /// Writes what is queued, and then more for as long as the socket has room.
+    pub(super) fn write(&mut self, context: &Context) -> io::Result<()> {
+        let (mut written, mut has_more) = (0, true);
+        loop {
+            self.backlogged = !self.stream.write(&context.counters)?;
+            if self.backlogged || !has_more {
+                return Ok(());
+            }
+            let (link, cursor) = match &mut self.phase {
+                Phase::Open(link, cursor) => (*link, cursor),
+                Phase::Closing(_, link) => {
+                    let status = link.and_then(|link| context.vat.links().status(link));
+                    let is_done = status.is_none_or(|status| status.is_fenced);
+                    return if is_done { self.stream.finish() } else { Ok(()) };
+                }
+                _ => return Ok(()),
+            };
+            if written >= WRITE_SHARE {
+                self.backlogged = true;
+                return self.requeue(context);
+            }
+            let (mut batches, mut links, limit) = (Batches::new(), context.vat.links(), written + WRITE_SIZE);
+            while written < limit
+                && let Some(batch) = links.transmit(link, cursor)
+            {
+                written += batch.bytes.len();
+                batches.push(batch);
+            }
+            drop(links);
+            has_more = written >= limit;
+            batches.iter().try_for_each(|batch| self.stream.queue(&batch.bytes))?;
+        }
+    }
+
+    /// Sends the last words of a link that has ended.
+    pub(super) fn finish(&mut self, context: &Context) -> io::Result<()> {
+        let Phase::Open(link, cursor) = &mut self.phase else {
+            return Err(not_needed());
+        };
+        loop {
+            let Some(batch) = context.vat.links().transmit(*link, cursor) else { break };
+            self.stream.queue(&batch.bytes)?;
+        }
+        self.phase = Phase::Closing(Instant::now(), Some(*link));
+        self.write(context)
+    }
+
+    /// Whether it has taken too long to open or to close.
+    pub(super) fn is_late(&self, now: Instant) -> bool {
+        let deadline = match self.phase {
+            Phase::Open(..) => return false,
+            Phase::Closing(since, _) => since + CLOSE_DEADLINE,
+            Phase::Dialling(..) if !self.stream.is_connected() => self.started + CONNECT_DEADLINE,
+            _ => self.started + HANDSHAKE_DEADLINE,
+        };
+        now >= deadline
+    }
+}
+
+pub(super) fn not_needed() -> io::Error {
+    io::Error::new(ErrorKind::Interrupted, "no longer needed")
+}
+
+impl Phase {
+    fn receive(
+        &mut self,
+        vat: &Vat,
+        remote: PublicKey,
+        record: &[u8],
+        reply: &mut Option<Vec<u8>>,
+    ) -> io::Result<()> {
+        match *self {
+            Self::Open(link, _) | Self::Closing(_, Some(link)) => {
+                vat.links().receive(link, record).map_err(io::Error::other)?;
+            }
+            Self::Greeted(link) => {
+                *self = Self::Open(link, vat.links().confirm(link, record).map_err(io::Error::other)?);
+            }
+            Self::Answering => {
+                let accepted = vat.links().accept(remote, record);
+                *reply = Some(accepted.reply);
+                *self = match accepted.link {
+                    Some((link, cursor)) => Self::Open(link, cursor),
+                    None => Self::Closing(Instant::now(), None),
+                };
+            }
+            Self::Dialling(..) => return Err(io::Error::other("the other end spoke before our hello")),
+            Self::Closing(_, None) => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,10 @@
+//! Carries links over TLS on TCP, where datagrams do not get through.
+
+mod connection;
+mod framing;
+mod randomness;
+mod stream;
+mod tls;
+mod transport;
+
+pub(crate) use self::transport::{Change, TcpTransport};
