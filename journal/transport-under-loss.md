@@ -1,5 +1,7 @@
 # The transport under packet loss
 
+This was the choice for release 0.1.0. [Datagrams](datagrams.md) replaced it.
+
 ## The problem
 
 A share is three packets, so at 1% loss one share in 30 loses one, and recovery sets the p99. On `lossy.toml` plain TCP gave a
