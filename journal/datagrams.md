@@ -37,7 +37,7 @@ Three things could not be done in quinn: a packet that needs no acknowledgement,
 Against that, Noise left us the cookies, the checks of new addresses and the reassembly. A review and the simulator found faults in all three within minutes: a copied initiation could aim a connection at another address,
 crossed dials could echo a stamp that the link had not sent, and pieces in falling order cost 16 MB of copying each. QUIC would have had none of the first and last.
 
-Streams alone, with no parity, gave QUIC a p99 of 52 ms. So removing the stall is worth a factor of three, and parity the other twenty.
+Streams alone, with no parity, gave QUIC a p99 of 52 ms on six nodes of a shared machine. So ending the stall is worth about a factor of three, and parity the rest.
 
 ## Choices within it
 
