@@ -153,6 +153,8 @@ pub enum Fault {
     Mute,
     /// From the node this many places further on.
     CutFrom(usize),
+    /// From its two keepers, while the others still reach it.
+    CutFromKeepers,
     Reset,
 }
 

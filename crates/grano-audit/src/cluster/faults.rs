@@ -73,13 +73,13 @@ impl Member {
         self.expect_running()?;
         let (process, from) = (self.spec.process, now());
         let (me, others) = (process.node, (0..self.spec.relays.len()).filter(|&node| node != process.node));
+        let ahead = |step| (me + step) % self.spec.relays.len();
+        let both_ways = |other| [(me, other), (other, me)];
         let cuts: Vec<_> = match fault {
-            Fault::Isolate => others.flat_map(|other| [(me, other), (other, me)]).collect(),
+            Fault::Isolate => others.flat_map(both_ways).collect(),
             Fault::Mute => others.map(|other| (me, other)).collect(),
-            Fault::CutFrom(step) => {
-                let other = (me + step) % self.spec.relays.len();
-                vec![(me, other), (other, me)]
-            }
+            Fault::CutFrom(step) => both_ways(ahead(step)).into(),
+            Fault::CutFromKeepers => [ahead(1), ahead(2)].map(both_ways).concat(),
             _ => Vec::new(),
         };
         self.network.cut(&cuts);

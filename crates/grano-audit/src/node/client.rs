@@ -112,13 +112,14 @@ pub fn noted<T>(doing: &str, result: grano::Result<T>) -> Option<T> {
     result.map_err(|error| log(Event::Trouble { doing: doing.into(), failure: error.into() })).ok()
 }
 
-pub async fn run(hermit: &Peer) -> Result<()> {
+pub async fn run(node: &Node, hermit: &Peer) -> Result<()> {
     let spec = &client().spec;
     spec.folder.reached(Phase::Load).await;
     let desks = (0..spec.relays.len() * (TENANTS + 1)).map(keep_desk_open);
     tokio::select! {
         _ = futures_util::future::join_all(desks) => {}
         () = start_references() => {}
+        _ = futures_util::future::join_all([1, 2].map(|step| revoke_at_takeovers(node, step))) => {}
         () = super::hermit::run(hermit, spec) => {}
         () = spec.folder.reached(Phase::Rest) => client().is_resting.store(true, Ordering::Relaxed),
     }
@@ -235,6 +236,35 @@ async fn revoke(pass: Pass) {
     sleep(delay).await;
     let Some(counter) = counter_of(pass.ticket.host()).filter(|_| !is_resting()) else { return };
     noted("revoking", counter.desk.revoke(pass.ticket.grant_id(), gate).await);
+}
+
+/// Keeps shares of a node that this one keeps for in use, and revokes them the moment that it stands in for that node,
+/// which may be running still.
+async fn revoke_at_takeovers(node: &Node, step: usize) {
+    let spec = &client().spec;
+    let home = (spec.process.node + spec.relays.len() - step) % spec.relays.len();
+    let desks: Vec<_> = (0..TENANTS).filter_map(|tenant| spec.folder.read_desk(home, tenant)).collect();
+    let (home, length) = (super::key(home).public(), cert_ttl() * 2 / 3);
+    let mut in_use = VecDeque::new();
+    for tick in 0_u64.. {
+        sleep(length / 400).await;
+        if node.ledger_status().iter().any(|ledger| ledger.home == home && ledger.is_serving) {
+            for (Pass { ticket, authority }, desk) in in_use.drain(..) {
+                let gate = *authority.gates.last().expect("a ticket has a grant");
+                let revoked = client().me.open::<Desk>(desk).revoke(ticket.grant_id(), gate);
+                revoked.on_reply(|revoked| _ = noted("revoking", revoked));
+            }
+        } else if tick % 30 == 0 {
+            let with_desk = |pass: &Pass| {
+                let (_, desk) = desks.iter().find(|(tenant, _)| *tenant == pass.authority.tenant)?;
+                Some((pass.clone(), desk))
+            };
+            let Some((pass, desk)) = client().passes.lock().iter().find_map(with_desk) else { continue };
+            sharing::spread(open(&pass, &pass.ticket, Origin::Opened), length);
+            in_use.push_front((pass, desk));
+            in_use.truncate(12);
+        }
+    }
 }
 
 /// Has another peer of this node claim the identifier of `cell`, now and after it may have been released.
