@@ -54,3 +54,56 @@ The audit as it stood found the first two, in 3.6 million deliveries. Each fault
   excuses only pauses that the audit made, so a starved machine may trip it.
 - Any `Overloaded` before the storm is a violation. One run had one, at a load average of 70 on 32 cores, when a large reply
   held a popular object for 1.1 s.
+
+## Datagrams and membranes
+
+Links moved to UDP, and a grant became a membrane. The audit's relays passed only TCP, so it would have tested the fallback alone, and its
+model said that a returned object outlives a revocation.
+
+| Promise | Load | Rule |
+|---|---|---|
+| Nothing short of a long outage gives a wrong answer or breaks a reference. | Each node's paths get new conditions every 4 to 12 s, on top of the faults. No rule reads them. | All |
+| Datagrams carried the run. | Each node reports its connections once a second. About 85% are over UDP. | `Progress` |
+| A revocation ends all that came out of the share. | Results, forwarders, minted tickets, listeners and what is sent to them stay in use across it, in other hands too. | `Revocation` |
+| It ends nothing that was given outright, or that a first contact led to. | The same. | `NeedlessFailure` |
+| That holds while a deposed home still runs. | A node is cut from its keepers alone, and a keeper revokes as soon as it serves. | `Revocation` |
+
+Whoever asks for a reference writes down what should end it, from the documented rules. Asking grano for a reference's gates would have
+been shorter, and would have agreed with any mistake of its own.
+
+A forwarder promises less than a reference does, and the rules follow the documents there. Only a message *sent* after a revocation or a break
+must not arrive, deadlines are not judged, and each forwarder has its own 60 s.
+
+### Whether it sees a leak
+
+`GRANO_REMOVE_RULE` takes a rule out of a build with `--features grano/sabotage`. The first six ran for 20 s each.
+
+| Rule taken out | `Revocation` violations |
+|---|---|
+| `GateResults` | 3,445 |
+| `Forward` | 2,506 |
+| `GateResolutions` | 1,274 |
+| `GuardArguments` | 753 |
+| `GateNotices` | 474 |
+| `SelfKeepsGates` | None. No object in the load returns a stored reference to itself through a first contact. |
+| `GuardAwaitsLease` | None in a 200 s storm, until keepers revoked at a takeover. Then 5, in one of two storms. |
+
+### What it found
+
+| Fault | Seen |
+|---|---|
+| A ticket that another node's object minted behind a forwarder outlived the revocation. | 2 tickets in the first run that tried |
+| An awaited promise said `Revoked` of a method that had run. | 1 to 13 in a run |
+| A forwarder was unequal to itself when its target returned it. | 8 to 25 in a run |
+| A hand-off that waited 2 s for its giver broke, so a 4 s outage broke references. | Up to 31 in a run |
+| TCP was tried only after 3.5 s without datagrams. A 4 s pause on top of that cost a node its ledger. | 1 in 6 runs, and 700 references broke |
+| A call waited 30 s for a false claim that was sent after it, and so did all behind it. | 2 or 3 in most runs |
+| Two references to one object were unequal on a method's first line, in a pipelined call. | 2 in 2 runs |
+
+### Wrong guesses
+
+- The first measure of a busy machine was how late a sleeping thread woke. The scheduler favours sleepers, so it showed nothing at a load
+  average of 70. It is now the time that threads spend on a run queue.
+- A first-contact ticket minted for a first-contact reference seemed to leak, 819 times. The model had made the parent a membrane, and neither is one.
+- An object behind a forwarder seemed to leak for 72 s. Two links had broken in turn, and each kept its exports for a certificate's life.
+- A removed tenant seemed to get through a revoked share. It was sending on a listener that had no gate of its own, which nothing forbids.
