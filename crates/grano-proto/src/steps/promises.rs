@@ -77,7 +77,6 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn import_promise(
         &mut self,
         s: u32,
-        batch: u64,
         promise: ExportId,
         identity: Option<Identity>,
         hops: u8,
@@ -96,7 +95,7 @@ impl<H: Host> Endpoint<H> {
         }
         let (cap, resolver) = self.host.promise(identity);
         self.host.lengthen(&cap, hops);
-        let claim = identity.map(|identity| self.claim(s, &cap, identity, Some((s, batch))));
+        let claim = identity.map(|identity| self.claim(s, &cap, identity, Some(s)));
         let row = ImportedPromise {
             session: s,
             cap: cap.clone(),
@@ -146,7 +145,7 @@ impl<H: Host> Endpoint<H> {
         let mut waits = Waits::new();
         match claim {
             None if claimed.is_some() => {}
-            None => self.note_waits(s, context.batch, &received, &mut waits),
+            None => self.note_waits(s, &received, &mut waits),
             Some(outer) => {
                 let inner = received.claim.filter(|&inner| inner != outer && received.identity == claimed);
                 match inner.and_then(|inner| self.claims.get_mut(inner)) {
@@ -198,13 +197,7 @@ impl<H: Host> Endpoint<H> {
 
 /// Claims.
 impl<H: Host> Endpoint<H> {
-    pub(crate) fn claim(
-        &mut self,
-        s: u32,
-        cap: &H::Cap,
-        identity: Identity,
-        promised_by: Option<(u32, u64)>,
-    ) -> Id {
+    pub(crate) fn claim(&mut self, s: u32, cap: &H::Cap, identity: Identity, promised_by: Option<u32>) -> Id {
         let holder = self.sessions[s].peer;
         self.claims.insert(Claim { cap: cap.clone(), holder, identity, promised_by, waiters: Vec::new() })
     }
@@ -219,12 +212,10 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Adds the claims that must settle before the receiver can be trusted to compare this reference.
-    pub(crate) fn note_waits(&self, s: u32, batch: u64, received: &Received<H>, waits: &mut Waits) {
+    pub(crate) fn note_waits(&self, s: u32, received: &Received<H>, waits: &mut Waits) {
         let Some(identity) = received.identity.filter(|_| Rule::AwaitConfirmation.holds()) else { return };
         let (holder, before) = (self.sessions[s].peer, waits.len());
-        waits.extend(
-            self.claims.rivals(holder, identity, s, batch).filter(|&rival| Some(rival) != received.claim),
-        );
+        waits.extend(self.claims.rivals(holder, identity, s).filter(|&rival| Some(rival) != received.claim));
         if let Some(own) = received.claim.filter(|_| waits.len() > before || self.holds(holder, identity)) {
             mark("a message waited for a confirmation");
             waits.push(own);

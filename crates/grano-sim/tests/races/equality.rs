@@ -190,14 +190,3 @@ fn a_gift_that_is_itself_passed_on_outlasts_an_outage() {
         assert_eq!((s.outcome(write), s.try_out(daves)), (Some(Ok(())), Ok(())));
     });
 }
-
-#[test]
-fn a_message_does_not_wait_for_a_claim_that_was_sent_after_it_and_came_first() {
-    stage(|s, object| {
-        let (other, lie) = (s.another(), s.claim(object, false).unwrap());
-        let (first, _) = s.lose(0.5, |s| s.post(other, Op::Echo, &[object], compared()));
-        s.call(object, Op::Echo, &[lie]);
-        s.wait(1.0);
-        assert_eq!(s.outcome(first), Some(Ok(())));
-    });
-}
