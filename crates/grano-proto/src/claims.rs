@@ -18,8 +18,9 @@ pub struct Claim<H: Host> {
     pub cap: H::Cap,
     pub holder: PeerId,
     pub identity: Identity,
-    /// A promise need never resolve, so only the messages of the session that made it wait for it.
-    pub promised_by: Option<u32>,
+    /// A promise need never resolve, so only the messages of the session that made it wait for it, and only
+    /// from the batch that brought it on.
+    pub promised_by: Option<(u32, u64)>,
     pub waiters: Vec<Waiter<H>>,
 }
 
@@ -77,9 +78,21 @@ impl<H: Host> Claims<H> {
         Some(claim)
     }
 
-    /// The holder's claims on an object that a message from `session` may wait for.
-    pub fn rivals(&self, holder: PeerId, identity: Identity, session: u32) -> impl Iterator<Item = Id> {
-        let counts = move |id: &Id| self.rows[id.slot].promised_by.is_none_or(|by| by == session);
+    pub fn is_promised(&self, claim: Id) -> bool {
+        self.rows[claim.slot].promised_by.is_some()
+    }
+
+    /// The holder's claims on an object that a message from `session`, in `batch`, may wait for.
+    pub fn rivals(
+        &self,
+        holder: PeerId,
+        identity: Identity,
+        session: u32,
+        batch: u64,
+    ) -> impl Iterator<Item = Id> {
+        let counts = move |id: &Id| {
+            self.rows[id.slot].promised_by.is_none_or(|(by, since)| by == session && since <= batch)
+        };
         self.recent.get(&(holder, identity)).into_iter().flatten().copied().filter(counts)
     }
 

@@ -77,6 +77,7 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn import_promise(
         &mut self,
         s: u32,
+        batch: u64,
         promise: ExportId,
         identity: Option<Identity>,
         hops: u8,
@@ -95,7 +96,7 @@ impl<H: Host> Endpoint<H> {
         }
         let (cap, resolver) = self.host.promise(identity);
         self.host.lengthen(&cap, hops);
-        let claim = identity.map(|identity| self.claim(s, &cap, identity, Some(s)));
+        let claim = identity.map(|identity| self.claim(s, &cap, identity, Some((s, batch))));
         let row = ImportedPromise {
             session: s,
             cap: cap.clone(),
@@ -145,7 +146,7 @@ impl<H: Host> Endpoint<H> {
         let mut waits = Waits::new();
         match claim {
             None if claimed.is_some() => {}
-            None => self.note_waits(s, &received, &mut waits),
+            None => self.note_waits(s, context.batch, &received, &mut waits),
             Some(outer) => {
                 let inner = received.claim.filter(|&inner| inner != outer && received.identity == claimed);
                 match inner.and_then(|inner| self.claims.get_mut(inner)) {
@@ -197,7 +198,13 @@ impl<H: Host> Endpoint<H> {
 
 /// Claims.
 impl<H: Host> Endpoint<H> {
-    pub(crate) fn claim(&mut self, s: u32, cap: &H::Cap, identity: Identity, promised_by: Option<u32>) -> Id {
+    pub(crate) fn claim(
+        &mut self,
+        s: u32,
+        cap: &H::Cap,
+        identity: Identity,
+        promised_by: Option<(u32, u64)>,
+    ) -> Id {
         let holder = self.sessions[s].peer;
         self.claims.insert(Claim { cap: cap.clone(), holder, identity, promised_by, waiters: Vec::new() })
     }
@@ -212,11 +219,18 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Adds the claims that must settle before the receiver can be trusted to compare this reference.
-    pub(crate) fn note_waits(&self, s: u32, received: &Received<H>, waits: &mut Waits) {
+    pub(crate) fn note_waits(&self, s: u32, batch: u64, received: &Received<H>, waits: &mut Waits) {
         let Some(identity) = received.identity.filter(|_| Rule::AwaitConfirmation.holds()) else { return };
-        let (holder, before) = (self.sessions[s].peer, waits.len());
-        waits.extend(self.claims.rivals(holder, identity, s).filter(|&rival| Some(rival) != received.claim));
-        if let Some(own) = received.claim.filter(|_| waits.len() > before || self.holds(holder, identity)) {
+        let (holder, link) = (self.sessions[s].peer, self.sessions[s].link);
+        let rivals =
+            |batch| self.claims.rivals(holder, identity, s, batch).filter(|&it| Some(it) != received.claim);
+        waits.extend(rivals(batch));
+        // A batch that is missing may bring a rival, which will wait for its own claim but not for a later promise.
+        let may_have_rival = |own| {
+            let is_early = batch - 1 > self.links[link].arrivals.through;
+            rivals(u64::MAX).next().is_some() || is_early && self.claims.is_promised(own)
+        };
+        if let Some(own) = received.claim.filter(|&own| may_have_rival(own) || self.holds(holder, identity)) {
             mark("a message waited for a confirmation");
             waits.push(own);
         }

@@ -261,7 +261,7 @@ impl<H: Host> Endpoint<H> {
             }
             let received = self.read_one(context, s, descriptor?)?;
             if content.compared {
-                self.note_waits(s, &received, &mut read.waits);
+                self.note_waits(s, context.batch, &received, &mut read.waits);
             }
             read.confirmed = received.identity.filter(|_| received.claim.is_none());
             read.payload.caps.push(received.cap);
@@ -312,7 +312,7 @@ impl<H: Host> Endpoint<H> {
                 self.receive_gift(context, s, certificate as usize, (node, hints, host))?
             }
             Descriptor::SenderPromise { promise, claim, hops } => {
-                self.import_promise(s, promise, claim, hops)?
+                self.import_promise(s, context.batch, promise, claim, hops)?
             }
             Descriptor::Broken(fault) => Received::broken(fault.into()),
         })

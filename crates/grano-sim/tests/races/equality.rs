@@ -190,3 +190,25 @@ fn a_gift_that_is_itself_passed_on_outlasts_an_outage() {
         assert_eq!((s.outcome(write), s.try_out(daves)), (Some(Ok(())), Ok(())));
     });
 }
+
+#[test]
+fn a_message_does_not_wait_for_a_claim_that_was_sent_after_it_and_came_first() {
+    stage(|s, object| {
+        let (other, lie) = (s.another(), s.claim(object, false).unwrap());
+        let (first, _) = s.lose(0.5, |s| s.post(other, Op::Echo, &[object], compared()));
+        s.call(object, Op::Echo, &[lie]);
+        s.wait(1.0);
+        assert_eq!(s.outcome(first), Some(Ok(())));
+    });
+}
+
+#[test]
+fn a_claim_that_came_first_still_waits_to_be_compared_with_what_was_sent_before_it() {
+    stage(|s, object| {
+        let (bob, claim) = (s.bob, s.claim(object, false).unwrap());
+        let (first, _) = s.lose(0.5, |s| s.post(bob, Op::Echo, &[object], compared()));
+        let (second, _) = s.post(bob, Op::Echo, &[claim], compared());
+        s.wait(2.0);
+        assert!(s.delivered(first) && !s.delivered(second));
+    });
+}
