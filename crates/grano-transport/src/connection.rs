@@ -13,6 +13,9 @@ use crate::sender::{Sender, Shared, Turn};
 use crate::socket::{Address, Socket, Train};
 
 const CHALLENGE_GAP: Duration = Duration::from_millis(50);
+/// How far behind the latest datagram a repeat may be, and still show a new address.
+const RECENT: u32 = 32;
+const MAX_CANDIDATES: usize = 8;
 
 /// What all of a node's connections work with.
 pub struct Context<'a> {
@@ -27,8 +30,8 @@ pub struct Connection {
     pub address: Address,
     pub sender: Sender,
     pub receiver: Receiver,
-    /// A new address that has yet to prove itself, what it must echo, and when it was last asked to.
-    candidate: Option<(Address, [u8; 8], Time)>,
+    /// New addresses that have yet to prove themselves, what each must echo, and when it was last asked to.
+    candidates: Vec<(Address, [u8; 8], Time)>,
     pub last_heard: Time,
 }
 
@@ -40,7 +43,7 @@ impl Connection {
             address,
             sender: Sender::new(keys.sealing, header, address.remote.ip().to_canonical().is_ipv4(), rtt, now),
             receiver: Receiver::default(),
-            candidate: None,
+            candidates: Vec::new(),
             last_heard: now,
         }
     }
@@ -59,13 +62,14 @@ impl Connection {
         number: u32,
         body: &[u8],
     ) -> bool {
-        let Self { sender, receiver, candidate, address, .. } = self;
+        let Self { sender, receiver, candidates, address, .. } = self;
         let (now, is_latest, mut has_data) = (context.now, number > receiver.received.highest, false);
         receiver.take(link, now, number, body, &mut |signal| match signal {
             Signal::Ack(number, ack) => sender.acknowledge(now, number, &ack, context.shared),
             Signal::Challenge(token) => sender.notice = Some(Item::Proof(token)),
             Signal::Proof(token) => {
-                if let Some((new, ..)) = candidate.take_if(|(_, expected, _)| *expected == token) {
+                if let Some(&(new, ..)) = candidates.iter().find(|(_, expected, _)| *expected == token) {
+                    candidates.clear();
                     sender
                         .change_address(now, std::mem::replace(address, new).remote.ip() != new.remote.ip());
                 }
@@ -73,21 +77,42 @@ impl Connection {
             Signal::Data => has_data = true,
         });
         self.last_heard = now;
-        // A dialler keeps to the address that its policy allowed.
-        if is_latest && from != self.address && self.address.local.is_some() {
+        if is_latest && self.could_move_to(from) {
             self.challenge(context, from);
         }
         has_data
     }
 
+    /// A dialler keeps to the address that its policy allowed.
+    fn could_move_to(&self, address: Address) -> bool {
+        address != self.address && self.address.local.is_some()
+    }
+
+    /// Takes a datagram that is not new. Its copy from elsewhere may have come first, and hidden a new address.
+    pub fn receive_repeat(
+        &mut self,
+        context: &mut Context<'_>,
+        from: Address,
+        number: u32,
+        datagram: &mut [u8],
+    ) {
+        let is_recent = self.receiver.received.highest.wrapping_sub(number) < RECENT;
+        if is_recent && self.could_move_to(from) && self.key.open(datagram).is_some() {
+            self.challenge(context, from);
+        }
+    }
+
     /// Anyone on the path can send a copy from elsewhere, so a new address gets nothing else until it has answered.
     fn challenge(&mut self, context: &mut Context<'_>, address: Address) {
-        let token = match self.candidate {
-            Some((.., asked)) if context.now < asked + CHALLENGE_GAP => return,
-            Some((candidate, token, _)) if candidate == address => token,
-            _ => context.shared.secret.draw(),
-        };
-        self.candidate = Some((address, token, context.now));
+        let is_due = |&(.., asked): &(Address, [u8; 8], Time)| context.now >= asked + CHALLENGE_GAP;
+        let known = self.candidates.iter().position(|(candidate, ..)| *candidate == address);
+        let replaced = known.or((self.candidates.len() == MAX_CANDIDATES).then_some(0));
+        if replaced.is_some_and(|index| !is_due(&self.candidates[index])) {
+            return;
+        }
+        let earlier = replaced.map(|index| self.candidates.remove(index)).filter(|_| known.is_some());
+        let token = earlier.map_or_else(|| context.shared.secret.draw(), |(_, token, _)| token);
+        self.candidates.push((address, token, context.now));
         self.sender.notice = Some(Item::Challenge(token));
         self.send_notice(context, address);
     }

@@ -231,8 +231,12 @@ impl Transport {
             }
             return None;
         };
-        let (link, body) = (entry.link, entry.connection.open(number, bytes)?);
         let context = context!(self, socket, now);
+        if !entry.connection.receiver.received.is_new(number) {
+            entry.connection.receive_repeat(context, address, number, bytes);
+            return None;
+        }
+        let (link, body) = (entry.link, entry.connection.open(number, bytes)?);
         let has_data = entry.connection.receive(&mut (&*self.vat, link), context, address, number, body);
         entry.is_reset = false;
         entry.is_stalled = entry.is_stalled && entry.connection.sender.is_stalled(now);

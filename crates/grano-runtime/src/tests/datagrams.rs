@@ -74,7 +74,8 @@ async fn loss_and_small_paths_lose_and_repeat_nothing() {
 async fn a_new_port_needs_no_new_connection() {
     let (alice, _carol, relay, cap) = connected().await;
     let handshakes = alice.driver.stats().handshakes;
-    for round in 0..3 {
+    for round in 0..6 {
+        relay.datagrams.lock().unwrap().races = round >= 3;
         relay.datagrams.lock().unwrap().rebinds = true;
         burst(&cap, 1 + round * 100).await;
     }

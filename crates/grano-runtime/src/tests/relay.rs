@@ -22,6 +22,8 @@ pub struct Datagrams {
     pub filter: Option<Box<dyn FnMut(bool, &[u8]) -> bool + Send>>,
     /// The dialler's next datagram leaves from a new port, and the old one closes.
     pub rebinds: bool,
+    /// A copy of each of the dialler's datagrams comes first, from a port that passes nothing back.
+    pub races: bool,
     /// All that the dialler has sent.
     pub recorded: Vec<Vec<u8>>,
 }
@@ -99,7 +101,7 @@ async fn forward_streams(listener: TcpListener, target: SocketAddr, fault: Arc<w
 }
 
 async fn forward_datagrams(near: UdpSocket, target: SocketAddr, rules: Arc<Mutex<Datagrams>>) {
-    let (mut far, mut dialler) = (any_udp().await, None);
+    let (mut far, stray, mut dialler) = (any_udp().await, any_udp().await, None);
     let (mut there, mut back) = (vec![0; 1 << 16], vec![0; 1 << 16]);
     let passes = |is_dialler, bytes: &[u8]| {
         rules.lock().unwrap().filter.as_mut().is_some_and(|it| it(is_dialler, bytes))
@@ -111,6 +113,9 @@ async fn forward_datagrams(near: UdpSocket, target: SocketAddr, rules: Arc<Mutex
                 rules.lock().unwrap().recorded.push(there[..length].to_vec());
                 if std::mem::take(&mut rules.lock().unwrap().rebinds) {
                     far = any_udp().await;
+                }
+                if rules.lock().unwrap().races {
+                    stray.send_to(&there[..length], target).await.unwrap();
                 }
                 if passes(true, &there[..length]) {
                     far.send_to(&there[..length], target).await.unwrap();
