@@ -98,7 +98,14 @@ must not arrive, deadlines are not judged, and each forwarder has its own 60 s.
 | A hand-off that waited 2 s for its giver broke, so a 4 s outage broke references. | Up to 31 in a run |
 | TCP was tried only after 3.5 s without datagrams. A 4 s pause on top of that cost a node its ledger. | 1 in 6 runs, and 700 references broke |
 | A call waited 30 s for a false claim that was sent after it, and so did all behind it. | 2 or 3 in most runs |
-| Two references to one object were unequal on a method's first line, in a pipelined call. | 2 in 2 runs |
+| Two references to one object were unequal on a method's first line. The first fix for that wait caused it. | 2 in 2 runs |
+
+Each was fixed in the system. Two findings are open:
+
+- A long burst on one reference can get `Overloaded` while some other node is paused or cut off, probably behind a call whose argument that
+  node must confirm. The limit on a queue's delay spares only an outage of its own link, but the rule counts it, so a full run often fails
+  with a few of these. A machine that was short of cores gave hundreds.
+- A guard under `revocable()` said `Revoked` once when its holder moved home from a keeper, though nothing had been revoked.
 
 ### Wrong guesses
 
@@ -107,3 +114,4 @@ must not arrive, deadlines are not judged, and each forwarder has its own 60 s.
 - A first-contact ticket minted for a first-contact reference seemed to leak, 819 times. The model had made the parent a membrane, and neither is one.
 - An object behind a forwarder seemed to leak for 72 s. Two links had broken in turn, and each kept its exports for a certificate's life.
 - A removed tenant seemed to get through a revoked share. It was sending on a listener that had no gate of its own, which nothing forbids.
+- A certificate seemed to be refused for no reason. Its object was behind a grant, and both of the host's keepers were down.

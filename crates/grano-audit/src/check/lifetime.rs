@@ -123,6 +123,7 @@ fn certificates(
                     && holder.process != host.process
                     && holder.is_settled
                     && !history.was_disturbed(nodes, at)
+                    && !(history.is_behind_a_grant(&giver.authority) && history.was_any_node_disturbed(at))
             })
         };
         let mut rightful =
