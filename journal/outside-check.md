@@ -63,7 +63,7 @@ model said that a returned object outlives a revocation.
 | Promise | Load | Rule |
 |---|---|---|
 | Nothing short of a long outage gives a wrong answer or breaks a reference. | Each node's paths get new conditions every 4 to 12 s, on top of the faults. No rule reads them. | All |
-| Datagrams carried the run. | Each node reports its connections once a second. About 85% are over UDP. | `Progress` |
+| Datagrams carried the run. | Each node reports its connections once a second. About three quarters are over UDP. | `Progress` |
 | A revocation ends all that came out of the share. | Results, forwarders, minted tickets, listeners and what is sent to them stay in use across it, in other hands too. | `Revocation` |
 | It ends nothing that was given outright, or that a first contact led to. | The same. | `NeedlessFailure` |
 | That holds while a deposed home still runs. | A node is cut from its keepers alone, and a keeper revokes as soon as it serves. | `Revocation` |
