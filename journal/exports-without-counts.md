@@ -38,4 +38,4 @@ so that it compares equal at once. Nothing stopped that promise from resolving t
 
 ## Wrong guesses
 
-I expected 64 bytes for an object, 32 for an export, 48 for an import and 16 for a handle: exactly 160. The first measurement was 113 + 88. See `docs/performance.md` for where it ended.
+I expected 64 bytes for an object, 32 for an export, 48 for an import and 16 for a handle: exactly 160. The first measurement was 113 + 88. See [the release's figures](release-figures.md) for where it ended.
