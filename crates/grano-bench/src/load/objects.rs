@@ -246,9 +246,8 @@ impl Desk {
         (0..count).map(|_| self.create()).collect()
     }
 
-    /// A `Ref` parameter would wait for the host if this peer already held the object.
-    pub fn accept(&self, reference: grano::Promise<Thing>, gift: Padded<Gift>) {
-        run().receive(run().tenant(self.peer), reference.into_ref(), gift.header);
+    pub fn accept(&self, reference: Ref<Thing>, gift: Padded<Gift>) {
+        run().receive(run().tenant(self.peer), reference, gift.header);
     }
 
     pub fn revoke(&self, grant: GrantId) -> Reply<()> {

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
-use grano::{Bytes, GrantId, Node, Peer, Promise, Ref, Ticket};
+use grano::{Bytes, GrantId, Node, Peer, Ref, Ticket};
 
 use super::meter::{Laps, Loops};
 
@@ -80,12 +80,12 @@ impl Object {
         Ref::new(Self::new())
     }
 
-    pub async fn take(&self, object: Promise<Object>, data: Bytes) -> grano::Result<Bytes> {
+    pub async fn take(&self, object: Ref<Object>, data: Bytes) -> grano::Result<Bytes> {
         object.echo(data).await
     }
 
     /// Calls every one of `objects`, and counts those that echo `data`.
-    pub async fn take_all(&self, objects: Vec<Promise<Object>>, data: Bytes) -> grano::Result<usize> {
+    pub async fn take_all(&self, objects: Vec<Ref<Object>>, data: Bytes) -> grano::Result<usize> {
         let replies = try_join_all(objects.iter().map(|object| object.echo(&data))).await?;
         Ok(replies.iter().filter(|&reply| *reply == data).count())
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
-use grano::{Promise, Ticket};
+use grano::Ticket;
 use serde_json::{Value, json};
 
 use super::lifetimes::{create_many, expect_live};
@@ -100,7 +100,6 @@ pub async fn share(stage: &Stage, args: &Args) -> Result<Value> {
 pub async fn references(stage: &Stage, args: &Args) -> Result<Value> {
     let (carol, bob) = (stage.carol().await?, stage.bob().await?);
     let objects = create_many(&carol, args.size_or(1000)).await?;
-    let objects: Vec<_> = objects.into_iter().map(Promise::from).collect();
     let taker = bob.agent.object().await?;
     let loops = stage.loops(args.in_flight_or(1), 1, |_, mut laps| {
         let (objects, taker, mut message) = (objects.clone(), taker.clone(), Message::new(SMALL));
