@@ -63,6 +63,7 @@ impl Drop for Registration {
 
 impl Objects {
     pub fn new(peer: Arc<Peer>) -> Arc<Self> {
+        peer.set_relay();
         Arc::new(Self { peer, roles: Mutex::default() })
     }
 

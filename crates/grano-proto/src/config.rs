@@ -46,12 +46,6 @@ impl Default for Config {
 }
 
 impl Config {
-    /// How long a neighbour's unconfirmed reference may keep other senders from an object. Any less, and an
-    /// outage that the link to its host survives would break it.
-    pub fn patience(&self) -> Duration {
-        self.lease
-    }
-
     /// Checks that these settings can keep the promises.
     pub fn validate(&self) -> Result<()> {
         check_timing(self.lease, self.cert_ttl)
@@ -142,6 +136,3 @@ pub const JAM_DEPTH: usize = 64;
 /// A session may start a message while less than this much of its messages is uncredited. So may a lane,
 /// while less than this waits at its object.
 pub const WINDOW: usize = 1 << 20;
-
-/// A promise that waits through this many others, on any nodes, is taken to be in a cycle.
-pub const MAX_HOPS: u8 = 128;

@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use grano_wire::{After, ExportId, Frame, Pair, PublicKey, Result, Time};
 
 use crate::accounts::{Accounts, Resource};
-use crate::claims::Claims;
 use crate::config::Config;
 use crate::errors::absent;
 use crate::host::{Host, Origin};
@@ -37,13 +36,10 @@ pub struct Endpoint<H: Host> {
     pub(crate) links: Slab<Link<H>>,
     /// The open link to each node.
     pub(crate) current: Map<PublicKey, u32>,
-    /// Links that have ended, and whose holders have yet to be told.
-    pub(crate) unfenced: Map<PublicKey, Vec<u32>>,
     /// The nonce that the next link to a node will have, because its dial was answered so, and until when.
     pub(crate) offers: Map<PublicKey, (u128, Time)>,
     pub(crate) by_nonce: Map<u128, u32>,
     pub(crate) sessions: Slab<Session<H::Session>>,
-    pub(crate) claims: Claims<H>,
     /// Links that the transport should look at.
     pub(crate) ready: VecDeque<LinkId>,
     /// Lines whose first message may be able to go on. Empty between calls of the endpoint.
@@ -73,11 +69,9 @@ impl<H: Host> Endpoint<H> {
             peer_keys: Map::with_hasher(hasher.clone()),
             links: Slab::default(),
             current: Map::with_hasher(hasher.clone()),
-            unfenced: Map::with_hasher(hasher.clone()),
             offers: Map::with_hasher(hasher.clone()),
             by_nonce: Map::with_hasher(hasher.clone()),
             sessions: Slab::default(),
-            claims: Claims::new(hasher.clone()),
             ready: VecDeque::new(),
             lines: VecDeque::new(),
             redemptions: VecDeque::new(),

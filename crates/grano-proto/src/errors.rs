@@ -21,8 +21,3 @@ pub fn too_late() -> Error {
 pub fn withdrawn() -> Error {
     Error::new(ErrorKind::Cancelled, "the caller no longer wants the answer")
 }
-
-/// For a reference that held a message up for too long.
-pub fn unconfirmed() -> Error {
-    Error::not_delivered("the reference's host did not confirm in time what it is")
-}

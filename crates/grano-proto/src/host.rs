@@ -1,14 +1,15 @@
 //! What an endpoint needs from whatever owns it: objects, promises, a clock and keys.
 
 use grano_wire::{
-    CallOptions, Error, ExportId, Identity, ObjectId, Payload, PublicKey, Result, Signature, Time,
+    CallOptions, Error, ExportId, Identity, Note, ObjectId, Payload, PublicKey, Result, Signature, Time,
 };
 
+use crate::gatekeeper::{Arrival, Gatekeeper, Outward};
 use crate::ids::{Import, LinkId, PeerId, SessionId};
 
 /// The owner of an [`Endpoint`](crate::Endpoint). It is called in the middle of the endpoint's work, so a
 /// method only records what must be done, and runs no user code.
-pub trait Host: Sized {
+pub trait Host: Gatekeeper + Sized {
     /// A reference of any kind.
     type Cap: Clone;
     /// A reference as the export table keeps it. There are millions, so it may be smaller.
@@ -17,7 +18,7 @@ pub trait Host: Sized {
     type Caller;
     /// The host's own record of a session, which keeps the local peer from being forgotten.
     type Session;
-    /// Work that [`Host::watch`], [`Host::follow`] or [`Host::examine`] started. Dropping it stops that.
+    /// Work that [`Host::watch`] or [`Host::follow`] started. Dropping it stops that.
     type Watcher;
 
     fn now(&self) -> Time;
@@ -44,7 +45,7 @@ pub trait Host: Sized {
     fn root(&self, session: &Self::Session) -> Result<Self::Cap>;
 
     /// What a reference is, now that the session's local peer sends it.
-    fn describe(&mut self, cap: &Self::Cap, sender: &Self::Session) -> Described<Self::Cap>;
+    fn describe(&mut self, cap: &Self::Cap, sender: &Self::Session) -> Described<Self>;
     fn pack(cap: Self::Cap) -> Self::Packed;
     /// Hints that these will soon be needed.
     fn prefetch_target(packed: &Self::Packed);
@@ -66,30 +67,14 @@ pub trait Host: Sized {
     fn broken(error: Error) -> Self::Cap;
 
     /// A promise, which completing the caller resolves.
-    fn promise(&mut self, claim: Option<Identity>) -> (Self::Cap, Self::Caller);
-    /// The promise is the object that it claims to be, so `holder` can see that it equals other references.
-    fn confirm(&mut self, promise: &Self::Cap, holder: PeerId);
-    /// A witness for a local object: a reference that equals it, and through which nothing is delivered.
-    fn witness(&mut self, object: &Self::Cap) -> Self::Cap;
-    /// The confirmed promise that `resolver` will resolve waits at a barrier, and `witness` shows what it is.
-    fn set_witness(&mut self, resolver: &Self::Caller, witness: Self::Cap);
-    /// Arranges to call [`Endpoint::witnessed`](crate::Endpoint) if an imported promise's witness settles on an object.
-    fn examine(
-        &mut self,
-        witness: Self::Cap,
-        session: &Self::Session,
-        at: (LinkId, ExportId),
-    ) -> Self::Watcher;
-    /// Whether the peer has a confirmed promise for this object that has yet to resolve.
-    fn has_confirmed(&self, holder: PeerId, identity: Identity) -> bool;
+    fn promise(&mut self, promised: Promised) -> (Self::Cap, Self::Caller);
     /// Messages on a new promise can be piped on this question.
     fn route(&mut self, promise: &Self::Cap, session: &Self::Session, question: u64);
-    /// An imported promise waits through this many others.
-    fn lengthen(&mut self, promise: &Self::Cap, hops: u8);
-    /// Whether nothing but the endpoint's `copies` and its caller refers to the promise, or waits on it.
-    fn is_forgotten(promise: &Self::Cap, copies: usize) -> bool;
-    /// Starts to call [`Endpoint::lengthen`](crate::Endpoint), `show_witness` and then `resolve`, as an exported
-    /// promise moves on.
+    /// An imported promise has this label, unless it has a higher one.
+    fn relabel(&mut self, promise: &Self::Cap, label: u64);
+    /// Whether nothing but the endpoint and its caller refers to the promise, or waits on it.
+    fn is_forgotten(promise: &Self::Cap) -> bool;
+    /// Starts to call [`Endpoint::relabel`](crate::Endpoint) and then `resolve`, as an exported promise moves on.
     fn follow(
         &mut self,
         promise: &Self::Cap,
@@ -98,6 +83,14 @@ pub trait Host: Sized {
     ) -> Self::Watcher;
     /// Arranges to call [`Endpoint::gone`](crate::Endpoint) when a gate of the export closes, if it has any.
     fn watch(&mut self, cap: &Self::Cap, at: (LinkId, ExportId)) -> Option<Self::Watcher>;
+
+    /// Whether an object that comes back to the session's local peer is that peer's own to use. It is not if the
+    /// peer only relays for others.
+    fn takes_echoes(&self, session: &Self::Session) -> bool;
+    /// A local object with its gates changed. It is a promise until their makers have answered.
+    fn cross(&mut self, object: Self::Cap, arrival: Arrival<Self::Gate>) -> Result<Self::Cap>;
+    /// Arranges to call [`Endpoint::answer`](crate::Endpoint) with what such a promise settles on.
+    fn answer_later(&mut self, promise: Self::Cap, session: &Self::Session, question: u64);
 
     /// Queues a message. The messages of one session to one object come in order.
     fn deliver(&mut self, session: &Self::Session, message: Incoming<Self::Cap>);
@@ -120,21 +113,31 @@ pub struct Origin<'a> {
     pub remote: PublicKey,
 }
 
+/// What a promise that the endpoint makes is waiting for.
+pub enum Promised {
+    /// The giver's earlier messages to an object of this node.
+    Barrier,
+    /// A promise of another node's.
+    Import,
+    /// A redemption, with the note that the giver says it will bring.
+    Gift(Option<(Identity, Note)>),
+}
+
 /// See [`Host::describe`].
-pub enum Described<C> {
+pub enum Described<H: Host> {
     /// An object on this node. `path` is a hash of the object and its gates.
     Object {
-        cap: C,
+        cap: H::Cap,
         host: PeerId,
         object: ObjectId,
         path: u64,
+        note: Option<Note>,
     },
-    Import(Import),
+    /// With the gates that it gains, if it is going out through a membrane.
+    Import(Import, Option<Outward<H::Gate>>),
     /// `path` is a hash of the promise.
     Promise {
-        cap: C,
-        claim: Option<Identity>,
-        hops: u8,
+        cap: H::Cap,
         path: u64,
     },
     Broken(Error),

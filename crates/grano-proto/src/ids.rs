@@ -12,6 +12,10 @@ pub struct LinkId(pub(crate) Id);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SessionId(pub(crate) Id);
 
+/// One node's hold on another's gate, on either side: the link, and the holder's number for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HoldId(pub(crate) LinkId, pub(crate) u64);
+
 /// A local peer. These are small numbers, and are used again after [`Endpoint::forget_peer`](crate::Endpoint).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PeerId(pub u32);

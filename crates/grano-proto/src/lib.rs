@@ -8,10 +8,10 @@
 //! protocol, written as methods of the endpoint.
 
 mod accounts;
-mod claims;
 mod config;
 mod endpoint;
 mod errors;
+mod gatekeeper;
 mod host;
 mod ids;
 mod index;
@@ -24,12 +24,13 @@ mod stats;
 mod steps;
 
 pub use accounts::{Accounts, Resource};
-pub use config::{Config, JAM_DEPTH, MAX_HOPS, Quotas, TICK, WINDOW};
+pub use config::{Config, JAM_DEPTH, Quotas, TICK, WINDOW};
 pub use endpoint::Endpoint;
-pub use errors::{absent, cancelled, too_late, unconfirmed, withdrawn};
+pub use errors::{absent, cancelled, too_late, withdrawn};
+pub use gatekeeper::{Arrival, Change, Gatekeeper, Outward};
 pub use grano_wire::prefetch;
-pub use host::{Declined, Described, Host, Incoming, Message, Origin, Receipt};
-pub use ids::{Import, LinkId, PeerId, SessionId};
+pub use host::{Declined, Described, Host, Incoming, Message, Origin, Promised, Receipt};
+pub use ids::{HoldId, Import, LinkId, PeerId, SessionId};
 pub use link::log::{Cursor, Transmit, Urgency};
 pub use redeeming::{GiftRefusal, GiftRequest};
 pub use session::exports::{Export, Exports};

@@ -64,8 +64,38 @@ rules! {
     GateResolutions,
     /// So is what is sent to a reference that came in through one.
     GateNotices,
-    /// Another peer's object goes out through a membrane as a forwarder.
-    Forward,
+    /// So is another peer's object.
+    GateOthers,
+    /// A host asks a gate's maker before it honours a certificate that names the gate.
+    AskMaker,
+    /// A held gate closes when its term is not renewed.
+    HeldGatesLapse,
+    /// An echo renews held gates only once every earlier Close has arrived.
+    RenewAfterCloses,
+    /// A node renews no gate of a leadership that may have been replaced.
+    RenewWhileLeading,
+    /// A held gate expires with the original.
+    HeldGatesExpire,
+    /// A revocation waits until each holder has answered, or its term has run out.
+    AwaitHolders,
+    /// No gate is held before its ledger's successor is sure to learn of that.
+    MarkBeforeLending,
+    /// Whoever names a gate keeps it for a certificate's lifetime.
+    KeepNamedGates,
+    /// A reference that goes back through the membrane that it came out of is what it was.
+    Restore,
+    /// Only at an object that can be reached in no other way.
+    RestoreInsideOnly,
+    /// It regains the guard that it had.
+    RestoreGuard,
+    /// A host undoes a crossing only for the peer that made it.
+    UndoForGiverOnly,
+    /// A late reply does not cross a closed gate.
+    CutLateReplies,
+    /// Nor does it cross one whose ledger lacks its lease.
+    LateRepliesAwaitLease,
+    /// A guard that ends with no revocation breaks only after its earlier messages have started.
+    GuardBreaksLast,
     /// A reference that came in through a membrane carries no messages once that has closed.
     GuardArguments,
     /// Nor does it while the membrane's ledger lacks its lease.
@@ -90,12 +120,6 @@ rules! {
     RepeatNames,
     /// A call that is cancelled or late does not start.
     CheckCancelled,
-    /// A reference that claims an identity equals no other until its host confirms it.
-    ConfirmIdentity,
-    /// A message waits for that confirmation if its receiver could see the difference.
-    AwaitConfirmation,
-    /// A promise that waits at a barrier shows the holders of its copies what it is.
-    ShowWitness,
     /// Promises that wait for each other break.
     BreakPromiseCycles,
 }

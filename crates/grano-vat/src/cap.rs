@@ -5,10 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Acquire;
 
 use grano_proto::{Import, prefetch};
-use grano_wire::{Error, ErrorKind, PublicKey, Result};
+use grano_wire::{Error, ErrorKind, Identity, PublicKey, Result};
 
 use crate::gate::{Gate, Gates};
-use crate::model::{Cap, Command, Gated, Kind, Object, Peer, Promise, Remote, Resolver, Servant};
+use crate::model::{
+    Awaits, Cap, Command, Gated, Kind, Object, Past, Peer, Promise, Remote, Resolver, Servant,
+};
 use crate::turn;
 
 impl Cap {
@@ -24,7 +26,7 @@ impl Cap {
 
     /// A reference whose messages wait until the resolver says where they go.
     pub fn promise() -> (Cap, Resolver) {
-        Promise::open(None)
+        Promise::open(Awaits::Answer)
     }
 
     /// This reference with its resolved promises taken off.
@@ -50,7 +52,7 @@ impl Cap {
     }
 
     /// The promise that this is, resolved or not, within any guards.
-    fn own_promise(&self) -> Option<&Promise> {
+    fn own_promise(&self) -> Option<&Arc<Promise>> {
         let mut cap = self;
         while let Kind::Wrapped(wrapped) = &cap.0 {
             cap = &wrapped.cap;
@@ -78,9 +80,16 @@ impl Cap {
         matches!(self.end().0, Kind::Promise(_))
     }
 
+    /// Whether this is a hand-off that its host has yet to honour.
+    #[inline]
+    pub(crate) fn is_gift(&self) -> bool {
+        matches!(&self.end().0, Kind::Promise(promise) if matches!(promise.awaits, Awaits::Gift(_)))
+    }
+
     /// Waits for this promise's own result, which may be a further promise, such as a hand-off under way.
     pub async fn resolved(&self) -> Result<Cap> {
         if let Some(promise) = self.own_promise() {
+            promise.take_offer();
             promise.until(|| promise.resolution().is_some()).await;
         }
         match self.shortened() {
@@ -118,12 +127,17 @@ impl Cap {
             Ok(unwrapped) => unwrapped,
             Err(error) => return Some(error),
         };
-        guard.and_then(|guard| guard.refusal(guard.peer.vat.now())).or_else(|| match &cap.0 {
+        if let Some((guard, why)) =
+            guard.and_then(|guard| Some((guard.clone(), guard.refusal(guard.peer.vat.now())?)))
+        {
+            return self.behind_ended(&guard, why).failure();
+        }
+        match &cap.0 {
             Kind::Object(_) | Kind::Gated(_) => cap.hosted()?.1.failure_through(cap.gates()),
             Kind::Remote(remote) => remote.session.failure.get().cloned(),
             Kind::Promise(_) | Kind::Wrapped(_) => None,
             Kind::Broken(error) => Some(error.clone()),
-        })
+        }
     }
 
     /// The key of the peer that hosts the object, once known.
@@ -139,21 +153,88 @@ impl Cap {
         self.hosted().map(|(_, host)| host.clone())
     }
 
+    /// Which object this is, once its host has said so. It stays the same when the reference breaks.
+    pub fn identity(&self) -> Option<Identity> {
+        match &self.end().0 {
+            Kind::Remote(remote) => Some(Identity { node: remote.session.node, object: remote.object }),
+            Kind::Promise(promise) => {
+                promise.take_offer();
+                None
+            }
+            _ => self.hosted().map(|(object, host)| Identity { node: host.vat.key(), object: object.id() }),
+        }
+    }
+
+    /// The same for copies of one reference while any of them lives, and for all references to a local object.
+    pub fn address(&self) -> *const () {
+        match &self.end().0 {
+            Kind::Object(object) => Arc::as_ptr(object).cast(),
+            Kind::Gated(gated) => Arc::as_ptr(&gated.object).cast(),
+            Kind::Remote(remote) => remote.as_ptr().cast(),
+            Kind::Promise(promise) => Arc::as_ptr(promise).cast(),
+            Kind::Wrapped(wrapped) => wrapped.cap.address(),
+            Kind::Broken(error) => error.message().as_ptr().cast(),
+        }
+    }
+
+    /// Whether both lead to one object by one way, so that whatever cuts one off cuts off the other.
+    pub fn has_same_path(&self, other: &Cap) -> bool {
+        let is_same = match (&self.end().0, &other.end().0) {
+            (Kind::Remote(one), Kind::Remote(other)) => one.import() == other.import(),
+            _ => {
+                self.address() == other.address()
+                    && self.gates() == other.gates()
+                    && self.past() == other.past()
+            }
+        };
+        is_same && self.guard_gates() == other.guard_gates()
+    }
+
+    /// A hash that references with the same path share.
+    pub fn path_hash(&self) -> u64 {
+        match &self.end().0 {
+            Kind::Remote(remote) => remote.object.0 ^ remote.export.0,
+            _ => self.address().addr() as u64 ^ self.gates().serial().wrapping_mul(0x9e37_79b9_7f4a_7c15),
+        }
+    }
+
     /// A copy of this local reference that also needs `gate` to be open.
     pub fn through(&self, gate: &Arc<Gate>) -> Result<Cap> {
-        self.through_all(&Gates::NONE.with(gate)?)
+        let added = Gates::NONE.with(gate)?;
+        self.map_end(|end| {
+            end.gain(
+                &added,
+                |gates| if gate.spec().is_membrane { end.as_root_of(gates) } else { Past::Unknown },
+            )
+        })
     }
 
     /// The same for a set of gates.
-    pub fn through_all(&self, more: &Gates) -> Result<Cap> {
-        self.map_end(|end| {
-            let not_here = || Error::new(ErrorKind::Invalid, "only an object's host can put a gate on it");
-            let (object, gates) = (end.object().ok_or_else(not_here)?, end.gates().union(more)?);
-            Ok(match gates == *end.gates() {
-                true => end.clone(),
-                false => Cap(Kind::Gated(Arc::new(Gated { object: object.clone(), gates }))),
-            })
-        })
+    pub fn through_all(&self, added: &Gates) -> Result<Cap> {
+        self.map_end(|end| end.gain(added, |_| Past::Unknown))
+    }
+
+    /// This local object behind more gates. If any is new, `past` is given them all.
+    pub(crate) fn gain(&self, added: &Gates, past: impl FnOnce(&Gates) -> Past) -> Result<Cap> {
+        let not_here = || Error::new(ErrorKind::Invalid, "only an object's host can put a gate on it");
+        let (object, gates) = (self.object().ok_or_else(not_here)?, self.gates().union(added)?);
+        let is_new = gates.len() > self.gates().len();
+        Ok(if is_new { Cap::behind(object, past(&gates), gates) } else { self.clone() })
+    }
+
+    pub(crate) fn behind(object: &Arc<Object>, past: Past, gates: Gates) -> Cap {
+        match gates.is_empty() {
+            true => Cap(Kind::Object(object.clone())),
+            false => Cap(Kind::Gated(Arc::new(Gated { object: object.clone(), gates, past }))),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn past(&self) -> &Past {
+        match &self.end().0 {
+            Kind::Gated(gated) => &gated.past,
+            _ => &Past::Unknown,
+        }
     }
 
     /// The gates that this local reference came through.

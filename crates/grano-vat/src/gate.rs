@@ -12,11 +12,12 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use event_listener::{Event, EventListener};
 use grano_proto::rules::Rule;
-use grano_wire::{Error, ErrorKind, Result, Time};
+use grano_wire::{Error, ErrorKind, GateName, PublicKey, Result, Time};
 use parking_lot::Mutex;
 
 use crate::flat;
 use crate::tenure::Tenure;
+use crate::term::Term;
 use crate::wait::{notify_all, until};
 
 /// The most gates that one reference can be behind, with their ancestors.
@@ -50,15 +51,58 @@ pub struct Gate {
     reason: OnceLock<Error>,
     /// The rows that add this gate to a set, by the serial of that set.
     rows: Mutex<BTreeMap<u64, Weak<Row>>>,
-    /// The rows through which a turn was starting when it closed.
+    /// The rows through which a turn was starting, or that another node held, when it closed.
     draining: Mutex<Vec<Weak<Row>>>,
+    /// Present if another node made it.
+    pub(crate) held: Option<Held>,
+    /// What other nodes call it, with whatever must be dropped when it is.
+    pub(crate) name: OnceLock<(GateName, Box<dyn Send + Sync>)>,
+    /// The peer that has let other peers' objects out through it.
+    pub(crate) maker: OnceLock<PublicKey>,
+}
+
+/// What another node's gate depends on here.
+pub(crate) struct Held {
+    pub link: Arc<Term>,
+    /// It begins with the maker's answer, and ends when the original expires.
+    pub own: Arc<Term>,
+}
+
+pub(crate) fn expired() -> Error {
+    Error::new(ErrorKind::Revoked, "the grant has expired")
 }
 
 impl Gate {
     /// An open gate.
     pub fn new(spec: GateSpec) -> Arc<Gate> {
-        let (reason, rows, draining) = Default::default();
-        Arc::new(Gate { spec, serial: next_serial(), reason, rows, draining })
+        Gate::with_terms(spec, None)
+    }
+
+    pub(crate) fn with_terms(spec: GateSpec, held: Option<Held>) -> Arc<Gate> {
+        let (reason, rows, draining, name, maker) = Default::default();
+        Arc::new(Gate { spec, serial: next_serial(), reason, rows, draining, held, name, maker })
+    }
+
+    /// Whether it stands for a gate that another node made.
+    pub fn is_held(&self) -> bool {
+        self.held.is_some()
+    }
+
+    /// Whether it is known to be the gate of another peer of this node.
+    pub fn is_of_another_than(&self, peer: &PublicKey) -> bool {
+        self.maker.get().is_some_and(|maker| maker != peer)
+    }
+
+    fn terms(&self) -> impl Iterator<Item = &Arc<Term>> {
+        self.held.iter().flat_map(|held| [&held.link, &held.own])
+    }
+
+    /// Whether it has closed, expired, lapsed or lost its ledger. Its ancestors do not count.
+    pub(crate) fn has_failed(&self, now: Time) -> bool {
+        self.reason.get().is_some()
+            || self.spec.expires.is_some_and(|expires| now >= expires)
+            || self.spec.tenure.as_ref().is_some_and(|tenure| tenure.is_ended())
+            || self.terms().any(|term| term.failure(now).is_some())
     }
 
     /// What it was made with.
@@ -74,7 +118,7 @@ impl Gate {
         while let Some(weak) = open.pop() {
             let Some(row) = weak.upgrade() else { continue };
             row.close(why);
-            if row.starting.load(SeqCst) > 0 {
+            if row.starting.load(SeqCst) > 0 || row.lent.load(SeqCst) > 0 {
                 self.draining.lock().push(weak);
             }
             if Rule::CloseWholeSet.holds() {
@@ -88,11 +132,11 @@ impl Gate {
         self.reason.get().is_some() || self.spec.parents.row().is_some_and(Row::is_closed)
     }
 
-    /// After [`Gate::close`], waits until every turn that was cleared before it has started.
+    /// After [`Gate::close`], waits until every turn that was cleared before it has started, on any node.
     pub async fn drained(&self) {
         let rows: Vec<_> = self.draining.lock().clone();
         for row in rows.iter().filter_map(Weak::upgrade) {
-            until(&row.changed, || row.is_quiet()).await;
+            until(&row.changed, || row.is_quiet() && row.lent.load(SeqCst) == 0).await;
         }
     }
 }
@@ -107,13 +151,6 @@ impl fmt::Debug for Gate {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Gate({:x})", self.spec.tag)
     }
-}
-
-/// What the holder of a guarded reference is told. Its session is whole, and what was sent earlier may still
-/// arrive, so this is never a break.
-pub(crate) fn as_revocation(why: Error) -> Error {
-    let what = "this reference came through a grant that has ended";
-    Error::new(ErrorKind::Revoked, format_args!("{what}: {}", why.message()))
 }
 
 /// A set of gates, with all their ancestors. It is one pointer, and equal sets that were made in the same order
@@ -135,6 +172,10 @@ struct Row {
     /// Gates of several ledgers seldom meet, so the first lease is kept apart from any others.
     tenure: Option<Arc<Tenure>>,
     other_tenures: Box<[Arc<Tenure>]>,
+    /// Those of the gates that other nodes made.
+    terms: Box<[Arc<Term>]>,
+    /// Other nodes that may have this row's own gate open.
+    lent: AtomicU32,
     /// The part that is passed on, or `None` if that is all of it.
     membranes: OnceLock<Option<Gates>>,
     gate: Arc<Gate>,
@@ -277,17 +318,31 @@ impl Gates {
         Some(part.expect("a part is no larger than the whole")).filter(|part| part.len() < self.len())
     }
 
-    /// Why no message may pass, if one of the gates has closed, expired or lost its ledger.
+    /// Why no message may pass, if one of the gates has closed, expired, lapsed or lost its ledger.
     #[inline]
     pub(crate) fn failure(&self, now: Time) -> Option<Error> {
         let row = self.row()?;
         if row.is_closed() {
             row.reason.get().cloned()
         } else if now >= row.expires {
-            Some(Error::new(ErrorKind::Revoked, "the grant has expired"))
+            Some(expired())
         } else {
-            row.tenures().find_map(|tenure| tenure.failure())
+            let lapse = || row.terms.iter().find_map(|term| term.failure(now));
+            row.tenures().find_map(|tenure| tenure.failure()).or_else(lapse)
         }
+    }
+
+    /// Whether any of its gates gives access that can be taken back, as opposed to keeping an object in order.
+    #[inline]
+    pub(crate) fn is_revocable(&self) -> bool {
+        self.row().is_some_and(|row| row.has_membrane || row.has_tag)
+    }
+
+    /// The failure, if one of those gates is to blame.
+    pub(crate) fn loss_of_access(&self, now: Time) -> Option<Error> {
+        let is_to_blame =
+            |gate: &Arc<Gate>| (gate.spec.is_membrane || gate.spec.tag != 0) && gate.has_failed(now);
+        self.failure(now).filter(|_| self.iter().any(is_to_blame))
     }
 
     /// The failure that holders may be told of. A break waits for the turns that are starting, because
@@ -308,14 +363,20 @@ impl Gates {
         self.row().is_some_and(|row| row.tenure.is_some())
     }
 
-    pub(crate) fn can_expire(&self) -> bool {
-        self.row().is_some_and(|row| row.expires != Time::NEVER)
+    pub(crate) fn expiry(&self) -> Time {
+        self.row().map_or(Time::NEVER, |row| row.expires)
     }
 
-    /// What may bring a failure, other than time.
+    pub(crate) fn tenures(&self) -> impl Iterator<Item = &Arc<Tenure>> {
+        self.row().into_iter().flat_map(Row::tenures)
+    }
+
+    /// What may bring a failure, other than its expiry.
     pub(crate) fn changes(&self) -> impl Iterator<Item = EventListener> {
-        let events = self.row().into_iter();
-        events.flat_map(|row| row.tenures().map(|it| &it.changed).chain([&row.changed])).map(Event::listen)
+        self.row().into_iter().flat_map(|row| {
+            let leases = row.tenures().map(|it| &it.changed).chain(row.terms.iter().map(|it| &it.changed));
+            leases.chain([&row.changed]).map(Event::listen)
+        })
     }
 
     /// A long chain would overflow the stack.
@@ -347,7 +408,9 @@ impl Row {
         let known = || above.into_iter().flat_map(Row::tenures);
         let new = tenure.iter().filter(|new| !known().any(|old| Arc::ptr_eq(old, new)));
         let mut tenures = known().chain(new).cloned();
-        let (starting, closed, quiet, membranes, reason, changed, children) = Default::default();
+        let terms = above.map_or(&[][..], |row| &row.terms);
+        let new_terms = gate.terms().filter(|new| !terms.iter().any(|old| Arc::ptr_eq(old, new)));
+        let (starting, lent, closed, quiet, membranes, reason, changed, children) = Default::default();
         Row {
             starting,
             closed,
@@ -357,6 +420,8 @@ impl Row {
             expires: expires.unwrap_or(Time::NEVER).min(above.map_or(Time::NEVER, |row| row.expires)),
             tenure: tenures.next(),
             other_tenures: tenures.collect(),
+            terms: terms.iter().chain(new_terms).cloned().collect(),
+            lent,
             membranes,
             gate: gate.clone(),
             rest: rest.clone(),
@@ -390,7 +455,9 @@ impl Row {
     /// Once true it stays so, although refused turns go on entering and leaving.
     #[inline]
     fn is_quiet(&self) -> bool {
-        let is_shut = self.is_closed() || self.tenures().any(|tenure| tenure.is_ended());
+        let is_shut = self.is_closed()
+            || self.tenures().any(|tenure| tenure.is_ended())
+            || self.terms.iter().any(|term| term.is_over());
         if is_shut && self.starting.load(SeqCst) == 0 {
             self.quiet.store(true, SeqCst);
         }
@@ -431,6 +498,27 @@ impl Drop for Entered {
         if let Some(row) = self.0.row()
             && row.starting.fetch_sub(1, SeqCst) == 1
             && row.is_quiet()
+        {
+            notify_all(&row.changed);
+        }
+    }
+}
+
+/// Another node's place in a gate, from before that is checked until the node can start nothing through it.
+pub(crate) struct Lent(Gates);
+
+impl Lent {
+    pub fn new(gates: &Gates) -> Lent {
+        gates.row().into_iter().for_each(|row| _ = row.lent.fetch_add(1, SeqCst));
+        Lent(gates.clone())
+    }
+}
+
+impl Drop for Lent {
+    fn drop(&mut self) {
+        if let Some(row) = self.0.row()
+            && row.lent.fetch_sub(1, SeqCst) == 1
+            && row.is_closed()
         {
             notify_all(&row.changed);
         }

@@ -1,24 +1,24 @@
 //! What the protocol asks of the vat, under its lock.
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::sync::{Arc, OnceLock};
 
 use async_task::Task;
 use event_listener::Event;
 use grano_proto::{
-    Declined, Described, Host, Import, Incoming, LinkId, Origin, PeerId, SessionId, absent, prefetch,
+    Arrival, Declined, Described, Host, Import, Incoming, LinkId, Origin, PeerId, Promised, SessionId,
+    absent, prefetch,
 };
-use grano_wire::{
-    Error, ErrorKind, ExportId, Identity, ObjectId, PublicKey, Result, Signature, Time, VOUCH_DOMAIN,
-};
+use grano_wire::{Error, ExportId, ObjectId, PublicKey, Result, Signature, Time, VOUCH_DOMAIN};
 use ptr_union::Union4;
 
 use crate::flat;
-use crate::gate::{Gate, GateSpec};
+use crate::gate::Gate;
 use crate::model::{
-    Cap, Delivery, Effect, Gated, Kind, Object, Payload, Promise, Recipient, Remote, Responder, Route,
-    Session, Source, Tables, Tenant,
+    Awaits, Cap, Delivery, Effect, Gated, Kind, Object, Payload, Promise, Recipient, Remote, Responder,
+    Route, Session, Source, Tables, Tenant,
 };
+use crate::send::foreign;
 use crate::wait::notify_all;
 
 /// One word, which for an object is the reference itself.
@@ -109,34 +109,33 @@ impl Host for Tables {
     }
 
     #[inline]
-    fn describe(&mut self, cap: &Cap, sender: &Arc<Session>) -> Described<Cap> {
+    fn describe(&mut self, cap: &Cap, sender: &Arc<Session>) -> Described<Self> {
         let cap = cap.end();
-        let foreign = || {
-            let why = "the reference belongs to another node; it must arrive in a message";
-            Described::Broken(Error::new(ErrorKind::Invalid, why))
-        };
         match (&cap.0, cap.object()) {
             (_, Some(object)) => {
                 let host = object.adopt(&sender.local);
                 if !Arc::ptr_eq(&host.vat, &sender.vat) {
-                    return foreign();
+                    return Described::Broken(foreign());
                 }
-                Described::Object {
-                    cap: cap.clone(),
-                    host: host.id,
-                    object: object.id(),
-                    path: cap.path_hash(),
+                let (path, note) = (cap.path_hash(), cap.note());
+                Described::Object { cap: cap.clone(), host: host.id, object: object.id(), path, note }
+            }
+            (Kind::Remote(remote), _) if !Arc::ptr_eq(&remote.session.vat, &sender.vat) => {
+                Described::Broken(foreign())
+            }
+            (Kind::Remote(remote), _) => Described::Import(remote.import(), None),
+            (Kind::Promise(promise), _) if let Some(offer) = promise.offer() => {
+                let failure = offer
+                    .gates
+                    .failure(self.now())
+                    .filter(|why| why.is_broken() || offer.outward.note.is_none());
+                match failure.map_or_else(|| self.describe(&offer.import, sender), Described::Broken) {
+                    Described::Import(import, _) => Described::Import(import, Some(offer.outward.clone())),
+                    broken => broken,
                 }
             }
-            (Kind::Remote(remote), _) if !Arc::ptr_eq(&remote.session.vat, &sender.vat) => foreign(),
-            (Kind::Remote(remote), _) => Described::Import(remote.import()),
             (Kind::Promise(promise), _) => {
-                let hops = match promise.hops.load(SeqCst) {
-                    0 if promise.is_confirmed.load(SeqCst) => 0,
-                    hops => hops.saturating_add(1),
-                };
-                let path = Arc::as_ptr(promise).addr() as u64;
-                Described::Promise { cap: cap.clone(), claim: promise.claim, hops, path }
+                Described::Promise { cap: cap.clone(), path: Arc::as_ptr(promise).addr() as u64 }
             }
             (_, None) => Described::Broken(cap.failure().expect("nothing else is left")),
         }
@@ -215,49 +214,15 @@ impl Host for Tables {
         Cap::broken(error)
     }
 
-    fn promise(&mut self, claim: Option<Identity>) -> (Cap, Responder) {
-        let (promise, resolver) = Promise::open(claim);
+    fn promise(&mut self, promised: Promised) -> (Cap, Responder) {
+        let (promise, resolver) = Promise::open(match promised {
+            Promised::Barrier => Awaits::Answer,
+            Promised::Import => Awaits::Original,
+            Promised::Gift(noted) => Awaits::Gift(noted.map(Box::new)),
+        });
         // Nobody else has it yet, so its lock can be taken out of order.
         resolver.promise().pending.lock().shutdown = Arc::downgrade(&self.unsent);
         (promise, resolver.into())
-    }
-
-    fn confirm(&mut self, promise: &Cap, holder: PeerId) {
-        let tenant = self.tenants.get(holder.0 as usize).and_then(Option::as_ref);
-        as_promise(promise).confirm(tenant.and_then(|tenant| tenant.peer.upgrade()));
-    }
-
-    fn witness(&mut self, object: &Cap) -> Cap {
-        static CLOSED: LazyLock<Arc<Gate>> = LazyLock::new(|| {
-            let gate = Gate::new(GateSpec::default());
-            gate.close(Error::new(ErrorKind::Revoked, "a witness takes no messages"));
-            gate
-        });
-        let object = object.object().expect("the endpoint was given this as an object");
-        Cap(Kind::Object(object.clone())).through(&CLOSED).expect("it is local, and has no other gate")
-    }
-
-    fn set_witness(&mut self, resolver: &Responder, witness: Cap) {
-        let promise = resolver.promise().expect("the endpoint was given this as a resolver").clone();
-        flat::run(move || promise.start_patience(witness));
-    }
-
-    fn examine(&mut self, witness: Cap, session: &Arc<Session>, at: (LinkId, ExportId)) -> Task<()> {
-        let vat = session.vat.clone();
-        session.local.spawn(async move {
-            if let Ok(witness) = witness.settled().await
-                && let Some(identity) = witness.identity()
-            {
-                vat.lock().witnessed(at.0, at.1, witness, identity);
-            }
-        })
-    }
-
-    fn has_confirmed(&self, holder: PeerId, Identity { object, .. }: Identity) -> bool {
-        let holder = self.tenants[holder.0 as usize].as_ref().and_then(|tenant| tenant.peer.upgrade());
-        holder.is_some_and(|it| {
-            it.twins.lock().promises.range((object, 0)..=(object, u64::MAX)).next().is_some()
-        })
     }
 
     fn route(&mut self, promise: &Cap, session: &Arc<Session>, question: u64) {
@@ -265,15 +230,14 @@ impl Host for Tables {
         as_promise(promise).pending.lock().route = Some(Route::Question(session.clone(), question, None));
     }
 
-    fn lengthen(&mut self, promise: &Cap, hops: u8) {
+    fn relabel(&mut self, promise: &Cap, label: u64) {
         let promise = as_promise(promise).clone();
-        flat::run(move || promise.lengthen(hops));
+        flat::run(move || promise.relabel(label));
     }
 
-    fn is_forgotten(promise: &Cap, copies: usize) -> bool {
+    fn is_forgotten(promise: &Cap) -> bool {
         let promise = as_promise(promise);
-        Arc::strong_count(promise) == copies + 1 + usize::from(promise.twin.get().is_some())
-            && promise.pending.try_lock().is_some_and(|it| it.parked.is_empty())
+        Arc::strong_count(promise) == 2 && promise.pending.try_lock().is_some_and(|it| it.parked.is_empty())
     }
 
     fn follow(
@@ -282,15 +246,29 @@ impl Host for Tables {
         session: &Arc<Session>,
         (link, export): (LinkId, ExportId),
     ) -> Task<()> {
-        let (promise, vat) = (promise.clone(), session.vat.clone());
+        let (vat, told) = (session.vat.clone(), session.vat.clone());
+        let relabel = move |label| told.lock().relabel(link, export, label);
+        let settled = promise.clone().follow(vat.clone(), |promise| promise.offer().is_some(), relabel);
         session.local.spawn(async move {
-            let show = as_promise(&promise).claim.map(|_| |it| vat.lock().show_witness(link, export, it));
-            promise.follow(|hops| vat.lock().lengthen(link, export, hops), show).await;
-            // In a cycle it is the importer who breaks it.
-            if !promise.is_pending() {
-                vat.lock().resolve(link, export);
+            match settled.await {
+                Ok(_) => vat.lock().resolve(link, export),
+                Err(error) => vat.lock().break_promise(link, export, error),
             }
         })
+    }
+
+    fn takes_echoes(&self, session: &Arc<Session>) -> bool {
+        !session.local.is_relay.load(SeqCst)
+    }
+
+    fn cross(&mut self, object: Cap, arrival: Arrival<Arc<Gate>>) -> Result<Cap> {
+        object.cross(arrival)
+    }
+
+    fn answer_later(&mut self, promise: Cap, session: &Arc<Session>, question: u64) {
+        let responder = Responder(Recipient::Remote(session.clone(), question));
+        let answer = async move { responder.pass_on(promise.settled().await.map(Payload::of_cap)) };
+        session.local.spawn(answer).detach();
     }
 
     fn watch(&mut self, cap: &Cap, (link, export): (LinkId, ExportId)) -> Option<Task<()>> {
@@ -304,7 +282,7 @@ impl Host for Tables {
 
     #[inline]
     fn deliver(&mut self, session: &Arc<Session>, Incoming { target, payload, receipt }: Incoming<Cap>) {
-        let (peer, is_urgent) = (receipt.peer, receipt.is_urgent || payload.caps.iter().any(Cap::is_pending));
+        let (peer, is_urgent) = (receipt.peer, receipt.is_urgent || payload.caps.iter().any(Cap::is_gift));
         let source = Source::Remote(session.clone(), receipt);
         let delivery = Delivery { target, payload, source, is_urgent, arrived: self.awake };
         // A refusal is a break, which must wait for the turns that are starting.

@@ -9,7 +9,7 @@ use grano_wire::{Error, ErrorKind, Result};
 
 use crate::flat::contain_panic;
 use crate::mailbox::Cleared;
-use crate::model::{Call, Command, Membrane, Method, Object, Peer};
+use crate::model::{Call, Command, Method, Object, Peer};
 use crate::object::READ;
 use crate::turn::{Context, Origin};
 
@@ -76,12 +76,9 @@ impl Cleared {
             contain_panic(|| responder.reply(Err(error)));
             return Some(object);
         };
-        match responder.forwarded_through() {
-            Ok(gates) if !payload.is_forwarded() => turn.tally.forwarded_through = gates,
-            _ => turn.tally.is_forwarded_unseen = true,
-        }
-        if let Some(membrane) = Membrane::of(&turn.target) {
-            responder = membrane.admit(&mut payload, responder);
+        turn.tally.inherited = responder.served_through();
+        if turn.target.gates().is_revocable() {
+            responder = turn.admit(&mut payload, responder);
         }
         let (context, call) = (Context::Turn(turn), Call { method: method.index, payload, responder });
         if method.is_async {
@@ -142,7 +139,12 @@ fn start_async(context: Context, object: &Arc<Object>, method: Method, call: Cal
             }
             Some(())
         });
-        poll_fn(|cx| context.enter(|| turn.as_mut().poll(cx))).await;
+        poll_fn(|cx| {
+            let poll = context.enter(|| turn.as_mut().poll(cx));
+            context.end_start();
+            poll
+        })
+        .await;
     });
     task.detach();
     first_poll.run();

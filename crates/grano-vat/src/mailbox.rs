@@ -5,13 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use grano_proto::rules::{Rule, mark};
-use grano_proto::{JAM_DEPTH, LinkId, PeerId, Resource, Verdict, WINDOW, absent, unconfirmed};
+use grano_proto::{JAM_DEPTH, LinkId, PeerId, Resource, Verdict, WINDOW, absent};
 use grano_wire::{Error, ObjectId, Result, Time, TraceContext};
 
 use crate::gate::Entered;
 use crate::model::{
-    Backlog, Cap, Delivery, Effect, Mailbox, Object, Payload, Recipient, Responder, Sender, Source, State,
-    Tables,
+    Backlog, Delivery, Effect, Mailbox, Object, Payload, Recipient, Responder, Sender, Source, State, Tables,
 };
 use crate::object::{BACKLOGGED, BUSY, PAUSED, READ};
 use crate::turn::{Origin, Turn};
@@ -164,12 +163,6 @@ impl Mailbox {
 
     /// Gives the messages that were set aside another chance. They are older than any others for their objects.
     pub fn put_back(&mut self) {
-        if !self.aside.is_empty() {
-            let mut senders = BTreeMap::new();
-            let lanes = self.aside.iter().map(Delivery::lane);
-            let shared = lanes.filter(|&(sender, object)| *senders.entry(object).or_insert(sender) != sender);
-            self.contended = shared.map(|(_, object)| object).collect();
-        }
         (self.awaits_lease, self.has_yielded, self.aside_lanes) = Default::default();
         while let Some(delivery) = self.aside.pop_back() {
             let object = delivery.object().id();
@@ -247,7 +240,7 @@ impl Deliver for State {
         }
 
         let entered = Entered::new(delivery.target.gates());
-        match judge(self, peer, &mut delivery, now) {
+        match judge(self, peer, &delivery, now) {
             Ok(true) => {
                 if let Source::Remote(_, receipt) = &delivery.source
                     && is_behind
@@ -379,7 +372,7 @@ fn next_free(state: &mut State, peer: PeerId) -> Option<(Delivery, usize)> {
 /// Whether a message may start now, or must be set aside. An error says that it never may, and what its caller
 /// has yet to be told.
 #[inline]
-fn judge(state: &mut State, peer: PeerId, delivery: &mut Delivery, now: Time) -> Result<bool, Option<Error>> {
+fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Result<bool, Option<Error>> {
     let mailbox = &state.host.tenant(peer).mailbox;
     let is_held = |(sender, object)| {
         [sender, Sender::Anyone].iter().any(|&it| mailbox.aside_lanes.contains(&(it, object)))
@@ -395,22 +388,7 @@ fn judge(state: &mut State, peer: PeerId, delivery: &mut Delivery, now: Time) ->
             }
             verdict => verdict == Verdict::Run,
         },
-        Source::Local { awaits_confirmation: None, .. } => true,
-        &Source::Local { awaits_confirmation: Some(since), .. } => {
-            let (object, host) = delivery.target.hosted().expect("only local objects have messages queued");
-            let (is_contended, config) = (mailbox.contended.contains(&object.id()), &host.vat.config);
-            let until =
-                since + config.cert_ttl.min(if is_contended { config.patience() } else { Duration::MAX });
-            let mut open = delivery.payload.caps.iter_mut().filter(|cap| cap.unconfirmed_claim().is_some());
-            if now >= until {
-                open.for_each(|cap| *cap = Cap::broken(unconfirmed()));
-            } else if open.next().is_some() {
-                state.host.tenant(peer).mailbox.aside_lanes.insert((Sender::Anyone, delivery.object().id()));
-                state.host.sleepers.insert(peer);
-                return Ok(false);
-            }
-            true
-        }
+        Source::Local { .. } => true,
     };
     let gates = delivery.target.gates();
     if gates.awaits_lease(now) {

@@ -4,25 +4,28 @@
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock, Weak};
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
-use async_task::Runnable;
+use async_task::{Runnable, Task};
 use crossbeam_queue::SegQueue;
 use event_listener::Event;
-use grano_proto::{Config, Declined, Endpoint, Import, PeerId, Receipt, SessionId, WatchId};
+use grano_proto::{Config, Declined, Endpoint, HoldId, Import, Outward, PeerId, Receipt, SessionId, WatchId};
 use grano_wire::{
-    Contact, Error, ExportId, Identity, ObjectId, PublicKey, Result, SecretKey, Signature, Time, TraceContext,
+    Contact, Error, ExportId, GateName, Identity, Note, ObjectId, PublicKey, Result, SecretKey, Signature,
+    Time, TraceContext,
 };
 use parking_lot::{Mutex, RwLock};
 
 use crate::env::Env;
 use crate::gate::{Gate, Gates};
 use crate::once_arc::OnceArc;
+use crate::tenure::Tenure;
+use crate::timers::Timers;
 
-// References: see `cap`, `equality` and `send`.
+// References: see `cap` and `send`, and for membranes `membrane`, `guard`, `offer` and `restore`.
 
 /// MessagePack bytes, and the references that they name by index.
 pub type Payload = grano_wire::Payload<Cap>;
@@ -45,12 +48,43 @@ pub(crate) enum Kind {
 pub(crate) struct Gated {
     pub object: Arc<Object>,
     pub gates: Gates,
+    pub past: Past,
 }
 
-/// A reference with something that only its holder takes notice of. See `membrane`.
+/// What a local reference was before its gates last changed.
+#[derive(Clone, Default, PartialEq)]
+pub(crate) enum Past {
+    #[default]
+    Unknown,
+    /// Its own host let it out with no gate or guard. This is nearly always so, and takes no record.
+    Bare,
+    Recorded(Arc<Record>),
+}
+
+#[derive(PartialEq)]
+pub(crate) struct Record {
+    /// The peer that let it out, or `None` for the object that a gate was made for.
+    pub by: Option<PublicKey>,
+    /// See [`Membrane::is_inside`].
+    pub is_inside: bool,
+    pub gates: Gates,
+    pub past: Past,
+    pub place: Place,
+}
+
+/// Where a reference went out through a membrane.
+#[derive(PartialEq)]
+pub(crate) enum Place {
+    Here { through: Gates, guard: Gates },
+    Elsewhere(Note),
+}
+
+/// A reference with something that only its holder takes notice of.
 pub(crate) struct Wrapped {
     pub cap: Cap,
     pub role: Role,
+    /// Where its messages go once a guard has ended with no revocation.
+    pub fence: OnceLock<Cap>,
 }
 
 pub(crate) enum Role {
@@ -65,6 +99,9 @@ pub(crate) enum Role {
 pub(crate) struct Membrane {
     pub peer: Arc<Peer>,
     pub gates: Gates,
+    /// The object behind them is part of what was shared, and not something that a holder brought in and may
+    /// reach in another way. Only there is a reference that comes back restored.
+    pub is_inside: bool,
 }
 
 /// One handle to a row of the import table.
@@ -180,22 +217,33 @@ pub(crate) struct Books {
 pub(crate) struct Promise {
     /// Set only once every parked message has gone ahead.
     pub resolution: OnceLock<Cap>,
-    /// The object that this will be, according to whoever sent it.
-    pub claim: Option<Identity>,
-    /// That object's host has said so too.
-    pub is_confirmed: AtomicBool,
-    /// From then on, its holder and its place among that peer's [`Twins`].
-    pub twin: OnceLock<(Arc<Peer>, u64)>,
-    pub has_messages: AtomicBool,
+    pub awaits: Awaits,
     /// The call behind it returned a reference, whatever has become of that.
     pub has_returned: AtomicBool,
-    /// What its hash is made from, once it has been hashed.
-    pub hashed_by: AtomicU8,
-    /// How many promises on other nodes, or of other peers, it waits through.
-    pub hops: AtomicU8,
-    /// It has resolved, its hops have grown, it has a witness, or a message has come to wait on it.
+    /// The highest that it has been told. See `follow`.
+    pub label: AtomicU64,
+    /// It has resolved, its label has risen, or a message has come to wait on it.
     pub changed: Event,
     pub pending: Mutex<Pending>,
+}
+
+pub(crate) enum Awaits {
+    /// A call's answer, or the program.
+    Answer,
+    /// Another promise, which is another peer's or across a membrane.
+    Original,
+    /// A redemption, with the note that its giver says it will bring.
+    Gift(Option<Box<(Identity, Note)>>),
+    Offer(Box<Offer>),
+}
+
+/// An import that has gone out through a membrane. Its host is asked to add the gates by whoever gets it.
+pub(crate) struct Offer {
+    pub import: Cap,
+    pub gates: Gates,
+    pub outward: Outward<Arc<Gate>>,
+    /// It was used on this node, and so is being redeemed here.
+    pub is_taken: AtomicBool,
 }
 
 #[derive(Default)]
@@ -210,21 +258,16 @@ pub(crate) struct Pending {
     pub has_piped: bool,
     pub is_resolving: bool,
     pub has_one_way: bool,
-    pub witness: Option<Box<Witness>>,
+    /// What resolves a copy. It stops when nobody holds that.
+    pub follower: Option<Task<()>>,
+    /// The copy itself, once messages wait on it.
+    pub kept: Option<Arc<Promise>>,
     /// [`Vat::unsent`], if it waits for another node.
     pub shutdown: Weak<()>,
     /// A copy of that, once it also has a one-way message.
     pub unsent: Option<Arc<()>>,
     /// See [`Cap::call_for_cap_or`].
     pub recover: Option<Box<dyn FnOnce(Error) -> Cap + Send>>,
-}
-
-/// Shows what a promise is, while it waits at the barrier of whoever gave it.
-pub(crate) struct Witness {
-    /// The object behind a closed gate.
-    pub cap: Cap,
-    /// From then on, the promise breaks rather than hold up a share of an equal reference.
-    pub patience_ends: Time,
 }
 
 /// Waiting bytes on a peer's account, until this is dropped.
@@ -256,12 +299,32 @@ pub(crate) enum Recipient {
     Controlled(Arc<Control>),
     /// A peer on this node, which takes over the references in the result.
     Peer(Box<(Arc<Peer>, Responder)>),
-    /// A caller on the far side of a membrane.
-    Outside(Box<(Membrane, Responder)>),
+    /// A caller whose access can be taken back.
+    Outside(Box<Exit>),
     /// One on the inner side, who called a guarded reference.
     Inside(Box<(Membrane, Responder)>),
     /// A method that serves a call through these membranes. What its own peer mints for it depends on them.
     Serving(Box<(Result<Gates>, Responder)>),
+}
+
+/// The way out for a call's result. See `exit`.
+pub(crate) struct Exit {
+    /// Those that the call came through.
+    pub gates: Gates,
+    /// Their membranes, if any.
+    pub membrane: Membrane,
+    /// The caller, if that is another peer of this node.
+    pub caller: Option<Arc<Peer>>,
+    pub call: u64,
+    pub judgement: Option<Judgement>,
+    pub responder: Responder,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Judgement {
+    Final,
+    /// The result was made while a ledger lacked its lease.
+    AwaitsLease,
 }
 
 #[derive(Default)]
@@ -325,18 +388,13 @@ pub struct Peer {
     pub(crate) objects: AtomicUsize,
     /// See [`Cap::keep_until_dropped`]. Few objects have any, so they are kept here.
     pub(crate) keepsakes: Mutex<BTreeMap<ObjectId, Vec<Box<dyn Any + Send>>>>,
-    pub(crate) twins: Mutex<Twins>,
-    pub(crate) forwarders: Mutex<Forwarders>,
+    /// Its gates that other peers' objects have gone out through.
+    pub(crate) gates: Mutex<Vec<Weak<Gate>>>,
+    pub(crate) is_relay: AtomicBool,
     /// It changes only while `stalled` is locked.
     pub(crate) is_stalled: AtomicBool,
     pub(crate) stalled: Mutex<Stalled>,
 }
-
-/// The path to a target, in two numbers, and the serial of the gates for which its forwarder was made.
-pub(crate) type ForwarderKey = (usize, u64, u64);
-
-/// Each with the gate that closes when it lets go of its target.
-pub(crate) type Forwarders = BTreeMap<ForwarderKey, (Weak<Object>, Arc<Gate>)>;
 
 /// What a peer has sent on guarded references while it lacked a ledger's lease. See `stall`.
 #[derive(Default)]
@@ -352,14 +410,6 @@ pub(crate) enum Step {
     Pass(Resolver, Cap),
 }
 
-/// A peer's promises that are confirmed, and so equal to other references, but have yet to resolve.
-#[derive(Default)]
-pub(crate) struct Twins {
-    /// By object, and then oldest first.
-    pub promises: BTreeMap<(ObjectId, u64), Arc<Promise>>,
-    pub next_place: u64,
-}
-
 /// A message in a mailbox.
 pub(crate) struct Delivery {
     /// A local object, with its gates.
@@ -373,13 +423,7 @@ pub(crate) struct Delivery {
 
 pub(crate) enum Source {
     Remote(Arc<Session>, Receipt),
-    Local {
-        responder: Responder,
-        sender: Option<PeerId>,
-        trace: Option<Box<TraceContext>>,
-        /// It has a reference that its receiver could not yet compare rightly, and has waited for that since then.
-        awaits_confirmation: Option<Time>,
-    },
+    Local { responder: Responder, sender: Option<PeerId>, trace: Option<Box<TraceContext>> },
 }
 
 /// Whose messages keep their order among themselves.
@@ -417,8 +461,6 @@ pub(crate) struct Mailbox {
     /// Messages that wait for something other than their object, and the lanes that they hold up.
     pub aside: VecDeque<Delivery>,
     pub aside_lanes: BTreeSet<(Sender, ObjectId)>,
-    /// Objects for which several senders had messages set aside, when those were last put back.
-    pub contended: BTreeSet<ObjectId>,
     /// Some of those wait until the peer has nothing else to do, and how often that has ended such a wait.
     pub has_yielded: bool,
     pub idles: u32,
@@ -469,8 +511,9 @@ pub struct Vat {
     pub(crate) commands: SegQueue<Command>,
     pub(crate) books: Mutex<Books>,
     pub(crate) ticked: Event,
-    /// Those of all its peers that are for its own objects.
-    pub(crate) twins: Mutex<Twins>,
+    pub(crate) timers: Timers,
+    /// The gates that other nodes know of, whoever made them.
+    pub(crate) gate_names: Mutex<BTreeMap<GateName, Weak<Gate>>>,
     pub(crate) is_halted: AtomicBool,
     /// Its copies, besides this and the tables', count the promises that a shutdown has to wait for.
     pub(crate) unsent: Arc<()>,
@@ -480,6 +523,7 @@ pub(crate) type State = Endpoint<Tables>;
 
 /// What the vat keeps beside the protocol's tables.
 pub struct Tables {
+    pub(crate) vat: Weak<Vat>,
     pub(crate) env: Arc<dyn Env>,
     pub(crate) secret: SecretKey,
     pub(crate) key: PublicKey,
@@ -504,6 +548,8 @@ pub struct Tables {
     /// How long the process has been awake, as of `last_seen`. Queues do not age while it stands still.
     pub(crate) awake: Duration,
     pub(crate) last_seen: Time,
+    /// The leaderships that other nodes may hold gates of.
+    pub(crate) lenders: Vec<Arc<Tenure>>,
     pub(crate) is_closed: bool,
     pub(crate) unsent: Arc<()>,
 }
@@ -518,7 +564,9 @@ pub(crate) enum Effect {
 pub(crate) enum Command {
     DropImport(Import),
     Unwatch(WatchId),
-    Task(PeerId, Runnable),
+    Unhold(HoldId),
+    /// A peer's task, or one of the node's own.
+    Task(Option<PeerId>, Runnable),
     /// What a freed object has left to drop.
     Dispose(PeerId, Box<dyn Send>),
     /// An async method or a late answer has ended, with this many bytes of arguments.

@@ -1,13 +1,13 @@
 //! An `OnceLock<Arc<T>>` in one word, which lets an object fit one cache line.
 
 use std::marker::PhantomData;
-use std::sync::Arc;
 use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::{AcqRel, Acquire};
+use std::sync::{Arc, OnceLock};
 use std::{mem, ptr};
 
-/// Holds the bits of an `Arc<T>`, or null.
-pub(crate) struct OnceArc<T>(AtomicPtr<()>, PhantomData<Arc<T>>);
+/// Holds the bits of an `Arc<T>`, or null. It is set through `&self`, so like a `OnceLock` it must be invariant.
+pub(crate) struct OnceArc<T>(AtomicPtr<()>, PhantomData<OnceLock<Arc<T>>>);
 
 impl<T> Default for OnceArc<T> {
     fn default() -> Self {

@@ -52,6 +52,11 @@ impl Peer {
         }
     }
 
+    /// Says that its objects stand for other parties' objects, so that it has no right to them of its own.
+    pub fn set_relay(&self) {
+        self.is_relay.store(true, SeqCst);
+    }
+
     /// A new object hosted by this peer.
     pub fn host(self: &Arc<Self>, servant: Box<dyn Servant>) -> Cap {
         Cap(Kind::Object(Object::new(servant, Some(self))))
@@ -83,7 +88,7 @@ impl Peer {
         future: impl Future<Output = T> + Send + 'static,
     ) -> (Runnable, Task<T>) {
         let peer = self.clone();
-        let schedule = move |runnable| peer.vat.command(Command::Task(peer.id, runnable));
+        let schedule = move |runnable| peer.vat.command(Command::Task(Some(peer.id), runnable));
         async_task::Builder::new().propagate_panic(true).spawn(|()| future, schedule)
     }
 
@@ -160,6 +165,7 @@ impl Peer {
         state.remove_peer(self.id);
         drop(state);
         self.clear_root();
+        self.close_gates();
         notify_all(&self.removal);
     }
 }

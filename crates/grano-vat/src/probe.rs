@@ -4,9 +4,9 @@
 
 use std::sync::Arc;
 
-use grano_wire::{Error, ErrorKind, ExportId, Identity, ObjectId, PublicKey, Result};
+use grano_wire::{Error, ErrorKind, ExportId, ObjectId, PublicKey, Result};
 
-use crate::model::{Cap, Kind, Peer, Promise, Remote, Resolver};
+use crate::model::{Cap, Kind, Peer, Remote};
 use crate::turn::Context;
 
 fn remote(cap: &Cap) -> Result<&Remote> {
@@ -38,11 +38,6 @@ pub fn forge(sibling: &Cap, id: u64) -> Cap {
         let (session, object) = (sibling.session.clone(), ObjectId(1));
         Cap(Kind::Remote(triomphe::Arc::new(Remote { session, export: ExportId(id), object })))
     })
-}
-
-/// A promise that tells whoever it is sent to that it will be this object.
-pub fn claim(identity: Identity) -> (Cap, Resolver) {
-    Promise::open(Some(identity))
 }
 
 /// A signed certificate for `recipient`, as bytes that [`redeem`] takes.

@@ -9,12 +9,12 @@ use std::sync::{Arc, OnceLock};
 
 use event_listener::Event;
 use grano_proto::rules::{Rule, mark};
-use grano_proto::{MAX_HOPS, Resource, WINDOW};
-use grano_wire::{Error, Identity, MAX_MESSAGE, Result, Time};
+use grano_proto::{Resource, WINDOW};
+use grano_wire::{Error, MAX_MESSAGE, Result};
 use parking_lot::Mutex;
 
 use crate::flat::{self, Section};
-use crate::model::{Cap, Charge, Command, Kind, Message, Pending, Promise, Resolver, Route, Witness};
+use crate::model::{Awaits, Cap, Charge, Command, Kind, Message, Pending, Promise, Resolver, Route};
 use crate::wait::{notify_all, until};
 
 const MAX_PARKED_BYTES: usize = 2 * MAX_MESSAGE;
@@ -22,19 +22,19 @@ const MAX_PARKED_BYTES: usize = 2 * MAX_MESSAGE;
 const FREE_BYTES: usize = 1024;
 
 impl Promise {
-    pub fn open(claim: Option<Identity>) -> (Cap, Resolver) {
-        let promise = Arc::new(Promise {
+    pub fn new(awaits: Awaits) -> Arc<Promise> {
+        Arc::new(Promise {
             resolution: OnceLock::new(),
-            claim,
-            is_confirmed: false.into(),
-            twin: OnceLock::new(),
-            has_messages: false.into(),
+            awaits,
             has_returned: false.into(),
-            hashed_by: 0.into(),
-            hops: 0.into(),
+            label: 0.into(),
             changed: Event::new(),
             pending: Mutex::default(),
-        });
+        })
+    }
+
+    pub fn open(awaits: Awaits) -> (Cap, Resolver) {
+        let promise = Promise::new(awaits);
         (Cap(Kind::Promise(promise.clone())), Resolver(Some(promise)))
     }
 
@@ -60,46 +60,13 @@ impl Promise {
         }
     }
 
-    pub fn lengthen(&self, hops: u8) {
-        self.hops.fetch_max(hops, SeqCst);
+    pub fn relabel(&self, label: u64) {
+        self.label.fetch_max(label, SeqCst);
         self.notify();
     }
 
-    pub fn witness(&self) -> Option<Cap> {
-        self.pending.lock().witness.as_ref().map(|witness| witness.cap.clone())
-    }
-
-    /// Only the first counts.
-    pub fn set_witness(&self, cap: Cap, patience_ends: Time) {
-        let _section = Section::locked();
-        let mut pending = self.pending.lock();
-        if pending.witness.is_none() && self.resolution().is_none() {
-            pending.witness = Some(Box::new(Witness { cap, patience_ends }));
-        }
-        drop(pending);
-        self.notify();
-    }
-
-    /// Breaks a promise that has waited at its giver's barrier beyond its patience.
-    pub fn give_up(self: &Arc<Self>, now: Time) {
-        let _section = Section::locked();
-        let mut pending = self.pending.lock();
-        let is_due = pending.witness.as_ref().is_some_and(|witness| now >= witness.patience_ends);
-        // Only the host can say that what was piped will not run, which it does when the certificate expires.
-        if !is_due || pending.is_resolving || pending.has_piped {
-            return;
-        }
-        mark("a promise held up a share for too long");
-        let why = "the giver's earlier messages on this reference held up another share for too long";
-        let broken = self.resolution.get_or_init(|| Cap::broken(Error::not_delivered(why)));
-        let Pending { parked, .. } = std::mem::take(&mut *pending);
-        drop(pending);
-        parked.into_iter().for_each(|message| _ = broken.dispatch(message));
-        self.notify();
-        self.leave_twins();
-    }
-
-    pub fn send(&self, message: Message) -> Result<()> {
+    pub fn send(self: &Arc<Self>, message: Message) -> Result<()> {
+        self.take_offer();
         let _section = Section::locked();
         let mut pending = self.pending.lock();
         if let Some(target) = self.resolution() {
@@ -109,7 +76,9 @@ impl Promise {
             return message.responder.refuse(error);
         }
         pending.parked_bytes += message.payload.cost();
-        self.has_messages.store(true, SeqCst);
+        if pending.follower.is_some() {
+            pending.kept.get_or_insert_with(|| self.clone());
+        }
         pending.has_one_way |= !message.responder.wants_reply();
         pending.parked.push_back(Message { accepted: true, ..message });
         pending.pipe();
@@ -172,24 +141,9 @@ impl Promise {
         }
     }
 
-    /// Whether `target` can be what this promise claims, if it claims anything.
-    fn may_become(&self, target: &Cap) -> bool {
-        let Some(claim) = self.claim else { return true };
-        match &target.end().0 {
-            Kind::Broken(_) => true,
-            Kind::Promise(next) => next.claim == Some(claim),
-            _ => target.identity() == Some(claim),
-        }
-    }
-
     fn resolve(self: &Arc<Self>, mut target: Cap) {
         // Two promises resolved to each other at once could each miss the cycle, so those take turns.
         static JOINING: Mutex<()> = Mutex::new(());
-        if !self.may_become(&target) {
-            mark("a promise resolved to the wrong object");
-            target = Cap::broken(Error::refused("the reference is not the object that it was said to be"));
-        }
-        self.pass_confirmation_to(&target);
         let _done = loop {
             let joining = target.is_pending().then(|| JOINING.lock());
             let end = target.shortened();
@@ -218,7 +172,6 @@ impl Promise {
             }
         };
         self.notify();
-        self.leave_twins();
     }
 }
 
@@ -262,7 +215,7 @@ impl Pending {
                 Route::Question(_, _, Some(guard)) if !guard.is_clear() => Err((message, ())),
                 Route::Question(session, question, guard) => {
                     let message = match guard {
-                        Some(guard) => guard.carry_out(message),
+                        Some(guard) => guard.carry_out(message, None),
                         None => message,
                     };
                     let pipe = |message| session.vat.lock().pipe(session.id, *question, message);
@@ -295,36 +248,6 @@ impl Cap {
     fn has_room(&self) -> bool {
         self.hosted()
             .is_some_and(|(object, host)| host.vat.lock().host.tenant(host.id).mailbox.has_room(object.id()))
-    }
-
-    /// Waits for this reference to settle, on behalf of a copy that another peer holds. `lengthen` is told
-    /// each time that the copy comes to wait through more promises, which in a cycle never stops. A copy that
-    /// claims an identity also wants the first witness.
-    pub(crate) async fn follow(
-        &self,
-        mut lengthen: impl FnMut(u8),
-        mut on_witness: Option<impl FnOnce(Cap)>,
-    ) -> Cap {
-        let mut told = 0;
-        while let Kind::Promise(end) = &self.end().0 {
-            let hops = end.hops.load(SeqCst);
-            if hops >= MAX_HOPS && Rule::BreakPromiseCycles.holds() {
-                lengthen(u8::MAX);
-                return Cap::broken(Error::failed("promises were resolved to each other"));
-            } else if hops > told {
-                lengthen(hops.saturating_add(1));
-                told = hops;
-            }
-            if let Some(witness) = end.witness()
-                && let Some(on_witness) = on_witness.take()
-            {
-                on_witness(witness);
-            }
-            let wants_witness = on_witness.is_some();
-            let has_news = || end.hops.load(SeqCst) > hops || wants_witness && end.witness().is_some();
-            end.until(|| end.resolution().is_some() || has_news()).await;
-        }
-        self.shortened()
     }
 }
 

@@ -10,6 +10,7 @@ use grano_wire::{Error, Result};
 use parking_lot::Mutex;
 
 use crate::flat;
+use crate::gate::Gates;
 use crate::model::{
     Cap, Control, Membrane, Message, Payload, Promise, Recipient, Resolver, Responder, Route, Slot, Stage,
     Tables, Waiter,
@@ -44,7 +45,10 @@ impl Responder {
 
     /// Answers the call.
     #[inline]
-    pub fn reply(self, mut result: Result<Payload>) {
+    pub fn reply(mut self, mut result: Result<Payload>) {
+        if let Recipient::Outside(exit) = &mut self.0 {
+            exit.judge(&mut result);
+        }
         result.iter_mut().for_each(turn::prepare);
         self.pass_on(result);
     }
@@ -55,7 +59,7 @@ impl Responder {
         if self.wants_reply() && turn::is_holding_output() {
             return turn::hold(turn::Held::Reply(self, result));
         } else if !matches!(self.0, Recipient::Outside(_)) {
-            result.iter_mut().flat_map(|payload| &mut payload.caps).for_each(Cap::wait_for_twins);
+            result.iter_mut().flat_map(|payload| &mut payload.caps).for_each(Cap::wait_for_stalled);
         }
         std::mem::take(&mut self.0).give(result);
     }
@@ -63,8 +67,8 @@ impl Responder {
     /// A responder whose result, once it has crossed any membrane, goes to `relay` together with this one.
     pub fn intercept(mut self, relay: impl FnOnce(Responder, Result<Payload>) + Send + 'static) -> Responder {
         if let Recipient::Outside(outside) = &mut self.0 {
-            let inner = std::mem::take(&mut outside.1);
-            outside.1 = Responder::callback(move |result| relay(inner, result));
+            let inner = std::mem::take(&mut outside.responder);
+            outside.responder = Responder::callback(move |result| relay(inner, result));
             return self;
         }
         Responder::callback(move |result| relay(self, result))
@@ -126,6 +130,16 @@ impl Responder {
             Recipient::Peer(peer) => peer.1.control(),
             Recipient::Serving(serving) => serving.1.control(),
             Recipient::Inside(inside) => inside.1.control(),
+            _ => None,
+        }
+    }
+
+    /// The membranes of the call that a method of the callee's own peer was serving when it made this one.
+    #[inline]
+    pub(crate) fn served_through(&self) -> Option<Result<Gates>> {
+        match &self.0 {
+            Recipient::Serving(serving) => Some(serving.0.clone()),
+            Recipient::Inside(inside) => inside.1.served_through(),
             _ => None,
         }
     }
@@ -205,21 +219,10 @@ impl Recipient {
                 result.iter_mut().for_each(|payload| peer.0.take_over(payload, None));
                 peer.1.pass_on(result);
             }
-            Recipient::Outside(outside) => {
-                let (membrane, responder) = *outside;
-                for cap in result.iter_mut().flat_map(|payload| &mut payload.caps) {
-                    // What comes out is no longer equal to this, or no longer guarded, so it has to wait now.
-                    if !membrane.hosts(cap) || !cap.guard_gates().is_empty() {
-                        cap.wait_for_twins();
-                    }
-                    *cap = membrane.let_out(cap);
-                    cap.unmark();
-                }
-                responder.pass_on(result);
-            }
+            Recipient::Outside(exit) => exit.give(result),
             Recipient::Serving(mut serving) => std::mem::take(&mut serving.1.0).give(result),
             Recipient::Inside(mut inside) => {
-                result.iter_mut().for_each(|payload| inside.0.guard_all(payload));
+                result.iter_mut().for_each(|payload| inside.0.let_all_in(payload));
                 std::mem::take(&mut inside.1.0).give(result);
             }
         }

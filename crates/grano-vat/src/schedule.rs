@@ -367,7 +367,9 @@ impl Links<'_> {
                 Command::DropImport(import) => self.drop_import(import),
                 Command::Unwatch(watch) => self.unwatch(watch),
                 Command::Chore(work) => self.host.push(Effect::Chore(work)),
-                Command::Task(peer, task) => {
+                Command::Unhold(hold) => self.unhold(hold),
+                Command::Task(None, task) => self.host.push(Effect::Chore(Box::new(move || _ = task.run()))),
+                Command::Task(Some(peer), task) => {
                     self.host.tenant(peer).tasks.push_back(task);
                     self.host.queued_tasks += 1;
                     self.host.list(peer);

@@ -1,16 +1,14 @@
 //! Sending a message on a reference of any kind.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 
-use grano_proto::rules::Rule;
-use grano_proto::{Resource, absent, cancelled};
+use grano_proto::{Change, Resource, absent, cancelled};
 use grano_wire::{CallOptions, Error, ErrorKind, Result};
 
 use crate::flat;
+use crate::gate::{Gate, Gates};
 use crate::model::{
-    Cap, Delivery, Kind, Message, Payload, Peer, Promise, Recipient, Responder, Route, Session, Source,
-    Stage, Tables,
+    Cap, Delivery, Kind, Message, Payload, Peer, Recipient, Responder, Route, Session, Source, Stage, Tables,
 };
 use crate::reply::Reply;
 use crate::turn;
@@ -72,10 +70,10 @@ impl Cap {
         Ok(())
     }
 
-    /// Only now may its references wait for twins. A twin that came later could be waiting behind this message.
+    /// Only now may its references wait for stalled messages, since later ones could be waiting behind this.
     #[inline]
     pub(crate) fn dispatch_new(&self, mut message: Message) -> Result<()> {
-        message.payload.caps.iter_mut().for_each(Cap::wait_for_twins);
+        message.payload.caps.iter_mut().for_each(Cap::wait_for_stalled);
         self.dispatch(message)
     }
 
@@ -166,8 +164,7 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
         responder = Responder(Recipient::Peer(Box::new((sender, responder))));
     }
 
-    let (must_go, is_urgent) =
-        (accepted && !responder.wants_reply(), payload.caps.iter().any(Cap::is_pending));
+    let (must_go, is_urgent) = (accepted && !responder.wants_reply(), payload.caps.iter().any(Cap::is_gift));
     let mut state = host.vat.lock();
     let admitted = if host.is_removed() {
         Err(absent())
@@ -181,15 +178,8 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
         drop(state);
         return responder.refuse(error);
     }
-    let is_contested = |cap: &Cap| cap.unconfirmed_claim().is_some_and(|claim| state.holds(host.id, claim));
-    let awaits_confirmation = is_urgent
-        && is_neighbour
-        && payload.compared
-        && Rule::AwaitConfirmation.holds()
-        && payload.caps.iter().any(is_contested);
     state.accounts.add(host.id, Resource::InboxBytes, payload.cost());
-    let awaits_confirmation = awaits_confirmation.then(|| host.vat.now());
-    let source = Source::Local { responder, sender: id, trace, awaits_confirmation };
+    let source = Source::Local { responder, sender: id, trace };
     let arrived = state.host.refresh();
     state.host.post(host.id, Delivery { target: target.clone(), payload, source, is_urgent, arrived });
     Ok(())
@@ -205,17 +195,16 @@ impl Peer {
                 Err(_) => continue,
             };
             let ours = match &end.0 {
-                Kind::Remote(remote) if Arc::ptr_eq(&remote.session.local, self) => None,
-                Kind::Remote(remote) if Arc::ptr_eq(&remote.session.vat, &self.vat) => {
-                    let handed = self.vat.lock().hand_over(remote.import(), end, self.id);
-                    Some(handed.unwrap_or_else(|| self.take_over_breaking(end)))
-                }
-                // Even within a peer, what is piped on a confirmed promise would pass the queue of its lane.
-                Kind::Promise(promise)
-                    if promise.twin.get().is_some()
-                        || sender.is_none_or(|sender| !Arc::ptr_eq(sender, self)) =>
+                Kind::Remote(remote)
+                    if Arc::ptr_eq(&remote.session.local, self)
+                        || !Arc::ptr_eq(&remote.session.vat, &self.vat) =>
                 {
-                    Some(self.take_over_promise(end.clone(), promise))
+                    None
+                }
+                Kind::Remote(_) => Some(self.take_import(end, None)),
+                Kind::Promise(promise) if let Some(offer) = promise.offer() => Some(offer.hand_to(self)),
+                Kind::Promise(_) if sender.is_none_or(|sender| !Arc::ptr_eq(sender, self)) => {
+                    Some(self.take_over_promise(end))
                 }
                 _ => {
                     end.object().map(|object| object.adopt(sender.unwrap_or(self)));
@@ -232,42 +221,41 @@ impl Peer {
         }
     }
 
-    /// An import whose session has ended cannot be handed off. Until its break may be told, it is a
-    /// confirmed promise, which counts as held when other references are compared with it.
-    fn take_over_breaking(self: &Arc<Self>, theirs: &Cap) -> Cap {
-        if theirs.failure().is_some() {
-            return theirs.clone();
-        }
-        let ((ours, resolver), failure) = (Promise::open(theirs.identity()), theirs.when_broken());
-        resolver.promise().confirm(Some(self.clone()));
-        self.spawn(async move { resolver.resolve(Cap::broken(failure.await)) }).detach();
-        ours
+    /// Has an import of this node's handed to this peer, with its gates changed.
+    pub(crate) fn take_import(self: &Arc<Self>, import: &Cap, change: Option<Change<Arc<Gate>>>) -> Cap {
+        let remote = match &import.0 {
+            Kind::Remote(remote) if Arc::ptr_eq(&remote.session.vat, &self.vat) => remote,
+            _ => return Cap::broken(foreign()),
+        };
+        let handed = self.vat.lock().hand_over(remote.import(), import, change, self.id);
+        handed.unwrap_or_else(|_| {
+            if import.failure().is_some() {
+                return import.clone();
+            }
+            // Its session has ended, which may not be told before the fence.
+            let ((ours, resolver), failure) = (Cap::promise(), import.when_broken());
+            self.spawn(async move { resolver.resolve(Cap::broken(failure.await)) }).detach();
+            ours
+        })
     }
 
     /// A promise may settle on an import of its sender's, which is then handed off like any other.
-    fn take_over_promise(self: &Arc<Self>, theirs: Cap, end: &Promise) -> Cap {
-        let (ours, resolver) = Promise::open(end.claim);
-        if theirs.identity().is_some() {
-            resolver.promise().confirm(Some(self.clone()));
-        }
-        let shutdown = end.pending.lock().shutdown.clone();
-        resolver.promise().pending.lock().shutdown = shutdown;
-        resolver.promise().hops.store(end.hops.load(SeqCst).saturating_add(1), SeqCst);
+    fn take_over_promise(self: &Arc<Self>, theirs: &Cap) -> Cap {
         let holder = self.clone();
-        let take_over = async move {
-            let ours = resolver.promise();
-            let on_witness = |witness| {
-                ours.confirm(Some(holder.clone()));
-                ours.start_patience(witness);
-                holder.vat.lock().host.wake_tenant(holder.id);
-            };
-            let settled = theirs.follow(|hops| ours.lengthen(hops), ours.claim.map(|_| on_witness)).await;
-            let mut settled = Payload::of_cap(settled);
-            holder.take_over(&mut settled, None);
-            resolver.resolve(settled.caps.remove(0));
-            holder.vat.lock().host.wake_tenant(holder.id);
-        };
-        self.spawn(take_over).detach();
-        ours
+        self.copy_promise(
+            theirs,
+            |promise| promise.offer().is_some(),
+            Gates::NONE,
+            move |settled| {
+                let mut settled = Payload::of_cap(settled);
+                holder.take_over(&mut settled, None);
+                settled.caps.remove(0)
+            },
+        )
     }
+}
+
+/// For a reference that has come from another node of this process by some other way than a message.
+pub(crate) fn foreign() -> Error {
+    Error::new(ErrorKind::Invalid, "the reference belongs to another node; it must arrive in a message")
 }

@@ -10,7 +10,7 @@ use grano_proto::Resource;
 use grano_proto::rules::mark;
 use grano_wire::Result;
 
-use crate::model::{Cap, Charge, Message, Peer, Promise, Stalled, Step};
+use crate::model::{Cap, Charge, Kind, Message, Peer, Stalled, Step};
 use crate::wait::{either, until};
 
 impl Peer {
@@ -76,7 +76,7 @@ impl Peer {
                 Ok((_, Some(guard))) if guard.gates.awaits_lease(now) && !self.is_removed() => {
                     either(tick, self.removed()).await;
                 }
-                Ok((end, Some(guard))) => break guard.send_now(end, message, now),
+                Ok((end, Some(guard))) => break guard.send_now(target, end, message, now),
                 Ok((end, None)) => break end.dispatch(message),
                 Err(error) => break message.responder.refuse(error),
             }
@@ -101,9 +101,25 @@ impl Peer {
         if !self.is_stalled() || !identity.is_none_or(may_follow) {
             return None;
         }
-        let (promise, resolver) = Promise::open(identity);
-        identity.inspect(|_| resolver.promise().confirm(Some(self.clone())));
+        let (promise, resolver) = Cap::promise();
+        resolver.promise().pending.lock().shutdown = Arc::downgrade(&self.vat.unsent);
         stalled.steps.push_back(Step::Pass(resolver, cap.clone()));
         Some(promise)
+    }
+}
+
+impl Cap {
+    /// For a reference that is being passed on. If it must wait, it is replaced by a promise for itself.
+    #[inline]
+    pub(crate) fn wait_for_stalled(&mut self) {
+        let Ok((end, guard)) = self.unwrap() else { return };
+        let holder = match &end.0 {
+            Kind::Remote(remote) => Some(&remote.session.local),
+            _ => end.hosted().map(|(_, host)| host),
+        };
+        let sender = guard.as_ref().map(|guard| &guard.peer).or(holder);
+        if let Some(promise) = sender.and_then(|sender| sender.behind_stalled(self.without_mark())) {
+            *self = self.mark_like(promise);
+        }
     }
 }

@@ -3,11 +3,17 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use event_listener::Event;
+use grano_proto::rules::Rule;
 use grano_wire::{Error, Time};
+use parking_lot::Mutex;
 
-use crate::wait::notify_all;
+use crate::wait::{notify_all, until};
+
+/// For this long after a lease has lapsed, the gates that other nodes hold of it are still renewed.
+pub const LONGEST_LAPSE: Duration = Duration::from_secs(8);
 
 /// The lease of one leadership of a ledger.
 ///
@@ -18,6 +24,17 @@ pub struct Tenure {
     ended: AtomicBool,
     reason: OnceLock<Error>,
     pub(crate) changed: Event,
+    loans: Mutex<Loans>,
+    pub(crate) loans_changed: Event,
+}
+
+/// Its gates that other nodes hold.
+#[derive(Debug, Default)]
+struct Loans {
+    is_wanted: bool,
+    is_allowed: bool,
+    open: usize,
+    last_closed: Time,
 }
 
 impl Tenure {
@@ -52,5 +69,56 @@ impl Tenure {
     #[inline]
     pub fn holds_at(&self, now: Time) -> bool {
         now.0 < self.until.load(SeqCst) && !self.ended.load(SeqCst)
+    }
+}
+
+/// Held gates outlive their leadership by up to [`LONGEST_LAPSE`] and a link's lease. Its successor must know to
+/// wait for that, so no gate is lent until the ledger's owner allows it.
+impl Tenure {
+    /// Completes when another node waits to hold one of its gates.
+    pub async fn wants_to_lend(&self) {
+        until(&self.loans_changed, || self.loans.lock().is_wanted).await;
+    }
+
+    /// Lets other nodes hold its gates.
+    pub fn allow_lending(&self) {
+        let mut loans = self.loans.lock();
+        (loans.is_wanted, loans.is_allowed) = (false, true);
+        drop(loans);
+        notify_all(&self.loans_changed);
+    }
+
+    /// Takes that back, if no loan has been open since `time`. Returns whether it did.
+    pub fn stop_lending_if_unused_since(&self, time: Time) -> bool {
+        let mut loans = self.loans.lock();
+        loans.is_allowed &= loans.open > 0 || loans.last_closed > time;
+        !loans.is_allowed
+    }
+
+    /// Counts a loan if that is allowed, and otherwise asks for it to be.
+    pub(crate) fn open_loan(&self) -> bool {
+        let mut loans = self.loans.lock();
+        if loans.is_allowed || !Rule::MarkBeforeLending.holds() {
+            loans.open += 1;
+            return true;
+        } else if !std::mem::replace(&mut loans.is_wanted, true) {
+            drop(loans);
+            notify_all(&self.loans_changed);
+        }
+        false
+    }
+
+    pub(crate) fn close_loan(&self, now: Time) {
+        let mut loans = self.loans.lock();
+        (loans.open, loans.last_closed) = (loans.open - 1, now);
+    }
+
+    pub(crate) fn has_loans(&self) -> bool {
+        self.loans.lock().open > 0
+    }
+
+    /// Whether a successor may already be counting on its loans to run out.
+    pub(crate) fn may_be_replaced(&self, now: Time) -> bool {
+        self.is_ended() || now >= Time(self.until.load(SeqCst)) + LONGEST_LAPSE
     }
 }

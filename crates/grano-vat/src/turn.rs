@@ -2,10 +2,11 @@
 
 use std::any::Any;
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::future::{pending, poll_fn};
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::Instant;
@@ -13,11 +14,13 @@ use std::time::Instant;
 use event_listener::Event;
 use grano_proto::rules::{Rule, mark};
 use grano_proto::{absent, withdrawn};
-use grano_wire::{Error, ErrorKind, ObjectId, PublicKey, Result, TraceContext};
+use grano_wire::{Error, ObjectId, PublicKey, Result, TraceContext};
 
-use crate::gate::Gates;
-use crate::model::{Cap, Control, Message, Payload, Peer, Recipient, Responder, Session};
-use crate::wait::{notify_all, until};
+use crate::gate::{Gate, Gates};
+use crate::model::{
+    Cap, Control, Kind, Membrane, Message, Payload, Peer, Promise, Recipient, Responder, Session,
+};
+use crate::wait::{either, notify_all, until};
 
 pub(crate) enum Context {
     Turn(Turn),
@@ -33,15 +36,64 @@ pub(crate) struct Late {
     tally: Tally,
 }
 
-/// How a call was forwarded, and what it has done so far. One thread at a time changes it.
+/// How a call came, and what it has done so far. One thread at a time changes it.
 #[derive(Default)]
 pub(crate) struct Tally {
-    /// The membranes of the forwarders on this node, and of its own peer's methods, that it came through.
-    pub forwarded_through: Gates,
-    pub is_forwarded_unseen: bool,
-    /// Zero until it gives something outright.
+    /// The membranes of the call that its own peer was serving when it made this one.
+    pub inherited: Option<Result<Gates>>,
+    undecided: Option<Arc<Undecided>>,
+    /// Zero until it is needed.
     number: AtomicU64,
     sent: AtomicU32,
+    /// Its result will be judged by its gates.
+    has_exit: bool,
+    /// Its synchronous part is over.
+    is_late: AtomicBool,
+    has_closed_own_gate: AtomicBool,
+}
+
+/// The arguments that were promises, and might have been coming back.
+#[derive(Clone)]
+struct Undecided {
+    membrane: Membrane,
+    /// Each as the method got it and as it came, by the address of the first.
+    arguments: BTreeMap<usize, (Cap, Cap)>,
+}
+
+impl Tally {
+    fn number(&self) -> u64 {
+        static NEXT: AtomicU64 = AtomicU64::new(1);
+        if self.number.load(Relaxed) == 0 {
+            self.number.store(NEXT.fetch_add(1, Relaxed), Relaxed);
+        }
+        self.number.load(Relaxed)
+    }
+
+    /// Returns the number by which the exit knows this call.
+    #[inline]
+    pub fn await_exit(&mut self) -> u64 {
+        self.has_exit = true;
+        self.number()
+    }
+
+    pub fn note_undecided(&mut self, given: &Cap, membrane: &Membrane, original: Cap) {
+        let Kind::Promise(promise) = &given.0 else { return };
+        let undecided = || Arc::new(Undecided { membrane: membrane.clone(), arguments: BTreeMap::new() });
+        let arguments = &mut Arc::make_mut(self.undecided.get_or_insert_with(undecided)).arguments;
+        arguments.insert(Arc::as_ptr(promise).addr(), (given.clone(), original));
+    }
+
+    fn for_later(&self) -> Tally {
+        Tally {
+            inherited: self.inherited.clone(),
+            undecided: self.undecided.clone(),
+            number: self.number.load(Relaxed).into(),
+            sent: self.sent.load(Relaxed).into(),
+            has_exit: self.has_exit,
+            is_late: true.into(),
+            has_closed_own_gate: self.has_closed_own_gate.load(Relaxed).into(),
+        }
+    }
 }
 
 /// The call that running code serves.
@@ -54,9 +106,7 @@ struct Serving<'a> {
 impl Serving<'_> {
     /// Whether [`membranes`] has anything to say.
     fn is_shared(&self) -> bool {
-        self.gates.has_membrane()
-            || !self.tally.forwarded_through.is_empty()
-            || self.tally.is_forwarded_unseen
+        self.gates.has_membrane() || self.tally.inherited.is_some()
     }
 }
 
@@ -84,6 +134,11 @@ impl Context {
     #[inline]
     pub fn enter<R>(&self, work: impl FnOnce() -> R) -> R {
         CURRENT.set(self, work)
+    }
+
+    /// The method has come to a wait.
+    pub fn end_start(&self) {
+        self.tally().into_iter().for_each(|tally| tally.is_late.store(true, Relaxed));
     }
 
     #[inline]
@@ -159,18 +214,41 @@ pub fn gates() -> Gates {
     with_call(|call| call.gates.clone()).unwrap_or_default()
 }
 
-/// The membranes that whatever the call mints must depend on: its own, and those of whatever passed it on.
-///
-/// It fails if some of those are out of this node's sight.
+/// The membranes that whatever the call mints must depend on: its own, and those of the method that made it.
 pub fn membranes() -> Result<Gates> {
-    let membranes = with_call(|Serving { gates, tally, .. }| match tally.is_forwarded_unseen {
-        true => Err(Error::new(
-            ErrorKind::Invalid,
-            "this call was forwarded through another host's share, whose revocation could not end the ticket",
-        )),
-        false => gates.membranes().union(&tally.forwarded_through),
+    let membranes = with_call(|Serving { gates, tally, .. }| {
+        gates.membranes().union(&tally.inherited.clone().transpose()?.unwrap_or_default())
     });
     membranes.unwrap_or(Ok(Gates::default()))
+}
+
+/// Says that the call being served is closing a gate that it came through, so that it may still answer.
+pub fn close_own_gate() {
+    with_call(|call| call.tally.has_closed_own_gate.store(true, Relaxed));
+}
+
+/// Does that if `gate`, which the running code is about to close, is one of them.
+pub fn note_closing(gate: &Arc<Gate>) {
+    if !gate.is_closed() && gates().iter().any(|own| Arc::ptr_eq(own, gate)) {
+        close_own_gate();
+    }
+}
+
+/// Whether that call is being served, and either has yet to wait for anything or has closed its own gate.
+#[inline]
+pub(crate) fn may_answer_freely(call: u64) -> bool {
+    with_call(|Serving { tally, .. }| {
+        tally.number.load(Relaxed) == call
+            && (!tally.is_late.load(Relaxed) || tally.has_closed_own_gate.load(Relaxed))
+    }) == Some(true)
+}
+
+/// If the call being served was given this promise in place of an argument, that argument and its membrane.
+pub(crate) fn undecided_argument(promise: &Arc<Promise>) -> Option<(Membrane, Cap)> {
+    with_call(|call| {
+        let Undecided { membrane, arguments } = call.tally.undecided.as_deref()?;
+        Some((membrane.clone(), arguments.get(&Arc::as_ptr(promise).addr())?.1.clone()))
+    })?
 }
 
 /// How many messages the call being served has sent.
@@ -187,28 +265,18 @@ pub fn keepsake<T: Any + Clone>() -> Option<T> {
 /// Runs `future` as a task that goes on serving the present call. Outside a method it is an error.
 pub fn spawn_late(future: impl Future<Output = ()> + Send + 'static) {
     let peer = peer().expect("methods run as their peer");
-    let late = with_call(|Serving { object, gates, tally }| {
-        let tally = Tally {
-            forwarded_through: tally.forwarded_through.clone(),
-            is_forwarded_unseen: tally.is_forwarded_unseen,
-            number: tally.number.load(Relaxed).into(),
-            sent: tally.sent.load(Relaxed).into(),
-        };
-        Late { peer: peer.clone(), object, gates: gates.clone(), tally }
+    let late = with_call(|Serving { object, gates, tally }| Late {
+        peer: peer.clone(),
+        object,
+        gates: gates.clone(),
+        tally: tally.for_later(),
     });
     peer.spawn_in(Context::Late(late.expect("a method is running")), future).detach();
 }
 
 /// A number that only the call being served has. All code outside calls shares one.
 pub(crate) fn call_number() -> u64 {
-    static NEXT: AtomicU64 = AtomicU64::new(1);
-    let number = with_call(|Serving { tally, .. }| {
-        if tally.number.load(Relaxed) == 0 {
-            tally.number.store(NEXT.fetch_add(1, Relaxed), Relaxed);
-        }
-        tally.number.load(Relaxed)
-    });
-    number.unwrap_or_default()
+    with_call(|call| call.tally.number()).unwrap_or_default()
 }
 
 /// The trace context of the message being served.
@@ -233,9 +301,27 @@ pub fn caller() -> Option<Caller> {
     })
 }
 
-/// Completes if the caller of the running method cancels it, is removed or is cut off before it has its answer.
+/// Completes if the caller of the running method cancels it, is removed, is cut off or loses its access before it has its answer.
 /// For a one-way message, or outside a method, it never does.
 pub fn caller_gone() -> impl Future<Output = Error> + Send + use<> {
+    let lost = with_turn(|turn| {
+        turn.tally.has_exit.then(|| Box::pin(access_lost(&turn.target, turn.tally.number())))
+    });
+    let gone = caller_left();
+    async move { either(gone, when_some(lost)).await }
+}
+
+fn access_lost(target: &Cap, call: u64) -> impl Future<Output = Error> + Send + use<> {
+    let (peer, gates) = (target.local_peer().expect("it is hosted"), target.gates().clone());
+    async move {
+        let why = peer.when(&gates, || gates.loss_of_access(peer.vat.now())).await;
+        let is_own_doing =
+            |it: Serving<'_>| it.tally.number() == call && it.tally.has_closed_own_gate.load(Relaxed);
+        if with_call(is_own_doing) == Some(true) { pending().await } else { why }
+    }
+}
+
+fn caller_left() -> impl Future<Output = Error> + Send + use<> {
     let (departure, peer, control) = with_turn(|turn| match &turn.origin {
         Origin::Remote(session, question, departure) => {
             let question = (*question)?;
@@ -258,7 +344,7 @@ pub fn caller_gone() -> impl Future<Output = Error> + Send + use<> {
     }
 }
 
-async fn when_some(future: Option<impl Future<Output = ()>>) {
+async fn when_some<T>(future: Option<impl Future<Output = T>>) -> T {
     match future {
         Some(future) => future.await,
         None => pending().await,

@@ -2,9 +2,10 @@
 
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
+use async_task::Task;
 use crossbeam_queue::SegQueue;
 use event_listener::Event;
 use grano_proto::{Config, Endpoint};
@@ -43,7 +44,8 @@ impl Vat {
     /// A node with no peers or links, which tells others to find it at `hints`.
     pub fn new(config: Config, secret: SecretKey, hints: Vec<String>, env: Arc<dyn Env>) -> Arc<Vat> {
         let (key, unsent) = (secret.public(), Arc::new(()));
-        let tables = Tables {
+        let tables = |vat: &Weak<Vat>| Tables {
+            vat: vat.clone(),
             env: env.clone(),
             secret,
             key,
@@ -61,20 +63,22 @@ impl Vat {
             queued_tasks: 0,
             awake: Duration::ZERO,
             last_seen: env.now(),
+            lenders: Vec::new(),
             is_closed: false,
             unsent: unsent.clone(),
         };
-        Arc::new(Vat {
-            state: Mutex::new(Endpoint::new(tables, config.clone(), key, &hints)),
-            config,
+        Arc::new_cyclic(|vat| Vat {
+            state: Mutex::new(Endpoint::new(tables(vat), config.clone(), key, &hints)),
+            config: config.clone(),
             contact: Contact { key, hints },
-            env,
+            env: env.clone(),
             commands: SegQueue::new(),
             books: Mutex::default(),
             ticked: Event::new(),
-            twins: Mutex::default(),
+            timers: Default::default(),
+            gate_names: Mutex::default(),
             is_halted: false.into(),
-            unsent,
+            unsent: unsent.clone(),
         })
     }
 
@@ -121,6 +125,14 @@ impl Vat {
         self.command(Command::Chore(Box::new(work)));
     }
 
+    /// Runs `future` as no peer, so that no tenant's work holds it up.
+    pub(crate) fn spawn(self: &Arc<Self>, future: impl Future<Output = ()> + Send + 'static) -> Task<()> {
+        let vat = self.clone();
+        let (runnable, task) = async_task::spawn(future, move |task| vat.command(Command::Task(None, task)));
+        runnable.schedule();
+        task
+    }
+
     /// Once nothing runs the node, objects are dropped where they stand and tasks are cancelled.
     #[cold]
     fn discard_commands(&self) {
@@ -154,8 +166,8 @@ impl Vat {
             extension: OnceLock::new(),
             objects: 0.into(),
             keepsakes: Mutex::default(),
-            twins: Mutex::default(),
-            forwarders: Mutex::default(),
+            gates: Mutex::default(),
+            is_relay: false.into(),
             is_stalled: false.into(),
             stalled: Mutex::default(),
         });
@@ -205,6 +217,7 @@ impl Vat {
         }
         drop(state);
         self.collect_cycles();
+        self.timers.tick(self.now());
         notify_all(&self.ticked);
     }
 
@@ -280,6 +293,7 @@ impl Vat {
             left.into_iter().for_each(Effect::run);
         }
         self.is_halted.store(true, SeqCst);
+        self.timers.halt();
         self.discard_commands();
     }
 }

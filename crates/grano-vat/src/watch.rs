@@ -2,12 +2,12 @@
 
 use std::future::pending;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use event_listener::EventListener;
-use grano_wire::Error;
+use grano_wire::{Error, Time};
 
-use crate::gate::{Gates, as_revocation};
+use crate::gate::Gates;
 use crate::model::{Cap, Command, Kind, Peer, Remote, Responder};
 use crate::wait::{any, either, until};
 
@@ -24,8 +24,17 @@ impl Watch {
         match cap.unwrap() {
             Ok((end, None)) => Watch::of_end(end),
             Ok((end, Some(guard))) => {
-                let (closed, end) = (guard.peer.when_closed(guard.gates.clone()), Watch::of_end(end));
-                Watch::Waiting(Box::pin(either(async { as_revocation(closed.await) }, end.boxed())))
+                let (guard, end) = (guard.into_owned(), Watch::of_end(end));
+                let wrapped =
+                    if let Kind::Wrapped(it) = &cap.shortest().0 { Arc::downgrade(it) } else { Weak::new() };
+                let ended = async move {
+                    let why = guard.peer.when_closed(guard.gates.clone()).await;
+                    let cap = wrapped.upgrade().map_or(Cap::broken(why.clone()), |it| Cap(Kind::Wrapped(it)));
+                    let ended = Watch::of_end(cap.behind_ended(&guard, why).end());
+                    drop(cap);
+                    ended.boxed().await
+                };
+                Watch::Waiting(Box::pin(either(ended, end.boxed())))
             }
             Err(error) => Watch::Broken(error),
         }
@@ -74,19 +83,12 @@ fn remote_failure(remote: &Remote) -> impl Future<Output = Error> + Send + use<>
 }
 
 async fn local_failure(peer: Option<Arc<Peer>>, gates: Gates) -> Error {
+    if let Some(peer) = peer {
+        return peer.when(&gates, || peer.failure_through(&gates)).await;
+    }
     loop {
         let mut changes: Vec<EventListener> = gates.changes().collect();
-        let failure = match &peer {
-            Some(peer) => {
-                changes.push(peer.removal.listen());
-                if gates.can_expire() {
-                    changes.push(peer.vat.ticked.listen());
-                }
-                peer.failure_through(&gates)
-            }
-            None => gates.failure(Default::default()),
-        };
-        if let Some(error) = failure {
+        if let Some(error) = gates.failure(Time::default()) {
             return error;
         }
         any(&mut changes).await;
@@ -94,6 +96,22 @@ async fn local_failure(peer: Option<Arc<Peer>>, gates: Gates) -> Error {
 }
 
 impl Peer {
+    /// Waits until there is a `failure`, which may come from `gates` or from this peer's removal.
+    pub(crate) async fn when(&self, gates: &Gates, failure: impl Fn() -> Option<Error>) -> Error {
+        let mut expiry = gates.expiry();
+        loop {
+            let mut changes: Vec<EventListener> = gates.changes().chain([self.removal.listen()]).collect();
+            if let Some(error) = failure() {
+                return error;
+            }
+            let expired = async {
+                self.vat.timers.until(expiry).await;
+                expiry = Time::NEVER;
+            };
+            either(any(&mut changes), expired).await;
+        }
+    }
+
     /// Completes when one of `gates` closes, or this peer is removed.
     pub(crate) fn when_closed(self: &Arc<Self>, gates: Gates) -> impl Future<Output = Error> + Send + use<> {
         local_failure(Some(self.clone()), gates)

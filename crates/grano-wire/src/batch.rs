@@ -10,7 +10,7 @@ use crate::error::{Error, Result};
 use crate::time::Time;
 
 /// The protocol version that this build speaks.
-pub const VERSION: u16 = 2;
+pub const VERSION: u16 = 3;
 /// The most bytes in one packet.
 pub const MAX_BATCH: usize = 16 << 20;
 
@@ -79,6 +79,8 @@ pub struct Batch<'a> {
     pub stamp: Time,
     /// The latest of the receiver's stamps that counts.
     pub echo: Time,
+    /// The echo also renews the gates that the receiver holds, once it has taken in every batch up to this one.
+    pub renews_after: Option<u64>,
     /// A run of byte strings, each a [`Certificate`](crate::Certificate).
     #[serde(borrow)]
     pub certificates: Bytes<'a>,
@@ -122,6 +124,6 @@ mod tests {
     #[test]
     fn another_version_is_refused_by_naming_both() {
         let error = Hello::parse(&[1, 0, 9, 9, 9]).unwrap_err();
-        assert_eq!(error.message(), "the other node speaks protocol version 1, and this one speaks 2");
+        assert_eq!(error.message(), "the other node speaks protocol version 1, and this one speaks 3");
     }
 }

@@ -5,12 +5,13 @@ use serde_bytes::ByteArray;
 
 use crate::codec::{Bytes, Malformed, each, encode};
 use crate::frame::{Barrier, ExportId, ObjectId};
+use crate::gate::Crossing;
 use crate::keys::PublicKey;
 use crate::payload::MAX_REFERENCES;
 use crate::time::Time;
 
 /// What a node signs the root of a [`Tree`] for.
-pub const CERTIFICATE_DOMAIN: &str = "grano/2/certificates";
+pub const CERTIFICATE_DOMAIN: &str = "grano/3/certificates";
 /// BLAKE3 keys that keep leaves and inner nodes apart.
 const LEAF_KEY: &[u8; 32] = b"grano/2/certificate-tree/leaf...";
 const NODE_KEY: &[u8; 32] = b"grano/2/certificate-tree/node...";
@@ -22,7 +23,7 @@ pub type Digest = [u8; 32];
 
 /// A giver's word that one peer may have one of its imports.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Certificate {
+pub struct Certificate<'a> {
     /// The host's nonce for its link to the giver, which says whose signature to expect.
     #[serde(with = "postcard::fixint::le")]
     pub link: u128,
@@ -35,6 +36,8 @@ pub struct Certificate {
     pub gift: u64,
     /// On the host's clock.
     pub expiry: Time,
+    #[serde(borrow)]
+    pub crossing: Crossing<'a>,
 }
 
 /// What a recipient shows the host.

@@ -8,6 +8,7 @@ use serde_bytes::ByteArray;
 
 use crate::codec::Bytes;
 use crate::error::{Error, ErrorKind};
+use crate::gate::{Crossing, GateId, Note};
 use crate::keys::PublicKey;
 use crate::time::Time;
 
@@ -38,17 +39,14 @@ pub enum Frame<'a> {
     Return { question: u64, adopted: bool, content: Content<'a> },
     /// A call's failure.
     Fail { question: u64, fault: Fault<'a> },
-    /// A redemption's certificate is good, and its Return waits only for a barrier. `witness` is one
-    /// [`Descriptor`], of the same object behind a closed gate.
-    Confirm { question: u64, witness: Bytes<'a> },
     /// The caller no longer wants the call. Ordered.
     Cancel { question: u64 },
     /// Nothing more will be piped on an adopted answer. Ordered.
     Finish { question: u64 },
     /// What an exported promise has settled on: one [`Descriptor`]. Ordered.
     Resolve { promise: ExportId, reference: Bytes<'a> },
-    /// An exported promise now waits through this many others. Ordered.
-    Lengthen { promise: ExportId, hops: u8 },
+    /// An exported promise has a higher label. In a cycle, the highest comes back to whoever chose it. Ordered.
+    Relabel { promise: ExportId, label: u64 },
     /// The importer gives back this many of the times that an export was sent. Ordered.
     Release { export: ExportId, count: u32 },
     /// The host has taken this much out of a session's window. Ordered.
@@ -75,8 +73,14 @@ pub enum Frame<'a> {
     Leaving,
     /// Everything that came before Leaving has been delivered or refused. Ordered.
     Drained,
-    /// An exported promise waits at a barrier, and this [`Descriptor`] shows that its claim is true. Ordered.
-    Witness { promise: ExportId, witness: Bytes<'a> },
+    /// Asks to enforce one of the receiver's gates. The sender numbers its holds as it does its calls.
+    Hold { hold: u64, gate: GateId },
+    /// The gate is open until then, on the receiver's clock. A later one may extend that.
+    Open { hold: u64, until: Option<Time> },
+    /// The gate is closed, or unknown.
+    Close { hold: u64, fault: Fault<'a> },
+    /// Nothing more starts through the gate here. It also acknowledges a Close. Ordered.
+    Unhold { hold: u64 },
 }
 
 impl Frame<'_> {
@@ -89,11 +93,13 @@ impl Frame<'_> {
             Call { .. }
                 | Return { .. }
                 | Fail { .. }
-                | Confirm { .. }
                 | Behind { .. }
                 | Watch { .. }
                 | Gone { .. }
                 | Name { .. }
+                | Hold { .. }
+                | Open { .. }
+                | Close { .. }
         )
     }
 }
@@ -125,8 +131,10 @@ impl ObjectId {
     pub const ROOT: ObjectId = ObjectId(0);
 }
 
-/// What makes references equal. The node is part of it, so that no node can pass its object off as another's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// Which object a reference leads to. It grants nothing, and can be compared, hashed, ordered and sent.
+///
+/// The node is part of it, so that no node can pass its object off as another's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Identity {
     pub node: PublicKey,
     pub object: ObjectId,
@@ -184,8 +192,6 @@ pub enum Target {
 pub struct Asked {
     /// Messages may be piped on the answer, until Finish.
     pub pipelined: bool,
-    /// The answer is a step of a hand-off.
-    pub urgent: bool,
 }
 
 /// What a call may carry besides its arguments.
@@ -199,8 +205,6 @@ pub struct CallOptions {
 /// A payload on the wire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Content<'a> {
-    /// [`Payload::compared`](crate::Payload::compared).
-    pub compared: bool,
     /// A run of [`Descriptor`]s.
     #[serde(borrow)]
     pub references: Bytes<'a>,
@@ -223,11 +227,15 @@ pub enum Descriptor<'a> {
         session: Pair,
         export: ExportId,
         object: ObjectId,
+        /// From the last membrane that it went out through, if that was on another node.
+        note: Option<Note>,
     },
     /// One of the receiver's own exports, passed back.
     ReceiverHosted {
         export: ExportId,
         barrier: Barrier,
+        #[serde(borrow)]
+        crossing: Crossing<'a>,
     },
     /// An object on a third node, with the index of its certificate in this batch.
     ThirdPartyHosted {
@@ -235,12 +243,12 @@ pub enum Descriptor<'a> {
         node: PublicKey,
         hints: &'a str,
         host: PublicKey,
+        /// The note that the giver expects it to come with.
+        note: Option<Note>,
     },
-    /// A promise, counted as an export until its Resolve. It breaks if that is not the object claimed.
+    /// A promise, counted as an export until its Resolve.
     SenderPromise {
         promise: ExportId,
-        claim: Option<Identity>,
-        hops: u8,
     },
     Broken(Fault<'a>),
 }

@@ -10,6 +10,7 @@ mod codec;
 mod ed25519;
 mod error;
 mod frame;
+mod gate;
 #[cfg(feature = "ed25519")]
 mod key_table;
 mod keys;
@@ -29,6 +30,7 @@ pub use frame::{
     After, Asked, Barrier, Body, CallOptions, Content, Descriptor, ExportId, Fault, Frame, Identity,
     MAX_TEXT, ObjectId, Pair, Target, TraceContext, UPLOADS, VOUCH_DOMAIN, clip,
 };
+pub use gate::{Crossing, GateId, GateName, MAX_MAKER_HINTS, MAX_NAMED_GATES, NamedGate, Note};
 pub use keys::{Contact, PublicKey, Signature};
 pub use payload::{MAX_MESSAGE, MAX_REFERENCES, Payload, buffer, cost};
 pub use time::Time;

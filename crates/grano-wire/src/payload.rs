@@ -9,8 +9,6 @@ pub const MAX_REFERENCES: usize = 10_000;
 
 /// MessagePack for extension type 0 holding index 0: the first reference.
 const FIRST_REFERENCE: [u8; 6] = [0xd6, 0, 0, 0, 0, 0];
-/// MessagePack for `true`, which a forwarder puts before the name of the method.
-const FORWARDED: u8 = 0xc3;
 /// What a message, and each reference in it, costs in credit and quotas beyond its bytes.
 const OVERHEAD: usize = 256;
 
@@ -21,8 +19,6 @@ pub struct Payload<C> {
     pub bytes: Vec<u8>,
     /// The references.
     pub caps: Vec<C>,
-    /// The receiver may compare the references, so it must not get them before it can know the answer.
-    pub compared: bool,
 }
 
 impl<C> Default for Payload<C> {
@@ -35,14 +31,14 @@ impl<C> Payload<C> {
     /// A payload with no references.
     #[inline]
     pub fn of_bytes(bytes: Vec<u8>) -> Self {
-        Payload { bytes, caps: Vec::new(), compared: false }
+        Payload { bytes, caps: Vec::new() }
     }
 
     /// A result that is exactly one reference.
     pub fn of_cap(cap: C) -> Self {
         let mut bytes = buffer(0);
         bytes.extend(FIRST_REFERENCE);
-        Payload { bytes, caps: vec![cap], compared: true }
+        Payload { bytes, caps: vec![cap] }
     }
 
     /// The start of a call. The caller appends the array of arguments.
@@ -58,23 +54,10 @@ impl<C> Payload<C> {
         Self::of_bytes(bytes)
     }
 
-    /// Says that this call came through a membrane which its receiver cannot see.
-    pub fn mark_forwarded(&mut self) {
-        if !self.is_forwarded() {
-            self.bytes.insert(0, FORWARDED);
-        }
-    }
-
-    /// See [`Payload::mark_forwarded`].
-    #[inline]
-    pub fn is_forwarded(&self) -> bool {
-        self.bytes.first() == Some(&FORWARDED)
-    }
-
     /// The method's name and the encoded arguments, if this is a call. Names have at most 255 bytes.
     #[inline]
     pub fn split_call(&self) -> Option<(&str, &[u8])> {
-        let (len, rest) = match &self.bytes[usize::from(self.is_forwarded())..] {
+        let (len, rest) = match &self.bytes[..] {
             [tag @ 0xa0..=0xbf, rest @ ..] => (tag & 0x1f, rest),
             [0xd9, len, rest @ ..] => (*len, rest),
             _ => return None,

@@ -52,6 +52,6 @@ args! {
     [const N: usize] &[u8; N] => Bytes, |bytes| serde_bytes::Bytes::new(&bytes[..]);
     [T: ?Sized] Promise<T> => Ref<T>, |promise| (**promise);
     [T: ?Sized] &Promise<T> => Ref<T>, |promise| (***promise);
-    [T: ?Sized] Ref<T> => Promise<T>, |reference| Promise::from(reference.clone());
-    [T: ?Sized] &Ref<T> => Promise<T>, |reference| Promise::from(Ref::clone(reference));
+    [T: ?Sized] Ref<T> => Promise<T>, |reference| reference;
+    [T: ?Sized] &Ref<T> => Promise<T>, |reference| reference;
 }

@@ -51,6 +51,7 @@ mod describe;
 mod durable;
 #[doc(hidden)]
 pub mod glue;
+mod identity;
 mod interface;
 #[cfg(feature = "internals")]
 #[doc(hidden)]
@@ -96,6 +97,7 @@ pub use crate::durable::{
     Backup, BackupFile, Grant, GrantInfo, GrantTree, GrantTreeEntry, LedgerStatus, LoadCheck, LoadFailure,
     Mint, ObjectName, PeerEvent, PeerEvents, Table, grant, key, restore_backup,
 };
+pub use crate::identity::Identity;
 pub use crate::interface::Interface;
 pub use crate::node::{Node, NodeBuilder};
 pub(crate) use crate::object::Hosted;

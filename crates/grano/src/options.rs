@@ -192,14 +192,19 @@ fn now() -> Instant {
     tokio::time::Instant::now().into_std()
 }
 
-fn give_up_at(deadline: Instant, call: Arc<Control>) {
+/// A runtime that has timers.
+pub(crate) fn timers() -> Handle {
     /// For callers on threads that have no runtime.
     static TIMERS: LazyLock<Runtime> = LazyLock::new(|| {
         let mut builder = Builder::new_multi_thread();
         builder.worker_threads(1).thread_name("grano-deadlines").enable_time();
         builder.build().expect("a thread for timers can start")
     });
-    Handle::try_current().unwrap_or_else(|_| TIMERS.handle().clone()).spawn(async move {
+    Handle::try_current().unwrap_or_else(|_| TIMERS.handle().clone())
+}
+
+fn give_up_at(deadline: Instant, call: Arc<Control>) {
+    timers().spawn(async move {
         if tokio::time::timeout_at(deadline.into(), call.finished()).await.is_err() {
             call.give_up();
         }

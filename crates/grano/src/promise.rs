@@ -18,9 +18,6 @@ use crate::{Ref, Result, Trace, Tracer};
 ///
 /// Await it for the [`Ref`], or use it as one straight away: calls on it travel behind the call that it
 /// came from, and a chain of them costs one round trip. If the promise fails, so do they.
-///
-/// A method that takes a `Promise` in place of a [`Ref`] always starts at once. One that takes a `Ref` to an
-/// object which its peer already holds waits a round trip, so that the two compare equal.
 #[must_use = "await the promise to learn of errors, call it, or send with `.oneway()`"]
 pub struct Promise<T: ?Sized> {
     reference: Ref<T>,
@@ -105,10 +102,10 @@ impl<T: ?Sized> Clone for Promise<T> {
     }
 }
 
-/// A promise travels as a [`Ref`] does, except that its message never waits for the host to confirm what it is.
+/// A promise travels as a [`Ref`] does.
 impl<T: ?Sized> Serialize for Promise<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        table::serialize_promise(self.reference.as_cap(), serializer)
+        self.reference.serialize(serializer)
     }
 }
 

@@ -1,7 +1,6 @@
 //! The typed reference.
 
 use std::fmt;
-use std::hash::{Hash, Hasher};
 use std::marker::PhantomData;
 use std::ops::Deref;
 
@@ -21,7 +20,7 @@ use crate::{Interface, Result, Trace, Tracer};
 /// - It has the object's methods. A call is sent when it is made, whether or not its [`Reply`](crate::Reply) is
 ///   awaited, and calls on one reference arrive in that order, at most once.
 /// - Clones are cheap. The object is freed once every reference to it, anywhere, has been dropped.
-/// - References to one object are equal, however they arrived. A promise is only comparable once awaited.
+/// - It has no `==` and no hash, since only the host can say what it leads to. Ask for its [`identity`](Self::identity).
 /// - A reference that breaks stays broken. See [`broken`](Self::broken).
 ///
 /// Functions such as [`Ref::host`] take the reference as an argument, so that they do not hide an object's
@@ -112,20 +111,6 @@ impl<T: Interface + ?Sized> Deref for Ref<T> {
 impl<T: ?Sized> Clone for Ref<T> {
     fn clone(&self) -> Self {
         Self::from_cap(self.cap.clone())
-    }
-}
-
-impl<T: ?Sized> PartialEq for Ref<T> {
-    fn eq(&self, other: &Self) -> bool {
-        self.cap == other.cap
-    }
-}
-
-impl<T: ?Sized> Eq for Ref<T> {}
-
-impl<T: ?Sized> Hash for Ref<T> {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        self.cap.hash(state);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use grano_vat::{Error, ErrorKind, Gate, GateSpec};
+use grano_vat::{Error, ErrorKind, Gate, GateSpec, turn};
 
 use crate::{Ref, Result};
 
@@ -57,8 +57,11 @@ impl<T: ?Sized> Ref<T> {
 }
 
 impl Revoker {
-    /// Revokes the reference at once. When the future completes, no call through it is still to start.
+    /// Revokes the reference at once. When the future completes, no call through it is still to start on any node.
+    ///
+    /// If another node's objects went out through it, that takes a round trip, or a lease if the node is silent.
     pub fn revoke(&self) -> impl Future<Output = ()> + Send + use<> {
+        turn::note_closing(&self.gate);
         self.gate.close(Error::new(ErrorKind::Revoked, "revoked by its host"));
         let gate = self.gate.clone();
         async move { gate.drained().await }

@@ -18,7 +18,10 @@ use crate::{Description, Interface, Promise, Ref, Reply, Result, Trace};
 pub enum Any {}
 
 /// Any value that a call can carry, on the native wire or over OCapN. Structs are maps with text keys.
-#[derive(Clone, Debug, Default, PartialEq, Trace)]
+///
+/// Two references in values are equal if both have settled on one object, or they are copies of one promise. To
+/// compare any other, wait for its [identity](Ref::identity).
+#[derive(Clone, Debug, Default, Trace)]
 #[non_exhaustive]
 pub enum Value {
     /// `()` or `None`.
@@ -52,6 +55,33 @@ pub enum Value {
     Error(String),
     /// An OCapN sturdy reference.
     Sturdy(Sturdy),
+}
+
+impl PartialEq for Value {
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Null, Self::Null) => true,
+            (Self::Some(one), Self::Some(other)) => one == other,
+            (Self::Bool(one), Self::Bool(other)) => one == other,
+            (Self::Int(one), Self::Int(other)) => one == other,
+            (Self::BigInt(one), Self::BigInt(other)) => one == other,
+            (Self::Float(one), Self::Float(other)) => one == other,
+            (Self::Text(one), Self::Text(other))
+            | (Self::Symbol(one), Self::Symbol(other))
+            | (Self::Error(one), Self::Error(other)) => one == other,
+            (Self::Bytes(one), Self::Bytes(other)) => one == other,
+            (Self::List(one), Self::List(other)) => one == other,
+            (Self::Map(one), Self::Map(other)) => one == other,
+            (Self::Tagged(tag, one), Self::Tagged(other_tag, other)) => (tag, one) == (other_tag, other),
+            (Self::Sturdy(one), Self::Sturdy(other)) => one == other,
+            (Self::Ref(one), Self::Ref(other)) => {
+                let (one, other) = (one.as_cap(), other.as_cap());
+                one.address() == other.address()
+                    || one.identity().is_some_and(|it| Some(it) == other.identity())
+            }
+            _ => false,
+        }
+    }
 }
 
 /// An OCapN sturdy reference in its encoding, which `grano_ocapn::SturdyRef` reads and writes.

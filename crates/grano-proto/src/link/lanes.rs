@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use grano_wire::{After, CallOptions, ExportId, Payload, Time};
 
+use crate::gatekeeper::{Arrival, Change};
 use crate::host::{Host, Receipt};
 use crate::ids::{Import, Lane, LinkId, SessionId};
-use crate::slab::Id;
 
 /// One of our messages that has its number. It is encoded only when it goes.
 pub struct Outgoing<H: Host> {
@@ -26,7 +26,16 @@ pub enum Waiter<H: Host> {
     /// The object was passed on as a promise, which is resolved once the messages before this have gone.
     Pass { link: LinkId, promise: ExportId },
     /// The same, for a peer on this node.
-    HandOver { import: Import, _target: H::Cap, to: SessionId, resolver: H::Caller },
+    HandOver(Box<HandOver<H>>),
+}
+
+/// An import on its way to a peer on this node.
+pub struct HandOver<H: Host> {
+    pub import: Import,
+    pub _target: H::Cap,
+    pub change: Option<Change<H::Gate>>,
+    pub to: SessionId,
+    pub resolver: H::Caller,
 }
 
 /// A lane on the sending side, while anything in it waits here or at its object.
@@ -38,23 +47,17 @@ pub struct Queue<H: Host> {
     pub uploading: Option<u64>,
     /// It is in its session's rotation.
     pub has_turn: bool,
-    /// A reference has waited here for a while, and what waits at the object may be waiting for that.
-    pub is_pressed: bool,
 }
 
 impl<H: Host> Default for Queue<H> {
     fn default() -> Self {
-        Queue { waiters: VecDeque::new(), backlog: 0, uploading: None, has_turn: false, is_pressed: false }
+        Queue { waiters: VecDeque::new(), backlog: 0, uploading: None, has_turn: false }
     }
 }
 
 impl<H: Host> Queue<H> {
     pub fn is_waiting(&self) -> bool {
         self.uploading.is_some() || !self.waiters.is_empty()
-    }
-
-    pub fn has_pass(&self) -> bool {
-        self.waiters.iter().any(|waiter| !matches!(waiter, Waiter::Message { .. }))
     }
 
     /// Whether a message with a lower number has yet to be written.
@@ -96,8 +99,6 @@ pub struct Arrived<H: Host> {
     pub target: Option<H::Cap>,
     pub payload: Payload<H::Cap>,
     pub receipt: Receipt,
-    /// The claims that must settle first.
-    pub waits: Vec<Id>,
 }
 
 /// Who is waiting for the giver's earlier messages to an object.
@@ -110,10 +111,18 @@ pub enum Recipient<H: Host> {
     Home(H::Caller),
 }
 
+/// An object that has been passed on, until its recipient has it.
+pub struct Passing<H: Host> {
+    pub cap: H::Cap,
+    pub arrival: Option<Box<Arrival<H::Gate>>>,
+    pub recipient: Recipient<H>,
+    /// It fails then, since the giver can put its messages off for ever.
+    pub expiry: Time,
+}
+
 pub enum Item<H: Host> {
     Message(Arrived<H>),
-    /// It fails at that time, since the giver can put its messages off for ever.
-    Barrier(H::Cap, Recipient<H>, Time),
+    Barrier(Passing<H>),
 }
 
 pub struct Parked<H: Host> {

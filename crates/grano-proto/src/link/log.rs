@@ -99,8 +99,20 @@ impl Log {
         put(frame, &mut self.open.frames);
     }
 
+    /// Writes an unordered frame into the next batch to be sealed, and returns that batch's number.
+    pub fn write_first(&mut self, frame: &Frame<'_>) -> u64 {
+        let Some(first) = self.full.front_mut() else {
+            self.prepare(frame);
+            return self.sealed + 1;
+        };
+        self.backlog -= first.len();
+        put(frame, &mut first.frames);
+        self.backlog += first.len();
+        self.sealed + 1
+    }
+
     /// Returns its index in the open batch.
-    pub fn add_certificate(&mut self, certificate: &Certificate) -> u32 {
+    pub fn add_certificate(&mut self, certificate: &Certificate<'_>) -> u32 {
         put(&Bytes::from(&encode(certificate)[..]), &mut self.open.certificates);
         self.open.certificate_count += 1;
         self.open.certificate_count - 1

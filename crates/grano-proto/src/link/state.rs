@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use grano_wire::{After, Error, ExportId, ObjectId, PublicKey, Time};
+use grano_wire::{After, Error, ExportId, Note, ObjectId, PublicKey, Time};
 
 use crate::config::heartbeat;
 use crate::host::Host;
 use crate::ids::{Lane, PeerId};
 use crate::link::arrivals::Arrivals;
+use crate::link::gates::Gates;
 use crate::link::gifts::{Spent, Verified};
 use crate::link::lanes::{Backlog, Line, Parked, Queue};
 use crate::link::lease::{Lease, Terms};
@@ -94,6 +95,8 @@ pub struct Link<H: Host> {
 
     pub exports: Exports<H::Packed>,
     pub imports: Imports,
+    /// What came with those imports that have gone out through a membrane on another node than their host's.
+    pub notes: Map<ExportId, Note>,
     pub questions: Map<u64, Question<H>>,
     pub answers: Map<u64, Answer<H>>,
     pub promises: Map<ExportId, ImportedPromise<H>>,
@@ -134,6 +137,7 @@ pub struct Link<H: Host> {
     pub vouches: usize,
     pub spent: Spent,
     pub verified: Verified,
+    pub gates: Gates<H>,
 }
 
 impl<H: Host> Link<H> {
@@ -171,6 +175,7 @@ impl<H: Host> Link<H> {
             recent_breaks: map(hasher),
             exports: Exports::new(hasher.clone()),
             imports: Imports::new(hasher.clone()),
+            notes: map(hasher),
             questions: map(hasher),
             answers: map(hasher),
             promises: map(hasher),
@@ -194,12 +199,18 @@ impl<H: Host> Link<H> {
             vouches: 0,
             spent: Spent::new(hasher.clone()),
             verified: Verified::default(),
+            gates: Gates::new(hasher),
         }
     }
 
     #[inline]
     pub fn is_open(&self) -> bool {
         self.ending.is_none()
+    }
+
+    /// Whether no session or gate needs it.
+    pub fn is_idle(&self) -> bool {
+        self.sessions.is_empty() && self.ended.is_empty() && self.gates.len() == 0
     }
 
     pub fn is_fenced(&self) -> bool {

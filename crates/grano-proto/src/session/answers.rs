@@ -7,6 +7,8 @@ use crate::host::Host;
 pub struct Answer<H: Host> {
     pub session: u32,
     pub asked: Asked,
+    /// It is a redemption, or was piped behind one.
+    pub is_urgent: bool,
     /// What was called. `None` for a redemption, which runs no method.
     pub object: Option<ObjectId>,
     pub progress: Progress<H>,

@@ -35,7 +35,6 @@ pub struct Imports {
     index: Index,
     /// Further rows of a holder for the same object, behind other gates. By hash, session and export.
     twins: Map<(u32, u32, ExportId), u32>,
-    twin_counts: Map<u32, u32>,
     young: Vec<u32>,
     ripe: Vec<u32>,
     hasher: Hasher,
@@ -48,7 +47,6 @@ impl Imports {
             free: Vec::new(),
             index: Index::default(),
             twins: Map::with_hasher(hasher.clone()),
-            twin_counts: Map::with_hasher(hasher.clone()),
             young: Vec::new(),
             ripe: Vec::new(),
             hasher,
@@ -69,12 +67,6 @@ impl Imports {
 
     fn first(&self, hash: u32) -> Option<u32> {
         self.index.find(hash, |slot| self.rows[slot].hash == hash)
-    }
-
-    /// Whether `holder` has the object, through any export. Very rarely it says so when that is not true.
-    pub fn holds(&self, holder: u32, object: ObjectId) -> bool {
-        let hash = self.hash(holder, object);
-        self.first(hash).is_some() || self.twin_counts.contains_key(&hash)
     }
 
     /// The row, which stays where it is while it has a handle.
@@ -106,7 +98,6 @@ impl Imports {
         self.rows[slot] = row;
         if self.first(hash).is_some() {
             self.twins.insert((hash, session, export), slot);
-            *self.twin_counts.entry(hash).or_default() += 1;
         } else {
             self.index.insert(slot, |slot| self.rows[slot].hash);
         }
@@ -169,11 +160,6 @@ impl Imports {
         let Row { session, hash, export, .. } = self.rows[slot];
         if !self.index.remove(hash, slot) {
             self.twins.remove(&(hash, session, export));
-            let count = self.twin_counts.get_mut(&hash).expect("twins are counted");
-            *count -= 1;
-            if *count == 0 {
-                self.twin_counts.remove(&hash);
-            }
         }
         self.free.push(slot);
     }
@@ -200,15 +186,16 @@ mod tests {
     }
 
     #[test]
-    fn an_object_is_held_until_its_last_export_goes() {
+    fn rows_whose_hashes_collide_stay_apart() {
         let mut imports = Imports::new(Hasher::default());
-        let rows = [7, 8, 9].map(|export| imports.receive(1, 5, (ExportId(export), DOC), 1).0);
-        for row in rows {
-            assert!(imports.holds(5, DOC) && !imports.holds(6, DOC));
+        let exports = [7, 8, 9].map(ExportId);
+        let rows = exports.map(|export| imports.receive(1, 5, (export, DOC), 1).0);
+        for (row, export) in rows.into_iter().zip(exports) {
+            assert_eq!(imports.find(1, 5, export, DOC), Some(row));
             imports.drop_handle(row);
             imports.ripen();
-            assert!(imports.next_release().is_some());
+            assert_eq!(imports.next_release(), Some((1, export, 1, true)));
+            assert_eq!(imports.find(1, 5, export, DOC), None);
         }
-        assert!(!imports.holds(5, DOC));
     }
 }

@@ -1,10 +1,9 @@
 //! Our calls that await an answer, and promises that the other side has yet to resolve.
 
-use grano_wire::{After, CallOptions, Identity, ObjectId, Payload, Time};
+use grano_wire::{After, CallOptions, ObjectId, Payload, Time};
 
 use crate::host::Host;
 use crate::ids::SessionId;
-use crate::slab::Id;
 
 pub struct Question<H: Host> {
     pub session: u32,
@@ -31,13 +30,9 @@ pub struct Pipe<H: Host> {
 }
 
 pub struct Gift {
-    /// What the redemption will confirm.
-    pub claim: Option<Id>,
     /// The session that it came in, and is a row of.
     pub giver: SessionId,
     pub since: Time,
-    /// Its host has sent Confirm.
-    pub is_confirmed: bool,
 }
 
 impl<H: Host> Pipe<H> {
@@ -59,12 +54,4 @@ pub struct ImportedPromise<H: Host> {
     pub resolver: H::Caller,
     /// Sendings that have arrived and not been released.
     pub received: u32,
-    /// What it says that it will be.
-    pub identity: Option<Identity>,
-    /// Present until that is confirmed.
-    pub claim: Option<Id>,
-    /// Present once a witness has come.
-    pub examiner: Option<H::Watcher>,
-    /// From then on it breaks, if it is unconfirmed and holds up a message.
-    pub confirm_by: Time,
 }

@@ -42,7 +42,7 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn reply(&mut self, l: u32, question: u64, result: Result<Payload<H::Cap>>) {
         let Some(answer) = self.close_answer(l, question, None) else { return };
         let s = answer.session;
-        let urgency = if answer.asked.urgent { Urgency::Urgent } else { Urgency::Normal };
+        let urgency = if answer.is_urgent { Urgency::Urgent } else { Urgency::Normal };
         let limit = if self.links[l].is_congested() { SMALL_REPLY } else { INLINE_BYTES };
         let admitted = result.and_then(|payload| {
             self.admit_reply(s, &payload, limit).map(|()| payload).map_err(|error| match answer.object {
@@ -109,7 +109,7 @@ impl<H: Host> Endpoint<H> {
         // Its references may belong to the session, so it follows a break as a call would.
         let follows_break = !payload.caps.is_empty() && self.follows_break(s);
         let body = upload.map_or(Body::Inline(payload.bytes[..].into()), Body::Uploaded);
-        let content = Content { compared: payload.compared, references: described.bytes[..].into(), body };
+        let content = Content { references: described.bytes[..].into(), body };
         let urgency = if described.is_hand_off { Urgency::Urgent } else { urgency };
         let is_ordered = follows_break || described.is_ordered || upload.is_some();
         self.write(l, &Frame::Return { question, adopted, content }, is_ordered, Some(urgency));

@@ -25,8 +25,6 @@ pub(crate) const INLINE_BYTES: usize = 32 << 10;
 const LUMP: usize = WINDOW / 8;
 /// A lane may start a large message while less than this waits at its object.
 const LARGE_WINDOW: usize = 8 << 20;
-/// The same, for the messages that a passed reference waits behind.
-const PRESSED_WINDOW: usize = 32 << 20;
 /// A session may start a message while less than this waits at all its objects. The host moves half as much.
 const SESSION_BACKLOG: usize = 128 << 20;
 /// How long a host's word that it is behind stands.
@@ -43,10 +41,9 @@ fn not_keeping_up() -> Error {
 fn can_start<H: Host>(queue: &Queue<H>) -> bool {
     queue.uploading.is_none()
         && queue.waiters.front().is_some_and(|waiter| match waiter {
-            Waiter::Message { .. } if queue.is_pressed => queue.backlog < PRESSED_WINDOW,
             Waiter::Message { message, .. } if is_large(&message.payload) => queue.backlog < LARGE_WINDOW,
             Waiter::Message { .. } => queue.backlog < WINDOW,
-            Waiter::Pass { .. } | Waiter::HandOver { .. } => true,
+            Waiter::Pass { .. } | Waiter::HandOver(_) => true,
         })
 }
 
@@ -192,27 +189,9 @@ impl<H: Host> Endpoint<H> {
             queue.has_turn = false;
             if can_start(queue) {
                 let waiter = queue.waiters.pop_front().expect("it can start");
-                queue.is_pressed =
-                    queue.is_pressed && (matches!(waiter, Waiter::Message { .. }) || queue.has_pass());
                 self.start(l, lane, waiter);
             }
             self.review(lane);
-        }
-    }
-
-    /// Sends on the messages that a passed reference waits behind. Their object's backlog may be parked until
-    /// that very reference is confirmed.
-    pub(crate) fn press_passes(&mut self, l: u32) {
-        let stuck =
-            self.links[l].queues.iter_mut().filter(|(_, queue)| !queue.is_pressed && queue.has_pass());
-        let press = |(&lane, queue): (&Lane, &mut Queue<H>)| {
-            queue.is_pressed = true;
-            lane
-        };
-        for lane in stuck.map(press).collect::<Vec<_>>() {
-            mark("a passed reference pressed its lane");
-            self.review(lane);
-            self.pump(lane.session);
         }
     }
 
@@ -230,7 +209,7 @@ impl<H: Host> Endpoint<H> {
                 self.write_to_lane(l, lane, &message, None);
             }
             Waiter::Pass { link, promise } => self.write_resolve(link, promise),
-            Waiter::HandOver { import, to, resolver, .. } => _ = self.finish_hand_over(import, to, resolver),
+            Waiter::HandOver(hand_over) => _ = self.finish_hand_over(*hand_over),
         }
     }
 

@@ -6,24 +6,22 @@
 use std::ops::ControlFlow;
 
 use grano_wire::{
-    After, Asked, Barrier, Body, CallOptions, Content, Descriptor, Error, ErrorKind, ExportId, Frame,
-    Malformed, ObjectId, Pair, Payload, Result, Target, Time, cost, each,
+    After, Asked, Barrier, Body, CallOptions, Content, Crossing, Descriptor, Error, ErrorKind, ExportId,
+    Frame, Malformed, ObjectId, Pair, Result, Target, Time, cost, each,
 };
 
 use crate::accounts::Resource;
-use crate::claims::Waiter;
 use crate::endpoint::Endpoint;
-use crate::errors::{cancelled, too_late, unconfirmed};
+use crate::errors::{cancelled, too_late};
 use crate::host::{Host, Incoming, Receipt};
 use crate::ids::Lane;
-use crate::link::lanes::{Arrived, Item, Line, Parked, Recipient};
+use crate::link::lanes::{Arrived, Item, Line, Parked, Passing};
 use crate::link::log::Urgency;
 use crate::rules::{Rule, mark};
 use crate::session::Parties;
 use crate::session::answers::{Answer, Progress};
+use crate::steps::crossing::MAX_REDEMPTION_BYTES;
 use crate::steps::references::Context;
-
-const MAX_REDEMPTION_BYTES: usize = 1024;
 
 /// Whether a queued message may start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,8 +52,14 @@ fn barrier_failed() -> Error {
 
 /// Whether reading these references could make this node dial another, now or when a promise resolves.
 fn may_lead_elsewhere(references: &[u8]) -> bool {
-    each(references)
-        .any(|it| matches!(it, Ok(Descriptor::ThirdPartyHosted { .. } | Descriptor::SenderPromise { .. })))
+    each(references).any(|it| {
+        !matches!(
+            it,
+            Ok(Descriptor::SenderHosted { .. }
+                | Descriptor::Broken(_)
+                | Descriptor::ReceiverHosted { crossing: Crossing::None, .. })
+        )
+    })
 }
 
 /// Arrival.
@@ -97,7 +101,8 @@ impl<H: Host> Endpoint<H> {
         if call.target == Target::Redeem {
             let is_plain = content.references.is_empty() && !is_large && body.len <= MAX_REDEMPTION_BYTES;
             let asked = call.asked.filter(|_| is_plain).ok_or(Malformed("a redemption of the wrong form"))?;
-            self.open_answer(s, call.number, asked, None)?;
+            self.open_answer(s, call.number, asked, true, None)?;
+            self.accounts.add(self.links[l].account, Resource::LinkBytes, body.len);
             self.redemptions.push_back((self.link_id(l), call.number, body.bytes));
             self.host.wake();
             return Ok(ControlFlow::Continue(()));
@@ -110,23 +115,22 @@ impl<H: Host> Endpoint<H> {
         {
             return Ok(flow);
         }
-        let read = self.read(context, s, content, body.bytes)?;
+        let payload = self.read(context, s, content, body.bytes)?;
         let object = target.as_ref().map_or(ObjectId::ROOT, |(_, object)| *object);
+        let is_urgent = match call.target {
+            Target::Answer(question) => self.links[l].answers.get(&question).is_some_and(|it| it.is_urgent),
+            _ => false,
+        };
         if let Some(asked) = call.asked {
-            self.open_answer(s, call.number, asked, Some(object))?;
+            self.open_answer(s, call.number, asked, is_urgent, Some(object))?;
         }
-        let receipt = self.receipt(s, &call, object, read.payload.cost(), is_large);
+        let receipt = Receipt { is_urgent, ..self.receipt(s, &call, object, payload.cost(), is_large) };
         let line = match call.target {
             Target::Answer(question) => Line::Answer { session: s, question },
             _ => Line::Object(Lane { session: s, object }),
         };
         let target = target.map(|(cap, _)| cap);
-        self.line_up(
-            l,
-            line,
-            call.after,
-            Arrived { target, payload: read.payload, receipt, waits: read.waits },
-        );
+        self.line_up(l, line, call.after, Arrived { target, payload, receipt });
         Ok(ControlFlow::Continue(()))
     }
 
@@ -181,6 +185,9 @@ impl<H: Host> Endpoint<H> {
                 Resource::Answers,
                 Resource::Answers.bytes(session.answers as usize),
             )?;
+        }
+        if call.target == Target::Redeem {
+            self.accounts.admit(self.links[l].account, Resource::LinkBytes, 0)?;
         }
         self.admit_content(s, content, is_whole)?;
         Ok((s, target))
@@ -266,9 +273,11 @@ impl<H: Host> Endpoint<H> {
         s: u32,
         number: u64,
         asked: Asked,
+        is_urgent: bool,
         object: Option<ObjectId>,
     ) -> Result<(), Malformed> {
-        let answer = Answer { session: s, asked, object, progress: Progress::Queued, declines: false };
+        let answer =
+            Answer { session: s, asked, is_urgent, object, progress: Progress::Queued, declines: false };
         match self.links[self.sessions[s].link].answers.try_insert(number, answer) {
             Ok(_) => self.add_row(s, Resource::Answers),
             Err(_) if Rule::DropDuplicateBatches.holds() => return Err(Malformed("a question asked twice")),
@@ -298,7 +307,7 @@ impl<H: Host> Endpoint<H> {
             session: self.session_id(s),
             number: call.number,
             is_call: call.asked.is_some(),
-            is_urgent: call.asked.is_some_and(|asked| asked.urgent),
+            is_urgent: false,
             options,
             peer,
             object,
@@ -315,7 +324,7 @@ impl<H: Host> Endpoint<H> {
         let link = &self.links[l];
         if let Line::Object(lane) = line {
             let is_first = link.parked.is_empty() || !link.parked.contains_key(&line);
-            if is_first && message.waits.is_empty() && link.arrivals.has_passed(after) {
+            if is_first && link.arrivals.has_passed(after) {
                 return self.deliver(lane.session, message);
             }
             mark("a message was parked");
@@ -326,7 +335,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     #[inline]
-    fn deliver(&mut self, s: u32, Arrived { target, payload, receipt, .. }: Arrived<H>) {
+    fn deliver(&mut self, s: u32, Arrived { target, payload, receipt }: Arrived<H>) {
         let target = target.expect("a message in an object's line has its target");
         self.host.deliver(&self.sessions[s].shared, Incoming { target, payload, receipt });
     }
@@ -357,35 +366,15 @@ impl<H: Host> Endpoint<H> {
         }
     }
 
-    pub(crate) fn await_barrier(
-        &mut self,
-        lane: Lane,
-        barrier: Barrier,
-        cap: H::Cap,
-        recipient: Recipient<H>,
-        expiry: Time,
-    ) {
+    pub(crate) fn await_barrier(&mut self, lane: Lane, barrier: Barrier, passing: Passing<H>) {
         mark("a recipient waited at a barrier");
         self.add_row(lane.session, Resource::Promises);
-        let (place, item) = (u128::from(barrier.number) * 2, Item::Barrier(cap, recipient, expiry));
+        let (place, item) = (u128::from(barrier.number) * 2, Item::Barrier(passing));
         self.park(
             self.sessions[lane.session].link,
             Line::Object(lane),
             Parked { place, after: barrier.after, item },
         );
-    }
-
-    fn end_barrier(&mut self, s: u32, recipient: Recipient<H>, result: Result<H::Cap>) {
-        self.remove_row(s, Resource::Promises);
-        let result = result.map(|cap| Payload { compared: false, ..Payload::of_cap(cap) });
-        match recipient {
-            Recipient::Home(resolver) => self.host.complete(resolver, result, None),
-            Recipient::Redemption { link, question } => {
-                if let Some(l) = self.links.find(link.0) {
-                    self.reply(l, question, result);
-                }
-            }
-        }
     }
 
     /// Moves on every line that may be able to. It works from a list, since one line can set off a long chain.
@@ -411,10 +400,10 @@ impl<H: Host> Endpoint<H> {
 
     /// Takes the first item out of a line, unless it must go on waiting.
     fn advance(&mut self, l: u32, line: Line) -> Option<()> {
-        let (id, s) = (self.link_id(l), line.session());
+        let s = line.session();
         let link = &mut self.links[l];
         let queue = link.parked.get_mut(&line)?;
-        let first = queue.front_mut().expect("no line is empty");
+        let first = queue.front().expect("no line is empty");
         if !link.arrivals.has_passed(first.after) {
             link.blocked.insert(line);
             return None;
@@ -426,13 +415,6 @@ impl<H: Host> Endpoint<H> {
                 Some(_) => return None,
                 None => None,
             };
-        } else if let Item::Message(message) = &mut first.item
-            && let Some(claim) = self.claims.awaited(&mut message.waits)
-        {
-            if !matches!(claim.waiters.last(), Some(Waiter::Line(a, b)) if (*a, *b) == (id, line)) {
-                claim.waiters.push(Waiter::Line(id, line));
-            }
-            return None;
         }
         let Parked { place, item, .. } = queue.pop_front().expect("no line is empty");
         if queue.is_empty() {
@@ -451,46 +433,22 @@ impl<H: Host> Endpoint<H> {
                 }
                 self.consume(receipt);
             }
-            (_, Item::Barrier(cap, recipient, _), _) => {
+            (_, Item::Barrier(Passing { cap, arrival, recipient, .. }), _) => {
                 let object = H::object_id(&cap).expect("a barrier is for an object");
                 self.exempt(Lane { session: s, object }, (place / 2) as u64);
-                self.end_barrier(s, recipient, Ok(cap));
+                self.remove_row(s, Resource::Promises);
+                let result = self.cross(cap, arrival);
+                self.give(recipient, result);
             }
         }
         Some(())
     }
 
-    /// Lets the messages before an overdue barrier go on without the references that they wait to have
-    /// confirmed. Otherwise a fault at one of those hosts would break a reference that it had no part in.
-    fn hurry_to_barriers(&mut self, l: u32, now: Time) {
-        let is_overdue = |parked: &Parked<H>| match parked.item {
-            Item::Barrier(_, Recipient::Home(_), expiry) => now + self.config.lease >= expiry,
-            Item::Barrier(_, _, expiry) => now >= expiry,
-            Item::Message(_) => false,
-        };
-        let id = self.link_id(l);
-        for (&line, queue) in &mut self.links[l].parked {
-            let Some(barrier) = queue.iter().rposition(is_overdue) else { continue };
-            for parked in queue.range_mut(..barrier) {
-                let Item::Message(Arrived { payload, waits, .. }) = &mut parked.item else { continue };
-                for claim in std::mem::take(waits) {
-                    let Some(claim) = self.claims.get_mut(claim) else { continue };
-                    mark("a message went on without its confirmation");
-                    let copies = payload.caps.iter_mut().filter(|cap| H::is_same(cap, &claim.cap));
-                    copies.for_each(|cap| *cap = H::broken(unconfirmed()));
-                }
-            }
-            self.lines.push_back((id, line));
-        }
-        self.settle();
-    }
-
     /// Fails the barriers that have waited too long.
     pub(crate) fn expire_barriers(&mut self, l: u32, now: Time) {
-        self.hurry_to_barriers(l, now);
         let (id, mut expired) = (self.link_id(l), Vec::new());
         let has_expired =
-            |parked: &Parked<H>| matches!(parked.item, Item::Barrier(_, _, expiry) if now >= expiry);
+            |parked: &Parked<H>| matches!(&parked.item, Item::Barrier(passing) if now >= passing.expiry);
         self.links[l].parked.retain(|&line, queue| {
             if matches!(line, Line::Object(_)) && queue.iter().any(has_expired) {
                 let (over, rest): (Vec<_>, Vec<_>) = queue.drain(..).partition(has_expired);
@@ -506,8 +464,9 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn abandon_parked(&mut self, line: Line, parked: Parked<H>) {
         match parked.item {
             Item::Message(message) => self.consume(message.receipt),
-            Item::Barrier(_, recipient, _) => {
-                self.end_barrier(line.session(), recipient, Err(barrier_failed()))
+            Item::Barrier(passing) => {
+                self.remove_row(line.session(), Resource::Promises);
+                self.give(passing.recipient, Err(barrier_failed()));
             }
         }
     }

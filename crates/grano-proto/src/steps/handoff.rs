@@ -1,23 +1,24 @@
 //! Hand-offs in all three roles: the giver certifies, the recipient redeems, and the host honours.
 
 use grano_wire::{
-    After, Barrier, CERTIFICATE_DOMAIN, Certificate, Digest, Error, ExportId, Identity, Malformed, ObjectId,
-    Payload, PublicKey, Redemption, Result, Signature, Target, Time, Tree, decode, encode,
+    After, Barrier, CERTIFICATE_DOMAIN, Certificate, Crossing, Digest, Error, ExportId, Identity, Malformed,
+    Note, ObjectId, Payload, PublicKey, Redemption, Result, Signature, Target, Time, Tree, decode, encode,
 };
 
 use crate::accounts::Resource;
 use crate::config::{drift, heartbeat};
 use crate::endpoint::Endpoint;
 use crate::errors::absent;
-use crate::host::Host;
-use crate::ids::{Import, Lane, LinkId, PeerId, SessionId};
-use crate::link::lanes::{Recipient, Waiter};
+use crate::gatekeeper::{Arrival, Change};
+use crate::host::{Host, Promised};
+use crate::ids::{Import, Lane, LinkId, PeerId};
+use crate::link::lanes::{HandOver, Passing, Recipient, Waiter};
 use crate::link::log::Urgency;
 use crate::redeeming::{GiftRefusal, GiftRequest};
 use crate::rules::{Rule, mark};
 use crate::session::questions::{Gift, Pipe};
-use crate::slab::Id;
-use crate::steps::references::{Context, Received};
+use crate::steps::crossing::MAX_REDEMPTION_BYTES;
+use crate::steps::references::Context;
 use crate::steps::send::plain;
 
 /// A node, where to find it, and one of its peers.
@@ -29,7 +30,8 @@ pub struct Check {
     pub key: PublicKey,
     pub root: Digest,
     pub signature: Signature,
-    certificate: Certificate,
+    /// The redemption, encoded.
+    body: Vec<u8>,
     /// Other certificates are under the same root.
     is_shared: bool,
     link: LinkId,
@@ -59,18 +61,14 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Makes a certificate, and keeps the import until that has expired.
-    fn certify(&mut self, import: Import, recipient: PublicKey) -> Result<Certificate> {
-        self.certify_behind(self.barrier(self.lane_of(import)?), import, recipient)
-    }
-
-    pub(crate) fn certify_behind(
+    pub(crate) fn certify<'a>(
         &mut self,
-        barrier: Barrier,
         import: Import,
         recipient: PublicKey,
-    ) -> Result<Certificate> {
+        crossing: Crossing<'a>,
+    ) -> Result<Certificate<'a>> {
         let lane = self.lane_of(import)?;
-        let (l, now) = (self.sessions[lane.session].link, self.host.now());
+        let (l, now, barrier) = (self.sessions[lane.session].link, self.host.now(), self.barrier(lane));
         let row = self.import_row(lane.session, import).filter(|_| import.export != ExportId::ROOT);
         let (link, unknown) =
             (&mut self.links[l], || Error::refused("the host did not export this reference"));
@@ -96,6 +94,7 @@ impl<H: Host> Endpoint<H> {
             recipient,
             gift: self.host.random(),
             expiry,
+            crossing,
         })
     }
 
@@ -107,11 +106,16 @@ impl<H: Host> Endpoint<H> {
         }
     }
 
-    /// Hands an import to another peer on this node, so that it uses that peer's session and outlives the
-    /// giver. `None` means that `cap`, a handle to the import, is as good as it will get.
-    pub fn hand_over(&mut self, import: Import, cap: &H::Cap, to: PeerId) -> Option<H::Cap> {
-        // One that is about to break must not say so before its fence.
-        let lane = self.lane_of(import).ok().filter(|lane| self.sessions[lane.session].peer != to)?;
+    /// Hands an import to a peer on this node, so that it uses that peer's session and outlives the giver. `cap`
+    /// is a handle to it. It fails if its session has ended, which its holder may not be told before the fence.
+    pub fn hand_over(
+        &mut self,
+        import: Import,
+        cap: &H::Cap,
+        change: Option<Change<H::Gate>>,
+        to: PeerId,
+    ) -> Result<H::Cap> {
+        let lane = self.lane_of(import)?;
         mark("a hand-off within a node");
         let giver = &self.sessions[lane.session];
         let link = &self.links[giver.link];
@@ -120,38 +124,30 @@ impl<H: Host> Endpoint<H> {
         let (l, host) = (giver.link, *link.names.key(host));
         let s = match admitted.and_then(|()| self.session_with(l, to, host)) {
             Ok(s) => s,
-            Err(error) => return Some(H::broken(error)),
+            Err(error) => return Ok(H::broken(error)),
         };
-        let (promise, resolver) = self.host.promise(Some(identity));
-        self.host.confirm(&promise, to);
+        let note = self.note_after(import, change.as_ref()).map(|note| (identity, note));
+        let (promise, resolver) = self.host.promise(Promised::Gift(note));
         self.hold(s);
-        let to = self.session_id(s);
+        let hand_over = HandOver { import, _target: cap.clone(), change, to: self.session_id(s), resolver };
         if self.queue(lane).is_some_and(|queue| queue.has_before(u64::MAX)) && Rule::PassInTurn.holds() {
-            self.queue_mut(lane).waiters.push_back(Waiter::HandOver {
-                import,
-                _target: cap.clone(),
-                to,
-                resolver,
-            });
-        } else if let Some(question) = self.finish_hand_over(import, to, resolver) {
+            self.queue_mut(lane).waiters.push_back(Waiter::HandOver(Box::new(hand_over)));
+        } else if let Some(question) = self.finish_hand_over(hand_over) {
             self.host.route(&promise, &self.sessions[s].shared, question);
         }
-        Some(promise)
+        Ok(promise)
     }
 
     /// Returns the redemption's question.
-    pub(crate) fn finish_hand_over(
-        &mut self,
-        import: Import,
-        to: SessionId,
-        resolver: H::Caller,
-    ) -> Option<u64> {
+    pub(crate) fn finish_hand_over(&mut self, hand_over: HandOver<H>) -> Option<u64> {
+        let HandOver { import, change, to, resolver, .. } = hand_over;
         let s = self.sessions.find(to.0).expect("a hand-over holds its session");
         self.let_go(s);
-        let session = &self.sessions[s];
-        let (recipient, failure) =
-            (*self.links[session.link].names.key(session.parties.local), session.failure());
-        match failure.cloned().map_or_else(|| self.certify(import, recipient), Err) {
+        let (session, mut gates) = (&self.sessions[s], Vec::new());
+        let (l, failure) = (session.link, session.failure().cloned());
+        let recipient = *self.links[l].names.key(session.parties.local);
+        let crossing = self.write_crossing(l, change.as_ref(), &mut gates);
+        match failure.map_or_else(|| self.certify(import, recipient, crossing), Err) {
             Err(error) => {
                 self.host.complete(resolver, Err(error), None);
                 None
@@ -159,7 +155,7 @@ impl<H: Host> Endpoint<H> {
             Ok(certificate) => {
                 let (certificate, path) = (&encode(&certificate)[..], Default::default());
                 let redemption = Redemption { certificate: certificate.into(), signature: None, path };
-                Some(self.redeem(s, s, encode(&redemption), resolver, None))
+                Some(self.redeem(s, s, encode(&redemption), resolver))
             }
         }
     }
@@ -170,7 +166,7 @@ impl<H: Host> Endpoint<H> {
         if self.queue(self.lane_of(import)?).is_some_and(|queue| queue.has_before(u64::MAX)) {
             return Err(Error::overloaded("a barrier cannot cover messages that are still waiting"));
         }
-        let certificate = encode(&self.certify(import, recipient)?);
+        let certificate = encode(&self.certify(import, recipient, Crossing::None)?);
         let run = encode(&grano_wire::Bytes::from(&certificate[..]));
         let tree = Tree::new(&run)?;
         let signature = tree.root().map(|root| self.host.sign(CERTIFICATE_DOMAIN, root).into());
@@ -190,23 +186,25 @@ impl<H: Host> Endpoint<H> {
         s: u32,
         index: usize,
         place: Place<'_>,
-    ) -> Result<Received<H>, Malformed> {
+        note: Option<Note>,
+    ) -> Result<H::Cap, Malformed> {
         let certificate = context.certificates.certificate(index).ok_or(Malformed("no such certificate"))?;
-        let identity = Identity { node: place.0, object: decode::<Certificate>(certificate)?.object };
+        let identity = Identity { node: place.0, object: decode::<Certificate<'_>>(certificate)?.object };
         let redemption = context.certificates.redemption(index, context.signature.map(Into::into));
+        if redemption.len() > MAX_REDEMPTION_BYTES {
+            return Err(Malformed("a certificate that no host would read"));
+        }
+        let gift = Promised::Gift(note.map(|note| (identity, note)));
         let received = self
             .admit_promise(s)
-            .and_then(|()| self.present(self.sessions[s].peer, place, Some(s), redemption, Some(identity)));
-        Ok(received.unwrap_or_else(|error| {
-            self.totals.shares_failed += 1;
-            Received::broken(error)
-        }))
+            .and_then(|()| self.present(self.sessions[s].peer, place, Some(s), redemption, gift));
+        Ok(received.inspect_err(|_| self.totals.shares_failed += 1).unwrap_or_else(H::broken))
     }
 
     /// Presents what [`Self::sign_certificate`] made, as `holder`, whoever it names.
     pub fn present_certificate(&mut self, holder: PeerId, bytes: &[u8]) -> Result<H::Cap> {
         let (place, redemption) = decode(bytes)?;
-        Ok(self.present(holder, place, None, redemption, None)?.cap)
+        self.present(holder, place, None, redemption, Promised::Gift(None))
     }
 
     fn present(
@@ -215,44 +213,35 @@ impl<H: Host> Endpoint<H> {
         (node, hints, host): Place<'_>,
         giver: Option<u32>,
         redemption: Vec<u8>,
-        identity: Option<Identity>,
-    ) -> Result<Received<H>> {
+        gift: Promised,
+    ) -> Result<H::Cap> {
         let l = self.link_to(node, hints, giver.map(|giver| self.sessions[giver].link))?;
         let s = self.session_with(l, holder, host)?;
-        let (cap, resolver) = self.host.promise(identity);
-        let claim = identity.map(|identity| self.claim(s, &cap, identity, None));
-        let question = self.redeem(s, giver.unwrap_or(s), redemption, resolver, claim);
+        let (cap, resolver) = self.host.promise(gift);
+        let question = self.redeem(s, giver.unwrap_or(s), redemption, resolver);
         self.host.route(&cap, &self.sessions[s].shared, question);
-        Ok(Received { cap, identity, claim })
+        Ok(cap)
     }
 
-    fn redeem(
-        &mut self,
-        s: u32,
-        giver: u32,
-        redemption: Vec<u8>,
-        resolver: H::Caller,
-        claim: Option<Id>,
-    ) -> u64 {
+    fn redeem(&mut self, s: u32, giver: u32, redemption: Vec<u8>, resolver: H::Caller) -> u64 {
         let (number, mut pipe) = (self.links[self.sessions[s].link].take_number(), Pipe::new(true));
-        pipe.gift =
-            Some(Gift { claim, giver: self.session_id(giver), since: self.host.now(), is_confirmed: false });
+        pipe.gift = Some(Gift { giver: self.session_id(giver), since: self.host.now() });
         self.add_row(giver, Resource::Promises);
         self.ask(s, number, resolver, ObjectId::ROOT, Some(pipe));
         self.write_call(s, &plain(number, redemption), Target::Redeem, After::Nothing, None, true);
         number
     }
 
-    /// For any pipelined question that has ended, with what its result is.
-    pub(crate) fn end_redemption(&mut self, pipe: &Pipe<H>, result: Option<Identity>) {
-        let Some(Gift { claim, giver, since, .. }) = pipe.gift else { return };
+    /// For any pipelined question that has ended.
+    pub(crate) fn end_redemption(&mut self, pipe: &Pipe<H>, was_honoured: bool) {
+        let Some(Gift { giver, since }) = pipe.gift else { return };
         if let Some(giver) = self.sessions.find(giver.0) {
             self.remove_row(giver, Resource::Promises);
         }
-        claim.into_iter().for_each(|claim| self.settle_claim(claim, result));
-        match result {
-            Some(_) => self.totals.share_waits.record(self.host.now() - since),
-            None => self.totals.shares_failed += 1,
+        if was_honoured {
+            self.totals.share_waits.record(self.host.now() - since);
+        } else {
+            self.totals.shares_failed += 1;
         }
     }
 }
@@ -268,7 +257,8 @@ impl<H: Host> Endpoint<H> {
     pub fn next_check(&mut self) -> Option<Check> {
         let (link, question, bytes) = self.redemptions.pop_front()?;
         let l = self.links.find(link.0)?;
-        let check = self.examine(l, question, &bytes).unwrap_or_else(|error| {
+        self.accounts.sub(self.links[l].account, Resource::LinkBytes, bytes.len());
+        let check = self.examine(l, question, bytes).unwrap_or_else(|error| {
             self.reply(l, question, Err(error));
             None
         });
@@ -276,9 +266,8 @@ impl<H: Host> Endpoint<H> {
         check
     }
 
-    fn examine(&mut self, l: u32, question: u64, bytes: &[u8]) -> Result<Option<Check>> {
-        let redemption: Redemption<'_> = decode(bytes)?;
-        let certificate: Certificate = decode(redemption.certificate)?;
+    fn examine(&mut self, l: u32, question: u64, body: Vec<u8>) -> Result<Option<Check>> {
+        let (redemption, certificate) = read_redemption(&body)?;
         let (giver, _) = self.giver(l, question, &certificate)?;
         let (root, is_shared) = (redemption.root()?, !redemption.path.is_empty());
         if giver == l
@@ -289,19 +278,17 @@ impl<H: Host> Endpoint<H> {
         }
         let signature = redemption.signature.ok_or_else(unsigned)?.into_array();
         let key = self.links[giver].remote;
-        Ok(Some(Check { key, root, signature, certificate, is_shared, link: self.link_id(l), question }))
+        Ok(Some(Check { key, root, signature, body, is_shared, link: self.link_id(l), question }))
     }
 
     /// Goes on with a redemption whose signature has been checked.
     pub fn checked(&mut self, check: Check, is_signed: bool) {
         let Some(l) = self.links.find(check.link.0) else { return };
-        if let Some(&giver) =
-            self.by_nonce.get(&check.certificate.link).filter(|_| is_signed && check.is_shared)
-        {
+        let (_, certificate) = read_redemption(&check.body).expect("it has been examined");
+        if let Some(&giver) = self.by_nonce.get(&certificate.link).filter(|_| is_signed && check.is_shared) {
             self.links[giver].verified.insert(check.root);
         }
-        let honoured =
-            if is_signed { self.honour(l, check.question, &check.certificate) } else { Err(unsigned()) };
+        let honoured = if is_signed { self.honour(l, check.question, &certificate) } else { Err(unsigned()) };
         if let Err(error) = honoured {
             self.reply(l, check.question, Err(error));
         }
@@ -309,7 +296,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// The giver's link, if the certificate would be good for this redemption once its signature is.
-    fn giver(&self, l: u32, question: u64, certificate: &Certificate) -> Result<(u32, GiftRequest)> {
+    fn giver(&self, l: u32, question: u64, certificate: &Certificate<'_>) -> Result<(u32, GiftRequest)> {
         let link = &self.links[l];
         let answer = link.answers.get(&question).ok_or_else(|| refuse("the recipient's session is over"))?;
         let session = &self.sessions[answer.session];
@@ -340,48 +327,85 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Checks the expiry and spends in one step, by the clock that evicts.
-    fn honour(&mut self, l: u32, question: u64, certificate: &Certificate) -> Result<()> {
+    fn honour(&mut self, l: u32, question: u64, certificate: &Certificate<'_>) -> Result<()> {
         let (giver, request) = self.giver(l, question, certificate)?;
-        let Certificate { export, barrier, gift, expiry, .. } = *certificate;
+        let Certificate { export, barrier, gift, expiry, crossing, .. } = *certificate;
         self.accounts.admit(self.links[giver].account, Resource::LinkRows, 0)?;
         request.redeem(self.host.now(), || self.links[giver].spent.spend(gift, expiry)).map_err(keep_back)?;
         self.totals.certificates_redeemed += 1;
         let (lane, cap) = self.links[giver].exported_object(export).expect("just found");
+        let arrival = self.read_crossing(lane.session, crossing, false)?;
+        let recipient = Recipient::Redemption { link: self.link_id(l), question };
         if self.pass_barrier(lane, barrier)? {
-            self.reply(l, question, Ok(Payload { compared: false, ..Payload::of_cap(cap) }));
+            let result = self.cross(cap, arrival);
+            self.give(recipient, result);
         } else {
-            // Otherwise two messages could each wait for a confirmation that is behind the other.
-            self.write_confirm(l, question, &cap);
-            let recipient = Recipient::Redemption { link: self.link_id(l), question };
-            self.await_barrier(lane, barrier, cap, recipient, expiry);
+            self.await_barrier(lane, barrier, Passing { cap, arrival, recipient, expiry });
         }
         Ok(())
     }
 
-    /// One of our objects has been passed back to this node.
-    pub(crate) fn come_home(&mut self, l: u32, export: ExportId, barrier: Barrier) -> Received<H> {
-        let Some((lane, cap)) = self.links[l].exported_object(export) else {
-            return Received::broken(refuse("a reference that was passed back names no export"));
-        };
-        let identity = Some(Identity { node: self.key, object: lane.object });
-        match self.pass_barrier(lane, barrier) {
-            Err(error) => Received::broken(error),
-            Ok(true) => Received { cap, identity, claim: None },
-            Ok(false) => {
-                if let Err(error) = self.admit_promise(lane.session) {
-                    return Received::broken(error);
-                }
-                let (promise, resolver) = self.host.promise(identity);
-                self.host.confirm(&promise, self.sessions[lane.session].peer);
-                let witness = self.host.witness(&cap);
-                self.host.set_witness(&resolver, witness);
-                // An honest message waits for a lost batch, and then perhaps for a confirmation.
-                let expiry = self.host.now() + self.config.lease + self.config.cert_ttl;
-                self.await_barrier(lane, barrier, cap, Recipient::Home(resolver), expiry);
-                Received { cap: promise, identity, claim: None }
-            }
+    /// One of our objects has been passed back to the local peer of session `s`.
+    pub(crate) fn come_home(
+        &mut self,
+        s: u32,
+        export: ExportId,
+        barrier: Barrier,
+        crossing: Crossing<'_>,
+    ) -> Result<H::Cap> {
+        let exported = self.links[self.sessions[s].link].exported_object(export);
+        let (lane, cap) =
+            exported.ok_or_else(|| refuse("a reference that was passed back names no export"))?;
+        let is_for_host = self.sessions[lane.session].peer == self.sessions[s].peer;
+        let arrival = self.read_crossing(lane.session, crossing, is_for_host)?;
+        if self.pass_barrier(lane, barrier)? {
+            return self.cross(cap, arrival);
+        }
+        self.admit_promise(lane.session)?;
+        let (promise, resolver) = self.host.promise(Promised::Barrier);
+        // An honest message may wait for a lost batch for as long as the link lasts.
+        let expiry = self.host.now() + self.config.lease + self.config.cert_ttl;
+        self.await_barrier(
+            lane,
+            barrier,
+            Passing { cap, arrival, recipient: Recipient::Home(resolver), expiry },
+        );
+        Ok(promise)
+    }
+
+    #[inline]
+    pub(crate) fn cross(&mut self, cap: H::Cap, arrival: Option<Box<Arrival<H::Gate>>>) -> Result<H::Cap> {
+        match arrival {
+            Some(arrival) => self.host.cross(cap, *arrival),
+            None => Ok(cap),
         }
     }
+
+    /// Ends a recipient's wait, or leaves it to wait for the makers of the object's new gates.
+    pub(crate) fn give(&mut self, recipient: Recipient<H>, result: Result<H::Cap>) {
+        let (link, question) = match recipient {
+            Recipient::Home(resolver) => {
+                return self.host.complete(resolver, result.map(Payload::of_cap), None);
+            }
+            Recipient::Redemption { link, question } => (link, question),
+        };
+        let Some(l) = self.links.find(link.0) else { return };
+        match result {
+            // Answering with a promise would decline what is piped on the redemption.
+            Ok(promise) if H::object_id(&promise).is_none() => {
+                if let Some(answer) = self.links[l].answers.get(&question) {
+                    self.host.answer_later(promise, &self.sessions[answer.session].shared, question);
+                }
+            }
+            result => self.reply(l, question, result.map(Payload::of_cap)),
+        }
+    }
+}
+
+fn read_redemption(body: &[u8]) -> Result<(Redemption<'_>, Certificate<'_>), Malformed> {
+    let redemption: Redemption<'_> = decode(body)?;
+    let certificate = decode(redemption.certificate)?;
+    Ok((redemption, certificate))
 }
 
 fn keep_back(why: GiftRefusal) -> Error {

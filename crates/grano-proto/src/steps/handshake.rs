@@ -79,9 +79,7 @@ impl<H: Host> Endpoint<H> {
 
     /// Drops the link that has been empty for longest. It has no rows, so nobody waits for its fence.
     fn evict_idle_link(&mut self) -> bool {
-        let is_idle =
-            |link: &Link<H>| link.sessions.is_empty() && link.ended.is_empty() && link.sponsor.is_none();
-        let idle = self.links.iter().filter(|(_, link)| is_idle(link));
+        let idle = self.links.iter().filter(|(_, link)| link.is_idle() && link.sponsor.is_none());
         let Some((l, _)) = idle.min_by_key(|(_, link)| link.empty_since) else { return false };
         self.sever(l, "the link was idle, and its room was needed");
         self.remove_link(l);
@@ -233,6 +231,7 @@ impl<H: Host> Endpoint<H> {
             // Later stamps count only in batches, behind all that was sent before them.
             link.lease.count(Heard { stamp, at: now });
             self.end_sponsorship(l);
+            self.renew_holds(l, now);
         } else if self.has_other_partner(l, hello) {
             self.sever(l, "the other node started afresh");
         }

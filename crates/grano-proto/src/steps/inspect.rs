@@ -112,6 +112,7 @@ impl<H: Host> Endpoint<H> {
             other_entries: link.answers.len()
                 + link.holds.len()
                 + link.spent.len()
+                + link.gates.len()
                 + link.parked.len()
                 + link.queues.len()
                 + link.backlogs.len()

@@ -2,11 +2,14 @@
 //!
 //! `send` numbers a message and `references` describes what it carries; `credit` holds it back if it must wait;
 //! `transmit` seals it into a batch. On the other side `receive` reads the batch, `delivery` puts the message
-//! in order, and `answer` replies. `handoff` is all three roles of a hand-off.
+//! in order, and `answer` replies. `handoff` is all three roles of a hand-off, `crossing` changes a
+//! reference's gates on the way, and `gates` is both sides of a gate that another node holds.
 
 pub mod answer;
 pub mod credit;
+pub mod crossing;
 pub mod delivery;
+pub mod gates;
 pub mod handoff;
 pub mod handshake;
 pub mod inspect;
@@ -20,4 +23,3 @@ pub mod severance;
 pub mod transmit;
 pub mod upkeep;
 pub mod watch;
-pub mod witness;

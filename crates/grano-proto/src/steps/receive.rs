@@ -86,6 +86,7 @@ impl<H: Host> Endpoint<H> {
         self.check_lease(l, now);
         let resume = self.run_unordered(l, batch, 0)?;
         self.record(l, batch, packet, is_early, resume, now)?;
+        self.renew_holds_by(l, batch);
 
         let link = &self.links[l];
         if batch.prompt || link.lease.is_echo_overdue(link.heartbeat(self.config.lease)) {
@@ -217,11 +218,10 @@ impl<H: Host> Endpoint<H> {
                 self.on_return(context, question, adopted, content)?
             }
             Frame::Fail { question, fault } => self.on_fail(l, question, fault),
-            Frame::Confirm { question, witness } => self.on_confirm(context, question, witness)?,
             Frame::Cancel { question } => self.on_cancel(l, question),
             Frame::Finish { question } => self.on_finish(l, question),
             Frame::Resolve { promise, reference } => self.on_resolve(context, promise, reference)?,
-            Frame::Lengthen { promise, hops } => self.on_lengthen(l, promise, hops),
+            Frame::Relabel { promise, label } => self.on_relabel(l, promise, label),
             Frame::Release { export, count } => self.on_release(l, export, count)?,
             Frame::Credit { session, amount } => self.on_credit(l, parties(session)?, amount),
             Frame::Backlog { session, object, change } => {
@@ -237,7 +237,10 @@ impl<H: Host> Endpoint<H> {
             Frame::Broken { session } => self.on_broken(l, parties(session)?)?,
             Frame::Leaving => self.note_drained(l),
             Frame::Drained => self.on_drained(l),
-            Frame::Witness { promise, witness } => self.on_witness(context, promise, witness)?,
+            Frame::Hold { hold, gate } => self.on_hold(l, hold, gate)?,
+            Frame::Open { hold, until } => self.on_open(l, hold, until),
+            Frame::Close { hold, fault } => self.on_close(l, hold, fault.into()),
+            Frame::Unhold { hold } => self.on_unhold(l, hold),
         }
         Ok(ControlFlow::Continue(()))
     }

@@ -1,18 +1,17 @@
 //! References as they cross a link, in each direction. This is where exports and imports are counted.
 
 use grano_wire::{
-    Barrier, Content, Descriptor, Error, ExportId, Frame, Identity, MAX_REFERENCES, Malformed, ObjectId,
-    Payload, Result, Tree, buffer, each, put,
+    Barrier, Content, Descriptor, Error, ExportId, Frame, MAX_REFERENCES, Malformed, Note, ObjectId, Payload,
+    Result, Tree, buffer, each, put,
 };
 
 use crate::accounts::Resource;
-use crate::claims::Waits;
 use crate::endpoint::Endpoint;
+use crate::gatekeeper::Change;
 use crate::host::{Described, Host};
 use crate::ids::{Import, Lane};
 use crate::link::lanes::Waiter;
 use crate::rules::{Rule, mark};
-use crate::slab::Id;
 
 /// Descriptors for the frame that is written next.
 pub(crate) struct Written<H: Host> {
@@ -31,8 +30,6 @@ pub(crate) enum Behind {
     All,
     /// It has waited for its turn already.
     Nothing,
-    /// It is a witness, which may overtake even the messages that have been written.
-    NoBarrier,
 }
 
 /// The batch that a frame came in.
@@ -41,28 +38,6 @@ pub(crate) struct Context<'a> {
     pub batch: u64,
     pub certificates: Tree<'a>,
     pub signature: Option<[u8; 64]>,
-}
-
-/// One reference that has arrived.
-pub(crate) struct Received<H: Host> {
-    pub cap: H::Cap,
-    pub identity: Option<Identity>,
-    /// Present while the identity is only claimed.
-    pub claim: Option<Id>,
-}
-
-impl<H: Host> Received<H> {
-    pub fn broken(error: Error) -> Self {
-        Received { cap: H::broken(error), identity: None, claim: None }
-    }
-}
-
-/// A payload that has arrived.
-pub(crate) struct Read<H: Host> {
-    pub payload: Payload<H::Cap>,
-    pub waits: Waits,
-    /// What its last reference is known to be.
-    pub confirmed: Option<Identity>,
 }
 
 /// Sending.
@@ -75,7 +50,7 @@ impl<H: Host> Endpoint<H> {
             let (cap, host, path) = match self.host.describe(cap, &session.shared) {
                 Described::Object { cap, host, path, .. } => (cap, host, path),
                 Described::Promise { cap, path, .. } => (cap, session.peer, path),
-                Described::Import(import) => {
+                Described::Import(import, _) => {
                     let giver = self.live_session(import.session).map(|giver| &self.sessions[giver]);
                     if let Some(giver) = giver.filter(|giver| giver.link != session.link) {
                         self.accounts.admit(giver.peer, Resource::Certificates, 0)?;
@@ -114,7 +89,7 @@ impl<H: Host> Endpoint<H> {
     fn describe_one(&mut self, s: u32, cap: &H::Cap, behind: Behind, out: &mut Written<H>) -> Result<()> {
         let l = self.sessions[s].link;
         match self.host.describe(cap, &self.sessions[s].shared) {
-            Described::Object { cap, host, object, path } => {
+            Described::Object { cap, host, object, path, note } => {
                 let holder = if host == self.sessions[s].peer {
                     out.own_export = Some((cap.clone(), object));
                     s
@@ -124,10 +99,12 @@ impl<H: Host> Endpoint<H> {
                 let (export, _) = self.export(holder, path, cap);
                 let (session, follows_break) = self.pair(holder);
                 out.is_ordered |= follows_break;
-                put(&Descriptor::SenderHosted { session, export, object }, &mut out.bytes);
+                put(&Descriptor::SenderHosted { session, export, object, note }, &mut out.bytes);
             }
-            Described::Import(import) => return self.describe_import(s, cap, import, behind, out),
-            Described::Promise { cap, claim, hops, path } => {
+            Described::Import(import, outward) => {
+                return self.describe_import(s, cap, import, outward.map(Change::Out), behind, out);
+            }
+            Described::Promise { cap, path } => {
                 mark("a promise was exported");
                 let (promise, is_new) = self.export(s, path, cap.clone());
                 if is_new {
@@ -135,7 +112,7 @@ impl<H: Host> Endpoint<H> {
                         self.host.follow(&cap, &self.sessions[s].shared, (self.link_id(l), promise));
                     self.links[l].watched.insert(promise, watcher);
                 }
-                put(&Descriptor::SenderPromise { promise, claim, hops }, &mut out.bytes);
+                put(&Descriptor::SenderPromise { promise }, &mut out.bytes);
             }
             Described::Broken(error) => return Err(error),
         }
@@ -147,6 +124,7 @@ impl<H: Host> Endpoint<H> {
         s: u32,
         cap: &H::Cap,
         import: Import,
+        change: Option<Change<H::Gate>>,
         behind: Behind,
         out: &mut Written<H>,
     ) -> Result<()> {
@@ -156,9 +134,8 @@ impl<H: Host> Endpoint<H> {
             // Each link numbers its own messages.
             Behind::Message(number) if host_link == l => number,
             Behind::Message(_) | Behind::All => u64::MAX,
-            Behind::Nothing | Behind::NoBarrier => 0,
+            Behind::Nothing => 0,
         };
-        let barrier = if matches!(behind, Behind::NoBarrier) { Barrier::OPEN } else { self.barrier(lane) };
         if self.queue(lane).is_some_and(|queue| queue.has_before(number)) && Rule::PassInTurn.holds() {
             // A barrier cannot name messages that have no batch yet.
             mark("a reference waited behind its giver's messages");
@@ -166,26 +143,45 @@ impl<H: Host> Endpoint<H> {
             self.add_row(s, Resource::Exports);
             let link = self.link_id(l);
             self.queue_mut(lane).waiters.push_back(Waiter::Pass { link, promise });
-            let claim = Some(Identity { node: self.links[host_link].remote, object: import.object });
-            put(&Descriptor::SenderPromise { promise, claim, hops: 0 }, &mut out.bytes);
-        } else if host_link == l {
+            put(&Descriptor::SenderPromise { promise }, &mut out.bytes);
+            return Ok(());
+        }
+        let (mut gates, note) = (Vec::new(), self.note_after(import, change.as_ref()));
+        let crossing = self.write_crossing(host_link, change.as_ref(), &mut gates);
+        if host_link == l {
+            let barrier = self.barrier(lane);
             let (after, is_ordered) = self.links[l].log.follow(barrier.after);
             out.is_ordered |= is_ordered;
             let barrier = Barrier { after, ..barrier };
-            put(&Descriptor::ReceiverHosted { export: import.export, barrier }, &mut out.bytes);
+            put(&Descriptor::ReceiverHosted { export: import.export, barrier, crossing }, &mut out.bytes);
         } else {
             let recipient = *self.links[l].names.key(self.sessions[s].parties.remote);
-            let certificate = self.certify_behind(barrier, import, recipient)?;
+            let certificate = self.certify(import, recipient, crossing)?;
             let certificate = self.links[l].log.add_certificate(&certificate);
             let link = &self.links[host_link];
-            let host = *link.names.key(self.sessions[lane.session].parties.remote);
+            let (node, host) = (link.remote, *link.names.key(self.sessions[lane.session].parties.remote));
             put(
-                &Descriptor::ThirdPartyHosted { certificate, node: link.remote, hints: &link.hints, host },
+                &Descriptor::ThirdPartyHosted { certificate, node, hints: &link.hints, host, note },
                 &mut out.bytes,
             );
             out.is_hand_off = true;
         }
         Ok(())
+    }
+
+    /// The note that an import came with.
+    pub fn note_of(&self, import: Import) -> Option<Note> {
+        let notes = &self.links[self.sessions[self.sessions.find(import.session.0)?].link].notes;
+        if notes.is_empty() { None } else { notes.get(&import.export).copied() }
+    }
+
+    /// The note that its recipient should expect.
+    pub(crate) fn note_after(&self, import: Import, change: Option<&Change<H::Gate>>) -> Option<Note> {
+        match change {
+            None => self.note_of(import),
+            Some(Change::Out(outward)) => outward.note,
+            Some(Change::Back) => None,
+        }
     }
 
     /// The lane of an import that can be passed on.
@@ -252,21 +248,15 @@ impl<H: Host> Endpoint<H> {
         s: u32,
         content: Content<'_>,
         bytes: Vec<u8>,
-    ) -> Result<Read<H>, Malformed> {
-        let payload = Payload { bytes, caps: Vec::new(), compared: content.compared };
-        let mut read = Read { payload, waits: Waits::new(), confirmed: None };
+    ) -> Result<Payload<H::Cap>, Malformed> {
+        let mut payload = Payload::of_bytes(bytes);
         for descriptor in each(content.references) {
-            if read.payload.caps.len() == MAX_REFERENCES {
+            if payload.caps.len() == MAX_REFERENCES {
                 return Err(Malformed("too many references"));
             }
-            let received = self.read_one(context, s, descriptor?)?;
-            if content.compared {
-                self.note_waits(s, context.batch, &received, &mut read.waits);
-            }
-            read.confirmed = received.identity.filter(|_| received.claim.is_none());
-            read.payload.caps.push(received.cap);
+            payload.caps.push(self.read_one(context, s, descriptor?)?);
         }
-        Ok(read)
+        Ok(payload)
     }
 
     pub(crate) fn read_one(
@@ -274,10 +264,10 @@ impl<H: Host> Endpoint<H> {
         context: &Context<'_>,
         s: u32,
         descriptor: Descriptor<'_>,
-    ) -> Result<Received<H>, Malformed> {
+    ) -> Result<H::Cap, Malformed> {
         let l = context.link;
         Ok(match descriptor {
-            Descriptor::SenderHosted { session, export, object } => {
+            Descriptor::SenderHosted { session, export, object, note } => {
                 let link = &self.links[l];
                 let (parties, own) = (link.names.parties(session)?, self.sessions[s].parties);
                 if parties.local != own.local
@@ -286,7 +276,6 @@ impl<H: Host> Endpoint<H> {
                 {
                     return Err(Malformed("an export to another peer, or from one that has not vouched"));
                 }
-                let identity = Some(Identity { node: link.remote, object });
                 let holder = if parties == own {
                     Ok(s)
                 } else if link.is_stale(parties) {
@@ -296,25 +285,26 @@ impl<H: Host> Endpoint<H> {
                 };
                 match holder {
                     Ok(holder) => {
-                        Received { cap: self.import(holder, export, object), identity, claim: None }
+                        self.links[l].notes.extend(note.map(|note| (export, note)));
+                        self.import(holder, export, object)
                     }
                     Err(error) => {
                         self.write(l, &Frame::Release { export, count: 1 }, false, None);
-                        Received::broken(error)
+                        H::broken(error)
                     }
                 }
             }
             Descriptor::ReceiverHosted { barrier, .. } if barrier.after.batch() >= context.batch => {
                 return Err(Malformed("a barrier that names a later batch"));
             }
-            Descriptor::ReceiverHosted { export, barrier } => self.come_home(l, export, barrier),
-            Descriptor::ThirdPartyHosted { certificate, node, hints, host } => {
-                self.receive_gift(context, s, certificate as usize, (node, hints, host))?
+            Descriptor::ReceiverHosted { export, barrier, crossing } => {
+                self.come_home(s, export, barrier, crossing).unwrap_or_else(H::broken)
             }
-            Descriptor::SenderPromise { promise, claim, hops } => {
-                self.import_promise(s, context.batch, promise, claim, hops)?
+            Descriptor::ThirdPartyHosted { certificate, node, hints, host, note } => {
+                self.receive_gift(context, s, certificate as usize, (node, hints, host), note)?
             }
-            Descriptor::Broken(fault) => Received::broken(fault.into()),
+            Descriptor::SenderPromise { promise } => self.import_promise(s, promise)?,
+            Descriptor::Broken(fault) => H::broken(fault.into()),
         })
     }
 

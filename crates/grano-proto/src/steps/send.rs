@@ -8,16 +8,15 @@ use grano_wire::{
 };
 
 use crate::accounts::Resource;
-use crate::claims::HeldReply;
 use crate::endpoint::Endpoint;
 use crate::errors::cancelled;
-use crate::host::{Declined, Host, Message};
+use crate::host::{Declined, Described, Host, Message};
 use crate::ids::{Import, Lane, PeerId, SessionId};
 use crate::link::lanes::Outgoing;
 use crate::link::log::Urgency;
 use crate::rules::{Rule, mark};
 use crate::session::questions::{Pipe, Piped, Question};
-use crate::steps::references::{Behind, Context, Read};
+use crate::steps::references::{Behind, Context};
 
 impl<H: Host> Endpoint<H> {
     /// A handle to the root object of peer `host` on `node`, which is dialled if need be.
@@ -169,13 +168,13 @@ impl<H: Host> Endpoint<H> {
         let (mut asked, mut is_cancelled) = (None, false);
         if is_call && let Some(question) = link.questions.get_mut(&number) {
             (question.batch, is_cancelled) = (batch, question.is_cancelled);
-            asked = Some(Asked { pipelined: question.pipe.is_some(), urgent: is_urgent });
+            asked = Some(Asked { pipelined: question.pipe.is_some() });
             if let Some(pipe) = &mut question.pipe {
                 pipe.last = if is_ordered { After::Through(batch) } else { After::Batch(batch) };
             }
         }
         let body = upload.map_or(Body::Inline(payload.bytes[..].into()), Body::Uploaded);
-        let content = Content { compared: payload.compared, references: described.bytes[..].into(), body };
+        let content = Content { references: described.bytes[..].into(), body };
         let urgency = if is_urgent || described.is_hand_off { Urgency::Urgent } else { Urgency::Normal };
         let call = Frame::Call { session, number, after, target, asked, options, content };
         let place = self.write(l, &call, is_ordered, Some(urgency));
@@ -260,33 +259,31 @@ impl<H: Host> Endpoint<H> {
         l: u32,
         number: u64,
         question: Question<H>,
-        result: Result<Read<H>>,
+        result: Result<Payload<H::Cap>>,
         adopted: bool,
     ) {
         let Question { session: s, caller, pipe, .. } = question;
         let mut declined = None;
         if let Some(pipe) = pipe {
-            let identity = result.as_ref().ok().and_then(|read| read.confirmed);
-            self.end_redemption(&pipe, identity);
+            self.end_redemption(&pipe, result.is_ok());
             if adopted {
                 self.write(l, &Frame::Finish { question: number }, false, None);
                 let may_trail =
                     !pipe.messages.is_empty() && pipe.last.batch() > self.links[l].log.acknowledged;
-                if let Some(identity) = identity.filter(|_| may_trail && Rule::FollowPiped.holds()) {
+                let result = result.as_ref().ok().and_then(Payload::as_cap);
+                if let Some(cap) = result.filter(|_| may_trail && Rule::FollowPiped.holds())
+                    && let Described::Import(Import { object, .. }, _) =
+                        self.host.describe(cap, &self.sessions[s].shared)
+                {
                     mark("piped messages trailed their answer");
-                    let (link, lane) = (&mut self.links[l], Lane { session: s, object: identity.object });
+                    let (link, lane) = (&mut self.links[l], Lane { session: s, object });
                     link.set_last(lane, After::Through(pipe.last.batch().max(link.last_in(lane).batch())));
                 }
             } else {
                 declined = Some(self.take_back(l, pipe.messages));
             }
         }
-        match result {
-            Ok(Read { payload, waits, .. }) if !waits.is_empty() => {
-                self.hold_reply(Box::new(HeldReply { caller, result: Ok(payload), declined, waits }));
-            }
-            result => self.host.complete(caller, result.map(|read| read.payload), declined),
-        }
+        self.host.complete(caller, result, declined);
     }
 
     /// Messages that were piped on a call whose result was no export of its session, and all piped behind them.

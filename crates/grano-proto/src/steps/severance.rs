@@ -4,7 +4,6 @@
 //! lease has run out. That is the fence.
 
 use grano_wire::{Error, ErrorKind, Frame, Malformed, Time, clip};
-use hashbrown::hash_map::Entry;
 
 use crate::accounts::Resource;
 use crate::endpoint::Endpoint;
@@ -130,9 +129,7 @@ impl<H: Host> Endpoint<H> {
                 match waiter {
                     Waiter::Message { message, .. } => self.end_wait(lane.session, &message.payload),
                     Waiter::Pass { link, promise } => self.write_resolve(link, promise),
-                    Waiter::HandOver { import, to, resolver, .. } => {
-                        _ = self.finish_hand_over(import, to, resolver)
-                    }
+                    Waiter::HandOver(hand_over) => _ = self.finish_hand_over(*hand_over),
                 }
             }
             self.let_go(lane.session);
@@ -173,7 +170,7 @@ impl<H: Host> Endpoint<H> {
                 }
                 _ => error.clone(),
             };
-            question.pipe.iter().for_each(|pipe| self.end_redemption(pipe, None));
+            question.pipe.iter().for_each(|pipe| self.end_redemption(pipe, false));
             self.host.complete(question.caller, Err(error), None);
         }
         self.end_promises(l, |endpoint, promise| endpoint.sessions[promise.session].reported().cloned());
@@ -220,12 +217,12 @@ impl<H: Host> Endpoint<H> {
         link.unconfirmed.clear();
         link.watched.clear();
         self.current.remove(&link.remote);
-        self.unfenced.entry(link.remote).or_default().push(l);
         self.totals.links_broken += 1;
         let mut sessions: Vec<_> = link.sessions.values().copied().collect();
         sessions.sort_unstable();
         sessions.into_iter().for_each(|s| self.end_session(s, error.clone()));
         self.purge(l);
+        self.sever_gates(l);
         self.links[l].urgency = Some(Urgency::Urgent);
         self.announce(l);
         if fence <= self.host.now() {
@@ -243,27 +240,17 @@ impl<H: Host> Endpoint<H> {
         let link = &mut self.links[l];
         if let Some(Ending { reported: reported @ None, .. }) = &mut link.ending {
             *reported = Some(self.host.now());
-            self.leave_fence(l);
             let ended = self.links[l].ended.clone();
             self.report(l, &ended);
             self.end_holds(l, Time::NEVER);
+            self.links[l].gates.loans.rows.clear();
             self.announce(l);
-        }
-    }
-
-    fn leave_fence(&mut self, l: u32) {
-        if let Entry::Occupied(mut links) = self.unfenced.entry(self.links[l].remote) {
-            links.get_mut().retain(|&other| other != l);
-            if links.get().is_empty() {
-                links.remove();
-            }
         }
     }
 
     /// Frees a link that has been reported, with whatever its sessions still have.
     pub(crate) fn remove_link(&mut self, l: u32) {
         self.end_sponsorship(l);
-        self.leave_fence(l);
         let link = self.links.remove(l);
         self.by_nonce.remove(&link.nonce);
         self.accounts.close(link.account);

@@ -73,6 +73,7 @@ impl<H: Host> Endpoint<H> {
             self.write_chunk(l, chunk_bytes);
         }
         let released = self.write_releases(l);
+        let renews_after = self.write_closes(l, now);
 
         let (link, totals) = (&mut self.links[l], &mut self.totals);
         let (echo, wants_prompt) = (link.lease.echo(now), std::mem::take(&mut link.wants_prompt));
@@ -91,6 +92,7 @@ impl<H: Host> Endpoint<H> {
                 prompt: wants_prompt || is_time,
                 stamp: now,
                 echo,
+                renews_after,
                 certificates: draft.certificates[..].into(),
                 signature,
                 frames: draft.frames[..].into(),
@@ -104,7 +106,8 @@ impl<H: Host> Endpoint<H> {
         totals.bytes_sent += batch.bytes.len();
         totals.release_batches += usize::from(is_lazy && was_empty && released > 0);
         link.lazy_ticks = 0;
-        if !link.log.has_unsealed() && released < RELEASES_PER_BATCH {
+        if !link.log.has_unsealed() && released < RELEASES_PER_BATCH && link.gates.loans.unwritten.is_empty()
+        {
             link.urgency = None;
         }
     }
@@ -119,6 +122,9 @@ impl<H: Host> Endpoint<H> {
                 self.totals.releases_sent += 1;
             }
             if is_gone {
+                if !link.notes.is_empty() {
+                    link.notes.remove(&export);
+                }
                 self.remove_row(s, Resource::Imports);
             }
         }

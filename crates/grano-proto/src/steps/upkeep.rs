@@ -48,6 +48,7 @@ impl<H: Host> Endpoint<H> {
     fn expire(&mut self, l: u32, now: Time) {
         self.end_holds(l, now);
         self.expire_barriers(l, now);
+        self.expire_gates(l, now);
         let (id, link) = (self.link_id(l), &mut self.links[l]);
         link.spent.expire(now);
         let is_due = |&s: &u32| self.sessions[s].exports > 0 && self.sessions[s].has_lingered(now);
@@ -72,12 +73,10 @@ impl<H: Host> Endpoint<H> {
         }
         if is_new_second && !link.promises.is_empty() {
             self.release_forgotten_promises(l);
-            self.end_unconfirmed_promises(l, now);
         }
         if is_new_second {
             self.links[l].trim();
         }
-        self.press_passes(l);
         self.resume_choked(l);
 
         for s in std::mem::take(&mut self.links[l].idle) {
@@ -112,7 +111,7 @@ impl<H: Host> Endpoint<H> {
 
     fn keep_alive(&mut self, l: u32, now: Time, elapsed: Duration) {
         let link = &mut self.links[l];
-        if !link.sessions.is_empty() || !link.ended.is_empty() {
+        if !link.is_idle() {
             link.empty_since = now;
         } else if now - link.empty_since > self.config.idle_link {
             return self.sever(l, "the link was idle");
@@ -137,7 +136,9 @@ impl<H: Host> Endpoint<H> {
         let is_swept = || link.ended.iter().all(|&s| self.sessions[s].exports == 0);
         match ending.reported {
             None if now >= ending.fence => self.report_link(l),
-            Some(reported) if now - reported >= FAREWELL && is_swept() => self.remove_link(l),
+            Some(reported) if now - reported >= FAREWELL && is_swept() && link.gates.kept.is_empty() => {
+                self.remove_link(l)
+            }
             _ => {}
         }
     }
@@ -166,7 +167,7 @@ impl<H: Host> Endpoint<H> {
     /// Brings a link's own account up to date, and ends the link if it has outgrown its share.
     pub(crate) fn charge_link(&mut self, l: u32) {
         let link = &mut self.links[l];
-        let now = (link.names.bytes() + link.spent.bytes(), link.log.backlog);
+        let now = (link.names.bytes() + link.spent.bytes() + link.gates.bytes(), link.log.backlog);
         let (account, before) = (link.account, std::mem::replace(&mut link.charged, now));
         for (resource, now, before) in
             [(Resource::LinkRows, now.0, before.0), (Resource::LinkBytes, now.1, before.1)]

@@ -16,7 +16,6 @@ const OUTSIDE_A_CALL: &str = "a reference can only travel in a call; to store on
 thread_local! {
     /// Only a pointer is swapped, because most values hold no reference and should not pay for a table.
     static TABLE: Cell<Option<NonNull<Vec<Cap>>>> = const { Cell::new(None) };
-    static COMPARED: Cell<bool> = const { Cell::new(false) };
 }
 
 /// The name is [`EXTENSION`](super::head::EXTENSION).
@@ -48,18 +47,7 @@ fn with_table<R>(work: impl FnOnce(&mut Vec<Cap>) -> R) -> Option<R> {
     Some(result)
 }
 
-/// Whether a `Ref` has been written on this thread since the last time of asking.
-pub fn take_compared() -> bool {
-    COMPARED.replace(false)
-}
-
-/// Writes a `Ref`, which its receiver may compare at once.
 pub fn serialize<S: Serializer>(cap: &Cap, serializer: S) -> Result<S::Ok, S::Error> {
-    COMPARED.set(true);
-    serialize_promise(cap, serializer)
-}
-
-pub fn serialize_promise<S: Serializer>(cap: &Cap, serializer: S) -> Result<S::Ok, S::Error> {
     let index = with_table(|table| {
         table.push(cap.clone());
         table.len() as u32 - 1

@@ -64,6 +64,8 @@ impl Durable {
             let _name = group.names.lock(name.clone()).await;
             let key = records::peer_key(&name);
             let Some(seed) = term.read(&key)? else {
+                // An earlier leader may have died in the middle of removing it.
+                term.outlast_old_loans().await;
                 return Ok(false);
             };
             let public = SecretKey::from_seed(seed).public();
@@ -78,8 +80,10 @@ impl Durable {
             term.forget(space);
             if let Some(peer) = peer {
                 peer.raw().removed().await;
+                peer.raw().drained().await;
             }
             term.close_grants_of(public).await;
+            term.outlast_old_loans().await;
             Ok(true)
         };
         self.services.finish(removing).await

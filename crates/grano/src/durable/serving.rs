@@ -23,9 +23,13 @@ pub fn key() -> Option<String> {
 
 /// The grant that the running call came through, if any.
 ///
-/// That is the grant of the ticket from which its reference was opened, or through which the reference was
+/// That is this peer's grant of the ticket from which its reference was opened, or through which the reference was
 /// fetched. Of several, it is the last that the reference passed through. It says whose access is being used,
 /// and not by whom, since a holder can pass a reference on.
 pub fn grant() -> Option<GrantId> {
-    turn::gates().iter().find_map(|gate| GrantId::of_gate_tag(gate.spec().tag))
+    let (gates, host) = (turn::gates(), turn::peer()?.key());
+    gates
+        .iter()
+        .filter(|gate| !gate.is_of_another_than(&host))
+        .find_map(|gate| GrantId::of_gate_tag(gate.spec().tag))
 }

@@ -34,7 +34,13 @@ pub(super) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) {
         let _ = tokio::time::timeout(GRANTS_EVERY, term.cluttered.notified()).await;
         delete_dead_grants(group, term).await
     });
-    tokio::join!(memory, trash, grants, load_check::run(tenants(group), term));
+    let loans = async {
+        while let Err(error) = term.mark_loans(&group.services.core).await {
+            tracing::warn!(%error, "could not record that other nodes hold the ledger's gates");
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::join!(memory, trash, grants, loans, load_check::run(tenants(group), term));
 }
 
 async fn every<F: Future<Output = Result<()>>>(period: Duration, work: impl Fn() -> F) {

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
@@ -10,6 +11,7 @@ use grano_vat::{Error, ErrorKind, Gate, GateSpec, PublicKey, Result, Tenure, Tim
 use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use super::admission::{Admission, Budget, Place};
 use super::grant_gates::GrantGates;
@@ -32,6 +34,9 @@ pub(super) struct LeaderTerm {
     /// Grants of any other generation are closed.
     pub generation: u64,
     pub tenure: Arc<Tenure>,
+    pub began: Instant,
+    /// Present if other nodes may hold gates of an earlier leadership, over links with this lease.
+    pub old_lease: Option<Duration>,
     pub gates: GrantGates,
     pub findings: Findings,
     /// Told when a listing has had to skip many grants that have ended.
@@ -69,6 +74,8 @@ impl LeaderTerm {
             leadership,
             generation: 0,
             tenure,
+            began: Instant::now(),
+            old_lease: None,
             gates: GrantGates::default(),
             findings: Findings::default(),
             cluttered: Notify::new(),
@@ -76,9 +83,13 @@ impl LeaderTerm {
             memories: RwLock::new(Some(HashMap::new())),
         };
         term.generation = term.read(records::GENERATION)?.unwrap_or(0);
+        term.old_lease = term.read(records::LENT)?;
         if term.leadership.may_be_stale() {
             term.generation += 1;
             let mut batch = term.generation_record();
+            // The records may be from before the mark was made.
+            let lease = *term.old_lease.get_or_insert(core.config().lease);
+            batch.put(records::LENT, &records::to_bytes(&lease));
             batch.clear_stale();
             term.write(batch)?.await?;
         }

@@ -207,6 +207,7 @@ impl Node {
         }
         self.raw().remove_peer(peer.raw());
         peer.raw().removed().await;
+        peer.raw().drained().await;
         Ok(())
     }
 

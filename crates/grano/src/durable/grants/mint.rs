@@ -28,7 +28,7 @@ impl Peer {
     /// [`saved`](crate::NodeBuilder::saved).
     ///
     /// A ticket that a method mints ends with the grants that its call came through, unless it is
-    /// [`outright`](Mint::outright). Where it could not, as when another node has forwarded the call, the mint fails.
+    /// [`outright`](Mint::outright). Where it could not, as when the call came through another node's share, the mint fails.
     pub fn mint<T: Interface + ?Sized>(&self, key: &str) -> Mint {
         let name = Tenant::of(self).and_then(|tenant| tenant.services().kinds.name::<T>(key));
         Mint {

@@ -17,6 +17,11 @@ pub(super) fn among(term: &LeaderTerm, gates: &Gates) -> Result<Vec<GrantKey>> {
     }
     let mut parents = Vec::new();
     for gate in gates.innermost() {
+        if gate.is_held() {
+            return Err(invalid(
+                "this access came through another node's share, whose revocation could not end the ticket",
+            ));
+        }
         let Some(tenure) = &gate.spec().tenure else {
             return Err(invalid(
                 "this access is revocable only in memory, and a ticket minted under it would outlast a restart",

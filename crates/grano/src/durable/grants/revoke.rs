@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use grano_ledger::Batch;
-use grano_vat::{Error, ErrorKind, Gate, PublicKey, Result};
+use grano_vat::{Error, ErrorKind, Gate, PublicKey, Result, turn};
 
 use crate::durable::grant_record::GrantRecord;
 use crate::durable::group::Tenant;
@@ -23,6 +23,7 @@ impl Peer {
     ///
     /// Once this returns, no method starts through anything that came from the grant: not through copies
     /// handed onward, queued messages, references that its methods returned or tickets minted under it.
+    /// If another node's objects went out through it, that takes a round trip, or a lease if the node is silent.
     /// After an error the grant may still stand, so try again.
     pub async fn revoke(&self, id: GrantId) -> Result<bool> {
         let tenant = Tenant::of(self)?;
@@ -49,7 +50,10 @@ impl Tenant {
             let gate = term.gates.get(id).unwrap_or_else(|| term.gates.insert(key, term.gate(id.gate_tag())));
             gates.push(gate);
         }
-        gates.iter().for_each(|gate| gate.close(why.clone()));
+        for gate in &gates {
+            turn::note_closing(gate);
+            gate.close(why.clone());
+        }
         // The closed gates are held until the records have gone, and any open that read one has
         // let go of the lock. Otherwise that open would make a new gate.
         let gates = scopeguard::guard(gates, move |gates| {
@@ -59,6 +63,7 @@ impl Tenant {
         let term = term.clone();
         Ok(async move {
             drained(&gates).await;
+            term.outlast_old_loans().await;
             // Even if it is empty: only a commit shows that no other member has minted it since.
             term.write(batch)?.await.map(|()| gates.len())
         })

@@ -1,0 +1,67 @@
+//! What an endpoint needs from whatever owns the gates.
+//!
+//! A node that enforces another's gate *holds* it, and the gate's maker has *lent* it. Held gates stay open for
+//! a *term*, which the link's own echoes renew.
+
+use grano_wire::{Error, GateName, Note, PublicKey, Time};
+
+use crate::ids::HoldId;
+
+/// The part of a [`Host`](crate::Host) that knows gates, under the same rules.
+pub trait Gatekeeper {
+    /// A gate. The endpoint keeps one so that its name goes on meaning something.
+    type Gate: Clone;
+    /// A gate that another node made. It does not keep the gate.
+    type Held;
+    /// What the held gates of one link stay open for.
+    type Term;
+    /// Work on behalf of another node that holds a gate. A revocation waits until it is dropped.
+    type Loan;
+
+    /// One of this node's own gates, or an open one that it holds.
+    fn find_gate(&self, name: GateName) -> Option<Self::Gate>;
+
+    /// A term that has no end until it is first renewed.
+    fn begin_term(&mut self) -> Self::Term;
+    /// A term that has lapsed stays so.
+    fn renew_term(&mut self, term: &Self::Term, until: Time);
+    fn has_lapsed(term: &Self::Term, now: Time) -> bool;
+    /// Closes its gates.
+    fn end_term(&mut self, term: Self::Term);
+
+    /// A gate that waits for its maker's word. When it is dropped, the host calls [`Endpoint::unhold`](crate::Endpoint).
+    fn hold_gate(&mut self, name: GateName, term: &Self::Term, hold: HoldId) -> (Self::Gate, Self::Held);
+    fn open_gate(&mut self, gate: &Self::Held, until: Time);
+    /// Arranges to call [`Endpoint::unhold`](crate::Endpoint) once nothing more can start through the gate.
+    fn close_gate(&mut self, gate: &Self::Held, hold: HoldId, why: Error);
+
+    /// Starts to call [`Endpoint::open_loan`](crate::Endpoint), and `close_loan` when the gate closes.
+    fn lend(&mut self, gate: Self::Gate, hold: HoldId) -> Self::Loan;
+    /// False while a loan that has not been closed is of a leadership that may have been replaced.
+    fn may_renew_loans(&mut self, now: Time) -> bool;
+}
+
+/// What a giver asks of the host of an import that it passes on.
+#[derive(Clone)]
+pub enum Change<G> {
+    /// See [`Crossing::Out`](grano_wire::Crossing::Out).
+    Out(Outward<G>),
+    /// See [`Crossing::Back`](grano_wire::Crossing::Back).
+    Back,
+}
+
+/// The gates that a reference gains on its way out through a membrane.
+#[derive(Clone)]
+pub struct Outward<G> {
+    pub gates: Vec<(GateName, G)>,
+    pub note: Option<Note>,
+    pub is_echo: bool,
+}
+
+/// A change as it reaches the host.
+pub struct Arrival<G> {
+    pub change: Change<G>,
+    /// The peer that asks for it, and that peer's node.
+    pub giver: PublicKey,
+    pub giver_node: PublicKey,
+}

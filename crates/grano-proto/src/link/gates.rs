@@ -1,0 +1,55 @@
+//! The gates that the two sides of a link hold of each other.
+
+use std::collections::VecDeque;
+
+use grano_wire::{Error, Time};
+
+use crate::gatekeeper::Gatekeeper;
+use crate::slab::{Hasher, Map};
+
+/// About what a hold or a loan takes, with its gate and its task.
+const ROW_BYTES: usize = 1536;
+
+/// Their gates that we enforce.
+pub struct Holds<G: Gatekeeper> {
+    pub rows: Map<u64, G::Held>,
+    /// Present while there are rows.
+    pub term: Option<G::Term>,
+}
+
+/// Our gates that they enforce.
+pub struct Loans<G: Gatekeeper> {
+    pub rows: Map<u64, G::Loan>,
+    /// Closes that go in the next batch to be sealed, ahead of any that are already full.
+    pub unwritten: VecDeque<(u64, Error)>,
+    /// The last batch with a Close in it.
+    pub last_close: u64,
+    /// Closed loans, each with the time by which its holder must have stopped.
+    pub closing: VecDeque<(Time, u64)>,
+}
+
+pub struct Gates<G: Gatekeeper> {
+    pub holds: Holds<G>,
+    pub loans: Loans<G>,
+    /// Gates that were named on this link, and until when they may be asked for.
+    pub kept: VecDeque<(Time, G::Gate)>,
+}
+
+impl<G: Gatekeeper> Gates<G> {
+    pub fn new(hasher: &Hasher) -> Self {
+        let (unwritten, closing, kept) = Default::default();
+        Gates {
+            holds: Holds { rows: Map::with_hasher(hasher.clone()), term: None },
+            loans: Loans { rows: Map::with_hasher(hasher.clone()), unwritten, last_close: 0, closing },
+            kept,
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.holds.rows.len() + self.loans.rows.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.len() * ROW_BYTES + self.kept.len() * size_of::<(Time, G::Gate)>()
+    }
+}

@@ -1,0 +1,80 @@
+//! Changing a reference's gates as it is passed on. The giver names them, and the host puts them on.
+
+use grano_wire::{Crossing, Error, GateName, MAX_MAKER_HINTS, MAX_NAMED_GATES, NamedGate, Result, each, put};
+
+use crate::config::drift;
+use crate::endpoint::Endpoint;
+use crate::gatekeeper::{Arrival, Change, Outward};
+use crate::host::Host;
+use crate::rules::Rule;
+
+/// Room for a certificate with all the gates that it can name, its signature and its path.
+pub(crate) const MAX_REDEMPTION_BYTES: usize = 1024 + MAX_NAMED_GATES * (MAX_MAKER_HINTS + 64);
+
+/// As many whole hints as fit.
+fn some_hints(hints: &str) -> &str {
+    let ends = hints.match_indices(' ').map(|(end, _)| end).chain([hints.len()]);
+    &hints[..ends.take_while(|&end| end <= MAX_MAKER_HINTS).last().unwrap_or(0)]
+}
+
+impl<H: Host> Endpoint<H> {
+    /// What asks the host on link `l` for `change`, with its gates written into `run`.
+    pub(crate) fn write_crossing<'a>(
+        &mut self,
+        l: u32,
+        change: Option<&Change<H::Gate>>,
+        run: &'a mut Vec<u8>,
+    ) -> Crossing<'a> {
+        let Outward { gates, note, is_echo } = match change {
+            None => return Crossing::None,
+            Some(Change::Back) => return Crossing::Back,
+            Some(Change::Out(outward)) => outward,
+        };
+        let lifetime = self.links[l].terms.map_or(self.config.cert_ttl, |terms| terms.cert_ttl);
+        let until = self.host.now() + lifetime + drift(lifetime);
+        for (name, gate) in gates {
+            let third = self.current.get(&name.maker).filter(|&&maker| maker != l);
+            put(
+                &NamedGate { name: *name, hints: third.map_or("", |&l| some_hints(&self.links[l].hints)) },
+                run,
+            );
+            if Rule::KeepNamedGates.holds() {
+                self.links[l].gates.kept.push_back((until, gate.clone()));
+            }
+        }
+        Crossing::Out { gates: run[..].into(), note: *note, is_echo: *is_echo }
+    }
+
+    /// What the remote peer of session `giver` asks for. The makers of its gates are asked about them meanwhile.
+    pub(crate) fn read_crossing(
+        &mut self,
+        giver: u32,
+        crossing: Crossing<'_>,
+        is_for_host: bool,
+    ) -> Result<Option<Box<Arrival<H::Gate>>>> {
+        let l = self.sessions[giver].link;
+        let change = match crossing {
+            Crossing::None => return Ok(None),
+            Crossing::Back => Change::Back,
+            Crossing::Out { is_echo: true, .. }
+                if is_for_host && self.host.takes_echoes(&self.sessions[giver].shared) =>
+            {
+                return Ok(None);
+            }
+            Crossing::Out { gates, note, is_echo } => {
+                Change::Out(Outward { gates: self.read_gates(l, gates)?, note, is_echo })
+            }
+        };
+        let link = &self.links[l];
+        let giver = *link.names.key(self.sessions[giver].parties.remote);
+        Ok(Some(Box::new(Arrival { change, giver, giver_node: link.remote })))
+    }
+
+    fn read_gates(&mut self, l: u32, run: &[u8]) -> Result<Vec<(GateName, H::Gate)>> {
+        let named: Vec<NamedGate<'_>> = each(run).take(MAX_NAMED_GATES + 1).collect::<Result<_, _>>()?;
+        if named.len() > MAX_NAMED_GATES {
+            return Err(Error::refused("a hand-off names too many gates"));
+        }
+        named.into_iter().map(|named| Ok((named.name, self.named_gate(l, named)?))).collect()
+    }
+}

@@ -1,0 +1,91 @@
+//! Copies of a promise: one that another peer holds, or one on the other side of a membrane.
+//!
+//! Each copy has a follower, which waits for the original. Followers can come to wait for each other in a ring,
+//! over any number of nodes. They find that out by Mitchell and Merritt's labels: one that comes to wait for a copy
+//! chooses a label higher than any that it has seen, and each passes on the highest. Only in a ring does a
+//! follower get its own label back, so a chain may be of any length.
+
+use std::future::pending;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
+
+use grano_proto::rules::{Rule, mark};
+use grano_wire::{Error, Result};
+
+use crate::gate::Gates;
+use crate::model::{Awaits, Cap, Kind, Peer, Promise, Resolver, Vat};
+use crate::wait::either;
+
+/// A label counts in its high half. The low half is random, so that no two followers choose the same.
+fn label_above(highest: u64, vat: &Vat) -> u64 {
+    (highest | u64::from(u32::MAX)).saturating_add(1) | vat.env.random() >> 32
+}
+
+impl Cap {
+    /// Waits until this reference has settled, or has become a promise that `will_do`. `relabel` tells the copy.
+    pub(crate) fn follow(
+        self,
+        vat: Arc<Vat>,
+        will_do: impl Fn(&Promise) -> bool,
+        mut relabel: impl FnMut(u64),
+    ) -> impl Future<Output = Result<Cap>> {
+        // Read now, since the promise may move on before the first poll.
+        let mut awaited = self.address().addr();
+        async move {
+            let (mut told, mut own) = (0, None);
+            while let Kind::Promise(end) = &self.end().0
+                && !will_do(end)
+            {
+                end.take_offer();
+                let (heard, address) = (end.label.load(SeqCst), Arc::as_ptr(end).addr());
+                let has_moved = std::mem::replace(&mut awaited, address) != address;
+                if has_moved && matches!(end.awaits, Awaits::Original) {
+                    told = *own.insert(label_above(told.max(heard), &vat));
+                    relabel(told);
+                } else if own == Some(heard) && Rule::BreakPromiseCycles.holds() {
+                    mark("a cycle of promises was broken");
+                    return Err(Error::failed("promises were resolved to each other"));
+                } else if heard > told {
+                    told = heard;
+                    relabel(told);
+                }
+                end.until(|| end.resolution().is_some() || end.label.load(SeqCst) > heard).await;
+            }
+            Ok(self.shortened())
+        }
+    }
+}
+
+impl Peer {
+    /// A promise for what `then` makes of `original`, once that [will do](Cap::follow). It breaks if one of
+    /// `gates` closes first.
+    pub(crate) fn copy_promise(
+        self: &Arc<Self>,
+        original: &Cap,
+        will_do: impl Fn(&Promise) -> bool + Send + 'static,
+        gates: &Gates,
+        then: impl FnOnce(Cap) -> Cap + Send + 'static,
+    ) -> Cap {
+        let copy = Promise::new(Awaits::Original);
+        let (told, resolved) = (Arc::downgrade(&copy), Arc::downgrade(&copy));
+        let relabel = move |label| told.upgrade().into_iter().for_each(|copy| copy.relabel(label));
+        let settled = original.clone().follow(self.vat.clone(), will_do, relabel);
+        let closed = (!gates.is_empty()).then(|| Box::pin(self.when_closed(gates.clone())));
+        // If the node halts, the resolver that this makes breaks the copy.
+        let resolved = scopeguard::guard(resolved, |copy: Weak<Promise>| drop(Resolver(copy.upgrade())));
+        let follower = self.spawn(async move {
+            let closed =
+                async { Err(if let Some(closed) = closed { closed.await } else { pending().await }) };
+            let outcome = either(settled, closed).await.map_or_else(Cap::broken, then);
+            Resolver(scopeguard::ScopeGuard::into_inner(resolved).upgrade()).resolve(outcome);
+        });
+        let shutdown = match &original.end().0 {
+            Kind::Promise(end) => end.pending.lock().shutdown.clone(),
+            _ => Weak::new(),
+        };
+        let mut state = copy.pending.lock();
+        (state.follower, state.shutdown) = (Some(follower), shutdown);
+        drop(state);
+        Cap(Kind::Promise(copy))
+    }
+}

@@ -1,0 +1,237 @@
+//! References that came in through a membrane, and the mark on those that are given outright.
+//!
+//! A guard is its holder's own. The holder checks the gates whenever it sends, and hands the reference on as it came.
+
+use std::borrow::Cow;
+use std::sync::{Arc, OnceLock};
+
+use grano_proto::rules::{Rule, mark};
+use grano_proto::{TICK, absent};
+use grano_wire::{Error, ErrorKind, Result, Time};
+
+use crate::gate::{Entered, Gates};
+use crate::membrane::Keeping;
+use crate::model::{Cap, Kind, Membrane, Message, Payload, Peer, Recipient, Responder, Role, Wrapped};
+use crate::turn;
+
+impl Membrane {
+    /// `cap` behind this guard too.
+    pub fn guard(&self, cap: &Cap) -> Cap {
+        let (cap, earlier) = match &cap.without_mark().0 {
+            kind if self.gates.is_empty() || matches!(kind, Kind::Broken(_)) => {
+                return cap.without_mark().clone();
+            }
+            Kind::Wrapped(wrapped) if let Role::Guard { membrane, .. } = &wrapped.role => {
+                match membrane.gates.union(&self.gates) {
+                    Ok(gates) if gates == membrane.gates => return cap.without_mark().clone(),
+                    _ => (&wrapped.cap, &membrane.gates),
+                }
+            }
+            _ => (cap.without_mark(), Gates::NONE),
+        };
+        earlier.union(&self.gates).map_or_else(Cap::broken, |gates| {
+            let is_inside = self.is_inside && gates == self.gates;
+            let membrane = Membrane { peer: self.peer.clone(), gates, is_inside };
+            cap.wrap(Role::Guard { membrane, earlier: earlier.clone() })
+        })
+    }
+
+    fn with_only(&self, gates: &Gates) -> Membrane {
+        Membrane {
+            peer: self.peer.clone(),
+            gates: gates.clone(),
+            is_inside: self.is_inside && *gates == self.gates,
+        }
+    }
+
+    /// Why a reference behind this guard carries no messages. See [`Cap::behind_ended`] for what its holder is told.
+    #[inline]
+    pub fn refusal(&self, now: Time) -> Option<Error> {
+        self.gates.failure(now).or_else(|| self.peer.is_removed().then(absent))
+    }
+
+    /// Sends a message on `target`, which leads through this guard to `end`.
+    #[inline]
+    pub fn send(&self, target: &Cap, end: &Cap, message: Message) -> Result<()> {
+        let now = self.peer.vat.now();
+        if self.must_stall(now) && self.refusal(now).is_none() {
+            return self.peer.stall(target, message);
+        }
+        self.send_now(target, end, message, now)
+    }
+
+    /// Whether a message may go now.
+    pub fn is_clear(&self) -> bool {
+        let now = self.peer.vat.now();
+        !self.must_stall(now) && self.refusal(now).is_none()
+    }
+
+    #[inline]
+    fn must_stall(&self, now: Time) -> bool {
+        self.gates.needs_lease()
+            && (self.gates.awaits_lease(now) || self.peer.is_stalled())
+            && Rule::GuardAwaitsLease.holds()
+    }
+
+    #[inline]
+    pub fn send_now(&self, target: &Cap, end: &Cap, message: Message, now: Time) -> Result<()> {
+        // Whoever ends the guard waits until this message is in its queue.
+        let _entered = Entered::new(&self.gates);
+        match self.refusal(now) {
+            Some(why) => target.behind_ended(self, why).dispatch(message),
+            None => end.dispatch(self.carry_out(message, end.hosted().map(|(_, host)| host))),
+        }
+    }
+
+    /// A message on a guarded reference, which `to` hosts: its references go out, and its result will come in.
+    #[inline]
+    pub fn carry_out(&self, mut message: Message, to: Option<&Arc<Peer>>) -> Message {
+        if Rule::GateNotices.holds() {
+            message.payload.caps.iter_mut().for_each(|cap| *cap = self.let_out(cap, to));
+        }
+        // A message that could not be piped comes by again.
+        match &mut message.responder.0 {
+            Recipient::Nobody => {}
+            Recipient::Inside(inside) if let Ok(both) = inside.0.and(self) => inside.0 = both,
+            _ => {
+                message.responder = Responder(Recipient::Inside(Box::new((self.clone(), message.responder))))
+            }
+        }
+        message
+    }
+
+    /// A promise that breaks once every message that was sent through this guard to `end` has started, or never will.
+    fn fence(&self, end: Cap, why: Error) -> Cap {
+        mark("a guard ended with no revocation");
+        let ((fence, resolver), guard) = (Cap::promise(), self.clone());
+        let wait = async move {
+            let Membrane { peer, gates, .. } = guard;
+            peer.when_closed(gates).await;
+            // It names no method, so it is refused when its turn comes.
+            while end.call(Payload::default()).await.is_err_and(|error| error.kind() == ErrorKind::Overloaded)
+            {
+                peer.vat.timers.until(peer.vat.now() + TICK).await;
+            }
+            resolver.resolve(Cap::broken(why));
+        };
+        self.peer.spawn(wait).detach();
+        fence
+    }
+}
+
+impl Cap {
+    fn wrap(&self, role: Role) -> Cap {
+        Cap(Kind::Wrapped(Arc::new(Wrapped { cap: self.clone(), role, fence: OnceLock::new() })))
+    }
+
+    /// This reference behind a guard that [`Cap::outright`] leaves on.
+    pub(crate) fn guarded_for_good(self, peer: &Arc<Peer>, gates: Gates) -> Cap {
+        if gates.is_empty() {
+            return self;
+        }
+        let membrane = Membrane { peer: peer.clone(), gates: gates.clone(), is_inside: false };
+        self.wrap(Role::Guard { membrane, earlier: gates })
+    }
+
+    /// What this reference stands for now that its guard has ended.
+    ///
+    /// Unless that was a revocation it is a break, and nothing may be delivered after one has been seen.
+    #[cold]
+    pub(crate) fn behind_ended(&self, guard: &Membrane, why: Error) -> Cap {
+        match &self.shortest().0 {
+            _ if !why.is_broken() => {
+                let what = "this reference came through a grant that has ended";
+                Cap::broken(Error::new(why.kind(), format_args!("{what}: {}", why.message())))
+            }
+            Kind::Wrapped(wrapped) if Rule::GuardBreaksLast.holds() => {
+                wrapped.fence.get_or_init(|| guard.fence(self.end().clone(), why)).clone()
+            }
+            _ => Cap::broken(why),
+        }
+    }
+
+    /// [`Cap::end`], and all the guards on the way there as one. A promise can resolve at any moment, so whoever
+    /// acts on the end must get both from one walk.
+    #[inline]
+    pub(crate) fn unwrap(&self) -> Result<(&Cap, Option<Cow<'_, Membrane>>)> {
+        let (mut cap, mut guard) = (self.shortest(), None::<Cow<'_, Membrane>>);
+        while let Kind::Wrapped(wrapped) = &cap.0 {
+            if let Role::Guard { membrane, .. } = &wrapped.role {
+                guard = Some(match guard {
+                    Some(outer) => Cow::Owned(outer.and(membrane)?),
+                    None => Cow::Borrowed(membrane),
+                });
+            }
+            cap = wrapped.cap.shortest();
+        }
+        Ok((cap, guard))
+    }
+
+    /// What `change` makes of this reference's end, behind the same guards.
+    pub(crate) fn map_end(&self, change: impl FnOnce(&Cap) -> Result<Cap>) -> Result<Cap> {
+        let (end, guard) = self.unwrap()?;
+        let changed = change(end)?;
+        let Some(guard) = guard.filter(|_| !matches!(changed.0, Kind::Broken(_))) else { return Ok(changed) };
+        // So that `outright` can still tell the last guard from the others.
+        let earlier = match &self.without_mark().shortest().0 {
+            Kind::Wrapped(wrapped) if let Role::Guard { earlier, .. } = &wrapped.role => {
+                wrapped.cap.unwrap()?.1.map_or(Ok(earlier.clone()), |inner| earlier.union(&inner.gates))?
+            }
+            _ => Gates::default(),
+        };
+        Ok(changed.wrap(Role::Guard { membrane: guard.into_owned(), earlier }))
+    }
+
+    /// The gates that its holder checks before sending on it.
+    pub(crate) fn guard_gates(&self) -> Gates {
+        self.unwrap().ok().and_then(|(_, guard)| guard).map(|guard| guard.gates.clone()).unwrap_or_default()
+    }
+
+    /// The call in which this was marked as given outright.
+    #[inline]
+    pub(crate) fn outright_in(&self) -> Option<u64> {
+        match &self.0 {
+            Kind::Wrapped(wrapped) if let Role::Outright(call) = wrapped.role => Some(call),
+            _ => None,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn without_mark(&self) -> &Cap {
+        match &self.0 {
+            Kind::Wrapped(wrapped) if self.outright_in().is_some() => &wrapped.cap,
+            _ => self,
+        }
+    }
+
+    /// `other`, with this reference's mark if it has one.
+    pub(crate) fn mark_like(&self, other: Cap) -> Cap {
+        self.outright_in().map_or(other.clone(), |call| other.wrap(Role::Outright(call)))
+    }
+
+    #[inline]
+    pub(crate) fn unmark(&mut self) {
+        if self.outright_in().is_some() {
+            *self = self.without_mark().clone();
+        }
+    }
+
+    /// This reference without the guard that the running call put on it, and marked so that it gains no gate
+    /// when that call returns or sends it. It keeps every gate that it had before.
+    pub fn outright(&self) -> Cap {
+        let (cap, added) = (self.without_mark(), turn::gates().membranes().clone());
+        let kept = match &cap.0 {
+            Kind::Wrapped(wrapped)
+                if let Role::Guard { membrane, earlier } = &wrapped.role
+                    && earlier.union(&added).is_ok_and(|gates| gates == membrane.gates) =>
+            {
+                membrane.with_only(earlier).guard(&wrapped.cap)
+            }
+            Kind::Promise(promise) if let Some((membrane, original)) = turn::undecided_argument(promise) => {
+                membrane.let_in(&original, Keeping::Outright)
+            }
+            _ => cap.clone(),
+        };
+        kept.wrap(Role::Outright(turn::call_number()))
+    }
+}

@@ -1,0 +1,143 @@
+//! Gates across nodes, for the endpoint: enforcing those that other nodes made, and putting them on objects.
+
+use std::sync::{Arc, Weak};
+
+use async_task::Task;
+use grano_proto::rules::Rule;
+use grano_proto::{Arrival, Change, Gatekeeper, HoldId, Outward};
+use grano_wire::{Error, ErrorKind, GateName, Result, Time};
+
+use crate::gate::{Gate, GateSpec, Gates, Held, expired};
+use crate::model::{Cap, Command, Effect, Peer, Tables, Vat};
+use crate::term::Term;
+use crate::wait::{any, either, notify_all};
+
+impl Tables {
+    pub(crate) fn vat(&self) -> Arc<Vat> {
+        self.vat.upgrade().expect("a vat outlives its tables")
+    }
+}
+
+impl Gatekeeper for Tables {
+    type Gate = Arc<Gate>;
+    type Held = Weak<Gate>;
+    type Term = Arc<Term>;
+    type Loan = Task<()>;
+
+    fn find_gate(&self, name: GateName) -> Option<Arc<Gate>> {
+        self.vat().gate_named(name).filter(|gate| !gate.is_held() || !gate.has_failed(self.env.now()))
+    }
+
+    fn begin_term(&mut self) -> Arc<Term> {
+        Term::new(|| Error::not_delivered("the host has lost touch with the node that shared this reference"))
+    }
+
+    #[inline]
+    fn renew_term(&mut self, term: &Arc<Term>, until: Time) {
+        term.renew(until, self.env.now());
+    }
+
+    fn has_lapsed(term: &Arc<Term>, now: Time) -> bool {
+        term.failure(now).is_some()
+    }
+
+    fn end_term(&mut self, term: Arc<Term>) {
+        term.end();
+        self.push(Effect::Chore(Box::new(move || notify_all(&term.changed))));
+    }
+
+    fn hold_gate(&mut self, name: GateName, term: &Arc<Term>, hold: HoldId) -> (Arc<Gate>, Weak<Gate>) {
+        let held = Held { link: term.clone(), own: Term::new(expired) };
+        let gate = Gate::with_terms(GateSpec { is_membrane: true, ..GateSpec::default() }, Some(held));
+        let release = scopeguard::guard(self.vat.clone(), move |vat| {
+            vat.upgrade().into_iter().for_each(|vat| vat.command(Command::Unhold(hold)));
+        });
+        gate.name.get_or_init(|| self.vat().list_gate(name, &gate, release));
+        (gate.clone(), Arc::downgrade(&gate))
+    }
+
+    fn open_gate(&mut self, gate: &Weak<Gate>, until: Time) {
+        let term = gate.upgrade().and_then(|gate| Some(gate.held.as_ref()?.own.clone()));
+        if let Some(term) = term.filter(|term| term.renew(until, self.env.now())) {
+            self.push(Effect::Chore(Box::new(move || notify_all(&term.changed))));
+        }
+    }
+
+    fn close_gate(&mut self, gate: &Weak<Gate>, hold: HoldId, why: Error) {
+        let (Some(gate), vat) = (gate.upgrade(), self.vat()) else { return };
+        // Any other kind would tell a holder to try again, or that its method ran.
+        let why = if why.kind() == ErrorKind::Revoked { why } else { Error::not_delivered(why.message()) };
+        let closing = async move {
+            gate.close(why);
+            gate.drained().await;
+            vat.command(Command::Unhold(hold));
+        };
+        self.vat().spawn(closing).detach();
+    }
+
+    fn lend(&mut self, gate: Arc<Gate>, hold: HoldId) -> Task<()> {
+        let vat = self.vat();
+        vat.spawn(vat.clone().lend(gate, hold))
+    }
+
+    fn may_renew_loans(&mut self, now: Time) -> bool {
+        self.lenders.retain(|tenure| tenure.has_loans());
+        !self.lenders.iter().any(|tenure| tenure.may_be_replaced(now)) || !Rule::RenewWhileLeading.holds()
+    }
+}
+
+fn is_answered(gates: &Gates) -> bool {
+    gates.iter().filter_map(|gate| gate.held.as_ref()).all(|held| held.own.has_begun())
+        || !Rule::AskMaker.holds()
+}
+
+impl Cap {
+    /// This local object as a giver on another node has asked for it to be passed on.
+    pub(crate) fn cross(&self, Arrival { change, giver, giver_node }: Arrival<Arc<Gate>>) -> Result<Cap> {
+        let Change::Out(Outward { gates, note, .. }) = change else { return self.undo_crossing(giver) };
+        let added = gates.iter().try_fold(Gates::default(), |set, (_, gate)| set.with(gate))?;
+        // Anyone can name a gate, but only its maker knows what was shared through it.
+        let is_by_maker = gates.iter().all(|(name, _)| name.maker == giver_node);
+        let crossed = self.gain(&added, |_| self.as_let_out_elsewhere(giver, note, is_by_maker))?;
+        let host = self.local_peer().expect("an export is hosted");
+        let judge = move |added: &Gates, now| match added.failure(now) {
+            // It may be on its way back to its giver, who can restore it.
+            Some(why) if note.is_none() || why.kind() != ErrorKind::Revoked => Err(why),
+            _ => Ok(crossed),
+        };
+        if is_answered(&added) {
+            return judge(&added, host.vat.now());
+        }
+        let ((promise, resolver), waiter) = (Cap::promise(), host.clone());
+        let wait = async move {
+            let outcome = waiter.await_makers(&added).await.and_then(|()| judge(&added, waiter.vat.now()));
+            resolver.resolve(outcome.unwrap_or_else(Cap::broken));
+        };
+        host.spawn(wait).detach();
+        Ok(promise)
+    }
+}
+
+impl Peer {
+    /// Completes when each of `gates` is known to be open, or one is closed.
+    async fn await_makers(self: &Arc<Self>, gates: &Gates) -> Result<()> {
+        let _counted = self.count_late_answer()?;
+        let answered = async {
+            loop {
+                let mut changes: Vec<_> = gates.changes().collect();
+                if is_answered(gates) || gates.failure(self.vat.now()).is_some() {
+                    return Ok(());
+                }
+                any(&mut changes).await;
+            }
+        };
+        let late = async {
+            let end = self.vat.timers.until(self.vat.now() + self.vat.config.cert_ttl);
+            either(end, self.removed()).await;
+            Err(Error::not_delivered(
+                "the node that shared this reference did not say in time whether it still does",
+            ))
+        };
+        either(answered, late).await
+    }
+}

@@ -1,0 +1,95 @@
+//! Keeping another node informed of a gate that it holds.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use grano_proto::HoldId;
+use grano_proto::rules::{Rule, mark};
+use grano_wire::{Error, Result, Time};
+
+use crate::gate::{Gate, Gates, Lent};
+use crate::model::Vat;
+use crate::tenure::Tenure;
+use crate::wait::{any, either};
+
+/// With less than this to go, an expiry is not sent again. The holder is then early by a fiftieth of a second.
+const LAST_NOTICE: Duration = Duration::from_secs(2);
+
+impl Vat {
+    /// Serves one hold. The endpoint drops this once the holder can start nothing through the gate.
+    pub(crate) async fn lend(self: Arc<Self>, gate: Arc<Gate>, hold: HoldId) {
+        let opened = match Gates::NONE.with(&gate) {
+            Ok(gates) => self.open_loan(&gates, hold).await.map(|opened| (gates, opened)),
+            Err(error) => Err(error),
+        };
+        let _lent = match opened {
+            Ok((gates, (lent, _counted))) => {
+                let why = self.keep_open(&gates, hold).await;
+                self.lock().close_loan(hold, why);
+                Rule::AwaitHolders.holds().then_some(lent)
+            }
+            Err(why) => {
+                self.lock().close_loan(hold, why);
+                None
+            }
+        };
+        pending().await
+    }
+
+    /// Says that the gate is open, once that is certain. The results count the loan in the gate, and in its ledger.
+    async fn open_loan(self: &Arc<Self>, gates: &Gates, hold: HoldId) -> Result<(Lent, impl Send + use<>)> {
+        loop {
+            let mut changes: Vec<_> = gates.tenures().map(|tenure| tenure.loans_changed.listen()).collect();
+            changes.extend(gates.changes().chain([self.ticked.listen()]));
+            if let Some(opened) = self.try_to_open(gates, hold)? {
+                return Ok(opened);
+            }
+            mark("a loan waited for its ledger");
+            any(&mut changes).await;
+        }
+    }
+
+    /// All under the lock, so that no batch renews the gate between the reading of the lease and the counting.
+    fn try_to_open(
+        self: &Arc<Self>,
+        gates: &Gates,
+        hold: HoldId,
+    ) -> Result<Option<(Lent, impl Send + use<>)>> {
+        let (lent, vat) = (Lent::new(gates), self.clone());
+        let mut counted = scopeguard::guard(Vec::<Arc<Tenure>>::new(), move |tenures| {
+            tenures.iter().for_each(|tenure| tenure.close_loan(vat.now()));
+        });
+        let mut state = self.lock();
+        let now = self.now();
+        gates.failure(now).map_or(Ok(()), Err)?;
+        for tenure in gates.tenures() {
+            if !tenure.holds_at(now) || !tenure.open_loan() {
+                return Ok(None);
+            }
+            counted.push(tenure.clone());
+            if !state.host.lenders.iter().any(|known| Arc::ptr_eq(known, tenure)) {
+                state.host.lenders.push(tenure.clone());
+            }
+        }
+        state.open_loan(hold, gates.expiry());
+        Ok(Some((lent, counted)))
+    }
+
+    /// Returns why the gate has closed.
+    async fn keep_open(&self, gates: &Gates, hold: HoldId) -> Error {
+        let expiry = gates.expiry();
+        loop {
+            let (mut changes, now): (Vec<_>, _) = (gates.changes().collect(), self.now());
+            if let Some(why) = gates.failure(now) {
+                return why;
+            }
+            let is_far = expiry != Time::NEVER && expiry - now > LAST_NOTICE;
+            let next = if is_far { now + (expiry - now) / 2 } else { expiry };
+            either(any(&mut changes), self.timers.until(next)).await;
+            if is_far && gates.failure(self.now()).is_none() {
+                self.lock().open_loan(hold, expiry);
+            }
+        }
+    }
+}

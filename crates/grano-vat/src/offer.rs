@@ -1,0 +1,132 @@
+//! Another node's object on its way out through a membrane.
+//!
+//! Only its host can put gates on it. So it leaves as an *offer*: a promise that becomes a hand-off which names the
+//! gates. An offer that is used before it has been passed on is redeemed by the peer that made it.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
+
+use grano_proto::rules::mark;
+use grano_proto::{Change, Outward};
+use grano_wire::{Error, GateId, GateName, MAX_NAMED_GATES, Result};
+
+use crate::gate::{Gate, Gates};
+use crate::model::{Awaits, Cap, Kind, Membrane, Offer, Peer, Promise, Resolver, Vat};
+
+impl Membrane {
+    /// `import`, which was behind `guard`, as it is after gaining `gates`.
+    pub fn offer(&self, import: &Cap, guard: &Gates, gates: Gates, is_echo: bool) -> Result<Cap> {
+        mark("another node's object went out through a membrane");
+        let innermost = gates.innermost();
+        if innermost.len() > MAX_NAMED_GATES {
+            return Err(Error::overloaded(format_args!(
+                "another node's object can go out through {MAX_NAMED_GATES} unrelated grants at most at once"
+            )));
+        }
+        let named = innermost.into_iter().map(|gate| (self.peer.vat.name(gate), gate.clone())).collect();
+        let outward = Outward { gates: named, note: self.note_for(import, guard), is_echo };
+        let offer = Offer { import: import.clone(), gates, outward, is_taken: false.into() };
+        Ok(Cap(Kind::Promise(Promise::new(Awaits::Offer(Box::new(offer))))))
+    }
+}
+
+impl Offer {
+    /// Hands the import, behind the gates, to a peer on this node.
+    pub fn hand_to(&self, peer: &Arc<Peer>) -> Cap {
+        peer.take_import(&self.import, Some(Change::Out(self.outward.clone())))
+    }
+}
+
+impl Promise {
+    /// The offer that this is, unless it has been taken.
+    #[inline]
+    pub fn offer(&self) -> Option<&Offer> {
+        match &self.awaits {
+            Awaits::Offer(offer) if !offer.is_taken.load(SeqCst) => Some(offer),
+            _ => None,
+        }
+    }
+
+    /// For a promise that is about to be waited for, or sent a message.
+    #[inline]
+    pub fn take_offer(self: &Arc<Self>) {
+        if let Some(offer) = self.offer().filter(|offer| !offer.is_taken.swap(true, SeqCst))
+            && let Kind::Remote(remote) = &offer.import.0
+        {
+            mark("an offer was redeemed by its maker");
+            Resolver(Some(self.clone())).resolve(offer.hand_to(&remote.session.local));
+        }
+    }
+}
+
+impl Vat {
+    /// What other nodes call a gate.
+    pub(crate) fn name(self: &Arc<Self>, gate: &Arc<Gate>) -> GateName {
+        let name = || GateName { maker: self.key(), id: GateId(self.env.random()) };
+        gate.name.get_or_init(|| self.list_gate(name(), gate, ())).0
+    }
+
+    /// Makes a name stand for a gate. The result is the gate's to keep, and drops `keepsake` when that goes.
+    pub(crate) fn list_gate(
+        self: &Arc<Self>,
+        name: GateName,
+        gate: &Arc<Gate>,
+        keepsake: impl Send + Sync + 'static,
+    ) -> (GateName, Box<dyn Send + Sync>) {
+        self.gate_names.lock().insert(name, Arc::downgrade(gate));
+        let listing = scopeguard::guard(Arc::downgrade(self), move |vat: Weak<Vat>| {
+            let Some(vat) = vat.upgrade() else { return };
+            let mut names = vat.gate_names.lock();
+            // A held gate that has closed may have been replaced.
+            if names.get(&name).is_some_and(|gate| gate.strong_count() == 0) {
+                names.remove(&name);
+            }
+        });
+        (name, Box::new((listing, keepsake)))
+    }
+
+    pub(crate) fn gate_named(&self, name: GateName) -> Option<Arc<Gate>> {
+        self.gate_names.lock().get(&name).and_then(Weak::upgrade)
+    }
+}
+
+impl Peer {
+    /// Makes its own of these gates close when it is removed, since other peers' objects are going behind them.
+    pub(crate) fn answer_for(&self, gates: &Gates) {
+        let is_unclaimed = |gate: &Arc<Gate>| !gate.is_held() && gate.maker.get().is_none();
+        if !gates.iter().any(is_unclaimed) {
+            return;
+        }
+        for gate in
+            gates.innermost().into_iter().filter(|gate| !gate.is_held() && gate.maker.set(self.key).is_ok())
+        {
+            let mut own = self.gates.lock();
+            if own.len() == own.capacity() {
+                own.retain(|gate| gate.strong_count() > 0);
+                let len = own.len();
+                own.reserve(len);
+            }
+            own.push(Arc::downgrade(gate));
+        }
+        if self.is_removed() {
+            self.close_gates();
+        }
+    }
+
+    fn own_gates(&self) -> Vec<Arc<Gate>> {
+        self.gates.lock().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    pub(crate) fn close_gates(&self) {
+        let why = Error::not_delivered("the peer that granted this reference was removed");
+        self.own_gates().iter().for_each(|gate| gate.close(why.clone()));
+    }
+
+    /// After [`Peer::removed`], waits until nothing can start through what it shared of other peers'.
+    pub async fn drained(&self) {
+        self.close_gates();
+        for gate in self.own_gates() {
+            gate.drained().await;
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! How long a gate that another node made stays open here.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+
+use event_listener::Event;
+use grano_wire::{Error, Time};
+
+const LAPSED: u64 = 0;
+const NOT_BEGUN: u64 = u64::MAX;
+
+/// A time that can be put off until it has come. Unlike a ledger's lease, it then stays over.
+pub struct Term {
+    until: AtomicU64,
+    lapse: fn() -> Error,
+    pub(crate) changed: Event,
+}
+
+impl Term {
+    /// It has no end until it is first renewed.
+    pub(crate) fn new(lapse: fn() -> Error) -> Arc<Term> {
+        Arc::new(Term { until: NOT_BEGUN.into(), lapse, changed: Event::new() })
+    }
+
+    /// Returns whether that began it.
+    pub(crate) fn renew(&self, until: Time, now: Time) -> bool {
+        let until = until.0.min(NOT_BEGUN - 1);
+        let renewed = self.until.fetch_update(SeqCst, SeqCst, |old| match old {
+            NOT_BEGUN => Some(until),
+            old => (now.0 < old).then_some(old.max(until)),
+        });
+        renewed == Ok(NOT_BEGUN)
+    }
+
+    pub(crate) fn has_begun(&self) -> bool {
+        self.until.load(SeqCst) != NOT_BEGUN
+    }
+
+    pub(crate) fn end(&self) {
+        self.until.store(LAPSED, SeqCst);
+    }
+
+    /// Whether it has been ended, or seen to lapse.
+    #[inline]
+    pub(crate) fn is_over(&self) -> bool {
+        self.until.load(SeqCst) == LAPSED
+    }
+
+    /// Whoever sees a lapse records it, so that a renewal under way cannot undo what they saw.
+    #[inline]
+    pub(crate) fn failure(&self, now: Time) -> Option<Error> {
+        let lapsed = self.until.fetch_update(SeqCst, SeqCst, |until| (now.0 >= until).then_some(LAPSED));
+        lapsed.is_ok().then(self.lapse)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_renewal_that_read_the_clock_before_a_lapse_was_seen_does_not_undo_it() {
+        let term = Term::new(|| Error::not_delivered("lapsed"));
+        assert!(term.failure(Time(99)).is_none() && term.renew(Time(10), Time(1)));
+        assert!(!term.renew(Time(20), Time(9)) && term.failure(Time(19)).is_none());
+        assert!(term.failure(Time(20)).is_some());
+        term.renew(Time(30), Time(19));
+        assert!(term.failure(Time(21)).is_some() && term.is_over());
+    }
+}

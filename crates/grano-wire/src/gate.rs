@@ -1,0 +1,58 @@
+//! Gates as other nodes know them, and what a giver asks a host to do about them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec::Bytes;
+use crate::keys::PublicKey;
+
+/// The most gates that one crossing names. Their ancestors are left to their makers.
+pub const MAX_NAMED_GATES: usize = 16;
+/// The most bytes of hints for one gate's maker.
+pub const MAX_MAKER_HINTS: usize = 256;
+
+/// The random number that a node gives one of its gates. It grants nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GateId(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// A gate, by the node that made it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GateName {
+    pub maker: PublicKey,
+    pub id: GateId,
+}
+
+/// A gate, and where to ask about it. There are no hints for a gate of the giver's or the host's own node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamedGate<'a> {
+    pub name: GateName,
+    pub hints: &'a str,
+}
+
+/// A giver's record of what a reference was before it went out through a membrane.
+///
+/// It travels with the reference, so the giver need not keep the object. Only the giver can make or check one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Note {
+    /// What guarded the reference then.
+    pub guard: Option<GateName>,
+    pub seal: [u8; 16],
+}
+
+/// How a reference's gates change as it is passed on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Crossing<'a> {
+    /// They stay as they are.
+    #[default]
+    None,
+    /// It goes out through a membrane.
+    Out {
+        /// A run of [`NamedGate`]s, which it gains.
+        #[serde(borrow)]
+        gates: Bytes<'a>,
+        note: Option<Note>,
+        /// It had come in through that membrane, so it gains nothing if it is going to its own host.
+        is_echo: bool,
+    },
+    /// It has come back, and loses what the giver's own last crossing added.
+    Back,
+}

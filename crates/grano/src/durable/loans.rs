@@ -1,0 +1,56 @@
+//! The mark that tells a ledger's next leader that other nodes may hold its gates.
+//!
+//! Such gates outlive their leadership by a little. The next leader serves at once, but acknowledges no revocation
+//! until they must have closed. The mark is cleared when nothing has been lent for a while, so most never wait.
+
+use std::time::Duration;
+
+use grano_ledger::Batch;
+use grano_vat::{LONGEST_LAPSE, Result, Time, Vat};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::records;
+use super::term::LeaderTerm;
+
+/// How often a mark that may no longer be needed is looked at.
+const REVIEW: Duration = Duration::from_secs(5);
+
+/// `span`, however two clocks differ.
+fn with_margin(span: Duration) -> Duration {
+    span + span / 50
+}
+
+impl LeaderTerm {
+    fn old_loans_end(&self) -> Option<Instant> {
+        self.old_lease.map(|lease| self.began + with_margin(lease + LONGEST_LAPSE))
+    }
+
+    /// Waits until no gate of an earlier leadership can be open on any node.
+    pub async fn outlast_old_loans(&self) {
+        if let Some(old) = self.old_loans_end() {
+            sleep_until(old).await;
+        }
+    }
+
+    /// Keeps the mark in the ledger for as long as it is needed. It returns only if a write fails.
+    pub async fn mark_loans(&self, core: &Vat) -> Result<()> {
+        let lease = core.config().lease.max(self.old_lease.unwrap_or_default());
+        let mut is_marked = self.old_lease.is_some();
+        loop {
+            let mut batch = Batch::new();
+            if timeout(REVIEW, self.tenure.wants_to_lend()).await.is_ok() {
+                batch.put(records::LENT, &records::to_bytes(&lease));
+                self.write(batch)?.await?;
+                self.tenure.allow_lending();
+                is_marked = true;
+            } else if is_marked && self.old_loans_end().is_none_or(|end| end <= Instant::now()) {
+                let a_lease_ago = Time(core.now().0.saturating_sub(with_margin(lease).as_nanos() as u64));
+                if self.tenure.stop_lending_if_unused_since(a_lease_ago) {
+                    batch.delete(records::LENT);
+                    self.write(batch)?.await?;
+                    is_marked = false;
+                }
+            }
+        }
+    }
+}
