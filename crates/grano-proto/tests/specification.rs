@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use grano_wire::{
-    Acknowledgement, After, Asked, Barrier, Batch, Body, Bytes, Certificate, Content, Descriptor, ErrorKind,
-    ExportId, Frame, Hello, ObjectId, Packet, Pair, Payload, PublicKey, Run, Target, Time, decode, encode,
+    Acknowledgement, After, Asked, Barrier, Batch, Body, Bytes, Certificate, Content, Crossing, Descriptor,
+    ErrorKind, ExportId, Frame, GateId, GateName, Hello, NamedGate, ObjectId, Packet, Pair, Payload,
+    PublicKey, Run, Target, Time, decode, encode,
 };
 
 const PAGE: &str = include_str!("../../../docs/protocol.md");
@@ -34,6 +35,8 @@ fn the_examples_are_what_a_node_writes() {
     assert_eq!(example("hello"), hello.to_bytes());
 
     let key = |byte| PublicKey([byte; 32]);
+    let name = GateName { maker: key(0x11), id: GateId(u64::from_le_bytes([0x99; 8])) };
+    let gates = encode(&NamedGate { name, hints: "" });
     let certificate = encode(&Certificate {
         link: u128::from_le_bytes([0xcc; 16]),
         export: ExportId(5),
@@ -42,12 +45,14 @@ fn the_examples_are_what_a_node_writes() {
         recipient: key(0x22),
         gift: u64::from_le_bytes([0xee; 8]),
         expiry: Time(3000),
+        crossing: Crossing::Out { gates: gates[..].into(), note: None, is_echo: false },
     });
     let gift = encode(&Descriptor::ThirdPartyHosted {
         certificate: 0,
         node: key(0x33),
         hints: "c:1",
         host: key(0x44),
+        note: None,
     });
     let body = [Payload::<()>::call("give").bytes, vec![0x91], Payload::of_cap(()).bytes].concat();
     let call = Frame::Call {
@@ -57,7 +62,7 @@ fn the_examples_are_what_a_node_writes() {
         target: Target::Export(ExportId(7)),
         asked: Some(Asked::default()),
         options: Default::default(),
-        content: Content { compared: true, references: gift[..].into(), body: Body::Inline(body[..].into()) },
+        content: Content { references: gift[..].into(), body: Body::Inline(body[..].into()) },
     };
     let frames =
         [Frame::Name { name: 1, key: key(0x22), vouch: None }, call].map(|frame| encode(&frame)).concat();
@@ -69,6 +74,7 @@ fn the_examples_are_what_a_node_writes() {
         prompt: false,
         stamp: Time(2000),
         echo: Time(100),
+        renews_after: Some(0),
         certificates: encode(&Bytes::from(&certificate[..]))[..].into(),
         signature: Some([0xff; 64].into()),
         frames: frames[..].into(),
@@ -80,7 +86,7 @@ fn the_examples_are_what_a_node_writes() {
 /// A value of the type for each tag that it has, with every field zero but the lengths of keys.
 fn one_of_each<T>(read: impl Fn(&[u8]) -> Option<T>) -> Vec<T> {
     let key = [&[32][..], &[0; 32]].concat();
-    let fields = [vec![0; 24], [&[0][..], &key, &[0], &key].concat()];
+    let fields = [vec![0; 24], [&[0][..], &key, &[0], &key, &[0]].concat()];
     let of_tag = |tag: u8| {
         let mut prefixes =
             fields.iter().flat_map(|fields| (0..=fields.len()).map(|length| &fields[..length]));

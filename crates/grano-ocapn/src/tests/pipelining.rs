@@ -118,7 +118,10 @@ async fn a_result_that_comes_home_waits_for_what_the_peer_forwards() {
     for words in ["early", "late"] {
         assert_eq!(heard.recv().await.unwrap(), [words.into()]);
     }
-    assert_eq!(asked.promise.await.unwrap(), log);
+    assert_eq!(
+        Ref::identity(&asked.promise.await.unwrap()).await.unwrap(),
+        Ref::identity(&log).await.unwrap()
+    );
     asked.wire.expect_answers_released(&[asked.answer]).await;
 }
 

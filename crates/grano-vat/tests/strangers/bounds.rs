@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use grano_vat::wire::{After, Asked, Barrier, Body, Content, Descriptor, ExportId, Frame, ObjectId, Target};
+use grano_vat::wire::{
+    After, Asked, Barrier, Body, Content, Crossing, Descriptor, ExportId, Frame, ObjectId, Target,
+};
 use grano_vat::{Config, ErrorKind, Payload};
 
 use crate::node::Node;
 use crate::prices::gift;
-use crate::stranger::{FIRST, Stranger};
+use crate::stranger::{FIRST, Stranger, own};
 use crate::{default_node, meet, meet_with};
 
 const BUDGET: usize = 4 << 20;
@@ -34,7 +36,8 @@ fn barriers_behind_a_batch_that_never_comes_are_charged() {
     let (mut stranger, held) = meet(&node, 0);
     let barrier = Barrier { after: After::Batch(stranger.batch), number: u64::MAX };
     let _lost = stranger.seal();
-    let references = vec![Descriptor::ReceiverHosted { export: held.export, barrier }; 1000];
+    let references =
+        vec![Descriptor::ReceiverHosted { export: held.export, barrier, crossing: Crossing::None }; 1000];
     for _ in 0..20 {
         stranger.call(Target::Export(held.export), After::Nothing, &Payload::call("keep").bytes, &references);
         assert!(stranger.send(&node));
@@ -46,7 +49,7 @@ fn barriers_behind_a_batch_that_never_comes_are_charged() {
 #[test]
 fn messages_on_a_promise_that_never_resolves_are_charged() {
     let node = small_node();
-    let promise = Descriptor::SenderPromise { promise: ExportId(1), claim: None, hops: 0 };
+    let promise = Descriptor::SenderPromise { promise: ExportId(1) };
     let (_stranger, listener) = meet_with(&node, 0, promise);
     let (told, refusal) = std::sync::mpsc::channel();
     let _task = node.peers[0].spawn(async move {
@@ -61,10 +64,9 @@ fn messages_on_a_promise_that_never_resolves_are_charged() {
 #[test]
 fn a_release_leaves_on_a_link_that_always_has_more_to_send() {
     let node = default_node();
-    let object = |id| Descriptor::SenderHosted { session: FIRST, export: ExportId(id), object: ObjectId(id) };
-    let (mut host, busy) = meet_with(&node, 0, object(1));
+    let (mut host, busy) = meet_with(&node, 0, own(1));
     let held = host.heard.exports[0];
-    host.call(Target::Export(held.export), After::Nothing, &Payload::call("note").bytes, &[object(2)]);
+    host.call(Target::Export(held.export), After::Nothing, &Payload::call("note").bytes, &[own(2)]);
     host.send(&node);
     let fill = || (0..2).for_each(|_| busy.send(Payload::of_bytes(vec![0; 31 << 10])).unwrap());
     fill();
@@ -103,13 +105,9 @@ fn pipe_a_gift(node: &Node, stranger: &mut Stranger) -> bool {
         number,
         after: After::Nothing,
         target: Target::Export(ExportId::ROOT),
-        asked: Some(Asked { pipelined: true, urgent: false }),
+        asked: Some(Asked { pipelined: true }),
         options: Default::default(),
-        content: Content {
-            compared: false,
-            references: Default::default(),
-            body: Body::Inline(body[..].into()),
-        },
+        content: Content { references: Default::default(), body: Body::Inline(body[..].into()) },
     };
     stranger.write(&call, false);
     let gift = gift(stranger, 30, 1);

@@ -2,7 +2,6 @@
 //! `node`, `stranger` and `script`.
 
 mod bounds;
-mod claims;
 mod node;
 mod order;
 mod prices;
@@ -11,6 +10,7 @@ mod stranger;
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use arbitrary::Unstructured;
 use grano_vat::wire::{After, Descriptor, ExportId, Target};
@@ -33,9 +33,23 @@ fn meet(node: &Node, seed: u8) -> (Stranger, Held) {
 /// A stranger, and the node's end of a reference that it has sent.
 fn meet_with(node: &Node, seed: u8, reference: Descriptor<'_>) -> (Stranger, Cap) {
     let (mut stranger, held) = meet(node, seed);
-    stranger.call(Target::Export(held.export), After::Nothing, &Payload::call("keep").bytes, &[reference]);
-    stranger.send(node);
-    (stranger, node.kept().references.pop().unwrap())
+    let cap = pass(node, &mut stranger, held, reference);
+    (stranger, cap)
+}
+
+/// The node's end of a reference that the stranger sends to `to`.
+fn pass(node: &Node, stranger: &mut Stranger, to: Held, reference: Descriptor<'_>) -> Cap {
+    stranger.call(Target::Export(to.export), After::Nothing, &Payload::call("keep").bytes, &[reference]);
+    assert!(stranger.send(node));
+    node.kept().references.pop().unwrap()
+}
+
+/// Waits a little longer than `span`, while the strangers keep their links alive.
+fn outlast(span: Duration, node: &Node, strangers: &mut [&mut Stranger]) {
+    for _ in 0..41 {
+        node.wait(span / 40);
+        strangers.iter_mut().for_each(|stranger| assert!(stranger.send(node)));
+    }
 }
 
 fn default_node() -> Node {
@@ -78,7 +92,7 @@ fn any_frames_leave_a_node_whole() {
     let missed =
         |kind: &&&str| !reach.taken.contains(*kind) || !reach.heard.contains(*kind) && **kind != "Behind";
     assert_eq!(KINDS.iter().filter(missed).collect::<Vec<_>>(), [&""; 0]);
-    assert!(
-        ["ThirdPartyHosted", "ReceiverHosted", "SenderPromise"].iter().all(|it| reach.heard.contains(it))
-    );
+    for part in ["ThirdPartyHosted", "ReceiverHosted", "SenderPromise", "a crossing out", "a crossing back"] {
+        assert!(reach.heard.contains(part), "the node never sent {part}");
+    }
 }

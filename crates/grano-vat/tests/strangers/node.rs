@@ -47,7 +47,7 @@ pub struct Kept {
     pub references: Vec<Cap>,
     unanswered: Vec<Responder>,
     unresolved: Vec<Resolver>,
-    gates: Vec<Arc<Gate>>,
+    pub gates: Vec<Arc<Gate>>,
     pauses: Vec<Pause>,
     calls: Vec<Arc<grano_vat::Control>>,
     watches: Vec<Box<dyn Send>>,
@@ -55,7 +55,7 @@ pub struct Kept {
 
 struct Thing(Arc<Mutex<Kept>>);
 
-pub const METHODS: [&str; 21] = [
+pub const METHODS: [&str; 22] = [
     "echo",
     "create",
     "gated",
@@ -77,6 +77,7 @@ pub const METHODS: [&str; 21] = [
     "large",
     "note",
     "neighbour",
+    "share",
 ];
 
 impl Servant for Thing {
@@ -100,6 +101,12 @@ impl Servant for Thing {
                 let gate = Gate::new(GateSpec::default());
                 kept().gates.push(gate.clone());
                 create().through(&gate).unwrap()
+            }
+            "share" => {
+                let parents = turn::gates().membranes().clone();
+                let gate = Gate::new(GateSpec { parents, is_membrane: true, ..GateSpec::default() });
+                kept().gates.push(gate.clone());
+                create().through(&gate).unwrap_or_else(Cap::broken)
             }
             "revoke" => {
                 let gates = std::mem::take(&mut kept().gates);

@@ -1,10 +1,10 @@
 //! Messages keep their order, whichever batches are lost.
 
-use grano_vat::Payload;
-use grano_vat::wire::{After, Body, Content, Descriptor, ExportId, Frame, ObjectId, Target, encode};
+use grano_vat::wire::{After, Barrier, Body, Content, Crossing, Descriptor, ExportId, Frame, Target, encode};
+use grano_vat::{ErrorKind, Payload};
 
-use crate::stranger::FIRST;
-use crate::{default_node, meet, meet_with};
+use crate::stranger::own;
+use crate::{default_node, meet, meet_with, outlast, pass};
 
 fn note(mark: u8) -> Vec<u8> {
     [Payload::call("note").bytes, vec![mark]].concat()
@@ -18,8 +18,7 @@ fn a_message_does_not_pass_a_lost_one_by_way_of_a_refused_one() {
     alice.call(root, After::Nothing, &note(1), &[]);
     let lost = alice.seal();
     // A root takes no references.
-    let reference = Descriptor::SenderHosted { session: FIRST, export: ExportId(1), object: ObjectId(1) };
-    alice.call(root, After::Batch(alice.batch - 1), &note(2), &[reference]);
+    alice.call(root, After::Batch(alice.batch - 1), &note(2), &[own(1)]);
     alice.call(root, After::Nothing, &note(3), &[]);
     alice.send(&node);
     alice.call(root, After::Batch(alice.batch - 1), &note(4), &[]);
@@ -31,9 +30,8 @@ fn a_message_does_not_pass_a_lost_one_by_way_of_a_refused_one() {
 #[test]
 fn a_share_waits_for_a_write_that_has_yet_to_leave_on_a_busier_link() {
     let node = default_node();
-    let object = || Descriptor::SenderHosted { session: FIRST, export: ExportId(1), object: ObjectId(1) };
     let ((mut carol, document), (mut bob, inbox)) =
-        (meet_with(&node, 0, object()), meet_with(&node, 20, object()));
+        (meet_with(&node, 0, own(1)), meet_with(&node, 20, own(1)));
     (0..10).for_each(|_| document.send(Payload::call("read")).unwrap());
     document.send(Payload::of_bytes(vec![0; 1 << 20])).unwrap();
     inbox.send(Payload { caps: vec![document], ..Payload::call("accept") }).unwrap();
@@ -47,16 +45,14 @@ fn a_share_waits_for_a_write_that_has_yet_to_leave_on_a_busier_link() {
 #[test]
 fn a_message_follows_one_that_was_piped_in_its_question_s_own_batch() {
     let node = default_node();
-    let object = |id| Descriptor::SenderHosted { session: FIRST, export: ExportId(id), object: ObjectId(id) };
-    let (mut carol, folder) = meet_with(&node, 0, object(1));
+    let (mut carol, folder) = meet_with(&node, 0, own(1));
     let document = folder.call_for_cap(Payload::call("get"));
     document.send(Payload::call("piped")).unwrap();
     carol.listen(&node);
 
     // She has put off the rest of that batch, so she answers without acknowledging it.
-    let (references, bytes) = (encode(&object(2)), Payload::of_cap(document.clone()).bytes);
-    let content =
-        Content { compared: false, references: references[..].into(), body: Body::Inline(bytes[..].into()) };
+    let (references, bytes) = (encode(&own(2)), Payload::of_cap(document.clone()).bytes);
+    let content = Content { references: references[..].into(), body: Body::Inline(bytes[..].into()) };
     carol.write(&Frame::Return { question: carol.heard.questions[0], adopted: true, content }, false);
     let answer = carol.seal_acknowledging(0, 0);
     carol.deliver(&node, &answer);
@@ -64,4 +60,19 @@ fn a_message_follows_one_that_was_piped_in_its_question_s_own_batch() {
     document.send(Payload::call("direct")).unwrap();
     carol.listen(&node);
     assert!(matches!(carol.heard.after, After::Through(_)), "it follows {:?}", carol.heard.after);
+}
+
+#[test]
+fn a_barrier_that_never_opens_breaks_and_its_messages_are_never_delivered() {
+    let node = default_node();
+    let (mut stranger, held) = meet(&node, 0);
+    let (barrier, lost) =
+        (Barrier { after: After::Batch(stranger.batch), number: u64::MAX }, stranger.seal());
+    let home = Descriptor::ReceiverHosted { export: held.export, barrier, crossing: Crossing::None };
+    let passed = pass(&node, &mut stranger, held, home);
+    passed.send(Payload::of_bytes(note(1))).unwrap();
+    outlast(node.vat.config().lease + node.vat.config().cert_ttl, &node, &mut [&mut stranger]);
+    assert_eq!(passed.failure().map(|error| error.kind()), Some(ErrorKind::NotDelivered));
+    stranger.deliver(&node, &lost);
+    assert!(node.kept().notes.is_empty(), "a message was delivered after its reference had broken");
 }

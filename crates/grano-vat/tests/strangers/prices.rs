@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use grano_vat::wire::{After, Barrier, Certificate, Descriptor, ExportId, Frame, ObjectId, Target, encode};
-use grano_vat::{Identity, Payload, Time};
+use grano_vat::wire::{
+    After, Barrier, Certificate, Crossing, Descriptor, ExportId, Frame, ObjectId, Target, encode,
+};
+use grano_vat::{Payload, Time};
 
 use crate::node::{Node, key};
 use crate::stranger::{Held, Stranger};
@@ -19,8 +21,15 @@ pub fn gift(stranger: &mut Stranger, node: u8, object: u64) -> Descriptor<'stati
         recipient: key(11).public(),
         gift: object,
         expiry: Time::NEVER,
+        crossing: Crossing::None,
     }));
-    Descriptor::ThirdPartyHosted { certificate, node: key(node).public(), hints: "", host: key(31).public() }
+    Descriptor::ThirdPartyHosted {
+        certificate,
+        node: key(node).public(),
+        hints: "",
+        host: key(31).public(),
+        note: None,
+    }
 }
 
 /// By how much the heap and the accounts grow for each of 6,000 references that the node's object keeps.
@@ -51,13 +60,11 @@ fn cost(reference: impl Fn(&mut Stranger, Held, u64) -> Descriptor<'static>) -> 
 
 #[test]
 fn a_reference_that_has_yet_to_resolve_is_charged_about_what_it_takes() {
-    let promise = |_: &mut _, _, id| {
-        let claim = Some(Identity { node: key(30).public(), object: ObjectId(id) });
-        Descriptor::SenderPromise { promise: ExportId(id), claim, hops: 0 }
-    };
+    let promise = |_: &mut _, _, id| Descriptor::SenderPromise { promise: ExportId(id) };
     let home = |_: &mut _, Held { export, .. }, _| Descriptor::ReceiverHosted {
         export,
         barrier: Barrier { after: After::Batch(3), number: u64::MAX },
+        crossing: Crossing::None,
     };
     let costs = [cost(|stranger, _, id| gift(stranger, 30, id)), cost(promise), cost(home)];
     assert!(costs.iter().all(|&(heap, charged)| heap < charged * 5 / 4 && charged < heap * 2), "{costs:?}");
@@ -79,8 +86,8 @@ fn objects_that_were_passed_back_and_released_leave_little_behind() {
             stranger.heard.kinds.clear();
             (0..100).for_each(|_| stranger.call(root, After::Nothing, &Payload::call("create").bytes, &[]));
             stranger.send(node);
-            for Held { export, .. } in stranger.heard.exports.clone() {
-                let home = Descriptor::ReceiverHosted { export, barrier: Barrier::OPEN };
+            for held in stranger.heard.exports.clone() {
+                let (home, export) = (held.home(Crossing::None), held.export);
                 stranger.call(other, After::Nothing, &Payload::call("note").bytes, &[home]);
                 stranger.write(&Frame::Release { export, count: 1 }, true);
             }

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use arbitrary::Arbitrary;
 use grano_vat::wire::{
-    After, Asked, Barrier, Body, Bytes, CERTIFICATE_DOMAIN, CallOptions, Certificate, Content, Descriptor,
-    ExportId, Fault, Frame, ObjectId, Packet, Pair, Target, Tree, encode,
+    After, Asked, Barrier, Body, Bytes, CERTIFICATE_DOMAIN, CallOptions, Certificate, Content, Crossing,
+    Descriptor, ExportId, Fault, Frame, GateId, GateName, NamedGate, Note, ObjectId, Packet, Pair, Target,
+    Tree, encode,
 };
-use grano_vat::{Config, ErrorKind, Identity, Payload, Quotas, Time};
+use grano_vat::{Config, ErrorKind, Payload, Quotas, Time};
 
 use super::node::{METHODS, Node, key};
 use super::stranger::{FIRST, Held, Stranger, kind_of};
@@ -57,6 +58,10 @@ impl Own {
     fn object(self) -> ObjectId {
         ObjectId(u64::from(self.0 % 2) << 8)
     }
+
+    fn describe(self, session: Pair, note: Option<Note>) -> Descriptor<'static> {
+        Descriptor::SenderHosted { session, export: self.export(), object: self.object(), note }
+    }
 }
 
 #[derive(Arbitrary, Clone, Copy, Debug)]
@@ -76,6 +81,28 @@ impl Wait {
     }
 }
 
+/// One of a few gates of any of the four nodes, or one that the node has named.
+#[derive(Arbitrary, Clone, Copy, Debug)]
+pub enum Named {
+    Guess { node: u8, id: u8 },
+    Heard(Recent),
+}
+
+/// A note that the node has sent, which may have been altered.
+#[derive(Arbitrary, Clone, Copy, Debug)]
+pub enum Noted {
+    None,
+    Genuine(Recent),
+    Altered(Recent, Option<Named>, u8),
+}
+
+#[derive(Arbitrary, Clone, Copy, Debug)]
+pub enum Change {
+    None,
+    Out { gates: (Named, Option<Named>), copies: u8, note: Noted, is_echo: bool },
+    Back,
+}
+
 #[derive(Arbitrary, Debug)]
 pub struct Gift {
     export: Recent,
@@ -83,14 +110,15 @@ pub struct Gift {
     from_other: bool,
     id: u8,
     lasts_ms: u16,
+    change: Change,
 }
 
 #[derive(Arbitrary, Debug)]
 pub enum Reference {
-    Own(Own, Option<Session>),
-    Home(Recent, Wait),
-    Gift { node: u8, object: Own, gift: Gift },
-    Promise { id: Own, claim: Option<(u8, Own)>, hops: u8 },
+    Own(Own, Option<Session>, Noted),
+    Home(Recent, Wait, Change),
+    Gift { node: u8, object: Own, gift: Gift, note: Noted },
+    Promise(Own),
     Broken,
 }
 
@@ -107,7 +135,6 @@ pub enum To {
 pub struct Message {
     method: u8,
     with: [Option<Reference>; 2],
-    compared: bool,
     upload: u8,
 }
 
@@ -116,7 +143,7 @@ pub enum Step<'a> {
     Call {
         to: To,
         wait: Wait,
-        asked: Option<(bool, bool)>,
+        pipelined: Option<bool>,
         deadline_ms: Option<u16>,
         message: Message,
     },
@@ -132,12 +159,10 @@ pub enum Step<'a> {
         message: Message,
     },
     Fail(Recent),
-    Confirm(Recent, Reference),
     Cancel(Recent),
     Finish(Recent),
     Resolve(Own, Reference),
-    Lengthen(Own, u8),
-    Witness(Own, Reference),
+    Relabel(Own, u64),
     Release(Recent, u8),
     Credit(Session, u32),
     Backlog(Session, Own, i32),
@@ -156,6 +181,14 @@ pub enum Step<'a> {
     Broken,
     Leaving,
     Drained,
+    Hold(u8, Named),
+    Open(Recent, Option<u16>),
+    Close(Recent, bool),
+    Unhold(u8),
+    /// Sets what the next batches say about held gates.
+    Renew(Option<Recent>),
+    /// Passes one of the stranger's objects through a new membrane, and back with this note.
+    Share(Own, Noted),
     Raw(&'a [u8]),
     Damage(u16, u8),
     Goodbye,
@@ -234,6 +267,14 @@ pub fn play<'a>(limits: &Limits, steps: impl IntoIterator<Item = Step<'a>>, reac
     node.assert_recovers();
 }
 
+fn seed(node: u8) -> u8 {
+    SEEDS[usize::from(node) % SEEDS.len()]
+}
+
+fn method(name: &str) -> u8 {
+    METHODS.iter().position(|method| *method == name).unwrap() as u8
+}
+
 fn call(method: u8) -> Vec<u8> {
     Payload::call(METHODS[usize::from(method) % METHODS.len()]).bytes
 }
@@ -245,8 +286,7 @@ impl Side {
         stranger.call(Target::Export(ExportId::ROOT), After::Nothing, &Payload::call("create").bytes, &[]);
         stranger.send(node);
         if let Some(Held { export, .. }) = stranger.heard.exports.first().copied() {
-            let own =
-                Descriptor::SenderHosted { session: FIRST, export: Own(0).export(), object: Own(0).object() };
+            let own = Own(0).describe(FIRST, None);
             stranger.call(Target::Export(export), After::Nothing, &Payload::call("keep").bytes, &[own]);
             stranger.send(node);
         }
@@ -260,7 +300,45 @@ impl Side {
 }
 
 impl Play<'_> {
-    fn certificate(&self, gift: &Gift, recipient: u32) -> Certificate {
+    fn gate(&self, named: Named) -> GateName {
+        match named {
+            Named::Guess { node, id } => {
+                GateName { maker: key(seed(node)).public(), id: GateId((id % 3).into()) }
+            }
+            Named::Heard(recent) => {
+                let heard = self.sides.iter().find_map(|side| recent.of(&side.stranger.heard.gates));
+                heard.unwrap_or_else(|| self.gate(Named::Guess { node: 0, id: recent.0 }))
+            }
+        }
+    }
+
+    fn note(&self, noted: Noted) -> Option<Note> {
+        let heard = |recent: Recent| self.sides.iter().find_map(|side| recent.of(&side.stranger.heard.notes));
+        match noted {
+            Noted::None => None,
+            Noted::Genuine(recent) => heard(recent),
+            Noted::Altered(recent, guard, bits) => Some(Note {
+                guard: guard.map(|guard| self.gate(guard)),
+                seal: heard(recent).map_or([0; 16], |note| note.seal).map(|byte| byte ^ (bits % 2)),
+            }),
+        }
+    }
+
+    /// Its gates are written into `run`.
+    fn crossing<'a>(&self, change: Change, run: &'a mut Vec<u8>) -> Crossing<'a> {
+        let (gates, copies, note, is_echo) = match change {
+            Change::None => return Crossing::None,
+            Change::Back => return Crossing::Back,
+            Change::Out { gates, copies, note, is_echo } => (gates, copies, note, is_echo),
+        };
+        let gates = [gates.0].into_iter().chain(gates.1);
+        run.extend(gates.flat_map(|gate| encode(&NamedGate { name: self.gate(gate), hints: "maker:1" })));
+        // Now and then there are none, or too many.
+        *run = run.repeat(if copies < 232 { 1 } else { usize::from(copies - 232) });
+        Crossing::Out { gates: run[..].into(), note: self.note(note), is_echo }
+    }
+
+    fn certificate<'a>(&self, gift: &Gift, recipient: u32, gates: &'a mut Vec<u8>) -> Certificate<'a> {
         let side = &self.sides[usize::from(gift.from_other)];
         let (giver, Held { export, object, .. }) = (&side.stranger, side.export(gift.export));
         Certificate {
@@ -271,12 +349,13 @@ impl Play<'_> {
             recipient: key(self.sides[0].stranger.seed + 1 + recipient as u8).public(),
             gift: gift.id.into(),
             expiry: giver.echo + Duration::from_millis(gift.lasts_ms.into()),
+            crossing: self.crossing(gift.change, gates),
         }
     }
 
     /// Under a root that it shares with another certificate.
     fn redemption(&self, gift: &Gift, session: Pair) -> Vec<u8> {
-        let leaves = [encode(&self.certificate(gift, session.from)), Vec::new()];
+        let leaves = [encode(&self.certificate(gift, session.from, &mut Vec::new())), Vec::new()];
         let run: Vec<u8> = leaves.iter().flat_map(|leaf| encode(&Bytes::from(&leaf[..]))).collect();
         let (tree, giver) =
             (Tree::new(&run).unwrap(), self.sides[usize::from(gift.from_other)].stranger.seed);
@@ -284,28 +363,32 @@ impl Play<'_> {
     }
 
     fn describe(&mut self, reference: Reference, session: Pair) -> Vec<u8> {
-        let (side, seed) = (&self.sides[0], |node: u8| SEEDS[usize::from(node) % SEEDS.len()]);
+        let (side, mut gates) = (&self.sides[0], Vec::new());
         encode(&match reference {
-            Reference::Own(own, host) => {
+            Reference::Own(own, host, note) => {
                 let session = Pair { from: host.map_or(session, Session::pair).from, ..session };
-                Descriptor::SenderHosted { session, export: own.export(), object: own.object() }
+                own.describe(session, self.note(note))
             }
-            Reference::Home(recent, wait) => {
+            Reference::Home(recent, wait, change) => {
                 let barrier =
                     Barrier { after: wait.after(side.stranger.batch), number: side.stranger.number };
-                Descriptor::ReceiverHosted { export: side.export(recent).export, barrier }
+                let crossing = self.crossing(change, &mut gates);
+                Descriptor::ReceiverHosted { export: side.export(recent).export, barrier, crossing }
             }
-            Reference::Gift { node, object, gift } => {
-                let certificate = Certificate { object: object.object(), ..self.certificate(&gift, 0) };
+            Reference::Gift { node, object, gift, note } => {
+                let certificate =
+                    Certificate { object: object.object(), ..self.certificate(&gift, 0, &mut gates) };
                 let certificate = self.sides[0].stranger.add_certificate(encode(&certificate));
                 let [node, host] = [0, 1].map(|peer| key(seed(node) + peer).public());
-                Descriptor::ThirdPartyHosted { certificate, node, hints: "third:1", host }
+                Descriptor::ThirdPartyHosted {
+                    certificate,
+                    node,
+                    hints: "third:1",
+                    host,
+                    note: self.note(note),
+                }
             }
-            Reference::Promise { id, claim, hops } => {
-                let claim = claim
-                    .map(|(node, own)| Identity { node: key(seed(node)).public(), object: own.object() });
-                Descriptor::SenderPromise { promise: id.promise(), claim, hops }
-            }
+            Reference::Promise(own) => Descriptor::SenderPromise { promise: own.promise() },
             Reference::Broken => Descriptor::Broken(FAULT),
         })
     }
@@ -321,7 +404,7 @@ impl Play<'_> {
         let references = message.with.into_iter().flatten().flat_map(|it| self.describe(it, session));
         let (references, is_uploaded) = (references.collect::<Vec<_>>(), message.upload >= 240);
         let body = if is_uploaded { Body::Uploaded(message.upload % 4) } else { Body::Inline(bytes.into()) };
-        let content = Content { compared: message.compared, references: references[..].into(), body };
+        let content = Content { references: references[..].into(), body };
         self.write(&frame(content), is_uploaded);
     }
 
@@ -330,16 +413,9 @@ impl Play<'_> {
         self.sides[0].stranger.write(frame, is_ordered);
     }
 
-    fn call(
-        &mut self,
-        to: To,
-        wait: Wait,
-        asked: Option<(bool, bool)>,
-        ms: Option<u16>,
-        mut message: Message,
-    ) {
+    fn call(&mut self, to: To, wait: Wait, pipelined: Option<bool>, ms: Option<u16>, mut message: Message) {
         let (side, mut bytes) = (&self.sides[0], call(message.method));
-        let mut asked = asked.map(|(pipelined, urgent)| Asked { pipelined, urgent });
+        let mut asked = pipelined.map(|pipelined| Asked { pipelined });
         let (session, target) = match to {
             To::Root(session) => (session.pair(), Target::Export(ExportId::ROOT)),
             To::Export(recent) => (side.export(recent).session, Target::Export(side.export(recent).export)),
@@ -370,14 +446,15 @@ impl Play<'_> {
     fn take(&mut self, step: Step<'_>) {
         let (node, side) = (self.node, &mut self.sides[0]);
         let question = |recent: Recent| recent.of(&side.stranger.heard.questions).unwrap_or_default();
+        let hold = |recent: Recent| recent.of(&side.stranger.heard.holds).unwrap_or_default();
         let bytes;
         let frame = match step {
-            Step::Call { to, wait, asked, deadline_ms, message } => {
-                return self.call(to, wait, asked, deadline_ms, message);
+            Step::Call { to, wait, pipelined, deadline_ms, message } => {
+                return self.call(to, wait, pipelined, deadline_ms, message);
             }
             Step::Use { export, method, with } => {
-                let message = Message { method, with: [with, None], compared: true, upload: 0 };
-                self.call(To::Export(export), Wait(None), Some((true, false)), None, message);
+                let message = Message { method, with: [with, None], upload: 0 };
+                self.call(To::Export(export), Wait(None), Some(true), None, message);
                 return self.send();
             }
             Step::Return { question: recent, adopted, message } => {
@@ -389,22 +466,13 @@ impl Play<'_> {
                 });
             }
             Step::Fail(recent) => Frame::Fail { question: question(recent), fault: FAULT },
-            Step::Confirm(recent, witness) => {
-                let question = question(recent);
-                bytes = self.describe(witness, FIRST);
-                Frame::Confirm { question, witness: bytes[..].into() }
-            }
-            Step::Witness(own, witness) => {
-                bytes = self.describe(witness, FIRST);
-                Frame::Witness { promise: own.promise(), witness: bytes[..].into() }
-            }
             Step::Cancel(recent) => Frame::Cancel { question: recent.below(side.stranger.number) },
             Step::Finish(recent) => Frame::Finish { question: recent.below(side.stranger.number) },
             Step::Resolve(own, reference) => {
                 bytes = self.describe(reference, FIRST);
                 Frame::Resolve { promise: own.promise(), reference: bytes[..].into() }
             }
-            Step::Lengthen(own, hops) => Frame::Lengthen { promise: own.promise(), hops },
+            Step::Relabel(own, label) => Frame::Relabel { promise: own.promise(), label },
             Step::Release(recent, count) => {
                 Frame::Release { export: side.export(recent).export, count: 1 + u32::from(count == u8::MAX) }
             }
@@ -430,6 +498,29 @@ impl Play<'_> {
             },
             Step::Leaving => Frame::Leaving,
             Step::Drained => Frame::Drained,
+            Step::Hold(hold, gate) => Frame::Hold { hold: hold.into(), gate: self.gate(gate).id },
+            Step::Open(recent, ms) => {
+                let until = ms.map(|ms| side.stranger.echo + Duration::from_millis(ms.into()));
+                Frame::Open { hold: hold(recent), until }
+            }
+            Step::Close(recent, is_revoked) => {
+                let kind = if is_revoked { ErrorKind::Revoked } else { FAULT.kind };
+                Frame::Close { hold: hold(recent), fault: Fault { kind, ..FAULT } }
+            }
+            Step::Unhold(hold) => {
+                let lent: Vec<_> = side.stranger.heard.loans.keys().copied().collect();
+                Frame::Unhold { hold: Recent(hold).of(&lent).unwrap_or_default() }
+            }
+            Step::Renew(after) => {
+                return side.stranger.renews_after = after.map(|after| after.below(side.stranger.batch + 1));
+            }
+            Step::Share(own, note) => {
+                let [plain, noted] = [Noted::None, note].map(|note| Some(Reference::Own(own, None, note)));
+                let calls = [("keep", plain), ("share", None), ("give", None), ("keep", noted)];
+                return calls.into_iter().for_each(|(name, with)| {
+                    self.take(Step::Use { export: Recent(0), method: method(name), with });
+                });
+            }
             Step::Raw(bytes) => return side.stranger.ordered.extend(bytes),
             Step::Damage(at, bits) => {
                 let Stranger { frames, ordered, .. } = &mut side.stranger;

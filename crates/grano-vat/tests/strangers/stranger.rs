@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use grano_vat::wire::{
-    Acknowledgement, After, Asked, Batch, Body, Bytes, CERTIFICATE_DOMAIN, Content, Descriptor, ExportId,
-    Frame, Hello, ObjectId, Packet, Pair, Target, Tree, VOUCH_DOMAIN, decode, each, encode, put,
+    Acknowledgement, After, Asked, Barrier, Batch, Body, Bytes, CERTIFICATE_DOMAIN, Certificate, Content,
+    Crossing, Descriptor, ExportId, Frame, GateName, Hello, NamedGate, Note, ObjectId, Packet, Pair,
+    Redemption, Target, Tree, VOUCH_DOMAIN, decode, each, encode, put,
 };
-use grano_vat::{Cursor, LinkId, PublicKey, Time};
+use grano_vat::{Cursor, Error, LinkId, PublicKey, Time};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::node::{Node, key};
@@ -22,12 +23,34 @@ pub struct Held {
     pub object: ObjectId,
 }
 
+impl Held {
+    /// The export, passed back with no messages ahead of it.
+    pub fn home(self, crossing: Crossing<'_>) -> Descriptor<'_> {
+        Descriptor::ReceiverHosted { export: self.export, barrier: Barrier::OPEN, crossing }
+    }
+}
+
+/// An object of the stranger's first peer, for the node's.
+pub fn own(id: u64) -> Descriptor<'static> {
+    Descriptor::SenderHosted { session: FIRST, export: ExportId(id), object: ObjectId(id), note: None }
+}
+
 /// What the node has sent, in the stranger's own names.
 #[derive(Default)]
 pub struct Heard {
     pub exports: Vec<Held>,
     pub questions: Vec<u64>,
     pub breaks: Vec<Pair>,
+    /// The gates that its crossings have named, and the notes that came with those or with its exports.
+    pub gates: Vec<GateName>,
+    pub notes: Vec<Note>,
+    /// The numbers of its Holds, and of its Unholds.
+    pub holds: Vec<u64>,
+    pub unholds: Vec<u64>,
+    /// Its latest word on each of the stranger's holds: until when the gate is open, or why it is not.
+    pub loans: BTreeMap<u64, Result<Option<Time>, Error>>,
+    /// From its latest batch.
+    pub renews_after: Option<u64>,
     /// What its latest message follows.
     pub after: After,
     /// The kinds of its frames and descriptors.
@@ -47,6 +70,8 @@ pub struct Stranger {
     pub heard: Heard,
     /// The number of the batch that is being written.
     pub batch: u64,
+    /// What the next batches say about the gates that the node holds.
+    pub renews_after: Option<u64>,
     /// The number of the next call.
     pub number: u64,
     pub frames: Vec<u8>,
@@ -74,6 +99,7 @@ impl Stranger {
             echo,
             heard,
             batch,
+            renews_after: None,
             number,
             frames,
             ordered,
@@ -99,8 +125,7 @@ impl Stranger {
     /// A call between the first two peers, which asks for an answer.
     pub fn call(&mut self, target: Target, after: After, body: &[u8], references: &[Descriptor<'_>]) {
         let references: Vec<u8> = references.iter().flat_map(encode).collect();
-        let content =
-            Content { compared: false, references: references[..].into(), body: Body::Inline(body.into()) };
+        let content = Content { references: references[..].into(), body: Body::Inline(body.into()) };
         let (number, asked, options) = (self.number, Some(Asked::default()), Default::default());
         self.number += 1;
         self.write(&Frame::Call { session: FIRST, number, after, target, asked, options, content }, false);
@@ -132,6 +157,7 @@ impl Stranger {
             prompt: true,
             stamp: Time(self.batch),
             echo: self.echo,
+            renews_after: self.renews_after,
             certificates: certificates[..].into(),
             signature: Tree::new(&certificates).unwrap().root().map(sign),
             frames: std::mem::take(&mut self.frames)[..].into(),
@@ -169,6 +195,10 @@ impl Stranger {
             assert_eq!(batch.number, self.heard.through + 1);
             (self.heard.through, self.echo) = (batch.number, batch.stamp);
             self.heard.digest ^= xxh3_64(&packet.bytes);
+            self.heard.renews_after = batch.renews_after;
+            for certificate in each::<Bytes<'_>>(batch.certificates) {
+                self.hear_certificate(certificate.unwrap());
+            }
             assert!(each::<Frame<'_>>(batch.frames).all(|frame| !frame.unwrap().is_ordered()));
             each(batch.frames).chain(each(batch.ordered)).for_each(|frame| self.hear(frame.unwrap()));
         }
@@ -184,14 +214,20 @@ impl Stranger {
     fn hear(&mut self, frame: Frame<'_>) {
         self.heard.kinds.push(kind_of(&frame));
         let references = match frame {
-            Frame::Call { number, after, asked, content, .. } => {
+            Frame::Call { number, after, target, asked, content, .. } => {
+                if let (Target::Redeem, Body::Inline(body)) = (target, content.body) {
+                    self.hear_certificate(decode::<Redemption<'_>>(body).unwrap().certificate);
+                }
                 self.heard.after = after;
                 self.heard.questions.extend(asked.map(|_| number));
                 content.references
             }
             Frame::Return { content, .. } => content.references,
             Frame::Resolve { reference, .. } => reference,
-            Frame::Confirm { witness, .. } | Frame::Witness { witness, .. } => witness,
+            Frame::Hold { hold, .. } => return self.heard.holds.push(hold),
+            Frame::Unhold { hold } => return self.heard.unholds.push(hold),
+            Frame::Open { hold, until } => return self.heard.loans.extend([(hold, Ok(until))]),
+            Frame::Close { hold, fault } => return self.heard.loans.extend([(hold, Err(fault.into()))]),
             Frame::Name { name, key, .. } => return self.heard.names.extend([(name, key)]),
             Frame::Forget { name } => return assert!(self.heard.names.remove(&name).is_some()),
             Frame::Break { session, .. } => return self.heard.breaks.extend(self.our_pair(session)),
@@ -199,18 +235,41 @@ impl Stranger {
         };
         for descriptor in each(references) {
             let (kind, held) = match descriptor.unwrap() {
-                Descriptor::SenderHosted { session, export, object } => {
+                Descriptor::SenderHosted { session, export, object, note } => {
+                    self.heard.notes.extend(note);
                     ("SenderHosted", self.our_pair(session).map(|session| Held { session, export, object }))
                 }
-                Descriptor::SenderPromise { promise: export, .. } => {
+                Descriptor::SenderPromise { promise: export } => {
                     ("SenderPromise", Some(Held { session: FIRST, export, object: ObjectId::ROOT }))
                 }
-                Descriptor::ReceiverHosted { .. } => ("ReceiverHosted", None),
+                Descriptor::ReceiverHosted { crossing, .. } => {
+                    self.hear_crossing(crossing);
+                    ("ReceiverHosted", None)
+                }
                 Descriptor::ThirdPartyHosted { .. } => ("ThirdPartyHosted", None),
                 Descriptor::Broken(_) => ("a broken reference", None),
             };
             self.heard.kinds.push(kind);
             self.heard.exports.extend(held);
+        }
+    }
+
+    fn hear_certificate(&mut self, certificate: &[u8]) {
+        self.hear_crossing(decode::<Certificate<'_>>(certificate).unwrap().crossing);
+    }
+
+    fn hear_crossing(&mut self, crossing: Crossing<'_>) {
+        match crossing {
+            Crossing::None => {}
+            Crossing::Out { gates, note, .. } => {
+                self.heard.kinds.push("a crossing out");
+                // A certificate that it redeems may be a stranger's own, and damaged.
+                self.heard
+                    .gates
+                    .extend(each::<NamedGate<'_>>(gates).map_while(Result::ok).map(|gate| gate.name));
+                self.heard.notes.extend(note);
+            }
+            Crossing::Back => self.heard.kinds.push("a crossing back"),
         }
     }
 }
@@ -228,5 +287,5 @@ macro_rules! kinds {
     };
 }
 
-kinds!(Call Return Fail Confirm Cancel Finish Resolve Lengthen Release Credit Backlog Behind Chunk Watch Gone
-    Name Forget Break Broken Leaving Drained Witness);
+kinds!(Call Return Fail Cancel Finish Resolve Relabel Release Credit Backlog Behind Chunk Watch Gone
+    Name Forget Break Broken Leaving Drained Hold Open Close Unhold);
