@@ -11,7 +11,7 @@ use crate::{Carrier, Fraud, Manner, Note, Op, Wants, World};
 
 pub type Action = fn(&mut Run) -> Option<()>;
 
-pub const WORK: [(u32, Action); 16] = [
+pub const WORK: [(u32, Action); 15] = [
     (8, Run::open),
     (2, Run::host),
     (40, Run::message),
@@ -24,9 +24,8 @@ pub const WORK: [(u32, Action); 16] = [
     (3, Run::attack),
     (1, Run::reset),
     (4, Run::cancel),
-    (3, Run::claims),
+    (3, Run::promises),
     (2, Run::circulate),
-    (3, Run::compare),
     (2, Run::watch),
 ];
 
@@ -62,17 +61,6 @@ impl Run {
     pub fn on(world: World, rng: Rng) -> Run {
         let lease = world.setup.configs[0].lease;
         Run { world, rng, lease, notes: Vec::new(), seen_ids: Vec::new(), mallory: None, focus: None }
-    }
-
-    /// A promise that holds a message up for long is broken, so programs do not sit on their claims.
-    pub fn pass_time(&mut self, span: Duration) {
-        const LONGEST_CLAIM: Duration = Duration::from_millis(500);
-        if (self.world.now() + span).as_millis() / LONGEST_CLAIM.as_millis()
-            > self.world.now().as_millis() / LONGEST_CLAIM.as_millis()
-        {
-            self.world.keep_every_word();
-        }
-        self.world.advance(span);
     }
 
     pub fn node(&mut self) -> usize {
@@ -137,7 +125,7 @@ impl Run {
 
     fn manner(&mut self, wants: Wants, padding: usize) -> Manner {
         let within = (self.rng.u8(..16) == 0).then(|| Duration::from_micros(100 << self.rng.u32(..15)));
-        Manner { wants, padding, compared: self.rng.bool(), cancellable: self.rng.u8(..6) == 0, within }
+        Manner { wants, padding, cancellable: self.rng.u8(..6) == 0, within }
     }
 
     /// Enough to use up a session's credit, to need chunks, or to leave replies unsent.
@@ -167,22 +155,23 @@ impl Run {
         self.rng.choice(recent).map(|call| self.world.cancel(call, self.rng.u8(..4) == 0))
     }
 
-    fn claims(&mut self) -> Option<()> {
-        let open: Vec<_> = self.world.shared.hands.lock().claims.keys().copied().collect();
-        if let Some(claim) = self.rng.choice(open).filter(|_| self.rng.u8(..3) > 0) {
-            self.world.keep_word(claim);
+    fn promises(&mut self) -> Option<()> {
+        let open: Vec<_> = self.world.shared.hands.lock().promises.keys().copied().collect();
+        if let Some(promise) = self.rng.choice(open).filter(|_| self.rng.u8(..3) > 0) {
+            self.world.keep_word(promise);
             return Some(());
         }
         let handle = self.handle(None)?;
-        self.world.claim(handle, self.rng.bool()).map(drop)
+        self.world.promise(handle);
+        Some(())
     }
 
-    /// Passes a promise that claims an object from hand to hand, while each holder writes to that object through
-    /// the promise, or sends it there to be compared.
+    /// Passes a promise for an object from hand to hand, while holders write through it. The last sends it to that
+    /// object.
     fn circulate(&mut self) -> Option<()> {
         // A large world cannot stand still for one node.
         let object = self.handle(None).filter(|_| self.focus.is_none())?;
-        let (first, mut copy) = (self.world.holder(object), self.world.claim(object, true)?);
+        let (first, mut copy) = (self.world.holder(object), self.world.promise(object));
         let hops = self.rng.usize(2..5);
         for hop in 1..=hops {
             let (holder, next) = (self.world.holder(copy), if hop < hops { self.tenant()? } else { first });
@@ -195,18 +184,14 @@ impl Run {
             self.world.release(way);
             for _ in 0..10 {
                 if !self.world.delivered(sent) {
-                    self.pass_time(Duration::from_millis(10));
+                    self.world.advance(Duration::from_millis(10));
                 }
             }
             copy = self.world.copy_of(copy).filter(|copy| self.world.handles_on(next.0).contains(copy))?;
         }
         self.world.peer(first).filter(|_| self.world.handles_on(first.0).contains(&object))?;
-        self.world.post(object, Op::Echo, &[copy], Manner { compared: true, ..Manner::default() });
+        self.world.call(object, Op::Echo, &[copy]);
         Some(())
-    }
-
-    fn compare(&mut self) -> Option<()> {
-        self.handle(None).map(|handle| self.world.compare(handle))
     }
 
     fn watch(&mut self) -> Option<()> {

@@ -6,7 +6,7 @@ use grano_vat::wire::{Certificate, Redemption, decode, encode};
 use grano_vat::{PublicKey, Time, probe};
 
 use crate::machine::key;
-use crate::shadow::{HandleId, Passed, Tenant};
+use crate::shadow::{HandleId, Meaning, Passed, Tenant};
 use crate::world::World;
 
 /// A certificate that a program keeps, to redeem when and how it likes.
@@ -58,7 +58,7 @@ impl World {
         edit_certificate(&bytes, |certificate| expiry = certificate.expiry);
         let mut shadow = self.shared.shadow.lock();
         shadow.log(format_args!("{handle:?} is certified for {recipient:?}"));
-        let (gifter, passed) = (shadow.handles[handle.0].holder, shadow.pass_by_probe(handle));
+        let (gifter, passed) = (shadow.handles[handle.0].holder, shadow.pass(handle));
         let object = shadow.object_of(handle)?;
         let object = &mut shadow.objects[object];
         object.certified_until = object.certified_until.max(expiry);
@@ -86,9 +86,7 @@ impl World {
         let valid = honest && in_time && !spent;
         shadow.late_redemptions |=
             valid && note.expiry - self.machines[note.host].vat.now() < Duration::from_secs(2);
-        // Presented by hand, it claims no identity.
-        let passed = Passed { has_identity: false, ..note.passed.clone() };
-        let passed = if valid { passed } else { shadow.nothing().into() };
+        let passed = if valid { note.passed.clone() } else { Meaning::Nothing.into() };
         drop(shadow);
         let handle = self.keep(holder, passed, probe::redeem(&peer, &bytes));
         note.redeemed.extend(valid.then_some(handle));

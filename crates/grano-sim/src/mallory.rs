@@ -4,11 +4,11 @@ use std::sync::{Arc, LazyLock};
 
 use fastrand::Rng;
 use grano_vat::wire::{
-    Acknowledgement, After, Asked, Barrier, Batch, Body, Bytes, CallOptions, Certificate, Content,
+    Acknowledgement, After, Asked, Barrier, Batch, Body, Bytes, CallOptions, Certificate, Content, Crossing,
     Descriptor, ExportId, Fault, Frame, Hello, ObjectId, Packet, Pair, Redemption, Target, VOUCH_DOMAIN,
     decode, encode, put,
 };
-use grano_vat::{Config, Cursor, ErrorKind, Identity, LinkId, PublicKey, SecretKey, Time, Vat};
+use grano_vat::{Config, Cursor, ErrorKind, LinkId, PublicKey, SecretKey, Time, Vat};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::machine::key;
@@ -99,6 +99,7 @@ impl Mallory {
             prompt: self.sent.is_multiple_of(2),
             stamp: Time(self.sent + 1),
             echo: self.echo,
+            renews_after: None,
             certificates: certificates.into(),
             signature: Some([0; 64].into()),
             frames: frames.into(),
@@ -155,24 +156,27 @@ impl Mallory {
             recipient: key(POSITION, Some(0)).public(),
             gift: rng.u64(..4),
             expiry: Time(self.echo.0 + rng.u64(..1 << 32)),
+            crossing: Crossing::None,
         })
     }
 
     fn descriptor(&self, session: Pair, rng: &mut Rng) -> Descriptor<'static> {
         let node = key(rng.usize(..5), None).public();
         match rng.u8(..5) {
-            0 => Descriptor::SenderHosted { session, export: guess(rng), object: object(rng) },
-            1 => Descriptor::ReceiverHosted { export: guess(rng), barrier: self.barrier(rng) },
+            0 => Descriptor::SenderHosted { session, export: guess(rng), object: object(rng), note: None },
+            1 => Descriptor::ReceiverHosted {
+                export: guess(rng),
+                barrier: self.barrier(rng),
+                crossing: Crossing::None,
+            },
             2 => Descriptor::ThirdPartyHosted {
                 certificate: rng.u32(..2),
                 node,
                 hints: "",
                 host: PublicKey([1; 32]),
+                note: None,
             },
-            3 => {
-                let claim = rng.bool().then(|| Identity { node, object: object(rng) });
-                Descriptor::SenderPromise { promise: guess(rng), claim, hops: rng.u8(..) }
-            }
+            3 => Descriptor::SenderPromise { promise: guess(rng) },
             _ => Descriptor::Broken(LIE),
         }
     }
@@ -194,16 +198,15 @@ impl Mallory {
         };
         let (bytes, references) = (bytes[..].into(), references[..].into());
         let body = if rng.u8(..10) == 0 { Body::Uploaded(rng.u8(..5)) } else { Body::Inline(bytes) };
-        let content = Content { compared: rng.bool(), references, body };
+        let content = Content { references, body };
         let (question, export, object) = (rng.u64(..200), guess(rng), object(rng));
         let frame = match rng.u8(..44) {
             0 => Frame::Return { question: question % 4, adopted: rng.bool(), content },
             1 => Frame::Fail { question: question % 4, fault: LIE },
-            2 => Frame::Confirm { question: question % 4, witness: references },
             3 => Frame::Cancel { question },
             4 => Frame::Finish { question },
             5 => Frame::Resolve { promise: export, reference: references },
-            6 => Frame::Lengthen { promise: export, hops: rng.u8(..) },
+            6 => Frame::Relabel { promise: export, label: rng.u64(..) },
             7 => Frame::Release { export, count: rng.u32(..3) },
             8 => Frame::Credit { session, amount: rng.u32(..) },
             9 => Frame::Backlog { session, object, change: rng.i64(..) >> rng.u32(..64) },
@@ -216,9 +219,8 @@ impl Mallory {
             16 => Frame::Broken { session },
             17 => Frame::Leaving,
             18 => Frame::Drained,
-            19 => Frame::Witness { promise: export, witness: references },
             _ => {
-                let asked = (rng.u8(..3) > 0).then(|| Asked { pipelined: rng.bool(), urgent: rng.bool() });
+                let asked = (rng.u8(..3) > 0).then(|| Asked { pipelined: rng.bool() });
                 let deadline = rng.bool().then(|| Time(rng.u64(..) >> rng.u32(..64)));
                 let (after, options) = (self.after(rng), CallOptions { deadline, trace: None });
                 Frame::Call { session, number: question, after, target, asked, options, content }

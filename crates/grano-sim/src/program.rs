@@ -29,8 +29,6 @@ pub struct Manner {
     pub wants: Wants,
     /// Extra bytes.
     pub padding: usize,
-    /// The receiver compares its references with those that it holds.
-    pub compared: bool,
     /// It can be given to [`World::cancel`].
     pub cancellable: bool,
     /// It must start within this time.
@@ -126,11 +124,6 @@ impl World {
         drop(dropped);
     }
 
-    /// Compares a handle with the others that its holder has.
-    pub fn compare(&mut self, handle: HandleId) {
-        self.shared.shadow.lock().compare(handle, &self.shared.hands.lock().handles);
-    }
-
     /// Has its holder wait for a handle to break.
     pub fn watch(&mut self, handle: HandleId) {
         let Some(peer) = self.peer(self.holder(handle)) else { return };
@@ -151,7 +144,7 @@ impl World {
         with: &[HandleId],
         manner: Manner,
     ) -> (MessageId, Option<HandleId>) {
-        let Manner { wants, padding, compared, cancellable, within } = manner;
+        let Manner { wants, padding, cancellable, within } = manner;
         let (holder, target, within) =
             (self.holder(on), self.cap(on), within.filter(|_| wants != Wants::Nothing));
         let mut shadow = self.shared.shadow.lock();
@@ -163,8 +156,7 @@ impl World {
         drop(shadow);
 
         let caps = with.iter().map(|handle| self.cap(*handle)).collect();
-        let (payload, shared) =
-            (Payload { caps, compared, ..op.payload(id.0 as u64, padding) }, self.shared.clone());
+        let (payload, shared) = (Payload { caps, ..op.payload(id.0 as u64, padding) }, self.shared.clone());
         let on_outcome = move |result: Result<Payload, Error>| {
             let mut shadow = shared.shadow.lock();
             if let (Ok(reply), Some(length)) = (&result, op.reply_padding(padding)) {
@@ -235,8 +227,7 @@ impl World {
         let handle = with.unwrap_or_else(|| self.host(host));
         let mut shadow = self.shared.shadow.lock();
         shadow.log(format_args!("{message:?} is answered with {handle:?}"));
-        let caller = shadow.handles[shadow.messages[message.0].handle.0].holder;
-        shadow.messages[message.0].result = Some(shadow.give(shadow.pass(handle), caller));
+        shadow.messages[message.0].result = Some(shadow.pass(handle));
         drop(shadow);
         self.act_as(host, || responder.reply(Ok(Payload::of_cap(self.cap(handle)))));
         if with.is_none() {
@@ -284,40 +275,32 @@ impl World {
 
     /// A handle that claims export `id` in the session of `sibling`. It must reach nothing.
     pub fn forge(&mut self, sibling: HandleId, id: u64) -> HandleId {
-        let nothing = self.shared.shadow.lock().nothing();
-        self.keep(self.holder(sibling), nothing, probe::forge(&self.cap(sibling), id))
+        self.keep(self.holder(sibling), Meaning::Nothing, probe::forge(&self.cap(sibling), id))
     }
 
-    /// A promise that claims to be the object of `handle`. Unless it is honest, [`World::keep_word`] will
-    /// resolve it to another.
-    pub fn claim(&mut self, handle: HandleId, is_honest: bool) -> Option<HandleId> {
-        let (holder, cap) = (self.holder(handle), self.cap(handle));
-        let (promise, resolver) = probe::claim(cap.identity().filter(|_| !cap.is_pending())?);
-        let (passed, truth) = if is_honest {
-            (self.shared.shadow.lock().pass_by_probe(handle), cap)
-        } else {
-            let other = self.host(holder);
-            let truth = self.cap(other);
-            self.release(other);
-            (self.shared.shadow.lock().nothing().into(), truth)
-        };
-        let id = self.keep(holder, Passed { has_identity: true, ..passed }, promise);
-        self.shared.hands.lock().claims.insert(id, (holder, resolver, truth));
-        Some(id)
+    /// A promise that [`World::keep_word`] will resolve to `handle`.
+    pub fn promise(&mut self, handle: HandleId) -> HandleId {
+        let (holder, truth, (promise, resolver)) = (self.holder(handle), self.cap(handle), Cap::promise());
+        let passed = self.shared.shadow.lock().pass(handle);
+        let id = self.keep(holder, passed, promise);
+        self.shared.hands.lock().promises.insert(id, (holder, resolver, truth));
+        id
     }
 
     pub(crate) fn keep_every_word(&mut self) {
-        let claims: Vec<_> = self.shared.hands.lock().claims.keys().copied().collect();
-        claims.into_iter().for_each(|claim| self.keep_word(claim));
+        let promises: Vec<_> = self.shared.hands.lock().promises.keys().copied().collect();
+        promises.into_iter().for_each(|promise| self.keep_word(promise));
     }
 
-    /// Resolves a promise from [`World::claim`].
-    pub fn keep_word(&mut self, claim: HandleId) {
-        if self.peer(self.holder(claim)).is_none() {
+    /// Resolves a promise from [`World::promise`].
+    pub fn keep_word(&mut self, promise: HandleId) {
+        if self.peer(self.holder(promise)).is_none() {
             return;
         }
-        let Some((holder, resolver, truth)) = self.shared.hands.lock().claims.remove(&claim) else { return };
-        self.shared.shadow.lock().log(format_args!("{claim:?} is resolved"));
+        let Some((holder, resolver, truth)) = self.shared.hands.lock().promises.remove(&promise) else {
+            return;
+        };
+        self.shared.shadow.lock().log(format_args!("{promise:?} is resolved"));
         self.act_as(holder, || resolver.resolve(truth));
     }
 }

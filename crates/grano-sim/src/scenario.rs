@@ -71,17 +71,16 @@ pub fn search(
     Ok(total)
 }
 
-/// Runs one seed to its end. A panic in a vat counts as a failure. Every fourth also has a run of membranes.
+/// Runs one seed to its end. A panic in a vat counts as a failure.
 pub fn run_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
-    let summary = judge(seed, || {
+    judge(seed, || {
         let mut run = Run::new(seed, trace);
         run.play();
         run
-    })?;
-    Ok(if seed.is_multiple_of(4) { summary + run_sharing_seed(seed, trace)? } else { summary })
+    })
 }
 
-/// Runs only a seed's run of membranes.
+/// Runs a seed's run of membranes.
 pub fn run_sharing_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
     judge(seed, || sharing::play(Run::new(seed, trace)))
 }
@@ -219,7 +218,7 @@ impl Run {
             self.focus = Some(self.node());
             (0..FLURRY).for_each(|_| self.act(actions));
             if self.rng.f64() * (flurries_per_second as f64) < 100.0 {
-                self.pass_time(Duration::from_secs(1) / flurries_per_second.min(100) as u32);
+                self.world.advance(Duration::from_secs(1) / flurries_per_second.min(100) as u32);
             }
         }
     }
@@ -242,7 +241,7 @@ impl Run {
                 90..99 => Duration::from_millis(self.rng.u64(..200)),
                 _ => self.lease.mul_f64(self.rng.f64()),
             };
-            self.pass_time(span);
+            self.world.advance(span);
         }
     }
 }

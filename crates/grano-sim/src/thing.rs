@@ -71,8 +71,8 @@ pub struct Hands {
     pub unanswered: BTreeMap<MessageId, (Tenant, Responder)>,
     /// Calls that can be cancelled, with their senders.
     pub controls: BTreeMap<MessageId, (Tenant, Arc<Control>)>,
-    /// Promises that claim an identity, each with its maker and what it will turn out to be.
-    pub claims: BTreeMap<HandleId, (Tenant, Resolver, Cap)>,
+    /// Promises that programs made, each with its maker and what it will turn out to be.
+    pub promises: BTreeMap<HandleId, (Tenant, Resolver, Cap)>,
     /// Tasks that wait for a handle to break.
     pub watches: BTreeMap<HandleId, Task<()>>,
     pub sleeping: Vec<Waker>,
@@ -129,12 +129,7 @@ impl Thing {
         shadow.require(intact, "P2", format_args!("{id:?} was altered"));
         let handles = &mut self.shared.hands.lock().handles;
         for (passed, cap) in arguments.into_iter().zip(payload.caps.drain(..)) {
-            let handle = shadow.new_handle(self.host, passed);
-            handles.insert(handle, cap);
-            if payload.compared {
-                shadow.on_comparable(handle, id, handles);
-            }
-            shadow.compare(handle, handles);
+            handles.insert(shadow.new_handle(self.host, passed), cap);
         }
         Some(id)
     }

@@ -190,10 +190,11 @@ impl World {
         let mut shadow = self.shared.shadow.lock();
         let hands = self.shared.hands.lock();
         for id in &shadow.in_hand[node].clone() {
-            let (handle, cap) = (&mut shadow.handles[id.0], &hands.handles[id]);
+            let cap = &hands.handles[id];
+            shadow.on_identity(*id, cap.identity());
+            let handle = &mut shadow.handles[id.0];
             if !handle.failed {
                 handle.settled = !cap.is_pending();
-                handle.identified = handle.identified.or_else(|| cap.identity().map(|_| self.now()));
                 if let Some(error) = cap.failure() {
                     shadow.log(format_args!("{id:?} is seen broken: {error}"));
                     shadow.on_failure(*id, &error);
@@ -214,9 +215,9 @@ impl World {
         let watches: Vec<_> = hands.watches.extract_if(.., |id, _| !shadow.handles[id.0].held).collect();
         let unanswered: Vec<_> = hands.unanswered.extract_if(.., |_, (host, _)| whose(*host)).collect();
         let controls: Vec<_> = hands.controls.extract_if(.., |_, (caller, _)| whose(*caller)).collect();
-        let claims: Vec<_> = hands.claims.extract_if(.., |_, (maker, ..)| whose(*maker)).collect();
+        let promises: Vec<_> = hands.promises.extract_if(.., |_, (maker, ..)| whose(*maker)).collect();
         drop((shadow, hands));
-        drop((handles, watches, unanswered, controls, claims));
+        drop((handles, watches, unanswered, controls, promises));
     }
 }
 

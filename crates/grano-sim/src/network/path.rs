@@ -120,8 +120,6 @@ pub fn summarise(packet: &[u8]) -> String {
             Frame::Resolve { promise, reference } => {
                 format!("Resolve {promise:?} {:?}", references(reference))
             }
-            Frame::Confirm { question, witness } => format!("Confirm {question} {:?}", references(witness)),
-            Frame::Witness { promise, witness } => format!("Witness {promise:?} {:?}", references(witness)),
             Frame::Chunk { upload, .. } => format!("Chunk {upload}"),
             Frame::Name { name, .. } => format!("Name {name}"),
             frame => format!("{frame:?}"),

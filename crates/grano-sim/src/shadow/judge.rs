@@ -39,7 +39,7 @@ impl Shadow {
             format_args!("{id:?} started long after its deadline"),
         );
 
-        let Handle { next, ref sent, unequal_to, .. } = self.handles[handle.0];
+        let Handle { next, ref sent, .. } = self.handles[handle.0];
         let skipped = sent.get(next..position).unwrap_or_default().iter().copied();
         // A call's refusal may still be on its way to the caller.
         let lost =
@@ -54,11 +54,6 @@ impl Shadow {
             overtaken_by.is_none(),
             "order",
             format_args!("{id:?} was overtaken by {overtaken_by:?}"),
-        );
-        self.require(
-            unequal_to.is_none(),
-            "equality",
-            format_args!("{handle:?} works, yet arrived unequal to {unequal_to:?}"),
         );
         self.messages[id.0].delivered = true;
         self.handles[handle.0].next = next.max(position + 1);
@@ -115,14 +110,13 @@ impl Shadow {
     }
 
     pub fn on_failure(&mut self, handle: HandleId, error: &Error) {
-        let is_forged = self.lineage(handle).any(|meaning| matches!(meaning, Meaning::Nothing(_)));
         let is_cyclic = matches!(self.lineage(handle).last(), Some(Meaning::ResultOf(_)));
         let is_revoked = |meaning: &Meaning| matches!(meaning, Meaning::Object(_, gates) if gates.iter().any(|gate| self.gates[gate.0].is_revoked));
         let mut calls = self.lineage(handle).filter_map(|meaning| self.call_behind(meaning));
         let excused = match error.kind() {
             ErrorKind::Revoked => self.lineage(handle).any(is_revoked),
             ErrorKind::Cancelled | ErrorKind::TimedOut => calls.any(|call| self.was_withdrawn(call, error)),
-            _ if self.tight || is_forged => true,
+            _ if self.tight || self.is_forged(handle) => true,
             ErrorKind::Failed if is_cyclic => true,
             // Only expiry excuses a host that refuses an honest reference.
             ErrorKind::Refused
@@ -148,9 +142,6 @@ impl Shadow {
             }
             let Handle { holder, passed, .. } = &self.handles[handle.0];
             open.extend(passed.source);
-            // It waits behind its giver's messages, and they may wait for their arguments' hosts.
-            let arguments = passed.follows.iter().flat_map(|earlier| &self.messages[earlier.0].arguments);
-            open.extend(arguments.filter_map(|argument| argument.source));
             let host = self.object_of(handle).map_or(*holder, |object| self.objects[object].host);
             if self.faults[holder.0] + self.faults[host.0] > 0 {
                 return true;

@@ -1,12 +1,13 @@
 //! The shadow object graph: what every reference should mean, kept with no help from the vats.
 
-mod equality;
+mod identity;
 mod judge;
 
+use std::collections::BTreeMap;
 use std::fmt::Arguments;
 use std::time::Duration;
 
-use grano_vat::{Error, Time};
+use grano_vat::{Error, Identity, Time};
 
 use crate::machine::TrueClock;
 
@@ -30,8 +31,8 @@ pub struct GateId(pub(crate) usize);
 pub enum Meaning {
     Object(usize, Vec<GateId>),
     ResultOf(MessageId),
-    /// A forgery, which must reach nothing. It was first held as this handle.
-    Nothing(HandleId),
+    /// A forgery, which must reach nothing.
+    Nothing,
 }
 
 /// A reference as it was passed on.
@@ -41,22 +42,11 @@ pub struct Passed {
     pub source: Option<HandleId>,
     /// Once it has got a message through, none of these may arrive.
     pub follows: Vec<MessageId>,
-    /// The same, unless it comes back to its own holder. A promise is then the same reference as before,
-    /// with no order against its equals.
-    pub follows_if_given_away: Vec<MessageId>,
-    /// It says which object it is, as a `Ref` does and a `Promise` need not.
-    pub has_identity: bool,
 }
 
 impl From<Meaning> for Passed {
     fn from(meaning: Meaning) -> Passed {
-        Passed {
-            meaning,
-            source: None,
-            follows: Vec::new(),
-            follows_if_given_away: Vec::new(),
-            has_identity: false,
-        }
+        Passed { meaning, source: None, follows: Vec::new() }
     }
 }
 
@@ -68,6 +58,7 @@ pub struct Object {
     pub freed: bool,
     /// On the host's clock, the expiry of the last certificate known to name it.
     pub certified_until: Time,
+    pub identity: Option<Identity>,
 }
 
 pub struct Gate {
@@ -80,18 +71,14 @@ pub struct Handle {
     pub held: bool,
     /// It has been seen to point at its object, or to have failed.
     pub settled: bool,
-    /// Since when its holder has known for certain which object it is.
-    pub identified: Option<Duration>,
+    /// Which object its holder has seen it to be.
+    pub identity: Option<Identity>,
     /// It has been seen to fail, if only because its holder gave up on it.
     pub failed: bool,
     pub broken: bool,
     pub sent: Vec<MessageId>,
     /// How many of its messages have been delivered or passed over.
     next: usize,
-    /// What it hashed to on arrival.
-    hash: Option<u64>,
-    /// It arrived unequal to this handle for the same object, which only a failure can explain.
-    unequal_to: Option<HandleId>,
 }
 
 pub struct Message {
@@ -119,6 +106,7 @@ pub struct Message {
 pub struct Shadow {
     pub clock: TrueClock,
     pub objects: Vec<Object>,
+    pub identities: BTreeMap<Identity, usize>,
     pub handles: Vec<Handle>,
     pub messages: Vec<Message>,
     pub gates: Vec<Gate>,
@@ -170,31 +158,25 @@ impl Shadow {
             is_root,
             freed: false,
             certified_until: Time(0),
+            identity: None,
         });
         self.objects.len() - 1
     }
 
-    /// The meaning of a forgery that will be the next handle.
-    pub fn nothing(&self) -> Meaning {
-        Meaning::Nothing(HandleId(self.handles.len()))
-    }
-
     pub fn new_handle(&mut self, holder: Tenant, passed: Passed) -> HandleId {
-        let (id, passed) = (HandleId(self.handles.len()), self.give(passed, holder));
+        let id = HandleId(self.handles.len());
         self.log(format_args!("{holder:?} gets {id:?} = {:?} from {:?}", passed.meaning, passed.source));
-        let (settled, identified, failed, broken, sent, next, hash, unequal_to) = Default::default();
+        let (settled, identity, failed, broken, sent, next) = Default::default();
         self.handles.push(Handle {
             holder,
             passed,
             held: true,
             settled,
-            identified,
+            identity,
             failed,
             broken,
             sent,
             next,
-            hash,
-            unequal_to,
         });
         self.in_hand[holder.0].push(id);
         id
@@ -238,47 +220,19 @@ impl Shadow {
         id
     }
 
-    /// What a copy of a handle means. It follows what was sent on that handle, or on any known to equal it.
+    /// What a copy of a handle means. It follows what was sent on that handle, or on a settled one to its object.
     pub fn pass(&self, id: HandleId) -> Passed {
-        self.pass_behind(id, |other| other.identified.is_some())
-    }
-
-    /// The same for a copy that a probe makes. It goes in no message, so nothing makes it wait for promises.
-    pub fn pass_by_probe(&self, id: HandleId) -> Passed {
-        self.pass_behind(id, |other| other.settled && other.identified.is_some())
-    }
-
-    fn pass_behind(&self, id: HandleId, counts: impl Fn(&Handle) -> bool) -> Passed {
-        let Handle { holder, passed, sent, settled, identified, .. } = &self.handles[id.0];
-        let object = self.object_of(id).filter(|_| self.as_peers && identified.is_some());
-        let is_on_an_equal = |message: &&MessageId| {
-            let message = &self.messages[message.0];
-            let other = &self.handles[message.handle.0];
-            let is_it = |(reached, _)| Some(reached) == object;
-            other.holder == *holder && counts(other) && self.resolve(&other.passed.meaning).is_some_and(is_it)
+        let Handle { holder, passed, sent, identity, .. } = &self.handles[id.0];
+        let is_to_its_object = |message: &&MessageId| {
+            let other = &self.handles[self.messages[message.0].handle.0];
+            self.as_peers && other.holder == *holder && identity.is_some() && other.identity == *identity
         };
-        let mut on_equals: Vec<_> = self.queued.iter().filter(is_on_an_equal).copied().collect();
-        let follows_if_given_away = if *settled { Vec::new() } else { std::mem::take(&mut on_equals) };
-        let all = passed.follows.iter().chain(sent).chain(&on_equals);
+        let all = passed.follows.iter().chain(sent).chain(self.queued.iter().filter(is_to_its_object));
         let mut follows: Vec<_> =
             all.copied().filter(|message| !self.messages[message.0].delivered).collect();
         follows.sort_unstable();
         follows.dedup();
-        let has_identity = passed.has_identity || identified.is_some();
-        Passed {
-            meaning: passed.meaning.clone(),
-            source: Some(id),
-            follows,
-            follows_if_given_away,
-            has_identity,
-        }
-    }
-
-    pub fn give(&self, mut passed: Passed, to: Tenant) -> Passed {
-        if passed.source.is_some_and(|source| self.handles[source.0].holder != to) {
-            passed.follows.append(&mut passed.follows_if_given_away);
-        }
-        passed
+        Passed { meaning: passed.meaning.clone(), source: Some(id), follows }
     }
 
     /// A meaning, and each that it has been answered with. A cycle is cut off once it has been gone round.
@@ -311,6 +265,10 @@ impl Shadow {
 
     pub fn object_of(&self, handle: HandleId) -> Option<usize> {
         self.resolve(&self.handles[handle.0].passed.meaning).map(|(object, _)| object)
+    }
+
+    pub fn is_forged(&self, handle: HandleId) -> bool {
+        self.lineage(handle).any(|meaning| matches!(meaning, Meaning::Nothing))
     }
 
     pub fn is_revoked(&self, handle: HandleId) -> bool {

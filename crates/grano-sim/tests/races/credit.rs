@@ -112,7 +112,7 @@ fn calls_that_pass_a_busy_object_home_leave_the_session_its_credit() {
 fn a_large_message_that_carries_its_own_promised_target_does_not_deadlock() {
     stage(|s, object| {
         let (_, promise) = s.pipeline(object, Op::Create, &[]);
-        s.post(promise, Op::Echo, &[promise], Manner { padding: WINDOW, ..compared() });
+        s.post(promise, Op::Echo, &[promise], Manner { padding: WINDOW, ..Manner::default() });
         let next = s.echo(promise);
         s.wait(2.0);
         assert_eq!(s.outcome(next), Some(Ok(())));

@@ -3,9 +3,9 @@
 mod cancelling;
 mod credit;
 mod datagrams;
-mod equality;
 mod gates;
 mod hand_offs;
+mod identity;
 mod links;
 mod promises;
 mod tables;
@@ -112,10 +112,6 @@ fn stage(script: impl FnOnce(&mut Stage, HandleId)) {
     let object = stage.object;
     script(&mut stage, object);
     assert_eq!(stage.finish(), Vec::<String>::new());
-}
-
-fn compared() -> Manner {
-    Manner { compared: true, ..Manner::default() }
 }
 
 fn cancellable() -> Manner {

@@ -113,7 +113,7 @@ fn a_node_that_leaves_waits_for_a_promise_that_has_its_one_way_message() {
         stage(|s, _| {
             let (far, inbox, next) = (s.open(BOB, host), s.open(BOB, ALICE), s.open(ALICE, holder));
             s.wait(0.1);
-            let promise = s.claim(far, true).unwrap();
+            let promise = s.promise(far);
             s.send(inbox, Op::Echo, &[promise], 0);
             s.wait(0.1);
             let alices = s.copy_of(promise).unwrap();
