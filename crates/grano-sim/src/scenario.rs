@@ -152,9 +152,7 @@ impl Run {
     fn new(seed: u64, trace: bool) -> Run {
         let mut rng = Rng::with_seed(seed ^ 0x5eed);
         let carrier = draw_carrier(&mut rng);
-        // With heavy loss or jitter a few megabytes take seconds, which is longer than a shortened certificate lasts.
-        let is_slow = matches!(carrier, Carrier::Datagrams(climate) if climate.loss > 0.01 || climate.jitter.as_millis() > 10);
-        let (defaults, tight) = (rng.u8(..40) == 0 || is_slow, rng.u8(..12) == 0);
+        let (defaults, tight) = (rng.u8(..40) == 0, rng.u8(..12) == 0);
         let configs: Vec<Config> = (0..rng.usize(3..=4))
             .map(|_| {
                 let mut config = Config::default();

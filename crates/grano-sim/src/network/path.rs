@@ -53,10 +53,10 @@ impl Paths {
         self.changed.entry((from, to)).or_insert_with(|| self.plain.clone())
     }
 
-    /// Ends every fault, though a batch that is being withheld still takes its time.
+    /// Ends every fault, though a batch that is being withheld still takes its time, and bottlenecks stay.
     pub fn heal(&mut self) {
         for path in self.changed.values_mut() {
-            (path.cut_until, path.bottleneck, path.impersonate, path.withhold) = Default::default();
+            (path.cut_until, path.impersonate, path.withhold) = Default::default();
         }
     }
 }
