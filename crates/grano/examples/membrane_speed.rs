@@ -1,11 +1,12 @@
 //! What membranes cost: calls behind chains of re-shares, and revoking a grant with a million references behind it.
 //!
-//! Both nodes are in this process, and costs are its processor time. Run it with
+//! All nodes are in this process, and costs are its processor time. Run it with
 //! `cargo run --release --example membrane_speed`.
 
 use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
+use grano::testing::give;
 use grano::{ErrorKind, Node, Peer, Ref, Result, Ticket};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -67,7 +68,11 @@ async fn main() -> Result<()> {
         last = bob.open(&last.share().await?).await?;
     }
     report("100 re-shares", &last.create().await?).await?;
-    report("a forwarder, back to the caller", &first.reflect(bob.host(Thing)).await?).await?;
+    let daves_node = Node::builder().threads(1).listen("127.0.0.1:0").await?;
+    let dave = daves_node.transient_peer();
+    let daves = give(&dave, &dave.host(Thing), &bob).await?;
+    report("another node's object", &daves).await?;
+    report("the same, through the grant", &first.reflect(daves).await?).await?;
 
     let mut held = Vec::with_capacity(REFERENCES);
     while held.len() < REFERENCES {
@@ -82,6 +87,6 @@ async fn main() -> Result<()> {
     for thing in held.iter().step_by(1000) {
         assert_eq!(thing.touch().await.unwrap_err().kind(), ErrorKind::Revoked);
     }
-    tokio::join!(bobs_node.close(), node.close());
+    tokio::join!(bobs_node.close(), daves_node.close(), node.close());
     Ok(())
 }

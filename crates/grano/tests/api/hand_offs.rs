@@ -3,10 +3,11 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use grano::testing::{Network, give};
 use grano::{ErrorKind, Ref};
 
-use crate::support::{Bot, Census, Doc, Site, offer, pair, trio};
+use crate::support::{Bot, Census, Doc, Site, identity, offer, pair, trio};
 
 #[tokio::test]
 async fn the_recipient_reaches_the_host_after_the_gifter_has_gone() {
@@ -47,7 +48,7 @@ async fn a_reference_is_shared_onward_through_a_chain() {
 }
 
 #[tokio::test]
-async fn references_to_one_object_are_equal_by_any_route() {
+async fn references_to_one_object_have_one_identity_by_any_route() {
     let (alice, bob, carol) = trio().await;
     let (bot, doc) = (bob.offer(Bot::default(), &alice).await, carol.offer(Doc::default(), &alice).await);
     bot.keep(&doc).await.unwrap();
@@ -56,8 +57,8 @@ async fn references_to_one_object_are_equal_by_any_route() {
 
     assert!(bot.has(&from_itself).await.unwrap());
     assert!(!bot.has(&other).await.unwrap());
-    #[expect(clippy::mutable_key_type, reason = "the hash of a settled reference never changes")]
-    let distinct = HashSet::from([doc, through_bob, from_itself, other]);
+    let distinct: HashSet<_> =
+        join_all([&doc, &through_bob, &from_itself, &other].map(identity)).await.into_iter().collect();
     assert_eq!(distinct.len(), 2);
 }
 
@@ -67,7 +68,7 @@ async fn a_reference_that_comes_home_is_local_again() {
     let (bot, doc) = (alice.offer(Bot::default(), &carol).await, carol.peer.host(Doc::default()));
     bot.keep(&doc).await.unwrap();
     let returned = bot.first().await.unwrap();
-    assert_eq!(returned, doc);
+    assert_eq!(identity(&returned).await, identity(&doc).await);
     assert!(Ref::is_local(&returned));
 
     alice.node.shutdown().await;

@@ -5,12 +5,13 @@ use std::net::IpAddr;
 use std::sync::Mutex;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use grano::testing::{Network, give};
 use grano::{Node, Object, Peer, Ref, Trace};
 use grano_vat::untyped::{AsCap, Raw};
 use tokio::time::{Instant, sleep};
 
-use crate::support::{Bot, Census, Doc, PATIENCE, Site, eventually, offer, pair};
+use crate::support::{Bot, Census, Doc, PATIENCE, Site, eventually, identity, offer, pair};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -36,7 +37,7 @@ impl Cell {
 
     pub async fn rest_then_walk(&self, rest: Duration) -> grano::Result<bool> {
         sleep(rest).await;
-        Ok(self.next[0].next().await? == grano::this())
+        Ok(identity(&self.next[0].next()).await == identity(&grano::this::<Self>()).await)
     }
 }
 
@@ -176,7 +177,7 @@ async fn a_cycle_lives_while_anything_reaches_it() {
 
     assert!(running.await.unwrap());
     for ring in [held_here, held_afar, held_by_an_object.next().await.unwrap()] {
-        assert_eq!(ring.next().next().await.unwrap(), ring);
+        assert_eq!(identity(&ring.next().next()).await, identity(&ring).await);
     }
     drop(held_by_an_object);
     sleep(MINUTE).await;
@@ -226,8 +227,9 @@ async fn the_derive_finds_references_inside_containers_and_only_there() {
         _skipped: skipped,
     };
     let index = site.peer.host(index);
-    let found: Vec<_> = index.as_cap().inspect().unwrap().holds.into_iter().map(Ref::from_cap).collect();
-    assert_eq!(found, [one, two]);
+    let found: Vec<_> =
+        index.as_cap().inspect().unwrap().holds.into_iter().map(Ref::<Doc>::from_cap).collect();
+    assert_eq!(join_all(found.iter().map(identity)).await, [identity(&one).await, identity(&two).await]);
 
     // Objects without references cost the collector nothing, with or without the derive.
     assert!(<Index as Trace>::holds_references());

@@ -3,9 +3,9 @@
 mod calls;
 mod collector;
 mod deadlines;
-mod equality;
 mod errors;
 mod hand_offs;
+mod identity;
 mod inspection;
 mod lifetimes;
 mod limits;

@@ -1,18 +1,18 @@
 //! What goes out or comes in through a revocable reference ends with it.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::time::Duration;
 
 use grano::testing::{Network, give};
-use grano::{ErrorKind, Peer, Promise, Ref, Reply, Resolver, Result, Revoker, Trace};
+use grano::{ErrorKind, Identity, Peer, Promise, Ref, Reply, Resolver, Result, Revoker, Trace};
 use tokio::time::sleep;
 
-use crate::support::{Bot, Census, Doc, eventually, offer};
+use crate::support::{Bot, Census, Doc, eventually, identity, offer};
 
 #[derive(Default, Trace)]
 struct Folder {
     docs: Vec<Ref<Doc>>,
-    watchers: HashSet<Ref<Bot>>,
+    watchers: HashMap<Identity, Ref<Bot>>,
     #[trace(skip)]
     awaited: Vec<Resolver<Doc>>,
 }
@@ -41,17 +41,17 @@ impl Folder {
 
     pub fn add(&mut self, doc: Ref<Doc>) {
         self.awaited.drain(..).for_each(|resolver| resolver.resolve(Ok(doc.clone())));
-        self.watchers.retain(|watcher| watcher.oneway().keep(&doc).is_ok());
+        self.watchers.retain(|_, watcher| watcher.oneway().keep(&doc).is_ok());
         self.docs.push(doc);
     }
 
-    pub fn watch(&mut self, watcher: Ref<Bot>) -> usize {
-        self.watchers.insert(watcher);
+    pub async fn watch(&mut self, watcher: Ref<Bot>) -> usize {
+        self.watchers.insert(identity(&watcher).await, watcher);
         self.watchers.len()
     }
 
-    pub fn unwatch(&mut self, watcher: Ref<Bot>) -> bool {
-        self.watchers.remove(&watcher)
+    pub async fn unwatch(&mut self, watcher: Ref<Bot>) -> bool {
+        self.watchers.remove(&identity(&watcher).await).is_some()
     }
 
     pub fn donate(&mut self, doc: Ref<Doc>) {
@@ -162,7 +162,7 @@ async fn whatever_came_out_of_a_revoked_reference_ends_with_it() {
     for doc in &docs {
         assert!(works(doc).await);
     }
-    assert_eq!(docs[0], docs[2]);
+    assert_eq!(identity(&docs[0]).await, identity(&docs[2]).await);
 
     revoker.revoke().await;
     for doc in &docs {
@@ -221,7 +221,7 @@ async fn calls_on_a_guarded_reference_are_still_pipelined() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn another_peers_object_goes_through_a_forwarder_that_ends_with_the_share() {
+async fn another_peers_object_is_itself_until_the_share_ends() {
     for is_neighbour in [false, true] {
         let network = Network::new();
         let node = network.node(grano::Node::builder()).await.unwrap();
@@ -232,12 +232,12 @@ async fn another_peers_object_goes_through_a_forwarder_that_ends_with_the_share(
         let (lent, revoker) = lend(&carol, &facet, &bob).await;
 
         let (folder, listener) = (lent.inner().await.unwrap(), bob.host(Bot::default()));
-        assert_eq!((Ref::host(&folder), &folder), (Some(carol.key()), &lent.inner().await.unwrap()));
+        assert_eq!((identity(&folder).await, Ref::host(&folder)), (identity(&daves).await, Some(dave.key())));
         assert_eq!(Ref::describe(&folder).await, Ref::describe(&daves).await);
         assert_eq!((folder.watch(&listener).await, folder.watch(&listener).await), (Ok(1), Ok(1)));
         let (doc, fork) = (folder.get(0).await.unwrap(), folder.get(0).fork().await.unwrap());
-        assert_eq!(doc.itself().await.unwrap(), doc);
-        assert_eq!(folder.reflect(&doc).await.unwrap(), doc);
+        assert_eq!(identity(&doc.itself()).await, identity(&doc).await);
+        assert_eq!(identity(&folder.reflect(&doc)).await, identity(&doc).await);
         let given_away = folder.give_away(0).await.unwrap();
         let lines: Vec<_> = (0..2000).map(|line| format!("{line:>2000}")).collect();
         lines.iter().for_each(|line| fork.oneway().append(line).unwrap());
@@ -249,9 +249,10 @@ async fn another_peers_object_goes_through_a_forwarder_that_ends_with_the_share(
         listener.forget().await.unwrap();
 
         revoker.revoke().await;
-        for doc in [&doc, &fork, &given_away, &heard] {
+        for doc in [&doc, &fork, &heard] {
             assert!(!works(doc).await);
         }
+        assert!(works(&given_away).await, "Dave may give his own for good");
         daves.add(daves.get(0)).await.unwrap();
         eventually("the fork is freed under its dead reference", || census.alive() == 1).await;
         sleep(Duration::from_secs(1)).await;
@@ -260,7 +261,7 @@ async fn another_peers_object_goes_through_a_forwarder_that_ends_with_the_share(
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_forwarder_breaks_with_its_target() {
+async fn another_peers_object_breaks_and_is_revoked_as_if_its_host_had_given_it() {
     let Scene { network, carol, own, lent, .. } = Scene::new().await;
     let dave = network.peer().await;
     let (daves, revoker) = lend(&dave, &dave.host(Doc::default()), &carol).await;
@@ -293,16 +294,16 @@ async fn a_reference_that_is_given_or_kept_outright_outlasts_the_share() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nothing_removes_a_gate_that_a_reference_has() {
+async fn outright_removes_no_gate_that_a_reference_has() {
     let Scene { network: _network, bob, carol, own, lent, revoker, .. } = Scene::new().await;
     let shared = lent.get(0).await.unwrap();
-    // Bob tries Carol's folder, a box of his own, and a facet whose folder gives outright.
-    lent.donate(&shared).await.unwrap();
+    // Bob tries another share of Carol's folder, a box of his own, and a facet whose folder gives outright.
+    let (other, _kept) = lend(&carol, &own, &bob).await;
+    other.donate(&shared).await.unwrap();
     let bobs_box = bob.host(Folder::default());
     bobs_box.donate(&shared).await.unwrap();
     let (facet, facets_revoker) = lend(&carol, &carol.host(Facet(own.clone())), &bob).await;
     let through_facet = facet.give_away(0).await.unwrap();
-    let (other, _kept) = lend(&carol, &own, &bob).await;
     other.add(bob.host(Doc::default())).await.unwrap();
     let laundered = [lent.give_away(1).await.unwrap(), other.give_away(1).await.unwrap()];
 
@@ -348,7 +349,7 @@ async fn a_reference_that_goes_back_and_forth_gathers_nothing() {
             lent.add(&doc).await.unwrap();
             doc = lent.get(2 + 1500 * first + round).await.unwrap();
         }
-        assert_eq!(doc, lent.get(first).await.unwrap());
+        assert_eq!(identity(&doc).await, identity(&lent.get(first)).await);
         assert_eq!(lent.append_to_fork_of(&doc).await, Ok(1));
         assert!(works(&lent.fork_of(&doc)).await);
     }
@@ -375,12 +376,12 @@ async fn a_chain_of_shares_is_cut_from_any_link_and_has_a_limit() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn cycles_through_guards_and_forwarders_are_freed() {
+async fn cycles_through_guards_and_gates_are_freed() {
     let network = Network::new();
     let node = network.node(grano::Node::builder()).await.unwrap();
     let (carol, dave, census) = (node.transient_peer(), node.transient_peer(), Census::default());
     for host in [&carol, &dave] {
-        // The folder holds the bot behind a guard, and the bot's `Doc` is really that folder, gated or forwarded.
+        // The folder holds the bot behind a guard, and the bot's `Doc` is really that folder, behind the gate.
         let folder = host.host(Folder { docs: vec![host.host(Doc::counted(&census))], ..Folder::default() });
         let lent = carol.host(Facet(folder)).revocable().unwrap().0.inner().await.unwrap();
         let bot = carol.host(Bot::default());

@@ -5,7 +5,7 @@ use std::time::Duration;
 use grano::testing::{Network, give};
 use grano::{Connection, ErrorKind, Grant, Node, Peer, Reconnecting, Ref};
 
-use crate::support::{Census, Doc, eventually};
+use crate::support::{Census, Doc, eventually, identity};
 
 /// The host has a disk, so these tests run in real time, with a short lease.
 struct Scene {
@@ -94,7 +94,8 @@ async fn dropping_it_releases_the_object() {
     let scene = Scene::new().await;
     let handle = scene.handle();
     // A gift from a named peer leaves its tickets working.
-    assert_eq!(give(&scene.carol, &scene.doc, &scene.alice).await.unwrap(), handle.get().await.unwrap());
+    let gift = identity(&give(&scene.carol, &scene.doc, &scene.alice).await.unwrap()).await;
+    assert_eq!(gift, identity(&handle.get().await.unwrap()).await);
     drop((scene.doc, handle));
     eventually("the document was freed", || scene.census.alive() == 0).await;
 }

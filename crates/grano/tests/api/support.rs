@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use grano::testing::give;
-use grano::{Node, NodeBuilder, Object, Peer, Promise, Ref, Reply, Result, Trace};
+use grano::{Identity, Node, NodeBuilder, Object, Peer, Promise, Ref, Reply, Result, Trace};
 use tokio::time::{Instant, sleep};
 
 /// Only a failing test waits this long.
@@ -42,6 +43,10 @@ pub async fn pair() -> (Site, Site) {
 
 pub async fn trio() -> (Site, Site, Site) {
     (Site::new().await, Site::new().await, Site::new().await)
+}
+
+pub async fn identity<T: ?Sized>(reference: &Ref<T>) -> Identity {
+    Ref::identity(reference).await.unwrap()
 }
 
 #[track_caller]
@@ -139,8 +144,8 @@ impl Bot {
         self.kept[0].fork()
     }
 
-    pub fn has(&self, doc: &Ref<Doc>) -> bool {
-        self.kept.contains(doc)
+    pub async fn has(&self, doc: Ref<Doc>) -> bool {
+        join_all(self.kept.iter().map(identity)).await.contains(&identity(&doc).await)
     }
 
     pub fn pass_on(&self, doc: Ref<Doc>, to: Ref<Bot>) -> Reply<Vec<String>> {

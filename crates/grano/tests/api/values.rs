@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::support::{Doc, pair, trio};
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 struct Bundle {
     by_name: BTreeMap<String, Vec<Option<Ref<Doc>>>>,
     tagged: Tagged,
@@ -21,20 +21,31 @@ struct Bundle {
     rest: Rest,
 }
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+impl Bundle {
+    fn docs(&self) -> impl Iterator<Item = &Ref<Doc>> {
+        let Tagged::Attachment { doc, .. } = &self.tagged;
+        let untagged = self.untagged.iter().filter_map(|it| match it {
+            Untagged::Doc(doc) => Some(doc),
+            Untagged::Text(_) => None,
+        });
+        self.by_name.values().flatten().flatten().chain(untagged).chain([doc, &self.rest.last.1])
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
 #[serde(tag = "kind")]
 enum Tagged {
     Attachment { doc: Ref<Doc>, thumbnail: Vec<u8> },
 }
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 #[serde(untagged)]
 enum Untagged {
     Doc(Ref<Doc>),
     Text(String),
 }
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 struct Rest {
     last: (u8, Ref<Doc>),
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -80,9 +91,13 @@ async fn references_travel_at_any_depth() {
         rest: Rest { last: (7, carols.fork().await.unwrap()), note: None },
     };
     let echoed = echo.bundle(&bundle).await.unwrap();
-    assert_eq!(echoed, bundle);
+    for doc in echoed.docs() {
+        doc.resolved().await.unwrap();
+    }
+    assert_eq!(Value::of(&echoed).unwrap(), Value::of(&bundle).unwrap());
     assert_eq!(echoed.rest.last.1.append("works").await.unwrap(), 1);
-    assert_eq!(Value::of(&bundle).unwrap().to::<Bundle>().unwrap(), bundle);
+    let value = Value::of(&bundle).unwrap();
+    assert_eq!(Value::of(&value.to::<Bundle>().unwrap()).unwrap(), value);
 }
 
 #[tokio::test]

@@ -1,13 +1,20 @@
 //! What a user may expect, each as a short program on the public API.
 
 mod abandoned_handlers;
+mod awaited_key;
 mod big_blocks_small;
 mod duplicate_activation;
+mod foreign_document;
+mod move_keeps_document;
 mod one_export;
 mod oversize;
+mod passed_back;
 mod promise_cycle;
 mod restore_cycle;
+mod revoked_polls;
+mod round_trips;
 mod saved_unreadable;
+mod shared_fan;
 mod shutdown_flush;
 mod state_versions;
 mod support;

@@ -46,7 +46,7 @@ fn equal_handles_share_one_order() {
         let shelf = offer(&carol, Shelf(carol.host(Doc("old".into()))), &alice).await?;
         let reader = offer(&bob, Reader, &alice).await?;
         let (first, second) = (shelf.doc().await?, shelf.doc().await?);
-        assert_eq!(first, second);
+        assert_eq!(Ref::identity(&first).await?, Ref::identity(&second).await?);
 
         network.mute(&alice, &carol);
         first.oneway().write("new")?;

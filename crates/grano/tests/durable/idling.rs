@@ -41,7 +41,7 @@ impl Desk {
     }
 
     pub fn is_its_own(&self) -> bool {
-        self.owner == Some(grano::this())
+        self.owner.as_ref().map(Ref::try_identity) == Some(Ref::try_identity(&grano::this::<Self>()))
     }
 }
 

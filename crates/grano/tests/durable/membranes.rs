@@ -274,7 +274,7 @@ async fn desk_of(cluster: &Cluster, carol: &Peer) -> Result<(Ref<Desk>, Ref<Doc>
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_ticket_minted_behind_a_forwarder_ends_with_the_grant_or_is_not_minted() -> Result<()> {
+async fn a_ticket_minted_at_another_peers_object_ends_with_the_grant_or_is_not_minted() -> Result<()> {
     let cluster = Cluster::in_memory(true).await;
     let (bob, carol) = (&cluster.alice, cluster.carol().await);
     let elsewhere = cluster.network().node(register(grano::Node::builder()).temporary()).await?;
@@ -289,7 +289,7 @@ async fn a_ticket_minted_behind_a_forwarder_ends_with_the_grant_or_is_not_minted
         for ticket in tickets {
             match key {
                 "neighbour" => assert_refused(bob, &ticket?).await,
-                _ => assert!(ticket.unwrap_err().message().contains("was forwarded")),
+                _ => assert!(ticket.unwrap_err().message().contains("another node's share")),
             }
         }
         bob.open::<Doc>(&gift).read().await?;
@@ -299,7 +299,7 @@ async fn a_ticket_minted_behind_a_forwarder_ends_with_the_grant_or_is_not_minted
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_deposed_home_neither_forwards_nor_tells_a_listener() -> Result<()> {
+async fn a_deposed_home_neither_shares_nor_tells_a_listener() -> Result<()> {
     let cluster = Cluster::in_memory(true).await;
     let (bob, carol) = (&cluster.alice, cluster.carol().await);
     let (desk, doc) = desk_of(&cluster, &carol).await?;

@@ -1,6 +1,6 @@
 //! A ticket never opens another object that has come to share a name with its own.
 
-use grano::{ErrorKind, Node, Result};
+use grano::{ErrorKind, Node, Ref, Result};
 
 use crate::objects::{Tally, builder, eventually};
 use crate::tickets::pair;
@@ -30,7 +30,8 @@ async fn a_ticket_for_a_live_object_opens_no_later_one_of_that_name() -> Result<
     let (site, [host, _client], carol, alice) = pair().await?;
     let first = carol.host(Tally::default());
     let (old, twin) = (carol.mint_for(&first, "draft").await?, carol.mint_for(&first, "draft").await?);
-    assert_eq!(carol.open::<Tally>(old.ticket()).await?, carol.open::<Tally>(twin.ticket()).await?);
+    let opened = Ref::identity(&carol.open::<Tally>(old.ticket())).await?;
+    assert_eq!(opened, Ref::identity(&carol.open::<Tally>(twin.ticket())).await?);
     drop(first);
     let second = carol.host(Tally::default());
     eventually("the name is free", async || carol.mint_for(&second, "draft").await.is_ok()).await;
@@ -43,7 +44,7 @@ async fn a_ticket_for_a_live_object_opens_no_later_one_of_that_name() -> Result<
     let carol = host.peer("carol").await?;
     let third = carol.host(Tally::default());
     let newest = carol.mint_for(&third, "draft").await?;
-    assert_eq!(carol.open::<Tally>(newest.ticket()).await?, third);
+    assert_eq!(Ref::identity(&carol.open::<Tally>(newest.ticket())).await?, Ref::identity(&third).await?);
     assert!(carol.open::<Tally>(old.ticket()).await.is_err());
     assert!(carol.open::<Tally>(new.ticket()).await.is_err());
     Ok(())

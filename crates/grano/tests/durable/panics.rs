@@ -171,7 +171,8 @@ async fn a_panic_puts_the_saved_references_back() -> Result<()> {
     holder.hold(&row, true, false).await?;
     for in_a_row in [false, true] {
         assert!(holder.hold(&stray, in_a_row, true).await.is_err());
-        assert_eq!(holder.held().await?, [field.clone(), row.clone()]);
+        let held: Vec<_> = holder.held().await?.iter().map(Ref::try_identity).collect();
+        assert_eq!(held, [Ok(Some(Ref::identity(&field).await?)), Ok(Some(Ref::identity(&row).await?))]);
     }
     Ok(())
 }

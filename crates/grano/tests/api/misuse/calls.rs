@@ -18,3 +18,13 @@ fn tracing_shows_no_untyped_reference(doc: Ref<Doc>) {
 fn nor_does_a_client(client: &<Doc as grano::Interface>::Client) {
     client.0.local_peer(); //~ no method named `local_peer`
 }
+
+fn a_reference_cannot_be_compared(one: Ref<Doc>, other: Ref<Doc>, promised: grano::Promise<Doc>) {
+    let _ = one == other; //~ `==` cannot be applied
+    let _ = promised == promised; //~ `==` cannot be applied
+    let _ = [one].contains(&other); //~ can't compare
+}
+
+fn nor_be_a_key(doc: Ref<Doc>) {
+    std::collections::HashSet::from([doc]); //~ Hash` is not satisfied
+}

@@ -1,0 +1,90 @@
+//! A call that is waiting when its access is revoked learns nothing that happens afterwards.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use crate::support::{case, eventually, secs, site, start};
+use grano::{Error, Grant, Node, Peer, Ref, Reply, Result, Trace};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+#[derive(Trace)]
+struct Feed {
+    #[trace(skip)]
+    latest: watch::Sender<String>,
+    #[trace(skip)]
+    told: Arc<AtomicUsize>,
+}
+
+#[grano::object]
+impl Feed {
+    /// A long poll for the next line.
+    pub fn next(&self) -> Reply<String> {
+        let mut latest = self.latest.subscribe();
+        Reply::later(async move {
+            latest.changed().await.map_err(|_| Error::failed("the feed is gone"))?;
+            Ok(latest.borrow().clone())
+        })
+    }
+
+    /// Serves its caller for as long as that caller is there.
+    pub async fn attend(&self) {
+        grano::caller_gone().await;
+        self.told.fetch_add(1, SeqCst);
+    }
+
+    pub fn ping(&self) {}
+}
+
+struct Scene {
+    _nodes: [Node; 2],
+    carol: Peer,
+    grant: Grant,
+    feed: Ref<Feed>,
+    _hosted: Ref<Feed>,
+    latest: watch::Sender<String>,
+    told: Arc<AtomicUsize>,
+}
+
+async fn scene() -> Result<Scene> {
+    let (c, (a, alice)) = (start(Node::builder().temporary()).await?, site().await?);
+    let carol = c.peer("carol").await?;
+    let (latest, told) = (watch::Sender::new(String::new()), Arc::<AtomicUsize>::default());
+    let hosted = carol.host(Feed { latest: latest.clone(), told: told.clone() });
+    let grant = carol.mint_for(&hosted, "feed").await?;
+    let feed = alice.open(grant.ticket()).await?;
+    Ok(Scene { _nodes: [a, c], carol, grant, feed, _hosted: hosted, latest, told })
+}
+
+// Alice has a long poll open. Carol revokes her ticket, and only then writes a line.
+#[test]
+fn a_waiting_poll_does_not_bring_what_was_written_after_the_revocation() {
+    case(async {
+        let scene = scene().await?;
+        let poll = scene.feed.next();
+        scene.feed.ping().await?;
+
+        scene.carol.revoke(scene.grant.id()).await?;
+        assert!(scene.feed.ping().await.is_err());
+        scene.latest.send_replace("written after the revocation".into());
+
+        let answer = timeout(secs(5), poll).await.expect("the poll ends");
+        assert!(answer.is_err(), "a revoked holder was sent {answer:?}");
+        Ok(())
+    });
+}
+
+// Nothing is written this time. The host should not go on working for a holder that it has cut off.
+#[test]
+fn a_running_method_is_told_of_the_revocation() {
+    case(async {
+        let scene = scene().await?;
+        let _call = scene.feed.attend();
+        scene.feed.ping().await?;
+
+        scene.carol.revoke(scene.grant.id()).await?;
+        let was_told = eventually(secs(5), || scene.told.load(SeqCst) == 1).await;
+        assert!(was_told, "`caller_gone()` had not completed 5 s after the revocation");
+        Ok(())
+    });
+}
