@@ -254,7 +254,9 @@ async fn another_peers_object_is_itself_until_the_share_ends() {
         }
         assert!(works(&given_away).await, "Dave may give his own for good");
         daves.add(daves.get(0)).await.unwrap();
-        eventually("the fork is freed under its dead reference", || census.alive() == 1).await;
+        assert_eq!(census.alive(), 2, "a revoked reference still holds its object");
+        drop(fork);
+        eventually("the fork is freed", || census.alive() == 1).await;
         sleep(Duration::from_secs(1)).await;
         assert!(listener.first().await.is_err());
     }
