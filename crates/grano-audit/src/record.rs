@@ -10,7 +10,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use grano::ErrorKind;
+use grano::{ErrorKind, Identity};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +48,15 @@ pub struct Stamp {
     pub seq: u32,
 }
 
+/// A grant or a revocable reference.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Gate {
+    pub id: Id,
+    /// A tenant, whose removal closes it too.
+    pub maker: Id,
+    pub is_membrane: bool,
+}
+
 /// What a reference is meant to lead to, and what can cut it off.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Authority {
@@ -55,30 +64,36 @@ pub struct Authority {
     pub is_saved: bool,
     /// Removing the tenant closes it like a gate.
     pub tenant: Id,
-    /// The grants and revocable references that the object's host checks.
-    pub gates: Vec<Id>,
-    /// Those of them that are no membrane.
-    pub first_contacts: Vec<Id>,
-    /// The gates and tenants of the forwarders that its messages pass.
-    pub forwarders: Vec<Id>,
-    /// How many forwarders those are.
-    pub hops: u64,
-    /// The gates that its holder checks before sending, and that holder.
-    pub guards: Vec<Id>,
+    /// What the object's host checks, whoever made it.
+    pub gates: Vec<Gate>,
+    /// What its holder checks before sending.
+    pub guards: Vec<Gate>,
     /// Gates that it came through, and that must not end it.
-    pub spared_outright: Vec<Id>,
-    pub spared_by_first_contact: Vec<Id>,
+    pub spared: Vec<(Id, Mercy)>,
     pub way: Way,
 }
 
 impl Authority {
-    pub fn closers(&self) -> impl Iterator<Item = Id> {
-        [&self.gates, &self.forwarders, &self.guards].into_iter().flatten().copied().chain([self.tenant])
+    /// The gates and tenants at whose end no more of its messages may start.
+    pub fn closers_at_host(&self) -> impl Iterator<Item = Id> {
+        self.gates.iter().flat_map(|gate| [gate.id, gate.maker]).chain([self.tenant])
     }
 
-    pub fn is_forwarded(&self) -> bool {
-        self.hops > 0
+    pub fn closers(&self) -> impl Iterator<Item = Id> {
+        self.closers_at_host().chain(self.guards.iter().flat_map(|gate| [gate.id, gate.maker]))
     }
+
+    /// For a ticket.
+    pub fn grant(&self) -> Id {
+        self.gates.last().expect("a ticket has a grant").id
+    }
+}
+
+/// Why a reference does not end with a gate that it came through.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Mercy {
+    Outright,
+    FirstContact,
 }
 
 /// How a reference came out of a share.
@@ -87,7 +102,8 @@ pub enum Way {
     #[default]
     Direct,
     Returned,
-    Forwarded,
+    /// Returned, and another tenant hosts it.
+    Fetched,
     Listener,
     SentToListener,
     Minted,
@@ -181,6 +197,10 @@ pub enum Event {
         object: Id,
         is_settled: bool,
     },
+    /// This process's node is the tenant's home.
+    Tenant {
+        tenant: Id,
+    },
     Freed {
         object: Id,
     },
@@ -235,16 +255,11 @@ pub enum Event {
     Survived {
         stamp: Stamp,
     },
-    /// Neither handle is a promise that has yet to be awaited, unless it is forged.
-    Compared {
-        handles: [Id; 2],
-        is_equal: bool,
-    },
-    Hashed {
+    Identified {
         handle: Id,
-        hash: u64,
+        identity: Identity,
     },
-    /// Its giver had sent the messages that precede `after` through another handle, an equal one.
+    /// Its giver had sent the messages that precede `after` through another handle with the same identity.
     Follows {
         handle: Id,
         after: Stamp,
@@ -263,6 +278,10 @@ pub enum Event {
     Minted {
         authority: Authority,
         ticket: String,
+    },
+    /// This process is making a revocable reference.
+    Lent {
+        gate: Id,
     },
     Closing {
         gate: Id,
@@ -291,6 +310,7 @@ pub enum Event {
         outcome: Result<Vec<Stamp>, Failure>,
     },
     Began {
+        nodes: usize,
         lease: Time,
         cert_ttl: Time,
     },

@@ -78,7 +78,7 @@ fn each_message(history: &History, id: Id, handle: &Handle, breach: &mut impl Fn
         if message.deliveries.len() > 1 {
             breach(Rule::AtMostOnce, format!("message {seq} arrived {} times", message.deliveries.len()));
         }
-        if let Some(deadline) = message.deadline.filter(|_| !handle.authority.is_forwarded())
+        if let Some(deadline) = message.deadline
             && let Some(late) = message.deliveries.iter().find(|it| it.cleared > deadline + DEADLINE_SLACK)
         {
             breach(Rule::Deadline, format!("message {seq} started {} s late", seconds(late.at - deadline)));
@@ -146,10 +146,7 @@ fn hand_off_order(
     let was_purged = |seq: &usize| {
         let lost = &giver.messages[*seq..given_after.seq as usize];
         let holder = &giver.holders[0];
-        let is_cut_off = |host: Process| {
-            history.was_disturbed([holder.process.node, host.node], first)
-                || giver.authority.is_forwarded() && history.was_any_node_disturbed(first)
-        };
+        let is_cut_off = |host: Process| history.was_disturbed(&[holder.process.node, host.node], first);
         let may_have_broken = !is_calm(history, first)
             && (!holder.is_settled || handle.deliveries().any(|(_, delivery)| is_cut_off(delivery.host)));
         // An equal handle has gates of its own, and may be a hand-off that was never completed.
@@ -170,9 +167,7 @@ fn hand_off_order(
 fn after_a_break(handle: &Handle, breach: &mut impl FnMut(Rule, String)) {
     let broke = handle.failures().filter(|(_, failure)| failure.is_break()).min_by_key(|(at, _)| *at);
     for (seq, delivery) in handle.deliveries() {
-        let sent = handle.messages[seq].sent;
-        // Delivery to a forwarder is all that counts, and the records show only that it came after the send.
-        let cleared = if handle.authority.is_forwarded() { sent } else { delivery.cleared.max(sent) };
+        let cleared = delivery.cleared.max(handle.messages[seq].sent);
         if let Some((at, failure)) = broke.filter(|(at, _)| cleared > *at) {
             let late = seconds(delivery.at - at);
             breach(Rule::BrokenStaysBroken, format!("message {seq} came {late} s after {failure:?}"));
@@ -201,13 +196,8 @@ fn is_needless(history: &History, handle: &Handle, at: Time, failure: &Failure) 
     {
         return false;
     }
-    let needs_a_cause = match failure.kind {
-        // A guard closes when its grant's ledger moves.
-        ErrorKind::Revoked => {
-            handle.authority.guards.is_empty() || !history.is_behind_a_grant(&handle.authority)
-        }
-        kind => matches!(kind, ErrorKind::Cancelled | ErrorKind::TimedOut),
-    };
+    let needs_a_cause =
+        matches!(failure.kind, ErrorKind::Revoked | ErrorKind::Cancelled | ErrorKind::TimedOut);
     is_calm(history, at) || needs_a_cause || is_undisturbed(history, handle, at)
 }
 
@@ -221,10 +211,9 @@ pub fn is_undisturbed(history: &History, handle: &Handle, at: Time) -> bool {
     // A reference goes on working after `Overloaded`.
     let ends = handle.failures().filter(|(_, failure)| failure.kind != ErrorKind::Overloaded);
     let first_failure = ends.map(|(at, _)| at).fold(at, Time::min);
-    let needs_third_nodes = handle.authority.is_forwarded() || history.is_behind_a_grant(&handle.authority);
     handle.proven().is_some_and(|proven| proven < first_failure)
         && object.host.is_settled
         && holder.is_settled
-        && !history.was_disturbed([holder.process.node, object.host.process.node], first_failure)
-        && !(needs_third_nodes && history.was_any_node_disturbed(first_failure))
+        && !history.was_disturbed(&[holder.process.node, object.host.process.node], first_failure)
+        && !history.was_disturbed(&history.gatekeepers(&handle.authority), first_failure)
 }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use grano::ErrorKind;
+use grano::{ErrorKind, Identity};
 
 use crate::record::{
     Authority, Entry, Event, Failure, Fault, Id, Origin, Process, Seen, Stamp, Time, Traffic,
@@ -68,7 +68,7 @@ pub struct Handle {
     pub dropped: Option<Time>,
     pub broke: Option<(Time, Failure)>,
     pub messages: Vec<Message>,
-    pub hashes: Vec<u64>,
+    pub identities: Vec<(Time, Identity)>,
     /// The next message on a handle that was equal to its giver's.
     pub follows: Option<Stamp>,
     /// The tenant that passed it on within a node.
@@ -99,27 +99,24 @@ pub struct Object {
     pub freed: Option<Time>,
 }
 
+/// What became of a gate or a tenant.
 #[derive(Default)]
-pub struct Gate {
+pub struct Fate {
     pub closing: Option<Time>,
     pub closed: Option<Time>,
     pub expired: Option<Time>,
     pub left: Option<Time>,
     /// Who made it, if it is a grant.
     pub minter: Option<Process>,
+    /// Who made it, if it is a revocable reference.
+    pub lender: Option<Process>,
     pub closer: Option<Process>,
 }
 
-impl Gate {
+impl Fate {
     pub fn was_closed_by_a_successor(&self) -> bool {
         self.minter.is_some_and(|minter| self.closer != Some(minter))
     }
-}
-
-pub struct Comparison {
-    pub at: Time,
-    pub handles: [Id; 2],
-    pub is_equal: bool,
 }
 
 pub struct Certificate {
@@ -145,20 +142,22 @@ pub struct Audited {
 
 #[derive(Default)]
 pub struct History {
+    pub nodes: usize,
     pub lease: Time,
     pub cert_ttl: Time,
     pub storm: Option<Time>,
     pub ended: Option<Time>,
     pub handles: HashMap<Id, Handle>,
     pub objects: HashMap<Id, Object>,
-    pub gates: HashMap<Id, Gate>,
+    pub gates: HashMap<Id, Fate>,
+    /// The node of each tenant.
+    pub homes: HashMap<Id, usize>,
     pub certificates: HashMap<Id, Certificate>,
     pub outages: Vec<Outage>,
     pub minted: usize,
     pub audited: Vec<Audited>,
     pub troubles: Vec<(Time, String)>,
     pub mishaps: Vec<String>,
-    pub comparisons: Vec<Comparison>,
     /// Large messages and replies, and whether they came whole.
     pub weighed: Vec<(Stamp, bool)>,
     /// Methods that panicked, and whose work was seen all the same.
@@ -199,7 +198,7 @@ impl History {
             }
             Event::Freed { object } => self.objects.get_mut(&object).expect("it was made").freed = Some(at),
             Event::Issued { handle, authority, origin } => {
-                let (holders, dropped, broke, messages, hashes, follows, relayed_by) = Default::default();
+                let (holders, dropped, broke, messages, identities, follows, relayed_by) = Default::default();
                 let new = Handle {
                     issued: at,
                     authority,
@@ -208,7 +207,7 @@ impl History {
                     dropped,
                     broke,
                     messages,
-                    hashes,
+                    identities,
                     follows,
                     relayed_by,
                 };
@@ -239,10 +238,7 @@ impl History {
             Event::Weighed { stamp, is_intact } => self.weighed.push((stamp, is_intact)),
             Event::Panicking { stamp } => self.message_mut(stamp).expect("it was sent").has_panicked = true,
             Event::Survived { stamp } => self.survivors.push(stamp),
-            Event::Compared { handles, is_equal } => {
-                self.comparisons.push(Comparison { at, handles, is_equal })
-            }
-            Event::Hashed { handle, hash } => self.handle(handle).hashes.push(hash),
+            Event::Identified { handle, identity } => self.handle(handle).identities.push((at, identity)),
             Event::Follows { handle, after } => self.handle(handle).follows = Some(after),
             Event::Relayed { handle, tenant } => self.handle(handle).relayed_by = Some(tenant),
             Event::Certified { certificate, after, began } => {
@@ -250,8 +246,7 @@ impl History {
             }
             Event::Minted { authority, .. } => {
                 self.minted += 1;
-                self.gates.entry(*authority.gates.last().expect("it has a grant")).or_default().minter =
-                    Some(by);
+                self.gates.entry(authority.grant()).or_default().minter = Some(by);
             }
             Event::Closing { gate } => keep_earliest(&mut self.gates.entry(gate).or_default().closing, at),
             Event::Closed { gate } => {
@@ -262,13 +257,17 @@ impl History {
             Event::Left { gate } => self.gates.entry(gate).or_default().left = Some(at),
             Event::Expires { gate, earliest, latest } => {
                 self.gates
-                    .insert(gate, Gate { closing: Some(earliest), expired: Some(latest), ..Gate::default() });
+                    .insert(gate, Fate { closing: Some(earliest), expired: Some(latest), ..Fate::default() });
             }
             Event::Trouble { doing, failure } => {
                 self.troubles.push((at, format!("{by:?} {doing}: {failure:?}")))
             }
             Event::Audited { authority, outcome } => self.audited.push(Audited { at, authority, outcome }),
-            Event::Began { lease, cert_ttl } => (self.lease, self.cert_ttl) = (lease, cert_ttl),
+            Event::Began { nodes, lease, cert_ttl } => {
+                (self.nodes, self.lease, self.cert_ttl) = (nodes, lease, cert_ttl)
+            }
+            Event::Tenant { tenant } => _ = self.homes.insert(tenant, by.node),
+            Event::Lent { gate } => self.gates.entry(gate).or_default().lender = Some(by),
             Event::Storm => self.storm = Some(at),
             Event::Datagrams { what, times } => self.datagrams.push((what, times)),
             Event::Traffic(traffic) => self.traffic.entry(by).or_default().push(traffic),
@@ -292,7 +291,7 @@ impl History {
     }
 
     /// The earliest time of some kind among all that can cut a reference off.
-    pub fn first(&self, authority: &Authority, time: impl Fn(&Gate) -> Option<Time>) -> Option<Time> {
+    pub fn first(&self, authority: &Authority, time: impl Fn(&Fate) -> Option<Time>) -> Option<Time> {
         authority.closers().filter_map(|gate| time(self.gates.get(&gate)?)).min()
     }
 
@@ -300,9 +299,24 @@ impl History {
         self.first(authority, |gate| gate.closing).is_some_and(|closing| closing <= at)
     }
 
-    /// Whether it depends on a ledger's lease, and so on keepers.
-    pub fn is_behind_a_grant(&self, authority: &Authority) -> bool {
-        authority.closers().any(|gate| self.gates.get(&gate).is_some_and(|gate| gate.minter.is_some()))
+    /// A home and its two keepers.
+    pub fn members(&self, home: usize) -> [usize; 3] {
+        [0, 1, 2].map(|step| (home + step) % self.nodes)
+    }
+
+    /// The nodes that keep its gates and guards open: a grant's ledger, and a revocable reference's maker.
+    pub fn gatekeepers(&self, authority: &Authority) -> Vec<usize> {
+        let mut nodes = Vec::new();
+        for gate in authority.gates.iter().chain(&authority.guards) {
+            let (Some(fate), Some(&home)) = (self.gates.get(&gate.id), self.homes.get(&gate.maker)) else {
+                continue;
+            };
+            match fate.lender {
+                Some(lender) if lender.node == home => nodes.push(home),
+                _ => nodes.extend(self.members(home)),
+            }
+        }
+        nodes
     }
 
     /// A time by which the process was dead, if it died.
@@ -313,16 +327,12 @@ impl History {
 
     /// Whether a fault of the storm can have ended a link between these nodes at `at`. A break is
     /// reported within two leases and a heartbeat of the silence that caused it.
-    pub fn was_disturbed(&self, nodes: [usize; 2], at: Time) -> bool {
+    pub fn was_disturbed(&self, nodes: &[usize], at: Time) -> bool {
         self.was_disturbed_between(nodes, at, at)
     }
 
-    pub fn was_disturbed_between(&self, nodes: [usize; 2], from: Time, until: Time) -> bool {
+    pub fn was_disturbed_between(&self, nodes: &[usize], from: Time, until: Time) -> bool {
         self.disturbances(from, until).any(|outage| nodes.contains(&outage.process.node))
-    }
-
-    pub fn was_any_node_disturbed(&self, at: Time) -> bool {
-        self.disturbances(at, at).next().is_some()
     }
 
     fn disturbances(&self, from: Time, until: Time) -> impl Iterator<Item = &Outage> {

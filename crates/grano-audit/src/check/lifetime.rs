@@ -45,9 +45,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         let wait =
             time_kept(history, object, unwanted.fold(object.host.since.max(last_certificate), Time::max));
         slowest = slowest.max(wait);
-        // Each forwarder is a holder too, which has its own minute in which to be freed.
-        let hops = handles.iter().map(|handle| handle.authority.hops).max().unwrap_or(0);
-        if wait > (1 + hops) * 60 * SECOND {
+        if wait > 60 * SECOND {
             verdict.breach(Rule::FreedLate, format!("object {id} was kept {} s", seconds(wait)));
         }
     }
@@ -56,13 +54,22 @@ pub fn check(history: &History, verdict: &mut Verdict) {
 
 /// When the handle was let go, and the certificate that carried it had expired.
 fn wanted_until(history: &History, handle: &Handle) -> Time {
-    let in_transit = if matches!(handle.origin, Origin::Passed(_)) { history.cert_ttl } else { 0 };
+    let handed_off = match handle.origin {
+        Origin::Passed(_) => Some(handle.issued),
+        // Its giver asks for the object and hands it off, so that is no earlier than its making.
+        Origin::Returned(call)
+            if history.handles[&call.handle].authority.tenant != handle.authority.tenant =>
+        {
+            history.objects.get(&handle.authority.object).map(|object| object.host.since)
+        }
+        _ => None,
+    };
     let held = |holder: &super::history::Holder| handle.dropped.or(history.death(holder.process));
     handle
         .holders
         .iter()
         .map(|holder| held(holder).unwrap_or(Time::MAX))
-        .fold(handle.issued + in_transit, Time::max)
+        .fold(handed_off.map_or(handle.issued, |at| at + history.cert_ttl), Time::max)
 }
 
 /// How long a running host is known to have kept the object after `unwanted`.
@@ -122,8 +129,8 @@ fn certificates(
                 at < good_until
                     && holder.process != host.process
                     && holder.is_settled
-                    && !history.was_disturbed(nodes, at)
-                    && !(history.is_behind_a_grant(&giver.authority) && history.was_any_node_disturbed(at))
+                    && !history.was_disturbed(&nodes, at)
+                    && !history.was_disturbed(&history.gatekeepers(&giver.authority), at)
             })
         };
         let mut rightful =

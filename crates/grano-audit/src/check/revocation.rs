@@ -7,8 +7,8 @@ use crate::record::{Id, Time, Way};
 pub fn check(history: &History, verdict: &mut Verdict) {
     for (id, handle) in &history.handles {
         let authority = &handle.authority;
-        let at_host = closed(history, authority.gates.iter().chain([&authority.tenant]));
-        // A message that has passed a forwarder or a guard may start later, as may one that passed before an expiry.
+        let at_host = closed(history, authority.closers_at_host());
+        // A message that has passed a guard may start later, as may one that passed before an expiry.
         let on_the_way = history.first(authority, |gate| gate.closed.into_iter().chain(gate.expired).min());
         for (seq, delivery) in handle.deliveries() {
             let sent = handle.messages[seq].sent;
@@ -25,8 +25,8 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     }
 }
 
-fn closed<'a>(history: &History, gates: impl IntoIterator<Item = &'a Id>) -> Option<Time> {
-    gates.into_iter().filter_map(|gate| history.gates.get(gate)?.closed).min()
+fn closed(history: &History, gates: impl IntoIterator<Item = Id>) -> Option<Time> {
+    gates.into_iter().filter_map(|gate| history.gates.get(&gate)?.closed).min()
 }
 
 /// Only a reference that worked before a revocation, and was tried after it, shows anything.
@@ -34,11 +34,11 @@ fn count(history: &History, handle: &Handle, verdict: &mut Verdict) {
     let authority = &handle.authority;
     let mut inherited: Vec<Id> = authority.closers().filter(|&gate| gate != authority.tenant).collect();
     if matches!(authority.way, Way::Minted | Way::Reshared) {
-        inherited.retain(|gate| Some(gate) != authority.gates.last());
+        inherited.retain(|gate| Some(*gate) != authority.gates.last().map(|grant| grant.id));
     }
     let was_tried = |at: &Time| handle.messages.last().is_some_and(|last| last.sent > *at);
     if let Some(at) =
-        closed(history, &inherited).filter(was_tried).filter(|_| handle.deliveries().next().is_some())
+        closed(history, inherited.clone()).filter(was_tried).filter(|_| handle.deliveries().next().is_some())
     {
         verdict.count(&format!("references that a revocation ended: {:?}", authority.way), 1);
         let closers = inherited.iter().filter_map(|gate| history.gates.get(gate));
@@ -46,13 +46,11 @@ fn count(history: &History, handle: &Handle, verdict: &mut Verdict) {
             verdict.count("references that a revocation ended after a restart or takeover", 1);
         }
     }
-    let spared =
-        [("outright", &authority.spared_outright[..]), ("first contact", &authority.spared_by_first_contact)];
-    for (why, gates) in spared {
-        if closed(history, gates)
+    for &(gate, mercy) in &authority.spared {
+        if closed(history, [gate])
             .is_some_and(|at| handle.deliveries().any(|(seq, _)| handle.messages[seq].sent > at))
         {
-            verdict.count(&format!("references that outlasted a revocation: {why}"), 1);
+            verdict.count(&format!("references that outlasted a revocation: {mercy:?}"), 1);
         }
     }
 }

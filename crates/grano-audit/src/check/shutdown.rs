@@ -24,7 +24,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
 /// When this node began to shut down, if it finished and no fault of the storm got in the way.
 fn orderly_leave(history: &History, gate: Id, handle: &Handle, nodes: [usize; 2]) -> Option<Time> {
     let gate = history.gates.get(&gate)?;
-    let is_disturbed = history.was_disturbed_between(nodes, handle.issued, gate.left?);
+    let is_disturbed = history.was_disturbed_between(&nodes, handle.issued, gate.left?);
     gate.closing.filter(|_| !is_disturbed)
 }
 
@@ -32,7 +32,7 @@ fn orderly_leave(history: &History, gate: Id, handle: &Handle, nodes: [usize; 2]
 fn owed_sends(history: &History, handle: &Handle, holder: &Holder) -> Option<Vec<usize>> {
     let host = &history.objects.get(&handle.authority.object).filter(|it| it.host.is_settled)?.host;
     let nodes = [holder.process.node, host.process.node];
-    let began = orderly_leave(history, *handle.authority.gates.first()?, handle, nodes)?;
+    let began = orderly_leave(history, handle.authority.gates.first()?.id, handle, nodes)?;
     let is_owed =
         |message: &Message| !message.wants_reply && message.answer.is_none() && message.sent < began;
     Some((0..handle.messages.len()).filter(|&seq| is_owed(&handle.messages[seq])).collect())

@@ -204,7 +204,7 @@ async fn sublet(parent: Pass) {
     let minted = match (roll(4), neighbour_or_stranger(authority.tenant)) {
         (0, _) => cell.issue(authority.minted(object, is_outright), is_outright),
         (1, Some((tenant, desk))) if tenant != authority.tenant && !authority.membranes().is_empty() => {
-            cell.refer(desk).issue(authority.minted_by(tenant, object, is_outright), is_outright)
+            cell.refer(desk).issue(authority.fetched(object, tenant).minted(object, is_outright), is_outright)
         }
         _ => cell.sublet(authority),
     };
@@ -227,7 +227,7 @@ fn counter_of(host: PublicKey) -> Option<Counter> {
 }
 
 async fn revoke(pass: Pass) {
-    let gate = *pass.authority.gates.last().expect("a ticket has a grant");
+    let gate = pass.authority.grant();
     // Some users are under way when the revocation comes.
     open(&pass, &pass.ticket, Origin::Opened).exercise();
     // Some revocations come late enough to find another process in charge.
@@ -250,7 +250,7 @@ async fn revoke_at_takeovers(node: &Node, step: usize) {
         sleep(length / 400).await;
         if node.ledger_status().iter().any(|ledger| ledger.home == home && ledger.is_serving) {
             for (Pass { ticket, authority }, desk) in in_use.drain(..) {
-                let gate = *authority.gates.last().expect("a ticket has a grant");
+                let gate = authority.grant();
                 let revoked = client().me.open::<Desk>(desk).revoke(ticket.grant_id(), gate);
                 revoked.on_reply(|revoked| _ = noted("revoking", revoked));
             }

@@ -1,6 +1,5 @@
 //! One reference in one holder's hands, and the random things that the holder does with it.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -13,8 +12,8 @@ use tokio::time::sleep;
 
 use super::ballast::Ballast;
 use super::client::{self, Counter, any_counter, millis_below, noted, roll};
+use super::identity;
 use super::objects::{Cell, Voucher, me};
-use super::twins;
 use crate::record::{Authority, Event, Id, Origin, Seen, Stamp, log, new_id, now, span};
 
 /// How many times a reference is derived or passed on, at most.
@@ -55,6 +54,7 @@ pub struct Handle {
 impl Drop for Handle {
     fn drop(&mut self) {
         self.watcher.abort();
+        self.glance();
         log(Event::Dropped { handle: self.next.handle });
     }
 }
@@ -114,7 +114,7 @@ impl Handle {
                 self.step();
             }
             if self.depth < DEEPEST && roll(10) == 0 && !client::is_resting() {
-                twins::meet(self).await;
+                identity::meet(self).await;
             }
         });
     }
@@ -147,7 +147,7 @@ impl Handle {
             10..12 if may_branch => self.another_object().exercise(),
             12..14 if may_branch => self.borrow().exercise(),
             14..16 if may_branch => self.bounce().exercise(),
-            16 if !self.authority.is_forwarded() => self.certify(),
+            16 => self.certify(),
             17 => client::impersonate(&self.cell, self.authority.clone()),
             18..21 => self.linger(),
             21..45 => (0..=roll(4)).for_each(|_| self.note(false)),
@@ -233,11 +233,6 @@ impl Handle {
         }
     }
 
-    pub fn log_hash(&self) {
-        let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(&self.cell);
-        log(Event::Hashed { handle: self.next.handle, hash });
-    }
-
     fn pass_on(&self) {
         any_counter().inspect(|counter| self.pass_to(counter));
     }
@@ -307,7 +302,7 @@ impl Handle {
         let is_other = |counter: &Counter| self.authority.closers().all(|closer| closer != counter.tenant);
         let counter = any_counter().filter(is_other).filter(|_| !self.authority.membranes().is_empty())?;
         let (object, stamp) = (new_id(), self.stamp(false));
-        let authority = self.authority.forwarded(object, counter.tenant);
+        let authority = self.authority.fetched(object, counter.tenant);
         let handle = issue(&authority, Origin::Returned(stamp));
         let promise = self.cell.fetch(stamp, counter.ticket, object);
         // Any other error may be the other tenant's, and is judged as the new handle's.

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use super::ballast::Ballast;
 use super::client::{self, Pass, noted};
 use super::handle::{Gift, Handle};
+use super::identity::Shelf;
 use super::sharing;
-use super::twins::Shelf;
 use crate::record::{Authority, Event, Id, Origin, Seen, Stamp, Time, log, log_at, new_id, now, span};
 
 #[derive(Serialize, Deserialize, grano::Trace)]
@@ -177,6 +177,7 @@ impl Cell {
     /// A reference that is revoked after `lifetime`.
     pub fn lend(&self, stamp: Stamp, gate: Id, lifetime: Duration) -> Result<Ref<Cell>> {
         self.witness(stamp);
+        log(Event::Lent { gate });
         let (lent, revoker) = grano::this::<Cell>().revocable()?;
         tokio::spawn(async move {
             tokio::time::sleep(lifetime).await;

@@ -54,7 +54,7 @@ pub async fn notify(host: Peer, tenant: Id, mut listener: Handle, length: Durati
     if roll(3) == 0 {
         persist(listener.fork(), length);
     }
-    if roll(2) == 0 && !listener.authority.is_forwarded() {
+    if roll(2) == 0 {
         let (object, is_settled) = (new_id(), client::is_settled(&host));
         let bare = Authority::of(object, tenant);
         let own = Handle::obtain(bare, Origin::Made, is_settled, || Cell::live(&host, object));
