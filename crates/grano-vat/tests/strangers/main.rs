@@ -2,7 +2,10 @@
 //! `node`, `stranger` and `script`.
 
 mod bounds;
+mod holds;
+mod loans;
 mod node;
+mod notes;
 mod order;
 mod prices;
 mod script;
@@ -14,12 +17,12 @@ use std::time::Duration;
 
 use arbitrary::Unstructured;
 use grano_vat::wire::{After, Descriptor, ExportId, Target};
-use grano_vat::{Cap, Config, Payload};
+use grano_vat::{Cap, Config, ErrorKind, Payload};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::node::Node;
 use crate::script::{Reach, Step, play};
-use crate::stranger::{Held, KINDS, Stranger};
+use crate::stranger::{Held, KINDS, Stranger, own};
 
 /// A stranger that holds one new object of the node's.
 fn meet(node: &Node, seed: u8) -> (Stranger, Held) {
@@ -42,6 +45,32 @@ fn pass(node: &Node, stranger: &mut Stranger, to: Held, reference: Descriptor<'_
     stranger.call(Target::Export(to.export), After::Nothing, &Payload::call("keep").bytes, &[reference]);
     assert!(stranger.send(node));
     node.kept().references.pop().unwrap()
+}
+
+/// Calls a method, and returns the latest export that the stranger then has.
+fn fetch(node: &Node, stranger: &mut Stranger, from: Held, method: &str) -> Held {
+    stranger.call(Target::Export(from.export), After::Nothing, &Payload::call(method).bytes, &[]);
+    assert!(stranger.send(node));
+    *stranger.heard.exports.last().unwrap()
+}
+
+/// A stranger that holds an object behind a membrane, and has had its own object 1 back through that.
+fn meet_share(node: &Node, seed: u8) -> (Stranger, Held) {
+    let (mut stranger, document) = meet_with(node, seed, own(1));
+    node.kept().references.push(document);
+    let desk = stranger.heard.exports[0];
+    let share = fetch(node, &mut stranger, desk, "share");
+    fetch(node, &mut stranger, share, "give");
+    (stranger, share)
+}
+
+/// The body of a call that adds `mark` to the node's notes.
+fn note(mark: u8) -> Vec<u8> {
+    [Payload::call("note").bytes, vec![mark]].concat()
+}
+
+fn failure(cap: &Cap) -> Option<ErrorKind> {
+    cap.failure().map(|error| error.kind())
 }
 
 /// Waits a little longer than `span`, while the strangers keep their links alive.

@@ -1,14 +1,10 @@
 //! Messages keep their order, whichever batches are lost.
 
-use grano_vat::wire::{After, Barrier, Body, Content, Crossing, Descriptor, ExportId, Frame, Target, encode};
+use grano_vat::wire::{After, Barrier, Crossing, Descriptor, ExportId, Target};
 use grano_vat::{ErrorKind, Payload};
 
 use crate::stranger::own;
-use crate::{default_node, meet, meet_with, outlast, pass};
-
-fn note(mark: u8) -> Vec<u8> {
-    [Payload::call("note").bytes, vec![mark]].concat()
-}
+use crate::{default_node, failure, meet, meet_with, note, outlast, pass};
 
 #[test]
 fn a_message_does_not_pass_a_lost_one_by_way_of_a_refused_one() {
@@ -51,9 +47,7 @@ fn a_message_follows_one_that_was_piped_in_its_question_s_own_batch() {
     carol.listen(&node);
 
     // She has put off the rest of that batch, so she answers without acknowledging it.
-    let (references, bytes) = (encode(&own(2)), Payload::of_cap(document.clone()).bytes);
-    let content = Content { references: references[..].into(), body: Body::Inline(bytes[..].into()) };
-    carol.write(&Frame::Return { question: carol.heard.questions[0], adopted: true, content }, false);
+    carol.answer(carol.heard.questions[0], own(2));
     let answer = carol.seal_acknowledging(0, 0);
     carol.deliver(&node, &answer);
     assert!(!document.is_pending());
@@ -72,7 +66,7 @@ fn a_barrier_that_never_opens_breaks_and_its_messages_are_never_delivered() {
     let passed = pass(&node, &mut stranger, held, home);
     passed.send(Payload::of_bytes(note(1))).unwrap();
     outlast(node.vat.config().lease + node.vat.config().cert_ttl, &node, &mut [&mut stranger]);
-    assert_eq!(passed.failure().map(|error| error.kind()), Some(ErrorKind::NotDelivered));
+    assert_eq!(failure(&passed), Some(ErrorKind::NotDelivered));
     stranger.deliver(&node, &lost);
     assert!(node.kept().notes.is_empty(), "a message was delivered after its reference had broken");
 }

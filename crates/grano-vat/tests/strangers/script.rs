@@ -7,13 +7,12 @@ use std::time::Duration;
 use arbitrary::Arbitrary;
 use grano_vat::wire::{
     After, Asked, Barrier, Body, Bytes, CERTIFICATE_DOMAIN, CallOptions, Certificate, Content, Crossing,
-    Descriptor, ExportId, Fault, Frame, GateId, GateName, NamedGate, Note, ObjectId, Packet, Pair, Target,
-    Tree, encode,
+    Descriptor, ExportId, Fault, Frame, GateName, Note, ObjectId, Packet, Pair, Target, Tree, encode,
 };
 use grano_vat::{Config, ErrorKind, Payload, Quotas, Time};
 
 use super::node::{METHODS, Node, key};
-use super::stranger::{FIRST, Held, Stranger, kind_of};
+use super::stranger::{FIRST, Held, Stranger, gate_of, kind_of, named};
 
 /// The first keys of the two strangers, the node, and a node that never answers.
 const SEEDS: [u8; 4] = [0, 20, 10, 30];
@@ -300,11 +299,9 @@ impl Side {
 }
 
 impl Play<'_> {
-    fn gate(&self, named: Named) -> GateName {
-        match named {
-            Named::Guess { node, id } => {
-                GateName { maker: key(seed(node)).public(), id: GateId((id % 3).into()) }
-            }
+    fn gate(&self, gate: Named) -> GateName {
+        match gate {
+            Named::Guess { node, id } => gate_of(seed(node), (id % 3).into()),
             Named::Heard(recent) => {
                 let heard = self.sides.iter().find_map(|side| recent.of(&side.stranger.heard.gates));
                 heard.unwrap_or_else(|| self.gate(Named::Guess { node: 0, id: recent.0 }))
@@ -331,10 +328,9 @@ impl Play<'_> {
             Change::Back => return Crossing::Back,
             Change::Out { gates, copies, note, is_echo } => (gates, copies, note, is_echo),
         };
-        let gates = [gates.0].into_iter().chain(gates.1);
-        run.extend(gates.flat_map(|gate| encode(&NamedGate { name: self.gate(gate), hints: "maker:1" })));
+        let gates: Vec<_> = [gates.0].into_iter().chain(gates.1).map(|gate| self.gate(gate)).collect();
         // Now and then there are none, or too many.
-        *run = run.repeat(if copies < 232 { 1 } else { usize::from(copies - 232) });
+        *run = named(&gates).repeat(if copies < 232 { 1 } else { usize::from(copies - 232) });
         Crossing::Out { gates: run[..].into(), note: self.note(note), is_echo }
     }
 

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use grano_vat::wire::{
     Acknowledgement, After, Asked, Barrier, Batch, Body, Bytes, CERTIFICATE_DOMAIN, Certificate, Content,
-    Crossing, Descriptor, ExportId, Frame, GateName, Hello, NamedGate, Note, ObjectId, Packet, Pair,
-    Redemption, Target, Tree, VOUCH_DOMAIN, decode, each, encode, put,
+    Crossing, Descriptor, ExportId, Fault, Frame, GateId, GateName, Hello, NamedGate, Note, ObjectId, Packet,
+    Pair, Payload, Redemption, Target, Tree, VOUCH_DOMAIN, decode, each, encode, put,
 };
-use grano_vat::{Cursor, Error, LinkId, PublicKey, Time};
+use grano_vat::{Cursor, Error, ErrorKind, LinkId, PublicKey, Time};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::node::{Node, key};
@@ -35,6 +35,20 @@ pub fn own(id: u64) -> Descriptor<'static> {
     Descriptor::SenderHosted { session: FIRST, export: ExportId(id), object: ObjectId(id), note: None }
 }
 
+/// A gate of the node with this key.
+pub fn gate_of(seed: u8, id: u64) -> GateName {
+    GateName { maker: key(seed).public(), id: GateId(id) }
+}
+
+/// The gates of a crossing.
+pub fn named(gates: &[GateName]) -> Vec<u8> {
+    gates.iter().flat_map(|&name| encode(&NamedGate { name, hints: "maker:1" })).collect()
+}
+
+pub fn out(gates: &[u8], note: Option<Note>) -> Crossing<'_> {
+    Crossing::Out { gates: gates.into(), note, is_echo: false }
+}
+
 /// What the node has sent, in the stranger's own names.
 #[derive(Default)]
 pub struct Heard {
@@ -49,14 +63,15 @@ pub struct Heard {
     pub unholds: Vec<u64>,
     /// Its latest word on each of the stranger's holds: until when the gate is open, or why it is not.
     pub loans: BTreeMap<u64, Result<Option<Time>, Error>>,
+    pub labels: Vec<u64>,
     /// From its latest batch.
+    pub through: u64,
     pub renews_after: Option<u64>,
     /// What its latest message follows.
     pub after: After,
     /// The kinds of its frames and descriptors.
     pub kinds: Vec<&'static str>,
     names: BTreeMap<u32, PublicKey>,
-    through: u64,
     digest: u64,
 }
 
@@ -129,6 +144,24 @@ impl Stranger {
         let (number, asked, options) = (self.number, Some(Asked::default()), Default::default());
         self.number += 1;
         self.write(&Frame::Call { session: FIRST, number, after, target, asked, options, content }, false);
+    }
+
+    /// Answers one of the node's calls with a reference.
+    pub fn answer(&mut self, question: u64, reference: Descriptor<'_>) {
+        let (references, bytes) = (encode(&reference), Payload::of_cap(()).bytes);
+        let content = Content { references: references[..].into(), body: Body::Inline(bytes[..].into()) };
+        let adopted = matches!(reference, Descriptor::SenderHosted { .. });
+        self.write(&Frame::Return { question, adopted, content }, false);
+    }
+
+    /// Says that a gate which the node holds is open, with no expiry.
+    pub fn open(&mut self, hold: u64) {
+        self.write(&Frame::Open { hold, until: None }, false);
+    }
+
+    /// Says that it has been revoked.
+    pub fn close(&mut self, hold: u64) {
+        self.write(&Frame::Close { hold, fault: Fault { kind: ErrorKind::Revoked, text: "revoked" } }, false);
     }
 
     /// Returns the certificate's index in the batch.
@@ -224,6 +257,7 @@ impl Stranger {
             }
             Frame::Return { content, .. } => content.references,
             Frame::Resolve { reference, .. } => reference,
+            Frame::Relabel { label, .. } => return self.heard.labels.push(label),
             Frame::Hold { hold, .. } => return self.heard.holds.push(hold),
             Frame::Unhold { hold } => return self.heard.unholds.push(hold),
             Frame::Open { hold, until } => return self.heard.loans.extend([(hold, Ok(until))]),

@@ -1,0 +1,130 @@
+//! A stranger holds one of the node's gates. It can delay a revocation by a term, and no more.
+
+use std::pin::Pin;
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+use grano_vat::wire::{Frame, GateId, Packet, encode};
+use grano_vat::{Error, ErrorKind, Payload};
+
+use crate::node::Node;
+use crate::stranger::Stranger;
+use crate::{default_node, meet_share, outlast};
+
+/// A stranger whose object has gone out through a membrane of the node's, and who holds that gate as hold 0.
+fn lend(node: &Node) -> (Stranger, GateId) {
+    let (mut holder, _) = meet_share(node, 0);
+    let gate = holder.heard.gates[0].id;
+    holder.write(&Frame::Hold { hold: 0, gate }, false);
+    assert!(holder.send(node) && holder.heard.loans[&0] == Ok(None));
+    (holder, gate)
+}
+
+struct Revocation(Pin<Box<dyn Future<Output = ()>>>);
+
+impl Revocation {
+    fn begin(node: &Node) -> Revocation {
+        let gate = node.kept().gates[0].clone();
+        gate.close(Error::new(ErrorKind::Revoked, "revoked"));
+        node.run();
+        Revocation(Box::pin(async move { gate.drained().await }))
+    }
+
+    fn has_returned(&mut self) -> bool {
+        self.0.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready()
+    }
+}
+
+fn refusal(holder: &Stranger, hold: u64) -> Option<ErrorKind> {
+    holder.heard.loans[&hold].as_ref().err().map(Error::kind)
+}
+
+#[test]
+fn a_revocation_returns_when_the_holder_has_answered() {
+    let node = default_node();
+    let (mut holder, _) = lend(&node);
+    assert_eq!(holder.heard.renews_after, Some(0));
+    let mut revocation = Revocation::begin(&node);
+    holder.listen(&node);
+    assert_eq!(refusal(&holder, 0), Some(ErrorKind::Revoked));
+    assert_eq!(holder.heard.renews_after, Some(holder.heard.through));
+    assert!(!revocation.has_returned());
+    holder.write(&Frame::Unhold { hold: 0 }, true);
+    holder.send(&node);
+    assert!(revocation.has_returned());
+}
+
+#[test]
+fn a_holder_that_never_answers_and_keeps_asking_costs_one_term() {
+    let node = default_node();
+    let ((mut holder, gate), term) = (lend(&node), node.vat.config().lease);
+    let mut revocation = Revocation::begin(&node);
+    for hold in 1..=100 {
+        holder.write(&Frame::Hold { hold, gate }, false);
+        assert!(holder.send(&node));
+        assert_eq!(refusal(&holder, hold), Some(ErrorKind::Revoked));
+        node.wait(term / 100);
+    }
+    assert!(!revocation.has_returned());
+    node.wait(term / 100);
+    assert!(revocation.has_returned());
+}
+
+#[test]
+fn a_close_passes_batches_that_are_already_full() {
+    let node = default_node();
+    let (mut holder, _) = lend(&node);
+    let document = node.kept().references[0].clone();
+    (0..20).for_each(|_| document.send(Payload::of_bytes(vec![0; 31 << 10])).unwrap());
+    let _revocation = Revocation::begin(&node);
+    assert!(holder.hear_one(&node));
+    assert_eq!(refusal(&holder, 0), Some(ErrorKind::Revoked));
+}
+
+#[test]
+fn a_link_that_has_ended_is_waited_for_until_its_goodbye_or_its_fence() {
+    for says_goodbye in [false, true] {
+        let node = default_node();
+        let ((holder, _), term) = (lend(&node), node.vat.config().lease);
+        node.vat.links().abandon(holder.link, "the transport gave up");
+        let mut revocation = Revocation::begin(&node);
+        node.wait(term);
+        assert!(!revocation.has_returned());
+        match says_goodbye {
+            true => holder.deliver(&node, &encode(&Packet::Goodbye { reason: "over" })),
+            false => node.wait(term / 50),
+        }
+        assert!(revocation.has_returned());
+    }
+}
+
+#[test]
+fn an_unknown_gate_is_closed_and_a_repeated_hold_ends_the_link() {
+    let node = default_node();
+    let (mut holder, gate) = lend(&node);
+    holder.write(&Frame::Hold { hold: 1, gate: GateId(!gate.0) }, false);
+    assert!(holder.send(&node));
+    assert_eq!(refusal(&holder, 1), Some(ErrorKind::NotDelivered));
+    holder.write(&Frame::Hold { hold: 0, gate }, false);
+    assert!(!holder.send(&node));
+    node.assert_recovers();
+}
+
+#[test]
+fn a_gate_that_was_named_is_kept_for_a_certificate_s_lifetime() {
+    let node = default_node();
+    let (mut holder, share) = meet_share(&node, 0);
+    let gate = holder.heard.gates[0].id;
+    node.kept().gates.clear();
+    holder.write(&Frame::Release { export: share.export, count: 1 }, true);
+    outlast(node.vat.config().cert_ttl * 39 / 41, &node, &mut [&mut holder]);
+    holder.write(&Frame::Hold { hold: 0, gate }, false);
+    holder.send(&node);
+    assert_eq!(refusal(&holder, 0), None);
+
+    holder.write(&Frame::Unhold { hold: 0 }, true);
+    outlast(Duration::from_secs(2), &node, &mut [&mut holder]);
+    holder.write(&Frame::Hold { hold: 1, gate }, false);
+    holder.send(&node);
+    assert_eq!(refusal(&holder, 1), Some(ErrorKind::NotDelivered));
+}
