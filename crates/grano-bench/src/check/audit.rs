@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::claims::read_claims;
+use super::openers::Openers;
 use super::{Claim, ClaimKind, Count, Deliveries, ObjectId, Promise, Records, inbox_path};
 use crate::clock::{MILLISECOND, NEVER, Nanos, SECOND, from_seconds, to_seconds};
 use crate::plan::Plan;
@@ -46,10 +47,11 @@ struct Audit<'a> {
     /// By object and giver, the shares claimed less those received, where the giver's claims may be lost.
     /// Such a loss could leave the count of holders at zero, but not this as well.
     unmatched: BTreeMap<(u32, usize), i32>,
-    /// By object, the waits for a slow peer that have not ended.
+    /// By an object's short name, the waits for a slow peer that have not ended.
     stalls: HashMap<u32, i32>,
-    /// The originals of objects that a slow peer made again.
+    /// By serial, the short names of the originals of objects that were made again for a token.
     originals: HashMap<u32, u32>,
+    openers: Openers,
 }
 
 /// Adds to `records` the violations, leaks and reclaim times that follow from the routed claims.
@@ -57,7 +59,7 @@ struct Audit<'a> {
 pub fn audit(plan: &Plan, records: &Records, folder: &Path, end: Nanos, tolerance: Nanos) -> io::Result<()> {
     let blank = Biography { needed_until: UNSET, unneeded_from: UNSET, freed_at: UNSET, holders: Some(1) };
     let objects = records.lives.iter().map(|life| vec![blank.clone(); life.created.load(Relaxed) as usize]);
-    let (late, gaps, explained, unmatched, stalls, originals) = Default::default();
+    let (late, gaps, explained, unmatched, stalls, originals, openers) = Default::default();
     let mut audit = Audit {
         plan,
         records,
@@ -69,6 +71,7 @@ pub fn audit(plan: &Plan, records: &Records, folder: &Path, end: Nanos, toleranc
         unmatched,
         stalls,
         originals,
+        openers,
     };
     for sender in 0..plan.workload.nodes {
         let path = inbox_path(folder, records.node, sender);
@@ -92,6 +95,8 @@ impl Audit<'_> {
             ClaimKind::Declined | ClaimKind::NeverDelivered | ClaimKind::BrokenAt => {
                 self.hear_of_message(sender, claim)
             }
+            ClaimKind::Opened => self.openers.open(sender, claim),
+            ClaimKind::Closed => self.openers.close(sender, claim),
             _ => self.hear_of_object(sender, claim),
         }
     }
@@ -113,7 +118,8 @@ impl Audit<'_> {
             ClaimKind::Restored => return self.originals.extend([(claim.subject, claim.name())]),
             ClaimKind::Stalled | ClaimKind::Resumed => {
                 let change = if claim.kind == ClaimKind::Stalled { 1 } else { -1 };
-                *self.stalls.entry(claim.subject).or_default() += change;
+                let id = ObjectId { node: claim.node.into(), serial: claim.subject };
+                *self.stalls.entry(id.short_name()).or_default() += change;
                 (0, false)
             }
             ClaimKind::Shared => {
@@ -126,6 +132,8 @@ impl Audit<'_> {
             ClaimKind::Abandoned => (-1, false),
             ClaimKind::Pinned => (0, true),
             ClaimKind::Used
+            | ClaimKind::Opened
+            | ClaimKind::Closed
             | ClaimKind::Skipped
             | ClaimKind::Declined
             | ClaimKind::NeverDelivered
@@ -216,11 +224,14 @@ impl Audit<'_> {
     /// `stopped` is when the process that made the object was killed or frozen for good.
     fn judge_object(&self, id: ObjectId, object: &Biography, stopped: Option<Nanos>, end: Nanos) {
         let Some(holders) = object.holders else { return };
-        let mut shares = self.unmatched.range((id.serial, 0)..=(id.serial, usize::MAX));
-        let lost_a_holder = holders != 0 || shares.any(|(_, &unmatched)| unmatched != 0);
         let nanos = |millis: i32| Nanos::from(millis) * MILLISECOND;
         let freed = object.freed_at != UNSET;
         let lived_until = if freed { nanos(object.freed_at) } else { stopped.unwrap_or(end) };
+        let name = self.originals.get(&id.serial).copied().unwrap_or(id.short_name());
+        let mut shares = self.unmatched.range((id.serial, 0)..=(id.serial, usize::MAX));
+        let lost_a_holder = holders != 0
+            || shares.any(|(_, &unmatched)| unmatched != 0)
+            || self.openers.lost_one(name, lived_until);
         if freed {
             self.records.count(Count::Frees);
             if lived_until + self.tolerance < nanos(object.needed_until) {
@@ -229,7 +240,7 @@ impl Audit<'_> {
                     format!("object {id} was freed at {at:.3} s, though it was held until {until:.3} s")
                 });
             }
-        } else if self.is_stalled(id.serial) {
+        } else if self.is_stalled(name) {
             return;
         } else if stopped.is_none() {
             self.records.count(Count::Leaked);
@@ -237,6 +248,7 @@ impl Audit<'_> {
             return;
         }
         let mut from = nanos(object.unneeded_from).max(self.last_stall_before(lived_until)).max(0);
+        from = from.max(self.openers.last_release(name, lived_until));
         if lost_a_holder {
             from = from.max(self.last_forced_release_before(lived_until));
         }
@@ -253,9 +265,8 @@ impl Audit<'_> {
     }
 
     /// Whether a message that a slow peer has yet to take holds the object, or its sender does.
-    fn is_stalled(&self, serial: u32) -> bool {
-        let known_as = std::iter::once(&serial).chain(self.originals.get(&serial));
-        known_as.filter_map(|serial| self.stalls.get(serial)).any(|&waits| waits > 0)
+    fn is_stalled(&self, name: u32) -> bool {
+        self.stalls.get(&name).is_some_and(|&waits| waits > 0)
     }
 
     /// A holder that never said it let go was lost in some fault: the latest, for all we know.

@@ -26,7 +26,7 @@ pub enum ClaimKind {
     Released,
     /// A holder gave up, at this time, a reference that may have broken earlier.
     Abandoned,
-    /// Something uncounted, such as a token's user or a certificate never sent, held it until this time.
+    /// Something uncounted, such as a message by token or a certificate never sent, held it until this time.
     Used,
     /// A hand-off naming the object was neither redeemed nor expired at this time.
     Pinned,
@@ -36,8 +36,12 @@ pub enum ClaimKind {
     Stalled,
     /// One such wait ended at this time.
     Resumed,
-    /// It was made again for a token. The claim names the original's serial, and has no time.
+    /// It was made again for a token. The claim has the original's short name, and no time.
     Restored,
+    /// A peer began to open a token at this time. The subject is the short name of the token's object.
+    Opened,
+    /// Such a peer dropped what it had opened at this time.
+    Closed,
     /// The next message on its reference was delivered without it. The host claims this, naming the sender.
     Skipped,
     /// The sender was told that this one message was turned away, which leaves its reference working.
@@ -54,7 +58,7 @@ pub struct Claim {
     pub kind: ClaimKind,
     /// The node that can judge it.
     pub node: u16,
-    /// An object's serial, or a message's number.
+    /// An object's serial or a message's number, unless the kind says otherwise.
     pub subject: u32,
     /// A time in milliseconds, unless the kind says otherwise.
     detail: i32,

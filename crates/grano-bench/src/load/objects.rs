@@ -115,11 +115,9 @@ impl Thing {
     fn restored(id: ObjectId) -> Self {
         let run = run();
         let mut thing = Self::new(run, Role::Ordinary);
-        // No slot holds it.
+        // No slot holds it. Its openers make claims of their own.
         run.claim(Claim::on_object(ClaimKind::Abandoned, thing.id, run.now()));
-        if id.node == thing.id.node && !run.plan.workload.slow_peers.is_empty() {
-            run.claim(Claim::naming(ClaimKind::Restored, thing.id, id.serial));
-        }
+        run.claim(Claim::naming(ClaimKind::Restored, thing.id, id.short_name()));
         thing.id = id;
         thing
     }

@@ -17,7 +17,7 @@ use super::objects::{Request, Thing};
 use super::repair::RETRY;
 use super::tenant::Tenant;
 use super::{Run, Work};
-use crate::check::{Count, Kind, ObjectId, Operation, Promise, Stamp};
+use crate::check::{Claim, ClaimKind, Count, Kind, ObjectId, Operation, Promise, Stamp};
 use crate::clock::{MILLISECOND, Nanos};
 
 #[derive(Serialize, Deserialize)]
@@ -90,6 +90,32 @@ impl TokenLog {
 /// Whether the host has said that the ticket is no good, as opposed to not having been reached.
 pub fn is_refusal(error: &Error) -> bool {
     matches!(error.kind(), ErrorKind::Refused | ErrorKind::Revoked)
+}
+
+/// Tells the checker that a token's object has a holder, until this is dropped.
+struct Opening<'a>(&'a Run, &'a Token);
+
+impl<'a> Opening<'a> {
+    fn begin(run: &'a Run, token: &'a Token) -> Self {
+        let opening = Self(run, token);
+        opening.claim(ClaimKind::Opened);
+        opening
+    }
+
+    /// A keeper may be the one that serves the token.
+    fn claim(&self, kind: ClaimKind) {
+        let Self(run, token) = *self;
+        let (home, now) = (run.plan.workload.node_of(token.host), run.now());
+        for node in run.plan.workload.keepers_of(home).into_iter().flatten().chain([home]) {
+            run.claim(Claim::on_message(kind, node as u32, token.object.short_name(), now));
+        }
+    }
+}
+
+impl Drop for Opening<'_> {
+    fn drop(&mut self) {
+        self.claim(ClaimKind::Closed);
+    }
 }
 
 impl Run {
@@ -174,6 +200,8 @@ impl Run {
 
     async fn open_and_call(&'static self, peer: &Peer, token: &Token, forbidden: bool) -> Result<()> {
         let _stall = self.stall(token.host, token.object);
+        // A revoked token holds nothing.
+        let _opening = (!forbidden).then(|| Opening::begin(self, token));
         let live = peer.open::<Thing>(&token.ticket);
         let result = self.call_by_token(&live, token, forbidden).await;
         self.count_drop(self.now());
@@ -228,7 +256,7 @@ impl Run {
         let token = holdings.tokens.swap_remove(index);
         let operation = self.begin_open(&token, scheduled);
         self.work(Work::Call, async move {
-            let _stall = self.stall(token.host, token.object);
+            let _held = (self.stall(token.host, token.object), Opening::begin(self, &token));
             let opened = tenant.peer().open::<Thing>(&token.ticket).await;
             let desk = tenant.holdings.lock().desk_of(token.host).cloned();
             match (opened, desk) {
@@ -237,7 +265,7 @@ impl Run {
                 }
                 (opened, _) => self.end_open(&operation, &token, &opened.map(drop)),
             }
-            tenant.holdings.lock().tokens.push(token);
+            tenant.holdings.lock().tokens.push(token.clone());
         });
         true
     }
