@@ -131,6 +131,24 @@ fn catches_an_object_freed_while_held() {
     catches("P4");
 }
 
+/// Every shared reference is dropped on arrival, so that no call shows whether it worked.
+const UNUSED_GIFTS: [&str; 3] = ["lifetime_mix = [[1, -1]]", "cascades = []", "duration_s = 6"];
+
+#[test]
+fn catches_an_object_freed_under_a_hand_off_that_is_never_used() {
+    fails_with("FreedInHandOff", &UNUSED_GIFTS, &["P4"]);
+}
+
+#[test]
+fn a_hand_off_that_expired_before_it_arrived_holds_nothing() {
+    let late =
+        ["cert_ttl_s = 1", "give_away_prob = 1", "probe_rate = 0", "faults = [[1, 'pause', [1], 3.5, 0]]"];
+    let overrides = [&UNUSED_GIFTS[..], &late].concat();
+    let (report, _) = report_of(&mut bench(TempDir::new().unwrap().path(), "run", &overrides));
+    assert_eq!(report["violations"], json!({"P1": 0, "P2": 0, "P3": 0, "P4": 0, "P5": 0}));
+    assert!(number(&report["checked"]["shares"]) > 0 && number(&report["checked"]["frees"]) > 0);
+}
+
 #[test]
 fn catches_a_revocation_that_was_only_acknowledged() {
     catches("P5");

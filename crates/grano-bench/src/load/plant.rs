@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use super::Run;
 use super::objects::Request;
+use super::shares::Generation;
 use crate::clock::{SECOND, from_seconds};
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -22,6 +23,8 @@ pub enum Plant {
     P4,
     /// A revocation is acknowledged, but not made.
     P5,
+    /// An object is freed before its hand-off arrives.
+    FreedInHandOff,
     /// One in 200 one-way messages is lost.
     LostOneWay,
     /// One in 200 hand-offs is refused.
@@ -58,6 +61,15 @@ impl Run {
                 other.reference = held.reference.clone();
                 // Long enough for the release, and for any certificate that names the object.
                 self.sleep(from_seconds(self.plan.workload.cert_ttl_s) + 5 * SECOND).await;
+            }
+            Some(Plant::FreedInHandOff) => {
+                other.reference = held.reference.clone();
+                // Long enough for the release, and short enough to share before the drain.
+                self.sleep_until(self.plan.load_end() - 2 * SECOND).await;
+                self.give_onward(tenant, &mut other, Generation::ROOT, self.now());
+                self.release(tenant.index, held);
+                // Only the recipient says that the object was needed.
+                return self.disown(tenant.index, &other.label, false, self.now());
             }
             _ => {}
         }

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytemuck::{Pod, Zeroable};
 use fastrand::Rng;
+use futures_util::FutureExt;
 use grano::{Error, ErrorKind, Ref};
 use serde_json::json;
 
@@ -15,7 +16,7 @@ use super::{Plant, Run, Work, exponential};
 use crate::check::{
     Claim, ClaimKind, Count, Kind, Latency, ObjectId, Operation, Promise, Sample, TimedShare,
 };
-use crate::clock::{Nanos, from_seconds};
+use crate::clock::{NEVER, Nanos, from_seconds};
 use crate::workload::{Cascade, WARM_UP_S, Workload};
 
 /// What travels with a shared reference.
@@ -24,6 +25,8 @@ use crate::workload::{Cascade, WARM_UP_S, Workload};
 pub struct Gift {
     /// Its peers are Alice, Bob and the host.
     operation: Operation,
+    /// The hand-off has surely not expired before this. It is long past if Alice's reference may have broken.
+    unexpired_until: Nanos,
     object: ObjectId,
     generation: Generation,
     /// The number of the write that Alice sent first, or 0.
@@ -32,7 +35,7 @@ pub struct Gift {
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
-struct Generation {
+pub(super) struct Generation {
     /// 1 for a root share. In a cascade it is the level, and level 0 is no share.
     depth: u16,
     /// 0, or one more than the index of the cascade.
@@ -40,7 +43,7 @@ struct Generation {
 }
 
 impl Generation {
-    const ROOT: Self = Self { depth: 1, cascade: 0 };
+    pub const ROOT: Self = Self { depth: 1, cascade: 0 };
 
     fn next(self) -> Self {
         Self { depth: self.depth + 1, ..self }
@@ -119,7 +122,8 @@ impl Run {
                 "object": object.to_string(), "scheduled": scheduled, "depth": generation.depth,
                 "write": write})
         });
-        let gift = Padded { header: Gift { operation, object, generation, write }, size: 0 };
+        let unexpired_until = self.unexpired_until(alice, held);
+        let gift = Padded { header: Gift { operation, unexpired_until, object, generation, write }, size: 0 };
         let sent = desk.oneway().accept(&held.reference, gift);
         let now = self.now();
         // A send that fails may have got as far as making its certificate.
@@ -129,6 +133,15 @@ impl Run {
             Ok(()) => _ = self.claim_stalled(bob.peer, object),
             Err(error) => self.end_share(&operation, kind, Some(&error), None, now),
         }
+    }
+
+    fn unexpired_until(&self, alice: u32, held: &Held) -> Nanos {
+        let now = self.now();
+        if Ref::failure(&held.reference).is_some() || self.is_stale(alice, &held.label, now) {
+            return -NEVER;
+        }
+        // The expiry counts from the host's last stamp that Alice saw, which may be a little old.
+        now + from_seconds(self.plan.workload.cert_ttl_s / 2.0)
     }
 
     /// Bob's first call has been delivered. Only a break of Alice's reference excuses a missing write,
@@ -154,7 +167,13 @@ impl Run {
         if self.index == host || bob_is_there { 0 } else { from_seconds(workload.cert_ttl_s) }
     }
 
-    fn give_onward(&self, tenant: &Tenant, held: &mut Held, generation: Generation, scheduled: Nanos) {
+    pub(super) fn give_onward(
+        &self,
+        tenant: &Tenant,
+        held: &mut Held,
+        generation: Generation,
+        scheduled: Nanos,
+    ) {
         let holdings = &mut *tenant.holdings.lock();
         if !self.is_draining(scheduled)
             && let Some(bob) = holdings.pick_recipient(held.label.host)
@@ -200,7 +219,7 @@ impl Run {
         let mean_s = workload.lifetime_mix[self.lifetimes.draw(&mut holdings.random)].mean_s;
         if mean_s < 0.0 && gift.generation.cascade == 0 {
             self.excuse(&operation, kind, now);
-            return self.disown(bob.index, &label, operation.must_succeed(self.plan, now), now);
+            return self.drop_on_arrival(bob, held, &gift, now);
         }
         let (scheduled, stale) = (operation.scheduled, operation.is_stale().into());
         let write = (gift.write != 0).then_some(Write { scheduled, alice, host, number: gift.write, stale });
@@ -223,9 +242,27 @@ impl Run {
             self.end_share(&operation, kind, result.as_ref().err(), Some(&arrival), now);
             match result {
                 Ok(()) => self.after_first_reply(bob, held, &arrival, now),
-                Err(_) => self.after_failed_hand_off(bob, held, &operation, kind, now),
+                Err(_) => self.after_failed_hand_off(bob, held, &gift, kind, now),
             }
         });
+    }
+
+    /// Bob's session holds the object only if the hand-off is over and has worked. Until then the
+    /// certificate does, and that may have expired while the message waited.
+    fn drop_on_arrival(&self, bob: &Tenant, held: Held, gift: &Gift, now: Nanos) {
+        let is_healthy = gift.operation.must_succeed(self.plan, now);
+        let works = matches!(held.reference.resolved().now_or_never(), Some(Ok(_)))
+            && Ref::failure(&held.reference).is_none();
+        if is_healthy && !works {
+            self.claim_pinned(gift, now);
+        }
+        self.disown(bob.index, &held.label, is_healthy && works, now);
+    }
+
+    fn claim_pinned(&self, gift: &Gift, now: Nanos) {
+        if gift.unexpired_until != -NEVER {
+            self.claim(Claim::on_object(ClaimKind::Pinned, gift.object, now.min(gift.unexpired_until)));
+        }
     }
 
     fn end_share(
@@ -274,16 +311,14 @@ impl Run {
 
     /// If the hand-off set out between healthy peers, its certificate pinned the object, whatever
     /// has become of Alice since.
-    fn after_failed_hand_off(&self, bob: &Tenant, held: Held, operation: &Operation, kind: Kind, now: Nanos) {
-        let (schedule, sent) = (&self.plan.schedule, operation.scheduled);
+    fn after_failed_hand_off(&self, bob: &Tenant, held: Held, gift: &Gift, kind: Kind, now: Nanos) {
+        let (schedule, operation, sent) = (&self.plan.schedule, &gift.operation, gift.operation.scheduled);
         if kind == Kind::Share
             && !operation.is_stale()
             && !schedule.excuses(&operation.peers, sent, sent)
             && !schedule.excuses(&operation.peers[1..], sent, now)
         {
-            // The expiry counts from the host's last stamp that Alice saw, which may be a little old.
-            let surely_unexpired = sent + from_seconds(self.plan.workload.cert_ttl_s / 2.0);
-            self.claim(Claim::on_object(ClaimKind::Pinned, held.label.object(), now.min(surely_unexpired)));
+            self.claim_pinned(gift, now);
         }
         bob.holdings.lock().forget_host(held.label.host);
         self.disown(bob.index, &held.label, false, now);
