@@ -10,9 +10,9 @@ use crate::clock::{MILLISECOND, NEVER, Nanos, SECOND, from_seconds};
 use crate::workload::{Burst, Weighted, Workload};
 
 const LONGEST_SLEEP: Nanos = 20 * MILLISECOND;
-/// The generator lets the node's other work run after this many arrivals of a kind. It then waits
+/// The generator lets the node's other work run after this many arrivals. It then waits
 /// behind every busy peer, so a small batch would let a loaded node slow down its own load.
-const BATCH: usize = 4096;
+const BATCH: u64 = 8192;
 /// Arrivals still unissued this long after the load's end are missed.
 const GRACE: Nanos = SECOND / 4;
 /// A node with more arrivals a second than this runs several generators.
@@ -98,6 +98,37 @@ struct Stream {
     due: Nanos,
 }
 
+struct Arrival {
+    source: Source,
+    due: Nanos,
+    /// Each arrival gets a generator of its own, so that skipping one changes no other.
+    random: Rng,
+}
+
+/// Arrivals of all kinds in order of time, so that a generator which is late still issues the workload's mix.
+struct Timetable([Stream; Source::ALL.len()]);
+
+impl Timetable {
+    fn new(mut process: impl FnMut(Source) -> Process) -> Self {
+        Self(Source::ALL.map(|source| {
+            let mut process = process(source);
+            Stream { source, due: process.next(), process }
+        }))
+    }
+
+    fn next_due(&self) -> Nanos {
+        self.0.iter().map(|stream| stream.due).fold(NEVER, Nanos::min)
+    }
+
+    fn pop_due(&mut self, now: Nanos) -> Option<Arrival> {
+        let stream = self.0.iter_mut().min_by_key(|stream| stream.due).filter(|stream| stream.due <= now)?;
+        let arrival =
+            Arrival { source: stream.source, due: stream.due, random: stream.process.random.fork() };
+        stream.due = stream.process.next();
+        Some(arrival)
+    }
+}
+
 struct Lane {
     run: &'static Run,
     tenants: Vec<&'static Tenant>,
@@ -105,7 +136,7 @@ struct Lane {
     rows: Weighted,
     hot_objects: Weighted,
     hosts: Weighted,
-    streams: Vec<Stream>,
+    timetable: Timetable,
     /// Arrivals before this fell to an earlier life of the node, or to none.
     running_since: Nanos,
 }
@@ -118,11 +149,9 @@ impl Run {
         let total: f64 = Source::ALL.iter().map(|source| source.rate(workload, weight)).sum();
         let lanes = (total / LANE_RATE).ceil().clamp(1.0, 64.0) as u64;
         let lane = |number| {
-            let stream = |source: Source| {
+            let process = |source: Source| {
                 let random = workload.random(&format!("{source:?} {number}"), self.index as u64);
-                let mut process =
-                    Process::new(workload, source, source.rate(workload, weight) / lanes as f64, random);
-                Stream { source, due: process.next(), process }
+                Process::new(workload, source, source.rate(workload, weight) / lanes as f64, random)
             };
             let lane = Lane {
                 run: self,
@@ -133,7 +162,7 @@ impl Run {
                     (1..=workload.hot_objects.count).map(|rank| 1.0 / f64::from(rank)),
                 ),
                 hosts: Weighted::new(graph.weights.iter().copied()),
-                streams: Source::ALL.map(stream).into(),
+                timetable: Timetable::new(process),
                 running_since: if self.life == 0 { 0 } else { self.now() },
             };
             self.spawn(lane.run())
@@ -150,52 +179,46 @@ impl Lane {
         let (run, end) = (self.run, self.run.plan.load_end());
         loop {
             let now = run.now();
-            let caught_up = self.issue_due(now, now > end + GRACE) & run.do_chores(now, BATCH);
+            let caught_up = self.issue_due(now, now > end + GRACE) & run.do_chores(now, 4096);
             if !caught_up {
                 futures_lite::future::yield_now().await;
             } else if now >= end {
                 return;
             } else {
-                let dues = self.streams.iter().map(|stream| stream.due);
-                run.sleep_until(dues.fold(end.min(now + LONGEST_SLEEP), Nanos::min)).await;
+                run.sleep_until(self.timetable.next_due().min(end).min(now + LONGEST_SLEEP)).await;
             }
         }
     }
 
-    /// Issues up to a batch of each stream's due arrivals, and says whether that was all of them.
+    /// Issues up to a batch of due arrivals, and says whether that was all of them.
     fn issue_due(&mut self, now: Nanos, too_late: bool) -> bool {
-        let (mut scheduled, mut issued, mut down) = (0, 0, 0);
-        for index in 0..self.streams.len() {
-            for _ in 0..BATCH {
-                let due = self.streams[index].due;
-                if due > now {
-                    break;
-                }
-                let stream = &mut self.streams[index];
-                // Each arrival gets a generator of its own, so that skipping one changes no other.
-                let (source, mut random) = (stream.source, stream.process.random.fork());
-                stream.due = stream.process.next();
-                let schedule = &self.run.plan.schedule;
-                if due < self.running_since || schedule.is_stopped(self.run.index, due) {
-                    down += u64::from(schedule.life(self.run.index, due) == self.run.life);
-                    continue;
-                }
-                scheduled += 1;
-                if too_late {
-                    continue;
-                }
-                match self.issue(source, due, &mut random) {
-                    true => issued += 1,
-                    false => self.run.records.count(Count::NothingEligible),
-                }
+        let (run, schedule) = (self.run, &self.run.plan.schedule);
+        let (mut scheduled, mut issued, mut idle, mut down) = (0, 0, 0, 0);
+        while issued + idle < BATCH
+            && let Some(Arrival { source, due, mut random }) = self.timetable.pop_due(now)
+        {
+            if due < self.running_since || schedule.is_stopped(run.index, due) {
+                down += u64::from(schedule.life(run.index, due) == run.life);
+                continue;
+            }
+            scheduled += 1;
+            if too_late {
+                continue;
+            }
+            match self.issue(source, due, &mut random) {
+                true => issued += 1,
+                false => idle += 1,
             }
         }
-        for (count, amount) in
-            [(Count::Scheduled, scheduled), (Count::Issued, issued), (Count::SkippedWhileDown, down)]
-        {
-            self.run.records.add(count, amount);
+        for (count, amount) in [
+            (Count::Scheduled, scheduled),
+            (Count::Issued, issued),
+            (Count::NothingEligible, idle),
+            (Count::SkippedWhileDown, down),
+        ] {
+            run.records.add(count, amount);
         }
-        self.streams.iter().all(|stream| stream.due > now)
+        self.timetable.next_due() > now
     }
 
     fn issue(&self, source: Source, due: Nanos, random: &mut Rng) -> bool {
@@ -222,6 +245,20 @@ impl Lane {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_late_generator_takes_the_workloads_mix_in_order_of_time() {
+        let text = "peers = 2\nobjects = 2\nmsg_rate = 90000\nshare_rate = 10000\nduration_s = 3";
+        let workload = Workload::parse(text, &[]).unwrap();
+        let mut timetable = Timetable::new(|source| {
+            let random = workload.random(&format!("{source:?}"), 0);
+            Process::new(&workload, source, source.rate(&workload, 1.0), random)
+        });
+        let batch: Vec<_> = (0..BATCH).map(|_| timetable.pop_due(2 * SECOND).unwrap()).collect();
+        assert!(batch.is_sorted_by_key(|arrival| arrival.due));
+        let shares = batch.iter().filter(|arrival| arrival.source == Source::Share).count();
+        assert!((shares as f64 / BATCH as f64 - 0.1).abs() < 0.015, "{shares}");
+    }
 
     #[test]
     fn arrivals_follow_the_rate_and_the_bursts() {
