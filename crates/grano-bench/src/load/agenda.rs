@@ -4,11 +4,17 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 
+use grano::Task;
 use parking_lot::Mutex;
 
 use super::Run;
 use super::tenant::Tenant;
 use crate::clock::{MILLISECOND, Nanos};
+
+/// Chores in one job. Arrivals and replies wait for a whole job.
+const BATCH: usize = 64;
+/// While no chore is due, one repairer after another looks this often.
+const LOOK: Nanos = 5 * MILLISECOND;
 
 /// Each names the serial of the object that it is meant for, since the place may have been reused.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,9 +55,28 @@ impl Run {
         }
     }
 
-    /// Does up to `limit` chores that are due, and says whether that was all of them.
-    pub(super) fn do_chores(&'static self, now: Nanos, limit: usize) -> bool {
-        for _ in 0..limit {
+    /// Starts the tasks that do all chores of the load, each when it is due.
+    pub(super) fn start_chores(&'static self) -> Vec<Task<()>> {
+        let members = &self.repairers.members;
+        let round = LOOK * members.len() as Nanos;
+        let keep_up = move |offset: Nanos| async move {
+            loop {
+                let now = self.now();
+                if !self.do_chores(now) {
+                    futures_lite::future::yield_now().await;
+                } else if self.is_draining(now) {
+                    return;
+                } else {
+                    self.sleep_until(now + round - (now - offset).rem_euclid(round)).await;
+                }
+            }
+        };
+        (0..).zip(members).map(|(turn, peer)| peer.spawn(keep_up(turn * LOOK))).collect()
+    }
+
+    /// Does a batch of the chores that are due, and says whether that was all of them.
+    fn do_chores(&'static self, now: Nanos) -> bool {
+        for _ in 0..BATCH {
             let Some(Row { peer, place, chore, .. }) = self.agenda.pop_due(now) else { return true };
             let (tenant, place) = (self.tenant(peer), place as usize);
             let mut holdings = tenant.holdings.lock();

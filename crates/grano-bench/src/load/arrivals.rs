@@ -142,7 +142,7 @@ struct Lane {
 }
 
 impl Run {
-    /// Issues this node's arrivals until the load ends.
+    /// Issues this node's arrivals, and does its chores, until the load ends.
     pub async fn generate(&'static self) {
         let (workload, graph) = (&self.plan.workload, &self.plan.graph);
         let weight = graph.weight_of_node(workload, self.index);
@@ -165,11 +165,12 @@ impl Run {
                 timetable: Timetable::new(process),
                 running_since: if self.life == 0 { 0 } else { self.now() },
             };
-            self.spawn(lane.run())
+            // On a peer of its own, it waits behind no other task.
+            self.node.transient_peer().spawn(lane.run())
         };
         self.schedule_cascades();
-        for lane in (0..lanes).map(lane).collect::<Vec<_>>() {
-            self.must("generating the load", lane.await);
+        for task in (0..lanes).map(lane).chain(self.start_chores()).collect::<Vec<_>>() {
+            self.must("generating the load", task.await);
         }
     }
 }
@@ -179,8 +180,7 @@ impl Lane {
         let (run, end) = (self.run, self.run.plan.load_end());
         loop {
             let now = run.now();
-            let caught_up = self.issue_due(now, now > end + GRACE) & run.do_chores(now, 4096);
-            if !caught_up {
+            if !self.issue_due(now, now > end + GRACE) {
                 futures_lite::future::yield_now().await;
             } else if now >= end {
                 return;

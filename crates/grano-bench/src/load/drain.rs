@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use super::repair::ALL;
 use super::{Run, Work};
 use crate::check::{Phase, Promise};
 use crate::clock::{MILLISECOND, Nanos, SECOND, from_seconds};
@@ -27,12 +28,13 @@ impl Run {
     pub async fn drain(&'static self) {
         let workload = &self.plan.workload;
         let deadline = self.last_verdict();
-        let calls_ended = || self.unfinished(Work::Call) + self.unfinished(Work::FirstCall) == 0;
+        let calls_ended =
+            || [Work::Call, Work::Repair, Work::FirstCall].map(|work| self.unfinished(work)) == [0; 3];
 
         self.wait_for(self.now() + 2 * SECOND, calls_ended).await;
         let release_all = async move {
             for tenant in self.all_tenants() {
-                self.visit_places(tenant, |holdings, place| {
+                self.visit_places(tenant, ALL, |holdings, place| {
                     holdings.take(place).into_iter().for_each(|held| self.release(tenant.index, held));
                 })
                 .await;
@@ -58,9 +60,11 @@ impl Run {
         if workload.slow_peers.iter().any(|slow| slow.at_s + slow.for_s > f64::from(workload.duration_s)) {
             return;
         }
-        for (work, promise, what) in
-            [(Work::Call, Promise::P2, "call"), (Work::FirstCall, Promise::P3, "hand-off")]
-        {
+        for (work, promise, what) in [
+            (Work::Call, Promise::P2, "call"),
+            (Work::Repair, Promise::P2, "repair"),
+            (Work::FirstCall, Promise::P3, "hand-off"),
+        ] {
             for _ in 0..self.unfinished(work) {
                 self.records.violation(promise, || {
                     format!("a {what} neither worked nor failed by the end of the drain")

@@ -159,7 +159,7 @@ impl Office {
         if life > *neighbour.life.borrow() {
             run.harness.learn_desks(node, desks);
             neighbour.life.send_replace(life);
-            run.spawn(run.condemn_earlier_lives(node, life));
+            run.repairers.next().spawn(run.condemn_earlier_lives(node, life));
         }
     }
 

@@ -142,7 +142,7 @@ impl Run {
                 match result {
                     Ok(()) => self.records.count(Count::MessagesDone),
                     // A call that fails at once gets here with the holdings still locked.
-                    Err(_) => _ = self.spawn(async move { self.inspect(tenant, place..place + 1) }),
+                    Err(_) => _ = self.repairers.next().spawn(self.inspect(tenant, place..place + 1)),
                 }
                 drop(pending);
             });

@@ -15,6 +15,8 @@ use crate::clock::{Nanos, SECOND};
 const REPAIR_SPREAD: Nanos = 10 * SECOND;
 /// The wait between tries of a repair step.
 pub const RETRY: Nanos = SECOND;
+/// Every place that a peer has.
+pub const ALL: Range<usize> = 0..usize::MAX;
 
 impl Run {
     fn repair_time(&self) -> Nanos {
@@ -35,15 +37,15 @@ impl Run {
     }
 
     /// Looks for broken references in those places.
-    pub(super) fn inspect(&self, tenant: &Tenant, places: Range<usize>) {
-        let mut holdings = tenant.holdings.lock();
-        for place in places {
+    pub(super) async fn inspect(&self, tenant: &Tenant, places: Range<usize>) {
+        self.visit_places(tenant, places, |holdings, place| {
             holdings.get(place).into_iter().for_each(|held| self.condemn_if_broken(tenant, place, held));
-        }
+        })
+        .await;
     }
 
     /// `node` has announced that it restarted. Only objects of its new life can still be reached.
-    pub async fn condemn_earlier_lives(&'static self, node: usize, life: usize) {
+    pub(super) async fn condemn_earlier_lives(&'static self, node: usize, life: usize) {
         let first_serial = life as u32 * self.plan.numbers_per_life(node);
         let is_lost = |label: &Label| {
             let object = label.object();
@@ -51,25 +53,31 @@ impl Run {
             self.plan.workload.node_of(label.host) == node && !of_new_life && !label.is_condemned()
         };
         for tenant in self.all_tenants() {
-            self.visit_places(tenant, |holdings, place| {
+            self.visit_places(tenant, ALL, |holdings, place| {
                 if let Some(held) = holdings.get(place).filter(|held| is_lost(&held.label)) {
                     self.condemn(tenant, place, held);
                 }
             })
             .await;
+            futures_lite::future::yield_now().await;
         }
     }
 
-    /// Visits all of a peer's places, a slice at a time, so that the node's other work goes on.
-    pub(super) async fn visit_places(&self, tenant: &Tenant, mut visit: impl FnMut(&mut Holdings, usize)) {
+    /// Visits a peer's places, a slice at a time, so that the node's other work goes on.
+    pub(super) async fn visit_places(
+        &self,
+        tenant: &Tenant,
+        places: Range<usize>,
+        mut visit: impl FnMut(&mut Holdings, usize),
+    ) {
         const SLICE: usize = 512;
-        let places = tenant.holdings.lock().places();
-        for start in places.clone().step_by(SLICE) {
-            {
-                let mut holdings = tenant.holdings.lock();
-                (start..places.end.min(start + SLICE)).for_each(|place| visit(&mut holdings, place));
+        let end = places.end.min(tenant.holdings.lock().place_count());
+        for start in (places.start..end).step_by(SLICE) {
+            if start > places.start {
+                futures_lite::future::yield_now().await;
             }
-            futures_lite::future::yield_now().await;
+            let mut holdings = tenant.holdings.lock();
+            (start..end.min(start + SLICE)).for_each(|place| visit(&mut holdings, place));
         }
     }
 
@@ -79,7 +87,7 @@ impl Run {
         let operation = self.begin(Kind::Upkeep, self.now(), peers, true);
         let reply = self.small_call(tenant.index, &mut old, None);
         self.release(tenant.index, old);
-        self.work(Work::Call, async move {
+        self.work(Work::Repair, async move {
             let result = reply.await;
             self.end(&operation, Kind::Upkeep, result.as_ref().err(), self.now());
         });
@@ -90,7 +98,7 @@ impl Run {
 
     /// After a restart, each of the peer's slots and hot references is refilled at its own time.
     pub(super) async fn schedule_rebuild(&self, tenant: &Tenant) {
-        self.visit_places(tenant, |holdings, place| {
+        self.visit_places(tenant, ALL, |holdings, place| {
             if holdings.is_slot(place) || (holdings.is_hot(place) && place != tenant.index as usize) {
                 self.schedule_chore(self.repair_time(), tenant, place, Chore::Refill);
             }
@@ -124,7 +132,7 @@ impl Run {
         reply: impl Future<Output = Result<(Ref<Thing>, ObjectId)>> + Send + 'static,
     ) {
         let operation = self.begin(Kind::Upkeep, self.now(), [tenant.index, host, host], stale);
-        self.work(Work::Call, async move {
+        self.work(Work::Repair, async move {
             let result = reply.await;
             let now = self.now();
             self.end(&operation, Kind::Upkeep, result.as_ref().err(), now);
@@ -177,7 +185,8 @@ impl Run {
                 .map(|(desk, era)| (desk.broken(), *era));
             if let Some((broken, era)) = watch {
                 tokio::select! {
-                    _ = broken => self.inspect(tenant, slots.clone()),
+                    // The slots are searched beside the reopening, which must not wait for that.
+                    _ = broken => drop(self.repairers.next().spawn(self.inspect(tenant, slots.clone()))),
                     _ = restarts.changed() => {}
                 }
                 if self.is_draining(self.now()) {
@@ -195,7 +204,7 @@ impl Run {
 
     async fn reopen_desk(&'static self, tenant: &Tenant, contact: usize, host: u32) {
         while !self.is_draining(self.now()) {
-            let _pending = self.pending(Work::Call);
+            let _pending = self.pending(Work::Repair);
             let operation = self.begin(Kind::Upkeep, self.now(), [tenant.index, host, host], false);
             let result = self.open_desk(tenant, contact).await;
             self.end(&operation, Kind::Upkeep, result.as_ref().err(), self.now());

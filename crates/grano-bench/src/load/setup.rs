@@ -123,7 +123,7 @@ impl Run {
 
     fn tend_desks(&'static self) {
         for (tenant, contact) in self.all_contacts() {
-            self.spawn(self.tend_desk(tenant, contact));
+            self.repairers.next().spawn(self.tend_desk(tenant, contact));
         }
     }
 

@@ -144,8 +144,8 @@ impl Holdings {
         self.slots.contains(&place)
     }
 
-    pub fn places(&self) -> Range<usize> {
-        0..self.places.len()
+    pub fn place_count(&self) -> usize {
+        self.places.len()
     }
 
     pub fn get(&mut self, place: usize) -> Option<&mut Held> {
