@@ -10,7 +10,7 @@ use grano::Node;
 use crate::WorkloadArgs;
 use crate::check::{ClaimLog, History, Phase, Records};
 use crate::clock::{Clock, MILLISECOND, duration, from_seconds};
-use crate::load::{Harness, Parts, Plant, Roster, Run, TokenLog, register_objects};
+use crate::load::{Harness, Parts, Rig, Roster, Run, TokenLog, register_objects};
 use crate::plan::Plan;
 
 /// What a supervisor tells the node processes that it starts.
@@ -31,8 +31,8 @@ pub struct Args {
     folder: PathBuf,
     #[arg(long)]
     history: Option<PathBuf>,
-    #[arg(long)]
-    plant: Option<Plant>,
+    #[command(flatten)]
+    rig: Rig,
 }
 
 /// The file in the shared folder from which the run's keys are derived.
@@ -54,7 +54,7 @@ pub fn run(args: Args) -> Result<()> {
         data: &args.data,
         folder: &args.folder,
         history: args.history.as_deref(),
-        plant: args.plant,
+        rig: args.rig,
     };
     runtime()?.block_on(async {
         let run = launch.start().await?;
@@ -83,7 +83,7 @@ pub struct Launch<'a> {
     /// Where the checker's files go.
     pub folder: &'a Path,
     pub history: Option<&'a Path>,
-    pub plant: Option<Plant>,
+    pub rig: Rig,
 }
 
 impl Launch<'_> {
@@ -124,7 +124,7 @@ impl Launch<'_> {
             tokens,
             history,
             life,
-            plant: self.plant,
+            rig: self.rig,
             harness: Harness::new(&node, roster, index),
             node,
         });

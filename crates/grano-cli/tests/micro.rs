@@ -67,6 +67,24 @@ fn overload_finds_a_peak_and_breaks_no_reference_or_asks_for_more_cores() {
         assert!(figures["peak_per_s"].as_f64() > Some(0.0), "{figures}");
         assert!(figures["goodput_2x"].is_f64() && figures["goodput_5x"].is_f64(), "{figures}");
         assert_eq!(figures["broken_refs"], 0);
+        let count = |field| figures["burst_5x"][field].as_u64().unwrap();
+        assert!((1..count("arrivals")).contains(&count("dropped_arrivals")), "{figures}");
+    } else {
+        assert!(String::from_utf8_lossy(&bench(args).output().unwrap().stderr).contains("4 cores"));
+    }
+}
+
+#[test]
+fn hotspot_saturates_one_host_and_breaks_no_reference_or_asks_for_more_cores() {
+    let args = "micro hotspot --size 40 --seconds 1";
+    if allowed_cores() > 4 {
+        let figures = figures(args);
+        // One core runs at most 16,667 methods of 60 µs a second, and a reading may come late.
+        assert!((1.0..25_000.0).contains(&figures["peak_per_s"].as_f64().unwrap()), "{figures}");
+        for calls in ["calls", "bystander_calls"] {
+            assert!(figures["burst_2x"][calls]["succeeded"].as_u64() > Some(0), "{figures}");
+        }
+        assert_eq!(figures["broken_refs"], 0);
     } else {
         assert!(String::from_utf8_lossy(&bench(args).output().unwrap().stderr).contains("4 cores"));
     }

@@ -130,12 +130,14 @@ impl Kind {
         Self::Revoke,
         Self::Save,
         Self::Upkeep,
+        Self::BusyCall,
     ];
 
     pub fn latency(self) -> Option<Latency> {
         match self {
             Self::Share => Some(Latency::Share),
             Self::Call => Some(Latency::Call),
+            Self::BusyCall => Some(Latency::BusyCall),
             Self::Mint => Some(Latency::Mint),
             Self::Open => Some(Latency::Open),
             Self::Revoke => Some(Latency::Revoke),

@@ -36,6 +36,8 @@ indices! {
         /// Arrivals of running peers.
         Scheduled,
         Issued, NothingEligible, SkippedWhileDown,
+        /// Those that the generator reached too late to issue.
+        Dropped,
         BystanderErrors, BystanderBrokenRefs, Leaked,
         TicketsTried, TicketsLost, TicketsRevived, TicketsUncertain,
         Decrements, DecrementPackets, CpuMicros,
@@ -63,12 +65,14 @@ indices! {
         NearShare, Call, OneWay, Mint, Open, Revoke, Save,
         /// Refills, re-exports and repairs.
         Upkeep,
+        /// A call to the host that `micro hotspot` overloads.
+        BusyCall,
     }
 }
 
 indices! {
     Latency {
-        Share, Call, Mint, Open, Revoke, WarmExcess, ColdExcess,
+        Share, Call, BusyCall, Mint, Open, Revoke, WarmExcess, ColdExcess,
         /// The excess of shares whose recipient's node had a link to the host's, and of the others.
         KnownLinkExcess,
         NewLinkExcess,

@@ -147,7 +147,11 @@ impl Run {
         let (workload, graph) = (&self.plan.workload, &self.plan.graph);
         let weight = graph.weight_of_node(workload, self.index);
         let total: f64 = Source::ALL.iter().map(|source| source.rate(workload, weight)).sum();
-        let lanes = (total / LANE_RATE).ceil().clamp(1.0, 64.0) as u64;
+        let lanes = if self.is_busy_host(self.index) {
+            0
+        } else {
+            (total / LANE_RATE).ceil().clamp(1.0, 64.0) as u64
+        };
         let lane = |number| {
             let process = |source: Source| {
                 let random = workload.random(&format!("{source:?} {number}"), self.index as u64);
@@ -194,6 +198,7 @@ impl Lane {
     fn issue_due(&mut self, now: Nanos, too_late: bool) -> bool {
         let (run, schedule) = (self.run, &self.run.plan.schedule);
         let (mut scheduled, mut issued, mut idle, mut down) = (0, 0, 0, 0);
+        let mut oldest = if too_late { NEVER } else { run.oldest_worth_issuing() };
         while issued + idle < BATCH
             && let Some(Arrival { source, due, mut random }) = self.timetable.pop_due(now)
         {
@@ -202,18 +207,20 @@ impl Lane {
                 continue;
             }
             scheduled += 1;
-            if too_late {
+            if due < oldest {
                 continue;
             }
             match self.issue(source, due, &mut random) {
                 true => issued += 1,
                 false => idle += 1,
             }
+            oldest = run.oldest_worth_issuing();
         }
         for (count, amount) in [
             (Count::Scheduled, scheduled),
             (Count::Issued, issued),
             (Count::NothingEligible, idle),
+            (Count::Dropped, scheduled - issued - idle),
             (Count::SkippedWhileDown, down),
         ] {
             run.records.add(count, amount);

@@ -121,6 +121,8 @@ impl Run {
         };
         let peers = [tenant.index, held.label.host, held.label.host];
         let stale = self.is_stale(tenant.index, &held.label, scheduled);
+        let kind =
+            if self.is_busy_host(held.label.object().node as usize) { Kind::BusyCall } else { Kind::Call };
         for _ in 0..row.train {
             let Ok(reply_bytes) = u32::try_from(row.reply_bytes) else {
                 if self.tell(tenant.index, held, row.request_bytes, scheduled, true).is_none() {
@@ -129,7 +131,7 @@ impl Run {
                 continue;
             };
             let stamp = self.stamp(tenant.index, held);
-            let operation = self.begin(Kind::Call, scheduled, peers, stale);
+            let operation = self.begin(kind, scheduled, peers, stale);
             let request = Request { stamp, reply_bytes };
             let reply = held.reference.call(Padded { header: request, size: row.request_bytes });
             let pending = self.pending(Work::Call);
@@ -138,7 +140,7 @@ impl Run {
                     reply = Err(Error::new(ErrorKind::Invalid, "planted"));
                 }
                 let result = self.check_reply(&request, reply);
-                self.end(&operation, Kind::Call, result.as_ref().err(), self.now());
+                self.end(&operation, kind, result.as_ref().err(), self.now());
                 match result {
                     Ok(()) => self.records.count(Count::MessagesDone),
                     // A call that fails at once gets here with the holdings still locked.

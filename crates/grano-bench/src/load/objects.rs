@@ -148,6 +148,7 @@ impl Thing {
             json!({"event": "deliver", "object": self.id.to_string(), "target": stamp.target.to_string(),
                 "sender": stamp.sender, "number": stamp.number, "forbidden_by": stamp.forbidden_by()})
         });
+        run.compute(now);
         now
     }
 
@@ -251,7 +252,7 @@ impl Desk {
     pub fn revoke(&self, grant: GrantId) -> Reply<()> {
         let (run, host) = (run(), host());
         Reply::later(async move {
-            if run.plant != Some(Plant::P5) {
+            if run.rig.plant != Some(Plant::P5) {
                 host.revoke(grant).await?;
             }
             run.revoked.lock().insert(grant);

@@ -39,7 +39,7 @@ impl Run {
     /// Whether `plant` was asked for and strikes now: at its first chance, and at every 200th after.
     pub(super) fn strikes(&self, plant: Plant) -> bool {
         static CHANCES: AtomicU32 = AtomicU32::new(0);
-        self.plant == Some(plant) && CHANCES.fetch_add(1, Relaxed).is_multiple_of(200)
+        self.rig.plant == Some(plant) && CHANCES.fetch_add(1, Relaxed).is_multiple_of(200)
     }
 
     pub(super) async fn plant_violation(&'static self) {
@@ -49,7 +49,7 @@ impl Run {
             holdings.pick_slot().and_then(|place| holdings.take(place))
         };
         let (Some(mut held), Some(mut other)) = (take_slot(), take_slot()) else { return };
-        match self.plant {
+        match self.rig.plant {
             Some(Plant::P1) => {
                 _ = other.reference.call(Request::small(self.stamp(tenant.index, &mut held))).await
             }

@@ -119,7 +119,7 @@ impl Run {
             (0..workload.nodes).filter(|&node| node != self.index && node != workload.node_of(host));
         let gifter = random.choice(third_nodes.collect::<Vec<_>>()).unwrap_or(self.index);
         // The other peer is on this very node, so that only the name is wrong.
-        let for_another = kind == Probe::OthersCertificate && self.plant != Some(Plant::P3);
+        let for_another = kind == Probe::OthersCertificate && self.rig.plant != Some(Plant::P3);
         let recipient = if for_another { self.harness.peer.key() } else { self.prober.key() };
         let (asked, gifter_leaves) = (self.now(), kind == Probe::SpentCertificate && random.u8(..4) == 0);
         let (mut certificate, object) =

@@ -177,7 +177,7 @@ impl Run {
                 }
             });
         }
-        if self.plant.is_some() {
+        if self.rig.plant.is_some() {
             self.work(Work::Call, self.plant_violation());
         }
     }

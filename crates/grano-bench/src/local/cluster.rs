@@ -18,7 +18,7 @@ use super::nap;
 use crate::check::Records;
 use crate::clock::{Clock, Nanos};
 use crate::conditions::Network;
-use crate::load::Plant;
+use crate::load::Rig;
 use crate::node::SECRET_FILE;
 use crate::plan::Plan;
 
@@ -47,7 +47,7 @@ impl Drop for Process {
 #[derive(Clone, Copy, Default)]
 pub struct NodeOptions<'a> {
     pub history: Option<&'a Path>,
-    pub plant: Option<Plant>,
+    pub rig: Rig,
     /// One for each node, or none to leave them free.
     pub cores: &'a [usize],
 }
@@ -110,7 +110,7 @@ impl<'a> Cluster<'a> {
         if let Some(history) = self.options.history {
             command.arg("--history").arg(std::path::absolute(history)?);
         }
-        command.args(self.options.plant.map(|plant| format!("--plant={plant:?}")));
+        command.args(self.options.rig.arguments());
         // Its own group keeps Ctrl-C for the supervisor, which then cleans up.
         command.stdin(self.record_files[node].try_clone()?).stdout(Stdio::null()).process_group(0);
         self.network.attach(node, &mut command);
