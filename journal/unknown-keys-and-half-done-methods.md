@@ -16,7 +16,7 @@ rewrote a set of newer variants as its own `#[serde(other)]` one. Unknown parts 
 
 Such a method saved before each message that it sent, so a transfer that debited, made a call and panicked left 70 of 100.
 Keeping both that save and the undoing would need an undo log. It now saves only at its end, as an async `&mut self` method does.
-Another method that runs meanwhile still saves what it could see, because its reply may show it.
+[half-changes.md](half-changes.md) has what other methods do meanwhile.
 
 ## Unsaved fields and idling
 

@@ -95,9 +95,7 @@ impl Outbox {
     /// Waits until the ledger holds every save made so far.
     pub async fn settled(self: &Arc<Self>) -> Result<()> {
         let (responder, reply) = Responder::pair();
-        let (_, output) = turn::hold_output(|| responder.reply(Ok(Payload::default())));
-        self.state.lock().steps.push_back(Step::Release(output));
-        self.flush(self.state.lock());
+        self.queue([turn::hold_output(|| responder.reply(Ok(Payload::default()))).1]);
         reply.await.map(drop)
     }
 
@@ -135,17 +133,26 @@ impl Outbox {
         turn::hold_output(work)
     }
 
-    /// Queues the turn's changes, and its output behind them. [`Self::release`] must follow.
-    pub fn end_turn(self: &Arc<Self>, changes: Result<Vec<Batch>>, output: Output) {
-        let mut state = self.state.lock();
+    /// Queues a turn's changes. Whatever is queued later waits for them to commit.
+    pub fn save(self: &Arc<Self>, changes: Result<Vec<Batch>>) {
         match changes {
+            Ok(batches) if batches.is_empty() => {}
             Ok(batches) => {
+                let mut state = self.state.lock();
                 for (index, batch) in batches.into_iter().enumerate() {
-                    self.save(&mut state, Write { batch, is_first: index == 0 });
+                    self.admit(&mut state, Write { batch, is_first: index == 0 });
                 }
             }
-            Err(error) => state.steps.push_back(Step::Wait(self.refuse(undone(&error)))),
+            Err(error) => {
+                let mut state = self.state.lock();
+                state.steps.push_back(Step::Wait(self.refuse(undone(&error))));
+            }
         }
+    }
+
+    /// Queues the turn's output. [`Self::release`] must follow.
+    pub fn end_turn(&self, output: Output) {
+        let mut state = self.state.lock();
         state.turns -= 1;
         let replies = std::mem::take(&mut state.behind_turn);
         state
@@ -153,7 +160,15 @@ impl Outbox {
             .extend(std::iter::once(output).chain(replies).filter(|it| !it.is_empty()).map(Step::Release));
     }
 
-    fn save(self: &Arc<Self>, state: &mut State, write: Write) {
+    /// Queues output that no running turn has a part in.
+    pub fn queue(self: &Arc<Self>, outputs: impl IntoIterator<Item = Output>) {
+        let steps: Vec<_> = outputs.into_iter().map(Step::Release).collect();
+        let mut state = self.state.lock();
+        state.steps.extend(steps);
+        self.flush(state);
+    }
+
+    fn admit(self: &Arc<Self>, state: &mut State, write: Write) {
         if !state.admitting
             && let Some(place) = self.admission.try_admit(&write.batch)
         {
@@ -262,6 +277,11 @@ impl Outbox {
         state.flushing = step.is_some();
         Some((step?, state.failure.clone()))
     }
+}
+
+/// The same output, but that it sends nothing and gives `error` to everyone who waits.
+pub(super) fn failed(output: Output, error: &Error) -> Output {
+    turn::hold_output(|| output.fail(error.clone())).1
 }
 
 /// Pauses the object whose method is running.

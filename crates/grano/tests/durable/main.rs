@@ -2,6 +2,7 @@
 
 mod bursts;
 mod grants;
+mod halfway;
 mod idling;
 mod instances;
 mod keepers;

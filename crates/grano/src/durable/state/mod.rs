@@ -119,11 +119,21 @@ impl Image {
         self.depth.with_stack(|| self.write(state, others_running))
     }
 
+    /// A hash of the state and of its unsaved rows, for comparing it with itself while methods are running.
+    pub fn print(&self, state: &impl Serialize) -> Option<u64> {
+        self.look(state, true).map(fingerprint::hash)
+    }
+
     /// The state's fingerprint, if it has one and no row has changed.
     fn probe(&self, state: &impl Serialize, rows_are_out: bool) -> Option<u64> {
+        let (fingerprint, changed_rows) = self.look(state, rows_are_out)?;
+        changed_rows.is_none().then_some(fingerprint)
+    }
+
+    fn look(&self, state: &impl Serialize, rows_are_out: bool) -> Option<(u64, Option<u64>)> {
         let probe = || self.depth.with_stack(|| fingerprint::exact(state, self.depth.nesting()));
-        let (fingerprint, probing) = during!(Probing(Probing { rows_are_out, rows_changed: false }), probe);
-        fingerprint.ok().filter(|_| !probing.rows_changed)
+        let (fingerprint, probing) = during!(Probing(Probing { rows_are_out, changed_rows: None }), probe);
+        Some((fingerprint.ok()?, probing.changed_rows))
     }
 
     fn write<T: Serialize + DeserializeOwned>(

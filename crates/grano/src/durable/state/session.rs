@@ -29,7 +29,8 @@ pub enum Session {
 pub struct Probing {
     /// Whether some method may still hold rows that it has borrowed.
     pub rows_are_out: bool,
-    pub rows_changed: bool,
+    /// A hash of the rows that have changed since they were saved, if any have.
+    pub changed_rows: Option<u64>,
 }
 
 /// A check that the state would load again, which gives the copy's tables only so many rows.

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 
 use crate::codec::Nesting;
 use crate::durable::records::TableId;
+use crate::durable::state::session::Probing;
 use crate::durable::state::{Saving, fingerprint, session, sharing};
 
 /// What the ledger holds of a row that may have changed.
@@ -91,14 +92,20 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned, V: Serialize + DeserializeOw
         self.rows.entry(key.clone()).or_insert_with(|| Was::Lent(session::with(|_| print(value))));
     }
 
-    /// Whether there are any. It forgets the rows that came back unchanged, unless they may still be out.
-    pub fn any(&mut self, rows: &BTreeMap<K, V>, rows_are_out: bool) -> bool {
-        let any = !self.rows.iter().all(|(key, was)| is_unchanged(was, rows.get(key)));
-        if !any && !rows_are_out {
-            self.rows.clear();
-            self.take_back();
+    /// Adds these to what the probe has seen. It forgets the rows that came back unchanged, unless they may still be out.
+    pub fn probe(&mut self, rows: &BTreeMap<K, V>, probing: &mut Probing) {
+        let changed = self.rows.iter().filter(|(key, was)| !is_unchanged(was, rows.get(key)));
+        let prints = changed.map(|(key, _)| fingerprint::hash((print(key), rows.get(key).map(print))));
+        match prints.reduce(u64::wrapping_add) {
+            Some(sum) => {
+                probing.changed_rows = Some(fingerprint::hash((probing.changed_rows, self.table, sum)))
+            }
+            None if probing.rows_are_out => {}
+            None => {
+                self.rows.clear();
+                self.take_back();
+            }
         }
-        any
     }
 
     pub fn save(&mut self, rows: &BTreeMap<K, V>, saving: &mut Saving) -> Result<()> {

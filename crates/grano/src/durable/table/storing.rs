@@ -33,7 +33,7 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned, V: Serialize + DeserializeOw
                 StandIn::Token
             }
             (Session::Probing(probing), Some(changes)) => {
-                probing.rows_changed |= changes.any(&self.rows, probing.rows_are_out);
+                changes.probe(&self.rows, probing);
                 StandIn::Id(changes.table)
             }
             (Session::Loading(_), Some(changes)) => StandIn::Id(changes.table),
