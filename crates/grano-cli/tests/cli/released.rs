@@ -10,8 +10,6 @@ use serde_json::json;
 
 use crate::site::{Site, eventually};
 
-const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/released/94158cd.tar.gz");
-
 fn start(site: &mut Site) {
     (0..3).for_each(|index| site.start(index));
     (0..3).for_each(|index| site.await_ready(index));
@@ -33,8 +31,27 @@ fn check(site: &Site, text: &str) {
     assert!(objects.contains("plan") && objects.contains("files") && !objects.contains("scrap"), "{objects}");
 }
 
+/// What fixtures hold since b168c65.
+fn check_sharing(site: &Site) {
+    assert_eq!(site.run("call inbox.ticket read").text(), site.run("call plan.ticket read").text());
+    assert_eq!(site.run("call expired.ticket read").code, 77);
+    let grants = site.run("ticket list carol document plan --json").json();
+    let marked = grants.as_array().unwrap().iter().filter(|grant| grant["first_contact"] == true);
+    assert_eq!(marked.map(|grant| &grant["label"]).collect::<Vec<_>>(), ["For Zoë"]);
+}
+
 #[tokio::test]
-async fn a_released_cluster_and_its_backup_open_whole() {
+async fn a_cluster_and_a_backup_from_94158cd_open_whole() {
+    open_whole("94158cd", |_| {}).await;
+}
+
+#[tokio::test]
+async fn a_cluster_and_a_backup_from_b168c65_open_whole() {
+    open_whole("b168c65", check_sharing).await;
+}
+
+async fn open_whole(commit: &str, check_more: fn(&Site)) {
+    let archive = format!("{}/tests/cli/released/{commit}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     // Tickets carry the fixture's addresses, so runs of this test take turns at them.
     let mut turn = None;
     eventually("the fixture's addresses are free", || {
@@ -44,13 +61,14 @@ async fn a_released_cluster_and_its_backup_open_whole() {
     let mut site = Site::empty();
     let mut tar = Command::new("tar");
     assert!(
-        tar.args(["--no-same-owner", "-xzf", ARCHIVE, "-C"]).arg(site.path("")).status().unwrap().success()
+        tar.args(["--no-same-owner", "-xzf", &archive, "-C"]).arg(site.path("")).status().unwrap().success()
     );
     (0..3).for_each(|index| site.set(index, "metrics", &format!("\"{}\"", site.metrics_address(index))));
 
     start(&mut site);
     let text = "Ship on Friday.\nGrüße\n";
     check(&site, text);
+    check_more(&site);
     let link: SturdyRef = site.read("plan.link").trim().parse().unwrap();
     let node = Node::builder().threads(1).start().await.unwrap();
     let client = Ocapn::start(&node.transient_peer(), Config::default()).await.unwrap();
@@ -64,4 +82,5 @@ async fn a_released_cluster_and_its_backup_open_whole() {
     site.run("restore node0.backup").text();
     start(&mut site);
     check(&site, &format!("{text}{review}"));
+    check_more(&site);
 }

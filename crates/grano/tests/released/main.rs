@@ -3,11 +3,13 @@
 //! `write.rs` made the fixtures, and says what is in them.
 
 mod objects;
+mod sharing;
 mod sites;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::TcpListener;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant, UNIX_EPOCH};
@@ -21,8 +23,45 @@ use crate::sites::{GROUP, LONE, start_group, start_lone};
 /// Tickets that never open again.
 const ENDED: [&str; 5] = ["revoked", "child of revoked", "expired", "deleted", "removed peer"];
 
+/// The commit that wrote a fixture.
+#[derive(Clone, Copy)]
+struct Version {
+    commit: &'static str,
+    /// Whether it had labels, first contact and other tenants' grants as parents.
+    has_sharing: bool,
+}
+
+/// Runs each test on each version's fixtures.
+macro_rules! versions {
+    (@one $module:ident, $version:expr, [$($test:ident,)*]) => {
+        mod $module {
+            use super::Version;
+            $(
+                #[tokio::test]
+                async fn $test() -> grano::Result<()> {
+                    super::$test($version).await
+                }
+            )*
+        }
+    };
+    ($tests:tt $($module:ident: $version:expr,)*) => { $(versions!(@one $module, $version, $tests);)* };
+}
+
+versions! {
+    [
+        a_killed_nodes_folder_opens_whole_and_takes_changes,
+        a_lone_nodes_backup_opens_whole_once_its_grants_are_reopened,
+        a_groups_folders_open_whole_at_home_and_at_a_keeper,
+        a_homes_backup_rejoins_its_keepers,
+        a_home_that_lost_its_folder_is_refilled_from_its_keepers_folders,
+    ]
+    from_94158cd: Version { commit: "94158cd", has_sharing: false },
+    from_b168c65: Version { commit: "b168c65", has_sharing: true },
+}
+
 /// An unpacked fixture, and a client that holds its tickets.
 struct Release {
+    version: Version,
     folder: TempDir,
     tickets: BTreeMap<String, Ticket>,
     /// How many times its saved objects have been edited.
@@ -34,12 +73,16 @@ struct Release {
 }
 
 impl Release {
-    async fn unpack(name: &str, host: &str) -> Result<Self> {
+    async fn unpack(version: Version, name: &str, host: &str) -> Result<Self> {
         let folder = TempDir::new().unwrap();
-        let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/released/94158cd").join(name);
+        let archive =
+            Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/released").join(version.commit).join(name);
         let mut tar = Command::new("tar");
         tar.args(["--no-same-owner", "-xzf"]).arg(archive).arg("-C").arg(folder.path());
         assert!(tar.status().unwrap().success());
+        for data in fs::read_dir(folder.path()).unwrap() {
+            pass_for_the_original(&data.unwrap().path().join("ledger.seal"));
+        }
 
         let texts: BTreeMap<String, String> =
             serde_json::from_slice(&fs::read(folder.path().join("tickets.json")).unwrap()).unwrap();
@@ -55,7 +98,15 @@ impl Release {
             tokio::time::sleep(Duration::from_millis(50)).await;
         };
         let client = builder().start().await?;
-        Ok(Self { folder, tickets, edits: 1, alice: client.transient_peer(), _client: client, _turn: turn })
+        Ok(Self {
+            version,
+            folder,
+            tickets,
+            edits: 1,
+            alice: client.transient_peer(),
+            _client: client,
+            _turn: turn,
+        })
     }
 
     fn path(&self) -> &Path {
@@ -109,6 +160,9 @@ impl Release {
         assert_eq!(keyring.follow_tickets().await?, ["plan", "dave's plan"]);
         assert_eq!(keyring.broken_references().await?, 3);
         assert!(keyring.has_the_rest().await?);
+        if self.version.has_sharing {
+            self.check_shared_tickets().await?;
+        }
         Ok(())
     }
 
@@ -126,14 +180,19 @@ impl Release {
         assert!(carol.create("deleted", Tables::sample()).await.is_err(), "a deleted key stays taken");
 
         let grants = [carol.grants().await?, peers[1].grants().await?].concat();
-        let standing = self.tickets.iter().filter(|(name, _)| !ENDED.contains(&name.as_str()));
+        let ended = [&ENDED[..], &sharing::ENDED].concat();
+        let standing = self.tickets.iter().filter(|(name, _)| !ended.contains(&name.as_str()));
         let standing: BTreeSet<_> = standing.map(|(_, ticket)| ticket.grant_id()).collect();
         assert_eq!(grants.iter().map(|grant| grant.id).collect::<BTreeSet<_>>(), standing);
         let grant = |name| grants.iter().find(|grant| grant.id == ticket(name).grant_id()).unwrap();
         assert_eq!(grant("expiring").expires, Some(UNIX_EPOCH + Duration::from_secs(10_000_000_000)));
         assert_eq!(grant("child").parents, [ticket("parent").grant_id()]);
         assert_eq!(grant("grandchild").parents, [ticket("child").grant_id()]);
-        assert!(grants.iter().all(|grant| !grant.first_contact && grant.label.is_empty()));
+        let marked = grants.iter().filter(|grant| grant.first_contact || !grant.label.is_empty());
+        assert_eq!(marked.count(), if self.version.has_sharing { 2 } else { 0 });
+        if self.version.has_sharing {
+            self.check_shared_records(carol, &peers[1]).await?;
+        }
         let mut family = ["parent", "child", "grandchild"].map(|name| ticket(name).grant_id());
         let tree = carol.grant_tree(Some(family[0])).await?.next_page(10).await?;
         assert!(tree.iter().map(|entry| (entry.depth, entry.grant.id)).eq(family.into_iter().enumerate()));
@@ -157,17 +216,29 @@ impl Release {
         for name in ["parent", "child", "grandchild"] {
             self.assert_refused(name).await;
         }
+        if self.version.has_sharing {
+            self.check_revoking_shared_tickets(&node.peer("carol").await?).await?;
+        }
         Ok(())
     }
+}
+
+/// A seal ends with its file's time of birth, which shows up a copy. An upgrade meets the original folder.
+fn pass_for_the_original(seal: &Path) {
+    let Ok(mut bytes) = fs::read(seal) else { return };
+    let file = fs::metadata(seal).unwrap();
+    let born =
+        file.created().map_or(file.ino(), |at| at.duration_since(UNIX_EPOCH).unwrap().as_nanos() as u64);
+    *bytes.last_chunk_mut().unwrap() = born.to_be_bytes();
+    fs::write(seal, bytes).unwrap();
 }
 
 async fn close(nodes: Vec<Node>) {
     futures_util::future::join_all(nodes.iter().map(Node::close)).await;
 }
 
-#[tokio::test]
-async fn a_killed_nodes_folder_opens_whole_and_takes_changes() -> Result<()> {
-    let mut release = Release::unpack("lone.tar.gz", LONE).await?;
+async fn a_killed_nodes_folder_opens_whole_and_takes_changes(version: Version) -> Result<()> {
+    let mut release = Release::unpack(version, "lone.tar.gz", LONE).await?;
     for _ in 0..2 {
         let node = start_lone(release.path()).await?;
         release.check_records(&node).await?;
@@ -189,9 +260,8 @@ async fn a_killed_nodes_folder_opens_whole_and_takes_changes() -> Result<()> {
     Ok(())
 }
 
-#[tokio::test]
-async fn a_lone_nodes_backup_opens_whole_once_its_grants_are_reopened() -> Result<()> {
-    let release = Release::unpack("lone.tar.gz", LONE).await?;
+async fn a_lone_nodes_backup_opens_whole_once_its_grants_are_reopened(version: Version) -> Result<()> {
+    let release = Release::unpack(version, "lone.tar.gz", LONE).await?;
     release.restore_backup_as("data")?;
     let node = start_lone(release.path()).await?;
     release.check_records(&node).await?;
@@ -203,9 +273,8 @@ async fn a_lone_nodes_backup_opens_whole_once_its_grants_are_reopened() -> Resul
     Ok(())
 }
 
-#[tokio::test]
-async fn a_groups_folders_open_whole_at_home_and_at_a_keeper() -> Result<()> {
-    let mut release = Release::unpack("group.tar.gz", GROUP).await?;
+async fn a_groups_folders_open_whole_at_home_and_at_a_keeper(version: Version) -> Result<()> {
+    let mut release = Release::unpack(version, "group.tar.gz", GROUP).await?;
     let nodes = start_group(release.path()).await?;
     release.check_records(&nodes[0]).await?;
     release.check_tickets().await?;
@@ -221,9 +290,8 @@ async fn a_groups_folders_open_whole_at_home_and_at_a_keeper() -> Result<()> {
     Ok(())
 }
 
-#[tokio::test]
-async fn a_homes_backup_rejoins_its_keepers() -> Result<()> {
-    let release = Release::unpack("group.tar.gz", GROUP).await?;
+async fn a_homes_backup_rejoins_its_keepers(version: Version) -> Result<()> {
+    let release = Release::unpack(version, "group.tar.gz", GROUP).await?;
     release.restore_backup_as("data0")?;
     let nodes = start_group(release.path()).await?;
     release.check_records(&nodes[0]).await?;
@@ -232,9 +300,8 @@ async fn a_homes_backup_rejoins_its_keepers() -> Result<()> {
     Ok(())
 }
 
-#[tokio::test]
-async fn a_home_that_lost_its_folder_is_refilled_from_its_keepers_folders() -> Result<()> {
-    let release = Release::unpack("group.tar.gz", GROUP).await?;
+async fn a_home_that_lost_its_folder_is_refilled_from_its_keepers_folders(version: Version) -> Result<()> {
+    let release = Release::unpack(version, "group.tar.gz", GROUP).await?;
     fs::remove_dir_all(release.path().join("data0")).unwrap();
     let nodes = start_group(release.path()).await?;
     release.check_records(&nodes[0]).await?;

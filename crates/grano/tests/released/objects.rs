@@ -5,14 +5,17 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
+use std::sync::Mutex;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use grano::{Bytes, GrantId, Node, NodeBuilder, Peer, Ref, Reply, Result, Table, Ticket, Trace, Value};
+use grano::{
+    Bytes, GrantId, Node, NodeBuilder, Peer, Promise, Ref, Reply, Result, Table, Ticket, Trace, Value,
+};
 use serde::{Deserialize, Serialize};
 
 pub fn builder() -> NodeBuilder {
     let builder = Node::builder().threads(2).restore(Note::load).restore_with(Peephole::load);
-    builder.saved::<Fields>().saved::<Tables>().saved::<Keyring>().saved::<Clicker>()
+    builder.saved::<Fields>().saved::<Tables>().saved::<Keyring>().saved::<Clicker>().saved::<Exact>()
 }
 
 /// Rebuilt from its key.
@@ -362,6 +365,11 @@ impl Keyring {
         Ok(keys)
     }
 
+    /// Added after 94158cd, since it changes no data.
+    pub fn open(&self, name: &str) -> Promise<Note> {
+        Peer::current().unwrap().open(&self.tickets[name])
+    }
+
     pub fn broken_references(&self) -> usize {
         self.note.iter().chain(self.notes.values()).filter(|note| Ref::failure(note).is_some()).count()
     }
@@ -372,5 +380,46 @@ impl Keyring {
 
     pub fn pad(&mut self, byte: u8, bytes: usize) {
         self.padding = vec![byte; bytes].into();
+    }
+}
+
+/// Holds another tenant's note. Neither saved nor rebuilt.
+#[derive(Trace)]
+pub struct Desk(pub Ref<Note>);
+
+#[grano::object]
+impl Desk {
+    pub fn note(&self) -> Ref<Note> {
+        self.0.clone()
+    }
+}
+
+/// What 94158cd could not save, or could not load again.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Exact {
+    options: (Option<Option<u8>>, Option<()>),
+    routes: Table<Option<Option<u8>>, Route>,
+    locked: Mutex<u32>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(tag = "kind")]
+struct Route {
+    via: IpAddr,
+    unit: Unit,
+}
+
+impl Exact {
+    pub fn sample() -> Self {
+        let route = |host| Route { via: [192, 0, 2, host].into(), unit: Unit };
+        let routes = [(None, route(1)), (Some(None), route(2))].into_iter().collect();
+        Self { options: (Some(None), Some(())), routes, locked: 7.into() }
+    }
+}
+
+#[grano::object]
+impl Exact {
+    pub fn contents(&self) -> String {
+        format!("{:?}", (&self.options, &self.routes, *self.locked.lock().unwrap()))
     }
 }

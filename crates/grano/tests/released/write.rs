@@ -14,9 +14,11 @@ use std::process::Command;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use grano::{Bytes, Node, Ticket};
+use grano::{Bytes, Node, Peer, Ticket};
 
-use crate::objects::{Clicker, Counter, Fields, Fleeting, Keyring, Note, Peephole, Tables, anything};
+use crate::objects::{
+    Clicker, Counter, Desk, Exact, Fields, Fleeting, Keyring, Note, Peephole, Tables, anything,
+};
 
 #[tokio::main]
 async fn main() -> Result<()> {
@@ -99,6 +101,12 @@ async fn furnish(node: &Node, folder: &Path, mut tickets: BTreeMap<&str, Ticket>
     let keyring = carol.create("keyring", keyring).await?;
     keep("keyring", carol.mint::<Keyring>("keyring").await?.ticket());
 
+    dave.create("exact", Exact::sample()).await?;
+    keep("exact", dave.mint::<Exact>("exact").await?.ticket());
+    for (name, ticket) in share(&carol, &dave).await? {
+        keep(name, &ticket);
+    }
+
     // Enough to move all of the above out of the journal and into table files.
     for byte in 0..80 {
         keyring.pad(byte, 1 << 19).await?;
@@ -117,6 +125,34 @@ async fn furnish(node: &Node, folder: &Path, mut tickets: BTreeMap<&str, Ticket>
 
     node.backup(folder.join("backup")).await?;
     Ok(fs::write(folder.join("tickets.json"), serde_json::to_string_pretty(&tickets)?)?)
+}
+
+/// The kinds of grant that came after 94158cd.
+async fn share(carol: &Peer, dave: &Peer) -> Result<Vec<(&'static str, Ticket)>> {
+    let labelled = carol.mint::<Note>("labelled").label("For Zoë\n").await?.into_ticket();
+    let inbox = carol.mint::<Note>("inbox").first_contact().label("Anyone").await?.into_ticket();
+    let brief = carol.mint::<Note>("brief").expires_in(Duration::from_secs(2)).await?.into_ticket();
+    let mut tickets = vec![
+        ("child of expired", carol.open::<Note>(&brief).mint_again().await?),
+        ("minted through first contact", carol.open::<Note>(&inbox).mint_again().await?),
+        ("labelled", labelled),
+        ("first contact", inbox),
+    ];
+
+    let daves = grano::testing::give(dave, &dave.host(Note("lent".into())), carol).await?;
+    let desk = carol.host(Desk(daves));
+    for (parent, child) in [("desk", "neighbour's"), ("revoked desk", "neighbour's behind revoked")] {
+        let ticket = carol.mint_for(&desk, "desk").await?.into_ticket();
+        tickets.push((child, carol.open::<Desk>(&ticket).note().await?.mint_again().await?));
+        if parent == "revoked desk" {
+            carol.revoke(ticket.grant_id()).await?;
+        }
+        tickets.push((parent, ticket));
+    }
+    let keyring = carol.mint::<Keyring>("keyring").await?.into_ticket();
+    tickets.push(("two parents", carol.open::<Keyring>(&keyring).open("dave").await?.mint_again().await?));
+    tickets.push(("lent keyring", keyring));
+    Ok(tickets)
 }
 
 fn pack(folder: &Path, archive: &Path) -> Result<()> {

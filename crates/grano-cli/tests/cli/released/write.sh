@@ -29,6 +29,8 @@ export GRANO_CONFIG=node0
 "$grano" ticket mint carol document plan --ocapn --out plan.link
 "$grano" ticket mint carol document scrap --out deleted.ticket
 "$grano" ticket mint carol reader plan --expires-in 100years --out reader.ticket
+"$grano" ticket mint carol document plan --first-contact --label 'For Zoë' --out inbox.ticket
+"$grano" ticket mint carol document plan --expires-in 1s --out expired.ticket
 "$grano" ticket mint carol share files --out files.ticket
 "$grano" ticket mint carol folder files/reports --out reports.ticket
 "$grano" -c node1 tenant add bob
@@ -48,4 +50,5 @@ printf '\0\377' | "$grano" call files.ticket put raw.bin @-
 
 kill -INT "${nodes[@]}"
 wait
-tar --sparse --numeric-owner -czf "$archive" .
+# With their seals and witnesses, the unpacked folders would count as copies, and close their grants.
+tar --exclude ledger.seal --exclude '*.witness' --sparse --numeric-owner -czf "$archive" .
