@@ -3,6 +3,7 @@
 mod calls;
 mod cells;
 mod collections;
+mod floats;
 mod keys;
 mod large;
 mod released;

@@ -47,8 +47,13 @@ impl<'t, 'a> Was<'t, 'a> {
     }
 
     fn name(self) -> String {
-        match (self.extra().first(), self.parts().find(|part| part.has_unknown())) {
-            (None, Some(part)) => part.name(),
+        let inner = self.parts().enumerate().find(|(_, part)| part.has_unknown());
+        match (self.extra().first(), inner) {
+            (None, Some((at, part))) if part.known.is_float() => {
+                let field = self.known.is_map().then(|| self.known.parts[at - 1].text()).flatten();
+                format!("the digits of {}", field.unwrap_or("a number"))
+            }
+            (None, Some((_, part))) => part.name(),
             (key, _) => key.unwrap_or(self.full).text().unwrap_or("a map's entry").to_owned(),
         }
     }
@@ -115,7 +120,7 @@ impl Carrier {
         let is_same = was.known.hash == new.hash;
         match (was.known.head, new.head) {
             _ if is_same && !was.has_unknown() => out.extend(new.bytes),
-            (Head::Text(_), _) if is_same => out.extend(was.full.bytes),
+            (Head::Text(_) | Head::F32(_) | Head::F64(_), _) if is_same => out.extend(was.full.bytes),
             (Head::Map(_), Head::Map(_)) if !is_another_variant(was, new) => self.map(was, new, out),
             (Head::List(_), Head::List(_)) => self.list(was, new, out),
             _ => {
@@ -190,7 +195,8 @@ impl Carrier {
     }
 
     fn remove(&mut self, was: Was<'_, '_>) {
-        if was.has_unknown() {
+        // A number that is overwritten takes its digits with it.
+        if was.has_unknown() && !was.known.is_float() {
             self.dropped.get_or_insert_with(|| was.name());
             self.left.extend(was.known.is_map().then(|| (was.known.hash, was.name())));
             self.remove_variants(was);

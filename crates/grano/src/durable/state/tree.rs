@@ -41,6 +41,27 @@ impl<'a> Tree<'a> {
         matches!(self.head, Head::Map(_))
     }
 
+    pub fn is_float(&self) -> bool {
+        matches!(self.head, Head::F32(_) | Head::F64(_))
+    }
+
+    /// Whether `float` is this number, but for digits that it has no room for.
+    pub fn is_rounded_to(&self, float: &Tree<'_>) -> bool {
+        let whole = match (self.head, float.head) {
+            (Head::F64(wide), Head::F32(narrow)) => {
+                return wide as f32 == narrow && wide != f64::from(narrow);
+            }
+            (Head::Unsigned(whole), _) => i128::from(whole),
+            (Head::Signed(whole), _) => i128::from(whole),
+            _ => return false,
+        };
+        match float.head {
+            Head::F32(float) => whole as f32 == float && whole != float as i128,
+            Head::F64(float) => whole as f64 == float && whole != float as i128,
+            _ => false,
+        }
+    }
+
     pub fn text(&self) -> Option<&'a str> {
         if let Head::Text(text) = self.head { str::from_utf8(text).ok() } else { None }
     }

@@ -1,7 +1,7 @@
 //! Finds what another version of the program saved in a record, and this one has no place for.
 //!
-//! That is a field which it ignores, or a variant's name which it reads as `#[serde(other)]`. A field that
-//! it reads but does not write, as with an alias or a migration, is not unknown.
+//! That is a field which it ignores, a variant's name which it reads as `#[serde(other)]`, or digits that its
+//! float has no room for. A field that it reads but does not write, as with an alias or a migration, is not unknown.
 
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 
@@ -131,6 +131,11 @@ fn graft(stored: &Tree<'_>, known: &Tree<'_>, out: &mut Vec<u8>, treat: &mut dyn
             Treat::Keep => out.extend(stored.bytes),
             Treat::Spoil => SPOILED_NAME.write(out),
         },
+        // Its digits are plainly ignored, so there is nothing to learn by spoiling them.
+        _ if stored.is_rounded_to(known) => match treat(hash("digits")) {
+            Treat::Drop => out.extend(known.bytes),
+            Treat::Keep | Treat::Spoil => out.extend(stored.bytes),
+        },
         _ => out.extend(known.bytes),
     }
 }
@@ -166,11 +171,13 @@ pub fn identities(stored: &[Tree<'_>], known: &[Tree<'_>]) -> impl Fn(&Tree<'_>)
     }
 }
 
-/// Visits each scalar with the hash of the keys that lead to it.
+/// Visits each scalar with the hash of the keys that lead to it. A float is the same at either width.
 fn leaves(tree: &Tree<'_>, path: u64, visit: &mut impl FnMut(u64, u64)) {
     match tree.head {
         Head::Map(_) => tree.entries().for_each(|(key, value)| leaves(value, hash((path, key.hash)), visit)),
         Head::List(_) => tree.parts.iter().for_each(|item| leaves(item, path, visit)),
+        Head::F32(float) => visit(path, hash(float.to_bits())),
+        Head::F64(float) => visit(path, hash((float as f32).to_bits())),
         _ => visit(path, tree.hash),
     }
 }
