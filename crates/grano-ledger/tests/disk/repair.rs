@@ -10,6 +10,7 @@ use grano_ledger::{Error, Leadership};
 
 use crate::{
     cluster::{Cluster, eventually, get, put, until},
+    files::contents,
     rows::{fill, first_table, read_all, value},
 };
 
@@ -86,6 +87,28 @@ async fn with_no_keepers_damage_that_a_compaction_finds_costs_only_those_records
     for _ in 0..80 {
         leadership.write(put("filler", vec![1; 1 << 20])).await.unwrap();
     }
+    assert!(leadership.get(b"row42").unwrap_err().to_string().contains("is damaged"));
+    assert_eq!(get(&leadership, "row7").unwrap().as_bytes(), value(7));
+}
+
+#[tokio::test]
+async fn with_no_keepers_a_damaged_record_is_refused_at_the_start_unless_the_operator_consents() {
+    let cluster = Cluster::new(&[]);
+    cluster.start(0);
+    fill(&cluster, &cluster.leadership(0).await).await;
+    cluster.stop(0).await;
+    damage_a_record(&cluster);
+    let before = contents(&cluster.path(0));
+    let Err(error) = cluster.try_start(0) else { panic!("it started") };
+    assert!(
+        error.to_string().contains("is damaged") && error.to_string().contains("ledger.salvage"),
+        "{error}"
+    );
+    assert_eq!(contents(&cluster.path(0)), before);
+
+    fs::write(cluster.path(0).join("ledger.salvage"), "").unwrap();
+    cluster.start(0);
+    let leadership = cluster.leadership(0).await;
     assert!(leadership.get(b"row42").unwrap_err().to_string().contains("is damaged"));
     assert_eq!(get(&leadership, "row7").unwrap().as_bytes(), value(7));
 }

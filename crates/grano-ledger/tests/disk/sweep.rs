@@ -81,13 +81,7 @@ async fn prepare(cluster: &Cluster) -> Vec<(PathBuf, Damage)> {
 async fn is_whole_or_refused_untouched(cluster: &Cluster, case: &str) -> bool {
     let before = contents(&cluster.path(0));
     let Err(error) = cluster.try_start(0) else {
-        // Damage among the records of a table is found by reading them, and fails only those reads.
-        if let Err(error) = read_all(&cluster.leadership(0).await) {
-            assert!(
-                case.contains("1/tables/") && error.to_string().contains("is damaged"),
-                "{case}: {error}"
-            );
-        }
+        read_all(&cluster.leadership(0).await).unwrap_or_else(|error| panic!("{case}: {error}"));
         cluster.stop(0).await;
         return false;
     };

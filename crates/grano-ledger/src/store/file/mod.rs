@@ -58,7 +58,7 @@ impl FileStore {
         accept: impl FnOnce(&dyn Read) -> Result<()>,
     ) -> Result<Self, Fault> {
         let path = folder.join(STORE);
-        let recovered = match recover::inspect(&path, accept).and_then(|()| recover::open(&path)) {
+        let recovered = match recover::inspect(&path, on_damage, accept).and_then(|()| recover::open(&path)) {
             Err(Fault::Damaged(why)) if on_damage == OnDamage::Replace => {
                 let set_aside = recover::replace(&path)?;
                 tracing::error!(why, ?set_aside, "the ledger is damaged; copying it from the other members");

@@ -7,12 +7,14 @@ use std::{
 };
 
 use super::{
+    OnDamage,
     count::{self, CONDEMNED},
     fault::Fault,
     journal::{self, Journal, KEYSPACE, LINK, Record},
     tables::Tables,
 };
 use crate::{
+    Error,
     folder::sync_parent,
     keys,
     store::{Put, Read, Visit},
@@ -35,6 +37,7 @@ struct Replayed {
 /// Fails unless the store holds every synced write and `accept` takes it. It changes nothing.
 pub(super) fn inspect(
     store: &Path,
+    on_damage: OnDamage,
     accept: impl FnOnce(&dyn Read) -> crate::Result<()>,
 ) -> Result<(), Fault> {
     let beside = count::beside(store);
@@ -59,8 +62,35 @@ pub(super) fn inspect(
         for (from, to) in [(keys::FIRST, keys::RECORDS), (&keys::end_of(keys::RECORDS), keys::END)] {
             tables.snapshot().scan(from, to, &mut |_, _| true)?;
         }
+        if on_damage == OnDamage::Fail {
+            check_records(store, &tables)?;
+        }
         Ok(accept(&tables)?)
     })
+}
+
+/// With no keepers, the cure for a damaged record is a backup. Writes that were acknowledged between this start and
+/// the restore would be lost, so only an operator who has no backup may go on.
+fn check_records(store: &Path, tables: &Tables) -> Result<(), Fault> {
+    let (consent, mut next) = (store.with_added_extension("salvage"), 0);
+    if consent.try_exists()? {
+        return Ok(());
+    }
+    loop {
+        match tables.verify(next) {
+            Ok(Some(id)) => next = id + 1,
+            Ok(None) => return Ok(()),
+            Err(Fault::Damaged(_)) => {
+                return Err(Fault::Refused(Error::Storage(format!(
+                    "{} is damaged (a table failed its checksum); it has no keepers to repair it from, so restore a \
+                     backup, or create the file {} to serve the records that can still be read",
+                    store.display(),
+                    consent.display()
+                ))));
+            }
+            Err(fault) => return Err(fault),
+        }
+    }
 }
 
 /// Opens a store that has passed [`inspect`], and clears away what a crash left in it.
