@@ -115,11 +115,9 @@ impl Thing {
     fn restored(id: ObjectId) -> Self {
         let run = run();
         let mut thing = Self::new(run, Role::Ordinary);
-        // No slot holds it.
+        // No slot holds it. Its openers make claims of their own.
         run.claim(Claim::on_object(ClaimKind::Abandoned, thing.id, run.now()));
-        if id.node == thing.id.node && !run.plan.workload.slow_peers.is_empty() {
-            run.claim(Claim::naming(ClaimKind::Restored, thing.id, id.serial));
-        }
+        run.claim(Claim::naming(ClaimKind::Restored, thing.id, id.short_name()));
         thing.id = id;
         thing
     }
@@ -150,6 +148,7 @@ impl Thing {
             json!({"event": "deliver", "object": self.id.to_string(), "target": stamp.target.to_string(),
                 "sender": stamp.sender, "number": stamp.number, "forbidden_by": stamp.forbidden_by()})
         });
+        run.compute(now);
         now
     }
 
@@ -253,7 +252,7 @@ impl Desk {
     pub fn revoke(&self, grant: GrantId) -> Reply<()> {
         let (run, host) = (run(), host());
         Reply::later(async move {
-            if run.plant != Some(Plant::P5) {
+            if run.rig.plant != Some(Plant::P5) {
                 host.revoke(grant).await?;
             }
             run.revoked.lock().insert(grant);
