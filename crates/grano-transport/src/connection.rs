@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use grano_vat::Time;
 
-use crate::datagram::{Header, Item};
+use crate::datagram::{Header, Item, Plain, Seal};
 use crate::flight::Kind;
 use crate::link::Link;
-use crate::noise::{Key, Keys};
+use crate::noise::Keys;
 use crate::receiver::{Receiver, Signal};
 use crate::sender::{Sender, Shared, Turn};
 use crate::socket::{Address, Socket, Train};
@@ -26,7 +26,6 @@ pub struct Context<'a> {
 }
 
 pub struct Connection {
-    key: Key,
     pub address: Address,
     pub sender: Sender,
     pub receiver: Receiver,
@@ -39,32 +38,31 @@ impl Connection {
     /// `rtt` is how long the handshake took.
     pub fn new(keys: Keys, header: Header, address: Address, rtt: Duration, now: Time) -> Self {
         Self {
-            key: keys.opening,
             address,
             sender: Sender::new(keys.sealing, header, address.remote.ip().to_canonical().is_ipv4(), rtt, now),
-            receiver: Receiver::default(),
+            receiver: Receiver::new(keys.opening, Header { to: header.from, from: header.to, number: 0 }),
             candidates: Vec::new(),
             last_heard: now,
         }
     }
 
-    /// The body of a datagram, unless that is a forgery or a repeat.
-    pub fn open<'a>(&self, number: u32, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
-        self.receiver.received.is_new(number).then(|| self.key.open(datagram))?
+    /// Decrypts a datagram, unless it is a forgery or a repeat.
+    pub fn open<'a>(&self, number: u32, datagram: &'a mut [u8]) -> Option<Plain<'a>> {
+        let seal = Seal::of(datagram).filter(|_| self.receiver.received.is_new(number))?;
+        Some(Plain { number, body: self.receiver.key.open(datagram)?, seal })
     }
 
-    /// Takes a body that has been opened. Returns whether it held any part of a batch.
+    /// Takes a datagram that has been opened. Returns whether it held any part of a batch.
     pub fn receive(
         &mut self,
         link: &mut impl Link,
         context: &mut Context<'_>,
         from: Address,
-        number: u32,
-        body: &[u8],
+        plain: Plain<'_>,
     ) -> bool {
         let Self { sender, receiver, candidates, address, .. } = self;
-        let (now, is_latest, mut has_data) = (context.now, number > receiver.received.highest, false);
-        receiver.take(link, now, number, body, &mut |signal| match signal {
+        let (now, is_latest, mut has_data) = (context.now, plain.number > receiver.received.highest, false);
+        receiver.take(link, now, plain, &mut |signal| match signal {
             Signal::Ack(number, ack) => sender.acknowledge(now, number, &ack, context.shared),
             Signal::Challenge(token) => sender.notice = Some(Item::Proof(token)),
             Signal::Proof(token) => {
@@ -97,7 +95,7 @@ impl Connection {
         datagram: &mut [u8],
     ) {
         let is_recent = self.receiver.received.highest.wrapping_sub(number) < RECENT;
-        if is_recent && self.could_move_to(from) && self.key.open(datagram).is_some() {
+        if is_recent && self.could_move_to(from) && self.receiver.key.open(datagram).is_some() {
             self.challenge(context, from);
         }
     }

@@ -1,5 +1,7 @@
 //! Datagrams, as bytes.
 
+use std::ops::BitXorAssign;
+
 use grano_vat::PublicKey;
 use grano_vat::wire::{Bytes, each};
 use serde::{Deserialize, Serialize};
@@ -87,7 +89,39 @@ pub enum Body<'a> {
         group: u8,
         /// Bit n stands for the datagram n after the group's beginning.
         members: u32,
+        /// The XOR of their seals, so that one which is rebuilt can be authenticated.
+        seals: Seal,
     },
+}
+
+/// What it takes, besides its header and body, to check a sealed datagram.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Seal {
+    /// That of the body, with its padding.
+    #[serde(with = "postcard::fixint::le")]
+    pub length: u16,
+    pub tag: Mac,
+}
+
+impl Seal {
+    pub fn of(datagram: &[u8]) -> Option<Self> {
+        let (body, tag) = datagram.get(HEADER..)?.split_last_chunk()?;
+        Some(Self { length: body.len().try_into().ok()?, tag: *tag })
+    }
+}
+
+impl BitXorAssign for Seal {
+    fn bitxor_assign(&mut self, other: Self) {
+        self.length ^= other.length;
+        self.tag.iter_mut().zip(other.tag).for_each(|(sum, byte)| *sum ^= byte);
+    }
+}
+
+/// A sealed datagram that has been found authentic.
+pub struct Plain<'a> {
+    pub number: u32,
+    pub body: &'a [u8],
+    pub seal: Seal,
 }
 
 /// The datagrams that have arrived.
@@ -120,11 +154,9 @@ impl Ack<'_> {
 pub enum Item<'a> {
     /// The rest is padding.
     End,
-    Piece {
+    Whole {
         /// The batch's number, or zero for a goodbye.
         batch: u64,
-        offset: u32,
-        is_last: bool,
         #[serde(borrow)]
         bytes: Bytes<'a>,
     },
@@ -132,12 +164,24 @@ pub enum Item<'a> {
     /// Asks for proof that a new address is the other end's.
     Challenge([u8; 8]),
     Proof([u8; 8]),
+    Piece(Place, #[serde(borrow)] Bytes<'a>),
+}
+
+/// Where a piece belongs.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Place {
+    pub batch: u64,
+    /// A hash of the whole batch. Two copies of a process may give one number to different batches.
+    #[serde(with = "postcard::fixint::le")]
+    pub version: u64,
+    pub offset: u32,
+    pub is_last: bool,
 }
 
 /// The most that an [`Item::Piece`] adds to its bytes.
-pub const PIECE_OVERHEAD: usize = 20;
+pub const PIECE_OVERHEAD: usize = 28;
 /// The most that a [`Body::Parity`] adds to its XOR.
-pub const PARITY_OVERHEAD: usize = 7;
+pub const PARITY_OVERHEAD: usize = 25;
 
 /// A record, and the bytes behind it.
 pub fn split<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<(T, &'a [u8])> {

@@ -1,6 +1,7 @@
 //! The Noise IK handshake between two node keys, and the keys that it gives.
 
 use aws_lc_rs::aead::{AES_128_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::digest::{SHA512, digest};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use grano_vat::wire::{decode, encode};
@@ -8,7 +9,7 @@ use grano_vat::{PublicKey, SecretKey};
 use snow::{Builder, HandshakeState};
 use zeroize::Zeroizing;
 
-use crate::datagram::{BASE_SIZE, ConnectionId, Greeting, HEADER, TAG, Welcome};
+use crate::datagram::{BASE_SIZE, ConnectionId, Datagram, Greeting, HEADER, Header, Seal, TAG, Welcome};
 use crate::x25519::Resolver;
 
 const PATTERN: &str = "Noise_IK_25519_ChaChaPoly_SHA256";
@@ -128,6 +129,13 @@ impl Key {
         let (body, room) = rest.split_at_mut(rest.len() - TAG);
         let tag = self.0.seal_in_place_separate_tag(nonce(header), Aad::from(&*header), body);
         room.copy_from_slice(tag.expect("a datagram is short enough to encrypt").as_ref());
+    }
+
+    /// Whether a body that was rebuilt from parity is the one that got this header and seal.
+    pub fn has_sealed(&self, header: Header, body: &[u8], seal: Seal) -> bool {
+        let (header, mut body) = (encode(&Datagram::Sealed(header)), body.to_vec());
+        let tag = self.0.seal_in_place_separate_tag(nonce(&header), Aad::from(&header), &mut body);
+        tag.is_ok_and(|tag| verify_slices_are_equal(tag.as_ref(), &seal.tag).is_ok())
     }
 
     /// Decrypts a whole datagram, and returns its body.

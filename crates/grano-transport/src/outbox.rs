@@ -4,16 +4,16 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use grano_vat::Transmit;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::datagram::Item;
+use crate::datagram::{Item, Place};
 
 /// A hand-off's batch that is larger than this has mostly other things in it.
 const SMALL_BATCH: usize = 8 << 10;
 
 pub struct Piece {
-    batch: u64,
-    offset: u32,
-    is_last: bool,
+    /// It gets its version when the batch is first cut.
+    place: Place,
     bytes: Bytes,
     /// A hand-off waits for it.
     is_urgent: bool,
@@ -23,8 +23,26 @@ pub struct Piece {
 
 impl Piece {
     pub fn item(&self) -> Item<'_> {
-        let Self { batch, offset, is_last, .. } = *self;
-        Item::Piece { batch, offset, is_last, bytes: self.bytes[..].into() }
+        let bytes = self.bytes[..].into();
+        if self.is_whole() {
+            Item::Whole { batch: self.place.batch, bytes }
+        } else {
+            Item::Piece(self.place, bytes)
+        }
+    }
+
+    fn is_whole(&self) -> bool {
+        self.place.offset == 0 && self.place.is_last
+    }
+
+    /// Cuts off its first bytes.
+    fn cut(&mut self, length: usize, seed: u64) -> Self {
+        if self.is_whole() {
+            self.place.version = xxh3_64_with_seed(&self.bytes, seed);
+        }
+        let place = Place { is_last: false, ..self.place };
+        self.place.offset += length as u32;
+        Self { place, bytes: self.bytes.split_to(length), ..*self }
     }
 }
 
@@ -40,7 +58,8 @@ pub struct Outbox {
 impl Outbox {
     pub fn push(&mut self, Transmit { number, bytes, is_hand_off, is_upkeep }: Transmit) {
         let is_urgent = is_hand_off && bytes.len() <= SMALL_BATCH;
-        self.enqueue(Piece { batch: number, offset: 0, is_last: true, bytes, is_urgent, is_upkeep }, 2);
+        let place = Place { batch: number, version: 0, offset: 0, is_last: true };
+        self.enqueue(Piece { place, bytes, is_urgent, is_upkeep }, 2);
     }
 
     pub fn push_lost(&mut self, piece: Piece) {
@@ -65,17 +84,12 @@ impl Outbox {
         self.first = (self.first + 1) % self.queues.len();
     }
 
-    /// Takes up to `room` bytes of the next piece.
-    pub fn pop(&mut self, room: usize, only_urgent: bool) -> Option<Piece> {
+    /// Takes up to `room` bytes of the next piece. `seed` is for the versions of batches.
+    pub fn pop(&mut self, room: usize, only_urgent: bool, seed: u64) -> Option<Piece> {
         let order = if only_urgent { &[0][..] } else { &[self.first, 0, 1, 2] };
         let queue = &mut self.queues[*order.iter().find(|&&queue| !self.queues[queue].is_empty())?];
         let first = queue.front_mut()?;
         self.bytes -= first.bytes.len().min(room);
-        if first.bytes.len() <= room {
-            return queue.pop_front();
-        }
-        let piece = Piece { is_last: false, bytes: first.bytes.split_to(room), ..*first };
-        first.offset += room as u32;
-        Some(piece)
+        if first.bytes.len() <= room { queue.pop_front() } else { Some(first.cut(room, seed)) }
     }
 }

@@ -2,22 +2,25 @@
 
 use std::collections::VecDeque;
 
+use crate::datagram::{Plain, Seal};
+
 /// A group's members, and its parity, lie this close to its beginning.
 const SPAN: u32 = u32::BITS;
 /// Groups that the receiver keeps while their datagrams may still come.
 const OPEN_GROUPS: usize = 16;
 
-/// The XOR of some bodies, as if each ended in zeros. Zeros are padding, so lengths need not be kept.
+/// The XOR of some bodies, as if each ended in zeros. The same goes for their seals.
 pub struct Group {
     pub first: u32,
     /// Bit n stands for the datagram `first + n`.
     pub members: u32,
     pub sum: Vec<u8>,
+    pub seals: Seal,
 }
 
 impl Group {
     pub fn new(first: u32) -> Self {
-        Self { first, members: 0, sum: Vec::new() }
+        Self { first, members: 0, sum: Vec::new(), seals: Seal::default() }
     }
 
     pub fn has_room_for(&self, number: u32) -> bool {
@@ -40,21 +43,30 @@ impl Group {
 #[derive(Default)]
 pub struct Rebuilder(VecDeque<(Group, Option<u32>)>);
 
-/// A datagram's number and body.
-pub type Rebuilt = (u32, Vec<u8>);
+/// A datagram's number, body and seal. It is nonsense if the group's datagrams came from two copies of a process.
+pub type Rebuilt = (u32, Vec<u8>, Seal);
 
 impl Rebuilder {
-    pub fn member(&mut self, number: u32, back: u8, body: &[u8]) -> Option<Rebuilt> {
+    pub fn member(&mut self, Plain { number, body, seal }: Plain<'_>, back: u8) -> Option<Rebuilt> {
         // One that was refused for want of room may be replayed, and must not cancel itself out.
         let is_new = |group: &Group| group.has_room_for(number) && group.members >> back & 1 == 0;
         let index = self.find(number, back).filter(|&index| is_new(&self.0[index].0))?;
         self.0[index].0.add(number, body);
+        self.0[index].0.seals ^= seal;
         self.rebuild(index)
     }
 
-    pub fn parity(&mut self, number: u32, back: u8, members: u32, sum: &[u8]) -> Option<Rebuilt> {
+    pub fn parity(
+        &mut self,
+        number: u32,
+        back: u8,
+        members: u32,
+        seals: Seal,
+        sum: &[u8],
+    ) -> Option<Rebuilt> {
         let index = self.find(number, back)?;
         self.0[index].0.mix(sum);
+        self.0[index].0.seals ^= seals;
         self.0[index].1 = Some(members);
         self.rebuild(index)
     }
@@ -71,7 +83,9 @@ impl Rebuilder {
     fn rebuild(&mut self, index: usize) -> Option<Rebuilt> {
         let (group, named) = &self.0[index];
         let missing = named.map(|named| named ^ group.members).filter(|missing| missing.count_ones() <= 1)?;
-        let (group, _) = self.0.remove(index)?;
-        Some((group.first.checked_add(missing.checked_ilog2()?)?, group.sum))
+        let (Group { first, mut sum, seals, .. }, _) = self.0.remove(index)?;
+        let number = first.checked_add(missing.checked_ilog2()?)?;
+        sum.resize(seals.length.into(), 0);
+        Some((number, sum, seals))
     }
 }

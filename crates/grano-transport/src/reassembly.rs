@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use grano_vat::MAX_BATCH;
 
+use crate::datagram::Place;
 use crate::link::Link;
 
 /// For all of a node's connections. One may grow only while it holds less than is still free.
@@ -36,6 +37,7 @@ impl Drop for Reassembly {
 /// It holds only bytes that have arrived, so an offset alone cannot make it large.
 #[derive(Default)]
 struct Partial {
+    version: u64,
     /// By offset. Only the one at zero takes in those after it, so that no order of arrival copies a byte often.
     parts: BTreeMap<usize, Vec<u8>>,
     length: Option<usize>,
@@ -74,23 +76,18 @@ impl Reassembly {
     }
 
     /// Gives the link the batch if this piece completes it. Returns false if the piece must come again.
-    pub fn add(
-        &mut self,
-        link: &mut impl Link,
-        batch: u64,
-        offset: usize,
-        is_last: bool,
-        bytes: &[u8],
-    ) -> bool {
+    pub fn add(&mut self, link: &mut impl Link, place: Place, bytes: &[u8]) -> bool {
+        let (Place { batch, version, is_last, .. }, offset) = (place, place.offset as usize);
         let known = self.batches.get(&batch).map(|partial| partial.bytes);
-        if offset == 0 && is_last {
-            return link.take(batch, bytes);
-        } else if known.is_none() && link.has(batch) {
+        if known.is_none() && link.has(batch) {
             return true;
         } else if offset + bytes.len() > MAX_BATCH || !self.has_room(link, batch, known.unwrap_or(0)) {
             return false;
         }
-        let partial = self.batches.entry(batch).or_default();
+        let partial = self.batches.entry(batch).or_insert_with(|| Partial { version, ..Partial::default() });
+        if partial.version != version {
+            return false;
+        }
         partial.insert(offset, bytes);
         partial.length = partial.length.or(is_last.then_some(offset + bytes.len()));
         let is_taken = partial.whole().map(|whole| link.take(batch, whole));

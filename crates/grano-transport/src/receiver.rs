@@ -2,8 +2,9 @@
 
 use grano_vat::Time;
 
-use crate::datagram::{Ack, Body, Item, items, split};
+use crate::datagram::{Ack, Body, Header, Item, Plain, items, split};
 use crate::link::Link;
+use crate::noise::Key;
 use crate::parity::Rebuilder;
 use crate::reassembly::Reassembly;
 use crate::received::Received;
@@ -18,33 +19,43 @@ pub enum Signal<'a> {
     Data,
 }
 
-#[derive(Default)]
 pub struct Receiver {
+    pub key: Key,
+    /// That of the other end's datagrams, but for the number.
+    header: Header,
     pub received: Received,
     pub reassembly: Reassembly,
     rebuilder: Rebuilder,
 }
 
 impl Receiver {
-    /// Takes the body of a new datagram, and any that it allows to be rebuilt.
+    pub fn new(key: Key, header: Header) -> Self {
+        let (received, reassembly, rebuilder) = Default::default();
+        Self { key, header, received, reassembly, rebuilder }
+    }
+
+    /// Takes a new datagram, and any that it allows to be rebuilt.
     pub fn take(
         &mut self,
         link: &mut impl Link,
         now: Time,
-        number: u32,
-        body: &[u8],
+        plain: Plain<'_>,
         signal: &mut impl FnMut(Signal<'_>),
     ) {
+        let Plain { number, body, .. } = plain;
         let rebuilt = match split(body) {
-            Some((Body::Parity { group, members }, sum)) => {
+            Some((Body::Parity { group, members, seals }, sum)) => {
                 self.received.insert(number);
-                self.rebuilder.parity(number, group, members, sum)
+                self.rebuilder.parity(number, group, members, seals, sum)
             }
             _ => self
                 .take_data(link, now, number, body, signal)
-                .and_then(|back| self.rebuilder.member(number, back, body)),
+                .and_then(|back| self.rebuilder.member(plain, back)),
         };
-        if let Some((number, body)) = rebuilt.filter(|(number, _)| self.received.is_new(*number)) {
+        if let Some((number, body, seal)) = rebuilt
+            && self.received.is_new(number)
+            && self.key.has_sealed(Header { number, ..self.header }, &body, seal)
+        {
             self.received.rebuilt = self.received.rebuilt.wrapping_add(1);
             self.take_data(link, now, number, &body, signal);
         }
@@ -65,8 +76,12 @@ impl Receiver {
         for item in items(rest) {
             needs_ack = true;
             match item {
-                Item::Piece { batch, offset, is_last, bytes } => {
-                    is_kept &= self.reassembly.add(link, batch, offset as usize, is_last, bytes);
+                Item::Whole { batch, bytes } => {
+                    is_kept &= link.take(batch, bytes);
+                    signal(Signal::Data);
+                }
+                Item::Piece(place, bytes) => {
+                    is_kept &= self.reassembly.add(link, place, bytes);
                     signal(Signal::Data);
                 }
                 Item::Challenge(token) => signal(Signal::Challenge(token)),

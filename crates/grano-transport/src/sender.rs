@@ -7,7 +7,7 @@ use grano_vat::{Cursor, Time};
 use smallvec::SmallVec;
 
 use crate::congestion::Congestion;
-use crate::datagram::{Ack, BASE_SIZE, Body, Header, Item, PARITY_OVERHEAD, PIECE_OVERHEAD};
+use crate::datagram::{Ack, BASE_SIZE, Body, Header, Item, PARITY_OVERHEAD, PIECE_OVERHEAD, Seal};
 use crate::flight::{Flight, Kind, Sent};
 use crate::link::Link;
 use crate::loss::{Loss, Pool, Protection};
@@ -41,6 +41,8 @@ const STALL: Duration = Duration::from_millis(500);
 /// What all of a node's senders share.
 pub struct Shared {
     pub secret: Secret,
+    /// Secret, so that nobody can write two batches with one version.
+    version_seed: u64,
     pub protection: Protection,
     pub pool: Pool,
     pub held: Held,
@@ -51,7 +53,9 @@ pub struct Shared {
 impl Shared {
     pub fn new(random: [u8; 32]) -> Self {
         let (protection, pool, held) = Default::default();
-        Self { secret: Secret::new(random), protection, pool, held, lost: 0, parities: 0 }
+        let mut secret = Secret::new(random);
+        let version_seed = u64::from_le_bytes(secret.draw());
+        Self { secret, version_seed, protection, pool, held, lost: 0, parities: 0 }
     }
 }
 
@@ -332,8 +336,11 @@ impl Sender {
 
         let (mut pieces, full) = (SmallVec::new(), limit - PARITY_OVERHEAD);
         while turn.train.len() + SCRAP <= full
-            && let Some(piece) =
-                self.outbox.pop(full - turn.train.len() - PIECE_OVERHEAD, kind == Kind::Express)
+            && let Some(piece) = self.outbox.pop(
+                full - turn.train.len() - PIECE_OVERHEAD,
+                kind == Kind::Express,
+                turn.shared.version_seed,
+            )
         {
             put(&piece.item(), turn.train.bytes);
             pieces.push(piece);
@@ -345,7 +352,10 @@ impl Sender {
         if kind == Kind::Data {
             self.outbox.rotate();
         }
-        let size = self.finish(turn, limit);
+        let (size, seal) = self.finish(turn, limit);
+        if let (Some(_), Some((group, _))) = (parity_delay, &mut self.group) {
+            group.seals ^= seal;
+        }
         let ack_delay = if is_prompt { PROMPT_ACK_DELAY } else { ACK_DELAY };
         let parity_delay = parity_delay.unwrap_or_default();
         self.flight.push(Sent {
@@ -368,7 +378,7 @@ impl Sender {
     }
 
     /// A datagram that is nearly full is padded, since only those of one size can leave together.
-    fn finish(&self, turn: &mut Turn<'_>, limit: usize) -> usize {
+    fn finish(&self, turn: &mut Turn<'_>, limit: usize) -> (usize, Seal) {
         let is_full = turn.train.len() + SCRAP + PARITY_OVERHEAD > limit;
         turn.train.finish(&self.key, if is_full { limit } else { 0 })
     }
@@ -377,7 +387,7 @@ impl Sender {
     pub fn write_notice(&mut self, turn: &mut Turn<'_>, at_least: usize, kind: Kind) {
         let is_tracked = matches!(self.notice, Some(Item::Ping));
         let number = self.begin(turn, false, is_tracked);
-        let size = turn.train.finish(&self.key, at_least);
+        let (size, _) = turn.train.finish(&self.key, at_least);
         if is_tracked {
             let (pieces, ack_delay, parity_delay) = (SmallVec::new(), PROMPT_ACK_DELAY, Duration::ZERO);
             self.flight.push(Sent {
@@ -394,12 +404,12 @@ impl Sender {
     }
 
     fn write_parity(&mut self, turn: &mut Turn<'_>) {
-        let Some((Group { first, members, sum }, _)) = self.group.take() else { return };
+        let Some((Group { first, members, sum, seals }, _)) = self.group.take() else { return };
         self.header.number += 1;
         turn.train.begin(self.header);
-        put(&Body::Parity { group: (self.header.number - first) as u8, members }, turn.train.bytes);
+        put(&Body::Parity { group: (self.header.number - first) as u8, members, seals }, turn.train.bytes);
         turn.train.bytes.extend_from_slice(&sum);
-        let size = self.finish(turn, self.mtu.size);
+        let (size, _) = self.finish(turn, self.mtu.size);
         turn.shared.parities += 1;
         // Nothing acknowledges parity, so it stays in the window for as long as the datagram before it.
         if let Some(last) = self.flight.last_mut() {

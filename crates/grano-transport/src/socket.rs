@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use grano_vat::wire::put;
 
-use crate::datagram::{Datagram, HEADER, Header, TAG};
+use crate::datagram::{Datagram, HEADER, Header, Seal, TAG};
 use crate::noise::Key;
 
 /// The most bytes and datagrams that Linux takes in one write.
@@ -63,11 +63,12 @@ impl<'a> Train<'a> {
         self.bytes.len() - self.finished + TAG
     }
 
-    /// Pads the datagram, seals it, and returns its size.
-    pub fn finish(&mut self, key: &Key, at_least: usize) -> usize {
+    /// Pads the datagram, seals it, and returns its size and seal.
+    pub fn finish(&mut self, key: &Key, at_least: usize) -> (usize, Seal) {
         let size = self.len().max(at_least);
         self.bytes.resize(self.finished + size, 0);
         key.seal(&mut self.bytes[self.finished..]);
+        let seal = Seal::of(&self.bytes[self.finished..]).expect("it is the size of a datagram");
         if size > self.size {
             self.depart();
             self.size = size;
@@ -76,7 +77,7 @@ impl<'a> Train<'a> {
         if size < self.size || self.finished + size > TRAIN_BYTES.min(TRAIN_LENGTH * size) {
             self.depart();
         }
-        size
+        (size, seal)
     }
 
     /// Sends the finished datagrams.

@@ -236,8 +236,8 @@ impl Transport {
             entry.connection.receive_repeat(context, address, number, bytes);
             return None;
         }
-        let (link, body) = (entry.link, entry.connection.open(number, bytes)?);
-        let has_data = entry.connection.receive(&mut (&*self.vat, link), context, address, number, body);
+        let (link, plain) = (entry.link, entry.connection.open(number, bytes)?);
+        let has_data = entry.connection.receive(&mut (&*self.vat, link), context, address, plain);
         entry.is_reset = false;
         entry.is_stalled = entry.is_stalled && entry.connection.sender.is_stalled(now);
         entry.set_timer(id, &mut self.timers);

@@ -13,6 +13,7 @@ use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use smallvec::SmallVec;
 
+use super::framing;
 use super::stream::Stream;
 use crate::stats::Counters;
 
@@ -117,7 +118,7 @@ impl Connection {
             *phase = Phase::Greeted(*link);
         }
         if let Some(reply) = &reply {
-            stream.queue(reply)?;
+            stream.queue_hello(reply)?;
         }
         if let (false, Phase::Open(..)) = (self.has_opened, phase) {
             (self.has_opened, self.backlogged) = (true, true);
@@ -171,7 +172,7 @@ impl Connection {
             }
             drop(links);
             has_more = written >= limit;
-            batches.iter().try_for_each(|batch| self.stream.queue(&batch.bytes))?;
+            batches.iter().try_for_each(|batch| self.stream.queue_batch(&batch.bytes))?;
         }
     }
 
@@ -182,7 +183,7 @@ impl Connection {
         };
         loop {
             let Some(batch) = context.vat.links().transmit(*link, cursor) else { break };
-            self.stream.queue(&batch.bytes)?;
+            self.stream.queue_batch(&batch.bytes)?;
         }
         self.phase = Phase::Closing(Instant::now(), Some(*link));
         self.write(context)
@@ -214,7 +215,8 @@ impl Phase {
     ) -> io::Result<()> {
         match *self {
             Self::Open(link, _) | Self::Closing(_, Some(link)) => {
-                vat.links().receive(link, record).map_err(io::Error::other)?;
+                let batch = framing::batch_in(record)?;
+                vat.links().receive(link, batch).map_err(io::Error::other)?;
             }
             Self::Greeted(link) => {
                 *self = Self::Open(link, vat.links().confirm(link, record).map_err(io::Error::other)?);

@@ -1,15 +1,30 @@
 //! Cuts a byte stream into records, each preceded by its length as a big-endian `u32`.
+//!
+//! A batch's record ends in a checksum. A resumed copy of a virtual machine goes on with its original's stream, so
+//! the two halves of a record may each be authentic and yet not belong together.
 
 use std::io;
 
 use grano_vat::MAX_BATCH;
+use xxhash_rust::xxh3::xxh3_64;
 
 const PREFIX: usize = 4;
+const CHECKSUM: usize = 8;
+const MAX_RECORD: usize = MAX_BATCH + CHECKSUM;
 /// What is set aside on the word of a prefix alone. It covers an ordinary full batch.
 const RESERVE: usize = 64 * 1024;
 
-pub(crate) fn prefix(record: &[u8]) -> [u8; PREFIX] {
-    (record.len() as u32).to_be_bytes()
+pub(crate) fn prefix(length: usize) -> [u8; PREFIX] {
+    (length as u32).to_be_bytes()
+}
+
+pub(crate) fn checksum(batch: &[u8]) -> [u8; CHECKSUM] {
+    xxh3_64(batch).to_le_bytes()
+}
+
+pub(crate) fn batch_in(record: &[u8]) -> io::Result<&[u8]> {
+    let sound = record.split_last_chunk().filter(|(batch, sum)| checksum(batch) == **sum);
+    sound.map(|(batch, _)| batch).ok_or_else(|| io::Error::other("a batch does not match its checksum"))
 }
 
 #[derive(Default)]
@@ -54,9 +69,9 @@ impl Deframer {
 fn needed(bytes: &[u8]) -> io::Result<usize> {
     let Some(prefix) = bytes.first_chunk() else { return Ok(PREFIX) };
     match u32::from_be_bytes(*prefix) as usize {
-        length @ ..=MAX_BATCH => Ok(PREFIX + length),
+        length @ ..=MAX_RECORD => Ok(PREFIX + length),
         length => {
-            Err(io::Error::other(format!("a record of {length} bytes is over the limit of {MAX_BATCH}")))
+            Err(io::Error::other(format!("a record of {length} bytes is over the limit of {MAX_RECORD}")))
         }
     }
 }
@@ -75,7 +90,7 @@ mod tests {
             let sent: Vec<Vec<u8>> =
                 (0..20).map(|_| (0..random.random_range(0..40)).map(|_| random.random()).collect()).collect();
             let stream: Vec<u8> =
-                sent.iter().flat_map(|record| [&prefix(record)[..], record].concat()).collect();
+                sent.iter().flat_map(|record| [&prefix(record.len())[..], record].concat()).collect();
             let (mut deframer, mut received) = (Deframer::default(), Vec::new());
             for piece in stream.chunks(random.random_range(1..100)) {
                 let collect = |record: &[u8]| {
@@ -89,8 +104,17 @@ mod tests {
     }
 
     #[test]
+    fn halves_of_two_batches_make_no_batch() {
+        let [first, second] = [[1; 100], [2; 100]].map(|batch| [&batch[..], &checksum(&batch)].concat());
+        assert_eq!(batch_in(&first).unwrap(), [1; 100]);
+        for cut in 1..first.len() {
+            assert!(batch_in(&[&first[..cut], &second[cut..]].concat()).is_err(), "cut at {cut}");
+        }
+    }
+
+    #[test]
     fn an_oversized_record_is_refused_at_its_prefix() {
-        let prefix = (MAX_BATCH as u32 + 1).to_be_bytes();
+        let prefix = (MAX_RECORD as u32 + 1).to_be_bytes();
         assert!(Deframer::default().feed(&prefix, |_| Ok(())).is_err());
         let mut deframer = Deframer::default();
         deframer.feed(&prefix[..2], |_| Ok(())).unwrap();

@@ -82,11 +82,19 @@ impl Stream {
         Ok(length)
     }
 
+    pub(crate) fn queue_hello(&mut self, hello: &[u8]) -> io::Result<()> {
+        self.queue(hello, &[])
+    }
+
+    pub(crate) fn queue_batch(&mut self, batch: &[u8]) -> io::Result<()> {
+        self.queue(batch, &framing::checksum(batch))
+    }
+
     /// Encrypts a record, for [`Self::write`] to send.
-    pub(crate) fn queue(&mut self, record: &[u8]) -> io::Result<()> {
-        let prefix = framing::prefix(record);
+    fn queue(&mut self, bytes: &[u8], checksum: &[u8]) -> io::Result<()> {
+        let prefix = framing::prefix(bytes.len() + checksum.len());
         // With no buffer limit, rustls takes it all.
-        self.tls.writer().write_vectored(&[IoSlice::new(&prefix), IoSlice::new(record)]).map(drop)
+        self.tls.writer().write_vectored(&[&prefix, bytes, checksum].map(IoSlice::new)).map(drop)
     }
 
     /// Writes what is queued. Returns whether the socket took it all.

@@ -1,5 +1,6 @@
 //! Two connections on a modelled path, in virtual time. The simulator runs whole transports under real vats.
 
+mod copies;
 mod path;
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,13 +10,17 @@ use grano_vat::{MAX_BATCH, Time};
 
 use self::path::{Conditions, Pair};
 use crate::Protection;
-use crate::datagram::BASE_SIZE;
+use crate::datagram::{BASE_SIZE, Place};
 use crate::link::Link;
 use crate::reassembly::{Held, Reassembly};
 use crate::rtt::Rtt;
 
 const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
+}
+
+fn at(batch: u64, offset: usize, is_last: bool) -> Place {
+    Place { batch, version: 0, offset: offset as u32, is_last }
 }
 
 const CLEAN: Conditions =
@@ -155,13 +160,15 @@ fn a_batch_that_the_link_had_no_room_for_comes_again() {
 #[test]
 fn pieces_that_never_make_a_batch_take_bounded_room() {
     let (mut reassembly, mut link) = (Reassembly::default(), path::Batches::default());
-    assert!(!reassembly.add(&mut link, 5, MAX_BATCH, true, &[0]));
-    let kept =
-        (2..).take_while(|batch| reassembly.add(&mut link, batch * 2, 1 << 20, false, &[0; 1000])).count();
+    assert!(!reassembly.add(&mut link, at(5, MAX_BATCH, true), &[0]));
+    let kept = (2..)
+        .take_while(|batch| reassembly.add(&mut link, at(batch * 2, 1 << 20, false), &[0; 1000]))
+        .count();
     assert!((10_000..20_000).contains(&kept), "{kept}");
     // The batch that the link needs next still fits.
     assert!(
-        reassembly.add(&mut link, 1, 1, true, &[1; 7]) && reassembly.add(&mut link, 1, 0, false, &[1; 3])
+        reassembly.add(&mut link, at(1, 1, true), &[1; 7])
+            && reassembly.add(&mut link, at(1, 0, false), &[1; 3])
     );
     assert!(link.has(1));
 }
@@ -183,7 +190,7 @@ fn a_batch_is_put_together_from_overlapping_pieces_in_any_order() {
     // If each piece copied all that lay after it, this would be 320 GB.
     for offset in (0..batch.len()).step_by(100).rev() {
         let end = batch.len().min(offset + if offset % 700 == 0 { 150 } else { 100 });
-        assert!(reassembly.add(&mut link, 1, offset, end == batch.len(), &batch[offset..end]));
+        assert!(reassembly.add(&mut link, at(1, offset, end == batch.len()), &batch[offset..end]));
     }
     assert!(link.arrived[&1].0 == batch);
 }
@@ -193,15 +200,15 @@ fn strangers_together_cannot_take_all_the_room_for_pieces() {
     let (held, mut link) = (Held::default(), path::Batches::default());
     let mut fill = |_| {
         let mut reassembly = Reassembly::new(held.clone());
-        (2..).take_while(|batch| reassembly.add(&mut link, batch * 2, 1, false, &[0; 50_000])).count();
+        (2..).take_while(|batch| reassembly.add(&mut link, at(batch * 2, 1, false), &[0; 50_000])).count();
         reassembly
     };
     let strangers: Vec<_> = (0..100).map(&mut fill).collect();
     assert!(held.load(Relaxed) < 257 << 20);
     let mut honest = Reassembly::new(held.clone());
     assert!(
-        honest.add(&mut link, 1, 0, false, &[1; 50_000])
-            && honest.add(&mut link, 1, 50_000, true, &[1; 50_000])
+        honest.add(&mut link, at(1, 0, false), &[1; 50_000])
+            && honest.add(&mut link, at(1, 50_000, true), &[1; 50_000])
     );
     assert!(link.has(1));
     drop(strangers);

@@ -115,6 +115,12 @@ impl Pair {
         self.flush(end, is_hand_off);
     }
 
+    pub fn offer_bytes(&mut self, end: usize, bytes: Vec<u8>) {
+        let batch = Transmit { bytes: bytes.into(), ..self.batch(end, 0, false) };
+        self.ends[end].link.unsent.push_back(batch);
+        self.flush(end, false);
+    }
+
     /// Offers a hand-off as a link does, ahead of an upload's chunks.
     pub fn offer_ahead(&mut self, end: usize, length: usize) {
         let batch = self.batch(end, length, true);
@@ -152,6 +158,21 @@ impl Pair {
         }
     }
 
+    /// Takes the datagrams that are on their way.
+    pub fn intercept(&mut self) -> Vec<Vec<u8>> {
+        std::mem::take(&mut self.travelling).into_values().map(|(_, datagram)| datagram).collect()
+    }
+
+    pub fn deliver(&mut self, end: usize, mut datagram: Vec<u8>) {
+        let Some((Datagram::Sealed(Header { number, .. }), _)) = split(&datagram) else {
+            panic!("not sealed")
+        };
+        self.turn(end, |connection, link, context| {
+            let plain = connection.open(number, &mut datagram);
+            plain.map(|plain| connection.receive(link, context, connection.address, plain));
+        });
+    }
+
     pub fn run(&mut self, span: Duration) {
         let until = self.now + span;
         loop {
@@ -160,14 +181,8 @@ impl Pair {
                 (0..2).map(|end| (self.ends[end].connection.deadline(), end)).min().unwrap();
             self.now = arrival.min(deadline).min(until).max(self.now);
             if arrival <= self.now {
-                let (_, (end, mut datagram)) = self.travelling.pop_first().unwrap();
-                let Some((Datagram::Sealed(Header { number, .. }), _)) = split(&datagram) else {
-                    panic!("not sealed")
-                };
-                self.turn(end, |connection, link, context| {
-                    let body = connection.open(number, &mut datagram);
-                    body.map(|body| connection.receive(link, context, connection.address, number, body));
-                });
+                let (_, (end, datagram)) = self.travelling.pop_first().unwrap();
+                self.deliver(end, datagram);
             } else if deadline <= self.now {
                 self.turn(end, Connection::send);
             } else {

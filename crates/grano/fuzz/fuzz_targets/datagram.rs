@@ -51,7 +51,7 @@ enum Step<'a> {
 enum Body<'a> {
     Raw(&'a [u8]),
     Data { group: Option<u8>, floor: Count, is_prompt: bool, ack: Ack, items: Vec<Item<'a>> },
-    Parity { group: u8, members: u32, sum: &'a [u8] },
+    Parity { group: u8, members: u32, seals: [u8; 18], sum: &'a [u8] },
 }
 
 #[derive(Arbitrary, Debug)]
@@ -65,7 +65,8 @@ struct Ack {
 
 #[derive(Arbitrary, Debug)]
 enum Item<'a> {
-    Piece { batch: Count, offset: Count, is_last: bool, bytes: &'a [u8] },
+    Whole { batch: Count, bytes: &'a [u8] },
+    Piece { batch: Count, version: bool, offset: Count, is_last: bool, bytes: &'a [u8] },
     Ping,
     Challenge([u8; 8]),
     Proof([u8; 8]),
@@ -90,7 +91,7 @@ impl Body<'_> {
     fn to_bytes(&self, heard: u32) -> Vec<u8> {
         match self {
             Body::Raw(bytes) => bytes.to_vec(),
-            Body::Parity { group, members, sum } => [&encode(&(1_u8, group, members))[..], sum].concat(),
+            Body::Parity { group, members, seals, sum } => [&encode(&(1_u8, group, members, seals))[..], sum].concat(),
             Body::Data { group, floor, is_prompt, ack, items } => {
                 let runs: Vec<u8> = ack.runs.iter().flat_map(|run| encode(&run.get())).collect();
                 let ack = (
@@ -100,8 +101,9 @@ impl Body<'_> {
                     Bytes::from(&runs[..]),
                 );
                 let items = items.iter().flat_map(|item| match *item {
-                    Item::Piece { batch, offset, is_last, bytes } => {
-                        encode(&(1_u8, batch.get(), offset.get(), is_last, Bytes::from(bytes)))
+                    Item::Whole { batch, bytes } => encode(&(1_u8, batch.get(), Bytes::from(bytes))),
+                    Item::Piece { batch, version, offset, is_last, bytes } => {
+                        encode(&(5_u8, batch.get(), [version; 8], offset.get(), is_last, Bytes::from(bytes)))
                     }
                     Item::Ping => vec![2],
                     Item::Challenge(token) => encode(&(3_u8, token)),
