@@ -45,7 +45,7 @@ impl Network {
     ) -> io::Result<Self> {
         Ok(Self {
             datagrams: Transport::new(vat.clone(), key, rand::random()),
-            sockets: UdpSockets::new(&port, registry, counters.clone())?,
+            sockets: UdpSockets::new(port.clone(), registry, counters.clone())?,
             inbox: Inbox::default(),
             tcp: TcpTransport::new(key, vat.clone(), registry, port, counters.clone())?,
             vat,
@@ -67,10 +67,9 @@ impl Network {
             self.tcp.serve(event).map(&mut heard);
         }
         if self.sockets.has_input() {
-            let mut now = None;
-            self.sockets.read(&mut self.inbox, |sockets, address, datagram| {
-                let now = *now.get_or_insert_with(|| self.vat.now());
-                self.datagrams.receive(sockets, now, address, datagram).map(&mut heard);
+            let now = self.vat.now();
+            self.sockets.read(now, &mut self.inbox, &mut |sockets, address, datagram| {
+                self.datagrams.receive(sockets, now, address, datagram).map(&mut heard).is_some()
             });
         }
         self.tcp.advance();
@@ -179,6 +178,7 @@ impl Network {
 
     pub(crate) fn tick(&mut self, now: Instant, protection: Protection) {
         self.datagrams.set_protection(protection);
+        self.sockets.tidy(self.vat.now());
         self.tcp.tick(now);
     }
 

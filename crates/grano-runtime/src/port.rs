@@ -17,6 +17,8 @@ pub(crate) const UDP_SOCKETS: usize = 3;
 pub(crate) const FIRST_UDP_TOKEN: usize = WAKE.0 + 1;
 /// TCP connections get the tokens after this.
 pub(crate) const LISTENER: Token = Token(FIRST_UDP_TOKEN + UDP_SOCKETS);
+/// TCP connections never get this far.
+pub(crate) const FIRST_CROWD_TOKEN: Token = Token(usize::MAX / 2);
 /// How many ports the kernel may pick for TCP before one is free for UDP too.
 const PICKS: usize = 64;
 
@@ -31,7 +33,7 @@ impl Port {
         let mut picks = if wanted.port() == 0 { 1..PICKS } else { 0..0 };
         loop {
             let listener = socket::listen(wanted)?;
-            let address = listener.local_addr()?.as_socket().ok_or(ErrorKind::InvalidData)?;
+            let address = socket::address_of(&listener)?;
             // A socket shares its port only if both allow it, so this displaces none but one that was freed.
             let datagrams = socket::for_datagrams(address)?;
             datagrams.set_reuse_address(wanted.port() != 0)?;
@@ -49,6 +51,35 @@ impl Port {
 
     pub(crate) fn datagrams(&self) -> io::Result<Socket> {
         self.sockets.lock().as_ref().ok_or(ErrorKind::NotConnected)?.1.try_clone()
+    }
+
+    /// A socket at `address`, whose port `shared` has. Once the port is free, that would take it from its next owner.
+    pub(crate) fn beside(&self, shared: &Socket, address: SocketAddr) -> io::Result<Socket> {
+        self.sockets
+            .lock()
+            .as_ref()
+            .map_or(Err(ErrorKind::NotConnected.into()), |_| socket::beside(shared, address))
+    }
+
+    /// Makes a socket that takes over from `old`, which is this port's or a dialler's, if `adopt` succeeds.
+    pub(crate) fn succeed<T>(
+        &self,
+        old: &Socket,
+        adopt: impl FnOnce(Socket) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let (mut sockets, address) = (self.sockets.lock(), socket::address_of(old)?);
+        let (_, datagrams) = sockets.as_mut().ok_or(ErrorKind::NotConnected)?;
+        let new = socket::beside(old, address)?;
+        new.set_reuse_address(false)?;
+        let adopted = adopt(new.try_clone()?)?;
+        if address == self.address {
+            *datagrams = new;
+        }
+        old.set_reuse_address(true).map(|()| adopted)
+    }
+
+    pub(crate) fn is_free(&self) -> bool {
+        self.sockets.lock().is_none()
     }
 
     pub(crate) fn accept(&self) -> io::Result<(Socket, SocketAddr)> {

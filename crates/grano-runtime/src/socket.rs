@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
+use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, Socket, Type};
 
 /// Unsent bytes that the kernel may hold. Beyond this, output waits in the vat, where small frames can
@@ -10,13 +11,34 @@ use socket2::{Domain, Socket, Type};
 const UNSENT_LIMIT: u32 = 32 * 1024;
 const BACKLOG: i32 = 4096;
 /// The kernel gives as much of this as its limits allow. One buffer serves all links.
-const BUFFER_BYTES: usize = 4 << 20;
+pub(crate) const BUFFER_BYTES: usize = 4 << 20;
+
+/// The process's limit on open files.
+pub(crate) fn descriptors() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
+pub(crate) fn address_of(socket: &Socket) -> io::Result<SocketAddr> {
+    Ok(socket.local_addr()?.as_socket().ok_or(io::ErrorKind::InvalidData)?)
+}
 
 pub(crate) fn for_datagrams(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
     socket.set_recv_buffer_size(BUFFER_BYTES)?;
     socket.set_send_buffer_size(BUFFER_BYTES)?;
     Ok(socket)
+}
+
+/// Another UDP socket at the port of `first`, with buffers of the same size. Only `first` keeps others out.
+pub(crate) fn beside(first: &Socket, address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    // Linux reports twice what was asked for.
+    socket.set_recv_buffer_size(first.recv_buffer_size()? / 2)?;
+    socket.set_send_buffer_size(first.send_buffer_size()? / 2)?;
+    socket.set_reuse_address(true)?;
+    first.set_reuse_address(true)?;
+    let bound = socket.bind(&address.into());
+    first.set_reuse_address(false).and(bound).map(|()| socket)
 }
 
 fn for_stream(address: SocketAddr) -> io::Result<Socket> {

@@ -10,7 +10,6 @@ use foldhash::HashMap;
 use grano_vat::{LinkId, PublicKey, SecretKey, Vat};
 use mio::event::Event;
 use mio::{Registry, Token};
-use rustix::process::{Resource, getrlimit};
 use socket2::Socket;
 use tracing::{debug, warn};
 
@@ -78,7 +77,7 @@ impl TcpTransport {
             answering: BTreeSet::new(),
             dialling: BTreeSet::new(),
             handshakes: VecDeque::new(),
-            descriptors: getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize),
+            descriptors: socket::descriptors(),
             last_token: LISTENER,
             scratch: vec![0; READ_SIZE],
         })

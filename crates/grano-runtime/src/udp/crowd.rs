@@ -1,0 +1,121 @@
+//! Sockets of their own for heavy senders, while a shared one cannot hold what arrives.
+//!
+//! A full socket drops everyone's datagrams alike, and its queue is too short for senders to see. The kernel gives
+//! a connected socket all that its one sender sends to the port. So that sender fills only its own buffer, and
+//! sees a queue as the sockets are read in turn.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use foldhash::{HashMap, HashSet};
+use grano_vat::Time;
+use mio::{Registry, Token};
+use socket2::Socket;
+
+use super::bound::{Bound, Inbox};
+use crate::port::FIRST_CROWD_TOKEN;
+use crate::socket::{self, BUFFER_BYTES};
+
+const MAX_SOCKETS: usize = 4096;
+/// The nth socket gets an nth of the usual buffer, but room for a few of the largest datagrams.
+const SMALLEST_BUFFER: usize = 192 << 10;
+/// How long the sockets stay after the node last fell behind, and how long an unused one stays.
+const CALM: Duration = Duration::from_secs(5);
+/// The pause after a socket could not be made.
+const RETRY: Duration = Duration::from_secs(1);
+
+struct Member {
+    bound: Bound,
+    sender: SocketAddr,
+    /// The shared socket whose port it has.
+    shared: usize,
+    last_read: Time,
+}
+
+pub(super) struct Crowd {
+    members: HashMap<Token, Member>,
+    senders: HashSet<(SocketAddr, usize)>,
+    /// The members that may have input.
+    ready: VecDeque<Token>,
+    last_token: Token,
+    most: usize,
+    until: Time,
+    next_try: Time,
+}
+
+impl Crowd {
+    pub(super) fn new() -> Self {
+        Self {
+            members: HashMap::default(),
+            senders: HashSet::default(),
+            ready: VecDeque::new(),
+            last_token: FIRST_CROWD_TOKEN,
+            most: MAX_SOCKETS.min(socket::descriptors() / 4),
+            until: Time(0),
+            next_try: Time(0),
+        }
+    }
+
+    pub(super) fn fell_behind(&mut self, now: Time) {
+        self.until = now + CALM;
+    }
+
+    /// Whether a heavy sender at a shared socket should get its own.
+    pub(super) fn wants(&self, now: Time, sender: SocketAddr, shared: usize) -> bool {
+        (self.next_try..self.until).contains(&now)
+            && self.members.len() < self.most
+            && !self.senders.contains(&(sender, shared))
+    }
+
+    /// `socket` has the address to which `sender` sends.
+    pub(super) fn add(
+        &mut self,
+        now: Time,
+        (sender, shared): (SocketAddr, usize),
+        socket: io::Result<Socket>,
+        registry: &Registry,
+    ) {
+        self.last_token.0 += 1;
+        let bound = socket.and_then(|socket| {
+            socket.connect(&sender.into())?;
+            socket.set_recv_buffer_size((BUFFER_BYTES / (self.members.len() + 1)).max(SMALLEST_BUFFER))?;
+            Bound::new(socket, registry, self.last_token)
+        });
+        let Ok(bound) = bound else { return self.next_try = now + RETRY };
+        self.members.insert(self.last_token, Member { bound, sender, shared, last_read: now });
+        self.senders.insert((sender, shared));
+        self.ready.push_back(self.last_token);
+    }
+
+    pub(super) fn notice(&mut self, token: Token) {
+        if let Some(member) = self.members.get_mut(&token)
+            && !std::mem::replace(&mut member.bound.may_have_input, true)
+        {
+            self.ready.push_back(token);
+        }
+    }
+
+    pub(super) fn has_input(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
+    /// Reads the socket whose turn it is. Returns the shared one that it stands in for, and the bytes that came.
+    pub(super) fn read(&mut self, now: Time, inbox: &mut Inbox) -> Option<(usize, usize)> {
+        let token = self.ready.pop_front()?;
+        let member = self.members.get_mut(&token).expect("a member with input stays");
+        let bytes = member.bound.read(inbox);
+        member.last_read = now;
+        self.ready.extend(member.bound.may_have_input.then_some(token));
+        Some((member.shared, bytes))
+    }
+
+    /// Closes the sockets that are needed no more.
+    pub(super) fn tidy(&mut self, now: Time) {
+        let is_needless = |it: &Member| !it.bound.may_have_input && now > self.until.min(it.last_read + CALM);
+        for (_, member) in self.members.extract_if(|_, member| is_needless(member)) {
+            self.senders.remove(&(member.sender, member.shared));
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! The UDP sockets under the datagram transport.
+//!
+//! All links share one socket, or three at most. Its two buffers may be as small as a few hundred kilobytes, so
+//! neither is allowed to stay full: see `crowd` for input, and [`UdpSockets::renew`] for output.
+
+mod bound;
+mod crowd;
+
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+
+use grano_transport::Address;
+use grano_vat::Time;
+use mio::{Registry, Token};
+use socket2::Socket;
+
+pub(crate) use self::bound::Inbox;
+use self::bound::{Bound, Train};
+use self::crowd::Crowd;
+use crate::port::{FIRST_CROWD_TOKEN, FIRST_UDP_TOKEN, Port, UDP_SOCKETS};
+use crate::socket;
+use crate::stats::Counters;
+
+/// What one turn reads from each shared socket, and from the crowd. Each read counts for a little besides.
+const TURN_BYTES: usize = 512 << 10;
+const READ_COST: usize = 16 << 10;
+const SHARED_READ_COST: usize = 64 << 10;
+/// A sender whose datagrams are this large has more behind them.
+const HEAVY_BYTES: usize = 1200;
+
+pub(crate) struct UdpSockets {
+    shared: [Option<Bound>; UDP_SOCKETS],
+    /// Shared sockets that have been renewed, until they have been read for the last time.
+    retired: Vec<(usize, Bound)>,
+    crowd: Crowd,
+    port: Arc<Port>,
+    registry: Registry,
+    counters: Arc<Counters>,
+}
+
+impl UdpSockets {
+    pub(crate) fn new(port: Arc<Port>, registry: &Registry, counters: Arc<Counters>) -> io::Result<Self> {
+        let (socket, registry) = (port.datagrams()?, registry.try_clone()?);
+        let (shared, retired) = Default::default();
+        let mut this = Self { shared, retired, crowd: Crowd::new(), port, registry, counters };
+        this.add(0, socket)?;
+        Ok(this)
+    }
+
+    fn add(&mut self, index: usize, socket: Socket) -> io::Result<()> {
+        self.shared[index] = Some(self.register(index, socket)?);
+        Ok(())
+    }
+
+    fn register(&self, index: usize, socket: Socket) -> io::Result<Bound> {
+        Bound::new(socket, &self.registry, Token(FIRST_UDP_TOKEN + index))
+    }
+
+    fn bound(&self, index: usize) -> &Bound {
+        self.shared[index].as_ref().expect("it has been bound")
+    }
+
+    /// Notes an event. Returns whether it was for one of these sockets.
+    pub(crate) fn notice(&mut self, token: Token) -> bool {
+        if token >= FIRST_CROWD_TOKEN {
+            self.crowd.notice(token);
+            return true;
+        }
+        let bound = self.shared.get_mut(token.0 - FIRST_UDP_TOKEN).and_then(Option::as_mut);
+        bound.map(|bound| bound.may_have_input = true).is_some()
+    }
+
+    pub(crate) fn has_input(&self) -> bool {
+        self.shared.iter().flatten().any(|bound| bound.may_have_input)
+            || self.crowd.has_input()
+            || !self.retired.is_empty()
+    }
+
+    /// Reads for one turn. `take` gets the sockets back, so that it can reply, and says whether a link got data.
+    pub(crate) fn read(&mut self, now: Time, inbox: &mut Inbox, take: &mut impl Take) {
+        for (index, mut old) in std::mem::take(&mut self.retired) {
+            old.read(inbox);
+            self.pass_on(now, index, inbox, take);
+            self.retired.extend(old.may_have_input.then_some((index, old)));
+        }
+        (0..UDP_SOCKETS).for_each(|index| self.read_shared(now, index, inbox, take));
+        let mut cost = 0;
+        while let Some((index, bytes)) = self.crowd.read(now, inbox) {
+            self.pass_on(now, index, inbox, take);
+            cost += bytes + READ_COST;
+            if cost >= TURN_BYTES {
+                // A shared socket's event may be waiting behind all of the crowd's.
+                self.shared.iter_mut().flatten().for_each(|bound| bound.may_have_input = true);
+                return self.crowd.fell_behind(now);
+            }
+        }
+    }
+
+    fn read_shared(&mut self, now: Time, index: usize, inbox: &mut Inbox, take: &mut impl Take) {
+        let mut cost = 0;
+        while cost < TURN_BYTES
+            && let Some(bound) = self.shared[index].as_mut().filter(|bound| bound.may_have_input)
+        {
+            let bytes = bound.read(inbox);
+            // Only a large read is worth the system call.
+            if (bound.may_have_input || bytes >= SHARED_READ_COST) && bound.has_overflowed() {
+                self.crowd.fell_behind(now);
+            }
+            self.pass_on(now, index, inbox, take);
+            cost += bytes + SHARED_READ_COST;
+        }
+    }
+
+    /// Passes on what came to the port of a shared socket.
+    fn pass_on(&mut self, now: Time, index: usize, inbox: &mut Inbox, take: &mut impl Take) {
+        for Train { from, to, bytes, size } in inbox.trains() {
+            let (address, mut has_data) = (Address { remote: from, local: to.filter(|_| index == 0) }, false);
+            self.counters.bytes_received.add(bytes.len());
+            for datagram in bytes.chunks_mut(size) {
+                self.counters.packets_received.add(1);
+                has_data |= take(self, address, datagram);
+            }
+            if has_data && bytes.len() >= HEAVY_BYTES && self.crowd.wants(now, from, index) {
+                let socket = self.socket_for(index, from, to);
+                self.crowd.add(now, (from, index), socket, &self.registry);
+            }
+        }
+    }
+
+    /// A socket at the very address to which `from` sends.
+    fn socket_for(&self, index: usize, from: SocketAddr, to: Option<IpAddr>) -> io::Result<Socket> {
+        // A link-local address needs the sender's scope.
+        let (shared, mut address) = (&self.bound(index).socket, from);
+        address.set_ip(to.ok_or(ErrorKind::AddrNotAvailable)?);
+        address.set_port(socket::address_of(shared)?.port());
+        self.port.beside(shared, address)
+    }
+
+    /// Closes the sockets that are needed no more.
+    pub(crate) fn tidy(&mut self, now: Time) {
+        // Those that outlived the port would take its next owner's datagrams.
+        self.crowd.tidy(if self.port.is_free() { Time::NEVER } else { now });
+    }
+
+    /// The socket to dial from. A listening socket that is bound to one address may have no route elsewhere.
+    fn dialler(&mut self, remote: SocketAddr) -> io::Result<usize> {
+        let (ours, theirs) = (self.port.address.ip(), remote.ip());
+        if ours == theirs || ours.is_unspecified() && ours.is_ipv4() == theirs.is_ipv4() {
+            return Ok(0);
+        }
+        let (index, any) = match theirs {
+            IpAddr::V4(_) => (1, SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0))),
+            IpAddr::V6(_) => (2, SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0))),
+        };
+        if self.shared[index].is_none() {
+            let socket = socket::for_datagrams(any)?;
+            socket.bind(&any.into())?;
+            self.add(index, socket)?;
+        }
+        Ok(index)
+    }
+
+    /// Replaces a socket whose send buffer is full. Datagrams that await ARP for an absent host stay in that buffer
+    /// for seconds, and nothing else can leave meanwhile. The kernel still sends what a closed socket held.
+    fn renew(&mut self, index: usize) -> io::Result<()> {
+        let new = self.port.succeed(&self.bound(index).socket, |socket| self.register(index, socket))?;
+        self.retired.extend(self.shared[index].replace(new).map(|old| (index, old)));
+        Ok(())
+    }
+}
+
+pub(crate) trait Take: FnMut(&mut UdpSockets, Address, &mut [u8]) -> bool {}
+impl<F: FnMut(&mut UdpSockets, Address, &mut [u8]) -> bool> Take for F {}
+
+impl grano_transport::Socket for UdpSockets {
+    /// Whatever the kernel refuses is lost, and the transport finds that out as it does any loss.
+    fn send(&mut self, Address { remote, local }: Address, bytes: &[u8], size: usize) {
+        let Ok(index) = local.map_or_else(|| self.dialler(remote), |_| Ok(0)) else { return };
+        let from = local.filter(|_| self.port.address.ip().is_unspecified());
+        let mut result = self.bound(index).send(remote, from, bytes, size);
+        if result.as_ref().is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
+            result = self.renew(index).and_then(|()| self.bound(index).send(remote, from, bytes, size));
+        }
+        if result.is_ok() {
+            self.counters.packets_sent.add(bytes.len().div_ceil(size));
+            self.counters.bytes_sent.add(bytes.len());
+        }
+    }
+}
