@@ -3,6 +3,8 @@
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 
+use crate::dns;
+
 /// Domains that the internet's DNS does not serve.
 const INSIDE_DOMAINS: [&str; 8] =
     ["corp", "home", "home.arpa", "internal", "lan", "local", "localdomain", "test"];
@@ -144,10 +146,7 @@ pub(crate) fn own_hints(advertise: &[String], bound: SocketAddr) -> io::Result<V
 fn check_hint(hint: &str) -> io::Result<()> {
     let usable = match hint.parse::<SocketAddr>() {
         Ok(address) => address.port() != 0 && Scope::of(address.ip()).is_some(),
-        Err(_) => hint.rsplit_once(':').is_some_and(|(host, port)| {
-            let is_name = host.chars().all(|c| c.is_ascii_alphanumeric() || "-._".contains(c));
-            !host.is_empty() && is_name && port.parse::<u16>().is_ok_and(|port| port != 0)
-        }),
+        Err(_) => dns::split(hint).is_some_and(|(_, port)| port != 0),
     };
     if usable {
         return Ok(());
@@ -243,7 +242,7 @@ mod tests {
 
     #[test]
     fn only_dialable_hints_are_advertised() {
-        for good in ["node.example:7000", "10.0.0.1:7000", "[::1]:7000"] {
+        for good in ["node.example:7000", "10.0.0.1:7000", "[::1]:7000", "[fe80::7%eth0]:7000"] {
             assert!(check_hint(good).is_ok(), "{good}");
         }
         for bad in ["node.example", "0.0.0.0:7000", "10.0.0.1:0", "tcp://node:1", ":7000", "node:70000"] {

@@ -1,23 +1,18 @@
 //! Turns a contact's hints into addresses that may be dialled.
 
 use std::collections::HashMap;
-use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 
-use crossbeam_channel::{Receiver, Sender};
 use grano_vat::{Contact, LinkId, PublicKey};
 use parking_lot::Mutex;
 
 use crate::address::{DialPolicy, Scope};
-use crate::dns;
+use crate::dns::{Claim, Lookups, Outcome};
 use crate::stats::Counters;
 use crate::wakeup::Wakeup;
 
 /// Of a stranger's hints, and of the addresses that they resolve to, only this many are tried.
 const MAX_ADDRESSES: usize = 8;
-/// Look-ups under way. Each takes a few descriptors.
-const MAX_LOOKUPS: usize = 16;
 
 pub(crate) struct AddressBook {
     policy: DialPolicy,
@@ -30,8 +25,13 @@ struct Hint {
     trusted: bool,
 }
 
-/// The addresses to try, or why there are none. An empty list means that it must be asked for again.
-pub(crate) type Addresses = Result<Vec<SocketAddr>, String>;
+/// What is known so far of where a node is.
+pub(crate) struct Found {
+    /// The addresses to try, or why there are none.
+    pub(crate) addresses: Outcome,
+    /// Some name has had no answer yet.
+    pub(crate) is_partial: bool,
+}
 
 impl AddressBook {
     pub(crate) fn new(policy: DialPolicy, own_hints: &[String]) -> Self {
@@ -51,17 +51,11 @@ impl AddressBook {
     }
 
     /// Applies the policy to what each hint resolved to. Those very addresses must be dialled.
-    fn admit(
-        &self,
-        hints: &[Hint],
-        resolved: Vec<io::Result<Vec<SocketAddr>>>,
-        counters: &Counters,
-    ) -> Addresses {
+    fn admit(&self, outcomes: Vec<(bool, Outcome)>, counters: &Counters) -> Outcome {
         let mut addresses = Vec::new();
         let mut problem = "it has no address".to_owned();
-        for (Hint { text, trusted }, found) in hints.iter().zip(resolved) {
-            let found = found.map_err(|error| problem = format!("{text:?}: {error}"));
-            for address in found.into_iter().flatten() {
+        for (trusted, outcome) in outcomes {
+            for address in outcome.map_err(|error| problem = error).into_iter().flatten() {
                 if !trusted && !self.policy.allows(self.own_scope, address.ip()) {
                     counters.hints_refused.add(1);
                     problem = format!("this node's dial policy does not allow {address}");
@@ -74,52 +68,92 @@ impl AddressBook {
     }
 }
 
-/// Finds addresses for the shard's owner, without blocking it.
+/// What a link knows of one of its names.
+#[derive(Default)]
+struct Name {
+    /// The last addresses that it had. They serve while it is looked up again, and if that fails.
+    outcome: Option<Outcome>,
+    state: State,
+}
+
+#[derive(Default, PartialEq, Eq)]
+enum State {
+    #[default]
+    Stale,
+    Asked,
+    /// No round of dialling has used the answer yet.
+    Fresh,
+}
+
+/// Finds addresses for the shard's owner, without blocking it. No address waits for another hint's look-up.
 pub(crate) struct Resolver {
     book: Arc<AddressBook>,
     counters: Arc<Counters>,
-    wakeup: Arc<Wakeup>,
-    lookups: usize,
-    answer: Sender<(LinkId, Addresses)>,
-    answers: Receiver<(LinkId, Addresses)>,
+    lookups: Lookups,
+    names: HashMap<LinkId, HashMap<String, Name>>,
 }
 
 impl Resolver {
     pub(crate) fn new(book: Arc<AddressBook>, counters: Arc<Counters>, wakeup: Arc<Wakeup>) -> Self {
-        let (answer, answers) = crossbeam_channel::unbounded();
-        Self { book, counters, wakeup, lookups: 0, answer, answers }
+        Self { book, counters, lookups: Lookups::new(wakeup), names: HashMap::new() }
     }
 
-    /// The addresses of `contact`, or `None` if it has names and [`Self::next_answer`] will give them.
-    pub(crate) fn resolve(&mut self, link: LinkId, contact: Contact) -> Option<Addresses> {
-        let hints = self.book.hints(contact);
-        let literals = hints.iter().map(|hint| hint.text.parse().ok().map(|address| Ok(vec![address])));
-        if let Some(resolved) = literals.collect() {
-            return Some(self.book.admit(&hints, resolved, &self.counters));
-        }
-        if self.lookups == MAX_LOOKUPS {
-            return Some(Ok(Vec::new()));
-        }
-        let (book, counters) = (self.book.clone(), self.counters.clone());
-        let (answer, wakeup) = (self.answer.clone(), self.wakeup.clone());
-        let spawned = dns::spawn(async move {
-            let mut resolved = Vec::new();
-            for hint in &hints {
-                resolved.push(dns::resolve(&hint.text).await);
+    /// The addresses of `contact` that are known now. Its names are looked up again meanwhile.
+    pub(crate) fn resolve(&mut self, link: LinkId, contact: Contact) -> Found {
+        let (hints, mut known) = (self.book.hints(contact), self.names.remove(&link).unwrap_or_default());
+        let mut is_asking = known.values().any(|name| name.state == State::Asked);
+        let (mut names, mut outcomes, mut is_partial) = (HashMap::new(), Vec::new(), false);
+        for Hint { text, trusted } in hints {
+            if let Ok(address) = text.parse() {
+                outcomes.push((trusted, Ok(vec![address])));
+                continue;
+            } else if names.contains_key(&text) {
+                continue;
             }
-            if answer.send((link, book.admit(&hints, resolved, &counters))).is_ok() {
-                wakeup.wake();
-            }
-        });
-        self.lookups += usize::from(spawned.is_ok());
-        spawned.err().map(|error| Err(format!("cannot look its name up: {error}")))
+            let mut name = known.remove(&text).unwrap_or_default();
+            let claim = match name.outcome {
+                _ if trusted => Claim::Trusted,
+                None | Some(Ok(_)) if !is_asking => Claim::First,
+                _ => Claim::Spare,
+            };
+            name.state = match name.state {
+                State::Asked => State::Asked,
+                State::Stale if self.lookups.start(&text, link, claim) => State::Asked,
+                State::Stale | State::Fresh => State::Stale,
+            };
+            is_asking |= name.state == State::Asked;
+            is_partial |= name.outcome.is_none();
+            outcomes.extend(name.outcome.clone().map(|outcome| (trusted, outcome)));
+            names.insert(text, name);
+        }
+        if !names.is_empty() {
+            self.names.insert(link, names);
+        }
+        Found { addresses: self.book.admit(outcomes, &self.counters), is_partial }
+    }
+
+    pub(crate) fn forget(&mut self, link: LinkId) {
+        self.names.remove(&link);
     }
 
     pub(crate) fn has_answers(&self) -> bool {
-        !self.answers.is_empty()
+        self.lookups.has_answers()
     }
 
-    pub(crate) fn next_answer(&mut self) -> Option<(LinkId, Addresses)> {
-        self.answers.try_recv().ok().inspect(|_| self.lookups -= 1)
+    /// Takes the answer to one look-up. Returns the links for which it found new addresses.
+    pub(crate) fn next_answer(&mut self) -> Option<Vec<LinkId>> {
+        let (hint, outcome, mut links) = self.lookups.next_answer()?;
+        links.retain(|link| {
+            let Some(name) = self.names.get_mut(link).and_then(|names| names.get_mut(&hint)) else {
+                return false;
+            };
+            let is_news = outcome.is_ok() && name.outcome.as_ref() != Some(&outcome);
+            if outcome.is_ok() || !matches!(name.outcome, Some(Ok(_))) {
+                name.outcome = Some(outcome.clone());
+            }
+            name.state = State::Fresh;
+            is_news
+        });
+        Some(links)
     }
 }

@@ -1,101 +1,116 @@
-//! Looks names up, on one thread for the process, which starts when it is first needed.
+//! Looks names up through the C library, so that they mean what they do to every other program.
+//!
+//! A look-up blocks, for half a minute if no server answers, and cannot be cancelled. So each has a thread.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
+use std::thread::Builder;
 
-use hickory_resolver::proto::op::Query;
-use hickory_resolver::proto::rr::{Name, RecordType};
-use hickory_resolver::{Hosts, TokioResolver};
-use parking_lot::Mutex;
-use tokio::runtime::{Builder, Runtime};
+use crossbeam_channel::{Receiver, Sender};
+use foldhash::HashMap;
+use grano_vat::LinkId;
 
-/// Runs a task that calls [`resolve`]. The program's own runtime may be blocked, or lack sockets.
-pub(crate) fn spawn(task: impl Future<Output = ()> + Send + 'static) -> io::Result<()> {
-    static RUNTIME: Mutex<Option<Runtime>> = Mutex::new(None);
-    let start =
-        || Builder::new_multi_thread().worker_threads(1).thread_name("grano-lookup").enable_all().build();
-    match &mut *RUNTIME.lock() {
-        Some(runtime) => runtime.spawn(task),
-        none => none.insert(start()?).spawn(task),
+use crate::socket;
+use crate::wakeup::Wakeup;
+
+const MAX_LOOKUPS: usize = 1024;
+
+/// The addresses of a hint, or why there are none.
+pub(crate) type Outcome = Result<Vec<SocketAddr>, String>;
+
+/// How much of the room for look-ups one may take. Strangers choose names, and can choose some that never resolve.
+#[derive(Clone, Copy)]
+pub(crate) enum Claim {
+    /// The operator gave the name, so it needs no room.
+    Trusted,
+    /// A link's only look-up, for a name that has not failed it.
+    First,
+    /// Any other, which leaves half of the room free.
+    Spare,
+}
+
+pub(crate) struct Lookups {
+    /// The links that wait for each hint.
+    running: HashMap<String, Vec<LinkId>>,
+    most: usize,
+    wakeup: Arc<Wakeup>,
+    answer: Sender<(String, Outcome)>,
+    answers: Receiver<(String, Outcome)>,
+}
+
+impl Lookups {
+    pub(crate) fn new(wakeup: Arc<Wakeup>) -> Self {
+        let ((answer, answers), most) = (crossbeam_channel::unbounded(), socket::descriptors() / 4);
+        Self { running: HashMap::default(), most: most.min(MAX_LOOKUPS), wakeup, answer, answers }
+    }
+
+    /// Returns whether [`Self::next_answer`] will have one for `link`. If not, ask again later.
+    pub(crate) fn start(&mut self, hint: &str, link: LinkId, claim: Claim) -> bool {
+        if let Some(waiting) = self.running.get_mut(hint) {
+            waiting.push(link);
+            return true;
+        }
+        let room = match claim {
+            Claim::Trusted => usize::MAX,
+            Claim::First => self.most,
+            Claim::Spare => self.most / 2,
+        };
+        if self.running.len() >= room {
+            return false;
+        }
+        let (text, answer, wakeup) = (hint.to_owned(), self.answer.clone(), Arc::downgrade(&self.wakeup));
+        let spawned = Builder::new().name("grano-lookup".into()).spawn(move || {
+            let outcome = resolve(&text).map_err(|error| format!("{text:?}: {error}"));
+            _ = answer.send((text, outcome));
+            wakeup.upgrade().inspect(|wakeup| wakeup.wake());
+        });
+        spawned.map(|_| self.running.insert(hint.to_owned(), vec![link])).is_ok()
+    }
+
+    pub(crate) fn has_answers(&self) -> bool {
+        !self.answers.is_empty()
+    }
+
+    /// A hint, what it led to, and the links that asked.
+    pub(crate) fn next_answer(&mut self) -> Option<(String, Outcome, Vec<LinkId>)> {
+        let (hint, outcome) = self.answers.try_recv().ok()?;
+        let links = self.running.remove(&hint)?;
+        Some((hint, outcome, links))
+    }
+}
+
+/// The host and port of a hint that is not a plain address: a name, or an IPv6 address with its interface's name.
+pub(crate) fn split(hint: &str) -> Option<(&str, u16)> {
+    let (host, port) = hint.rsplit_once(':')?;
+    let is_name =
+        |it: &str| !it.is_empty() && it.chars().all(|c| c.is_ascii_alphanumeric() || "-._".contains(c));
+    let is_zoned = |(ip, zone): (&str, _)| ip.parse::<std::net::Ipv6Addr>().is_ok() && is_name(zone);
+    let host = match host.strip_prefix('[').and_then(|rest| rest.strip_suffix(']')) {
+        Some(inner) => inner.split_once('%').is_some_and(is_zoned).then_some(inner),
+        None => is_name(host).then_some(host),
     };
-    Ok(())
+    host.zip(port.parse().ok())
 }
 
-/// The addresses of a `host:port`. The system's settings are read each time and nothing is cached, so a
-/// node that has moved is found by the next round of dialling.
-pub(crate) async fn resolve(hint: &str) -> io::Result<Vec<SocketAddr>> {
-    let hosts = Hosts::from_system().unwrap_or_default();
-    resolve_with(hint, &hosts, || TokioResolver::builder_tokio()?.build()).await
-}
-
-async fn resolve_with(
-    hint: &str,
-    hosts: &Hosts,
-    resolver: impl FnOnce() -> Result<TokioResolver, hickory_resolver::net::NetError>,
-) -> io::Result<Vec<SocketAddr>> {
-    if let Ok(address) = hint.parse() {
-        return Ok(vec![address]);
-    }
-    let parts = hint.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse::<u16>().ok()?)));
-    let (host, port) =
-        parts.filter(|(host, _)| !host.is_empty()).ok_or_else(|| io::Error::other("expected a host:port"))?;
-    let name = Name::from_ascii(host).map_err(io::Error::other)?;
-    // Like the C library, and unlike the resolver, ask no server about a name that the hosts file lists.
-    let listed = [RecordType::A, RecordType::AAAA]
-        .map(|kind| hosts.lookup_static_host(&Query::query(name.clone(), kind)));
-    let records = listed.iter().flatten().flat_map(|lookup| lookup.answers());
-    let mut found: Vec<IpAddr> = records.filter_map(|record| record.data.ip_addr()).collect();
-    if found.is_empty() {
-        let resolver = resolver().map_err(io::Error::other)?;
-        found.extend(resolver.lookup_ip(name).await.map_err(io::Error::other)?.iter());
-        found.sort_by_key(IpAddr::is_ipv6);
-    }
-    Ok(found.into_iter().map(|ip| SocketAddr::new(ip, port)).collect())
+fn resolve(hint: &str) -> io::Result<Vec<SocketAddr>> {
+    Ok(split(hint).ok_or_else(|| io::Error::other("expected a host:port"))?.to_socket_addrs()?.collect())
 }
 
 #[cfg(test)]
 mod tests {
-    use hickory_resolver::config::{NameServerConfig, ResolverConfig};
-    use hickory_resolver::net::runtime::TokioRuntimeProvider;
-    use hickory_resolver::proto::op::Message;
-    use hickory_resolver::proto::rr::{RData, Record};
-    use tokio::net::UdpSocket;
-
     use super::*;
 
-    #[tokio::test]
-    async fn no_server_is_asked_about_a_listed_or_malformed_name() {
-        let mut hosts = Hosts::default();
-        hosts.read_hosts_conf(&b"127.0.0.7 seven Node_7.test\n"[..]).unwrap();
-        for hint in ["seven:7", "node_7.test:7", "NODE_7.test.:7", "127.0.0.7:7"] {
-            let found = resolve_with(hint, &hosts, || unreachable!()).await.unwrap();
-            assert_eq!(found, [SocketAddr::from(([127, 0, 0, 7], 7))], "{hint}");
-        }
-        for hint in ["seven", "seven:70000", "a b:7", "a..b:7", ":7"] {
-            assert!(resolve_with(hint, &hosts, || unreachable!()).await.is_err(), "{hint}");
+    #[test]
+    fn no_server_is_asked_about_a_malformed_name() {
+        assert_eq!(split("Node_7.test.:7"), Some(("Node_7.test.", 7)));
+        for hint in ["seven", "seven:70000", "a b:7", ":7", "[seven]:7", "[fe80::7%]:7", "[seven%lo]:7"] {
+            assert_eq!(split(hint), None, "{hint}");
         }
     }
 
-    #[tokio::test]
-    async fn other_names_are_asked_of_the_server() {
-        let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
-        let mut server = NameServerConfig::udp([127, 0, 0, 1].into());
-        server.connections[0].port = socket.local_addr().unwrap().port();
-        tokio::spawn(async move {
-            let mut packet = [0; 1500];
-            while let Ok((length, from)) = socket.recv_from(&mut packet).await {
-                let mut reply = Message::from_vec(&packet[..length]).unwrap().into_response();
-                let query = reply.queries[0].clone();
-                if query.query_type() == RecordType::A {
-                    let address = RData::from(IpAddr::from([127, 0, 0, 8]));
-                    reply.add_answer(Record::from_rdata(query.name().clone(), 60, address));
-                }
-                socket.send_to(&reply.to_vec().unwrap(), from).await.unwrap();
-            }
-        });
-        let config = ResolverConfig::from_parts(None, Vec::new(), vec![server]);
-        let resolver = || TokioResolver::builder_with_config(config, TokioRuntimeProvider::default()).build();
-        let found = resolve_with("eight.test:8", &Hosts::default(), resolver).await.unwrap();
-        assert_eq!(found, [SocketAddr::from(([127, 0, 0, 8], 8))]);
+    #[test]
+    fn a_link_local_address_may_name_its_interface() {
+        assert_eq!(resolve("[fe80::7%lo]:7").unwrap(), ["[fe80::7%1]:7".parse().unwrap()]);
     }
 }

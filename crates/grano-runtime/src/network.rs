@@ -14,7 +14,7 @@ use tracing::debug;
 
 use crate::address_book::Resolver;
 use crate::port::Port;
-use crate::route::{Route, Step};
+use crate::route::{Datagrams, Route, Step};
 use crate::stats::Counters;
 use crate::tcp::{Change, TcpTransport};
 use crate::udp::{Inbox, UdpSockets};
@@ -110,9 +110,11 @@ impl Network {
         while let Some(change) = self.tcp.next_change() {
             self.follow(change, now);
         }
-        while let Some((link, addresses)) = self.resolver.next_answer() {
-            self.routes.get_mut(&link).into_iter().for_each(|route| route.resolved(addresses.clone(), now));
-            self.maintain(link);
+        while let Some(links) = self.resolver.next_answer() {
+            for link in links {
+                self.routes.get_mut(&link).into_iter().for_each(|route| route.start_round(now));
+                self.maintain(link);
+            }
         }
         while let Some(&(_, link)) = self.agenda.first().filter(|(due, _)| *due <= now) {
             self.maintain(link);
@@ -146,20 +148,22 @@ impl Network {
         let Some(status) = status.filter(|status| !status.is_closed) else {
             let streams = self.routes.remove(&link).into_iter().flat_map(|mut route| route.take_streams());
             streams.for_each(|token| self.tcp.finish(token));
+            self.resolver.forget(link);
             return self.datagrams.close(&mut self.sockets, now, link);
         };
         let route = self.routes.entry(link).or_insert_with(|| Route::new(status.remote, now));
         loop {
-            match route.next_step(&status, now, self.datagrams.proven(link), self.tcp.dialling()) {
+            let datagrams =
+                Datagrams { proven: self.datagrams.proven(link), busy: self.datagrams.busy_at(link) };
+            match route.next_step(&status, now, datagrams, self.tcp.dialling()) {
                 Step::Wait(due) => {
                     route.due = due;
                     self.agenda.insert((due, link));
                     return;
                 }
                 Step::Resolve => {
-                    let contact = self.vat.links().contact(link);
-                    let addresses = contact.and_then(|contact| self.resolver.resolve(link, contact));
-                    addresses.into_iter().for_each(|addresses| route.resolved(addresses, now));
+                    let Some(contact) = self.vat.links().contact(link) else { break self.maintain(link) };
+                    route.resolved(self.resolver.resolve(link, contact), now);
                 }
                 Step::Dial(address) => self.datagrams.dial(&mut self.sockets, now, link, address),
                 Step::FallBack(address) => match self.tcp.dial(link, status.remote, address) {

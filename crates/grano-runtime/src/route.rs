@@ -13,7 +13,7 @@ use grano_vat::{LinkStatus, PublicKey, Time};
 use mio::Token;
 use smallvec::SmallVec;
 
-use crate::address_book::Addresses;
+use crate::address_book::Found;
 
 /// The head start of one address over the next.
 const NEXT_ADDRESS: Duration = Duration::from_millis(50);
@@ -50,13 +50,14 @@ pub(crate) struct Route {
     need: Need,
     /// The addresses that this round has yet to try.
     untried: VecDeque<SocketAddr>,
-    is_resolving: bool,
+    /// In how many rounds each has come up, until the node first answers.
+    turns: SmallVec<[(SocketAddr, u32); 1]>,
     rounds: u32,
     next_dial: Time,
     /// Why the last attempt failed.
     refusal: Option<String>,
-    /// An attempt in this round had no answer.
-    timed_out: bool,
+    /// An attempt or a look-up in this round has had no answer.
+    is_undecided: bool,
 }
 
 /// A TCP dial under way.
@@ -70,6 +71,15 @@ enum Need {
     Connection,
     /// TCP carries the link, and datagrams would be better.
     Upgrade,
+}
+
+/// How a link's datagrams are doing.
+#[derive(Clone, Copy)]
+pub(crate) struct Datagrams {
+    /// See [`grano_transport::Transport::proven`].
+    pub(crate) proven: Option<Time>,
+    /// See [`grano_transport::Transport::busy_at`].
+    pub(crate) busy: Option<SocketAddr>,
 }
 
 pub(crate) enum Step {
@@ -97,11 +107,11 @@ impl Route {
             has_fallen_back: false,
             need: Need::Connection,
             untried: VecDeque::new(),
-            is_resolving: false,
+            turns: SmallVec::new(),
             rounds: 0,
             next_dial: now,
             refusal: None,
-            timed_out: false,
+            is_undecided: false,
         }
     }
 
@@ -113,6 +123,7 @@ impl Route {
     /// Notes that a connection of either kind has opened.
     pub(crate) fn opened(&mut self, now: Time) {
         self.untried.clear();
+        self.turns = SmallVec::new();
         self.fallbacks.clear();
         self.last_opened = now;
     }
@@ -138,13 +149,12 @@ impl Route {
         }
     }
 
-    /// What to do now. `proven` is [`grano_transport::Transport::proven`], and the node has `dialling` TCP dials
-    /// under way out of the most that it may.
+    /// What to do now. The node has `dialling` TCP dials under way out of the most that it may.
     pub(crate) fn next_step(
         &mut self,
         status: &LinkStatus,
         now: Time,
-        proven: Option<Time>,
+        datagrams @ Datagrams { proven, .. }: Datagrams,
         (dialling, max_dialling): (usize, usize),
     ) -> Step {
         let has_streams = !self.streams.is_empty() || !self.attempts.is_empty();
@@ -177,24 +187,28 @@ impl Route {
         if need != self.need {
             (self.need, self.rounds, self.next_dial) = (need, 0, now);
         }
-        self.next_dial(status, now, proven).unwrap_or_else(|| {
-            let next_dial = (!self.is_resolving).then_some(self.next_dial);
-            let times = [next_dial, check, self.fallbacks.front().map(|(time, _)| *time)];
+        self.next_dial(status, now, datagrams).unwrap_or_else(|| {
+            let times = [Some(self.next_dial), check, self.fallbacks.front().map(|(time, _)| *time)];
             Step::Wait(times.into_iter().flatten().fold(Time::NEVER, Time::min))
         })
     }
 
-    fn next_dial(&mut self, status: &LinkStatus, now: Time, proven: Option<Time>) -> Option<Step> {
-        if self.is_resolving || now < self.next_dial {
+    fn next_dial(
+        &mut self,
+        status: &LinkStatus,
+        now: Time,
+        Datagrams { proven, busy }: Datagrams,
+    ) -> Option<Step> {
+        if now < self.next_dial {
             return None;
         }
         let Some(address) = self.untried.pop_front() else {
             let is_hopeless = !status.is_bound
-                && !self.timed_out
+                && !self.is_undecided
+                && busy.is_none()
                 && self.attempts.is_empty()
                 && now > self.created + PATIENCE;
             let refusal = self.refusal.take_if(|_| is_hopeless);
-            (self.is_resolving, self.timed_out) = (refusal.is_none(), false);
             return Some(refusal.map_or(Step::Resolve, Step::GiveUp));
         };
         if self.need == Need::Connection && self.fallbacks.iter().all(|(_, other)| *other != address) {
@@ -203,7 +217,8 @@ impl Route {
             self.fallbacks.push_back((if has_failed { now } else { now + HEAD_START }, address));
         }
         // Strangers choose these addresses, so one that has never answered is sent little.
-        let is_worth_it = status.is_bound || (self.rounds + 1).is_power_of_two();
+        let is_worth_it =
+            status.is_bound || busy == Some(address) || self.count_turn(address).is_power_of_two();
         // A connection that has stalled keeps probing, and in most outages a new one would do no better.
         let is_worth_it = is_worth_it && (proven.is_none() || status.until_overdue.is_zero());
         self.next_dial = now + NEXT_ADDRESS;
@@ -213,11 +228,26 @@ impl Route {
         is_worth_it.then_some(Step::Dial(address))
     }
 
-    pub(crate) fn resolved(&mut self, addresses: Addresses, now: Time) {
-        self.is_resolving = false;
+    fn count_turn(&mut self, address: SocketAddr) -> u32 {
+        let index = self.turns.iter().position(|(other, _)| *other == address).unwrap_or_else(|| {
+            self.turns.push((address, 0));
+            self.turns.len() - 1
+        });
+        self.turns[index].1 += 1;
+        self.turns[index].1
+    }
+
+    /// Notes that a look-up has found new addresses.
+    pub(crate) fn start_round(&mut self, now: Time) {
+        self.untried.clear();
+        self.next_dial = now;
+    }
+
+    pub(crate) fn resolved(&mut self, Found { addresses, is_partial }: Found, now: Time) {
+        self.is_undecided = is_partial;
         match addresses {
-            Ok(addresses) if addresses.is_empty() => self.next_dial = now + FIRST_BACKOFF,
             Ok(addresses) => self.untried = addresses.into(),
+            Err(_) if is_partial => self.next_dial = now + FIRST_BACKOFF,
             Err(problem) => {
                 self.refusal = Some(problem);
                 self.end_round(now);
@@ -231,7 +261,7 @@ impl Route {
     }
 
     pub(crate) fn failed(&mut self, address: SocketAddr, error: &io::Error) {
-        self.timed_out |= error.kind() == ErrorKind::TimedOut;
+        self.is_undecided |= error.kind() == ErrorKind::TimedOut;
         self.refusal = Some(format!("{address}: {error}"));
     }
 

@@ -1,6 +1,7 @@
 //! Limits on what strangers' datagrams can make a node do.
 
 use std::collections::VecDeque;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use grano_vat::Time;
@@ -13,7 +14,7 @@ use crate::socket::Address;
 /// Initiations are answered this often at most, which takes about a sixth of a core, after a burst of this many.
 const HANDSHAKE_GAP: Duration = Duration::from_millis(2);
 const HANDSHAKE_BURST: u32 = 256;
-/// With this many waiting, one more needs a cookie. One host may have twice as many.
+/// With this many waiting, one more needs a cookie.
 const CROWD: usize = 32;
 const MAX_WAITING: usize = 1024;
 /// A cookie is good for this period and the next.
@@ -51,9 +52,18 @@ pub struct Initiation {
     pub noise: Vec<u8>,
 }
 
-/// Initiations that wait to be answered.
+/// Whoever has one IPv6 address has its whole /64.
+fn host(address: SocketAddr) -> IpAddr {
+    match address.ip().to_canonical() {
+        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() & !u128::from(u64::MAX)).into(),
+        ip => ip,
+    }
+}
+
+/// Initiations that wait to be answered. Hosts take turns, so a crowd behind one address delays only itself.
 pub struct Admission {
-    waiting: VecDeque<Initiation>,
+    /// By the round in which each is answered. A host has one in each round.
+    waiting: VecDeque<(u64, Initiation)>,
     rate: Rate,
 }
 
@@ -73,11 +83,17 @@ impl Admission {
             if cookie != cookie_in(period) && cookie != cookie_in(period.wrapping_sub(1)) {
                 return Some(cookie_in(period));
             }
+            // A dialler that has grown impatient keeps its place, and takes no second one.
+            if let Some((_, earlier)) = self.waiting.iter_mut().find(|(_, it)| it.address.remote == remote) {
+                *earlier = initiation;
+                return None;
+            }
         }
-        let from_there = self.waiting.iter().filter(|other| other.address.remote.ip() == remote.ip());
-        if self.waiting.len() < MAX_WAITING && from_there.count() < 2 * CROWD {
-            self.waiting.push_back(initiation);
-        }
+        let last = self.waiting.iter().rfind(|(_, other)| host(other.address.remote) == host(remote));
+        let current = self.waiting.front().map_or(0, |(round, _)| *round);
+        let round = last.map_or(current, |(round, _)| *round) + 1;
+        self.waiting.insert(self.waiting.partition_point(|(other, _)| *other <= round), (round, initiation));
+        self.waiting.truncate(MAX_WAITING);
         None
     }
 
@@ -88,10 +104,44 @@ impl Admission {
         may_work: bool,
         is_answered: impl Fn(&Initiation) -> bool,
     ) -> Option<Initiation> {
-        self.waiting.pop_front_if(|first| is_answered(first) || may_work && self.rate.take(now))
+        let first =
+            self.waiting.pop_front_if(|(_, first)| is_answered(first) || may_work && self.rate.take(now));
+        first.map(|(_, initiation)| initiation)
     }
 
     pub fn deadline(&self) -> Time {
         self.waiting.front().map_or(Time::NEVER, |_| self.rate.next())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many of a crowd are answered before one that came last, from elsewhere.
+    fn place_behind(crowd: impl Fn(u16) -> SocketAddr, other: &str) -> Option<usize> {
+        let (mut admission, secret, other) =
+            (Admission::default(), Secret::new([1; 32]), other.parse().unwrap());
+        for remote in (1..=10_000).map(crowd).chain([other]) {
+            let address = Address { remote, local: None };
+            let mut admit = |cookie| {
+                let initiation = Initiation { address, from: [0; 4], mac: [0; 16], noise: Vec::new() };
+                admission.admit(Time(1), &secret, initiation, cookie)
+            };
+            admit(Mac::default()).map(admit);
+        }
+        assert_eq!(admission.waiting.len(), MAX_WAITING, "one host may use the room that others leave");
+        std::iter::from_fn(|| admission.next(Time(1), true, |_| true))
+            .position(|it| it.address.remote == other)
+    }
+
+    #[test]
+    fn a_crowd_at_one_host_keeps_no_other_waiting() {
+        let ports = |port| SocketAddr::from(([127, 0, 0, 1], port));
+        assert_eq!(place_behind(ports, "127.0.0.2:1"), Some(2));
+        let subnet = |host| SocketAddr::from(([0x2001, 0xdb8, 0, 0, host, 0, 0, host], 1));
+        assert_eq!(place_behind(subnet, "[2001:db8:0:1::1]:1"), Some(2));
+        let mapped = |port| SocketAddr::from(([0, 0, 0, 0, 0, 0xffff, 0x7f00, 1], port));
+        assert_eq!(place_behind(mapped, "[::ffff:127.0.0.2]:1"), Some(2));
     }
 }

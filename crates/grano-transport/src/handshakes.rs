@@ -126,6 +126,11 @@ impl Handshakes {
         self.dialled += 1;
     }
 
+    pub fn busy_at(&self, link: LinkId) -> Option<SocketAddr> {
+        let mut dials = self.dials_of.get(&link)?.iter().map(|id| &self.dials[id]);
+        dials.rfind(|dial| dial.cookie != Mac::default()).map(|dial| dial.address.remote)
+    }
+
     pub fn stop_dialling(&mut self, link: LinkId) {
         self.dials_of.remove(&link).into_iter().flatten().for_each(|id| _ = self.dials.remove(&id));
     }

@@ -137,6 +137,11 @@ impl Transport {
         entry.is_some_and(|it| !it.is_reset && !it.is_stalled && it.connection.sender.proven.0 == 0)
     }
 
+    /// Where a dial for `link` has drawn a cookie. The node is there, and has others to answer first.
+    pub fn busy_at(&self, link: LinkId) -> Option<SocketAddr> {
+        self.handshakes.busy_at(link)
+    }
+
     /// A link that has gained a connection, or whose connection has stalled or may have been lost.
     pub fn next_changed(&mut self) -> Option<LinkId> {
         self.changed.pop_front()
