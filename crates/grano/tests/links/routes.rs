@@ -1,0 +1,50 @@
+//! What the kernel does with one node's datagrams costs no other link anything.
+
+use std::time::Duration;
+
+use grano::{Bytes, Node};
+
+use crate::machine::{kernel_count, on_own_machine, run, use_stock_buffers};
+use crate::support::{Site, nobody_at};
+
+#[test]
+fn datagrams_that_await_arp_hold_up_no_others() {
+    on_own_machine(async {
+        // A subnet on which nobody else lives.
+        run("ip link add name near type veth peer name far; ip address add 10.7.0.1/16 dev near");
+        run("ip link set near up; ip link set far up");
+        let alice = Site::at("0.0.0.0:7000", Node::builder().advertise("127.0.0.1:7000")).await?;
+        let (carol, newcomer) = (Site::start().await?, Site::start().await?);
+        let mirror = alice.mirror_at(&carol).await?;
+        use_stock_buffers();
+
+        let absent = |index| nobody_at([format!("10.7.{}.{}", 1 + index / 200, 1 + index % 200)]);
+        let _dials: Vec<_> = (0..600).map(|index| alice.dial(&absent(index))).collect();
+        for _ in 0..100 {
+            mirror.echo(Bytes::new()).await?;
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        alice.dial(&newcomer.node.contact()).await?;
+        assert!(kernel_count("Udp", "SndbufErrors") > 0, "the buffer never filled");
+        // The kernel lets only a socket with room send, so each refusal has to be its socket's last.
+        assert!(kernel_count("Udp", "SndbufErrors") < kernel_count("Udp", "OutDatagrams") / 100);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_route_that_refuses_a_write_does_not_end_segmentation_offload() {
+    on_own_machine(async {
+        run("ip link set lo mtu 1500; ip route add blackhole 10.7.0.2/32");
+        let alice = Site::at("0.0.0.0:7000", Node::builder().advertise("127.0.0.1:7000")).await?;
+        let carol = Site::start().await?;
+        let mirror = alice.mirror_at(&carol).await?;
+        alice.dial(&nobody_at(["10.7.0.2".to_owned()])).await.expect_err("there is no route");
+
+        // The kernel counts one datagram for each write, however many it is cut into.
+        mirror.echo(Bytes::from(vec![7; 20 << 20])).await?;
+        let (writes, packets) = (kernel_count("Udp", "OutDatagrams"), alice.node.net_stats().packets_sent);
+        assert!(writes < packets, "both nodes made {writes} writes, and Alice sent {packets} datagrams");
+        Ok(())
+    });
+}
