@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use grano_vat::Time;
 
-use crate::datagram::{Header, Item, Plain, Seal};
+use crate::datagram::{CHALLENGE_SIZE, Header, Item, Plain, Seal};
 use crate::flight::Kind;
 use crate::link::Link;
 use crate::noise::Keys;
@@ -62,6 +62,7 @@ impl Connection {
     ) -> bool {
         let Self { sender, receiver, candidates, address, .. } = self;
         let (now, is_latest, mut has_data) = (context.now, plain.number > receiver.received.highest, false);
+        let length = plain.body.len();
         receiver.take(link, now, plain, &mut |signal| match signal {
             Signal::Ack(number, ack) => sender.acknowledge(now, number, &ack, context.shared),
             Signal::Challenge(token) => sender.notice = Some(Item::Proof(token)),
@@ -76,7 +77,7 @@ impl Connection {
         });
         self.last_heard = now;
         if is_latest && self.could_move_to(from) {
-            self.challenge(context, from);
+            self.challenge(context, from, length);
         }
         has_data
     }
@@ -95,37 +96,36 @@ impl Connection {
         datagram: &mut [u8],
     ) {
         let is_recent = self.receiver.received.highest.wrapping_sub(number) < RECENT;
-        if is_recent && self.could_move_to(from) && self.receiver.key.open(datagram).is_some() {
-            self.challenge(context, from);
+        if is_recent
+            && self.could_move_to(from)
+            && let Some(body) = self.receiver.key.open(datagram)
+        {
+            self.challenge(context, from, body.len());
         }
     }
 
     /// Anyone on the path can send a copy from elsewhere, so a new address gets nothing else until it has answered.
-    fn challenge(&mut self, context: &mut Context<'_>, address: Address) {
+    /// Nor does it get more than the body of `length` that came from it.
+    fn challenge(&mut self, context: &mut Context<'_>, address: Address, length: usize) {
         let is_due = |&(.., asked): &(Address, [u8; 8], Time)| context.now >= asked + CHALLENGE_GAP;
         let known = self.candidates.iter().position(|(candidate, ..)| *candidate == address);
         let replaced = known.or((self.candidates.len() == MAX_CANDIDATES).then_some(0));
-        if replaced.is_some_and(|index| !is_due(&self.candidates[index])) {
+        if length < CHALLENGE_SIZE || replaced.is_some_and(|index| !is_due(&self.candidates[index])) {
             return;
         }
         let earlier = replaced.map(|index| self.candidates.remove(index)).filter(|_| known.is_some());
         let token = earlier.map_or_else(|| context.shared.secret.draw(), |(_, token, _)| token);
         self.candidates.push((address, token, context.now));
-        self.sender.notice = Some(Item::Challenge(token));
-        self.send_notice(context, address);
+        self.sender.send_challenge(&mut turn(context, address, &mut self.receiver), token);
     }
 
     /// Sends the acknowledgement that it owes, and no more.
     pub fn settle(&mut self, context: &mut Context<'_>) {
         if self.receiver.received.ack_due != Time::NEVER {
-            self.send_notice(context, self.address);
+            let mut turn = turn(context, self.address, &mut self.receiver);
+            self.sender.write_notice(&mut turn, 0, Kind::Data);
+            turn.train.depart();
         }
-    }
-
-    fn send_notice(&mut self, context: &mut Context<'_>, address: Address) {
-        let mut turn = turn(context, address, &mut self.receiver);
-        self.sender.write_notice(&mut turn, 0, Kind::Data);
-        turn.train.depart();
     }
 
     /// Sends whatever is due.

@@ -6,7 +6,7 @@ use grano_vat::PublicKey;
 use grano_vat::wire::{Bytes, each};
 use serde::{Deserialize, Serialize};
 
-/// What every path must carry: the payload of IPv6's smallest packet. An initiation is padded to it.
+/// What every path must carry: the payload of IPv6's smallest packet. A handshake is padded to it.
 pub const BASE_SIZE: usize = 1232;
 /// The bytes in front of a sealed datagram's body, and behind it.
 pub const HEADER: usize = 13;
@@ -92,6 +92,8 @@ pub enum Body<'a> {
         /// The XOR of their seals, so that one which is rebuilt can be authenticated.
         seals: Seal,
     },
+    /// Asks for proof that a new address is the other end's.
+    Challenge([u8; 8]),
 }
 
 /// What it takes, besides its header and body, to check a sealed datagram.
@@ -161,8 +163,7 @@ pub enum Item<'a> {
         bytes: Bytes<'a>,
     },
     Ping,
-    /// Asks for proof that a new address is the other end's.
-    Challenge([u8; 8]),
+    /// Answers a [`Body::Challenge`].
     Proof([u8; 8]),
     Piece(Place, #[serde(borrow)] Bytes<'a>),
 }
@@ -180,6 +181,8 @@ pub struct Place {
 
 /// The most that an [`Item::Piece`] adds to its bytes.
 pub const PIECE_OVERHEAD: usize = 28;
+/// The size of a [`Body::Challenge`].
+pub const CHALLENGE_SIZE: usize = 9;
 /// The most that a [`Body::Parity`] adds to its XOR.
 pub const PARITY_OVERHEAD: usize = 25;
 

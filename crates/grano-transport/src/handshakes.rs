@@ -181,7 +181,8 @@ impl Handshakes {
             }
             if let Some(answer) = self.answers.get(&self.answered[&name(&initiation)]) {
                 let response = Datagram::Response { to: initiation.from, noise: answer.noise[..].into() };
-                send_plain(context.socket, initiation.address, &response, 0);
+                // So a connection opens only if full datagrams pass both ways.
+                send_plain(context.socket, initiation.address, &response, BASE_SIZE);
             }
         }
     }

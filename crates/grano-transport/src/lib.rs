@@ -26,6 +26,7 @@ mod rtt;
 mod secret;
 mod sender;
 mod socket;
+mod stall;
 #[cfg(test)]
 mod tests;
 mod transport;

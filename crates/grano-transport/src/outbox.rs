@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use grano_vat::Transmit;
+use grano_vat::{Time, Transmit};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::datagram::{Item, Place};
@@ -19,6 +19,8 @@ pub struct Piece {
     is_urgent: bool,
     /// Nobody does.
     is_upkeep: bool,
+    /// How often it has been lost, and when it was first sent if so.
+    pub losses: (u32, Time),
 }
 
 impl Piece {
@@ -59,7 +61,7 @@ impl Outbox {
     pub fn push(&mut self, Transmit { number, bytes, is_hand_off, is_upkeep }: Transmit) {
         let is_urgent = is_hand_off && bytes.len() <= SMALL_BATCH;
         let place = Place { batch: number, version: 0, offset: 0, is_last: true };
-        self.enqueue(Piece { place, bytes, is_urgent, is_upkeep }, 2);
+        self.enqueue(Piece { place, bytes, is_urgent, is_upkeep, losses: (0, Time::NEVER) }, 2);
     }
 
     pub fn push_lost(&mut self, piece: Piece) {
@@ -68,7 +70,10 @@ impl Outbox {
 
     fn enqueue(&mut self, piece: Piece, queue: usize) {
         self.bytes += piece.bytes.len();
-        self.queues[if piece.is_urgent { 0 } else { queue }].push_back(piece);
+        let queue = &mut self.queues[if piece.is_urgent { 0 } else { queue }];
+        // The link waits for the oldest, which must not go to the back each time that it is lost.
+        let order = |piece: &Piece| (piece.place.batch.wrapping_sub(1), piece.place.offset);
+        queue.insert(queue.partition_point(|other| order(other) <= order(&piece)), piece);
     }
 
     pub fn has_urgent(&self) -> bool {

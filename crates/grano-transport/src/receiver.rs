@@ -48,6 +48,10 @@ impl Receiver {
                 self.received.insert(number);
                 self.rebuilder.parity(number, group, members, seals, sum)
             }
+            Some((Body::Challenge(token), _)) => {
+                self.received.insert(number);
+                return signal(Signal::Challenge(token));
+            }
             _ => self
                 .take_data(link, now, number, body, signal)
                 .and_then(|back| self.rebuilder.member(plain, back)),
@@ -84,7 +88,6 @@ impl Receiver {
                     is_kept &= self.reassembly.add(link, place, bytes);
                     signal(Signal::Data);
                 }
-                Item::Challenge(token) => signal(Signal::Challenge(token)),
                 Item::Proof(token) => signal(Signal::Proof(token)),
                 Item::Ping | Item::End => {}
             }

@@ -20,6 +20,7 @@ use crate::received::{ACK_DELAY, PROMPT_ACK_DELAY, Received};
 use crate::rtt::Rtt;
 use crate::secret::Secret;
 use crate::socket::Train;
+use crate::stall::Stall;
 
 /// How long parity waits for more datagrams to cover: after a hand-off's, and after any other.
 const URGENT_PARITY_DELAY: Duration = Duration::from_millis(1);
@@ -35,8 +36,6 @@ const TURN_BYTES: usize = 256 << 10;
 const SCRAP: usize = 64;
 /// This many unanswered probes are an outage, which says nothing about how much the path loses or carries.
 const OUTAGE: u32 = 3;
-/// An outage that has lasted this long may be a firewall's doing.
-const STALL: Duration = Duration::from_millis(500);
 
 /// What all of a node's senders share.
 pub struct Shared {
@@ -84,6 +83,7 @@ pub struct Sender {
     congestion: Congestion,
     mtu: Mtu,
     loss: Loss,
+    stall: Stall,
     /// The other end's count of datagrams that it rebuilt, and the acknowledgement that gave it.
     rebuilt: (u8, u32),
     /// The losses of datagrams sent before this were an outage's.
@@ -111,6 +111,7 @@ impl Sender {
             congestion: Congestion::default(),
             mtu: Mtu::new(is_ipv4),
             loss: Loss::new(now),
+            stall: Stall::default(),
             rebuilt: (0, 0),
             outage_ended: Time(0),
             group: None,
@@ -154,8 +155,13 @@ impl Sender {
         !self.has_more && self.outbox.bytes == 0 && self.flight.oldest().is_none()
     }
 
-    pub fn is_stalled(&self, now: Time) -> bool {
-        self.is_in_outage() && self.flight.oldest().is_some_and(|oldest| now > oldest.at + STALL)
+    pub fn is_stalled(&self) -> bool {
+        self.stall.has_begun
+    }
+
+    /// The least size of a datagram. See [`Stall`].
+    fn least_size(&self) -> usize {
+        if self.is_stalled() || self.is_in_outage() { BASE_SIZE } else { 0 }
     }
 
     fn is_in_outage(&self) -> bool {
@@ -179,6 +185,7 @@ impl Sender {
         let (mut datagrams, mut bytes, mut latest) = (0, 0, None);
         self.flight.acknowledge(ack, |sent| {
             release(&sent, &mut self.congestion, &mut self.express);
+            self.stall.arrived(now, sent.size);
             latest = latest.max(Some((sent.number, sent.at)));
             if sent.kind == Kind::MtuProbe {
                 return self.mtu.probe_ended(sent.size, true);
@@ -235,7 +242,7 @@ impl Sender {
     /// Sends whatever is due.
     pub fn send(&mut self, link: &mut impl Link, turn: &mut Turn<'_>) {
         let now = turn.now;
-        while let Some(sent) = self.flight.next_lost(now, &self.rtt) {
+        while let Some(mut sent) = self.flight.next_lost(now, &self.rtt) {
             release(&sent, &mut self.congestion, &mut self.express);
             if sent.kind == Kind::MtuProbe {
                 self.mtu.probe_ended(sent.size, false);
@@ -243,6 +250,12 @@ impl Sender {
             }
             self.mtu.lost(sent.number, sent.size);
             self.count_loss(now, sent.at, turn.shared);
+            for Piece { losses: (count, since), .. } in &mut sent.pieces {
+                (*count, *since) = (*count + 1, sent.at.min(*since));
+                if *count >= OUTAGE {
+                    self.stall.keeps_failing(now, *since);
+                }
+            }
             self.requeue(sent.pieces);
         }
         if let Some(pieces) = self.flight.start_probe(now, &self.rtt) {
@@ -250,6 +263,9 @@ impl Sender {
             self.notice.get_or_insert(Item::Ping);
             // The silence may mean that the path has shrunk.
             self.write_data(turn, Kind::Data, BASE_SIZE);
+        }
+        if let Some(oldest) = self.flight.oldest().filter(|_| self.is_in_outage()) {
+            self.stall.keeps_failing(now, oldest.at);
         }
         // Output that was waiting for company takes the acknowledgement along.
         self.has_more |= turn.received.ack_due <= now;
@@ -380,14 +396,14 @@ impl Sender {
     /// A datagram that is nearly full is padded, since only those of one size can leave together.
     fn finish(&self, turn: &mut Turn<'_>, limit: usize) -> (usize, Seal) {
         let is_full = turn.train.len() + SCRAP + PARITY_OVERHEAD > limit;
-        turn.train.finish(&self.key, if is_full { limit } else { 0 })
+        turn.train.finish(&self.key, if is_full { limit } else { self.least_size() })
     }
 
     /// Writes a datagram with the acknowledgement and the notice, if any, but no pieces.
     pub fn write_notice(&mut self, turn: &mut Turn<'_>, at_least: usize, kind: Kind) {
         let is_tracked = matches!(self.notice, Some(Item::Ping));
         let number = self.begin(turn, false, is_tracked);
-        let (size, _) = turn.train.finish(&self.key, at_least);
+        let (size, _) = turn.train.finish(&self.key, at_least.max(self.least_size()));
         if is_tracked {
             let (pieces, ack_delay, parity_delay) = (SmallVec::new(), PROMPT_ACK_DELAY, Duration::ZERO);
             self.flight.push(Sent {
@@ -401,6 +417,14 @@ impl Sender {
                 kind,
             });
         }
+    }
+
+    pub fn send_challenge(&mut self, turn: &mut Turn<'_>, token: [u8; 8]) {
+        self.header.number += 1;
+        turn.train.begin(self.header);
+        put(&Body::Challenge(token), turn.train.bytes);
+        turn.train.finish(&self.key, 0);
+        turn.train.depart();
     }
 
     fn write_parity(&mut self, turn: &mut Turn<'_>) {

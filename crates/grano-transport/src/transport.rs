@@ -244,7 +244,7 @@ impl Transport {
         let (link, plain) = (entry.link, entry.connection.open(number, bytes)?);
         let has_data = entry.connection.receive(&mut (&*self.vat, link), context, address, plain);
         entry.is_reset = false;
-        entry.is_stalled = entry.is_stalled && entry.connection.sender.is_stalled(now);
+        entry.is_stalled = entry.is_stalled && entry.connection.sender.is_stalled();
         entry.set_timer(id, &mut self.timers);
         if entry.closing.is_some() {
             self.drop_if_done(socket, now, link);
@@ -358,7 +358,7 @@ impl Transport {
         for id in due {
             let entry = self.entries.get_mut(&id).expect("its timer was live");
             entry.connection.send(&mut (&*self.vat, entry.link), context!(self, socket, now));
-            if !entry.is_stalled && entry.connection.sender.is_stalled(now) {
+            if !entry.is_stalled && entry.connection.sender.is_stalled() {
                 entry.is_stalled = true;
                 self.changed.push_back(entry.link);
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
-use grano_vat::{Cap, Config};
+use grano_vat::{Cap, Config, Payload};
 
 use super::relay::{Relay, any_udp};
 use super::support::{Node, echo, eventually, new_key, relayed};
@@ -95,6 +95,47 @@ async fn a_link_moves_to_tcp_and_back_as_a_firewall_changes() {
         eventually("datagrams took over", || uses_datagrams(&alice) && uses_datagrams(&carol)).await;
         burst(&cap, 101).await;
     }
+}
+
+#[tokio::test]
+async fn a_link_stays_on_tcp_while_only_small_datagrams_pass() {
+    let narrow = async |is_narrow: fn(bool) -> bool| {
+        let (alice, carol, relay, cap) = connected().await;
+        relay.filter(move |is_dialler, bytes| !is_narrow(is_dialler) || bytes.len() <= 1096);
+        // Small calls to another object keep acknowledgements coming.
+        let other = cap.call_for_cap(Payload::call("create"));
+        let chatter = tokio::spawn(async move {
+            while echo(&other, b"small").await.is_ok() {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        });
+        echo(&cap, &[7; 1500]).await.unwrap();
+        let handshakes = alice.driver.stats().handshakes;
+        for _ in 0..100 {
+            echo(&cap, &[7; 1500]).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        assert_eq!(alice.driver.stats().handshakes, handshakes, "it went back to datagrams");
+        chatter.abort();
+        relay.filter(|_, _| true);
+        eventually("datagrams took over", || uses_datagrams(&alice) && uses_datagrams(&carol)).await;
+    };
+    tokio::join!(narrow(|_| true), narrow(|is_dialler| is_dialler), narrow(|is_dialler| !is_dialler));
+}
+
+#[tokio::test]
+async fn a_copy_from_a_new_address_draws_no_larger_answer() {
+    let (_alice, carol, relay, cap) = connected().await;
+    // Alice's last word is a bare acknowledgement, which is as small as any datagram.
+    echo(&cap, b"").await.unwrap();
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    let recorded = relay.datagrams.lock().unwrap().recorded.clone();
+    let smallest = recorded.iter().rev().take(8).min_by_key(|datagram| datagram.len()).unwrap();
+    let mallory = any_udp().await;
+    let sent = mallory.send_to(smallest, carol.driver.local_addr()).await.unwrap();
+    let answer =
+        tokio::time::timeout(Duration::from_secs(60), mallory.recv(&mut [0; 2000])).await.unwrap().unwrap();
+    assert!(answer <= sent, "{sent} bytes drew {answer}");
 }
 
 #[tokio::test]

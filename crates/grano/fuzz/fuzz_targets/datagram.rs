@@ -52,6 +52,7 @@ enum Body<'a> {
     Raw(&'a [u8]),
     Data { group: Option<u8>, floor: Count, is_prompt: bool, ack: Ack, items: Vec<Item<'a>> },
     Parity { group: u8, members: u32, seals: [u8; 18], sum: &'a [u8] },
+    Challenge([u8; 8]),
 }
 
 #[derive(Arbitrary, Debug)]
@@ -68,7 +69,6 @@ enum Item<'a> {
     Whole { batch: Count, bytes: &'a [u8] },
     Piece { batch: Count, version: bool, offset: Count, is_last: bool, bytes: &'a [u8] },
     Ping,
-    Challenge([u8; 8]),
     Proof([u8; 8]),
 }
 
@@ -91,6 +91,7 @@ impl Body<'_> {
     fn to_bytes(&self, heard: u32) -> Vec<u8> {
         match self {
             Body::Raw(bytes) => bytes.to_vec(),
+            Body::Challenge(token) => encode(&(2_u8, token)),
             Body::Parity { group, members, seals, sum } => [&encode(&(1_u8, group, members, seals))[..], sum].concat(),
             Body::Data { group, floor, is_prompt, ack, items } => {
                 let runs: Vec<u8> = ack.runs.iter().flat_map(|run| encode(&run.get())).collect();
@@ -103,11 +104,10 @@ impl Body<'_> {
                 let items = items.iter().flat_map(|item| match *item {
                     Item::Whole { batch, bytes } => encode(&(1_u8, batch.get(), Bytes::from(bytes))),
                     Item::Piece { batch, version, offset, is_last, bytes } => {
-                        encode(&(5_u8, batch.get(), [version; 8], offset.get(), is_last, Bytes::from(bytes)))
+                        encode(&(4_u8, batch.get(), [version; 8], offset.get(), is_last, Bytes::from(bytes)))
                     }
                     Item::Ping => vec![2],
-                    Item::Challenge(token) => encode(&(3_u8, token)),
-                    Item::Proof(token) => encode(&(4_u8, token)),
+                    Item::Proof(token) => encode(&(3_u8, token)),
                 });
                 encode(&(0_u8, group, floor.get(), is_prompt, ack)).into_iter().chain(items).collect()
             }
