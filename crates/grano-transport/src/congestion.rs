@@ -28,6 +28,7 @@ const REAL_QUEUE: Duration = Duration::from_millis(5);
 /// How long a path counts as congested after it has shown it.
 const CONGESTION_MEMORY: Duration = Duration::from_secs(2);
 
+#[derive(Clone)]
 pub struct Congestion {
     window: usize,
     pub in_flight: usize,

@@ -46,6 +46,13 @@ impl Connection {
         }
     }
 
+    /// Keeps what the link's last connection had learnt, if that was working on the same path.
+    pub fn succeed(&mut self, last: &Self) {
+        if last.address.remote == self.address.remote {
+            self.sender.succeed(&last.sender);
+        }
+    }
+
     /// Decrypts a datagram, unless it is a forgery or a repeat.
     pub fn open<'a>(&self, number: u32, datagram: &'a mut [u8]) -> Option<Plain<'a>> {
         let seal = Seal::of(datagram).filter(|_| self.receiver.received.is_new(number))?;

@@ -34,4 +34,4 @@ mod x25519;
 
 pub use loss::Protection;
 pub use socket::{Address, Socket};
-pub use transport::{Totals, Transport};
+pub use transport::{KEY_LIFETIME, Totals, Transport};

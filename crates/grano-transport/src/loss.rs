@@ -32,6 +32,7 @@ pub enum Protection {
 #[derive(Default)]
 pub struct Pool(u32);
 
+#[derive(Clone)]
 pub struct Loss {
     rate: f32,
     run: u32,

@@ -14,6 +14,7 @@ const AMPLE_QUEUE: Duration = Duration::from_millis(3);
 const PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_GUESS: Duration = Duration::from_millis(500);
 
+#[derive(Clone)]
 pub struct Rtt {
     pub smoothed: Duration,
     pub variation: Duration,

@@ -120,6 +120,15 @@ impl Sender {
         }
     }
 
+    /// See [`crate::connection::Connection::succeed`].
+    pub fn succeed(&mut self, last: &Self) {
+        if !last.is_stalled() && !last.is_in_outage() && last.proven.0 > 0 {
+            (self.rtt, self.loss, self.congestion) =
+                (last.rtt.clone(), last.loss.clone(), last.congestion.clone());
+            (self.congestion.in_flight, self.mtu.size) = (0, last.mtu.size);
+        }
+    }
+
     pub fn header(&self) -> Header {
         self.header
     }

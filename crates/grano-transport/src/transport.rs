@@ -30,6 +30,9 @@ const TIDY_GAP: Duration = Duration::from_secs(1);
 /// After this many datagrams a connection asks to be replaced, and after twice as many nearly, it ends.
 const WORN: u32 = 1 << 31;
 const WORN_OUT: u32 = u32::MAX - (1 << 28);
+/// It also asks once its keys are this old. The end that did not dial waits longer, since it may be unable to.
+pub const KEY_LIFETIME: Duration = Duration::from_secs(180);
+const RESPONDER_GRACE: Duration = Duration::from_secs(60);
 const RESET_GAP: Duration = Duration::from_micros(200);
 const RESET_BURST: u32 = 1024;
 
@@ -54,6 +57,8 @@ struct Entry {
     timer: Time,
     /// The other end seems to have forgotten it.
     is_reset: bool,
+    /// When its keys should be replaced, or `None` once that time has come.
+    wears_at: Option<Time>,
     /// What it sends has gone unanswered for a while.
     is_stalled: bool,
     /// Since when its link has been over.
@@ -120,15 +125,11 @@ impl Transport {
     }
 
     /// When `link`'s connection was last shown to work both ways: zero if never or if it has stalled since, and
-    /// `None` if it has none.
+    /// `None` if it has none, or needs a new one.
     pub fn proven(&self, link: LinkId) -> Option<Time> {
         let entry = &self.entries[self.links.get(&link)?.last()?];
-        let sender = &entry.connection.sender;
-        (!entry.is_reset && sender.header().number < WORN).then_some(if entry.is_stalled {
-            Time(0)
-        } else {
-            sender.proven.1
-        })
+        let proven = if entry.is_stalled { Time(0) } else { entry.connection.sender.proven.1 };
+        (!entry.is_reset && entry.wears_at.is_some()).then_some(proven)
     }
 
     /// Whether `link`'s connection has opened, and has yet to be answered or to stall.
@@ -277,8 +278,13 @@ impl Transport {
         debug!(node = ?remote, address = %connection.address.remote, "connected");
         // After crossed dials the ends may disagree on which is newest, so only one of them chooses.
         let follows = remote.is_some_and(|remote| remote.0 < self.vat.key().0);
+        let grace = connection.address.local.map_or(Duration::ZERO, |_| RESPONDER_GRACE);
+        let wears_at = Some(connection.last_heard + KEY_LIFETIME + grace);
+        let last = self.links.get(&link).and_then(|ids| ids.last()).map(|id| &self.entries[id]);
+        last.filter(|last| !last.is_reset).inspect(|last| connection.succeed(&last.connection));
         let entry = Entry {
             link,
+            wears_at,
             connection,
             timer: Time::NEVER,
             is_reset: false,
@@ -401,7 +407,8 @@ impl Transport {
         // In one order, so that a simulation repeats.
         ids.sort_unstable();
         for id in ids {
-            let Some(Entry { link, connection, closing, .. }) = self.entries.get_mut(&id).map(|it| &mut **it)
+            let Some(Entry { link, connection, closing, wears_at, .. }) =
+                self.entries.get_mut(&id).map(|it| &mut **it)
             else {
                 continue;
             };
@@ -412,7 +419,7 @@ impl Transport {
                 self.drop_if_done(socket, now, link);
             } else if now > connection.last_heard + patience || number > WORN_OUT {
                 self.remove(id);
-            } else if number >= WORN {
+            } else if wears_at.take_if(|time| number >= WORN || now >= *time).is_some() {
                 self.changed.push_back(link);
             }
         }

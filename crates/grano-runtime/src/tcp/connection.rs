@@ -8,6 +8,7 @@ use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use grano_transport::KEY_LIFETIME;
 use grano_vat::{Cursor, LinkId, PublicKey, Transmit, Vat};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
@@ -45,6 +46,7 @@ pub(super) struct Connection {
     /// Whether it has ever carried a link.
     pub(super) has_opened: bool,
     started: Instant,
+    keyed: Instant,
     stream: Stream,
     phase: Phase,
     /// Output is waiting for the socket to report room.
@@ -80,6 +82,7 @@ impl Connection {
             dialled: dialled_for.is_some(),
             has_opened: false,
             started: Instant::now(),
+            keyed: Instant::now(),
             stream,
             phase: dialled_for.map_or(Phase::Answering, |(link, remote)| Phase::Dialling(link, remote)),
             backlogged: true,
@@ -189,8 +192,19 @@ impl Connection {
         self.write(context)
     }
 
+    /// Changes keys that are old, and fails if it is late.
+    pub(super) fn tick(&mut self, now: Instant) -> io::Result<()> {
+        if self.is_late(now) {
+            return Err(ErrorKind::TimedOut.into());
+        } else if matches!(self.phase, Phase::Open(..)) && now >= self.keyed + KEY_LIFETIME {
+            self.keyed = now;
+            self.stream.change_keys()?;
+        }
+        Ok(())
+    }
+
     /// Whether it has taken too long to open or to close.
-    pub(super) fn is_late(&self, now: Instant) -> bool {
+    fn is_late(&self, now: Instant) -> bool {
         let deadline = match self.phase {
             Phase::Open(..) => return false,
             Phase::Closing(since, _) => since + CLOSE_DEADLINE,

@@ -97,6 +97,11 @@ impl Stream {
         self.tls.writer().write_vectored(&[&prefix, bytes, checksum].map(IoSlice::new)).map(drop)
     }
 
+    /// Changes the keys of both directions, with the next write.
+    pub(crate) fn change_keys(&mut self) -> io::Result<()> {
+        self.tls.refresh_traffic_keys().map_err(io::Error::other)
+    }
+
     /// Writes what is queued. Returns whether the socket took it all.
     pub(crate) fn write(&mut self, counters: &Counters) -> io::Result<bool> {
         while self.tls.wants_write() {

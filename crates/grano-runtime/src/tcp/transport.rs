@@ -220,12 +220,13 @@ impl TcpTransport {
         self.changes.extend(connection.link().map(change));
     }
 
-    /// Enforces deadlines.
+    /// Enforces deadlines, and changes old keys.
     pub(crate) fn tick(&mut self, now: Instant) {
         self.accept();
-        let late = self.connections.iter().filter(|(_, connection)| connection.is_late(now));
-        for token in late.map(|(token, _)| *token).collect::<Vec<_>>() {
-            self.close(token, ErrorKind::TimedOut.into());
+        let failed =
+            self.connections.iter_mut().filter_map(|(token, it)| Some((*token, it.tick(now).err()?)));
+        for (token, error) in failed.collect::<Vec<_>>() {
+            self.close(token, error);
         }
     }
 }

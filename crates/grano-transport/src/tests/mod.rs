@@ -1,6 +1,8 @@
 //! Two connections on a modelled path, in virtual time. The simulator runs whole transports under real vats.
 
 mod copies;
+mod lifetimes;
+mod nodes;
 mod path;
 
 use std::sync::atomic::Ordering::Relaxed;

@@ -1,0 +1,142 @@
+//! Two whole transports under real vats, in virtual time.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll, Waker};
+use std::time::{Duration, Instant};
+
+use grano_vat::{Cap, Config, Env, Payload, Peer, SecretKey, TICK, Time, Vat};
+
+use super::ms;
+use crate::{Address, Transport};
+
+struct Clock {
+    began: Instant,
+    nanos: AtomicU64,
+    draws: AtomicU64,
+}
+
+impl Env for Clock {
+    fn now(&self) -> Time {
+        Time(self.nanos.load(Relaxed))
+    }
+
+    fn instant(&self) -> Instant {
+        self.began + Duration::from_nanos(self.now().0)
+    }
+
+    fn random(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&self.draws.fetch_add(1, Relaxed).to_le_bytes())
+    }
+
+    fn wake(&self) {}
+}
+
+pub struct Node {
+    pub vat: Arc<Vat>,
+    pub transport: Transport,
+    peer: Arc<Peer>,
+    busy_until: Time,
+}
+
+/// The first node dials the second, over a path of 40 ms with a queue of 100 ms.
+pub struct Nodes {
+    pub ends: [Node; 2],
+    /// Bytes a second each way.
+    pub rate: u64,
+    clock: Arc<Clock>,
+    /// By arrival, each with the node that it is for.
+    travelling: BTreeMap<(Time, u64), (usize, Vec<u8>)>,
+    sent: u64,
+    target: Cap,
+}
+
+fn address(end: usize) -> SocketAddr {
+    ([127, 0, 0, 1], 1 + end as u16).into()
+}
+
+impl Nodes {
+    pub fn new(rate: u64) -> Self {
+        let clock = Arc::new(Clock { began: Instant::now(), nanos: 1_000_000_000.into(), draws: 0.into() });
+        let ends = [0, 1].map(|end: u8| {
+            let key = SecretKey::from_seed([end; 32]);
+            let vat = Vat::new(
+                Config::default(),
+                key.clone(),
+                vec![address(end.into()).to_string()],
+                clock.clone(),
+            );
+            let (peer, transport) = (
+                vat.add_peer(SecretKey::from_seed([end + 2; 32])),
+                Transport::new(vat.clone(), &key, [end; 32]),
+            );
+            Node { vat, transport, peer, busy_until: Time(0) }
+        });
+        let target = ends[0].peer.root_of(&ends[1].vat.contact(), ends[1].peer.key());
+        Self { ends, rate, clock, travelling: BTreeMap::new(), sent: 0, target }
+    }
+
+    /// Makes a call with this many bytes. Its answer is that there is no such method.
+    pub fn call(&self, bytes: usize) -> impl Future<Output = grano_vat::Result<Payload>> + Unpin + use<> {
+        let mut payload = Payload::call("anything");
+        payload.bytes.resize(bytes, 0);
+        Box::pin(self.target.call(payload))
+    }
+
+    /// Runs until a call has been answered or has failed, and returns how long that took.
+    pub fn wait_for(&mut self, mut call: impl Future + Unpin) -> Duration {
+        let began = self.clock.now();
+        while let Poll::Pending = Pin::new(&mut call).poll(&mut Context::from_waker(Waker::noop())) {
+            self.run(ms(1));
+            assert!(self.clock.now() - began < Duration::from_secs(3600), "it hangs");
+        }
+        self.clock.now() - began
+    }
+
+    pub fn links_broken(&self) -> bool {
+        self.ends.iter().any(|end| end.vat.stats().links_broken > 0)
+    }
+
+    pub fn run(&mut self, span: Duration) {
+        for _ in 0..span.as_millis() {
+            self.clock.nanos.fetch_add(1_000_000, Relaxed);
+            (0..2).for_each(|end| self.turn(end));
+        }
+    }
+
+    fn turn(&mut self, end: usize) {
+        let (Node { vat, transport, busy_until, .. }, now) = (&mut self.ends[end], self.clock.now());
+        let (socket, remote) = (&mut Vec::<Vec<u8>>::new(), address(1 - end));
+        let from = Address { remote, local: (end == 1).then(|| address(end).ip()) };
+        for (_, (_, mut datagram)) in self.travelling.extract_if(..=(now, u64::MAX), |_, it| it.0 == end) {
+            transport.receive(socket, now, from, &mut datagram);
+        }
+        let is_tick = now.0.is_multiple_of(TICK.as_nanos() as u64);
+        if is_tick {
+            vat.tick();
+        }
+        vat.run(usize::MAX);
+        while let Some(link) = { vat.links().next_ready_link() } {
+            transport.flush(socket, now, link, false);
+        }
+        let links = if is_tick && end == 0 { vat.links().link_ids() } else { Vec::new() };
+        for link in links {
+            if transport.proven(link).is_none() {
+                transport.dial(socket, now, link, remote);
+            }
+        }
+        transport.send(socket, now);
+        while transport.next_changed().is_some() {}
+        for datagram in socket.drain(..).filter(|datagram| datagram.len() <= 1472) {
+            if *busy_until <= now + ms(100) {
+                *busy_until = now.max(*busy_until)
+                    + Duration::from_nanos(datagram.len() as u64 * 1_000_000_000 / self.rate);
+                self.sent += 1;
+                self.travelling.insert((*busy_until + ms(20), self.sent), (1 - end, datagram));
+            }
+        }
+    }
+}
