@@ -13,14 +13,17 @@ use futures_util::future::select_all;
 use grano_vat::{Cap, Contact, Error, ErrorKind, LinkId, LinkStatus, Payload, PublicKey, Result};
 use parking_lot::RwLock;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Ticket;
 use super::requests::{is_removed_call, open_call};
 use crate::{Peer, Promise, codec};
 
-/// How long a search lasts. A keeper takes over in about half of this.
+/// How long after an open began its search ends. A keeper takes over in about half of this.
 const SEARCH_FOR: Duration = Duration::from_secs(15);
+
+/// What a search gets though the first attempt took all of that time, as a slow restore may.
+const SHORTEST_SEARCH: Duration = Duration::from_secs(3);
 
 /// How long the likeliest node has to answer before the others are asked too.
 const HEAD_START: Duration = Duration::from_millis(500);
@@ -43,7 +46,12 @@ impl Peer {
     /// If the host's home node does not serve it, this asks the keepers too, for up to 15 s. A
     /// ticket that is revoked, expired or unknown fails with [`ErrorKind::Refused`].
     pub fn open<T: ?Sized>(&self, ticket: &Ticket) -> Promise<T> {
-        let opening = Opening { peer: self.clone(), ticket: ticket.clone(), search: OnceLock::new() };
+        let opening = Opening {
+            peer: self.clone(),
+            ticket: ticket.clone(),
+            began: Instant::now(),
+            search: OnceLock::new(),
+        };
         Promise::to_the_end(Arc::new(opening).start())
     }
 
@@ -57,6 +65,7 @@ impl Peer {
 struct Opening {
     peer: Peer,
     ticket: Ticket,
+    began: Instant,
     search: OnceLock<Cap>,
 }
 
@@ -130,8 +139,12 @@ impl Opening {
     fn search(&self) -> Cap {
         let start = || {
             let (promise, resolver) = Cap::promise();
-            let opening =
-                Self { peer: self.peer.clone(), ticket: self.ticket.clone(), search: OnceLock::new() };
+            let opening = Self {
+                peer: self.peer.clone(),
+                ticket: self.ticket.clone(),
+                search: OnceLock::new(),
+                ..*self
+            };
             self.peer
                 .spawn(async move { resolver.resolve(opening.ask_all().await.unwrap_or_else(Cap::broken)) });
             promise
@@ -165,7 +178,8 @@ impl Opening {
             }
         };
         let askers = nodes.iter().zip(&unreachable).map(|(node, flag)| Box::pin(ask(node, flag)));
-        match timeout(SEARCH_FOR, select_all(askers)).await {
+        let end = (self.began + SEARCH_FOR).max(Instant::now() + SHORTEST_SEARCH);
+        match timeout_at(end, select_all(askers)).await {
             Ok((verdict, ..)) => verdict,
             Err(_) => Err(not_opened(format!("no node has served the ticket's host for {SEARCH_FOR:?}"))),
         }

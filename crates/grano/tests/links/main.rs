@@ -6,3 +6,5 @@ mod names;
 mod nameserver;
 mod routes;
 mod support;
+#[cfg(feature = "ledger")]
+mod tickets;
