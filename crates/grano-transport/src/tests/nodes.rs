@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
 
 use grano_vat::{Cap, Config, Env, Payload, Peer, SecretKey, TICK, Time, Vat};
@@ -89,7 +89,7 @@ impl Nodes {
     /// Runs until a call has been answered or has failed, and returns how long that took.
     pub fn wait_for(&mut self, mut call: impl Future + Unpin) -> Duration {
         let began = self.clock.now();
-        while let Poll::Pending = Pin::new(&mut call).poll(&mut Context::from_waker(Waker::noop())) {
+        while Pin::new(&mut call).poll(&mut Context::from_waker(Waker::noop())).is_pending() {
             self.run(ms(1));
             assert!(self.clock.now() - began < Duration::from_secs(3600), "it hangs");
         }
