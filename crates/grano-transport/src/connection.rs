@@ -140,6 +140,10 @@ impl Connection {
         self.sender.send(link, &mut turn(context, self.address, &mut self.receiver));
     }
 
+    pub fn is_amid_batches(&self) -> bool {
+        self.sender.has_backlog() || !self.receiver.reassembly.is_empty()
+    }
+
     pub fn deadline(&self) -> Time {
         self.sender.deadline().min(self.receiver.received.ack_due)
     }

@@ -100,6 +100,10 @@ impl Reassembly {
         is_taken != Some(false)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
     fn recount(&mut self, before: usize, after: usize) {
         self.bytes = self.bytes + after - before;
         self.held.fetch_add(after.wrapping_sub(before), Relaxed);

@@ -145,7 +145,7 @@ impl Sender {
     /// Notes that the link has output. A hand-off is taken at once, so that it can pass what is waiting.
     pub fn flush(&mut self, link: &mut impl Link, now: Time, is_urgent: bool) {
         self.has_more = true;
-        let would_wait = || self.outbox.bytes > 0 || !self.congestion.may_send(now, self.mtu.size, &self.rtt);
+        let would_wait = || self.has_backlog() || !self.congestion.may_send(now, self.mtu.size, &self.rtt);
         if is_urgent && would_wait() && self.outbox.bytes < 4 * PULL_BYTES {
             self.pull(link, 1);
         }
@@ -162,6 +162,10 @@ impl Sender {
     /// Whether all that it was given has arrived.
     pub fn is_done(&self) -> bool {
         !self.has_more && self.outbox.bytes == 0 && self.flight.oldest().is_none()
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.outbox.bytes > 0
     }
 
     pub fn is_stalled(&self) -> bool {

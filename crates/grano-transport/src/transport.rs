@@ -415,11 +415,13 @@ impl Transport {
             let (link, number) = (*link, connection.sender.header().number);
             connection.receiver.reassembly.tidy(&(&*self.vat, link));
             let patience = if connection.sender.is_carrying() { SILENT } else { SUPERSEDED };
+            // A new connection starts each batch afresh, so it waits for a lull if one comes.
+            let delay = if connection.is_amid_batches() { KEY_LIFETIME } else { Duration::ZERO };
             if closing.is_some() {
                 self.drop_if_done(socket, now, link);
             } else if now > connection.last_heard + patience || number > WORN_OUT {
                 self.remove(id);
-            } else if wears_at.take_if(|time| number >= WORN || now >= *time).is_some() {
+            } else if wears_at.take_if(|time| number >= WORN || now >= *time + delay).is_some() {
                 self.changed.push_back(link);
             }
         }
