@@ -12,6 +12,7 @@ use std::sync::{Arc, Weak};
 use grano_proto::rules::{Rule, mark};
 use grano_wire::{Error, Result};
 
+use crate::flat;
 use crate::gate::Gates;
 use crate::model::{Awaits, Cap, Kind, Peer, Promise, Resolver, Vat};
 use crate::wait::either;
@@ -79,13 +80,15 @@ impl Peer {
             let outcome = either(settled, closed).await.map_or_else(Cap::broken, then);
             Resolver(scopeguard::ScopeGuard::into_inner(resolved).upgrade()).resolve(outcome);
         });
-        let shutdown = match &original.end().0 {
-            Kind::Promise(end) => end.pending.lock().shutdown.clone(),
-            _ => Weak::new(),
-        };
-        let mut state = copy.pending.lock();
-        (state.follower, state.shutdown) = (Some(follower), shutdown);
-        drop(state);
+        copy.pending.lock().follower = Some(follower);
+        if let Kind::Promise(end) = &original.end().0 {
+            let (end, copy) = (end.clone(), copy.clone());
+            // A piped message's references are copied under its promise's lock, and one may be that promise.
+            flat::run(move || {
+                let shutdown = end.pending.lock().shutdown.clone();
+                copy.pending.lock().shutdown = shutdown;
+            });
+        }
         Cap(Kind::Promise(copy))
     }
 }
