@@ -67,6 +67,10 @@ impl Gatekeeper for Tables {
         let (Some(gate), vat) = (gate.upgrade(), self.vat()) else { return };
         // Any other kind would tell a holder to try again, or that its method ran.
         let why = if why.kind() == ErrorKind::Revoked { why } else { Error::not_delivered(why.message()) };
+        // At once, since the link's term is renewed from now on, however long the task waits.
+        if !gate.held.as_ref().is_some_and(|held| held.own.cut_short(&why)) {
+            return;
+        }
         let closing = async move {
             gate.close(why);
             gate.drained().await;

@@ -1,8 +1,8 @@
 //! How long a gate that another node made stays open here.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
 
 use event_listener::Event;
 use grano_wire::{Error, Time};
@@ -14,13 +14,14 @@ const NOT_BEGUN: u64 = u64::MAX;
 pub struct Term {
     until: AtomicU64,
     lapse: fn() -> Error,
+    reason: OnceLock<Error>,
     pub(crate) changed: Event,
 }
 
 impl Term {
     /// It has no end until it is first renewed.
     pub(crate) fn new(lapse: fn() -> Error) -> Arc<Term> {
-        Arc::new(Term { until: NOT_BEGUN.into(), lapse, changed: Event::new() })
+        Arc::new(Term { until: NOT_BEGUN.into(), lapse, reason: OnceLock::new(), changed: Event::new() })
     }
 
     /// Returns whether that began it.
@@ -41,6 +42,13 @@ impl Term {
         self.until.store(LAPSED, SeqCst);
     }
 
+    /// Ends it for another reason than a lapse. Returns false if it has been given one already.
+    pub(crate) fn cut_short(&self, why: &Error) -> bool {
+        let is_first = self.reason.set(why.clone()).is_ok();
+        self.end();
+        is_first
+    }
+
     /// Whether it has been ended, or seen to lapse.
     #[inline]
     pub(crate) fn is_over(&self) -> bool {
@@ -51,7 +59,7 @@ impl Term {
     #[inline]
     pub(crate) fn failure(&self, now: Time) -> Option<Error> {
         let lapsed = self.until.fetch_update(SeqCst, SeqCst, |until| (now.0 >= until).then_some(LAPSED));
-        lapsed.is_ok().then(self.lapse)
+        lapsed.is_ok().then(|| self.reason.get().cloned().unwrap_or_else(self.lapse))
     }
 }
 
