@@ -24,6 +24,9 @@ pub struct Loans<G: Gatekeeper> {
     pub unwritten: VecDeque<(u64, Error)>,
     /// The last batch with a Close in it.
     pub last_close: u64,
+    /// A holder's first term begins with its Hold, which may come early and so go unechoed. This is when the
+    /// latest such term is over.
+    pub first_term_ends: Time,
     /// Closed loans, each with the time by which its holder must have stopped.
     pub closing: VecDeque<(Time, u64)>,
 }
@@ -37,10 +40,16 @@ pub struct Gates<G: Gatekeeper> {
 
 impl<G: Gatekeeper> Gates<G> {
     pub fn new(hasher: &Hasher) -> Self {
-        let (unwritten, closing, kept) = Default::default();
+        let (unwritten, first_term_ends, closing, kept) = Default::default();
         Gates {
             holds: Holds { rows: Map::with_hasher(hasher.clone()), term: None },
-            loans: Loans { rows: Map::with_hasher(hasher.clone()), unwritten, last_close: 0, closing },
+            loans: Loans {
+                rows: Map::with_hasher(hasher.clone()),
+                unwritten,
+                last_close: 0,
+                first_term_ends,
+                closing,
+            },
             kept,
         }
     }

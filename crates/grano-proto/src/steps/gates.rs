@@ -150,7 +150,9 @@ impl<H: Host> Endpoint<H> {
         if link.gates.loans.rows.contains_key(&hold) && Rule::DropDuplicateBatches.holds() {
             return Err(Malformed("a hold that was made twice"));
         }
-        match self.accounts.admit(link.account, Resource::LinkRows, 0).and(gate) {
+        let admitted = self.accounts.admit(link.account, Resource::LinkRows, 0);
+        self.links[l].gates.loans.first_term_ends = self.loans_end(l);
+        match admitted.and(gate) {
             Ok(gate) => _ = self.links[l].gates.loans.rows.insert(hold, self.host.lend(gate, id)),
             Err(error) => self.tell(l, &Frame::Close { hold, fault: (&error).into() }),
         }

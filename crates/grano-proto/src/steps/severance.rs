@@ -233,6 +233,7 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn on_goodbye(&mut self, l: u32, reason: &str) {
         mark("a goodbye ended a link");
         self.sever(l, &format!("the other node ended the link: {reason}"));
+        self.links[l].gates.loans.rows.clear();
         self.report_link(l);
     }
 
@@ -243,7 +244,10 @@ impl<H: Host> Endpoint<H> {
             let ended = self.links[l].ended.clone();
             self.report(l, &ended);
             self.end_holds(l, Time::NEVER);
-            self.links[l].gates.loans.rows.clear();
+            let loans = &mut self.links[l].gates.loans;
+            if self.host.now() >= loans.first_term_ends {
+                loans.rows.clear();
+            }
             self.announce(l);
         }
     }

@@ -134,11 +134,10 @@ impl<H: Host> Endpoint<H> {
         let link = &self.links[l];
         let ending = link.ending.as_ref().expect("the link has ended");
         let is_swept = || link.ended.iter().all(|&s| self.sessions[s].exports == 0);
+        let keeps_gates = !link.gates.kept.is_empty() || !link.gates.loans.rows.is_empty();
         match ending.reported {
             None if now >= ending.fence => self.report_link(l),
-            Some(reported) if now - reported >= FAREWELL && is_swept() && link.gates.kept.is_empty() => {
-                self.remove_link(l)
-            }
+            Some(reported) if now - reported >= FAREWELL && is_swept() && !keeps_gates => self.remove_link(l),
             _ => {}
         }
     }
