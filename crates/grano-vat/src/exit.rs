@@ -75,7 +75,9 @@ impl Exit {
     }
 
     #[inline]
-    pub fn give(self: Box<Self>, mut result: Result<Payload>) {
+    pub fn give(mut self: Box<Self>, mut result: Result<Payload>) {
+        // The method may have left its responder to another call.
+        self.judge(&mut result);
         if self.judgement == Some(Judgement::AwaitsLease) {
             mark("a late reply waited for a ledger's lease");
             let peer = self.membrane.peer.clone();
