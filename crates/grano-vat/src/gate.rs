@@ -88,6 +88,11 @@ impl Gate {
         self.held.is_some()
     }
 
+    /// False while another node's gate waits for its maker's word.
+    pub(crate) fn is_answered(&self) -> bool {
+        self.held.as_ref().is_none_or(|held| held.own.has_begun())
+    }
+
     /// Whether it is known to be the gate of another peer of this node.
     pub fn is_of_another_than(&self, peer: &PublicKey) -> bool {
         self.maker.get().is_some_and(|maker| maker != peer)

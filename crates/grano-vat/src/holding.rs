@@ -91,8 +91,7 @@ impl Gatekeeper for Tables {
 }
 
 fn is_answered(gates: &Gates) -> bool {
-    gates.iter().filter_map(|gate| gate.held.as_ref()).all(|held| held.own.has_begun())
-        || !Rule::AskMaker.holds()
+    gates.iter().all(|gate| gate.is_answered()) || !Rule::AskMaker.holds()
 }
 
 impl Cap {

@@ -126,7 +126,10 @@ impl Membrane {
         let seal = u128::from_le_bytes(self.seal(object, note.guard)?);
         (seal == u128::from_le_bytes(note.seal)).then_some(())?;
         match note.guard {
-            Some(name) => Gates::NONE.with(&self.peer.vat.gate_named(name)?).ok(),
+            // The name of a held gate that has closed may stand for a new hold, which only looks open.
+            Some(name) => {
+                Gates::NONE.with(&self.peer.vat.gate_named(name).filter(|it| it.is_answered())?).ok()
+            }
             None => Some(Gates::default()),
         }
     }
