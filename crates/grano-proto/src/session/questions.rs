@@ -54,4 +54,6 @@ pub struct ImportedPromise<H: Host> {
     pub resolver: H::Caller,
     /// Sendings that have arrived and not been released.
     pub received: u32,
+    /// Another promise has resolved to it.
+    pub is_successor: bool,
 }

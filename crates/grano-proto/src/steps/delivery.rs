@@ -51,7 +51,7 @@ fn barrier_failed() -> Error {
 }
 
 /// Whether reading these references could make this node dial another, now or when a promise resolves.
-fn may_lead_elsewhere(references: &[u8]) -> bool {
+pub(crate) fn may_lead_elsewhere(references: &[u8]) -> bool {
     each(references).any(|it| {
         !matches!(
             it,

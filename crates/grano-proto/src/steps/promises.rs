@@ -2,7 +2,7 @@
 //!
 //! Messages on an imported promise wait at their sender until it resolves, so no node forwards one.
 
-use grano_wire::{Error, ExportId, Frame, Malformed, Payload, decode};
+use grano_wire::{Descriptor, Error, ExportId, Frame, Malformed, Payload, decode};
 
 use crate::accounts::Resource;
 use crate::endpoint::Endpoint;
@@ -92,9 +92,10 @@ impl<H: Host> Endpoint<H> {
             return Ok(H::broken(error));
         }
         let (cap, resolver) = self.host.promise(Promised::Import);
-        self.links[l]
-            .promises
-            .insert(promise, ImportedPromise { session: s, cap: cap.clone(), resolver, received: 1 });
+        self.links[l].promises.insert(
+            promise,
+            ImportedPromise { session: s, cap: cap.clone(), resolver, received: 1, is_successor: false },
+        );
         self.add_row(s, Resource::Promises);
         Ok(cap)
     }
@@ -116,7 +117,17 @@ impl<H: Host> Endpoint<H> {
         let Some(s) = session.filter(|&s| self.sessions[s].is_live()) else {
             return self.discard(l, reference);
         };
-        let cap = self.read_one(context, s, decode(reference)?)?;
+        let descriptor = decode(reference)?;
+        let successor =
+            if let Descriptor::SenderPromise { promise } = descriptor { Some(promise) } else { None };
+        // Whoever holds the first promise of a chain keeps all of it.
+        if successor.is_some() && self.links[l].promises[&promise].is_successor {
+            return Err(Malformed("a promise that was put off twice"));
+        }
+        let cap = self.read_one(context, s, descriptor)?;
+        if let Some(row) = successor.and_then(|successor| self.links[l].promises.get_mut(&successor)) {
+            row.is_successor = true;
+        }
         let row = self.links[l].promises.remove(&promise).expect("just found");
         self.remove_row(s, Resource::Promises);
         self.host.complete(row.resolver, Ok(Payload::of_cap(cap)), None);

@@ -16,6 +16,7 @@ use crate::link::lanes::Outgoing;
 use crate::link::log::Urgency;
 use crate::rules::{Rule, mark};
 use crate::session::questions::{Pipe, Piped, Question};
+use crate::steps::delivery::may_lead_elsewhere;
 use crate::steps::references::{Behind, Context};
 
 impl<H: Host> Endpoint<H> {
@@ -230,6 +231,10 @@ impl<H: Host> Endpoint<H> {
         else {
             return self.discard(l, content.references);
         };
+        let is_redemption = question.and_then(|it| it.pipe.as_ref()).is_some_and(|pipe| pipe.gift.is_some());
+        if is_redemption && may_lead_elsewhere(content.references) {
+            return Err(Malformed("a redemption that was not answered with an object"));
+        }
         // What was piped on an adopted answer is being delivered, so its promise must not fail. Its one
         // import takes less than the question did.
         let is_one_export = adopted
