@@ -194,7 +194,10 @@ impl Cap {
     pub fn path_hash(&self) -> u64 {
         match &self.end().0 {
             Kind::Remote(remote) => remote.object.0 ^ remote.export.0,
-            _ => self.address().addr() as u64 ^ self.gates().serial().wrapping_mul(0x9e37_79b9_7f4a_7c15),
+            _ => {
+                let gates = self.gates().serial().wrapping_mul(0x9e37_79b9_7f4a_7c15);
+                self.address().addr() as u64 ^ gates ^ self.past().hash()
+            }
         }
     }
 

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
@@ -400,6 +401,12 @@ impl PartialEq for Gates {
 }
 
 impl Eq for Gates {}
+
+impl Hash for Gates {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.serial().hash(state);
+    }
+}
 
 impl fmt::Debug for Gates {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -63,6 +63,8 @@ pub(crate) enum Past {
 
 #[derive(PartialEq)]
 pub(crate) struct Record {
+    /// Of all the rest.
+    pub hash: u64,
     /// The peer that let it out, or `None` for the object that a gate was made for.
     pub by: Option<PublicKey>,
     /// See [`Membrane::is_inside`].
@@ -73,7 +75,7 @@ pub(crate) struct Record {
 }
 
 /// Where a reference went out through a membrane.
-#[derive(PartialEq)]
+#[derive(PartialEq, Hash)]
 pub(crate) enum Place {
     Here { through: Gates, guard: Gates },
     Elsewhere(Note),

@@ -4,6 +4,7 @@
 //! a gate off in a box of his own, so this happens only [inside](Membrane::is_inside) the share, and only by the
 //! peer's own record. For a local object that is in the reference. For another node's it is a sealed [`Note`].
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use grano_proto::Change;
@@ -12,6 +13,13 @@ use grano_wire::{Error, GateName, Identity, Note, PublicKey, Result, encode};
 
 use crate::gate::{Gate, Gates};
 use crate::model::{Awaits, Cap, Kind, Membrane, Past, Place, Promise, Record};
+
+impl Past {
+    #[inline]
+    pub fn hash(&self) -> u64 {
+        if let Past::Recorded(record) = self { record.hash } else { 0 }
+    }
+}
 
 /// Making records. Each method is for a local object, before it gains the gates.
 impl Cap {
@@ -25,13 +33,10 @@ impl Cap {
     }
 
     fn record(&self, by: Option<PublicKey>, is_inside: bool, place: Place) -> Past {
-        Past::Recorded(Arc::new(Record {
-            by,
-            is_inside,
-            gates: self.gates().clone(),
-            past: self.past().clone(),
-            place,
-        }))
+        let (gates, past) = (self.gates().clone(), self.past().clone());
+        let hash =
+            BuildHasherDefault::<DefaultHasher>::new().hash_one((by, is_inside, &gates, past.hash(), &place));
+        Past::Recorded(Arc::new(Record { hash, by, is_inside, gates, past, place }))
     }
 
     /// Whether nothing that it has been through so far rules out its being inside.

@@ -31,7 +31,7 @@ pub struct NamedGate<'a> {
 /// A giver's record of what a reference was before it went out through a membrane.
 ///
 /// It travels with the reference, so the giver need not keep the object. Only the giver can make or check one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Note {
     /// What guarded the reference then.
     pub guard: Option<GateName>,
