@@ -12,7 +12,6 @@ use grano_proto::{
 use grano_wire::{Error, ExportId, ObjectId, PublicKey, Result, Signature, Time, VOUCH_DOMAIN};
 use ptr_union::Union4;
 
-use crate::flat;
 use crate::gate::Gate;
 use crate::model::{
     Awaits, Cap, Delivery, Effect, Gated, Kind, Object, Payload, Promise, Recipient, Remote, Responder,
@@ -231,8 +230,7 @@ impl Host for Tables {
     }
 
     fn relabel(&mut self, promise: &Cap, label: u64) {
-        let promise = as_promise(promise).clone();
-        flat::run(move || promise.relabel(label));
+        as_promise(promise).relabel(label);
     }
 
     fn is_forgotten(promise: &Cap) -> bool {

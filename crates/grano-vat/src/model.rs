@@ -224,6 +224,8 @@ pub(crate) struct Promise {
     pub has_returned: AtomicBool,
     /// The highest that it has been told. See `follow`.
     pub label: AtomicU64,
+    /// Its followers have yet to be told that the label has risen.
+    pub has_new_label: AtomicBool,
     /// It has resolved, its label has risen, or a message has come to wait on it.
     pub changed: Event,
     pub pending: Mutex<Pending>,

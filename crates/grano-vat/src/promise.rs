@@ -28,6 +28,7 @@ impl Promise {
             awaits,
             has_returned: false.into(),
             label: 0.into(),
+            has_new_label: false.into(),
             changed: Event::new(),
             pending: Mutex::default(),
         })
@@ -60,9 +61,16 @@ impl Promise {
         }
     }
 
-    pub fn relabel(&self, label: u64) {
+    /// Under a lock, any number of these leave one notification to make.
+    pub fn relabel(self: &Arc<Self>, label: u64) {
         self.label.fetch_max(label, SeqCst);
-        self.notify();
+        if !self.has_new_label.swap(true, SeqCst) {
+            let promise = self.clone();
+            flat::run(move || {
+                promise.has_new_label.store(false, SeqCst);
+                promise.notify();
+            });
+        }
     }
 
     pub fn send(self: &Arc<Self>, message: Message) -> Result<()> {
