@@ -83,6 +83,27 @@ fn a_close_cannot_tell_a_holder_to_try_again() {
 }
 
 #[test]
+fn a_close_holds_although_no_job_has_run_since() {
+    // Jobs take turns in fours, and any of them may be next.
+    for turn in 0..4 {
+        let node = default_node();
+        let (mut maker, _, gated) = hold(&node);
+        (0..turn).for_each(|_| _ = node.vat.run(1));
+        gated.send(Payload::of_bytes(note(1))).unwrap();
+        maker.close(maker.heard.holds[0]);
+        maker.renews_after = Some(maker.batch);
+        // Every thread is held up in a method, until the maker has stopped waiting.
+        for _ in 0..11 {
+            node.vat.links().receive(maker.link, &maker.seal()).unwrap();
+            node.pass(node.vat.config().lease / 10);
+            maker.listen(&node);
+        }
+        node.run();
+        assert!(node.kept().notes.is_empty(), "a method started after the revocation");
+    }
+}
+
+#[test]
 fn a_gate_lives_on_echoes_and_its_lapse_is_a_break_for_good() {
     let node = default_node();
     let ((mut maker, held, gated), term) = (hold(&node), node.vat.config().lease);

@@ -4,11 +4,11 @@ use std::pin::Pin;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
-use grano_vat::wire::{Frame, GateId, Packet, encode};
+use grano_vat::wire::{After, Frame, GateId, Packet, Target, encode};
 use grano_vat::{Error, ErrorKind, Payload};
 
 use crate::node::Node;
-use crate::stranger::Stranger;
+use crate::stranger::{Stranger, own};
 use crate::{default_node, meet_share, outlast};
 
 /// A stranger whose object has gone out through a membrane of the node's, and who holds that gate as hold 0.
@@ -99,6 +99,23 @@ fn a_link_that_has_ended_is_waited_for_until_its_goodbye_or_its_fence() {
 }
 
 #[test]
+fn a_hold_that_came_early_is_waited_for_although_its_stamp_was_never_echoed() {
+    let node = default_node();
+    let ((mut holder, _), term) = (meet_share(&node, 0), node.vat.config().lease);
+    node.wait(term / 2);
+    let _lost = holder.seal();
+    // Its first term begins now, whatever it has been echoed.
+    holder.write(&Frame::Hold { hold: 0, gate: holder.heard.gates[0].id }, false);
+    assert!(holder.send(&node) && holder.heard.loans[&0] == Ok(None));
+    node.vat.links().abandon(holder.link, "the transport gave up");
+    let mut revocation = Revocation::begin(&node);
+    node.wait(term);
+    assert!(!revocation.has_returned());
+    node.wait(term / 50);
+    assert!(revocation.has_returned());
+}
+
+#[test]
 fn an_unknown_gate_is_closed_and_a_repeated_hold_ends_the_link() {
     let node = default_node();
     let (mut holder, gate) = lend(&node);
@@ -127,4 +144,17 @@ fn a_gate_that_was_named_is_kept_for_a_certificate_s_lifetime() {
     holder.write(&Frame::Hold { hold: 1, gate }, false);
     holder.send(&node);
     assert_eq!(refusal(&holder, 1), Some(ErrorKind::NotDelivered));
+}
+
+#[test]
+fn a_result_that_another_object_gives_for_a_method_does_not_cross_a_closed_gate() {
+    let node = default_node();
+    let (mut caller, share) = meet_share(&node, 0);
+    caller.call(Target::Export(share.export), After::Nothing, &Payload::call("call").bytes, &[own(2)]);
+    caller.send(&node);
+    assert!(Revocation::begin(&node).has_returned());
+    caller.heard.kinds.clear();
+    caller.answer(caller.heard.questions[0], own(3));
+    caller.send(&node);
+    assert!(caller.heard.kinds.contains(&"Fail") && !caller.heard.kinds.contains(&"Return"));
 }

@@ -8,6 +8,7 @@ mod node;
 mod notes;
 mod order;
 mod prices;
+mod promises;
 mod script;
 mod stranger;
 

@@ -1,7 +1,7 @@
 //! Gates come off a reference only by its giver's own note, and only at that giver's request.
 
 use grano_vat::wire::{Crossing, Descriptor, ExportId, Note, ObjectId};
-use grano_vat::{Cap, ErrorKind};
+use grano_vat::{Cap, ErrorKind, Payload};
 
 use crate::node::Node;
 use crate::stranger::{FIRST, Held, Stranger, gate_of, named, out};
@@ -86,4 +86,33 @@ fn a_host_keeps_a_note_and_undoes_a_crossing_only_for_the_giver_that_wrote_it() 
         });
         assert_eq!(undone, [note.map(|_| 0).ok_or(ErrorKind::Refused), Err(ErrorKind::Refused)]);
     }
+}
+
+#[test]
+fn references_that_differ_only_in_their_notes_do_not_share_a_hash() {
+    let node = default_node();
+    let (mut giver, held) = meet(&node, 0);
+    let [one, other] = [1, 2].map(|n| cross(&node, &mut giver, held, Some(Note { seal: [n; 16], ..NOTE })));
+    assert!(!one.has_same_path(&other) && one.path_hash() != other.path_hash());
+}
+
+#[test]
+fn a_guard_is_not_restored_from_a_gate_that_its_maker_has_yet_to_answer_for() {
+    let node = default_node();
+    let (mut stranger, share) = meet_share(&node, 0);
+    let desk = stranger.heard.exports[0];
+    // Its listener comes in behind a gate of its own, and goes out through the share.
+    cross(&node, &mut stranger, desk, None);
+    let guarding = fetch(&node, &mut stranger, desk, "give");
+    let listener = pass(&node, &mut stranger, guarding, crate::stranger::own(2));
+    node.kept().references.push(listener);
+    fetch(&node, &mut stranger, share, "give");
+    let note = stranger.heard.notes.pop().unwrap();
+    assert_eq!(note.guard, Some(gate_of(0, 1)));
+
+    stranger.close(stranger.heard.holds[0]);
+    stranger.send(&node);
+    let _asked = pass(&node, &mut stranger, desk, desk.home(out(&named(&[gate_of(0, 1)]), None)));
+    let listener = pass(&node, &mut stranger, share, noted(2, note));
+    assert!(!asks_to_undo(&stranger) || listener.send(Payload::call("news")).is_err());
 }

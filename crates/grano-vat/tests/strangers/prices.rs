@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use grano_vat::wire::{
-    After, Barrier, Certificate, Crossing, Descriptor, ExportId, Frame, ObjectId, Target, encode,
+    After, Barrier, Certificate, Crossing, Descriptor, ExportId, Fault, Frame, ObjectId, Target, encode,
 };
-use grano_vat::{Payload, Time};
+use grano_vat::{ErrorKind, Payload, Time};
 
 use crate::node::{Node, key};
-use crate::stranger::{Held, Stranger};
+use crate::stranger::{Held, Stranger, gate_of, named, out};
 use crate::{default_node, meet};
 
 /// A made-up hand-off of an object on the node with this key.
@@ -98,4 +98,23 @@ fn objects_that_were_passed_back_and_released_leave_little_behind() {
     churn(&node, 100);
     let growth = allocation_counter::measure(|| churn(&node, 400)).bytes_current;
     assert!(growth < 100_000, "40,000 objects left {growth} bytes");
+}
+
+#[test]
+fn a_batch_of_repeated_closes_or_labels_takes_no_more_than_its_own_size() {
+    for is_close in [true, false] {
+        let node = default_node();
+        let (mut stranger, held) = meet(&node, 0);
+        let promise = ExportId(1);
+        let (gates, fault) = (named(&[gate_of(0, 1)]), Fault { kind: ErrorKind::Revoked, text: "" });
+        let _kept = [held.home(out(&gates, None)), Descriptor::SenderPromise { promise }]
+            .map(|reference| crate::pass(&node, &mut stranger, held, reference));
+        let hold = stranger.heard.holds[0];
+        let frame =
+            |label| if is_close { Frame::Close { hold, fault } } else { Frame::Relabel { promise, label } };
+        (0..100_000).for_each(|label| stranger.write(&frame(label), false));
+        let batch = stranger.seal();
+        let peak = allocation_counter::measure(|| stranger.deliver(&node, &batch)).bytes_max;
+        assert!(peak < batch.len() as u64, "{} bytes of {:?} took {peak}", batch.len(), frame(0));
+    }
 }
