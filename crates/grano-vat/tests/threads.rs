@@ -12,8 +12,8 @@ use std::thread::{scope, yield_now};
 use std::time::{Duration, Instant};
 
 use grano_vat::{
-    BoxFuture, Call, Cap, Config, Cursor, Env, Error, ErrorKind, Gate, GateSpec, LinkId, Method, Payload,
-    Peer, SecretKey, Servant, Tenure, Time, Vat, turn,
+    BoxFuture, Call, Cap, Config, Cursor, Env, Error, ErrorKind, Gate, GateSpec, LONGEST_LAPSE, LinkId,
+    Method, Payload, Peer, SecretKey, Servant, Tenure, Time, Vat, turn,
 };
 use parking_lot::Mutex;
 
@@ -100,8 +100,74 @@ impl Servant for Door {
     }
 }
 
+/// Puts out the reference that it is sent.
+struct Tray(mpsc::Sender<Cap>);
+
+impl Servant for Tray {
+    fn method(&self, _: &str) -> Option<Method> {
+        Some(Method { index: 0, exclusive: false, is_async: false })
+    }
+
+    fn call(&self, mut call: Call) {
+        self.0.send(call.payload.caps.remove(0)).unwrap();
+    }
+}
+
+/// Two nodes and the link between them.
+struct Nodes {
+    clock: Arc<Clock>,
+    client: Arc<Vat>,
+    host: Arc<Vat>,
+    links: [(LinkId, Mutex<Cursor>); 2],
+}
+
+fn key(seed: u8) -> SecretKey {
+    SecretKey::from_seed([seed; 32])
+}
+
+impl Nodes {
+    /// With three sets of peers.
+    fn new() -> (Nodes, [Rig; 3]) {
+        let clock = Arc::new(Clock(1.into()));
+        let node = |seed| Vat::new(Config::default(), key(seed), vec!["here:1".into()], clock.clone());
+        let (client, host) = (node(1), node(2));
+        let rigs = [1, 2, 3].map(|n| {
+            let ([carol, dave], alice) =
+                ([10, 20].map(|base| host.add_peer(key(base + n))), client.add_peer(key(30 + n)));
+            let (offers, offered) = mpsc::channel();
+            carol.set_root(carol.host(Box::new(Door(Mutex::new(offered)))));
+            let door = alice.root_of(&host.contact(), carol.key());
+            Rig { clock: clock.clone(), alice, carol, dave, door, offers }
+        });
+        let dialled = client.links().open_link(&host.key()).unwrap();
+        let hello = client.links().hello(dialled).unwrap();
+        let accepted = host.links().accept(client.key(), &hello);
+        let (answering, down) = accepted.link.unwrap();
+        let up = client.links().confirm(dialled, &accepted.reply).unwrap();
+        (Nodes { clock, client, host, links: [(dialled, up.into()), (answering, down.into())] }, rigs)
+    }
+
+    fn carry(&self) {
+        let [(dialled, up), (answering, down)] = &self.links;
+        carry((&self.client, *dialled), up, (&self.host, *answering));
+        carry((&self.host, *answering), down, (&self.client, *dialled));
+    }
+
+    /// Returns whether there were jobs.
+    fn drive(&self) -> bool {
+        self.carry();
+        let is_busy = self.host.run(8) + self.client.run(8) > 0;
+        for node in [&self.host, &self.client].into_iter().filter(|_| !is_busy) {
+            node.tick();
+            while node.links().next_ready_link().is_some() {}
+        }
+        is_busy
+    }
+}
+
 struct Rig {
     clock: Arc<Clock>,
+    alice: Arc<Peer>,
     carol: Arc<Peer>,
     /// Carol's neighbour. Calls piped towards his objects through her door are declined and sent afresh.
     dave: Arc<Peer>,
@@ -113,37 +179,12 @@ struct Rig {
 impl Rig {
     /// Runs `round` over and over on three threads, while four others drive the nodes.
     fn race(round: impl Fn(&Rig, usize) + Sync) {
-        let clock = Arc::new(Clock(1.into()));
-        let key = |seed| SecretKey::from_seed([seed; 32]);
-        let node = |seed| Vat::new(Config::default(), key(seed), vec!["here:1".into()], clock.clone());
-        let (client, host) = (node(1), node(2));
-        let rigs: Vec<_> = (1..=3)
-            .map(|n| {
-                let [carol, dave] = [10, 20].map(|base| host.add_peer(key(base + n)));
-                let (offers, offered) = mpsc::channel();
-                carol.set_root(carol.host(Box::new(Door(Mutex::new(offered)))));
-                let door = client.add_peer(key(30 + n)).root_of(&host.contact(), carol.key());
-                Rig { clock: clock.clone(), carol, dave, door, offers }
-            })
-            .collect();
-        let dialled = client.links().open_link(&host.key()).unwrap();
-        let hello = client.links().hello(dialled).unwrap();
-        let accepted = host.links().accept(client.key(), &hello);
-        let (answering, down) = accepted.link.unwrap();
-        let up = client.links().confirm(dialled, &accepted.reply).unwrap();
-        let (up, down) = (Mutex::new(up), Mutex::new(down));
-        let done = AtomicBool::new(false);
+        let ((nodes, rigs), done) = (Nodes::new(), AtomicBool::new(false));
         scope(|threads| {
             for _ in 0..DRIVERS {
                 threads.spawn(|| {
                     while !done.load(SeqCst) {
-                        carry((&client, dialled), &up, (&host, answering));
-                        carry((&host, answering), &down, (&client, dialled));
-                        if host.run(8) + client.run(8) == 0 {
-                            host.tick();
-                            client.tick();
-                            while host.links().next_ready_link().is_some() {}
-                            while client.links().next_ready_link().is_some() {}
+                        if !nodes.drive() {
                             std::thread::sleep(Duration::from_micros(20));
                         }
                     }
@@ -170,6 +211,51 @@ impl Rig {
         self.offers.send(cap).unwrap();
         self.door.call_for_cap(Payload::call("next"))
     }
+
+    /// Lets news that is on its way arrive.
+    fn round_trip(&self) {
+        self.import(self.counter(0).0);
+    }
+
+    /// An object of Alice's behind a membrane, and what it is sent.
+    fn tray(&self, gate: &Arc<Gate>) -> (Cap, mpsc::Receiver<Cap>) {
+        let (tray, sent) = mpsc::channel();
+        (self.alice.host(Box::new(Tray(tray))).through(gate).unwrap(), sent)
+    }
+
+    /// An import of Alice's, as it goes out through her membrane. Its host will hold the gate.
+    fn let_out(&self, import: Cap, gate: &Arc<Gate>) -> Cap {
+        let mut result = Payload::of_cap(import);
+        self.tray(gate).0.as_if_returned(&mut result);
+        result.caps.remove(0)
+    }
+
+    /// The same, once it has come in through one.
+    fn let_in(&self, import: Cap, gate: &Arc<Gate>) -> Cap {
+        let (tray, sent) = self.tray(gate);
+        tray.send(Payload { caps: vec![import], ..Payload::call("take") }).unwrap();
+        sent.recv().unwrap()
+    }
+
+    fn import(&self, cap: Cap) -> Cap {
+        finish(self.share(cap).settled()).unwrap()
+    }
+}
+
+fn membrane(tenure: Option<&Arc<Tenure>>) -> Arc<Gate> {
+    Gate::new(GateSpec { is_membrane: true, tenure: tenure.cloned(), ..GateSpec::default() })
+}
+
+fn tenure_until(end: Time) -> Arc<Tenure> {
+    let tenure = Tenure::new();
+    tenure.extend(end);
+    tenure.allow_lending();
+    tenure
+}
+
+fn revoke(gate: &Gate) -> impl Future<Output = ()> + Unpin {
+    gate.close(Error::new(ErrorKind::Revoked, "revoked"));
+    Box::pin(gate.drained())
 }
 
 /// Several threads carry at once, so batches pass each other.
@@ -229,24 +315,86 @@ fn order_holds_while_other_threads_resolve_a_chain_of_promises() {
     });
 }
 
-#[test]
-fn no_method_starts_once_a_gate_has_drained() {
+/// Revokes in the middle of a stream. `behind` gives the gate, and a reference to the counter through it.
+fn revoke_under_a_stream(behind: impl Fn(&Rig, Cap) -> (Arc<Gate>, Cap) + Sync) {
     Rig::race(|rig, round| {
-        let ((counter, diary), gate) = (rig.counter(round), Gate::new(GateSpec::default()));
+        let (counter, diary) = rig.counter(round);
+        let (gate, cap) = behind(rig, counter);
         let mut started = 0;
-        let last = count(&rig.share(counter.through(&gate).unwrap()), round, |number| {
+        let last = count(&cap, round, |number| {
             if number == MESSAGES / 2 {
                 finish(std::future::poll_fn(|_| match diary.numbers.lock().len() {
                     0 => Poll::Pending,
                     _ => Poll::Ready(()),
                 }));
-                gate.close(Error::new(ErrorKind::Revoked, "revoked"));
-                finish(gate.drained());
+                finish(revoke(&gate));
                 started = diary.numbers.lock().len() as u64;
             }
         });
         assert_eq!(finish(last).err().map(|error| error.kind()), Some(ErrorKind::Revoked));
         assert_counted_to(&diary, started);
+    });
+}
+
+#[test]
+fn no_method_starts_once_a_gate_has_drained() {
+    revoke_under_a_stream(|rig, counter| {
+        let gate = Gate::new(GateSpec::default());
+        (gate.clone(), rig.share(counter.through(&gate).unwrap()))
+    });
+}
+
+#[test]
+fn nor_on_a_node_that_holds_the_gate() {
+    revoke_under_a_stream(|rig, counter| {
+        let gate = membrane(None);
+        (gate.clone(), rig.let_out(rig.import(counter), &gate))
+    });
+}
+
+#[test]
+fn order_holds_while_several_threads_take_one_offer() {
+    Rig::race(|rig, round| {
+        let (counter, diary) = rig.counter(round);
+        let (offer, start) = (rig.let_out(rig.import(counter), &membrane(None)), Barrier::new(3));
+        let take = || {
+            start.wait();
+            finish(offer.settled()).unwrap()
+        };
+        scope(|threads| {
+            let takers = [threads.spawn(take), threads.spawn(take)];
+            start.wait();
+            finish(count(&offer, round, |_| {})).unwrap();
+            let [one, other] = takers.map(|taker| taker.join().unwrap());
+            assert_eq!(one.address(), other.address(), "it was redeemed twice");
+        });
+        assert_counted_to(&diary, MESSAGES + 1);
+    });
+}
+
+#[test]
+fn nothing_is_delivered_after_a_guard_has_been_seen_to_break() {
+    Rig::race(|rig, round| {
+        let ((counter, diary), tenure) = (rig.counter(round), tenure_until(Time::NEVER));
+        let import = rig.import(counter);
+        let (guarded, midway) = (rig.let_in(import.clone(), &membrane(Some(&tenure))), Barrier::new(2));
+        let started = |error: Error| {
+            assert_eq!(error.kind(), ErrorKind::NotDelivered);
+            diary.numbers.lock().len() as u64
+        };
+        let seen = scope(|threads| {
+            let watcher = threads.spawn(|| {
+                midway.wait();
+                tenure.end(Error::new(ErrorKind::NotDelivered, "moved"));
+                started(finish(guarded.when_broken()))
+            });
+            drop(count(&guarded, round, |number| _ = (number == MESSAGES / 2).then(|| midway.wait())));
+            let by_watcher = watcher.join().unwrap();
+            [by_watcher, started(finish(guarded.call(message(0, 0))).unwrap_err())]
+        });
+        finish(import.call(Payload::call("absent"))).unwrap_err();
+        assert!(seen[0] > MESSAGES / 2);
+        seen.into_iter().for_each(|started| assert_counted_to(&diary, started));
     });
 }
 
@@ -292,7 +440,7 @@ fn break_under_a_cleared_turn(cut_off: impl Fn(&Arc<Peer>, &Tenure) + Sync) {
         let gate = Gate::new(GateSpec { tenure: Some(tenure.clone()), ..GateSpec::default() });
         let near = guest.host(Box::new(Hesitant(pause.clone(), Counter(diary.clone()))));
         let near = near.through(&gate).unwrap();
-        let far = finish(rig.share(near.clone()).settled()).unwrap();
+        let far = rig.import(near.clone());
         let cap = if round % 2 == 0 { near } else { far };
         let mut broken = Box::pin(cap.when_broken());
         assert!(is_pending(&mut broken));
@@ -301,8 +449,7 @@ fn break_under_a_cleared_turn(cut_off: impl Fn(&Arc<Peer>, &Tenure) + Sync) {
         pause.wait();
         cut_off(&guest, &tenure);
         let mut second = cap.call(message(1, 0));
-        // A round trip behind it gives the news time to travel.
-        finish(rig.share(rig.counter(0).0).settled()).unwrap();
+        rig.round_trip();
         let unheard = is_pending(&mut second) && is_pending(&mut broken) && cap.failure().is_none();
         pause.wait();
         assert!(unheard, "the break was reported before the method began");
@@ -327,8 +474,62 @@ fn no_method_starts_after_the_break_of_an_ended_tenure() {
 }
 
 #[test]
+fn a_revocation_waits_for_a_turn_that_its_holder_has_cleared() {
+    Rig::race(|rig, _| {
+        let (pause, diary, gate) = (Arc::new(Barrier::new(2)), Arc::<Diary>::default(), membrane(None));
+        let hesitant = rig.dave.host(Box::new(Hesitant(pause.clone(), Counter(diary.clone()))));
+        let cap = rig.let_out(rig.import(hesitant), &gate);
+        let first = cap.call(message(0, 0));
+        pause.wait();
+        let mut revoked = revoke(&gate);
+        (0..2).for_each(|_| rig.round_trip());
+        let waits = is_pending(&mut revoked);
+        pause.wait();
+        assert!(waits, "the revocation returned before the method began");
+        finish(revoked);
+        finish(first).unwrap();
+        assert_counted_to(&diary, 1);
+    });
+}
+
+#[test]
+fn a_held_gate_s_lapse_is_not_reported_under_a_cleared_turn() {
+    let (nodes, [rig, ..]) = Nodes::new();
+    let settle = || (0..4).for_each(|_| while nodes.drive() {});
+    let (pause, diary) = (Arc::new(Barrier::new(2)), Arc::<Diary>::default());
+    let import = rig.share(rig.dave.host(Box::new(Hesitant(pause.clone(), Counter(diary.clone())))));
+    settle();
+    // The ledger's lease runs out, so the link lives on and renews nothing.
+    let cap = rig.let_out(import, &membrane(Some(&tenure_until(Time(2)))));
+    let mut broken = Box::pin(cap.when_broken());
+    for _ in 0..2 {
+        assert!(is_pending(&mut broken));
+        settle();
+    }
+    drop(cap.call(message(0, 0)));
+    nodes.carry();
+    let second = scope(|threads| {
+        threads.spawn(|| nodes.host.run(8));
+        pause.wait();
+        for _ in 0..(LONGEST_LAPSE + nodes.host.config().lease).as_secs() + 1 {
+            nodes.clock.0.fetch_add(1_000_000_000, SeqCst);
+            settle();
+        }
+        let mut second = cap.call(message(1, 0));
+        settle();
+        let unheard = is_pending(&mut second) && is_pending(&mut broken);
+        pause.wait();
+        assert!(unheard, "the break was reported before the method began");
+        second
+    });
+    settle();
+    assert_eq!(finish(second).unwrap_err().kind(), ErrorKind::NotDelivered);
+    assert!(finish(broken).message().contains("lost touch"));
+    assert_counted_to(&diary, 1);
+}
+
+#[test]
 fn no_method_starts_after_a_node_has_stopped_its_turns() {
-    let key = |seed| SecretKey::from_seed([seed; 32]);
     let vat = Vat::new(Config::default(), key(1), Vec::new(), Arc::new(Clock(1.into())));
     let (pause, diary) = (Arc::new(Barrier::new(2)), Arc::<Diary>::default());
     let cap = vat.add_peer(key(2)).host(Box::new(Hesitant(pause.clone(), Counter(diary.clone()))));
