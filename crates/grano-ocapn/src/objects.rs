@@ -77,7 +77,9 @@ impl Objects {
     }
 
     fn role(&self, cap: &Cap) -> Option<Role> {
-        self.roles.lock().get(&cap.identity()?).cloned()
+        // Asking may start a redemption, which takes the node's lock.
+        let identity = cap.identity()?;
+        self.roles.lock().get(&identity).cloned()
     }
 
     pub fn proxy(self: &Arc<Self>, origin: Origin) -> Cap {

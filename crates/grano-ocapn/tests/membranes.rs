@@ -2,10 +2,13 @@
 
 mod support;
 
+use std::sync::Arc;
+
 use grano::testing::give;
-use grano::{Any, Ref, Result, Trace};
+use grano::{Any, Peer, Ref, Result, Revoker, Trace};
 use grano_ocapn::Value;
-use support::{Bot, Doc, Party};
+use support::{Bot, Doc, Party, eventually};
+use tokio::sync::Notify;
 
 #[derive(Default, Trace)]
 struct Folder {
@@ -17,6 +20,10 @@ struct Folder {
 impl Folder {
     pub fn get(&self, index: usize) -> Ref<Doc> {
         self.docs[index].clone()
+    }
+
+    pub fn add(&mut self, doc: Ref<Doc>) {
+        self.docs.push(doc);
     }
 
     pub fn give_away(&self, index: usize) -> Ref<Doc> {
@@ -92,4 +99,85 @@ async fn references_inside_promised_data_do_not_escape() {
     assert!(!is_revoked(&doc.clone().cast()).await);
     revoker.revoke().await;
     assert!(is_revoked(&doc.clone().cast()).await);
+}
+
+/// A folder of `host`'s behind a membrane.
+fn share(host: &Peer, docs: Vec<Ref<Doc>>) -> (Ref<Folder>, Revoker) {
+    host.host(Folder { docs, watchers: vec![] }).revocable().unwrap()
+}
+
+#[tokio::test]
+async fn a_foreign_object_stays_behind_its_proxy_on_any_node() {
+    let (bob, bridge, carol, erin) =
+        tokio::join!(Party::start(), Party::start(), Party::start(), Party::start());
+    let proxy = bridge.ocapn.open::<Doc>(&erin.ocapn.publish(&erin.peer.host(Doc::default()))).await.unwrap();
+    for host in [&bridge.peer, &carol.peer] {
+        let (folder, revoker) = share(host, vec![give(&bridge.peer, &proxy, host).await.unwrap()]);
+        let native = give(host, &folder, &bob.peer).await.unwrap();
+        let foreign = bob
+            .ocapn
+            .open::<Folder>(&bridge.ocapn.publish(&give(host, &folder, &bridge.peer).await.unwrap()));
+        let docs = [native.get(0).await.unwrap(), foreign.get(0).await.unwrap()];
+        assert!(!is_revoked(&docs[0]).await && !is_revoked(&docs[1]).await);
+        assert_eq!(erin.ocapn.stats().sessions, 1, "Bob was introduced");
+        revoker.revoke().await;
+        assert!(is_revoked(&docs[0]).await && is_revoked(&docs[1]).await && !is_revoked(&proxy).await);
+    }
+}
+
+/// A document that keeps its writers waiting.
+#[derive(Default)]
+struct Slow {
+    lines: usize,
+    resume: Arc<Notify>,
+}
+
+#[grano::object]
+impl Slow {
+    pub async fn append(&mut self, _line: String) {
+        self.lines += 1;
+        if self.lines == 1 {
+            self.resume.notified().await;
+        }
+    }
+
+    pub fn lines(&self) -> usize {
+        self.lines
+    }
+}
+
+#[tokio::test]
+async fn a_foreign_caller_s_writes_do_not_start_at_a_third_node_after_the_revocation() {
+    let (bob, carol, dave) = tokio::join!(Party::start(), Party::start(), Party::start());
+    let resume = Arc::<Notify>::default();
+    let slow = dave.peer.host(Slow { lines: 0, resume: resume.clone() });
+    let doc = give(&dave.peer, &slow, &carol.peer).await.unwrap();
+    let (folder, revoker) = share(&carol.peer, vec![doc.cast()]);
+    let doc = bob.ocapn.open::<Folder>(&carol.ocapn.publish(&folder)).get(0).await.unwrap();
+    let writes: Vec<_> = (0..100).map(|_| doc.append("line")).collect();
+    eventually("the writes wait at Dave", || dave.peer.stats().inbox_messages == 99).await;
+    eventually("the first has started", || dave.peer.stats().delivered > 0).await;
+    revoker.revoke().await;
+    resume.notify_one();
+    for write in writes {
+        write.await.unwrap_err();
+    }
+    assert_eq!(slow.lines().await.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn two_foreign_peers_behind_one_bridge_do_not_keep_each_other_s_objects() {
+    let (alice, bob, bridge, carol) =
+        tokio::join!(Party::start(), Party::start(), Party::start(), Party::start());
+    let neighbour = bridge.node.peer("tenant").await.unwrap();
+    for host in [&bridge.peer, &neighbour, &carol.peer] {
+        let (folder, revoker) = share(host, vec![]);
+        let link = bridge.ocapn.publish(&give(host, &folder, &bridge.peer).await.unwrap());
+        let hers = alice.peer.host(Doc::default());
+        alice.ocapn.open::<Folder>(&link).add(&hers).await.unwrap();
+        let his = bob.ocapn.open::<Folder>(&link).get(0).await.unwrap();
+        assert!(!is_revoked(&his).await);
+        revoker.revoke().await;
+        assert!(is_revoked(&his).await && !is_revoked(&hers).await);
+    }
 }
