@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use arbitrary::Arbitrary;
 use grano_vat::wire::{
-    After, Asked, Barrier, Body, Bytes, CERTIFICATE_DOMAIN, CallOptions, Certificate, Content, Crossing,
-    Descriptor, ExportId, Fault, Frame, GateName, Note, ObjectId, Packet, Pair, Target, Tree, encode,
+    After, Asked, Barrier, Body, CallOptions, Certificate, Content, Crossing, Descriptor, ExportId, Fault,
+    Frame, GateName, Note, ObjectId, Packet, Pair, Target, encode,
 };
 use grano_vat::{Config, ErrorKind, Payload, Quotas, Time};
 
@@ -349,15 +349,6 @@ impl Play<'_> {
         }
     }
 
-    /// Under a root that it shares with another certificate.
-    fn redemption(&self, gift: &Gift, session: Pair) -> Vec<u8> {
-        let leaves = [encode(&self.certificate(gift, session.from, &mut Vec::new())), Vec::new()];
-        let run: Vec<u8> = leaves.iter().flat_map(|leaf| encode(&Bytes::from(&leaf[..]))).collect();
-        let (tree, giver) =
-            (Tree::new(&run).unwrap(), self.sides[usize::from(gift.from_other)].stranger.seed);
-        tree.redemption(0, tree.root().map(|root| key(giver).sign(CERTIFICATE_DOMAIN, root).into()))
-    }
-
     fn describe(&mut self, reference: Reference, session: Pair) -> Vec<u8> {
         let (side, mut gates) = (&self.sides[0], Vec::new());
         encode(&match reference {
@@ -420,7 +411,8 @@ impl Play<'_> {
             }
             To::Guess(session, own) => (session.pair(), Target::Export(own.export())),
             To::Redeem(session, gift) => {
-                bytes = self.redemption(&gift, session.pair());
+                let giver = &self.sides[usize::from(gift.from_other)].stranger;
+                bytes = giver.sign(&self.certificate(&gift, session.pair().from, &mut Vec::new()));
                 (asked, message.with) = (asked.or(Some(Asked::default())), [None, None]);
                 (session.pair(), Target::Redeem)
             }

@@ -164,6 +164,14 @@ impl Stranger {
         self.write(&Frame::Close { hold, fault: Fault { kind: ErrorKind::Revoked, text: "revoked" } }, false);
     }
 
+    /// The redemption of a certificate of its own, under a root that this shares with another.
+    pub fn sign(&self, certificate: &Certificate<'_>) -> Vec<u8> {
+        let leaves = [encode(certificate), Vec::new()];
+        let run: Vec<u8> = leaves.iter().flat_map(|leaf| encode(&Bytes::from(&leaf[..]))).collect();
+        let tree = Tree::new(&run).unwrap();
+        tree.redemption(0, tree.root().map(|root| key(self.seed).sign(CERTIFICATE_DOMAIN, root).into()))
+    }
+
     /// Returns the certificate's index in the batch.
     pub fn add_certificate(&mut self, certificate: Vec<u8>) -> u32 {
         self.certificates.push(certificate);

@@ -4,8 +4,11 @@
 
 use std::collections::BTreeMap;
 
-use grano_fuzz::node::Node;
-use grano_vat::wire::{Redemption, decode};
+use grano_fuzz::node::{Node, key};
+use grano_fuzz::stranger::{Stranger, gate_of, named, out};
+use grano_vat::wire::{
+    After, Barrier, Certificate, ExportId, MAX_NAMED_GATES, Note, Redemption, Target, decode,
+};
 use grano_vat::{Config, Cursor, LinkId, Payload, PublicKey, probe};
 
 /// Joins the links that want it, and carries their batches until all is quiet.
@@ -35,8 +38,81 @@ fn signed(bytes: &[u8]) -> Option<&[u8]> {
     Some(decode::<Redemption<'_>>(redemption).ok()?.certificate)
 }
 
-libfuzzer_sys::fuzz_target!(|input: (Vec<(u16, u8)>, u8, &[u8])| {
-    let (flips, cut, tail) = input;
+#[derive(arbitrary::Arbitrary, Debug)]
+struct Damage<'a> {
+    flips: Vec<(u16, u8)>,
+    cut: u8,
+    tail: &'a [u8],
+}
+
+impl Damage<'_> {
+    fn to(&self, genuine: &[u8]) -> Vec<u8> {
+        let mut altered = genuine.to_vec();
+        self.flips.iter().for_each(|&(at, bits)| altered[usize::from(at) % genuine.len()] ^= bits);
+        altered.truncate(genuine.len().saturating_sub(self.cut.into()));
+        altered.extend(self.tail);
+        altered
+    }
+}
+
+/// What a certificate asks for on its way out through a membrane.
+#[derive(arbitrary::Arbitrary, Debug)]
+struct Out {
+    more_gates: u8,
+    seal: Option<[u8; 16]>,
+}
+
+libfuzzer_sys::fuzz_target!(|input: (Option<Out>, Damage<'_>)| match input {
+    (None, damage) => between_nodes(&damage),
+    (Some(crossing), damage) => with_gates(&crossing, &damage),
+});
+
+/// No change takes off a gate or the note, and only the gates that were signed are asked about.
+fn with_gates(Out { more_gates, seal }: &Out, damage: &Damage<'_>) {
+    let node = Node::new(10, Config::default());
+    let [mut giver, mut recipient] = [0, 20].map(|seed| Stranger::connect(&node, seed, 1).unwrap());
+    giver.call(Target::Export(ExportId::ROOT), After::Nothing, &Payload::call("create").bytes, &[]);
+    giver.send(&node);
+    let gates: Vec<_> =
+        (0..=u64::from(*more_gates) % MAX_NAMED_GATES as u64).map(|id| gate_of(0, id)).collect();
+    let (held, note) = (giver.heard.exports[0], seal.map(|seal| Note { guard: None, seal }));
+    let genuine = giver.sign(&Certificate {
+        link: giver.nonce,
+        export: held.export,
+        object: held.object,
+        barrier: Barrier::OPEN,
+        recipient: key(21).public(),
+        gift: 1,
+        expiry: giver.echo + node.vat.config().cert_ttl,
+        crossing: out(&named(&gates), note),
+    });
+    let mut altered = damage.to(&genuine);
+    // A much longer one would only end the link.
+    altered.truncate(2 * genuine.len());
+    for bytes in [&altered, &genuine] {
+        recipient.call(Target::Redeem, After::Nothing, bytes, &[]);
+        assert!(recipient.send(&node));
+    }
+    giver.listen(&node);
+    assert!(recipient.heard.exports.is_empty(), "it was honoured before its gates' maker had answered");
+    assert_eq!((giver.heard.holds.len(), node.vat.link_stats().len()), (gates.len(), 2));
+
+    giver.heard.holds.clone().into_iter().for_each(|hold| giver.open(hold));
+    giver.send(&node);
+    recipient.listen(&node);
+    let [gift] = recipient.heard.exports[..] else { panic!("it was spent twice, or burnt by a forgery") };
+    assert_eq!(recipient.heard.notes, Vec::from_iter(note));
+
+    giver.close(giver.heard.holds[gates.len() - 1]);
+    giver.send(&node);
+    let write = [Payload::call("note").bytes, vec![1]].concat();
+    recipient.call(Target::Export(gift.export), After::Nothing, &write, &[]);
+    recipient.send(&node);
+    assert!(node.kept().notes.is_empty(), "a message passed a closed gate");
+    node.assert_recovers();
+}
+
+fn between_nodes(damage: &Damage<'_>) {
     let (nodes, mut cursors) = ([10, 20, 30].map(|seed| Node::new(seed, Config::default())), BTreeMap::new());
     {
         let [alice, bob, carol] = &nodes;
@@ -45,10 +121,7 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<(u16, u8)>, u8, &[u8])| {
         settle(&nodes, &mut cursors);
         let genuine = probe::certify(&object, bob.peers[0].key()).unwrap();
 
-        let mut altered = genuine.clone();
-        flips.iter().for_each(|&(at, bits)| altered[usize::from(at) % genuine.len()] ^= bits);
-        altered.truncate(genuine.len().saturating_sub(cut.into()));
-        altered.extend(tail);
+        let altered = damage.to(&genuine);
         let [altered_works, genuine_works] = [&altered, &genuine].map(|bytes| {
             let redeemed = probe::redeem(&bob.peers[0], bytes);
             settle(&nodes, &mut cursors);
@@ -58,4 +131,4 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<(u16, u8)>, u8, &[u8])| {
         assert!(altered_works != genuine_works, "it was spent twice, or burnt by a forgery");
     }
     nodes.into_iter().for_each(Node::assert_recovers);
-});
+}
