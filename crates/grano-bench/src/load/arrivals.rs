@@ -199,7 +199,7 @@ impl Lane {
         let (run, schedule) = (self.run, &self.run.plan.schedule);
         let (mut scheduled, mut issued, mut idle, mut down) = (0, 0, 0, 0);
         let mut oldest = if too_late { NEVER } else { run.oldest_worth_issuing() };
-        while issued + idle < BATCH
+        while issued + idle < run.rig.impatient_batch.unwrap_or(BATCH)
             && let Some(Arrival { source, due, mut random }) = self.timetable.pop_due(now)
         {
             if due < self.running_since || schedule.is_stopped(run.index, due) {

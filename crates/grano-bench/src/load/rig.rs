@@ -15,9 +15,9 @@ pub struct Rig {
     /// What to get wrong on purpose, to test the checker.
     #[arg(long)]
     pub plant: Option<Plant>,
-    /// Drop and count late arrivals, as clients with a timeout would.
+    /// Issue at most this many arrivals in a job. Drop and count late ones, as clients with a timeout would.
     #[arg(long)]
-    pub impatient: bool,
+    pub impatient_batch: Option<u64>,
     /// One node has slow methods and no arrivals, so that the others overload it.
     #[arg(long)]
     pub busy_host: bool,
@@ -26,9 +26,9 @@ pub struct Rig {
 impl Rig {
     /// The same, as a node's arguments.
     pub fn arguments(self) -> impl Iterator<Item = String> {
-        let flags = [(self.impatient, "--impatient"), (self.busy_host, "--busy-host")];
-        let flags = flags.into_iter().filter(|flag| flag.0).map(|flag| flag.1.to_owned());
-        flags.chain(self.plant.map(|plant| format!("--plant={plant:?}")))
+        let plant = self.plant.map(|plant| format!("--plant={plant:?}"));
+        let batch = self.impatient_batch.map(|batch| format!("--impatient-batch={batch}"));
+        [plant, batch, self.busy_host.then(|| "--busy-host".into())].into_iter().flatten()
     }
 }
 
@@ -44,6 +44,6 @@ impl Run {
 
     /// Arrivals that were due before this are dropped.
     pub(super) fn oldest_worth_issuing(&self) -> Nanos {
-        if self.rig.impatient { self.now() - PATIENCE } else { Nanos::MIN }
+        if self.rig.impatient_batch.is_some() { self.now() - PATIENCE } else { Nanos::MIN }
     }
 }

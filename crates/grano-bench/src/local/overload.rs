@@ -30,6 +30,9 @@ const MIX: &str = "
     reshare = [0.02, 2, 3]
     lifetime_mix = [[5, -1], [35, 0], [40, 10], [20, 300]]
 ";
+/// With far fewer arrivals in a job, a generator waits behind its node's tenants and offers less. With far
+/// more, it takes most of its node's core, and the figures measure its own cost.
+pub const BATCH: u64 = 512;
 const OBJECTS_PER_PEER: usize = 3000;
 /// The search for the peak raises the rate each second, from a tenth of the above to 50 times that.
 const FIRST_STEP: f64 = 0.1;
@@ -37,8 +40,10 @@ const STEP: f64 = 1.3;
 const STEPS: i32 = 25;
 /// These first steps ask under half a core of the busy host.
 const LIGHT_STEPS: Nanos = 3;
-/// The nodes are then held at this multiple of the ramp's best second, to see what they carry when saturated.
+/// The nodes are then held at this multiple of the best rate so far, until they are saturated.
 const SATURATION: f64 = 1.5;
+/// They are once less than this part of it gets through.
+const KEEPING_UP: f64 = 0.9;
 /// How long the nodes have to recover, at half the peak.
 const RECOVERY_S: f64 = 20.0;
 /// They have recovered once calls succeed at this p99 for one reading.
@@ -61,6 +66,8 @@ pub struct Trial<'a> {
     pub peers: usize,
     /// The length of each burst.
     pub seconds: f64,
+    /// The most arrivals that a generator issues in one job.
+    pub batch: u64,
 }
 
 #[derive(Serialize)]
@@ -189,13 +196,18 @@ impl Trial<'_> {
 
     /// The ramp's best second, or the rate at saturation if that is higher. A node does more in larger batches.
     fn find_peak(&self) -> Result<Peak> {
-        let Peak { served, offered } = self.ramp()?;
-        let saturated = self.offer(&[(1.0 + self.seconds, offered * SATURATION)], |cluster, start| {
-            let before = self.read(cluster, start + SECOND)?;
-            Ok(self.read(cluster, before.at + from_seconds(self.seconds))?.rate_since(&before))
-        })?;
-        let gain = (saturated / served).max(1.0);
-        Ok(Peak { served: served * gain, offered: offered * gain })
+        let mut peak = self.ramp()?;
+        loop {
+            let rate = self.offer(&[(1.0 + self.seconds, peak.offered * SATURATION)], |cluster, start| {
+                let before = self.read(cluster, start + SECOND)?;
+                Ok(self.read(cluster, before.at + from_seconds(self.seconds))?.rate_since(&before))
+            })?;
+            let gain = (rate / peak.served).max(1.0);
+            peak = Peak { served: peak.served * gain, offered: peak.offered * gain };
+            if gain < SATURATION * KEEPING_UP {
+                return Ok(peak);
+            }
+        }
     }
 
     /// The best second, as the rate rises until under two thirds of it get through.
@@ -270,7 +282,11 @@ impl Trial<'_> {
          duration_s = {end}\nbursts = {bursts:?}\n{MIX}"
         );
         let (plan, start) = (Plan::new(Workload::parse(&text, &[])?, 0)?, WARM_UP_S as Nanos * SECOND);
-        let rig = Rig { impatient: true, busy_host: self.target == Target::BusyHost, plant: None };
+        let rig = Rig {
+            impatient_batch: Some(self.batch),
+            busy_host: self.target == Target::BusyHost,
+            plant: None,
+        };
         let options = NodeOptions { cores: self.cores, rig, history: None };
         let mut cluster = Cluster::start(&plan, Network::start(&plan.workload.network)?, options)?;
         cluster
