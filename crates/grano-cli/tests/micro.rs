@@ -91,6 +91,44 @@ fn hotspot_saturates_one_host_and_breaks_no_reference_or_asks_for_more_cores() {
 }
 
 #[test]
+fn calls_through_a_folder_are_reported_beside_direct_ones() {
+    let figures = figures("micro folder --in-flight 1 --seconds 1");
+    let [folder, direct, ratio] =
+        ["folder", "direct", "ratio"].map(|way| figures[way]["per_s"].as_f64().unwrap());
+    assert!(folder > 0.0 && (ratio - folder / direct).abs() < 0.001, "{figures}");
+}
+
+#[test]
+fn every_stress_ends_rightly_when_small_and_fails_no_bystander() {
+    let stresses = [
+        ("remove-tenant", 20),
+        ("log-out", 20),
+        ("crowd", 50),
+        ("cancel", 500),
+        ("watchers", 100),
+        ("incast", 3),
+        ("large-replies", 1),
+        ("readers", 3),
+        ("restart", 2500),
+        ("cut", 200),
+    ];
+    for (stress, size) in stresses {
+        let figures = figures(&format!("micro bystander --stress {stress} --size {size}"));
+        let bystander = &figures["bystander"];
+        assert!(figures["ended_rightly"] == true && bystander["errors"] == 0, "{figures}");
+        assert!(bystander["count"].as_u64() > Some(0), "{figures}");
+        assert!(bystander["max"].as_f64() >= bystander["p99"].as_f64(), "{figures}");
+    }
+}
+
+#[test]
+fn a_stress_that_outlasts_its_time_has_not_ended_rightly() {
+    let figures = figures("micro bystander --stress time-outs --size 200 --seconds 1");
+    assert!(figures["ended_rightly"] == false && figures["failure"] == "it took over 1 s", "{figures}");
+    assert!(figures["bystander"]["count"].as_u64() > Some(0), "{figures}");
+}
+
+#[test]
 fn memory_cases_report_both_ends() {
     for case in ["hold", "sessions"] {
         let figures = figures(&format!("micro {case} --size 1000"));
@@ -141,9 +179,12 @@ fn a_stream_runs_between_two_commands() {
 
 #[test]
 fn options_that_a_case_cannot_honour_are_refused() {
-    for (args, named) in
-        [("micro call --set loss_percent=1", "`bulk`"), ("micro bulk --set peers=5", "peers")]
-    {
+    for (args, named) in [
+        ("micro call --set loss_percent=1", "`bulk`"),
+        ("micro bulk --set peers=5", "peers"),
+        ("micro call --stress cut", "`bystander`"),
+        ("micro bystander", "--stress"),
+    ] {
         let output = bench(args).output().unwrap();
         assert!(
             !output.status.success() && String::from_utf8_lossy(&output.stderr).contains(named),

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
-use grano::{Node, Ref};
+use grano::{Node, Ref, Reply};
 use serde_json::{Value, json};
 
 use super::meter::{Loops, millis, percentile, rounded};
@@ -27,13 +27,18 @@ pub async fn create_many(host: &Party, count: usize) -> Result<Vec<Ref<Object>>>
 
 /// Waits until `host` has exactly `expected` objects.
 pub async fn expect_live(host: &Party, expected: u64) -> Result<()> {
+    expect_count("objects", expected, || host.agent.live_objects()).await
+}
+
+/// Waits until a host's `count` of `what` is exactly `expected`.
+pub async fn expect_count(what: &str, expected: u64, count: impl Fn() -> Reply<u64>) -> Result<()> {
     let start = Instant::now();
     loop {
-        let live = host.agent.live_objects().await?;
+        let live = count().await?;
         if live == expected {
             return Ok(());
         }
-        ensure!(start.elapsed() < RECLAIM, "the host has {live} objects and should have {expected}");
+        ensure!(start.elapsed() < RECLAIM, "the host has {live} {what} and should have {expected}");
         tokio::time::sleep(POLL).await;
     }
 }

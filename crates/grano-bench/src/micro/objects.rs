@@ -7,6 +7,8 @@ use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
 use grano::{Bytes, GrantId, Node, Peer, Ref, Ticket};
 
+use super::bystander::{Brief, Outcome, perform};
+use super::desk::add_tenant;
 use super::meter::{Laps, Loops};
 
 pub const SMALL: usize = 64;
@@ -42,6 +44,13 @@ impl Message {
         ensure!(reply == self.0, "a reply differs from its request");
         Ok(())
     }
+}
+
+/// One small call, checked.
+pub async fn echo(object: &Ref<Object>) -> Result<()> {
+    let mut message = Message::new(SMALL);
+    let reply = object.echo(message.fresh()).await?;
+    message.check(&reply)
 }
 
 pub async fn echo_loop(object: Ref<Object>, length: usize, mut laps: Laps) -> Result<()> {
@@ -218,6 +227,16 @@ impl Agent {
     /// Makes a new peer, and gives a ticket to an object of its own.
     pub async fn add_peer(&self, name: String) -> grano::Result<Ticket> {
         Ok(self.node.peer(&name).await?.mint::<Object>("only").await?.ticket().clone())
+    }
+
+    /// Makes a new peer, and gives a ticket to its desk.
+    pub async fn add_tenant(&self, name: String) -> grano::Result<Ticket> {
+        add_tenant(&self.node, &name).await
+    }
+
+    /// Runs a stress beside the node's workers, as a program's `main` would.
+    pub async fn perform(&self, brief: Brief) -> Result<Outcome> {
+        tokio::spawn(perform(self.node.clone(), brief)).await?
     }
 
     /// Starts one closed loop of calls for each of `sinks`.

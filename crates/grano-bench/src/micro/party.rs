@@ -1,12 +1,15 @@
 //! The processes of a microbenchmark: starting them, pinning them and reading their costs.
 
 use std::io::{self, BufRead, BufReader};
+use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use grano::{Node, Peer, Ref};
+use grano::{Node, NodeBuilder, Peer, Ref};
+use rustix::process::{Signal, set_parent_process_death_signal};
 use rustix::thread::CpuSet;
+use serde::{Deserialize, Serialize};
 
 use super::meter::{Caller, Laps, Loops};
 use super::objects::{Agent, Object, Sink};
@@ -21,7 +24,8 @@ pub struct Cores {
 }
 
 impl Cores {
-    pub fn from_environment(caller: Caller) -> Result<Self> {
+    /// A named party has `each` cores, counting up from its own.
+    pub fn from_environment(each: usize) -> Result<Self> {
         let set = rustix::thread::sched_getaffinity(None)?;
         let allowed: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| set.is_set(core)).collect();
         let named: [usize; 3] = match std::env::var("CORES") {
@@ -33,8 +37,7 @@ impl Cores {
             Err(_) => [0, 1, 2].map(|index| allowed[index % allowed.len()]),
         };
         let with_next = |core| [core].into_iter().chain(allowed.iter().copied().find(|&next| next > core));
-        let named =
-            named.map(|core| with_next(core).take(if caller == Caller::Tokio { 2 } else { 1 }).collect());
+        let named = named.map(|core| with_next(core).take(each).collect());
         Ok(Self { named, allowed })
     }
 
@@ -72,6 +75,7 @@ pub fn pin(cores: &[usize]) -> Result<()> {
 }
 
 /// A process whose costs can be read.
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Process(u32);
 
 impl Process {
@@ -110,6 +114,9 @@ impl Party {
     pub fn command(cores: &[usize]) -> io::Result<Command> {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(std::env::args_os().skip(1)).args(cores.iter().map(|core| format!("--serve={core}")));
+        // A party that is stopped would not notice its pipe closing.
+        // SAFETY: the closure makes one system call and neither allocates nor locks.
+        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
         Ok(command)
     }
 
@@ -151,7 +158,7 @@ pub struct Stage {
 
 impl Stage {
     pub async fn new(cores: Cores, caller: Caller) -> Result<Self> {
-        let node = start_node(cores.alice().len(), LOOPBACK).await?;
+        let node = start_node(Node::builder(), cores.alice().len(), LOOPBACK).await?;
         Ok(Self { alice: node.peer("alice").await?, node, cores, caller })
     }
 
@@ -180,15 +187,14 @@ impl Stage {
     }
 }
 
-async fn start_node(threads: usize, address: &str) -> Result<Node> {
-    let builder =
-        Node::builder().temporary().threads(threads).saved::<Sink>().restore(|_: &str| Ok(Object::new()));
+async fn start_node(builder: NodeBuilder, threads: usize, address: &str) -> Result<Node> {
+    let builder = builder.temporary().threads(threads).saved::<Sink>().restore(|_: &str| Ok(Object::new()));
     Ok(builder.listen(address).await?)
 }
 
 /// Prints a ticket to this party's agent, and serves until Alice's end of the pipe closes.
-pub async fn serve(threads: usize, address: &str) -> Result<()> {
-    let node = start_node(threads, address).await?;
+pub async fn serve(builder: NodeBuilder, threads: usize, address: &str) -> Result<()> {
+    let node = start_node(builder, threads, address).await?;
     let peer = node.peer("party").await?;
     let agent = peer.host(Agent::new(node.clone(), peer.clone()));
     println!("{}", peer.mint_for(&agent, "agent").await?.ticket());

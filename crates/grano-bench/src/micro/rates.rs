@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
-use grano::Ticket;
+use grano::{ErrorKind, Ticket};
 use serde_json::{Value, json};
 
+use super::desk::{Desk, Folder};
 use super::lifetimes::{create_many, expect_live};
 use super::meter::{measure_rate, rounded};
-use super::objects::{Message, Object, SMALL, consume_loop, echo_loop};
+use super::objects::{Message, Object, SMALL, consume_loop, echo, echo_loop};
 use super::party::{Party, Stage};
 use super::{Args, Case};
 
@@ -29,6 +30,36 @@ pub async fn call(stage: &Stage, args: &Args) -> Result<Value> {
     let body = |_, laps| echo_loop(object.clone(), length, laps);
     let loops = stage.loops(calls_in_flight(args, length), 1, body);
     loops.measure(args.seconds(), &[&carol.process]).await
+}
+
+/// Bob has Carol's object in a folder, which he shares with Alice. She gets its like from Carol too.
+pub async fn folder(stage: &Stage, args: &Args) -> Result<Value> {
+    let (carol, bob, length) = (stage.carol().await?, stage.bob().await?, args.size_or(SMALL));
+    let carols = carol.agent.add_tenant("carol").await?;
+    let bobs = stage.alice.open::<Desk>(&bob.agent.add_tenant("bob").await?).await?;
+    let share = bobs.share_folder(&carols).await?;
+    let direct = stage.alice.open::<Desk>(&carols).object().await?;
+    let shared = stage.alice.open::<Folder>(&share).get().await?;
+
+    let mut figures = json!({});
+    for (way, object) in [("direct", &direct), ("folder", &shared)] {
+        let body = |_, laps| echo_loop(object.clone(), length, laps);
+        let loops = stage.loops(calls_in_flight(args, length), 1, body);
+        figures[way] = loops.measure(args.seconds(), &[&carol.process, &bob.process]).await?;
+    }
+    for field in ["per_s", "cpu_us", "p50_us"] {
+        if let Some((folder, direct)) =
+            figures["folder"][field].as_f64().zip(figures["direct"][field].as_f64())
+        {
+            figures["ratio"][field] = json!(rounded(folder / direct));
+        }
+    }
+
+    ensure!(bobs.revoke(share.grant_id()).await?, "the folder's grant was not there to revoke");
+    let after = shared.echo(Message::new(SMALL).fresh()).await.map(drop).map_err(|error| error.kind());
+    ensure!(after == Err(ErrorKind::Revoked), "a call through the revoked folder gave {after:?}");
+    echo(&direct).await?;
+    Ok(figures)
 }
 
 pub async fn local(stage: &Stage, args: &Args) -> Result<Value> {

@@ -6,14 +6,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::StreamExt;
-use futures_util::stream::{FuturesOrdered, FuturesUnordered};
+use futures_util::stream::FuturesOrdered;
 use grano::{Node, Ref, Ticket};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
-use super::meter::{millis, percentile, rounded};
-use super::objects::{Agent, Message, Object, Reader, SMALL, Script};
+use super::meter::{millis, rounded};
+use super::objects::{Agent, Reader, Script};
 use super::party::{Cores, Party, Process};
+use super::pulse::{Pulse, Waits};
 use super::rival::Rival;
 use super::{Args, Case};
 use crate::conditions::{Network, Traffic, gain_privileges};
@@ -62,13 +63,9 @@ impl Path {
     }
 }
 
-/// When things ended.
+/// When each of the stream's messages was answered.
 #[derive(Default)]
-struct Log {
-    messages: Vec<Instant>,
-    /// For each small call, when it was made, and when it was answered.
-    calls: Vec<(Instant, Option<Instant>)>,
-}
+struct Log(Vec<Instant>);
 
 pub async fn measure(path: Path, cores: &Cores, args: &Args) -> Result<Value> {
     let node = Node::builder().threads(1).start().await?;
@@ -90,23 +87,26 @@ pub async fn measure(path: Path, cores: &Cores, args: &Args) -> Result<Value> {
     let local = local.map(|local| local.begin(args)).transpose()?;
     let log = Arc::<Mutex<Log>>::default();
     let stream = alice.spawn(send_stream(reader, length, args.in_flight_or(16), log.clone()));
+    let (began, pulse) = (Instant::now(), Pulse::start(&alice, object, CALL_GAP));
     let watch = async {
         tokio::time::sleep(Duration::from_secs(warm_up_s)).await;
         let (start, before) = (Instant::now(), local.as_ref().map(Local::read).transpose()?);
         tokio::time::sleep(Duration::from_secs(args.seconds())).await;
         let (end, after) = (Instant::now(), local.as_ref().map(Local::read).transpose()?);
         let mut figures = log.lock().figures(length, start, end)?;
+        if let Some(error) = Waits::of([&pulse], began, end).and_then(|all| all.first_error) {
+            bail!("a small call failed: {error}");
+        }
+        figures["call_ms"] = json!(Waits::of([&pulse], start, end));
         if let Some((local, (before, after))) = local.as_ref().zip(before.zip(after)) {
             local.add_figures(&mut figures, before, after, (end - start).as_secs_f64());
         }
         Ok(figures)
     };
     // Nothing waits for what is still in flight, which on a bad path can take minutes.
-    let calls = alice.spawn(make_calls(object, log.clone()));
     tokio::select! {
         figures = watch => figures,
         failed = stream => match failed?.context("the stream failed")? {},
-        failed = calls => match failed?.context("a small call failed")? {},
     }
 }
 
@@ -122,7 +122,7 @@ async fn send_stream(
             biased;
             Some(reply) = replies.next() => {
                 let () = reply?;
-                log.lock().messages.push(Instant::now());
+                log.lock().0.push(Instant::now());
             }
             () = reader.ready(), if replies.len() < in_flight => {
                 replies.push_back(reader.read(script.message(sent)).into_future());
@@ -132,45 +132,17 @@ async fn send_stream(
     }
 }
 
-/// An open loop, so that a stall counts against every call that it delays.
-async fn make_calls(object: Ref<Object>, log: Arc<Mutex<Log>>) -> Result<Infallible> {
-    let (mut ticks, mut calls) = (tokio::time::interval(CALL_GAP), FuturesUnordered::new());
-    let call = async |index: usize| {
-        let mut message = Message::new(SMALL);
-        object.ready().await;
-        let reply = object.echo(message.fresh()).await?;
-        log.lock().calls[index].1 = Some(Instant::now());
-        message.check(&reply)
-    };
-    loop {
-        tokio::select! {
-            Some(result) = calls.next() => result?,
-            _ = ticks.tick() => {
-                let mut log = log.lock();
-                calls.push(call(log.calls.len()));
-                log.calls.push((Instant::now(), None));
-            }
-        }
-    }
-}
-
 impl Log {
     fn figures(&self, length: usize, start: Instant, end: Instant) -> Result<Value> {
-        let read: Vec<_> = self.messages.iter().copied().filter(|at| (start..end).contains(at)).collect();
+        let read: Vec<_> = self.0.iter().copied().filter(|at| (start..end).contains(at)).collect();
         if read.is_empty() {
             bail!("no message arrived in the time; try a larger --seconds or a smaller --size");
         }
         let moments = [&[start][..], &read, &[end]].concat();
         let longest_gap = moments.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or_default();
-        // A call that is still open counts with the time that it has taken so far.
-        let calls = self.calls.iter().filter(|(_, answered)| answered.is_none_or(|at| at >= start));
-        let mut calls: Vec<_> = calls.map(|&(sent, answered)| answered.unwrap_or(end) - sent).collect();
-        calls.sort_unstable();
-        let [p50, p99, max] = [50, 99, 100].map(|percent| millis(percentile(&calls, percent)));
         Ok(json!({
             "bytes_per_s": ((read.len() * length) as f64 / (end - start).as_secs_f64()).round(),
             "longest_gap_ms": millis(longest_gap),
-            "call_ms": {"count": calls.len(), "p50": p50, "p99": p99, "max": max},
         }))
     }
 }
