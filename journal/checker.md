@@ -48,4 +48,6 @@ is now one of the scripted races.
 - Holding a node still for `restore`'s copy seemed harmless for a 7 MB ledger. The journal is a 64 MiB sparse file, and
   copying its hole put that second's p99 excess at 109 ms in storm and 369 ms in stale-restore. The copy now skips holes.
 
+[Lifetimes under load](lifetimes-under-load.md) has two more.
+
 All figures are from single runs on a shared 32-core machine.
