@@ -1,11 +1,11 @@
 //! Three member processes on this machine.
 
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use grano::Ticket;
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -22,7 +22,12 @@ pub struct Members {
 
 impl Members {
     pub fn new(dir: &Path, takeover: bool) -> Result<Self> {
-        let ports: Vec<_> = (0..3).map(|_| TcpListener::bind("127.0.0.1:0")).collect::<Result<_, _>>()?;
+        // A node listens for UDP on the same port, which the kernel's choice knows nothing of.
+        let suits_udp = |port: &TcpListener| port.local_addr().and_then(UdpSocket::bind).is_ok();
+        let ports = (0..100).map(|_| TcpListener::bind("127.0.0.1:0"));
+        let ports = ports.filter(|port| port.as_ref().map_or(true, suits_udp));
+        let ports: Vec<_> = ports.take(3).collect::<Result<_, _>>()?;
+        ensure!(ports.len() == 3, "no ports are free for both TCP and UDP");
         let addresses =
             ports.iter().map(|port| Ok(port.local_addr()?.to_string())).collect::<Result<Vec<_>>>()?;
         let folder = TempDir::with_prefix_in("grano-ledger-", dir)?;
