@@ -30,7 +30,10 @@ The generator shares a core with its node, so its job's size decides how the cor
 Figures far above 100% show that the machine's speed changed between the search for the peak and the burst.
 
 The first guess was 8,192, to keep the load as heavy as possible. But on a peer of its own, such a generator takes most of the core, and no time is left to serve with. With 64 it can wait behind the tenants, so
-that no queue builds. 512 built queues of seconds in both runs and left the node its time, so it is the default. `--batch` gives the others. Workloads keep 8,192, since they drop nothing.
+that no queue builds. 512 built queues of seconds in both runs and left the node its time, so it is the default. `--batch` gives the others.
+
+Workloads first kept 8,192, since they drop nothing. That was wrong too. In `storm` with 1% loss on four cores, the generators issued 27 million arrivals and only 134,000 shares arrived, with 19,540 late frees.
+With 512 they issued 12 million, as the old harness had, and 400,000 shares arrived with no violation. So workloads use 512 as well.
 
 ## One host
 

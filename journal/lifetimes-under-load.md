@@ -49,4 +49,6 @@ Counted from their openers, those objects went within the runtime's own bound of
 - A certificate that the checker did not know of would explain 62.5 s very well, as 30 s of holding and 32.5 s of lingering. None was found.
 - A holder might drop a reference after its host has ended the session, and before it hears of that. No such case appeared, even with one node stopped for 18 s unannounced. The checker would still report one.
 - One late object had no trace of a token. It was freed 32.5 s after a link's end, as if an opener had held it without a call. Openers left no record then, so that is unproven.
+- Long jobs on a starved node can make frees really late. With generators whose jobs issued 8,192 arrivals, 18,363 objects with a lost holder were over 60 s late; those traced were freed 77 s after their holder's kill.
+  The likely cause is that sweeps and disposal get their turns by the job and not by the clock. That is not mended, and the checker reports it.
 - A release waits in its sender's backlog. If that sender then dies, the wait adds to the 42.5 s: one object took 50 s. A backlog of 18 s would break the promise, and the checker would report it.

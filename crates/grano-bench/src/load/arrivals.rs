@@ -10,9 +10,9 @@ use crate::clock::{MILLISECOND, NEVER, Nanos, SECOND, from_seconds};
 use crate::workload::{Burst, Weighted, Workload};
 
 const LONGEST_SLEEP: Nanos = 20 * MILLISECOND;
-/// The generator lets the node's other work run after this many arrivals. It then waits
-/// behind every busy peer, so a small batch would let a loaded node slow down its own load.
-const BATCH: u64 = 8192;
+/// The generator lets the node's other work run after this many arrivals. With far fewer, a loaded node
+/// slows down its own load. With far more, a late generator takes the core and leaves no time to serve.
+pub const BATCH: u64 = 512;
 /// Arrivals still unissued this long after the load's end are missed.
 const GRACE: Nanos = SECOND / 4;
 /// A node with more arrivals a second than this runs several generators.
@@ -261,10 +261,10 @@ mod tests {
             let random = workload.random(&format!("{source:?}"), 0);
             Process::new(&workload, source, source.rate(&workload, 1.0), random)
         });
-        let batch: Vec<_> = (0..BATCH).map(|_| timetable.pop_due(2 * SECOND).unwrap()).collect();
+        let batch: Vec<_> = (0..8192).map(|_| timetable.pop_due(2 * SECOND).unwrap()).collect();
         assert!(batch.is_sorted_by_key(|arrival| arrival.due));
         let shares = batch.iter().filter(|arrival| arrival.source == Source::Share).count();
-        assert!((shares as f64 / BATCH as f64 - 0.1).abs() < 0.015, "{shares}");
+        assert!((shares as f64 / batch.len() as f64 - 0.1).abs() < 0.015, "{shares}");
     }
 
     #[test]

@@ -30,9 +30,6 @@ const MIX: &str = "
     reshare = [0.02, 2, 3]
     lifetime_mix = [[5, -1], [35, 0], [40, 10], [20, 300]]
 ";
-/// With far fewer arrivals in a job, a generator waits behind its node's tenants and offers less. With far
-/// more, it takes most of its node's core, and the figures measure its own cost.
-pub const BATCH: u64 = 512;
 const OBJECTS_PER_PEER: usize = 3000;
 /// The search for the peak raises the rate each second, from a tenth of the above to 50 times that.
 const FIRST_STEP: f64 = 0.1;
