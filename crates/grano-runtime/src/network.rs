@@ -19,6 +19,10 @@ use crate::stats::Counters;
 use crate::tcp::{Change, TcpTransport};
 use crate::udp::{Inbox, UdpSockets};
 
+/// A dial costs as much as hundreds of messages. A node that made thousands before it read again would find
+/// every other link overdue, and dial those too.
+const DIALS_PER_TURN: usize = 2;
+
 pub(crate) struct Network {
     vat: Arc<Vat>,
     counters: Arc<Counters>,
@@ -30,6 +34,8 @@ pub(crate) struct Network {
     routes: HashMap<LinkId, Route>,
     /// Each route, by when it is due.
     agenda: BTreeSet<(Time, LinkId)>,
+    /// Those of this turn.
+    dials: usize,
     /// What has been added to `counters`.
     reported: Totals,
 }
@@ -53,6 +59,7 @@ impl Network {
             resolver,
             routes: HashMap::default(),
             agenda: BTreeSet::new(),
+            dials: 0,
             reported: Totals::default(),
         })
     }
@@ -116,9 +123,12 @@ impl Network {
                 self.maintain(link);
             }
         }
-        while let Some(&(_, link)) = self.agenda.first().filter(|(due, _)| *due <= now) {
+        while let Some(&(_, link)) = self.agenda.first().filter(|(due, _)| *due <= now)
+            && self.dials < DIALS_PER_TURN
+        {
             self.maintain(link);
         }
+        self.dials = 0;
         self.report();
     }
 
@@ -155,7 +165,12 @@ impl Network {
         loop {
             let datagrams =
                 Datagrams { proven: self.datagrams.proven(link), busy: self.datagrams.busy_at(link) };
-            match route.next_step(&status, now, datagrams, self.tcp.dialling()) {
+            let step = match self.dials < DIALS_PER_TURN {
+                true => route.next_step(&status, now, datagrams, self.tcp.dialling()),
+                false => Step::Wait(now),
+            };
+            self.dials += usize::from(matches!(step, Step::Dial(_) | Step::FallBack(_)));
+            match step {
                 Step::Wait(due) => {
                     route.due = due;
                     self.agenda.insert((due, link));

@@ -23,6 +23,8 @@ const HEAD_START: Duration = Duration::from_millis(250);
 const PROBATION: Duration = Duration::from_secs(1);
 /// How long a node that was never reached may refuse connections, as one does while it starts.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// When an address that has never answered gets datagrams. The fifth is well after a burst, and before giving up.
+const UNANSWERED_ROUNDS: [u32; 6] = [1, 2, 4, 5, 8, 16];
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// How seldom a link that TCP carries tries datagrams again.
@@ -218,7 +220,7 @@ impl Route {
         }
         // Strangers choose these addresses, so one that has never answered is sent little.
         let is_worth_it =
-            status.is_bound || busy == Some(address) || self.count_turn(address).is_power_of_two();
+            status.is_bound || busy == Some(address) || UNANSWERED_ROUNDS.contains(&self.count_turn(address));
         // A connection that has stalled keeps probing, and in most outages a new one would do no better.
         let is_worth_it = is_worth_it && (proven.is_none() || status.until_overdue.is_zero());
         self.next_dial = now + NEXT_ADDRESS;

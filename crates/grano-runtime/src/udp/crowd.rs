@@ -18,13 +18,19 @@ use super::bound::{Bound, Inbox};
 use crate::port::FIRST_CROWD_TOKEN;
 use crate::socket::{self, BUFFER_BYTES};
 
-const MAX_SOCKETS: usize = 4096;
-/// The nth socket gets an nth of the usual buffer, but room for a few of the largest datagrams.
-const SMALLEST_BUFFER: usize = 192 << 10;
+const MAX_SOCKETS: usize = 16_384;
+/// Room for a few of the largest datagrams, and what a crowd is given before that is too much.
+const AMPLE_BUFFER: usize = 192 << 10;
+const CROWD_BYTES: usize = 64 << 20;
 /// How long the sockets stay after the node last fell behind, and how long an unused one stays.
 const CALM: Duration = Duration::from_secs(5);
 /// The pause after a socket could not be made.
 const RETRY: Duration = Duration::from_secs(1);
+
+/// Later sockets get less, since each sender waits for all the others' buffers to be read.
+fn buffer_bytes(nth: usize) -> usize {
+    (BUFFER_BYTES / nth).max(AMPLE_BUFFER).min(CROWD_BYTES / nth)
+}
 
 struct Member {
     bound: Bound,
@@ -80,7 +86,7 @@ impl Crowd {
         self.last_token.0 += 1;
         let bound = socket.and_then(|socket| {
             socket.connect(&sender.into())?;
-            socket.set_recv_buffer_size((BUFFER_BYTES / (self.members.len() + 1)).max(SMALLEST_BUFFER))?;
+            socket.set_recv_buffer_size(buffer_bytes(self.members.len() + 1))?;
             Bound::new(socket, registry, self.last_token)
         });
         let Ok(bound) = bound else { return self.next_try = now + RETRY };
