@@ -25,6 +25,13 @@ I expected larger buffers or faster reading to be enough. Faster reading let mor
 Two other designs were not built. The host could grant senders turns, which needs no sockets, but it would also hold up ordinary busy links on a long path whenever the buffer had overflowed once.
 A fixed group of sockets under `SO_REUSEPORT` would add system calls for a node that is keeping up, and would isolate nobody. Connected sockets are what TCP had, change nothing on the wire, and cost nothing until the kernel drops a datagram.
 
+## Thousands of uploaders
+
+With 3,000 nodes that each uploaded 1 MiB again and again, two more faults showed. A host that had been short of CPU found thousands of links overdue, dialled them all in one turn, and read nothing for seconds. A turn now makes two dials.
+
+Then 92 links still broke. Each one's socket was read once a second, and had room only for the first datagram after that, so every probe was dropped. The probes held the oldest pieces, and passed them from one to the next.
+An acknowledgement now takes the pieces back from unanswered probes, and the oldest go first.
+
 ## The send buffer
 
 A datagram that awaits ARP is charged to its socket for up to 3 s, so 60 dials of absent hosts fill a stock buffer. A second socket for dials would fill just the same, and shut out dials of hosts that are there.

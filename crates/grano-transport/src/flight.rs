@@ -35,6 +35,8 @@ pub enum Kind {
     Data,
     /// It was sent outside the window.
     Express,
+    /// It was sent into silence, with the oldest pieces.
+    Probe,
     MtuProbe,
 }
 
@@ -120,6 +122,12 @@ impl Flight {
         (self.probes, self.last_probe) = (self.probes + 1, now);
         let first = self.sent.iter_mut().find(|sent| !sent.pieces.is_empty());
         Some(first.map(|first| std::mem::take(&mut first.pieces)).unwrap_or_default())
+    }
+
+    /// Gives up the pieces of the probes that are still on their way.
+    pub fn recall_probes(&mut self) -> SmallVec<[Piece; 1]> {
+        let probes = self.sent.iter_mut().filter(|sent| sent.kind == Kind::Probe);
+        probes.flat_map(|probe| std::mem::take(&mut probe.pieces)).collect()
     }
 
     pub fn deadline(&self, rtt: &Rtt) -> Time {

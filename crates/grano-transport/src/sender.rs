@@ -211,6 +211,11 @@ impl Sender {
             let delay = Duration::from_micros(ack.delay.into());
             (now - sent).checked_sub(delay).into_iter().for_each(|sample| self.rtt.record(sample, now));
         }
+        // A queue that is slow and full drops every probe, and the oldest pieces would never travel any other way.
+        if self.flight.probes > 1 {
+            let pieces = self.flight.recall_probes();
+            self.requeue(pieces);
+        }
         if self.is_in_outage() {
             self.outage_ended = sent;
             self.congestion.restart();
@@ -275,7 +280,7 @@ impl Sender {
             self.requeue(pieces);
             self.notice.get_or_insert(Item::Ping);
             // The silence may mean that the path has shrunk.
-            self.write_data(turn, Kind::Data, BASE_SIZE);
+            self.write_data(turn, Kind::Probe, BASE_SIZE);
         }
         if let Some(oldest) = self.flight.oldest().filter(|_| self.is_in_outage()) {
             self.stall.keeps_failing(now, oldest.at);
@@ -358,7 +363,7 @@ impl Sender {
 
     /// Writes a datagram of pieces, and returns its size.
     fn write_data(&mut self, turn: &mut Turn<'_>, kind: Kind, limit: usize) -> usize {
-        let is_probe = self.flight.probes > 0 && self.notice.is_some();
+        let is_probe = kind == Kind::Probe;
         let (parity_delay, is_at_risk) = self.protection(turn);
         let is_prompt = is_probe || is_at_risk || self.congestion.is_half_full();
         let number = self.begin(turn, parity_delay.is_some(), is_prompt);
@@ -378,7 +383,7 @@ impl Sender {
             group.add(number, turn.train.body());
             *due = (turn.now + delay).min(*due);
         }
-        if kind == Kind::Data {
+        if kind != Kind::Express {
             self.outbox.rotate();
         }
         let (size, seal) = self.finish(turn, limit);

@@ -149,6 +149,31 @@ fn a_link_comes_back_promptly_after_an_outage() {
     assert_eq!(pair.ends[0].shared.lost, 0, "an outage says nothing about the path");
 }
 
+/// A slow reader's buffer takes only the first datagram after each acknowledgement.
+#[test]
+fn the_oldest_batch_gets_through_a_queue_that_drops_every_probe() {
+    let sent_within = |pair: &mut Pair, span| -> Vec<_> {
+        let step = |_| {
+            pair.run(ms(1));
+            pair.intercept()
+        };
+        (0..span).flat_map(step).collect()
+    };
+    for wait in [500, 750, 1000, 1250] {
+        let mut pair = Pair::new(1, CLEAN);
+        pair.ends[0].shared.protection = Protection::Nothing;
+        (0..2).for_each(|_| pair.offer(0, 100, false));
+        let second = sent_within(&mut pair, wait).swap_remove(1);
+        pair.deliver(1, second);
+        let acknowledgement = sent_within(&mut pair, 2).pop().unwrap();
+        pair.deliver(0, acknowledgement);
+        pair.offer(0, 100, false);
+        let first = pair.intercept().swap_remove(0);
+        pair.deliver(1, first);
+        assert!(pair.ends[1].link.has(1), "after {wait} ms");
+    }
+}
+
 #[test]
 fn a_batch_that_the_link_had_no_room_for_comes_again() {
     let mut pair = Pair::new(1, LOSSY);
