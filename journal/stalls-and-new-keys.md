@@ -16,4 +16,5 @@ It would have cost a busy link its window every three minutes, so the new connec
 ## A crowd behind one address
 
 A host could have 64 initiations waiting, and the rest were dropped. An address that had never answered was sent datagrams only in rounds 1, 2, 4 and 8, and given up after 2 s if it refused TCP. So 440 of 1,000 nodes gave up.
-A higher limit would let one host fill the queue. Hosts now take turns in it, and a Cookie counts as an answer. At 500 handshakes a second, about 5,000 nodes can get in within a lease.
+A higher limit would let one host fill the queue. Hosts now take turns in it, and a Cookie counts as an answer. On two cores some diallers still gave up, because the host was too busy even for a Cookie.
+So a refusal of TCP now counts only if the address refuses a datagram too. At 500 handshakes a second, about 5,000 nodes can get in within a lease.

@@ -1,7 +1,8 @@
 //! A node's links, and the two transports that may carry each.
 
 use std::collections::BTreeSet;
-use std::io;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -17,7 +18,7 @@ use crate::port::Port;
 use crate::route::{Datagrams, Route, Step};
 use crate::stats::Counters;
 use crate::tcp::{Change, TcpTransport};
-use crate::udp::{Inbox, UdpSockets};
+use crate::udp::{Inbox, Knocks, UdpSockets};
 
 /// A dial costs as much as hundreds of messages. A node that made thousands before it read again would find
 /// every other link overdue, and dial those too.
@@ -29,6 +30,7 @@ pub(crate) struct Network {
     datagrams: Transport,
     sockets: UdpSockets,
     inbox: Inbox,
+    knocks: Knocks,
     tcp: TcpTransport,
     resolver: Resolver,
     routes: HashMap<LinkId, Route>,
@@ -53,6 +55,7 @@ impl Network {
             datagrams: Transport::new(vat.clone(), key, rand::random()),
             sockets: UdpSockets::new(port.clone(), registry, counters.clone())?,
             inbox: Inbox::default(),
+            knocks: Knocks::default(),
             tcp: TcpTransport::new(key, vat.clone(), registry, port, counters.clone())?,
             vat,
             counters,
@@ -145,7 +148,7 @@ impl Network {
             Change::Closed { link, token, was_accepted, failure } => {
                 let Some(route) = self.routes.get_mut(&link) else { return };
                 route.detach(token, was_accepted, now);
-                failure.inspect(|(address, error)| route.failed(*address, error));
+                failure.inspect(|(address, error)| fail(route, &mut self.knocks, now, *address, error));
                 self.maintain(link);
             }
         }
@@ -183,7 +186,7 @@ impl Network {
                 Step::Dial(address) => self.datagrams.dial(&mut self.sockets, now, link, address),
                 Step::FallBack(address) => match self.tcp.dial(link, status.remote, address) {
                     Ok(token) => route.dialled(token, address, now),
-                    Err(error) => route.failed(address, &error),
+                    Err(error) => fail(route, &mut self.knocks, now, address, &error),
                 },
                 Step::Close(streams) => streams.into_iter().for_each(|token| self.tcp.close_needless(token)),
                 Step::GiveUp(refusal) => {
@@ -197,7 +200,9 @@ impl Network {
 
     pub(crate) fn tick(&mut self, now: Instant, protection: Protection) {
         self.datagrams.set_protection(protection);
-        self.sockets.tidy(self.vat.now());
+        let time = self.vat.now();
+        self.sockets.tidy(time);
+        self.knocks.tidy(time);
         self.tcp.tick(now);
     }
 
@@ -214,4 +219,13 @@ impl Network {
             counters.repeats.set(new.parities as usize);
         }
     }
+}
+
+/// Tells a route that a dial over TCP has failed.
+fn fail(route: &mut Route, knocks: &mut Knocks, now: Time, address: SocketAddr, error: &io::Error) {
+    let may_listen = match error.kind() {
+        ErrorKind::ConnectionRefused => route.may_give_up() && knocks.may_listen(now, address),
+        kind => kind == ErrorKind::TimedOut,
+    };
+    route.failed(format!("{address}: {error}"), may_listen);
 }

@@ -5,7 +5,6 @@
 //! ignored, so one can be added or dropped at any moment.
 
 use std::collections::VecDeque;
-use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -209,6 +208,7 @@ impl Route {
                 && !self.is_undecided
                 && busy.is_none()
                 && self.attempts.is_empty()
+                && self.fallbacks.is_empty()
                 && now > self.created + PATIENCE;
             let refusal = self.refusal.take_if(|_| is_hopeless);
             return Some(refusal.map_or(Step::Resolve, Step::GiveUp));
@@ -262,9 +262,15 @@ impl Route {
         self.last_stream = now;
     }
 
-    pub(crate) fn failed(&mut self, address: SocketAddr, error: &io::Error) {
-        self.is_undecided |= error.kind() == ErrorKind::TimedOut;
-        self.refusal = Some(format!("{address}: {error}"));
+    /// Whether refusals could end its link, which they do only until a connection has opened.
+    pub(crate) fn may_give_up(&self) -> bool {
+        self.last_opened == self.created
+    }
+
+    /// Notes a failed dial, and whether the node `may_listen` there all the same.
+    pub(crate) fn failed(&mut self, refusal: String, may_listen: bool) {
+        self.is_undecided |= may_listen;
+        self.refusal = Some(refusal);
     }
 
     /// The jitter keeps a crowd of nodes out of step.

@@ -5,6 +5,7 @@
 
 mod bound;
 mod crowd;
+mod knocks;
 
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -18,6 +19,7 @@ use socket2::Socket;
 pub(crate) use self::bound::Inbox;
 use self::bound::{Bound, Train};
 use self::crowd::Crowd;
+pub(crate) use self::knocks::Knocks;
 use crate::port::{FIRST_CROWD_TOKEN, FIRST_UDP_TOKEN, Port, UDP_SOCKETS};
 use crate::socket;
 use crate::stats::Counters;

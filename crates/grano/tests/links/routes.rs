@@ -33,6 +33,18 @@ fn datagrams_that_await_arp_hold_up_no_others() {
 }
 
 #[test]
+fn a_node_that_refuses_tcp_is_waited_for_unless_it_refuses_datagrams_too() {
+    on_own_machine(async {
+        let (alice, _silent) = (Site::start().await?, std::net::UdpSocket::bind("127.0.0.2:7000")?);
+        let dial = |host: &str| alice.dial(&nobody_at([host.to_owned()]));
+        let (silent, closed) = tokio::join!(dial("127.0.0.2"), dial("127.0.0.3"));
+        assert!(silent.unwrap_err().message().contains("did not answer within a lease"));
+        assert!(closed.unwrap_err().message().contains("refused"));
+        Ok(())
+    });
+}
+
+#[test]
 fn a_route_that_refuses_a_write_does_not_end_segmentation_offload() {
     on_own_machine(async {
         run("ip link set lo mtu 1500; ip route add blackhole 10.7.0.2/32");
