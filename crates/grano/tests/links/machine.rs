@@ -4,6 +4,7 @@ use std::io::Write;
 use std::os::fd::{BorrowedFd, RawFd};
 use std::process::Command;
 
+use parking_lot::Mutex;
 use rustix::net::{Shutdown, SocketType, shutdown, sockopt};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -18,6 +19,9 @@ pub fn on_own_machine(test: impl Future<Output = grano::Result<()>>) {
         run("ip link set lo up");
         return crate::support::case(test);
     }
+    // One test's thousand threads would leave another's host no CPU at all.
+    static CORES: Mutex<()> = Mutex::new(());
+    let _cores = CORES.lock();
     let unshare = || {
         let mut command = Command::new("unshare");
         command.args(["--map-root-user", "--net", "--mount"]).env("PATH", path());
