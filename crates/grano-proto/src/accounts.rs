@@ -1,7 +1,8 @@
 //! Who is charged for each row and byte.
 //!
 //! An account may grow only while it holds less of a pool than is free. So the greediest stop first, and
-//! however many there are, they leave room for a newcomer.
+//! however many there are, they leave room for a newcomer. Within a pool each *kind* of thing is judged by itself, so a
+//! tenant that is at its limit of references still takes calls.
 
 use grano_wire::{Error, Result};
 
@@ -20,34 +21,67 @@ pub enum Resource {
     Certificates,
     /// References that another node has yet to resolve: imported promises, gifts and those at barriers.
     Promises,
+    /// Exports whose holders wait to hear that a gate has closed, and the sets of gates among those.
+    Watches,
+    WatchedSets,
     RunningMethods,
     /// A link's names and spent certificates, in bytes.
     LinkRows,
     InboxBytes,
     WaitingBytes,
-    /// The arguments of its running methods.
+    /// Large replies that have yet to leave.
+    ReplyBytes,
+    /// The arguments and state of its running methods.
     RunningBytes,
     /// A link's early batches, unfinished uploads and unacknowledged output.
     LinkBytes,
 }
 
 const RESOURCES: usize = Resource::LinkBytes as usize + 1;
-const TABLES: usize = 0;
-const MESSAGES: usize = 1;
+
+#[derive(Clone, Copy)]
+enum Pool {
+    Tables,
+    Messages,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    References,
+    Calls,
+    Messages,
+    Replies,
+}
+
+const KINDS: [Kind; 4] = [Kind::References, Kind::Calls, Kind::Messages, Kind::Replies];
+
+impl Kind {
+    #[inline]
+    const fn pool(self) -> Pool {
+        match self {
+            Kind::References | Kind::Calls => Pool::Tables,
+            Kind::Messages | Kind::Replies => Pool::Messages,
+        }
+    }
+}
 
 impl Resource {
-    /// Its pool, and about how many bytes one takes with what it keeps alive.
+    /// Its kind, and about how many bytes one takes with what it keeps alive.
     #[inline]
-    const fn price(self) -> (usize, usize) {
+    const fn price(self) -> (Kind, usize) {
         use Resource::*;
         match self {
-            Exports | Imports => (TABLES, 96),
-            Questions | Answers | Sessions => (TABLES, 256),
-            Certificates => (TABLES, 16),
-            Promises => (TABLES, 640),
-            RunningMethods => (TABLES, 512),
-            LinkRows => (TABLES, 1),
-            InboxBytes | WaitingBytes | RunningBytes | LinkBytes => (MESSAGES, 1),
+            Exports | Imports => (Kind::References, 96),
+            Certificates => (Kind::References, 16),
+            Watches => (Kind::References, 48),
+            WatchedSets => (Kind::References, 1536),
+            Questions | Answers => (Kind::Calls, 256),
+            Sessions => (Kind::Calls, 384),
+            Promises => (Kind::Calls, 640),
+            RunningMethods => (Kind::Calls, 512),
+            LinkRows => (Kind::Calls, 1),
+            InboxBytes | WaitingBytes | RunningBytes | LinkBytes => (Kind::Messages, 1),
+            ReplyBytes => (Kind::Replies, 1),
         }
     }
 
@@ -69,6 +103,8 @@ impl Resource {
             WaitingBytes => (quotas.waiting_bytes, "bytes waiting for credit"),
             RunningBytes => (usize::MAX, "running methods"),
             Imports => (usize::MAX, "imports"),
+            Watches | WatchedSets => (usize::MAX, "watchers"),
+            ReplyBytes => (usize::MAX, "replies"),
             Promises => (usize::MAX, "references that have yet to resolve"),
             Answers => (usize::MAX, "calls to answer"),
             LinkRows | LinkBytes => (usize::MAX, "a link's state"),
@@ -79,13 +115,14 @@ impl Resource {
 #[derive(Default)]
 struct Account {
     used: [usize; RESOURCES],
-    pools: [usize; 2],
+    kinds: [usize; KINDS.len()],
 }
 
 /// What each peer and link of a node uses.
 pub struct Accounts {
     accounts: Slab<Account>,
     total: [usize; 2],
+    replies: usize,
     pool_size: usize,
     quotas: Quotas,
 }
@@ -93,7 +130,7 @@ pub struct Accounts {
 impl Accounts {
     pub(crate) fn new(config: &Config) -> Accounts {
         let (pool_size, quotas) = (config.memory_budget / 2, config.quotas.clone());
-        Accounts { accounts: Slab::default(), total: [0; 2], pool_size, quotas }
+        Accounts { accounts: Slab::default(), total: [0; 2], replies: 0, pool_size, quotas }
     }
 
     pub(crate) fn open(&mut self) -> PeerId {
@@ -101,8 +138,9 @@ impl Accounts {
     }
 
     pub(crate) fn close(&mut self, owner: PeerId) {
-        let Account { pools, .. } = self.accounts.remove(owner.0);
-        self.total = [TABLES, MESSAGES].map(|pool| self.total[pool] - pools[pool]);
+        let Account { kinds, .. } = self.accounts.remove(owner.0);
+        KINDS.into_iter().for_each(|kind| self.total[kind.pool() as usize] -= kinds[kind as usize]);
+        self.replies -= kinds[Kind::Replies as usize];
     }
 
     #[inline]
@@ -121,38 +159,75 @@ impl Accounts {
 
     #[inline]
     pub fn add(&mut self, owner: PeerId, resource: Resource, count: usize) {
-        let (account, (pool, price)) = (&mut self.accounts[owner.0], resource.price());
+        let (account, (kind, price)) = (&mut self.accounts[owner.0], resource.price());
         account.used[resource as usize] += count;
-        account.pools[pool] += count * price;
-        self.total[pool] += count * price;
+        account.kinds[kind as usize] += count * price;
+        self.total[kind.pool() as usize] += count * price;
+        if kind == Kind::Replies {
+            self.replies += count;
+        }
     }
 
     #[inline]
     pub fn sub(&mut self, owner: PeerId, resource: Resource, count: usize) {
-        let (account, (pool, price)) = (&mut self.accounts[owner.0], resource.price());
+        let (account, (kind, price)) = (&mut self.accounts[owner.0], resource.price());
         account.used[resource as usize] -= count;
-        account.pools[pool] -= count * price;
-        self.total[pool] -= count * price;
+        account.kinds[kind as usize] -= count * price;
+        self.total[kind.pool() as usize] -= count * price;
+        if kind == Kind::Replies {
+            self.replies -= count;
+        }
     }
 
-    /// Whether `owner` may take more.
+    /// Whether `owner` may take a little more.
     ///
     /// `culprit` is how many bytes of the owner's are due to whoever asks now. They count twice, so that one
     /// remote peer cannot take all of a local peer's share.
     #[inline]
     pub fn admit(&self, owner: PeerId, resource: Resource, culprit: usize) -> Result<()> {
-        let (account, (pool, _)) = (&self.accounts[owner.0], resource.price());
+        self.admit_many(owner, resource, 0, culprit)
+    }
+
+    /// Whether `owner` may take `count` more, and still hold less than is free.
+    #[inline]
+    pub fn admit_many(&self, owner: PeerId, resource: Resource, count: usize, culprit: usize) -> Result<()> {
+        let (account, (kind, price)) = (&self.accounts[owner.0], resource.price());
         let (quota, what) = resource.quota(&self.quotas);
+        // One holder may have most of a tenant's references, as an indexer does.
+        let culprit = if kind == Kind::References { culprit.min(self.pool_size / 16) } else { culprit };
+        let used = account.kinds[kind as usize] + self.total[kind.pool() as usize] + 2 * count * price;
         if account.used[resource as usize] >= quota {
             Err(Error::overloaded(format_args!("the peer has reached its quota of {quota} {what}")))
-        } else if culprit.saturating_add(account.pools[pool]).saturating_add(self.total[pool])
-            >= self.pool_size
-        {
-            Err(Error::overloaded(format_args!("the node's memory budget has no more room for {what}")))
+        } else if used.saturating_add(culprit) >= self.pool_size {
+            Err(no_room(what))
         } else {
             Ok(())
         }
     }
+
+    /// The method has run, so its reply is kept even beyond a fair share, as long as a little is left for others.
+    pub(crate) fn admit_reply(&self, bytes: usize) -> Result<()> {
+        let fits = self.total[Pool::Messages as usize] + bytes <= self.pool_size - self.pool_size / 8;
+        if fits { Ok(()) } else { Err(no_room("replies")) }
+    }
+
+    /// Whether [`Self::has_reply_room`] can be false for anyone.
+    #[inline]
+    pub fn is_short_of_reply_room(&self) -> bool {
+        self.replies >= self.pool_size / 4
+    }
+
+    /// Whether to run more methods of `peer` for a link on which `unsent` bytes of replies wait. A reply's size is
+    /// not known beforehand, so this stops well short of [`Self::admit_reply`].
+    pub(crate) fn has_reply_room(&self, peer: PeerId, unsent: usize) -> bool {
+        let (room, own) = (self.pool_size / 4 * 3, self.used(peer, Resource::ReplyBytes));
+        [own, 2 * unsent].into_iter().all(|held| held == 0 || held + self.replies < room)
+    }
+}
+
+#[cold]
+fn no_room(what: &str) -> Error {
+    Error::overloaded(format_args!("the node's memory budget has no more room for {what}"))
 }
 
 #[cfg(test)]

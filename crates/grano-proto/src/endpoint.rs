@@ -2,16 +2,17 @@
 
 use std::collections::VecDeque;
 
-use grano_wire::{After, ExportId, Frame, Pair, PublicKey, Result, Time};
+use grano_wire::{After, Error, ExportId, Frame, Pair, PublicKey, Result, Time};
 
 use crate::accounts::{Accounts, Resource};
 use crate::config::Config;
 use crate::errors::absent;
 use crate::host::{Host, Origin};
-use crate::ids::{LinkId, PeerId, SessionId};
+use crate::ids::{LinkId, PeerId, SessionId, WatchedSet};
 use crate::link::lanes::Line;
 use crate::link::log::Urgency;
 use crate::link::state::{Link, usable_hints};
+use crate::list::List;
 use crate::rules::Rule;
 use crate::session::{Parties, Session};
 use crate::slab::{Hasher, Map, Slab};
@@ -19,6 +20,22 @@ use crate::stats::Stats;
 
 /// Output beyond this is worth a packet of its own.
 const PLENTY_BYTES: usize = 32 << 10;
+
+/// Work that grows with the data, and so is done in slices.
+pub(crate) enum Chore {
+    /// Breaking the sessions of a peer that has been removed.
+    RemovePeer(PeerId),
+    /// Dropping the rows of a session that has ended.
+    WindDown(SessionId),
+    /// What a link's tick had no time for.
+    Tidy(LinkId),
+    /// Freeing exports that have finished lingering.
+    Sweep(LinkId),
+    /// Telling holders that a gate has closed.
+    Gone(WatchedSet, Error),
+    /// Tells the rest of the watchers of one import.
+    PassOnGone(LinkId, ExportId, Error),
+}
 
 /// The CapTP state of one node.
 ///
@@ -40,14 +57,19 @@ pub struct Endpoint<H: Host> {
     pub(crate) offers: Map<PublicKey, (u128, Time)>,
     pub(crate) by_nonce: Map<u128, u32>,
     pub(crate) sessions: Slab<Session<H::Session>>,
+    /// Each peer's live sessions, by its number.
+    pub(crate) sessions_of: Vec<List>,
+    /// Peers that have been removed, and still have live sessions.
+    pub(crate) removing: Vec<PeerId>,
     /// Links that the transport should look at.
     pub(crate) ready: VecDeque<LinkId>,
     /// Lines whose first message may be able to go on. Empty between calls of the endpoint.
     pub(crate) lines: VecDeque<(LinkId, Line)>,
     /// Redemptions that have yet to be looked at: the question, and its body.
     pub(crate) redemptions: VecDeque<(LinkId, u64, Vec<u8>)>,
-    /// Links with lingering exports to free.
-    pub(crate) sweeps: VecDeque<LinkId>,
+    /// Links with [arrears](Link::arrears): those with a few, and those with many.
+    pub(crate) in_arrears: [VecDeque<LinkId>; 2],
+    pub(crate) chores: VecDeque<Chore>,
     pub(crate) totals: Stats,
     pub(crate) last_tick: Time,
     /// No more links are made, and no new messages taken.
@@ -72,10 +94,13 @@ impl<H: Host> Endpoint<H> {
             offers: Map::with_hasher(hasher.clone()),
             by_nonce: Map::with_hasher(hasher.clone()),
             sessions: Slab::default(),
+            sessions_of: Vec::new(),
+            removing: Vec::new(),
             ready: VecDeque::new(),
             lines: VecDeque::new(),
             redemptions: VecDeque::new(),
-            sweeps: VecDeque::new(),
+            in_arrears: Default::default(),
+            chores: VecDeque::new(),
             totals: Stats::default(),
             is_closing: false,
             hasher,
@@ -85,6 +110,7 @@ impl<H: Host> Endpoint<H> {
     /// Adds a peer, in place of any other with its key.
     pub fn add_peer(&mut self, key: PublicKey) -> PeerId {
         let peer = self.accounts.open();
+        self.sessions_of.resize(self.sessions_of.len().max(peer.0 as usize + 1), List::default());
         self.peers.insert(key, peer);
         self.peer_keys.insert(peer, key);
         peer
@@ -135,11 +161,14 @@ impl<H: Host> Endpoint<H> {
     }
 
     pub(crate) fn session_of(&mut self, l: u32, parties: Parties) -> Result<u32> {
+        if let Some(&s) = self.links[l].sessions.get(&parties)
+            && !self.break_if_removed(s)
+        {
+            return Ok(s);
+        }
         let id = self.link_id(l);
         let link = &mut self.links[l];
-        if let Some(&s) = link.sessions.get(&parties) {
-            return Ok(s);
-        } else if let Some(ending) = &link.ending {
+        if let Some(ending) = &link.ending {
             return Err(ending.error.clone());
         }
         let peer = *self.peers.get(link.names.key(parties.local)).ok_or_else(absent)?;
@@ -147,6 +176,7 @@ impl<H: Host> Endpoint<H> {
         let origin = Origin { peer, link: id, node: &link.remote, remote: *link.names.key(parties.remote) };
         let shared = self.host.open_session(SessionId(self.sessions.next_id()), origin).ok_or_else(absent)?;
         let s = self.sessions.insert(Session::new(shared, l, peer, parties)).slot;
+        self.sessions_of[peer.0 as usize].push(&mut self.sessions, s);
         self.accounts.add(peer, Resource::Sessions, 1);
         link.names.hold(parties);
         link.sessions.insert(parties, s);
@@ -170,7 +200,7 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn list_if_idle(&mut self, s: u32) {
         let session = &mut self.sessions[s];
         if session.rows == 0 && !std::mem::replace(&mut session.is_listed, true) {
-            self.links[session.link].idle.push(s);
+            self.links[session.link].idle.push_back(s);
         }
     }
 
@@ -198,9 +228,14 @@ impl<H: Host> Endpoint<H> {
         if !export.is_indexed() {
             H::set_export_slot(&H::unpack(export.target()), None);
         }
-        link.exports.remove(id);
-        if !link.watched.is_empty() {
-            link.watched.remove(&id);
+        let target = link.exports.remove(id).expect("just found");
+        if !link.followers.is_empty() {
+            link.followers.remove(&id);
+        }
+        if !link.watched.exports.is_empty()
+            && let Some(set) = H::gate_set(&H::unpack(&target))
+        {
+            self.end_watch(l, (self.sessions[s].peer, set), id);
         }
         self.remove_row(s, Resource::Exports);
     }
@@ -279,6 +314,11 @@ impl<H: Host> Endpoint<H> {
             self.links[l].urgency = Some(urgency);
             self.announce(l);
         }
+    }
+
+    pub(crate) fn add_chore(&mut self, chore: Chore) {
+        self.chores.push_back(chore);
+        self.host.wake();
     }
 
     pub(crate) fn announce(&mut self, l: u32) {

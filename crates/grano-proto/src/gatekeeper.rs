@@ -6,6 +6,7 @@
 use grano_wire::{Error, GateName, Note, PublicKey, Time};
 
 use crate::ids::HoldId;
+use crate::tab::Tab;
 
 /// The part of a [`Host`](crate::Host) that knows gates, under the same rules.
 pub trait Gatekeeper {
@@ -64,4 +65,6 @@ pub struct Arrival<G> {
     /// The peer that asks for it, and that peer's node.
     pub giver: PublicKey,
     pub giver_node: PublicKey,
+    /// Pays for what the change takes.
+    pub tab: Tab,
 }

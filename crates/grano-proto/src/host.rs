@@ -5,7 +5,7 @@ use grano_wire::{
 };
 
 use crate::gatekeeper::{Arrival, Gatekeeper, Outward};
-use crate::ids::{Import, LinkId, PeerId, SessionId};
+use crate::ids::{Import, LinkId, PeerId, SessionId, WatchedSet};
 
 /// The owner of an [`Endpoint`](crate::Endpoint). It is called in the middle of the endpoint's work, so a
 /// method only records what must be done, and runs no user code.
@@ -29,7 +29,6 @@ pub trait Host: Gatekeeper + Sized {
 
     /// Signs as the node.
     fn sign(&self, domain: &str, message: &[u8]) -> Signature;
-    fn verify(&self, key: &PublicKey, domain: &str, message: &[u8], signature: &Signature) -> bool;
     /// The local peer's signature of the node's key, in [`VOUCH_DOMAIN`](grano_wire::VOUCH_DOMAIN).
     fn vouch(&self, session: &Self::Session) -> Signature;
 
@@ -81,8 +80,10 @@ pub trait Host: Gatekeeper + Sized {
         session: &Self::Session,
         at: (LinkId, ExportId),
     ) -> Self::Watcher;
-    /// Arranges to call [`Endpoint::gone`](crate::Endpoint) when a gate of the export closes, if it has any.
-    fn watch(&mut self, cap: &Self::Cap, at: (LinkId, ExportId)) -> Option<Self::Watcher>;
+    /// A number for the set of gates that a local object is behind, if it has any.
+    fn gate_set(cap: &Self::Cap) -> Option<u64>;
+    /// Arranges to call [`Endpoint::gone`](crate::Endpoint) when one of those gates closes.
+    fn watch(&mut self, cap: &Self::Cap, set: WatchedSet) -> Self::Watcher;
 
     /// Whether an object that comes back to the session's local peer is that peer's own to use. It is not if the
     /// peer only relays for others.
@@ -188,4 +189,8 @@ pub struct Receipt {
     pub(crate) cost: u32,
     /// It counts in its lane's backlog, and no longer in its session's window.
     pub(crate) in_backlog: bool,
+    /// It has been given to the host.
+    pub(crate) is_queued: bool,
+    /// It waited for another message or an answer, and so is older than it looks.
+    pub was_parked: bool,
 }

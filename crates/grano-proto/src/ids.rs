@@ -1,5 +1,7 @@
 //! The names by which a host refers to an endpoint's rows.
 
+use std::ops::RangeInclusive;
+
 use grano_wire::{ExportId, ObjectId};
 
 use crate::slab::Id;
@@ -20,6 +22,10 @@ pub struct HoldId(pub(crate) LinkId, pub(crate) u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PeerId(pub u32);
 
+/// The watched exports of one link that are one peer's objects behind one set of gates.
+#[derive(Clone, Copy, Debug)]
+pub struct WatchedSet(pub(crate) LinkId, pub(crate) (PeerId, u64));
+
 /// What a handle to another node's object holds. It is enough to send with, so a send reads no import row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Import {
@@ -33,4 +39,11 @@ pub struct Import {
 pub(crate) struct Lane {
     pub session: u32,
     pub object: ObjectId,
+}
+
+impl Lane {
+    /// All of a session's lanes, in a sorted table.
+    pub fn of(session: u32) -> RangeInclusive<Lane> {
+        Lane { session, object: ObjectId(0) }..=Lane { session, object: ObjectId(u64::MAX) }
+    }
 }

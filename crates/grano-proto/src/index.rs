@@ -27,34 +27,53 @@ impl Index {
         self.len
     }
 
+    #[inline]
     fn part(&self, hash: u32) -> usize {
         (hash >> 24) as usize & (self.parts.len() - 1)
     }
 
+    #[inline]
     pub fn find(&self, hash: u32, is_it: impl Fn(u32) -> bool) -> Option<u32> {
         self.parts[self.part(hash)].find(widen(hash), |&slot| is_it(slot)).copied()
     }
 
+    #[inline]
     pub fn insert(&mut self, slot: u32, hash_of: impl Fn(u32) -> u32) {
-        let mut slots = Vec::new();
         if self.len == SPLIT_AT && self.parts.len() == 1 {
-            slots.extend(self.parts.remove(0));
-            self.parts.resize_with(PARTS, HashTable::new);
+            let whole = std::mem::replace(&mut self.parts, vec![HashTable::new(); PARTS]);
+            whole.into_iter().flatten().for_each(|slot| self.place(slot, &hash_of));
         }
-        for slot in slots.into_iter().chain([slot]) {
-            let part = self.part(hash_of(slot));
-            self.parts[part].insert_unique(widen(hash_of(slot)), slot, |&slot| widen(hash_of(slot)));
-        }
+        self.place(slot, &hash_of);
         self.len += 1;
+    }
+
+    #[inline]
+    fn place(&mut self, slot: u32, hash_of: &impl Fn(u32) -> u32) {
+        let hash = hash_of(slot);
+        let part = self.part(hash);
+        self.parts[part].insert_unique(widen(hash), slot, |&slot| widen(hash_of(slot)));
+    }
+
+    #[inline]
+    pub fn take(&mut self, hash: u32, is_it: impl Fn(u32) -> bool) -> Option<u32> {
+        let part = self.part(hash);
+        let (slot, _) = self.parts[part].find_entry(widen(hash), |&slot| is_it(slot)).ok()?.remove();
+        self.len -= 1;
+        Some(slot)
+    }
+
+    /// Shrinks the parts that are nearly empty.
+    pub fn trim(&mut self, hash_of: impl Fn(u32) -> u32) {
+        for part in
+            self.parts.iter_mut().filter(|part| part.len() < PARTS && part.capacity() > 8 * (part.len() + 4))
+        {
+            part.shrink_to(2 * (part.len() + 4), |&slot| widen(hash_of(slot)));
+        }
     }
 
     /// Returns whether it was there.
     pub fn remove(&mut self, hash: u32, slot: u32) -> bool {
-        let part = self.part(hash);
-        let was_there =
-            self.parts[part].find_entry(widen(hash), |&other| other == slot).map(|it| it.remove()).is_ok();
-        self.len -= usize::from(was_there);
-        was_there
+        self.take(hash, |other| other == slot).is_some()
     }
 }
 

@@ -5,14 +5,17 @@ use std::ops::{Index, IndexMut};
 
 use grano_wire::prefetch;
 
+use crate::effort::{Counted, touch};
+
 /// Seeded by the host, so that a simulation replays exactly and a stranger cannot aim at one bucket.
 pub type Hasher = foldhash::fast::FixedState;
-pub(crate) type Map<K, V> = hashbrown::HashMap<K, V, Hasher>;
+pub(crate) type Map<K, V> = Counted<hashbrown::HashMap<K, V, Hasher>>;
 
 /// Gives back the room that a burst took. A few rows that are scattered over it are never in the cache.
 pub(crate) fn trim<K: Eq + Hash, V>(map: &mut Map<K, V>) {
     if map.capacity() > 8 * (map.len() + 4) {
-        map.shrink_to(2 * (map.len() + 4));
+        let room = 2 * (map.len() + 4);
+        map.shrink_to(room);
     }
 }
 
@@ -47,6 +50,7 @@ impl<T> Pages<T> {
 
     #[inline]
     pub fn get(&self, slot: u32) -> Option<&T> {
+        touch(1);
         self.pages.get(slot as usize / PAGE)?.get(slot as usize % PAGE)
     }
 }
@@ -55,6 +59,7 @@ impl<T> Index<u32> for Pages<T> {
     type Output = T;
     #[inline]
     fn index(&self, slot: u32) -> &T {
+        touch(1);
         &self.pages[slot as usize / PAGE][slot as usize % PAGE]
     }
 }
@@ -62,6 +67,7 @@ impl<T> Index<u32> for Pages<T> {
 impl<T> IndexMut<u32> for Pages<T> {
     #[inline]
     fn index_mut(&mut self, slot: u32) -> &mut T {
+        touch(1);
         &mut self.pages[slot as usize / PAGE][slot as usize % PAGE]
     }
 }
@@ -90,11 +96,17 @@ impl<T> Slab<T> {
         self.len
     }
 
+    /// How many slots it has had.
+    pub fn capacity(&self) -> u32 {
+        self.rows.len()
+    }
+
     /// The name that the next row will have.
     pub fn next_id(&self) -> Id {
         self.free.last().map_or(Id { slot: self.rows.len(), generation: 0 }, |&slot| self.id(slot))
     }
 
+    #[inline]
     pub fn insert(&mut self, row: T) -> Id {
         let slot = self.free.pop().unwrap_or_else(|| self.rows.push((0, None)));
         self.rows[slot].1 = Some(row);
@@ -102,6 +114,7 @@ impl<T> Slab<T> {
         self.id(slot)
     }
 
+    #[inline]
     pub fn remove(&mut self, slot: u32) -> T {
         let (generation, row) = &mut self.rows[slot];
         *generation += 1;

@@ -42,6 +42,10 @@ impl Control {
     pub fn give_up(&self) {
         self.cancel();
         self.finish(Err(Error::new(ErrorKind::TimedOut, "no answer came by the deadline")));
+        let stage = std::mem::replace(&mut self.state.lock().stage, Stage::Queued);
+        if let Stage::Sent(session, number) = stage {
+            session.vat.lock().give_up(session.id, number);
+        }
     }
 
     /// Whether the caller has its result.

@@ -62,14 +62,11 @@ impl Exit {
     fn judge_late(&self, result: &mut Result<Payload>) -> Judgement {
         let Membrane { peer, .. } = &self.membrane;
         let now = peer.vat.now();
-        if self.gates.loss_of_access(now).is_some() {
+        if self.gates.loss_of_access(now).is_some() || peer.is_removed() {
             *result = Err(withheld());
         } else if self.gates.awaits_lease(now) && Rule::LateRepliesAwaitLease.holds() {
             // A keeper may have acknowledged a revocation.
-            match peer.is_removed() {
-                true => *result = Err(withheld()),
-                false => return Judgement::AwaitsLease,
-            }
+            return Judgement::AwaitsLease;
         }
         Judgement::Final
     }

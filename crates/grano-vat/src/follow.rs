@@ -9,13 +9,17 @@ use std::future::pending;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
+use grano_proto::Resource;
 use grano_proto::rules::{Rule, mark};
 use grano_wire::{Error, Result};
 
 use crate::flat;
 use crate::gate::Gates;
-use crate::model::{Awaits, Cap, Kind, Peer, Promise, Resolver, Vat};
+use crate::model::{Awaits, Cap, Command, Kind, Peer, Promise, Resolver, Vat};
 use crate::wait::either;
+
+/// A copy and its follower take as much memory as this many imported promises.
+const COPY_WEIGHT: usize = 3;
 
 /// A label counts in its high half. The low half is random, so that no two followers choose the same.
 fn label_above(highest: u64, vat: &Vat) -> u64 {
@@ -74,7 +78,12 @@ impl Peer {
         let closed = (!gates.is_empty()).then(|| Box::pin(self.when_closed(gates.clone())));
         // If the node halts, the resolver that this makes breaks the copy.
         let resolved = scopeguard::guard(resolved, |copy: Weak<Promise>| drop(Resolver(copy.upgrade())));
+        self.vat.command(Command::Charge(self.clone(), Resource::Promises, COPY_WEIGHT));
+        let charge = scopeguard::guard(self.clone(), |peer| {
+            peer.vat.command(Command::Refund(peer.clone(), Resource::Promises, COPY_WEIGHT));
+        });
         let follower = self.spawn(async move {
+            let _charge = charge;
             let closed =
                 async { Err(if let Some(closed) = closed { closed.await } else { pending().await }) };
             let outcome = either(settled, closed).await.map_or_else(Cap::broken, then);

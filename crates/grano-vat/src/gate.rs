@@ -13,6 +13,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use event_listener::{Event, EventListener};
 use grano_proto::rules::Rule;
+use grano_proto::{Charge, Tab};
 use grano_wire::{Error, ErrorKind, GateName, PublicKey, Result, Time};
 use parking_lot::Mutex;
 
@@ -23,6 +24,10 @@ use crate::wait::{notify_all, until};
 
 /// The most gates that one reference can be behind, with their ancestors.
 pub const MAX_GATES: usize = 1024;
+/// The most of those that other nodes made. Each message looks at all of them.
+const MAX_HELD_GATES: u8 = 64;
+/// About what a row takes without its terms, with its places in two maps.
+const ROW_BYTES: usize = 640;
 
 /// Names gates and rows. Unlike addresses, these sort the same way in each replay of a simulation.
 fn next_serial() -> u64 {
@@ -60,6 +65,9 @@ pub struct Gate {
     pub(crate) name: OnceLock<(GateName, Box<dyn Send + Sync>)>,
     /// The peer that has let other peers' objects out through it.
     pub(crate) maker: OnceLock<PublicKey>,
+    /// See [`Gate::stand_in`].
+    stand_in: Mutex<Weak<Gate>>,
+    is_stand_in: bool,
 }
 
 /// What another node's gate depends on here.
@@ -80,8 +88,35 @@ impl Gate {
     }
 
     pub(crate) fn with_terms(spec: GateSpec, held: Option<Held>) -> Arc<Gate> {
-        let (reason, rows, draining, name, maker) = Default::default();
-        Arc::new(Gate { spec, serial: next_serial(), reason, rows, draining, held, name, maker })
+        Arc::new(Gate::open(spec, held))
+    }
+
+    fn open(spec: GateSpec, held: Option<Held>) -> Gate {
+        let (reason, rows, draining, name, maker, stand_in, is_stand_in) = Default::default();
+        Gate { spec, serial: next_serial(), reason, rows, draining, held, name, maker, stand_in, is_stand_in }
+    }
+
+    /// What to add when another node names this gate. Anyone who has learnt its name can, so a reference must not
+    /// come to pass for one that was fetched through it. See [`Gates::tags`].
+    pub(crate) fn stand_in(self: &Arc<Self>) -> Result<Arc<Gate>> {
+        let parents = Gates::NONE.with(self)?;
+        if self.is_stand_in || !parents.row().is_some_and(|row| row.has_tag) {
+            return Ok(self.clone());
+        }
+        let mut known = self.stand_in.lock();
+        Ok(known.upgrade().unwrap_or_else(|| {
+            let spec = GateSpec { parents, is_membrane: true, ..GateSpec::default() };
+            let mut gate = Gate::open(spec, None);
+            (gate.is_stand_in, gate.maker) = (true, self.maker.clone());
+            let gate = Arc::new(gate);
+            *known = Arc::downgrade(&gate);
+            gate
+        }))
+    }
+
+    /// The gate that this one stands in for, or else itself.
+    pub fn original(self: &Arc<Self>) -> &Arc<Gate> {
+        self.spec.parents.iter().next().filter(|_| self.is_stand_in).unwrap_or(self)
     }
 
     /// Whether it stands for a gate that another node made.
@@ -174,6 +209,7 @@ struct Row {
     quiet: AtomicBool,
     has_membrane: bool,
     has_tag: bool,
+    held: u8,
     expires: Time,
     /// Gates of several ledgers seldom meet, so the first lease is kept apart from any others.
     tenure: Option<Arc<Tenure>>,
@@ -190,6 +226,8 @@ struct Row {
     serial: u64,
     reason: OnceLock<Error>,
     changed: Event,
+    /// Present if another node asked for it.
+    charge: OnceLock<Charge>,
     /// The rows that add a gate to this one, by their serials.
     children: Mutex<BTreeMap<u64, Weak<Row>>>,
 }
@@ -221,6 +259,13 @@ impl Gates {
     /// Its gates, each before its ancestors. Of those with a tag, the last to be added comes first.
     pub fn iter(&self) -> impl Iterator<Item = &Arc<Gate>> {
         std::iter::successors(self.row(), |row| row.rest.row()).map(|row| &row.gate)
+    }
+
+    /// Its tagged gates, in that order, except those that another node may have put on.
+    pub fn tags(&self) -> impl Iterator<Item = &Arc<Gate>> {
+        let named = self.iter().filter(|gate| gate.is_stand_in).flat_map(|gate| gate.spec.parents.iter());
+        let named: BTreeSet<_> = named.map(|gate| gate.serial).collect();
+        self.iter().filter(move |gate| gate.spec.tag != 0 && !named.contains(&gate.serial))
     }
 
     /// Those of its gates that are no other's ancestor, in the order of [`Gates::iter`].
@@ -282,6 +327,10 @@ impl Gates {
             return Err(Error::overloaded(format_args!(
                 "a reference can be behind {MAX_GATES} gates at most"
             )));
+        } else if gate.is_held() && self.row().is_some_and(|row| row.held == MAX_HELD_GATES) {
+            return Err(Error::overloaded(format_args!(
+                "a reference can be behind {MAX_HELD_GATES} shares of other nodes at most"
+            )));
         }
         let mut rows = gate.rows.lock();
         if let Some(row) = rows.get(&self.serial()).and_then(Weak::upgrade) {
@@ -297,6 +346,17 @@ impl Gates {
             row.close(why);
         }
         Ok(Gates(Some(row)))
+    }
+
+    /// Returns what puts the rows of a set that are made from now on, for as long as they last, on `tab`.
+    pub(crate) fn meter(tab: &Tab) -> impl Fn(&Gates) {
+        let since = next_serial();
+        move |set| {
+            let rows = std::iter::successors(set.row(), |row| row.rest.row());
+            for row in rows.take_while(|row| row.serial > since) {
+                row.charge.get_or_init(|| tab.charge(ROW_BYTES + size_of_val(&*row.terms)));
+            }
+        }
     }
 
     /// Whether any of its gates is a membrane.
@@ -422,13 +482,15 @@ impl Row {
         let mut tenures = known().chain(new).cloned();
         let terms = above.map_or(&[][..], |row| &row.terms);
         let new_terms = gate.terms().filter(|new| !terms.iter().any(|old| Arc::ptr_eq(old, new)));
-        let (starting, lent, closed, quiet, membranes, reason, changed, children) = Default::default();
+        let (starting, lent, closed, quiet, membranes, reason, changed, charge, children) =
+            Default::default();
         Row {
             starting,
             closed,
             quiet,
             has_membrane: *is_membrane || rest.has_membrane(),
             has_tag: *tag != 0 || above.is_some_and(|row| row.has_tag),
+            held: above.map_or(0, |row| row.held) + u8::from(gate.is_held()),
             expires: expires.unwrap_or(Time::NEVER).min(above.map_or(Time::NEVER, |row| row.expires)),
             tenure: tenures.next(),
             other_tenures: tenures.collect(),
@@ -441,6 +503,7 @@ impl Row {
             serial: next_serial(),
             reason,
             changed,
+            charge,
             children,
         }
     }

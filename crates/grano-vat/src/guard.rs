@@ -112,9 +112,13 @@ impl Membrane {
             {
                 peer.vat.timers.until(peer.vat.now() + TICK).await;
             }
+            // A removed peer's calls fail at once, while those before them may still be on their way.
+            if matches!(&end.end().0, Kind::Remote(remote) if remote.session.local.is_removed()) {
+                end.when_broken().await;
+            }
             resolver.resolve(Cap::broken(why));
         };
-        self.peer.spawn(wait).detach();
+        self.peer.vat.spawn(wait).detach();
         fence
     }
 }

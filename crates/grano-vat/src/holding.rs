@@ -12,6 +12,9 @@ use crate::model::{Cap, Command, Effect, Peer, Tables, Vat};
 use crate::term::Term;
 use crate::wait::{any, either, notify_all};
 
+/// About what it takes to wait for makers: a promise, a task and a timer.
+const WAIT_BYTES: usize = 1536;
+
 impl Tables {
     pub(crate) fn vat(&self) -> Arc<Vat> {
         self.vat.upgrade().expect("a vat outlives its tables")
@@ -96,12 +99,19 @@ fn is_answered(gates: &Gates) -> bool {
 
 impl Cap {
     /// This local object as a giver on another node has asked for it to be passed on.
-    pub(crate) fn cross(&self, Arrival { change, giver, giver_node }: Arrival<Arc<Gate>>) -> Result<Cap> {
+    pub(crate) fn cross(
+        &self,
+        Arrival { change, giver, giver_node, tab }: Arrival<Arc<Gate>>,
+    ) -> Result<Cap> {
         let Change::Out(Outward { gates, note, .. }) = change else { return self.undo_crossing(giver) };
-        let added = gates.iter().try_fold(Gates::default(), |set, (_, gate)| set.with(gate))?;
+        let (meter, has) = (Gates::meter(&tab), |gate| self.gates().iter().any(|it| Arc::ptr_eq(it, gate)));
+        let added = gates.iter().try_fold(Gates::default(), |set, (_, gate)| {
+            if gate.is_held() || has(gate) { set.with(gate) } else { set.with(&gate.stand_in()?) }
+        })?;
         // Anyone can name a gate, but only its maker knows what was shared through it.
         let is_by_maker = gates.iter().all(|(name, _)| name.maker == giver_node);
         let crossed = self.gain(&added, |_| self.as_let_out_elsewhere(giver, note, is_by_maker))?;
+        [&added, crossed.gates()].into_iter().for_each(meter);
         let host = self.local_peer().expect("an export is hosted");
         let judge = move |added: &Gates, now| match added.failure(now) {
             // It may be on its way back to its giver, who can restore it.
@@ -112,7 +122,9 @@ impl Cap {
             return judge(&added, host.vat.now());
         }
         let ((promise, resolver), waiter) = (Cap::promise(), host.clone());
+        let charge = tab.charge(WAIT_BYTES);
         let wait = async move {
+            let _charge = charge;
             let outcome = waiter.await_makers(&added).await.and_then(|()| judge(&added, waiter.vat.now()));
             resolver.resolve(outcome.unwrap_or_else(Cap::broken));
         };
@@ -124,7 +136,6 @@ impl Cap {
 impl Peer {
     /// Completes when each of `gates` is known to be open, or one is closed.
     async fn await_makers(self: &Arc<Self>, gates: &Gates) -> Result<()> {
-        let _counted = self.count_late_answer()?;
         let answered = async {
             loop {
                 let mut changes: Vec<_> = gates.changes().collect();

@@ -7,9 +7,9 @@ use async_task::Task;
 use event_listener::Event;
 use grano_proto::{
     Arrival, Declined, Described, Host, Import, Incoming, LinkId, Origin, PeerId, Promised, SessionId,
-    absent, prefetch,
+    WatchedSet, absent, prefetch,
 };
-use grano_wire::{Error, ExportId, ObjectId, PublicKey, Result, Signature, Time, VOUCH_DOMAIN};
+use grano_wire::{Error, ExportId, ObjectId, Result, Signature, Time, VOUCH_DOMAIN};
 use ptr_union::Union4;
 
 use crate::gate::Gate;
@@ -63,10 +63,6 @@ impl Host for Tables {
 
     fn sign(&self, domain: &str, message: &[u8]) -> Signature {
         self.secret.sign(domain, message)
-    }
-
-    fn verify(&self, key: &PublicKey, domain: &str, message: &[u8], signature: &Signature) -> bool {
-        key.verify(domain, message, signature)
     }
 
     fn vouch(&self, session: &Arc<Session>) -> Signature {
@@ -269,13 +265,16 @@ impl Host for Tables {
         session.local.spawn(answer).detach();
     }
 
-    fn watch(&mut self, cap: &Cap, (link, export): (LinkId, ExportId)) -> Option<Task<()>> {
-        let host = cap.hosted().filter(|_| !cap.gates().is_empty())?.1;
-        let (failure, vat) = (cap.when_broken(), host.vat.clone());
-        Some(host.spawn(async move {
+    fn gate_set(cap: &Cap) -> Option<u64> {
+        as_object(cap).map(|_| cap.gates().serial()).filter(|&serial| serial != 0)
+    }
+
+    fn watch(&mut self, cap: &Cap, set: WatchedSet) -> Task<()> {
+        let (failure, vat) = (cap.when_broken(), self.vat());
+        self.vat().spawn(async move {
             let error = failure.await;
-            vat.lock().gone(link, export, &error);
-        }))
+            vat.lock().gone(set, error);
+        })
     }
 
     #[inline]

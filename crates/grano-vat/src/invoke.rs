@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::ready;
 
 use grano_proto::Resource;
 use grano_wire::{Error, ErrorKind, Result};
@@ -10,8 +11,11 @@ use grano_wire::{Error, ErrorKind, Result};
 use crate::flat::contain_panic;
 use crate::mailbox::Cleared;
 use crate::model::{Call, Command, Method, Object, Peer};
-use crate::object::READ;
+use crate::object::{BACKLOGGED, READ};
 use crate::turn::{Context, Origin};
+
+/// State beyond this many bytes is charged separately.
+const USUAL_STATE: usize = 256;
 
 /// Counts a method that has started and not ended against its peer, however it ends.
 pub(crate) struct Running(Arc<Peer>, usize, Option<(Arc<Object>, Method)>);
@@ -22,11 +26,22 @@ impl Drop for Running {
     }
 }
 
+impl Running {
+    /// Charges for a method's state, beyond what every running method is taken to have.
+    fn charge_state(&mut self, bytes: usize) {
+        let extra = bytes.saturating_sub(USUAL_STATE);
+        if extra > 0 {
+            self.1 += extra;
+            self.0.vat.command(Command::Charge(self.0.clone(), Resource::RunningBytes, extra));
+        }
+    }
+}
+
 impl Peer {
-    /// Counts a method that answers later against [`Quotas::running_methods`](crate::Quotas), until the
-    /// result is dropped.
-    pub fn count_late_answer(self: &Arc<Self>) -> Result<impl Send + use<>> {
-        self.count_method(0, None, false)
+    /// Counts a method that answers later against [`Quotas::running_methods`](crate::Quotas), and the
+    /// `bytes` of its state against the budget, until the result is dropped.
+    pub fn count_late_answer(self: &Arc<Self>, bytes: usize) -> Result<impl Send + use<>> {
+        self.count_method(bytes, None, false)
     }
 
     fn count_method(
@@ -76,7 +91,8 @@ impl Cleared {
             contain_panic(|| responder.reply(Err(error)));
             return Some(object);
         };
-        turn.tally.inherited = responder.served_through();
+        (turn.tally.inherited, turn.tally.wants_reply) =
+            (responder.served_through(), responder.wants_reply());
         if turn.target.gates().is_revocable() {
             responder = turn.admit(&mut payload, responder);
         }
@@ -124,22 +140,31 @@ fn start_async(context: Context, object: &Arc<Object>, method: Method, call: Cal
             return false;
         }
     };
+    // A method that has its object to itself holds back the next one's start anyway.
+    let mut brake = context.brake().filter(|_| !method.exclusive);
+    let object = object.clone();
     let (first_poll, task) = peer.task(async move {
-        let running = running;
-        let (object, _) = running.2.as_ref().expect("it is a method");
+        let mut running = running;
         let mut turn = pin!(async {
-            if method.exclusive {
-                let mut servant = object.servant.write();
+            let (mut writer, reader);
+            let body = if method.exclusive {
+                writer = object.servant.write();
                 object.touch();
-                servant.as_mut()?.call_async_mut(call).await;
+                writer.as_mut()?.call_async_mut(call)
             } else {
-                let servant = object.servant.read();
+                reader = object.servant.read();
                 object.touch();
-                servant.as_ref()?.call_async(call).await;
-            }
+                reader.as_ref()?.call_async(call)
+            };
+            running.charge_state(size_of_val(&*body));
+            body.await;
             Some(())
         });
         poll_fn(|cx| {
+            // Others must not wait at the object for the sake of one caller's path.
+            if let Some(brake) = brake.as_mut().filter(|_| context.is_late() && !object.has(BACKLOGGED)) {
+                ready!(brake.poll(cx));
+            }
             let poll = context.enter(|| turn.as_mut().poll(cx));
             context.end_start();
             poll

@@ -16,6 +16,7 @@
 
 #![allow(clippy::result_large_err, reason = "a message that is refused is given back to its sender")]
 
+mod brake;
 mod cap;
 mod control;
 mod cycles;
@@ -58,7 +59,7 @@ pub use env::Env;
 pub use gate::{Gate, GateSpec, Gates, MAX_GATES};
 pub use grano_proto::{
     Accepted, Config, Cursor, LinkId, LinkStats, LinkStatus, Quotas, Stats, TICK, Transmit, Urgency, Waits,
-    rules,
+    effort, rules,
 };
 pub use grano_wire as wire;
 pub use grano_wire::{

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use grano_proto::effort::touch;
 use grano_proto::rules::{Rule, mark};
 use grano_proto::{JAM_DEPTH, LinkId, PeerId, Resource, Verdict, WINDOW, absent};
 use grano_wire::{Error, ObjectId, Result, Time, TraceContext};
@@ -42,10 +43,9 @@ impl Delivery {
         (sender, self.object().id())
     }
 
-    #[inline]
-    fn is_call(&self) -> bool {
+    fn may_be_shed(&self) -> bool {
         match &self.source {
-            Source::Remote(_, receipt) => receipt.is_call,
+            Source::Remote(_, receipt) => receipt.is_call && !receipt.was_parked,
             Source::Local { responder, .. } => responder.wants_reply(),
         }
     }
@@ -64,10 +64,13 @@ impl Delivery {
     }
 }
 
-/// Nobody would hear that a one-way message was shed, so only calls are. The others are held back at the sender.
+/// Whether a queue had been stuck for long when a call arrived. So a burst is never refused, however long it takes.
+///
+/// Nobody would hear that a one-way message was shed, so those are held back at the sender.
 #[inline]
-fn is_jammed(queue: &VecDeque<Delivery>, newcomer: &Delivery, now: Duration, limit: Duration) -> bool {
-    queue.get(JAM_DEPTH).is_some_and(|old| now.saturating_sub(old.arrived) > limit) && newcomer.is_call()
+fn is_jammed(queue: &VecDeque<Delivery>, newcomer: &Delivery, limit: Duration) -> bool {
+    queue.get(JAM_DEPTH).is_some_and(|old| newcomer.arrived.saturating_sub(old.arrived) > limit)
+        && newcomer.may_be_shed()
 }
 
 fn jammed() -> Error {
@@ -164,6 +167,7 @@ impl Mailbox {
     /// Gives the messages that were set aside another chance. They are older than any others for their objects.
     pub fn put_back(&mut self) {
         (self.awaits_lease, self.has_yielded, self.aside_lanes) = Default::default();
+        touch(self.aside.len());
         while let Some(delivery) = self.aside.pop_back() {
             let object = delivery.object().id();
             self.backlog_for(&delivery).messages.push_front(delivery);
@@ -176,12 +180,12 @@ impl Tables {
     /// Queues a message that has been charged to its peer.
     #[inline]
     pub(crate) fn post(&mut self, peer: PeerId, delivery: Delivery) {
-        let (limit, now) = (self.queue_delay, self.awake);
+        let limit = self.queue_delay;
         if self.tenant(peer).mailbox.queue.capacity() == 0 {
             self.tenant(peer).mailbox.queue = self.spare_queues.pop().unwrap_or_default();
         }
         let mailbox = &mut self.tenant(peer).mailbox;
-        if is_jammed(&mailbox.queue, &delivery, now, limit) {
+        if is_jammed(&mailbox.queue, &delivery, limit) {
             self.refused.push_back((peer, delivery, jammed()));
             return self.env.wake();
         }
@@ -339,7 +343,7 @@ impl Deliver for State {
 /// The next message if its object is free, and how many are behind it. If not, it joins the object's backlog.
 #[inline]
 fn next_free(state: &mut State, peer: PeerId) -> Option<(Delivery, usize)> {
-    let (limit, awake) = (state.host.queue_delay, state.host.awake);
+    let limit = state.host.queue_delay;
     let mailbox = &mut state.host.tenant(peer).mailbox;
     mailbox.backlog_next = !mailbox.backlog_next;
     if !mailbox.resumed.is_empty() && (mailbox.backlog_next || mailbox.queue.is_empty()) {
@@ -355,7 +359,7 @@ fn next_free(state: &mut State, peer: PeerId) -> Option<(Delivery, usize)> {
         return Some((delivery, mailbox.queue.len()));
     }
     let backlog = mailbox.backlogs.get(&delivery.object().id()).filter(|backlog| !backlog.was_paused);
-    if backlog.is_some_and(|backlog| is_jammed(&backlog.messages, &delivery, awake, limit)) {
+    if backlog.is_some_and(|backlog| is_jammed(&backlog.messages, &delivery, limit)) {
         state.refuse(peer, delivery, Some(jammed()));
         return None;
     }

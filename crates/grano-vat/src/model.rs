@@ -12,7 +12,9 @@ use std::time::{Duration, Instant};
 use async_task::{Runnable, Task};
 use crossbeam_queue::SegQueue;
 use event_listener::Event;
-use grano_proto::{Config, Declined, Endpoint, HoldId, Import, Outward, PeerId, Receipt, SessionId, WatchId};
+use grano_proto::{
+    Config, Declined, Endpoint, HoldId, Import, Outward, PeerId, Receipt, Resource, SessionId, WatchId,
+};
 use grano_wire::{
     Contact, Error, ExportId, GateName, Identity, Note, ObjectId, PublicKey, Result, SecretKey, Signature,
     Time, TraceContext,
@@ -519,6 +521,8 @@ pub struct Vat {
     /// The gates that other nodes know of, whoever made them.
     pub(crate) gate_names: Mutex<BTreeMap<GateName, Weak<Gate>>>,
     pub(crate) is_halted: AtomicBool,
+    /// Only then is it worth asking the tables whether a method should wait. See `brake`.
+    pub(crate) is_short_of_reply_room: AtomicBool,
     /// Its copies, besides this and the tables', count the promises that a shutdown has to wait for.
     pub(crate) unsent: Arc<()>,
 }
@@ -546,9 +550,10 @@ pub struct Tables {
     /// Peers whose messages wait for a throttle or a ledger's lease, and when the first of them may go on.
     pub(crate) sleepers: BTreeSet<PeerId>,
     pub(crate) next_wake: Time,
+    /// Jobs since the last slow one.
     pub(crate) step: usize,
+    pub(crate) did_chores_last: bool,
     pub(crate) running: usize,
-    pub(crate) queued_tasks: usize,
     /// How long the process has been awake, as of `last_seen`. Queues do not age while it stands still.
     pub(crate) awake: Duration,
     pub(crate) last_seen: Time,
@@ -575,7 +580,9 @@ pub(crate) enum Command {
     Dispose(PeerId, Box<dyn Send>),
     /// An async method or a late answer has ended, with this many bytes of arguments.
     MethodEnded(Arc<Peer>, usize, Option<(Arc<Object>, Method)>),
-    Refund(Arc<Peer>, usize),
+    /// For what is taken where the lock may be held, and cannot be refused.
+    Charge(Arc<Peer>, Resource, usize),
+    Refund(Arc<Peer>, Resource, usize),
     Unpause(Arc<Object>),
     ForgetPeer(PeerId),
     Chore(Box<dyn FnOnce() + Send>),

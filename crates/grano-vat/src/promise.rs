@@ -185,7 +185,7 @@ impl Promise {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.0.vat.command(Command::Refund(self.0.clone(), self.1));
+        self.0.vat.command(Command::Refund(self.0.clone(), Resource::WaitingBytes, self.1));
     }
 }
 
@@ -199,7 +199,7 @@ impl Pending {
         if let Some(sender) = message.sender.as_ref().filter(|_| self.sent_bytes + cost > FREE_BYTES) {
             let mut state = sender.vat.lock();
             if !must_go {
-                state.accounts.admit(sender.id, Resource::WaitingBytes, self.sent_bytes)?;
+                state.accounts.admit_many(sender.id, Resource::WaitingBytes, cost, self.sent_bytes)?;
             }
             state.accounts.add(sender.id, Resource::WaitingBytes, cost);
             match self.charges.last_mut().filter(|last| Arc::ptr_eq(&last.0, sender)) {

@@ -2,7 +2,7 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Release;
+use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::task::{Context, Poll};
 
 use grano_proto::Declined;
@@ -212,7 +212,13 @@ impl Recipient {
                 let target = target.unwrap_or_else(|error| resolver.promise().after_failure(error));
                 resolver.resolve(target);
             }
-            Recipient::Remote(session, question) => session.vat.lock().answer(session.id, question, result),
+            Recipient::Remote(session, question) => {
+                let mut state = session.vat.lock();
+                state.answer(session.id, question, result);
+                if state.accounts.is_short_of_reply_room() {
+                    session.vat.is_short_of_reply_room.store(true, Relaxed);
+                }
+            }
             Recipient::Callback(on_reply) => on_reply(result),
             Recipient::Controlled(control) => control.finish(result),
             Recipient::Peer(peer) => {

@@ -22,8 +22,9 @@ const SLOW: Duration = Duration::from_millis(2);
 const EFFECTS_PER_JOB: usize = 16;
 const REMAINS_PER_JOB: usize = 64;
 const COMMANDS_PER_STEP: usize = 256;
-/// What a signature counts as in a budget, so that a run of them does not keep output waiting.
-const CHECK_WEIGHT: usize = 8;
+const STEPS_PER_SLOW_JOB: usize = 128;
+/// What a signature or a slice counts as in a budget, so that a run of them does not keep output waiting.
+const HEAVY_JOB: usize = 8;
 
 enum Work {
     Turn(Cleared),
@@ -37,6 +38,8 @@ enum Job {
     Check(Box<Check>),
     /// Something was done under the lock.
     Done,
+    /// So was a slice of long work.
+    Slice,
 }
 
 /// What a job leaves for the next hold of the lock.
@@ -74,7 +77,8 @@ impl Vat {
             || !effects.is_empty()
             || !refused.is_empty()
             || state.has_checks()
-            || state.has_sweeps()
+            || state.has_chores()
+            || state.has_slow_checks()
             || *next_wake != Time::NEVER && self.now() >= *next_wake
     }
 
@@ -108,6 +112,7 @@ impl Vat {
             done += 1;
             match job {
                 Job::Done => {}
+                Job::Slice => done += HEAVY_JOB,
                 Job::Tenant(peer, work) => {
                     let was_slow = state.host.tenant(peer).was_slow;
                     drop(state);
@@ -118,9 +123,7 @@ impl Vat {
                     finished = Some(Finished::Tenant { peer, began: now, turn: work.run(), link });
                 }
                 Job::Effects => {
-                    // Effects wake tasks, and must not do so faster than those can run.
-                    let most = if state.host.queued_tasks < EFFECTS_PER_JOB { EFFECTS_PER_JOB } else { 1 };
-                    let count = state.host.effects.len().min(most);
+                    let count = state.host.effects.len().min(EFFECTS_PER_JOB);
                     effects.extend(state.host.effects.drain(..count));
                     drop(state);
                     done += count - 1;
@@ -128,8 +131,8 @@ impl Vat {
                 }
                 Job::Check(check) => {
                     drop(state);
-                    let is_signed = check.key.verify(Check::DOMAIN, &check.root, &check.signature);
-                    (done, finished) = (done + CHECK_WEIGHT, Some(Finished::Check(check, is_signed)));
+                    let is_signed = check.key.verify(check.domain(), &check.message, &check.signature);
+                    (done, finished) = (done + HEAVY_JOB, Some(Finished::Check(check, is_signed)));
                 }
             }
         }
@@ -171,28 +174,39 @@ fn next_urgent_job(state: &mut State, now: Time) -> Option<Job> {
 fn next_job(state: &mut State, now: Time) -> Option<Job> {
     state.host.step += 1;
     let step = state.host.step;
-    let chore = |state: &mut State| {
+    let effects = |state: &mut State| {
         if let Some((peer, delivery, error)) = state.host.refused.pop_front() {
             state.refuse(peer, delivery, Some(error));
-            Some(Job::Done)
-        } else if state.has_sweeps() && (step.is_multiple_of(64) || state.host.effects.is_empty()) {
-            state.sweep();
-            Some(Job::Done)
-        } else {
-            (!state.host.effects.is_empty()).then_some(Job::Effects)
+            return Some(Job::Done);
         }
+        (!state.host.effects.is_empty()).then_some(Job::Effects)
     };
-    match step % 4 {
-        0 => {
-            chore(state).or_else(|| next_tenant_job(state, ALL, now)).or_else(|| next_urgent_job(state, now))
-        }
-        2 => {
-            next_tenant_job(state, ALL, now).or_else(|| next_urgent_job(state, now)).or_else(|| chore(state))
-        }
-        _ => {
-            next_urgent_job(state, now).or_else(|| next_tenant_job(state, ALL, now)).or_else(|| chore(state))
-        }
+    let tenants = |state: &mut State| next_tenant_job(state, ALL, now);
+    let urgent = |state: &mut State| next_urgent_job(state, now);
+    let job = match step % 4 {
+        _ if step >= STEPS_PER_SLOW_JOB => next_slow_job(state)
+            .or_else(|| effects(state))
+            .or_else(|| tenants(state))
+            .or_else(|| urgent(state)),
+        0 => effects(state).or_else(|| tenants(state)).or_else(|| urgent(state)),
+        2 => tenants(state).or_else(|| urgent(state)).or_else(|| effects(state)),
+        _ => urgent(state).or_else(|| tenants(state)).or_else(|| effects(state)),
+    };
+    job.or_else(|| next_slow_job(state))
+}
+
+/// Work that grows with the data. It is done when there is no other, and now and then even if there is.
+fn next_slow_job(state: &mut State) -> Option<Job> {
+    state.host.step %= 4;
+    if state.has_slow_checks() && (state.host.did_chores_last || !state.has_chores()) {
+        state.host.did_chores_last = false;
+        return Some(state.next_slow_check().map(Box::new).map_or(Job::Slice, Job::Check));
     }
+    state.has_chores().then(|| {
+        state.host.did_chores_last = true;
+        state.do_chores();
+        Job::Slice
+    })
 }
 
 #[inline]
@@ -239,11 +253,7 @@ fn next_tenant_job(state: &mut State, line: usize, now: Time) -> Option<Job> {
                 tenant.mailbox.throttle.iter_mut().for_each(|(gap, due)| *due = now + *gap);
                 Work::Turn(cleared)
             }
-            1 => {
-                let task = tenant.tasks.pop_front().expect("just seen");
-                state.host.queued_tasks -= 1;
-                Work::Task(task)
-            }
+            1 => Work::Task(tenant.tasks.pop_front().expect("just seen")),
             _ => {
                 Work::Dispose(tenant.remains.split_off(tenant.remains.len().saturating_sub(REMAINS_PER_JOB)))
             }
@@ -371,7 +381,6 @@ impl Links<'_> {
                 Command::Task(None, task) => self.host.push(Effect::Chore(Box::new(move || _ = task.run()))),
                 Command::Task(Some(peer), task) => {
                     self.host.tenant(peer).tasks.push_back(task);
-                    self.host.queued_tasks += 1;
                     self.host.list(peer);
                 }
                 Command::Dispose(peer, remains) => {
@@ -385,7 +394,8 @@ impl Links<'_> {
                         self.host.release(&object, if method.exclusive { BUSY } else { READ });
                     }
                 }
-                Command::Refund(peer, bytes) => self.accounts.sub(peer.id, Resource::WaitingBytes, bytes),
+                Command::Charge(peer, resource, count) => self.accounts.add(peer.id, resource, count),
+                Command::Refund(peer, resource, count) => self.accounts.sub(peer.id, resource, count),
                 Command::Unpause(object) => self.host.release(&object, PAUSED),
                 Command::ForgetPeer(peer) => {
                     self.unlist_peer(peer);

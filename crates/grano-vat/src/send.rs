@@ -171,7 +171,7 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
     } else {
         state
             .accounts
-            .admit(host.id, Resource::InboxBytes, 0)
+            .admit_many(host.id, Resource::InboxBytes, payload.cost(), 0)
             .or_else(|e| if must_go { Ok(()) } else { Err(e) })
     };
     if let Err(error) = admitted {

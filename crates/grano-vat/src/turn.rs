@@ -4,11 +4,11 @@ use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::future::{pending, poll_fn};
-use std::pin::pin;
+use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock};
-use std::task::Poll;
+use std::task::ready;
 use std::time::Instant;
 
 use event_listener::Event;
@@ -16,6 +16,7 @@ use grano_proto::rules::{Rule, mark};
 use grano_proto::{absent, withdrawn};
 use grano_wire::{Error, ObjectId, PublicKey, Result, TraceContext};
 
+use crate::brake::Brake;
 use crate::gate::{Gate, Gates};
 use crate::model::{
     Cap, Control, Kind, Membrane, Message, Payload, Peer, Promise, Recipient, Responder, Session,
@@ -47,6 +48,7 @@ pub(crate) struct Tally {
     sent: AtomicU32,
     /// Its result will be judged by its gates.
     has_exit: bool,
+    pub wants_reply: bool,
     /// Its synchronous part is over.
     is_late: AtomicBool,
     has_closed_own_gate: AtomicBool,
@@ -90,6 +92,7 @@ impl Tally {
             number: self.number.load(Relaxed).into(),
             sent: self.sent.load(Relaxed).into(),
             has_exit: self.has_exit,
+            wants_reply: self.wants_reply,
             is_late: true.into(),
             has_closed_own_gate: self.has_closed_own_gate.load(Relaxed).into(),
         }
@@ -139,6 +142,18 @@ impl Context {
     /// The method has come to a wait.
     pub fn end_start(&self) {
         self.tally().into_iter().for_each(|tally| tally.is_late.store(true, Relaxed));
+    }
+
+    pub fn is_late(&self) -> bool {
+        self.tally().is_some_and(|tally| tally.is_late.load(Relaxed))
+    }
+
+    /// Present for a call from another node.
+    pub fn brake(&self) -> Option<Brake> {
+        match &self.turn()?.origin {
+            Origin::Remote(session, Some(_), _) => Some(Brake::new(session)),
+            _ => None,
+        }
     }
 
     #[inline]
@@ -271,7 +286,14 @@ pub fn spawn_late(future: impl Future<Output = ()> + Send + 'static) {
         gates: gates.clone(),
         tally: tally.for_later(),
     });
-    peer.spawn_in(Context::Late(late.expect("a method is running")), future).detach();
+    let (mut brake, mut future) = (with(|context| context?.brake()), Box::pin(future));
+    let braked = poll_fn(move |cx| {
+        if let Some(brake) = &mut brake {
+            ready!(brake.poll(cx));
+        }
+        future.as_mut().poll(cx)
+    });
+    peer.spawn_in(Context::Late(late.expect("a method is running")), braked).detach();
 }
 
 /// A number that only the call being served has. All code outside calls shares one.
@@ -307,8 +329,7 @@ pub fn caller_gone() -> impl Future<Output = Error> + Send + use<> {
     let lost = with_turn(|turn| {
         turn.tally.has_exit.then(|| Box::pin(access_lost(&turn.target, turn.tally.number())))
     });
-    let gone = caller_left();
-    async move { either(gone, when_some(lost)).await }
+    either(caller_left(), when_some(lost))
 }
 
 fn access_lost(target: &Cap, call: u64) -> impl Future<Output = Error> + Send + use<> {
@@ -322,26 +343,33 @@ fn access_lost(target: &Cap, call: u64) -> impl Future<Output = Error> + Send + 
 }
 
 fn caller_left() -> impl Future<Output = Error> + Send + use<> {
-    let (departure, peer, control) = with_turn(|turn| match &turn.origin {
-        Origin::Remote(session, question, departure) => {
-            let question = (*question)?;
-            Some((Some(departure.get_or_init(|| Departure::watch(session, question)).clone()), None, None))
-        }
-        Origin::Local(peer, control) => Some((None, peer.clone(), control.clone())),
-    })
-    .unwrap_or_default();
-    async move {
-        if let Some(departure) = departure {
-            return departure.wait().await;
-        }
-        let mut removed = pin!(when_some(peer.as_ref().map(|peer| peer.removed())));
-        let mut cancelled = pin!(when_some(control.as_ref().map(|it| it.until(|state| state.is_cancelled))));
-        poll_fn(|cx| match removed.as_mut().poll(cx) {
-            Poll::Ready(()) => Poll::Ready(absent()),
-            Poll::Pending => cancelled.as_mut().poll(cx).map(|()| withdrawn()),
+    when_some(with_turn(|turn| -> Option<Pin<Box<dyn Future<Output = Error> + Send>>> {
+        Some(match &turn.origin {
+            _ if !turn.tally.wants_reply => return None,
+            Origin::Remote(session, question, departure) => {
+                let question = (*question)?;
+                let departure = departure.get_or_init(|| Departure::watch(session, question)).clone();
+                Box::pin(async move { departure.wait().await })
+            }
+            Origin::Local(caller, control) => {
+                Box::pin(neighbour_left([caller.clone(), turn.target.local_peer()], control.clone()))
+            }
         })
-        .await
-    }
+    }))
+}
+
+/// Between nodes, the removal of either peer would break the session.
+async fn neighbour_left([caller, host]: [Option<Arc<Peer>>; 2], control: Option<Arc<Control>>) -> Error {
+    let removed = async {
+        let [caller, host] = [&caller, &host].map(|peer| when_some(peer.as_ref().map(|peer| peer.removed())));
+        either(caller, host).await;
+        absent()
+    };
+    let cancelled = async {
+        when_some(control.as_ref().map(|it| it.until(|state| state.is_cancelled))).await;
+        withdrawn()
+    };
+    either(removed, cancelled).await
 }
 
 async fn when_some<T>(future: Option<impl Future<Output = T>>) -> T {

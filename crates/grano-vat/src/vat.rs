@@ -1,14 +1,14 @@
 //! One node: its lock, its queue of commands, its peers, and its end.
 
 use std::ops::{Deref, DerefMut};
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use async_task::Task;
 use crossbeam_queue::SegQueue;
 use event_listener::Event;
-use grano_proto::{Config, Endpoint};
+use grano_proto::{Config, Endpoint, effort};
 use grano_wire::{Contact, PublicKey, SecretKey, Time};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -59,8 +59,8 @@ impl Vat {
             sleepers: Default::default(),
             next_wake: Time::NEVER,
             step: 0,
+            did_chores_last: false,
             running: 0,
-            queued_tasks: 0,
             awake: Duration::ZERO,
             last_seen: env.now(),
             lenders: Vec::new(),
@@ -78,6 +78,7 @@ impl Vat {
             timers: Default::default(),
             gate_names: Mutex::default(),
             is_halted: false.into(),
+            is_short_of_reply_room: false.into(),
             unsent: unsent.clone(),
         })
     }
@@ -105,6 +106,7 @@ impl Vat {
 
     #[inline]
     pub(crate) fn lock(&self) -> Links<'_> {
+        effort::next_step();
         Links { _section: Section::locked(), state: self.state.lock() }
     }
 
@@ -212,9 +214,7 @@ impl Vat {
         state.obey(self);
         state.tick();
         state.host.wake_sleepers(true);
-        if state.has_sweeps() {
-            self.env.wake();
-        }
+        self.is_short_of_reply_room.store(state.accounts.is_short_of_reply_room(), Relaxed);
         drop(state);
         self.collect_cycles();
         self.timers.tick(self.now());

@@ -1,10 +1,11 @@
 //! Waiting for a condition.
 
 use std::future::poll_fn;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::task::Poll;
 
 use event_listener::{Event, EventListener};
+pub(crate) use futures_lite::future::or as either;
 
 use crate::flat::Section;
 
@@ -31,14 +32,4 @@ pub(crate) async fn any(changes: &mut [EventListener]) {
         false => Poll::Pending,
     })
     .await;
-}
-
-/// The output of whichever is ready first.
-pub(crate) async fn either<T>(one: impl Future<Output = T>, other: impl Future<Output = T>) -> T {
-    let (mut one, mut other) = (pin!(one), pin!(other));
-    poll_fn(|cx| match one.as_mut().poll(cx) {
-        Poll::Pending => other.as_mut().poll(cx),
-        ready => ready,
-    })
-    .await
 }

@@ -14,6 +14,9 @@ pub const VERSION: u16 = 3;
 /// The most bytes in one packet.
 pub const MAX_BATCH: usize = 16 << 20;
 
+/// The most frames and references in one batch, together. It bounds the work that one packet brings.
+pub const MAX_WEIGHT: usize = 32_768;
+
 /// What each side of a connection says first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello<'a> {

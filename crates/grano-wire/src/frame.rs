@@ -81,6 +81,8 @@ pub enum Frame<'a> {
     Close { hold: u64, fault: Fault<'a> },
     /// Nothing more starts through the gate here. It also acknowledges a Close. Ordered.
     Unhold { hold: u64 },
+    /// For one more tick, half a window of a session's messages has waited for its host.
+    Full { session: Pair },
 }
 
 impl Frame<'_> {
@@ -100,6 +102,7 @@ impl Frame<'_> {
                 | Hold { .. }
                 | Open { .. }
                 | Close { .. }
+                | Full { .. }
         )
     }
 }

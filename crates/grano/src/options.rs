@@ -4,7 +4,6 @@ use std::cell::RefCell;
 use std::fmt;
 use std::future::poll_fn;
 use std::panic::{RefUnwindSafe, UnwindSafe};
-use std::pin::pin;
 use std::sync::{Arc, LazyLock, Weak};
 use std::time::{Duration, Instant};
 
@@ -173,14 +172,12 @@ pub fn trace_context() -> Option<TraceContext> {
 /// Keeps the present trace context for a future that will run elsewhere.
 pub(crate) fn in_this_trace<T>(future: impl Future<Output = T>) -> impl Future<Output = T> {
     let traced = trace_context().map(|trace| CallOptions::new().trace(trace));
-    async move {
-        let mut future = pin!(future);
-        poll_fn(|context| match traced {
-            Some(options) => options.enter(|| future.as_mut().poll(context)).0,
-            None => future.as_mut().poll(context),
-        })
-        .await
-    }
+    // An async block would keep room for it twice.
+    let mut future = Box::pin(future);
+    poll_fn(move |context| match traced {
+        Some(options) => options.enter(|| future.as_mut().poll(context)).0,
+        None => future.as_mut().poll(context),
+    })
 }
 
 fn current() -> Options {

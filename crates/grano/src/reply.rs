@@ -112,6 +112,14 @@ impl<R> Reply<R> {
         matches!(self.source, Source::Future(_))
     }
 
+    /// The bytes that this code takes.
+    pub(crate) fn size(&mut self) -> usize {
+        match &mut self.source {
+            Source::Call(_) => 0,
+            Source::Future(future) => size_of_val(&**future.get_mut()),
+        }
+    }
+
     fn from_future(future: impl Future<Output = Result<Payload>> + Send + 'static) -> Self {
         Self { source: Source::Future(SyncWrapper::new(Box::pin(future))), result: PhantomData }
     }

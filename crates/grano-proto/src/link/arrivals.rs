@@ -11,13 +11,20 @@ const MAX_RUNS: usize = 64;
 /// What the record of an early batch takes, besides its bytes.
 const EARLY_COST: usize = 64;
 
-/// What is left to do for a batch that came before an earlier one.
+/// What is left to do for a batch that came before an earlier one, or that waits for its vouches to be checked.
 pub struct Early {
     pub stamp: Heard,
     /// The whole packet, if any of its frames have yet to take effect.
     pub packet: Vec<u8>,
     /// The first of its unordered frames that was put off.
-    pub resume: Option<usize>,
+    pub resume: Option<Resume>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Resume {
+    pub frame: usize,
+    /// Otherwise it waits for every earlier batch.
+    pub awaits_vouches: bool,
 }
 
 impl Early {
@@ -35,7 +42,7 @@ pub struct Arrivals {
     pub digest: u64,
     early: BTreeMap<u64, Early>,
     /// Those of them in which unordered frames were put off.
-    pub unfinished: BTreeSet<u64>,
+    unfinished: BTreeSet<u64>,
 }
 
 impl Arrivals {
@@ -61,8 +68,7 @@ impl Arrivals {
     /// Records a batch whose unordered frames have taken effect.
     pub fn insert(&mut self, number: u64, hash: u64, early: Option<Early>) {
         self.digest ^= hash;
-        self.unfinished.extend(early.as_ref().and_then(|early| early.resume).map(|_| number));
-        self.early.extend(early.map(|early| (number, early)));
+        early.into_iter().for_each(|early| self.keep(number, early));
         let place = self.beyond.partition_point(|run| run.last < number);
         self.beyond.insert(place, Run { first: number, last: number });
         self.beyond.dedup_by(|later, earlier| {
@@ -83,8 +89,23 @@ impl Arrivals {
         }
     }
 
-    /// The next batch, if it came early.
-    pub fn take_next(&mut self) -> Option<Early> {
-        self.early.remove(&(self.through + 1))
+    pub fn keep(&mut self, number: u64, early: Early) {
+        match early.resume {
+            Some(_) => self.unfinished.insert(number),
+            None => self.unfinished.remove(&number),
+        };
+        self.early.insert(number, early);
+    }
+
+    /// [`Self::keep`] must follow, unless all its unordered frames had run.
+    pub fn take(&mut self, number: u64) -> Option<Early> {
+        self.early.remove(&number)
+    }
+
+    /// The next batch, if it is here and waits for no vouch.
+    #[inline]
+    pub fn next(&self) -> Option<&Early> {
+        let next = self.early.first_key_value().filter(|(number, _)| **number == self.through + 1);
+        next.map(|(_, early)| early).filter(|early| !early.resume.is_some_and(|it| it.awaits_vouches))
     }
 }

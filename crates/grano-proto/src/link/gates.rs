@@ -6,13 +6,22 @@ use grano_wire::{Error, Time};
 
 use crate::gatekeeper::Gatekeeper;
 use crate::slab::{Hasher, Map};
+use crate::tab::{Charge, Tab};
 
 /// About what a hold or a loan takes, with its gate and its task.
 const ROW_BYTES: usize = 1536;
+/// About what a gate takes while nobody uses it.
+const GATE_BYTES: usize = 896;
+
+pub struct Hold<G: Gatekeeper> {
+    pub gate: G::Held,
+    /// Anyone can name a gate, so its maker pays only once it has owned up to it.
+    pub charge: Option<Charge>,
+}
 
 /// Their gates that we enforce.
 pub struct Holds<G: Gatekeeper> {
-    pub rows: Map<u64, G::Held>,
+    pub rows: Map<u64, Hold<G>>,
     /// Present while there are rows.
     pub term: Option<G::Term>,
 }
@@ -36,11 +45,14 @@ pub struct Gates<G: Gatekeeper> {
     pub loans: Loans<G>,
     /// Gates that were named on this link, and until when they may be asked for.
     pub kept: VecDeque<(Time, G::Gate)>,
+    /// Gates that are held on the other side's word, which its next certificates are likely to name too.
+    pub named: VecDeque<(Time, G::Gate)>,
+    pub tab: Tab,
 }
 
 impl<G: Gatekeeper> Gates<G> {
     pub fn new(hasher: &Hasher) -> Self {
-        let (unwritten, first_term_ends, closing, kept) = Default::default();
+        let (unwritten, first_term_ends, closing, kept, named, tab) = Default::default();
         Gates {
             holds: Holds { rows: Map::with_hasher(hasher.clone()), term: None },
             loans: Loans {
@@ -51,6 +63,8 @@ impl<G: Gatekeeper> Gates<G> {
                 closing,
             },
             kept,
+            named,
+            tab,
         }
     }
 
@@ -59,6 +73,14 @@ impl<G: Gatekeeper> Gates<G> {
     }
 
     pub fn bytes(&self) -> usize {
-        self.len() * ROW_BYTES + self.kept.len() * size_of::<(Time, G::Gate)>()
+        let kept = self.kept.len() * size_of::<(Time, G::Gate)>() + self.named.len() * GATE_BYTES;
+        self.loans.rows.len() * ROW_BYTES + kept + self.tab.bytes()
+    }
+
+    /// The hold that its maker has just said is open.
+    pub fn opened(&mut self, hold: u64) -> Option<&G::Held> {
+        let row = self.holds.rows.get_mut(&hold)?;
+        row.charge.get_or_insert_with(|| self.tab.charge(ROW_BYTES));
+        Some(&row.gate)
     }
 }

@@ -1,10 +1,10 @@
 //! Messages that cannot move yet: ours that wait for credit, and theirs that wait for a predecessor.
 
-use std::collections::VecDeque;
-use std::time::Duration;
+use std::ops::RangeInclusive;
 
 use grano_wire::{After, CallOptions, ExportId, Payload, Time};
 
+use crate::effort::Deque;
 use crate::gatekeeper::{Arrival, Change};
 use crate::host::{Host, Receipt};
 use crate::ids::{Import, Lane, LinkId, SessionId};
@@ -21,12 +21,14 @@ pub struct Outgoing<H: Host> {
 }
 
 pub enum Waiter<H: Host> {
-    /// It owns its target, so that no release overtakes it. `since` is on [`Link::served`](super::Link).
-    Message { message: Outgoing<H>, _target: H::Cap, since: Duration },
+    /// It owns its target, so that no release overtakes it. `since` is on its session's `full_ticks`.
+    Message { message: Outgoing<H>, _target: H::Cap, since: u32 },
     /// The object was passed on as a promise, which is resolved once the messages before this have gone.
     Pass { link: LinkId, promise: ExportId },
     /// The same, for a peer on this node.
     HandOver(Box<HandOver<H>>),
+    /// A cancelled call. It is never first.
+    Withdrawn,
 }
 
 /// An import on its way to a peer on this node.
@@ -40,7 +42,8 @@ pub struct HandOver<H: Host> {
 
 /// A lane on the sending side, while anything in it waits here or at its object.
 pub struct Queue<H: Host> {
-    pub waiters: VecDeque<Waiter<H>>,
+    /// In the order of the link's numbers.
+    pub waiters: Deque<(u64, Waiter<H>)>,
     /// How much waits at the object.
     pub backlog: usize,
     /// The number of a large message that is going out in chunks, ahead of the waiters.
@@ -51,7 +54,7 @@ pub struct Queue<H: Host> {
 
 impl<H: Host> Default for Queue<H> {
     fn default() -> Self {
-        Queue { waiters: VecDeque::new(), backlog: 0, uploading: None, has_turn: false }
+        Queue { waiters: Deque::default(), backlog: 0, uploading: None, has_turn: false }
     }
 }
 
@@ -60,13 +63,32 @@ impl<H: Host> Queue<H> {
         self.uploading.is_some() || !self.waiters.is_empty()
     }
 
-    /// Whether a message with a lower number has yet to be written.
+    /// Whether anything with a lower number has yet to be written.
     pub fn has_before(&self, number: u64) -> bool {
-        let first = self.waiters.iter().find_map(|waiter| match waiter {
-            Waiter::Message { message, .. } => Some(message.number),
-            _ => None,
-        });
-        self.uploading.or(first).is_some_and(|first| first < number)
+        self.uploading.or(self.waiters.front().map(|(first, _)| *first)).is_some_and(|first| first < number)
+    }
+
+    pub fn pop(&mut self) -> Option<Waiter<H>> {
+        let (_, waiter) = self.waiters.pop_front()?;
+        self.skip_withdrawn();
+        Some(waiter)
+    }
+
+    pub fn withdraw(&mut self, number: u64) -> Option<Waiter<H>> {
+        let place = self.waiters.binary_search_by_key(&number, |(number, _)| *number).ok()?;
+        let waiter = std::mem::replace(&mut self.waiters[place].1, Waiter::Withdrawn);
+        self.skip_withdrawn();
+        Some(waiter)
+    }
+
+    fn skip_withdrawn(&mut self) {
+        let is_withdrawn = |(_, waiter): &mut (u64, Waiter<H>)| matches!(waiter, Waiter::Withdrawn);
+        while self
+            .waiters
+            .pop_front_if(is_withdrawn)
+            .or_else(|| self.waiters.pop_back_if(is_withdrawn))
+            .is_some()
+        {}
     }
 }
 
@@ -86,6 +108,13 @@ pub enum Line {
 }
 
 impl Line {
+    /// All of a session's lines, in a sorted table.
+    pub fn of(session: u32) -> [RangeInclusive<Line>; 2] {
+        let (first, last) = Lane::of(session).into_inner();
+        let answer = |question| Line::Answer { session, question };
+        [answer(0)..=answer(u64::MAX), Line::Object(first)..=Line::Object(last)]
+    }
+
     pub fn session(self) -> u32 {
         match self {
             Line::Answer { session, .. } | Line::Object(Lane { session, .. }) => session,

@@ -2,12 +2,14 @@
 
 use std::collections::VecDeque;
 
-use grano_wire::{Acknowledgement, After, Bytes, Certificate, Frame, Malformed, Run, each, encode, put};
+use grano_wire::{Acknowledgement, After, Bytes, Frame, Malformed, Run, each, put};
 
 use crate::rules::Rule;
 
 /// A batch takes no further frame once it is this long.
 const BATCH_BYTES: usize = 60 << 10;
+/// Or once it has this many frames and references. One more message keeps it within [`grano_wire::MAX_WEIGHT`].
+const BATCH_WEIGHT: usize = 4096;
 /// A prompt acknowledgement is asked for each time this much has been sealed.
 const PROMPT_BYTES: usize = 256 << 10;
 
@@ -50,6 +52,7 @@ pub struct Draft {
     pub ordered: Vec<u8>,
     pub certificates: Vec<u8>,
     pub certificate_count: u32,
+    pub weight: usize,
     pub is_hand_off: bool,
 }
 
@@ -97,6 +100,13 @@ impl Log {
     #[inline]
     pub fn prepare(&mut self, frame: &Frame<'_>) {
         put(frame, &mut self.open.frames);
+        self.weigh(1);
+    }
+
+    /// Counts the references of the frame that is written next.
+    #[inline]
+    pub fn weigh(&mut self, count: usize) {
+        self.open.weight += count;
     }
 
     /// Writes an unordered frame into the next batch to be sealed, and returns that batch's number.
@@ -112,8 +122,8 @@ impl Log {
     }
 
     /// Returns its index in the open batch.
-    pub fn add_certificate(&mut self, certificate: &Certificate<'_>) -> u32 {
-        put(&Bytes::from(&encode(certificate)[..]), &mut self.open.certificates);
+    pub fn add_certificate(&mut self, certificate: &[u8]) -> u32 {
+        put(&Bytes::from(certificate), &mut self.open.certificates);
         self.open.certificate_count += 1;
         self.open.certificate_count - 1
     }
@@ -123,7 +133,8 @@ impl Log {
     pub fn write(&mut self, frame: &Frame<'_>, is_ordered: bool) -> After {
         let number = self.open_number();
         put(frame, if is_ordered { &mut self.open.ordered } else { &mut self.open.frames });
-        if self.open.len() >= BATCH_BYTES {
+        self.weigh(1);
+        if self.open.len() >= BATCH_BYTES || self.open.weight >= BATCH_WEIGHT {
             self.backlog += self.open.len();
             self.full.push_back(std::mem::take(&mut self.open));
         }
@@ -165,13 +176,14 @@ impl Log {
             self.unprompted = 0;
         }
         if full.is_none() {
-            let Draft { frames, ordered, certificates, certificate_count, is_hand_off } = &mut self.open;
+            let Draft { frames, ordered, certificates, certificate_count, weight, is_hand_off } =
+                &mut self.open;
             for buffer in [frames, ordered, certificates] {
                 buffer.clear();
                 // A thousand quiet links must not each keep the room for a full batch.
                 buffer.shrink_to(8 << 10);
             }
-            (*certificate_count, *is_hand_off) = (0, false);
+            (*certificate_count, *weight, *is_hand_off) = (0, 0, false);
         }
         self.backlog += batch.bytes.len();
         self.unacknowledged.push_back((batch.clone(), digest));

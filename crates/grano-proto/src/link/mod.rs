@@ -8,5 +8,7 @@ pub mod lanes;
 pub mod lease;
 pub mod log;
 pub mod names;
+pub mod order;
+pub mod rows;
 pub mod state;
 pub mod uploads;

@@ -23,10 +23,17 @@ struct Party {
     /// How many names the other side has for it.
     theirs: u32,
     ours: Option<OurName>,
-    /// It has signed that the other node speaks for it.
-    is_vouched: bool,
+    vouch: Vouch,
     /// It is in the queue of idle parties.
     is_listed: bool,
+}
+
+/// A remote peer's signed word that the other node speaks for it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Vouch {
+    Absent,
+    BeingChecked,
+    Good,
 }
 
 struct OurName {
@@ -77,12 +84,12 @@ impl Names {
     }
 
     pub fn is_vouched(&self, party: u32) -> bool {
-        self.parties[party].is_vouched
+        self.parties[party].vouch == Vouch::Good
     }
 
     /// The party with this key. Unless it is then held or named, [`Self::let_go`] must follow.
     pub fn intern(&mut self, key: PublicKey) -> u32 {
-        let party = || Party { key, uses: 0, theirs: 0, ours: None, is_vouched: false, is_listed: false };
+        let party = || Party { key, uses: 0, theirs: 0, ours: None, vouch: Vouch::Absent, is_listed: false };
         *self.by_key.entry(key).or_insert_with(|| self.parties.insert(party()).slot)
     }
 
@@ -178,8 +185,12 @@ impl Names {
         }
     }
 
-    pub fn set_vouched(&mut self, party: u32) {
-        self.parties[party].is_vouched = true;
+    pub fn vouch_mut(&mut self, party: u32) -> &mut Vouch {
+        &mut self.parties[party].vouch
+    }
+
+    pub fn find(&self, key: &PublicKey) -> Option<u32> {
+        self.by_key.get(key).copied()
     }
 
     pub fn unlearn(&mut self, name: u32, now: Time) {

@@ -1,11 +1,12 @@
 //! Everything that one link holds.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use grano_wire::{After, Error, ExportId, Note, ObjectId, PublicKey, Time};
+use grano_wire::{After, Error, ExportId, Note, ObjectId, PublicKey, Signature, Time};
 
 use crate::config::heartbeat;
+use crate::effort::{Deque, Sorted, SortedSet};
 use crate::host::Host;
 use crate::ids::{Lane, PeerId};
 use crate::link::arrivals::Arrivals;
@@ -15,15 +16,19 @@ use crate::link::lanes::{Backlog, Line, Parked, Queue};
 use crate::link::lease::{Lease, Terms};
 use crate::link::log::{Log, Urgency};
 use crate::link::names::Names;
+use crate::link::order::Order;
+use crate::link::rows::Rows;
 use crate::link::uploads::Uploads;
 use crate::rules::Rule;
 use crate::session::Parties;
 use crate::session::answers::Answer;
 use crate::session::exports::Exports;
 use crate::session::imports::Imports;
-use crate::session::questions::{ImportedPromise, Question};
-use crate::slab::{Hasher, Id, Map, trim};
+use crate::session::questions::{ImportedPromise, Question, Watch};
+use crate::slab::{Hasher, Id, Map};
 
+/// How long an ended link stays for the sake of its goodbye.
+const FAREWELL: Duration = Duration::from_secs(1);
 const MAX_HINTS: usize = 8;
 const MAX_HINT_BYTES: usize = 120;
 /// With this much output unacknowledged, new messages wait, and so do calls that would add replies.
@@ -40,6 +45,25 @@ pub struct Ending {
     /// When the other side can deliver no more.
     pub fence: Time,
     pub reported: Option<Time>,
+    /// Its sessions that have yet to be marked as ended. Nothing is delivered or sent in them meanwhile.
+    pub unmarked: Box<dyn ExactSizeIterator<Item = (Parties, u32)> + Send>,
+    /// Where telling its holders has got to, among the ended sessions.
+    pub unreported: Option<u32>,
+}
+
+/// Work that the other side's batches have left.
+pub enum Arrears {
+    Vouch(PublicKey, Signature),
+    /// The rest of a batch, whose vouches come before this.
+    Batch(u64),
+    /// Batches that are no longer early.
+    CatchUp,
+}
+
+/// What the holders of our exports wait to hear of.
+pub struct Watched<H: Host> {
+    pub exports: SortedSet<((PeerId, u64), ExportId)>,
+    pub sets: Sorted<(PeerId, u64), H::Watcher>,
 }
 
 /// How far our orderly shutdown has got on this link.
@@ -74,6 +98,8 @@ pub struct Link<H: Host> {
     pub urgency: Option<Urgency>,
     /// The next batch asks for an acknowledgement.
     pub wants_prompt: bool,
+    /// Their last batch that asked for one, until it has been taken in.
+    pub prompted: Option<u64>,
     /// Ticks for which releases and the like have waited for a batch.
     pub lazy_ticks: u8,
     /// The last batch with a message or a reply in it.
@@ -84,48 +110,61 @@ pub struct Link<H: Host> {
     pub names: Names,
     pub sessions: Map<Parties, u32>,
     /// Sessions that may have no rows left.
-    pub idle: Vec<u32>,
+    pub idle: Deque<u32>,
     pub empty_since: Time,
     /// Sessions that are no longer live, and still have rows.
-    pub ended: Vec<u32>,
+    pub ended: SortedSet<u32>,
+    /// Those of them that a chore is winding down.
+    pub winding_down: usize,
+    /// When some of them will have finished lingering.
+    pub lingering: SortedSet<Time>,
+    /// A chore is doing its upkeep.
+    pub is_tidying: bool,
     /// Sessions that we broke, oldest first, until the other side confirms it.
     pub unconfirmed: Map<Parties, VecDeque<u32>>,
     /// The unacknowledged batch that carries the latest Break or Broken between two peers.
     pub recent_breaks: Map<Parties, u64>,
+    pub break_order: Deque<(u64, Parties)>,
 
     pub exports: Exports<H::Packed>,
     pub imports: Imports,
     /// What came with those imports that have gone out through a membrane on another node than their host's.
-    pub notes: Map<ExportId, Note>,
-    pub questions: Map<u64, Question<H>>,
-    pub answers: Map<u64, Answer<H>>,
-    pub promises: Map<ExportId, ImportedPromise<H>>,
+    pub notes: Sorted<ExportId, Note>,
+    pub questions: Rows<u64, Question<H>>,
+    pub answers: Rows<u64, Answer<H>>,
+    pub promises: Rows<ExportId, ImportedPromise<H>>,
+    /// Where a search for those that nobody holds has got to.
+    pub promise_search: Option<u32>,
     /// Where a sweep of lingering exports has got to.
     pub sweep: Option<u32>,
-    /// What keeps the other side informed of our exports.
-    pub watched: Map<ExportId, H::Watcher>,
-    /// Who waits for one of our imports to break, with its session.
-    pub watching: BTreeMap<(ExportId, u64), (u32, H::Caller)>,
+    /// What tells the other side of our exported promises.
+    pub followers: Sorted<ExportId, H::Watcher>,
+    pub watched: Watched<H>,
+    pub watching: Rows<ExportId, Watch<H>>,
 
-    /// Where each lane's last message is. An entry matters only until that batch is acknowledged.
-    pub last_sent: Map<Lane, After>,
-    pub queues: Map<Lane, Queue<H>>,
+    pub order: Order,
+    pub queues: Sorted<Lane, Queue<H>>,
+    /// How many messages and passed references wait in those.
+    pub waiters: usize,
     /// For each session with waiting messages, the lanes that take turns at its credit.
-    pub rotations: Map<u32, VecDeque<ObjectId>>,
+    pub rotations: Sorted<u32, Deque<ObjectId>>,
     /// Lanes, or whole sessions, whose host has said that it is behind, and until when.
     pub behind: Map<(u32, Option<ObjectId>), Time>,
-    /// How long the other side has been answering while messages waited. An outage does not count.
-    pub served: Duration,
 
-    pub parked: Map<Line, VecDeque<Parked<H>>>,
-    /// Lines whose first message waits for a batch.
-    pub blocked: BTreeSet<Line>,
-    pub backlogs: Map<Lane, Backlog>,
+    pub parked: Sorted<Line, Deque<Parked<H>>>,
+    /// Lines whose first message waits for a batch, by that batch.
+    pub blocked: SortedSet<(u64, Line)>,
+    /// When the barriers in each line fail, and how many do then.
+    pub barriers: Sorted<(Time, Line), u32>,
+    pub backlogs: Sorted<Lane, Backlog>,
+    /// Sessions of which half a window may be waiting for the host.
+    pub full: SortedSet<u32>,
     /// Their messages that have arrived and not been delivered.
     pub undelivered: usize,
     /// Whom we have told since the last tick that we are behind.
     pub warned: BTreeSet<(u32, Option<ObjectId>)>,
     pub unsent_replies: Map<Lane, usize>,
+    pub unsent_reply_bytes: usize,
     /// Peers with calls that wait for their session's replies to leave.
     pub choked: BTreeSet<PeerId>,
     /// Calls below this number do not wait for that, because someone else has been let in behind them.
@@ -133,8 +172,7 @@ pub struct Link<H: Host> {
 
     /// Import rows that we keep until our certificates for them have expired.
     pub holds: VecDeque<(Time, u32)>,
-    /// Vouches that the batch being read has made us check.
-    pub vouches: usize,
+    pub arrears: Deque<Arrears>,
     pub spent: Spent,
     pub verified: Verified,
     pub gates: Gates<H>,
@@ -163,40 +201,50 @@ impl<H: Host> Link<H> {
             arrivals: Arrivals::default(),
             urgency: None,
             wants_prompt: false,
+            prompted: None,
             lazy_ticks: 0,
             last_message: 0,
             next_number: 0,
             uploads: Uploads::default(),
             names: Names::new(hasher.clone()),
             sessions: map(hasher),
-            idle: Vec::new(),
-            ended: Vec::new(),
+            idle: Deque::default(),
+            ended: SortedSet::default(),
+            winding_down: 0,
+            lingering: SortedSet::default(),
+            is_tidying: false,
             unconfirmed: map(hasher),
             recent_breaks: map(hasher),
+            break_order: Deque::default(),
             exports: Exports::new(hasher.clone()),
             imports: Imports::new(hasher.clone()),
-            notes: map(hasher),
-            questions: map(hasher),
-            answers: map(hasher),
-            promises: map(hasher),
+            notes: Sorted::default(),
+            questions: Rows::new(hasher),
+            answers: Rows::new(hasher),
+            promises: Rows::new(hasher),
+            promise_search: None,
             sweep: None,
-            watched: map(hasher),
-            watching: BTreeMap::new(),
-            last_sent: map(hasher),
-            queues: map(hasher),
-            rotations: map(hasher),
+            followers: Sorted::default(),
+            watched: Watched { exports: SortedSet::default(), sets: Sorted::default() },
+            watching: Rows::new(hasher),
+            order: Order::new(hasher),
+            queues: Sorted::default(),
+            waiters: 0,
+            rotations: Sorted::default(),
             behind: map(hasher),
-            served: Duration::ZERO,
-            parked: map(hasher),
-            blocked: BTreeSet::new(),
-            backlogs: map(hasher),
+            parked: Sorted::default(),
+            blocked: SortedSet::default(),
+            barriers: Sorted::default(),
+            backlogs: Sorted::default(),
+            full: SortedSet::default(),
             undelivered: 0,
             warned: BTreeSet::new(),
             unsent_replies: map(hasher),
+            unsent_reply_bytes: 0,
             choked: BTreeSet::new(),
             exempt: map(hasher),
             holds: VecDeque::new(),
-            vouches: 0,
+            arrears: Deque::default(),
             spent: Spent::new(hasher.clone()),
             verified: Verified::default(),
             gates: Gates::new(hasher),
@@ -208,9 +256,26 @@ impl<H: Host> Link<H> {
         self.ending.is_none()
     }
 
+    pub fn session_count(&self) -> usize {
+        self.sessions.len()
+            + self.ended.len()
+            + self.ending.as_ref().map_or(0, |ending| ending.unmarked.len())
+    }
+
     /// Whether no session or gate needs it.
     pub fn is_idle(&self) -> bool {
-        self.sessions.is_empty() && self.ended.is_empty() && self.gates.len() == 0
+        self.session_count() == 0 && self.gates.len() == 0
+    }
+
+    /// Whether it has ended, and nothing is left to tell, linger or keep.
+    pub fn is_over(&self, now: Time) -> bool {
+        let is_told =
+            |it: &Ending| it.reported.is_some_and(|at| now - at >= FAREWELL) && it.unreported.is_none();
+        self.ending.as_ref().is_some_and(is_told)
+            && self.winding_down == 0
+            && self.exports.is_empty()
+            && self.gates.kept.is_empty()
+            && self.gates.loans.rows.is_empty()
     }
 
     pub fn is_fenced(&self) -> bool {
@@ -262,26 +327,21 @@ impl<H: Host> Link<H> {
     /// Where a lane's last message is, if it may not have been taken in yet.
     #[inline]
     pub fn last_in(&self, lane: Lane) -> After {
-        let is_open = |last: &After| last.batch() > self.log.acknowledged;
-        self.last_sent.get(&lane).copied().filter(is_open).unwrap_or_default()
+        self.order.last_in(lane, self.log.acknowledged)
     }
 
     #[inline]
     pub fn set_last(&mut self, lane: Lane, last: After) {
-        if self.last_sent.len() == self.last_sent.capacity() {
-            self.last_sent.retain(|_, last| last.batch() > self.log.acknowledged);
-            // Otherwise a table that is nearly all in use would be swept for every message.
-            self.last_sent.reserve(self.last_sent.len());
-        }
-        self.last_sent.insert(lane, last);
+        self.order.set_last(lane, last, self.log.acknowledged);
     }
 
     /// Shrinks the tables whose rows come and go with each message.
     pub fn trim(&mut self) {
-        self.last_sent.retain(|_, last| last.batch() > self.log.acknowledged);
-        trim(&mut self.last_sent);
-        trim(&mut self.questions);
-        trim(&mut self.answers);
+        self.order.trim(self.log.acknowledged);
+        self.questions.trim();
+        self.answers.trim();
+        self.promises.trim();
+        self.watching.trim();
     }
 
     /// Puts `new` ahead of the hints already known. Returns whether that added any.

@@ -10,6 +10,7 @@ use grano_wire::{Error, Pair, Time};
 
 use crate::accounts::Resource;
 use crate::ids::PeerId;
+use crate::list::{List, Listed, Place};
 use crate::session::running::Running;
 
 /// The two peers of a session, as rows of its link's table of names.
@@ -30,6 +31,15 @@ pub enum State {
     },
 }
 
+/// A session's rows in the tables that frames name by number.
+#[derive(Default)]
+pub struct Lists {
+    pub(crate) questions: List,
+    pub(crate) answers: List,
+    pub(crate) promises: List,
+    pub(crate) watches: List,
+}
+
 pub struct Session<S> {
     pub shared: S,
     pub state: State,
@@ -40,12 +50,18 @@ pub struct Session<S> {
     pub pair: Option<Pair>,
     /// Every row that names it. It needs no opening or closing: with no rows and square credit, it goes.
     pub rows: u32,
+    pub lists: Lists,
+    /// Among the live sessions of its peer.
+    place: Place,
+    pub uploads: u32,
     pub exports: u32,
     pub imports: u32,
     pub answers: u32,
     pub promises: u32,
     /// It is in its link's list of sessions that may be empty.
     pub is_listed: bool,
+    /// It has ended, and a chore is dropping its rows.
+    pub is_winding_down: bool,
     /// Our messages in its window that the other side has not credited.
     pub outstanding: u32,
     /// Our messages that wait at their objects over there.
@@ -56,9 +72,19 @@ pub struct Session<S> {
     pub unsent_replies: usize,
     /// Their messages that have arrived and not been delivered.
     pub undelivered: usize,
+    /// The part of those that waits for the host, and not for a predecessor.
+    pub queued: usize,
+    /// For how many ticks the other side has said that our messages wait for it.
+    pub full_ticks: u32,
     /// Credit that we have yet to send.
     pub owed: u32,
     pub running: Running,
+}
+
+impl<S> Listed for Session<S> {
+    fn place(&mut self) -> &mut Place {
+        &mut self.place
+    }
 }
 
 impl<S> Session<S> {
@@ -71,16 +97,22 @@ impl<S> Session<S> {
             parties,
             pair: None,
             rows: 0,
+            lists: Lists::default(),
+            place: Place::default(),
+            uploads: 0,
             exports: 0,
             imports: 0,
             answers: 0,
             promises: 0,
             is_listed: false,
+            is_winding_down: false,
             outstanding: 0,
             backlog: 0,
             waiting: 0,
             unsent_replies: 0,
             undelivered: 0,
+            queued: 0,
+            full_ticks: 0,
             owed: 0,
             running: Running::default(),
         }

@@ -1,5 +1,7 @@
 //! Our calls that await an answer, and promises that the other side has yet to resolve.
 
+use std::collections::BTreeMap;
+
 use grano_wire::{After, CallOptions, ObjectId, Payload, Time};
 
 use crate::host::Host;
@@ -56,4 +58,12 @@ pub struct ImportedPromise<H: Host> {
     pub received: u32,
     /// Another promise has resolved to it.
     pub is_successor: bool,
+}
+
+/// Those who wait for one import to break, each by a number.
+pub struct Watch<H: Host> {
+    pub session: u32,
+    pub first: Option<(u64, H::Caller)>,
+    /// Most imports have one.
+    pub others: BTreeMap<u64, H::Caller>,
 }

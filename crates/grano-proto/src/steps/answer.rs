@@ -11,6 +11,7 @@ use crate::link::lanes::Line;
 use crate::link::log::Urgency;
 use crate::link::uploads::{Large, Upload};
 use crate::rules::mark;
+use crate::session::Session;
 use crate::session::answers::{Answer, Progress};
 use crate::steps::credit::INLINE_BYTES;
 use crate::steps::references::Behind;
@@ -42,6 +43,9 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn reply(&mut self, l: u32, question: u64, result: Result<Payload<H::Cap>>) {
         let Some(answer) = self.close_answer(l, question, None) else { return };
         let s = answer.session;
+        if !self.sessions[s].is_live() {
+            return;
+        }
         let urgency = if answer.is_urgent { Urgency::Urgent } else { Urgency::Normal };
         let limit = if self.links[l].is_congested() { SMALL_REPLY } else { INLINE_BYTES };
         let admitted = result.and_then(|payload| {
@@ -63,7 +67,8 @@ impl<H: Host> Endpoint<H> {
             (Ok(payload), Some(object)) if payload.bytes.len() > limit => {
                 let (lane, session) = (Lane { session: s, object }, &mut self.sessions[s]);
                 session.unsent_replies += payload.cost();
-                self.accounts.add(session.peer, Resource::WaitingBytes, payload.cost());
+                self.accounts.add(session.peer, Resource::ReplyBytes, payload.cost());
+                self.links[l].unsent_reply_bytes += payload.cost();
                 *self.links[l].unsent_replies.entry(lane).or_default() += payload.cost();
                 self.upload(l, Upload { lane, large: Large::Reply { question, payload }, sent: 0 });
             }
@@ -75,8 +80,7 @@ impl<H: Host> Endpoint<H> {
     fn admit_reply(&mut self, s: u32, payload: &Payload<H::Cap>, inline: usize) -> Result<()> {
         payload.check_size()?;
         if payload.bytes.len() > inline {
-            let session = &self.sessions[s];
-            self.accounts.admit(session.peer, Resource::WaitingBytes, session.unsent_replies)?;
+            self.accounts.admit_reply(payload.cost())?;
         }
         self.admit_references(s, payload)
     }
@@ -96,12 +100,12 @@ impl<H: Host> Endpoint<H> {
         let described = self.describe(s, &payload.caps, Behind::All);
         let answer =
             answer.filter(|answer| answer.asked.pipelined && !answer.declines && payload.as_cap().is_some());
+        let urgency = if described.is_hand_off() { Urgency::Urgent } else { urgency };
         let adoption = answer.zip(described.own_export);
         let adopted = adoption.is_some();
         if let Some((answer, (cap, object))) = adoption {
-            self.links[l]
-                .answers
-                .insert(question, Answer { progress: Progress::Adopted(cap, object), ..answer });
+            let answer = Answer { progress: Progress::Adopted(cap, object), ..answer };
+            self.links[l].answers.insert(&mut self.sessions[s].lists.answers, question, answer);
             self.add_row(s, Resource::Answers);
         }
         let link = &mut self.links[l];
@@ -110,7 +114,6 @@ impl<H: Host> Endpoint<H> {
         let follows_break = !payload.caps.is_empty() && self.follows_break(s);
         let body = upload.map_or(Body::Inline(payload.bytes[..].into()), Body::Uploaded);
         let content = Content { references: described.bytes[..].into(), body };
-        let urgency = if described.is_hand_off { Urgency::Urgent } else { urgency };
         let is_ordered = follows_break || described.is_ordered || upload.is_some();
         self.write(l, &Frame::Return { question, adopted, content }, is_ordered, Some(urgency));
     }
@@ -119,7 +122,7 @@ impl<H: Host> Endpoint<H> {
     #[inline]
     pub(crate) fn close_answer(&mut self, l: u32, question: u64, gone: Option<&Error>) -> Option<Answer<H>> {
         let link = &mut self.links[l];
-        let mut answer = link.answers.remove(&question)?;
+        let mut answer = link.answers.remove(question, |it| &mut self.sessions[it.session].lists.answers)?;
         if answer.asked.pipelined && !link.parked.is_empty() {
             self.lines.push_back((self.link_id(l), Line::Answer { session: answer.session, question }));
         }
@@ -138,7 +141,7 @@ impl<H: Host> Endpoint<H> {
     pub fn watch_caller(&mut self, session: SessionId, question: u64, watcher: H::Caller) {
         let answers = self.live_session(session).map(|s| &mut self.links[self.sessions[s].link].answers);
         let (watcher, result) =
-            match answers.map(|answers| answers.get_mut(&question).map(|it| &mut it.progress)) {
+            match answers.map(|answers| answers.get_mut(question).map(|it| &mut it.progress)) {
                 None => (Some(watcher), Err(Error::not_delivered("the caller's session has broken"))),
                 Some(Some(Progress::Cancelled)) => (Some(watcher), Err(withdrawn())),
                 Some(Some(Progress::Running(slot))) => (slot.replace(watcher), Ok(Payload::default())),
@@ -150,7 +153,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     pub(crate) fn on_cancel(&mut self, l: u32, question: u64) {
-        let Some(answer) = self.links[l].answers.get_mut(&question).filter(|it| it.object.is_some()) else {
+        let Some(answer) = self.links[l].answers.get_mut(question).filter(|it| it.object.is_some()) else {
             return;
         };
         match &mut answer.progress {
@@ -166,7 +169,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     pub(crate) fn on_finish(&mut self, l: u32, question: u64) {
-        if let Some(Answer { progress: Progress::Adopted(..), .. }) = self.links[l].answers.get(&question) {
+        if let Some(Answer { progress: Progress::Adopted(..), .. }) = self.links[l].answers.get(question) {
             self.close_answer(l, question, None);
         }
     }
@@ -177,9 +180,22 @@ impl<H: Host> Endpoint<H> {
         let session = &self.sessions[lane.session];
         let link = &self.links[session.link];
         link.is_congested()
+            || self.lacks_reply_room(lane.session)
             || session.unsent_replies >= SESSION_REPLIES
             || session.unsent_replies >= LANE_REPLIES
                 && link.unsent_replies.get(&lane).is_some_and(|&unsent| unsent >= LANE_REPLIES)
+    }
+
+    #[inline]
+    fn lacks_reply_room(&self, s: u32) -> bool {
+        let has_room =
+            |it: &Session<_>| self.accounts.has_reply_room(it.peer, self.links[it.link].unsent_reply_bytes);
+        self.accounts.is_short_of_reply_room() && !has_room(&self.sessions[s])
+    }
+
+    /// Whether the session's methods that have started should wait before they go on, and perhaps make replies.
+    pub fn must_hold_replies(&self, session: SessionId) -> bool {
+        self.live_session(session).is_some_and(|s| self.lacks_reply_room(s))
     }
 
     pub(crate) fn is_exempt(&self, lane: Lane, number: u64) -> bool {
@@ -208,7 +224,8 @@ impl<H: Host> Endpoint<H> {
         let session = &mut self.sessions[lane.session];
         let link = &mut self.links[session.link];
         session.unsent_replies -= cost;
-        self.accounts.sub(session.peer, Resource::WaitingBytes, cost);
+        link.unsent_reply_bytes -= cost;
+        self.accounts.sub(session.peer, Resource::ReplyBytes, cost);
         let unsent = link.unsent_replies.get_mut(&lane).expect("unsent replies are counted");
         *unsent -= cost;
         // Resuming looks at every waiting call, so it is done only when several can go.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use grano_wire::{Error, Frame, ObjectId, Payload, Result};
 
 use crate::accounts::Resource;
-use crate::config::{JAM_DEPTH, WINDOW};
+use crate::config::{JAM_DEPTH, TICK, WINDOW};
 use crate::endpoint::Endpoint;
 use crate::host::{Described, Host, Message, Receipt};
 use crate::ids::{Import, Lane};
@@ -27,6 +27,8 @@ const LUMP: usize = WINDOW / 8;
 const LARGE_WINDOW: usize = 8 << 20;
 /// A session may start a message while less than this waits at all its objects. The host moves half as much.
 const SESSION_BACKLOG: usize = 128 << 20;
+/// With this much of a session's messages waiting for it, a host says so.
+const FULL: usize = WINDOW / 2;
 /// How long a host's word that it is behind stands.
 const BEHIND: Duration = Duration::from_millis(200);
 
@@ -40,10 +42,10 @@ fn not_keeping_up() -> Error {
 
 fn can_start<H: Host>(queue: &Queue<H>) -> bool {
     queue.uploading.is_none()
-        && queue.waiters.front().is_some_and(|waiter| match waiter {
+        && queue.waiters.front().is_some_and(|(_, waiter)| match waiter {
             Waiter::Message { message, .. } if is_large(&message.payload) => queue.backlog < LARGE_WINDOW,
             Waiter::Message { .. } => queue.backlog < WINDOW,
-            Waiter::Pass { .. } | Waiter::HandOver(_) => true,
+            Waiter::Pass { .. } | Waiter::HandOver(_) | Waiter::Withdrawn => true,
         })
 }
 
@@ -92,10 +94,18 @@ impl<H: Host> Endpoint<H> {
             return Ok(());
         }
         let (session, quotas) = (&self.sessions[lane.session], &self.config.quotas);
-        self.accounts.admit(session.peer, Resource::WaitingBytes, session.waiting)?;
+        self.accounts.admit_many(
+            session.peer,
+            Resource::WaitingBytes,
+            message.payload.cost(),
+            session.waiting,
+        )?;
         let link = &self.links[session.link];
-        let is_old = |waiter: Option<&Waiter<H>>| match waiter {
-            Some(Waiter::Message { since, .. }) => link.served - *since > quotas.queue_delay,
+        // Only time that the host has owned up to counts, so a slow path or an outage is no overload.
+        let is_old = |waiter: Option<&(u64, Waiter<H>)>| match waiter {
+            Some((_, Waiter::Message { since, .. })) => {
+                TICK * session.full_ticks.wrapping_sub(*since) > quotas.queue_delay
+            }
             _ => false,
         };
         // The wait may be for this object, or for a turn at the session's credit.
@@ -124,10 +134,19 @@ impl<H: Host> Endpoint<H> {
         message.had_promise = message.payload.caps.iter().any(is_promise);
         session.waiting += message.payload.cost();
         self.accounts.add(session.peer, Resource::WaitingBytes, message.payload.cost());
-        let since = self.links[session.link].served;
-        self.queue_mut(lane).waiters.push_back(Waiter::Message { message, _target: target, since });
+        let (number, since) = (message.number, session.full_ticks);
+        self.links[session.link].waiters += 1;
+        self.queue_mut(lane).waiters.push_back((number, Waiter::Message { message, _target: target, since }));
         self.review(lane);
         self.pump(lane.session);
+    }
+
+    /// Puts a reference that is being passed on behind the messages that wait in its lane.
+    pub(crate) fn pass_in_turn(&mut self, lane: Lane, pass: Waiter<H>) {
+        let link = &mut self.links[self.sessions[lane.session].link];
+        let number = link.take_number();
+        link.waiters += 1;
+        self.queue_mut(lane).waiters.push_back((number, pass));
     }
 
     pub(crate) fn end_wait(&mut self, s: u32, payload: &Payload<H::Cap>) {
@@ -138,10 +157,9 @@ impl<H: Host> Endpoint<H> {
 
     /// Takes a message out of its queue, unless it has begun to leave.
     pub(crate) fn withdraw(&mut self, lane: Lane, number: u64) -> bool {
-        let waiters = &mut self.queue_mut(lane).waiters;
-        let is_it = |waiter: &Waiter<H>| matches!(waiter, Waiter::Message { message, .. } if message.number == number);
-        let found = waiters.iter().position(is_it).and_then(|place| waiters.remove(place));
+        let found = self.queue_mut(lane).withdraw(number);
         if let Some(Waiter::Message { message, .. }) = &found {
+            self.links[self.sessions[lane.session].link].waiters -= 1;
             self.end_wait(lane.session, &message.payload);
         }
         self.review(lane);
@@ -179,6 +197,7 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn pump(&mut self, s: u32) {
         let l = self.sessions[s].link;
         while self.has_credit(s)
+            && self.sessions[s].is_live()
             && let Some(rotation) = self.links[l].rotations.get_mut(&s)
         {
             let lane = Lane { session: s, object: rotation.pop_front().expect("no rotation is empty") };
@@ -188,7 +207,8 @@ impl<H: Host> Endpoint<H> {
             let queue = self.queue_mut(lane);
             queue.has_turn = false;
             if can_start(queue) {
-                let waiter = queue.waiters.pop_front().expect("it can start");
+                let waiter = queue.pop().expect("it can start");
+                self.links[l].waiters -= 1;
                 self.start(l, lane, waiter);
             }
             self.review(lane);
@@ -210,6 +230,7 @@ impl<H: Host> Endpoint<H> {
             }
             Waiter::Pass { link, promise } => self.write_resolve(link, promise),
             Waiter::HandOver(hand_over) => _ = self.finish_hand_over(*hand_over),
+            Waiter::Withdrawn => unreachable!("it is never first"),
         }
     }
 
@@ -243,10 +264,17 @@ impl<H: Host> Endpoint<H> {
         self.pump(s);
     }
 
+    pub(crate) fn on_full(&mut self, l: u32, parties: Parties) {
+        if let Some(s) = self.named_session(l, parties) {
+            self.sessions[s].full_ticks = self.sessions[s].full_ticks.wrapping_add(1);
+        }
+    }
+
     pub(crate) fn on_behind(&mut self, l: u32, parties: Parties, object: Option<ObjectId>) {
         if let Some(s) = self.named_session(l, parties) {
             let (until, behind) = (self.host.now() + BEHIND, &mut self.links[l].behind);
-            behind.insert((s, object.filter(|_| behind.len() < 4096)), until);
+            let object = object.filter(|_| behind.len() < 4096);
+            behind.insert((s, object), until);
         }
     }
 }
@@ -294,6 +322,32 @@ impl<H: Host> Endpoint<H> {
         let (l, parties, amount) = (session.link, session.parties, std::mem::take(&mut session.owed));
         if amount > 0 {
             self.write_about(l, parties, urgency, |session| Frame::Credit { session, amount });
+        }
+    }
+
+    /// A message has been given to the host.
+    #[inline]
+    pub(crate) fn note_queued(&mut self, s: u32, cost: u32) {
+        let session = &mut self.sessions[s];
+        session.queued += cost as usize;
+        if session.queued >= FULL && session.queued - (cost as usize) < FULL {
+            self.links[session.link].full.insert(s);
+        }
+    }
+
+    /// Tells the senders whose messages pile up here that the host is to blame. Call it every tick.
+    pub(crate) fn say_who_is_full(&mut self, l: u32) {
+        let is_full = |&s: &u32| {
+            self.sessions.get(s).is_some_and(|it| it.link == l && it.is_live() && it.queued >= FULL)
+        };
+        self.links[l].full.retain(is_full);
+        for s in self.links[l].full.iter().copied().collect::<Vec<_>>() {
+            // Calls that wait for their replies to leave are held up by the path.
+            if !self.links[l].choked.contains(&self.sessions[s].peer) {
+                self.write_about(l, self.sessions[s].parties, Some(Urgency::Normal), |session| Frame::Full {
+                    session,
+                });
+            }
         }
     }
 

@@ -2,6 +2,7 @@
 
 use grano_wire::{Crossing, Error, GateName, MAX_MAKER_HINTS, MAX_NAMED_GATES, NamedGate, Result, each, put};
 
+use crate::accounts::Resource;
 use crate::config::drift;
 use crate::endpoint::Endpoint;
 use crate::gatekeeper::{Arrival, Change, Outward};
@@ -67,7 +68,7 @@ impl<H: Host> Endpoint<H> {
         };
         let link = &self.links[l];
         let giver = *link.names.key(self.sessions[giver].parties.remote);
-        Ok(Some(Box::new(Arrival { change, giver, giver_node: link.remote })))
+        Ok(Some(Box::new(Arrival { change, giver, giver_node: link.remote, tab: link.gates.tab.clone() })))
     }
 
     fn read_gates(&mut self, l: u32, run: &[u8]) -> Result<Vec<(GateName, H::Gate)>> {
@@ -75,6 +76,8 @@ impl<H: Host> Endpoint<H> {
         if named.len() > MAX_NAMED_GATES {
             return Err(Error::refused("a hand-off names too many gates"));
         }
+        self.count_link(l);
+        self.accounts.admit(self.links[l].account, Resource::LinkRows, 0)?;
         named.into_iter().map(|named| Ok((named.name, self.named_gate(l, named)?))).collect()
     }
 }

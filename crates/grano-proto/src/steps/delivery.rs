@@ -17,9 +17,11 @@ use crate::host::{Host, Incoming, Receipt};
 use crate::ids::Lane;
 use crate::link::lanes::{Arrived, Item, Line, Parked, Passing};
 use crate::link::log::Urgency;
+use crate::link::uploads::Download;
 use crate::rules::{Rule, mark};
 use crate::session::Parties;
 use crate::session::answers::{Answer, Progress};
+use crate::steps::chores::{Slice, Unfinished};
 use crate::steps::crossing::MAX_REDEMPTION_BYTES;
 use crate::steps::references::Context;
 
@@ -85,7 +87,7 @@ impl<H: Host> Endpoint<H> {
             return self.discard(l, content.references).map(ControlFlow::Continue);
         }
         let is_large = matches!(content.body, Body::Uploaded(_));
-        let (s, target) = match self.admit_call(l, parties, &call, &content, body.bytes.len() == body.len) {
+        let (s, target) = match self.admit_call(l, parties, &call, &content, &body) {
             Ok(admitted) => admitted,
             // A refusal leaves nothing in the lane, so the next message would pass the missing one.
             Err(_) if !self.links[l].arrivals.has_passed(call.after) => {
@@ -118,7 +120,7 @@ impl<H: Host> Endpoint<H> {
         let payload = self.read(context, s, content, body.bytes)?;
         let object = target.as_ref().map_or(ObjectId::ROOT, |(_, object)| *object);
         let is_urgent = match call.target {
-            Target::Answer(question) => self.links[l].answers.get(&question).is_some_and(|it| it.is_urgent),
+            Target::Answer(question) => self.links[l].answers.get(question).is_some_and(|it| it.is_urgent),
             _ => false,
         };
         if let Some(asked) = call.asked {
@@ -143,7 +145,7 @@ impl<H: Host> Endpoint<H> {
         parties: Parties,
         call: &Call,
         content: &Content<'_>,
-        is_whole: bool,
+        body: &Download,
     ) -> Result<(u32, Option<(H::Cap, ObjectId)>)> {
         let export = match call.target {
             Target::Export(id) => self.links[l].exported_object(id),
@@ -178,7 +180,7 @@ impl<H: Host> Endpoint<H> {
                 return Err(Error::refused("no such export in this session"));
             }
         };
-        self.accounts.admit(session.peer, Resource::InboxBytes, session.undelivered)?;
+        self.accounts.admit_many(session.peer, Resource::InboxBytes, body.len, session.undelivered)?;
         if call.asked.is_some() {
             self.accounts.admit(
                 session.peer,
@@ -189,7 +191,7 @@ impl<H: Host> Endpoint<H> {
         if call.target == Target::Redeem {
             self.accounts.admit(self.links[l].account, Resource::LinkBytes, 0)?;
         }
-        self.admit_content(s, content, is_whole)?;
+        self.admit_content(s, content, body.bytes.len() == body.len)?;
         Ok((s, target))
     }
 
@@ -206,7 +208,7 @@ impl<H: Host> Endpoint<H> {
     ) -> Result<Option<ControlFlow<()>>, Malformed> {
         let l = self.sessions[s].link;
         let link = &mut self.links[l];
-        match link.answers.get_mut(&question).filter(|answer| answer.session == s) {
+        match link.answers.get_mut(question).filter(|answer| answer.session == s) {
             Some(Answer { progress: Progress::Adopted(..), .. }) => return Ok(None),
             Some(answer) => answer.declines = true,
             None if link.arrivals.has_passed(After::Through(batch - 1)) => {}
@@ -239,11 +241,7 @@ impl<H: Host> Endpoint<H> {
             (Some(_), _) => self.tell(l, &Frame::Fail { question: call.number, fault: error.into() }),
             // Nobody would hear of the gap.
             (None, Some(s)) if error.kind() == ErrorKind::Overloaded => {
-                self.break_sessions(
-                    l,
-                    &[s],
-                    &format!("a one-way message was turned away: {}", error.message()),
-                );
+                self.break_one(s, &format!("a one-way message was turned away: {}", error.message()));
                 return Ok(());
             }
             (None, _) => {}
@@ -278,10 +276,13 @@ impl<H: Host> Endpoint<H> {
     ) -> Result<(), Malformed> {
         let answer =
             Answer { session: s, asked, is_urgent, object, progress: Progress::Queued, declines: false };
-        match self.links[self.sessions[s].link].answers.try_insert(number, answer) {
-            Ok(_) => self.add_row(s, Resource::Answers),
-            Err(_) if Rule::DropDuplicateBatches.holds() => return Err(Malformed("a question asked twice")),
-            Err(_) => {}
+        let session = &mut self.sessions[s];
+        let answers = &mut self.links[session.link].answers;
+        if answers.get(number).is_none() {
+            answers.insert(&mut session.lists.answers, number, answer);
+            self.add_row(s, Resource::Answers);
+        } else if Rule::DropDuplicateBatches.holds() {
+            return Err(Malformed("a question asked twice"));
         }
         Ok(())
     }
@@ -313,6 +314,8 @@ impl<H: Host> Endpoint<H> {
             object,
             cost: cost as u32,
             in_backlog: is_large,
+            is_queued: false,
+            was_parked: false,
         }
     }
 }
@@ -331,11 +334,14 @@ impl<H: Host> Endpoint<H> {
             self.set_aside(&mut message.receipt);
         }
         let place = u128::from(message.receipt.number) * 2 + 1;
+        message.receipt.was_parked = true;
         self.park(l, line, Parked { place, after, item: Item::Message(message) });
     }
 
     #[inline]
-    fn deliver(&mut self, s: u32, Arrived { target, payload, receipt }: Arrived<H>) {
+    fn deliver(&mut self, s: u32, Arrived { target, payload, mut receipt }: Arrived<H>) {
+        receipt.is_queued = true;
+        self.note_queued(s, receipt.cost);
         let target = target.expect("a message in an object's line has its target");
         self.host.deliver(&self.sessions[s].shared, Incoming { target, payload, receipt });
     }
@@ -359,7 +365,7 @@ impl<H: Host> Endpoint<H> {
         {
             self.exempt(lane, barrier.number);
             Ok(true)
-        } else if session.is_live() {
+        } else if session.is_live() && link.is_open() {
             Ok(false)
         } else {
             Err(barrier_failed())
@@ -369,6 +375,8 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn await_barrier(&mut self, lane: Lane, barrier: Barrier, passing: Passing<H>) {
         mark("a recipient waited at a barrier");
         self.add_row(lane.session, Resource::Promises);
+        let deadline = (passing.expiry, Line::Object(lane));
+        *self.links[self.sessions[lane.session].link].barriers.entry(deadline).or_default() += 1;
         let (place, item) = (u128::from(barrier.number) * 2, Item::Barrier(passing));
         self.park(
             self.sessions[lane.session].link,
@@ -387,30 +395,36 @@ impl<H: Host> Endpoint<H> {
         }
     }
 
-    /// Gives the lines that wait for a batch another look.
+    /// Moves on the lines that wait for batches which have been taken in, or for the one that has `arrived`.
     #[inline]
-    pub(crate) fn unblock(&mut self, l: u32) {
-        if !self.links[l].blocked.is_empty() {
-            let link = self.link_id(l);
-            self.lines
-                .extend(std::mem::take(&mut self.links[l].blocked).into_iter().map(|line| (link, line)));
-            self.settle();
+    pub(crate) fn unblock(&mut self, l: u32, arrived: u64) {
+        if self.links[l].blocked.is_empty() {
+            return;
         }
+        let (id, link) = (self.link_id(l), &mut self.links[l]);
+        let from = |batch| (batch, Line::Answer { session: 0, question: 0 });
+        let (through, mut lines) = (link.arrivals.through, Vec::new());
+        for batches in [from(0)..from(through + 1), from(arrived)..from(arrived.saturating_add(1))] {
+            lines.extend(link.blocked.extract_if(batches, |_| true).map(|(_, line)| (id, line)));
+        }
+        lines.sort_unstable();
+        self.lines.extend(lines);
+        self.settle();
     }
 
     /// Takes the first item out of a line, unless it must go on waiting.
     fn advance(&mut self, l: u32, line: Line) -> Option<()> {
         let s = line.session();
         let link = &mut self.links[l];
-        let queue = link.parked.get_mut(&line)?;
+        let queue = link.parked.get_mut(&line).filter(|_| self.sessions[s].is_live())?;
         let first = queue.front().expect("no line is empty");
         if !link.arrivals.has_passed(first.after) {
-            link.blocked.insert(line);
+            link.blocked.insert((first.after.batch(), line));
             return None;
         }
         let mut adopted = None;
         if let Line::Answer { question, .. } = line {
-            adopted = match link.answers.get(&question).filter(|answer| answer.session == s) {
+            adopted = match link.answers.get(question).filter(|answer| answer.session == s) {
                 Some(Answer { progress: Progress::Adopted(cap, object), .. }) => Some((cap.clone(), *object)),
                 Some(_) => return None,
                 None => None,
@@ -433,10 +447,10 @@ impl<H: Host> Endpoint<H> {
                 }
                 self.consume(receipt);
             }
-            (_, Item::Barrier(Passing { cap, arrival, recipient, .. }), _) => {
+            (_, Item::Barrier(Passing { cap, arrival, recipient, expiry }), _) => {
                 let object = H::object_id(&cap).expect("a barrier is for an object");
                 self.exempt(Lane { session: s, object }, (place / 2) as u64);
-                self.remove_row(s, Resource::Promises);
+                self.remove_barrier(line, expiry);
                 let result = self.cross(cap, arrival);
                 self.give(recipient, result);
             }
@@ -444,28 +458,39 @@ impl<H: Host> Endpoint<H> {
         Some(())
     }
 
+    fn remove_barrier(&mut self, line: Line, expiry: Time) {
+        let barriers = &mut self.links[self.sessions[line.session()].link].barriers;
+        let count = barriers.get_mut(&(expiry, line)).expect("barriers are counted");
+        *count -= 1;
+        if *count == 0 {
+            barriers.remove(&(expiry, line));
+        }
+        self.remove_row(line.session(), Resource::Promises);
+    }
+
     /// Fails the barriers that have waited too long.
-    pub(crate) fn expire_barriers(&mut self, l: u32, now: Time) {
-        let (id, mut expired) = (self.link_id(l), Vec::new());
-        let has_expired =
-            |parked: &Parked<H>| matches!(&parked.item, Item::Barrier(passing) if now >= passing.expiry);
-        self.links[l].parked.retain(|&line, queue| {
-            if matches!(line, Line::Object(_)) && queue.iter().any(has_expired) {
-                let (over, rest): (Vec<_>, Vec<_>) = queue.drain(..).partition(has_expired);
-                expired.extend(over.into_iter().map(|parked| (line, parked)));
-                *queue = rest.into();
-                self.lines.push_back((id, line));
+    pub(crate) fn expire_barriers(&mut self, l: u32, now: Time, slice: &mut Slice) -> Result<(), Unfinished> {
+        let has_expired = |parked: &Parked<H>| matches!(&parked.item, Item::Barrier(it) if now >= it.expiry);
+        while let Some((&(_, line), _)) =
+            self.links[l].barriers.first_key_value().filter(|(key, _)| key.0 <= now)
+        {
+            slice.waiter()?;
+            let queue = self.links[l].parked.remove(&line).expect("a barrier is in its line");
+            let (over, rest): (Vec<_>, Vec<_>) = queue.into_iter().partition(has_expired);
+            if !rest.is_empty() {
+                self.links[l].parked.entry(line).or_default().extend(rest);
+                self.lines.push_back((self.link_id(l), line));
             }
-            !queue.is_empty()
-        });
-        expired.into_iter().for_each(|(line, parked)| self.abandon_parked(line, parked));
+            over.into_iter().for_each(|parked| self.abandon_parked(line, parked));
+        }
+        Ok(())
     }
 
     pub(crate) fn abandon_parked(&mut self, line: Line, parked: Parked<H>) {
         match parked.item {
             Item::Message(message) => self.consume(message.receipt),
             Item::Barrier(passing) => {
-                self.remove_row(line.session(), Resource::Promises);
+                self.remove_barrier(line, passing.expiry);
                 self.give(passing.recipient, Err(barrier_failed()));
             }
         }
@@ -483,7 +508,7 @@ impl<H: Host> Endpoint<H> {
         if Rule::LeaseAtDelivery.holds() {
             self.check_lease(l, now);
         }
-        if !self.sessions[s].is_live() {
+        if !self.sessions[s].is_live() || !self.links[l].is_open() {
             mark("a queued message of a broken session was dropped");
             return if Rule::PurgeQueues.holds() { Verdict::Drop } else { Verdict::Run };
         } else if !receipt.is_call {
@@ -496,7 +521,7 @@ impl<H: Host> Endpoint<H> {
         let must_yield = !is_choked
             && !self.sessions[s].running.has_room(now, idles)
             && !self.is_exempt(lane, receipt.number);
-        let error = match self.links[l].answers.get_mut(&receipt.number) {
+        let error = match self.links[l].answers.get_mut(receipt.number) {
             _ if !Rule::CheckCancelled.holds() => return Verdict::Run,
             None => return Verdict::Drop,
             Some(Answer { progress: Progress::Cancelled, .. }) => cancelled(),
@@ -527,11 +552,12 @@ impl<H: Host> Endpoint<H> {
     /// A message has started, or never will.
     #[inline]
     pub fn consume(&mut self, receipt: Receipt) {
-        let Receipt { session, peer, object, cost, in_backlog, .. } = receipt;
+        let Receipt { session, peer, object, cost, in_backlog, is_queued, .. } = receipt;
         self.accounts.sub(peer, Resource::InboxBytes, cost as usize);
         let Some(s) = self.sessions.find(session.0) else { return };
         let l = self.sessions[s].link;
         self.sessions[s].undelivered -= cost as usize;
+        self.sessions[s].queued -= if is_queued { cost as usize } else { 0 };
         self.links[l].undelivered -= 1;
         match (self.sessions[s].is_live(), in_backlog) {
             (true, true) => self.change_backlog(Lane { session: s, object }, -(cost as isize), 0),

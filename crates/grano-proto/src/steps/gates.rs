@@ -12,6 +12,7 @@ use crate::config::drift;
 use crate::endpoint::Endpoint;
 use crate::host::Host;
 use crate::ids::HoldId;
+use crate::link::gates::Hold;
 use crate::link::log::Urgency;
 use crate::rules::{Rule, mark};
 
@@ -31,7 +32,9 @@ impl<H: Host> Endpoint<H> {
     /// Ends the terms, loans and keepings that have run out.
     pub(crate) fn expire_gates(&mut self, l: u32, now: Time) {
         let gates = &mut self.links[l].gates;
-        while gates.kept.pop_front_if(|(until, _)| *until <= now).is_some() {}
+        for kept in [&mut gates.kept, &mut gates.named] {
+            while kept.pop_front_if(|(until, _)| *until <= now).is_some() {}
+        }
         while let Some((_, hold)) = gates.loans.closing.pop_front_if(|(until, _)| *until <= now) {
             gates.loans.rows.remove(&hold);
         }
@@ -67,11 +70,12 @@ impl<H: Host> Endpoint<H> {
             return Err(unknown_gate());
         }
         let known = &self.links[giver];
-        self.accounts.admit(known.account, Resource::LinkRows, 0)?;
         let hints = if name.maker == known.remote { &known.hints } else { hints }.to_owned();
         let l = self.link_to(name.maker, &hints, Some(giver))?;
         self.accounts.admit(self.links[l].account, Resource::LinkRows, 0)?;
-        Ok(self.hold_gate(l, name))
+        let (gate, until) = (self.hold_gate(l, name), self.host.now() + self.config.cert_ttl);
+        self.links[giver].gates.named.push_back((until, gate.clone()));
+        Ok(gate)
     }
 
     fn hold_gate(&mut self, l: u32, name: GateName) -> H::Gate {
@@ -86,11 +90,8 @@ impl<H: Host> Endpoint<H> {
         let (hold, holds) = (link.take_number(), &mut link.gates.holds);
         let (gate, held) =
             self.host.hold_gate(name, holds.term.as_ref().expect("just begun"), HoldId(id, hold));
-        holds.rows.insert(hold, held);
-        // The next certificate is likely to name it too.
-        link.gates.kept.push_back((now + self.config.cert_ttl, gate.clone()));
+        holds.rows.insert(hold, Hold { gate: held, charge: None });
         self.write(l, &Frame::Hold { hold, gate: name.id }, false, Some(Urgency::Urgent));
-        self.charge_link(l);
         gate
     }
 
@@ -111,13 +112,13 @@ impl<H: Host> Endpoint<H> {
     }
 
     pub(crate) fn on_open(&mut self, l: u32, hold: u64, until: Option<Time>) {
-        if let Some(gate) = self.links[l].gates.holds.rows.get(&hold) {
+        if let Some(gate) = self.links[l].gates.opened(hold) {
             self.host.open_gate(gate, until.filter(|_| Rule::HeldGatesExpire.holds()).unwrap_or(Time::NEVER));
         }
     }
 
     pub(crate) fn on_close(&mut self, l: u32, hold: u64, why: Error) {
-        if let Some(gate) = self.links[l].gates.holds.rows.get(&hold) {
+        if let Some(Hold { gate, .. }) = self.links[l].gates.holds.rows.get(&hold) {
             self.host.close_gate(gate, HoldId(self.link_id(l), hold), why);
         }
     }

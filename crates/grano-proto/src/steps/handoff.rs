@@ -2,7 +2,7 @@
 
 use grano_wire::{
     After, Barrier, CERTIFICATE_DOMAIN, Certificate, Crossing, Digest, Error, ExportId, Identity, Malformed,
-    Note, ObjectId, Payload, PublicKey, Redemption, Result, Signature, Target, Time, Tree, decode, encode,
+    Note, ObjectId, Payload, PublicKey, Redemption, Result, Target, Time, Tree, decode, encode,
 };
 
 use crate::accounts::Resource;
@@ -11,37 +11,20 @@ use crate::endpoint::Endpoint;
 use crate::errors::absent;
 use crate::gatekeeper::{Arrival, Change};
 use crate::host::{Host, Promised};
-use crate::ids::{Import, Lane, LinkId, PeerId};
+use crate::ids::{Import, Lane, PeerId};
 use crate::link::lanes::{HandOver, Passing, Recipient, Waiter};
 use crate::link::log::Urgency;
 use crate::redeeming::{GiftRefusal, GiftRequest};
 use crate::rules::{Rule, mark};
 use crate::session::questions::{Gift, Pipe};
+use crate::steps::checks::{Check, Subject};
+use crate::steps::chores::{Slice, Unfinished};
 use crate::steps::crossing::MAX_REDEMPTION_BYTES;
 use crate::steps::references::Context;
 use crate::steps::send::plain;
 
 /// A node, where to find it, and one of its peers.
 type Place<'a> = (PublicKey, &'a str, PublicKey);
-
-/// A signature that a redemption waits for. Checking costs as much as a hundred messages, so the host does
-/// it without holding the endpoint, and brings the verdict to [`Endpoint::checked`].
-pub struct Check {
-    pub key: PublicKey,
-    pub root: Digest,
-    pub signature: Signature,
-    /// The redemption, encoded.
-    body: Vec<u8>,
-    /// Other certificates are under the same root.
-    is_shared: bool,
-    link: LinkId,
-    question: u64,
-}
-
-impl Check {
-    /// What the root was signed for.
-    pub const DOMAIN: &str = CERTIFICATE_DOMAIN;
-}
 
 fn refuse(why: &'static str) -> Error {
     mark(why);
@@ -98,12 +81,16 @@ impl<H: Host> Endpoint<H> {
         })
     }
 
-    pub(crate) fn end_holds(&mut self, l: u32, now: Time) {
+    /// Lets go of the imports whose certificates have expired by `now`.
+    pub(crate) fn end_holds(&mut self, l: u32, now: Time, slice: &mut Slice) -> Result<(), Unfinished> {
         let link = &mut self.links[l];
-        while let Some((_, row)) = link.holds.pop_front_if(|(until, _)| *until <= now) {
+        while let Some(&(_, row)) = link.holds.front().filter(|(until, _)| *until <= now) {
+            slice.row()?;
+            link.holds.pop_front();
             self.accounts.sub(self.sessions[link.imports.session(row)].peer, Resource::Certificates, 1);
             link.imports.drop_handle(row);
         }
+        Ok(())
     }
 
     /// Hands an import to a peer on this node, so that it uses that peer's session and outlives the giver. `cap`
@@ -131,7 +118,7 @@ impl<H: Host> Endpoint<H> {
         self.hold(s);
         let hand_over = HandOver { import, _target: cap.clone(), change, to: self.session_id(s), resolver };
         if self.queue(lane).is_some_and(|queue| queue.has_before(u64::MAX)) && Rule::PassInTurn.holds() {
-            self.queue_mut(lane).waiters.push_back(Waiter::HandOver(Box::new(hand_over)));
+            self.pass_in_turn(lane, Waiter::HandOver(Box::new(hand_over)));
         } else if let Some(question) = self.finish_hand_over(hand_over) {
             self.host.route(&promise, &self.sessions[s].shared, question);
         }
@@ -248,22 +235,15 @@ impl<H: Host> Endpoint<H> {
 
 /// The host.
 impl<H: Host> Endpoint<H> {
-    /// Whether [`Self::next_check`] has anything to do.
-    pub fn has_checks(&self) -> bool {
-        !self.redemptions.is_empty()
-    }
-
     /// Looks at the next redemption. If its signature must be checked, that is left to the host.
-    pub fn next_check(&mut self) -> Option<Check> {
+    pub(crate) fn next_redemption(&mut self) -> Option<Check> {
         let (link, question, bytes) = self.redemptions.pop_front()?;
         let l = self.links.find(link.0)?;
         self.accounts.sub(self.links[l].account, Resource::LinkBytes, bytes.len());
-        let check = self.examine(l, question, bytes).unwrap_or_else(|error| {
+        self.examine(l, question, bytes).unwrap_or_else(|error| {
             self.reply(l, question, Err(error));
             None
-        });
-        self.settle();
-        check
+        })
     }
 
     fn examine(&mut self, l: u32, question: u64, body: Vec<u8>) -> Result<Option<Check>> {
@@ -278,27 +258,35 @@ impl<H: Host> Endpoint<H> {
         }
         let signature = redemption.signature.ok_or_else(unsigned)?.into_array();
         let key = self.links[giver].remote;
-        Ok(Some(Check { key, root, signature, body, is_shared, link: self.link_id(l), question }))
+        let subject = Subject::Redemption { question, body, is_shared };
+        Ok(Some(Check { key, message: root, signature, link: self.link_id(l), subject }))
     }
 
-    /// Goes on with a redemption whose signature has been checked.
-    pub fn checked(&mut self, check: Check, is_signed: bool) {
-        let Some(l) = self.links.find(check.link.0) else { return };
-        let (_, certificate) = read_redemption(&check.body).expect("it has been examined");
-        if let Some(&giver) = self.by_nonce.get(&certificate.link).filter(|_| is_signed && check.is_shared) {
-            self.links[giver].verified.insert(check.root);
+    /// Goes on with a redemption whose signature has been checked. `root` is present if it covers others too.
+    pub(crate) fn redemption_checked(
+        &mut self,
+        l: u32,
+        question: u64,
+        body: &[u8],
+        root: Option<Digest>,
+        is_signed: bool,
+    ) {
+        let (_, certificate) = read_redemption(body).expect("it has been examined");
+        if let Some((root, &giver)) = root.filter(|_| is_signed).zip(self.by_nonce.get(&certificate.link)) {
+            self.links[giver].verified.insert(root);
         }
-        let honoured = if is_signed { self.honour(l, check.question, &certificate) } else { Err(unsigned()) };
+        let honoured = if is_signed { self.honour(l, question, &certificate) } else { Err(unsigned()) };
         if let Err(error) = honoured {
-            self.reply(l, check.question, Err(error));
+            self.reply(l, question, Err(error));
         }
-        self.settle();
     }
 
     /// The giver's link, if the certificate would be good for this redemption once its signature is.
     fn giver(&self, l: u32, question: u64, certificate: &Certificate<'_>) -> Result<(u32, GiftRequest)> {
         let link = &self.links[l];
-        let answer = link.answers.get(&question).ok_or_else(|| refuse("the recipient's session is over"))?;
+        let answer =
+            link.answers.get(question).filter(|it| self.sessions[it.session].is_live() && link.is_open());
+        let answer = answer.ok_or_else(|| refuse("the recipient's session is over"))?;
         let session = &self.sessions[answer.session];
         let giver =
             *self.by_nonce.get(&certificate.link).ok_or_else(|| refuse("the certificate's link is over"))?;
@@ -393,7 +381,7 @@ impl<H: Host> Endpoint<H> {
         match result {
             // Answering with a promise would decline what is piped on the redemption.
             Ok(promise) if H::object_id(&promise).is_none() => {
-                if let Some(answer) = self.links[l].answers.get(&question) {
+                if let Some(answer) = self.links[l].answers.get(question) {
                     self.host.answer_later(promise, &self.sessions[answer.session].shared, question);
                 }
             }

@@ -12,6 +12,7 @@ use crate::link::lease::{Heard, Lease, Terms};
 use crate::link::log::{Cursor, Urgency};
 use crate::link::state::{Leaving, Link};
 use crate::rules::mark;
+use crate::steps::chores::Slice;
 
 /// Links, live or lingering, beyond which an idle one must make room.
 const MAX_LINKS: usize = 16_384;
@@ -82,8 +83,7 @@ impl<H: Host> Endpoint<H> {
         let idle = self.links.iter().filter(|(_, link)| link.is_idle() && link.sponsor.is_none());
         let Some((l, _)) = idle.min_by_key(|(_, link)| link.empty_since) else { return false };
         self.sever(l, "the link was idle, and its room was needed");
-        self.remove_link(l);
-        true
+        self.remove_link(l, &mut Slice::new()).is_ok()
     }
 
     pub(crate) fn end_sponsorship(&mut self, l: u32) {

@@ -105,7 +105,7 @@ impl<H: Host> Endpoint<H> {
             is_overdue: now - link.lease.last_heard >= link.patience(self.config.lease),
             open: link.is_open(),
             silence: now - link.lease.last_heard,
-            sessions: link.sessions.len() + link.ended.len(),
+            sessions: link.session_count(),
             exports: link.exports.len(),
             imports: link.imports.len() + link.promises.len(),
             questions: link.questions.len(),
@@ -117,7 +117,8 @@ impl<H: Host> Endpoint<H> {
                 + link.queues.len()
                 + link.backlogs.len()
                 + link.watching.len()
-                + link.watched.len(),
+                + link.followers.len()
+                + link.watched.exports.len(),
             names: link.names.len(),
             unacknowledged_bytes: link.log.backlog,
         });

@@ -7,7 +7,6 @@ use grano_wire::{Frame, Time};
 use crate::endpoint::Endpoint;
 use crate::host::Host;
 use crate::ids::{LinkId, SessionId};
-use crate::link::lanes::Queue;
 use crate::link::log::Urgency;
 use crate::link::state::{Leaving, Link};
 use crate::rules::mark;
@@ -21,7 +20,7 @@ const LONGEST_LEAVE: Duration = Duration::from_secs(60);
 
 /// Whether anything that was accepted has yet to be written, or might be declined and written again.
 fn has_unwritten<H: Host>(host: &H, link: &Link<H>) -> bool {
-    !link.uploads.is_empty() || link.queues.values().any(Queue::is_waiting) || host.has_unsent()
+    !link.uploads.is_empty() || link.waiters > 0 || host.has_unsent()
 }
 
 /// The node that leaves.

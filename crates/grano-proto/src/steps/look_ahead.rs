@@ -47,7 +47,7 @@ impl<H: Host> Endpoint<H> {
                     }
                 }
                 Frame::Return { question, .. } => {
-                    if let Some(question) = link.questions.get(&question) {
+                    if let Some(question) = link.questions.get(question) {
                         H::prefetch_caller(&question.caller);
                         sessions.push(question.session);
                     }

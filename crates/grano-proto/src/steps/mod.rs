@@ -4,8 +4,11 @@
 //! `transmit` seals it into a batch. On the other side `receive` reads the batch, `delivery` puts the message
 //! in order, and `answer` replies. `handoff` is all three roles of a hand-off, `crossing` changes a
 //! reference's gates on the way, and `gates` is both sides of a gate that another node holds.
+//! `checks` has signatures checked outside the endpoint, and `chores` does long work in slices.
 
 pub mod answer;
+pub mod checks;
+pub mod chores;
 pub mod credit;
 pub mod crossing;
 pub mod delivery;

@@ -12,6 +12,7 @@ use crate::link::lanes::Waiter;
 use crate::link::log::Urgency;
 use crate::rules::Rule;
 use crate::session::questions::ImportedPromise;
+use crate::steps::chores::{Slice, Unfinished};
 use crate::steps::references::{Behind, Context};
 
 /// The exporter's side.
@@ -44,7 +45,7 @@ impl<H: Host> Endpoint<H> {
             && self.queue(lane).is_some_and(|queue| queue.has_before(u64::MAX))
             && Rule::PassInTurn.holds()
         {
-            self.queue_mut(lane).waiters.push_back(Waiter::Pass { link, promise });
+            self.pass_in_turn(lane, Waiter::Pass { link, promise });
         } else {
             self.write_resolve(link, promise);
         }
@@ -60,7 +61,7 @@ impl<H: Host> Endpoint<H> {
     fn write_resolution(&mut self, l: u32, s: u32, promise: ExportId, cap: H::Cap) {
         self.remove_export(l, promise);
         let described = self.describe(s, &[cap], Behind::Nothing);
-        let urgency = if described.is_hand_off { Urgency::Urgent } else { Urgency::Normal };
+        let urgency = if described.is_hand_off() { Urgency::Urgent } else { Urgency::Normal };
         self.write(
             l,
             &Frame::Resolve { promise, reference: described.bytes[..].into() },
@@ -80,7 +81,7 @@ impl<H: Host> Endpoint<H> {
 
     pub(crate) fn import_promise(&mut self, s: u32, promise: ExportId) -> Result<H::Cap, Malformed> {
         let l = self.sessions[s].link;
-        if let Some(known) = self.links[l].promises.get_mut(&promise) {
+        if let Some(known) = self.links[l].promises.get_mut(promise) {
             if known.session != s {
                 return Err(Malformed("a promise of another session"));
             }
@@ -92,16 +93,15 @@ impl<H: Host> Endpoint<H> {
             return Ok(H::broken(error));
         }
         let (cap, resolver) = self.host.promise(Promised::Import);
-        self.links[l].promises.insert(
-            promise,
-            ImportedPromise { session: s, cap: cap.clone(), resolver, received: 1, is_successor: false },
-        );
+        let row =
+            ImportedPromise { session: s, cap: cap.clone(), resolver, received: 1, is_successor: false };
+        self.links[l].promises.insert(&mut self.sessions[s].lists.promises, promise, row);
         self.add_row(s, Resource::Promises);
         Ok(cap)
     }
 
     pub(crate) fn on_relabel(&mut self, l: u32, promise: ExportId, label: u64) {
-        if let Some(row) = self.links[l].promises.get(&promise) {
+        if let Some(row) = self.links[l].promises.get(promise) {
             self.host.relabel(&row.cap, label);
         }
     }
@@ -113,7 +113,7 @@ impl<H: Host> Endpoint<H> {
         reference: &[u8],
     ) -> Result<(), Malformed> {
         let l = context.link;
-        let session = self.links[l].promises.get(&promise).map(|row| row.session);
+        let session = self.links[l].promises.get(promise).map(|row| row.session);
         let Some(s) = session.filter(|&s| self.sessions[s].is_live()) else {
             return self.discard(l, reference);
         };
@@ -121,40 +121,43 @@ impl<H: Host> Endpoint<H> {
         let successor =
             if let Descriptor::SenderPromise { promise } = descriptor { Some(promise) } else { None };
         // Whoever holds the first promise of a chain keeps all of it.
-        if successor.is_some() && self.links[l].promises[&promise].is_successor {
+        if successor.is_some() && self.links[l].promises.get(promise).is_some_and(|row| row.is_successor) {
             return Err(Malformed("a promise that was put off twice"));
         }
         let cap = self.read_one(context, s, descriptor)?;
-        if let Some(row) = successor.and_then(|successor| self.links[l].promises.get_mut(&successor)) {
+        if let Some(row) = successor.and_then(|successor| self.links[l].promises.get_mut(successor)) {
             row.is_successor = true;
         }
-        let row = self.links[l].promises.remove(&promise).expect("just found");
-        self.remove_row(s, Resource::Promises);
+        let row = self.remove_promise(l, promise);
         self.host.complete(row.resolver, Ok(Payload::of_cap(cap)), None);
         Ok(())
     }
 
-    /// Ends the imported promises that `is_over` gives a reason for.
-    pub(crate) fn end_promises(
-        &mut self,
-        l: u32,
-        is_over: impl Fn(&Self, &ImportedPromise<H>) -> Option<Error>,
-    ) {
-        let over = self.links[l].promises.iter().filter_map(|(&id, row)| Some((id, is_over(self, row)?)));
-        over.collect::<Vec<_>>().into_iter().for_each(|(promise, error)| self.end_promise(l, promise, error));
+    fn remove_promise(&mut self, l: u32, promise: ExportId) -> ImportedPromise<H> {
+        let row = self.links[l].promises.remove(promise, |it| &mut self.sessions[it.session].lists.promises);
+        row.inspect(|row| self.remove_row(row.session, Resource::Promises)).expect("the promise is imported")
     }
 
-    fn end_promise(&mut self, l: u32, export: ExportId, error: Error) {
-        let row = self.links[l].promises.remove(&export).expect("the promise is imported");
+    pub(crate) fn end_promise(&mut self, l: u32, export: ExportId, error: Error) {
+        let row = self.remove_promise(l, export);
         if self.sessions[row.session].is_live() {
             self.write(l, &Frame::Release { export, count: row.received }, false, None);
         }
-        self.remove_row(row.session, Resource::Promises);
         self.host.complete(row.resolver, Err(error), None);
     }
 
-    pub(crate) fn release_forgotten_promises(&mut self, l: u32) {
-        let error = Error::not_delivered("nobody holds the promise");
-        self.end_promises(l, |_, row| H::is_forgotten(&row.cap).then(|| error.clone()));
+    /// Goes on with the search for imported promises that nobody holds.
+    pub(crate) fn release_forgotten_promises(&mut self, l: u32, slice: &mut Slice) -> Result<(), Unfinished> {
+        while let Some(from) = self.links[l].promise_search {
+            slice.waiter()?;
+            let (rows, next) = self.links[l].promises.scan(from, 8);
+            let forgotten: Vec<_> =
+                rows.filter(|(_, row)| H::is_forgotten(&row.cap)).map(|(id, _)| id).collect();
+            self.links[l].promise_search = next;
+            for promise in forgotten {
+                self.end_promise(l, promise, Error::not_delivered("nobody holds the promise"));
+            }
+        }
+        Ok(())
     }
 }

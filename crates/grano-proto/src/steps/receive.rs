@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use grano_wire::{
-    Batch, Body, Error, Frame, MAX_MESSAGE, MAX_REFERENCES, Malformed, Packet, PublicKey, Result, Time, Tree,
-    VOUCH_DOMAIN, buffer, clip, decode, each,
+    Batch, Body, Descriptor, Error, Frame, MAX_MESSAGE, MAX_WEIGHT, Malformed, Packet, Result, Time, Tree,
+    buffer, clip, decode, each,
 };
 use smallvec::SmallVec;
 
@@ -12,9 +12,11 @@ use crate::accounts::Resource;
 use crate::endpoint::Endpoint;
 use crate::host::Host;
 use crate::ids::LinkId;
-use crate::link::arrivals::Early;
+use crate::link::arrivals::{Early, Resume};
 use crate::link::lease::Heard;
 use crate::link::log::{Urgency, hash};
+use crate::link::names::Vouch;
+use crate::link::state::Arrears;
 use crate::link::uploads::Download;
 use crate::rules::{Rule, mark};
 use crate::steps::credit::INLINE_BYTES;
@@ -22,8 +24,33 @@ use crate::steps::delivery::Call;
 use crate::steps::look_ahead::LOOK_AHEAD;
 use crate::steps::references::Context;
 
-/// Each is checked at once. A batch holds a few hundred, and those of the one message that filled it.
-const MAX_VOUCHES: usize = MAX_REFERENCES + 1000;
+/// How many bytes of the batches that were waiting for a lost one are taken in at once.
+const CATCH_UP_BYTES: usize = 256 << 10;
+
+/// What a frame adds to its batch's weight.
+fn weight(frame: &Frame<'_>) -> usize {
+    match frame {
+        Frame::Call { content, .. } | Frame::Return { content, .. } if !content.references.is_empty() => {
+            1 + each::<Descriptor<'_>>(content.references).take(MAX_WEIGHT).count()
+        }
+        _ => 1,
+    }
+}
+
+/// Few batches are long enough to be worth weighing.
+fn check_weight(batch: &Batch<'_>) -> Result<(), Malformed> {
+    if batch.frames.len() + batch.ordered.len() > 2 * MAX_WEIGHT {
+        let frames = each(batch.frames).chain(each(batch.ordered)).flatten();
+        let mut sums = frames.scan(0, |sum, frame| {
+            *sum += weight(&frame);
+            Some(*sum)
+        });
+        if sums.any(|sum| sum > MAX_WEIGHT) {
+            return Err(Malformed("more frames and references than one batch can have"));
+        }
+    }
+    Ok(())
+}
 
 impl<H: Host> Endpoint<H> {
     /// Takes a packet from the node at the other end of a link. An error means that it has ended the link.
@@ -37,12 +64,17 @@ impl<H: Host> Endpoint<H> {
             }
         });
         if let Err(violation) = &outcome {
-            mark("a violation ended a link");
-            tracing::warn!(node = ?self.links[l].remote, %violation, "ending a link");
-            self.sever(l, &violation.to_string());
+            self.end_for(l, violation);
         }
         self.settle();
         Ok(outcome?)
+    }
+
+    #[cold]
+    pub(crate) fn end_for(&mut self, l: u32, violation: &Malformed) {
+        mark("a violation ended a link");
+        tracing::warn!(node = ?self.links[l].remote, %violation, "ending a link");
+        self.sever(l, &violation.to_string());
     }
 
     fn on_batch(&mut self, l: u32, batch: &Batch<'_>, packet: &[u8]) -> Result<(), Malformed> {
@@ -76,10 +108,10 @@ impl<H: Host> Endpoint<H> {
             return Err(Malformed("a batch that follows others than those that arrived"));
         }
 
+        check_weight(batch)?;
         let (was_congested, had_chunk) = (link.is_congested(), self.has_chunk(l));
         let link = &mut self.links[l];
         link.log.acknowledge(&batch.acknowledgement)?;
-        link.vouches = 0;
         link.lease.hear(batch.stamp, now);
         link.lease.renew(batch.echo, self.config.lease);
         self.totals.bytes_received += packet.len();
@@ -88,10 +120,11 @@ impl<H: Host> Endpoint<H> {
         self.record(l, batch, packet, is_early, resume, now)?;
         self.renew_holds_by(l, batch);
 
-        let link = &self.links[l];
-        if batch.prompt || link.lease.is_echo_overdue(link.heartbeat(self.config.lease)) {
+        if batch.prompt {
+            self.links[l].prompted = self.links[l].prompted.max(Some(batch.number));
             self.want_flush(l, Urgency::Normal);
         }
+        self.answer_prompt(l);
         if !had_chunk && self.has_chunk(l) {
             self.want_flush(l, Urgency::Plenty);
         }
@@ -105,6 +138,16 @@ impl<H: Host> Endpoint<H> {
         Ok(())
     }
 
+    /// Sends a batch if the other side waits for an echo, or for word of a batch that has only now been taken in.
+    #[inline]
+    fn answer_prompt(&mut self, l: u32) {
+        let link = &mut self.links[l];
+        let is_answered = link.prompted.take_if(|batch| *batch <= link.arrivals.through).is_some();
+        if is_answered || link.lease.is_echo_overdue(link.heartbeat(self.config.lease)) {
+            self.want_flush(l, Urgency::Normal);
+        }
+    }
+
     /// Notes a batch whose unordered frames have run up to `resume`, and runs whatever was waiting for it.
     fn record(
         &mut self,
@@ -112,12 +155,13 @@ impl<H: Host> Endpoint<H> {
         batch: &Batch<'_>,
         packet: &[u8],
         is_early: bool,
-        resume: Option<usize>,
+        resume: Option<Resume>,
         now: Time,
     ) -> Result<(), Malformed> {
         let heard = Heard { stamp: batch.stamp, at: now };
         let defers = resume.is_some() || is_early && !batch.ordered.is_empty() && Rule::OrderedFrames.holds();
-        let early = is_early.then(|| Early {
+        let is_kept = is_early || defers;
+        let early = is_kept.then(|| Early {
             stamp: heard,
             packet: if defers { packet.to_vec() } else { Vec::new() },
             resume,
@@ -125,43 +169,77 @@ impl<H: Host> Endpoint<H> {
         let link = &mut self.links[l];
         self.accounts.add(link.account, Resource::LinkBytes, early.as_ref().map_or(0, Early::cost));
         link.arrivals.insert(batch.number, hash(packet), early);
-        if !is_early || !Rule::StampsInOrder.holds() {
+        if !is_kept || !Rule::StampsInOrder.holds() {
             link.lease.count(heard);
         }
         if !defers {
             self.run_ordered(l, batch)?;
         }
-        if !is_early {
+        if !is_kept {
             self.links[l].arrivals.advance();
         }
-        while let Some(early) = self.links[l].arrivals.take_next() {
+        self.catch_up(l)?;
+        self.unblock(l, batch.number);
+        Ok(())
+    }
+
+    /// Takes in the batches that no longer wait for anything, or as many as one step has time for.
+    #[inline]
+    pub(crate) fn catch_up(&mut self, l: u32) -> Result<(), Malformed> {
+        let mut bytes = 0;
+        while let Some(next) = self.links[l].arrivals.next().filter(|_| self.links[l].is_open()) {
+            let (number, is_unfinished) = (self.links[l].arrivals.through + 1, next.resume.is_some());
+            if bytes >= CATCH_UP_BYTES {
+                let is_listed = matches!(self.links[l].arrears.back(), Some(Arrears::CatchUp));
+                self.put_off(l, (!is_listed).then_some(Arrears::CatchUp));
+                break;
+            }
+            bytes += next.cost();
+            if is_unfinished {
+                self.unblock(l, 0);
+                self.resume_batch(l, number)?;
+                continue;
+            }
+            let early = self.links[l].arrivals.take(number).expect("just found");
             self.accounts.sub(self.links[l].account, Resource::LinkBytes, early.cost());
             self.links[l].lease.count(early.stamp);
-            if let Ok(Packet::Batch(batch)) = decode(&early.packet) {
+            let kept = if let Ok(Packet::Batch(batch)) = decode(&early.packet) { Some(batch) } else { None };
+            if let Some(batch) = &kept {
                 mark("ordered frames waited for an earlier batch");
-                if let Some(resume) = early.resume {
-                    self.unblock(l);
-                    self.run_unordered(l, &batch, resume)?;
-                    self.links[l].arrivals.unfinished.remove(&batch.number);
-                }
-                self.run_ordered(l, &batch)?;
+                self.run_ordered(l, batch)?;
             }
             self.links[l].arrivals.advance();
+            kept.into_iter().for_each(|batch| self.renew_holds_by(l, &batch));
         }
-        self.unblock(l);
+        if bytes > 0 {
+            self.unblock(l, 0);
+            self.answer_prompt(l);
+        }
         Ok(())
+    }
+
+    /// Runs the unordered frames of a batch that were put off.
+    pub(crate) fn resume_batch(&mut self, l: u32, number: u64) -> Result<(), Malformed> {
+        let Some(mut early) = self.links[l].arrivals.take(number) else { return Ok(()) };
+        let mut outcome = Ok(());
+        if let (Some(resume), Ok(Packet::Batch(batch))) = (early.resume, decode(&early.packet)) {
+            outcome = self.run_unordered(l, &batch, resume.frame).map(|resume| early.resume = resume);
+        }
+        self.links[l].arrivals.keep(number, early);
+        self.unblock(l, number);
+        outcome
     }
 
     fn run_ordered(&mut self, l: u32, batch: &Batch<'_>) -> Result<(), Malformed> {
         if !batch.ordered.is_empty() {
             // Messages that were waiting for an earlier batch come before these frames.
-            self.unblock(l);
+            self.unblock(l, batch.number);
         }
         self.run_section(l, batch, batch.ordered, 0, true).map(drop)
     }
 
-    /// Starts at frame `from`. Returns where it stopped, if the rest must wait for every earlier batch.
-    fn run_unordered(&mut self, l: u32, batch: &Batch<'_>, from: usize) -> Result<Option<usize>, Malformed> {
+    /// Starts at frame `from`. Returns where it stopped, if the rest must wait.
+    fn run_unordered(&mut self, l: u32, batch: &Batch<'_>, from: usize) -> Result<Option<Resume>, Malformed> {
         self.run_section(l, batch, batch.frames, from, false)
     }
 
@@ -173,7 +251,7 @@ impl<H: Host> Endpoint<H> {
         frames: &[u8],
         from: usize,
         is_ordered: bool,
-    ) -> Result<Option<usize>, Malformed> {
+    ) -> Result<Option<Resume>, Malformed> {
         if frames.is_empty() {
             return Ok(None);
         }
@@ -189,17 +267,39 @@ impl<H: Host> Endpoint<H> {
             }
             self.look_ahead(l, &group);
             for frame in group.drain(..) {
+                let is_name = matches!(frame, Frame::Name { .. });
                 if !self.links[l].is_open() {
                     return Ok(None);
-                } else if frame.is_ordered() && !is_ordered {
-                    return Err(Malformed("an ordered frame among the unordered"));
+                } else if if is_ordered { is_name } else { frame.is_ordered() } {
+                    return Err(Malformed("a frame in the wrong part of its batch"));
                 } else if self.on_frame(&context, frame)?.is_break() {
-                    return Ok(Some(index));
+                    if is_name {
+                        self.await_vouches(l, batch, index)?;
+                    }
+                    return Ok(Some(Resume { frame: index, awaits_vouches: is_name }));
                 }
                 self.settle();
                 index += 1;
             }
         }
+    }
+
+    /// Has the vouches checked that a batch brings from frame `from` on. The batch then goes on from there.
+    #[cold]
+    fn await_vouches(&mut self, l: u32, batch: &Batch<'_>, from: usize) -> Result<(), Malformed> {
+        mark("a batch waited for its vouches");
+        let (names, mut checks) = (&mut self.links[l].names, Vec::new());
+        for frame in each(batch.frames).skip(from) {
+            if let Frame::Name { name, key, vouch: Some(signature) } = frame? {
+                let party = names.learn(name, key)?;
+                if let vouch @ Vouch::Absent = names.vouch_mut(party) {
+                    *vouch = Vouch::BeingChecked;
+                    checks.push(Arrears::Vouch(key, signature.into_array()));
+                }
+            }
+        }
+        self.put_off(l, checks.into_iter().chain([Arrears::Batch(batch.number)]));
+        Ok(())
     }
 
     #[inline]
@@ -231,7 +331,12 @@ impl<H: Host> Endpoint<H> {
             Frame::Chunk { upload, first, bytes } => self.on_chunk(l, upload, first, bytes)?,
             Frame::Watch { export } => self.on_watch(l, export),
             Frame::Gone { export, fault } => self.on_gone(l, export, &fault.into()),
-            Frame::Name { name, key, vouch } => self.on_name(l, name, key, vouch.as_deref())?,
+            Frame::Name { name, key, vouch } => {
+                let party = self.links[l].names.learn(name, key)?;
+                if vouch.is_some() && !self.links[l].names.is_vouched(party) {
+                    return Ok(ControlFlow::Break(()));
+                }
+            }
             Frame::Forget { name } => self.links[l].names.unlearn(name, self.last_tick),
             Frame::Break { session, reason } => self.on_break(l, parties(session)?, clip(reason)),
             Frame::Broken { session } => self.on_broken(l, parties(session)?)?,
@@ -241,29 +346,9 @@ impl<H: Host> Endpoint<H> {
             Frame::Open { hold, until } => self.on_open(l, hold, until),
             Frame::Close { hold, fault } => self.on_close(l, hold, fault.into()),
             Frame::Unhold { hold } => self.on_unhold(l, hold),
+            Frame::Full { session } => self.on_full(l, parties(session)?),
         }
         Ok(ControlFlow::Continue(()))
-    }
-
-    fn on_name(
-        &mut self,
-        l: u32,
-        name: u32,
-        key: PublicKey,
-        vouch: Option<&[u8; 64]>,
-    ) -> Result<(), Malformed> {
-        let link = &mut self.links[l];
-        let party = link.names.learn(name, key)?;
-        if let Some(vouch) = vouch.filter(|_| !link.names.is_vouched(party)) {
-            link.vouches += 1;
-            if link.vouches > MAX_VOUCHES {
-                return Err(Malformed("more new peers than one batch can name"));
-            } else if !self.host.verify(&key, VOUCH_DOMAIN, &link.remote.0, vouch) {
-                return Err(Malformed("a peer's word that a node speaks for it is not signed"));
-            }
-            link.names.set_vouched(party);
-        }
-        Ok(())
     }
 
     fn on_chunk(&mut self, l: u32, upload: u8, first: bool, bytes: &[u8]) -> Result<(), Malformed> {

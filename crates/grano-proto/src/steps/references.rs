@@ -1,8 +1,8 @@
 //! References as they cross a link, in each direction. This is where exports and imports are counted.
 
 use grano_wire::{
-    Barrier, Content, Descriptor, Error, ExportId, Frame, MAX_REFERENCES, Malformed, Note, ObjectId, Payload,
-    Result, Tree, buffer, each, put,
+    Barrier, Content, Descriptor, Error, ExportId, Frame, MAX_BATCH, MAX_REFERENCES, Malformed, Note,
+    ObjectId, Payload, Result, Tree, buffer, each, encode, put,
 };
 
 use crate::accounts::Resource;
@@ -13,13 +13,23 @@ use crate::ids::{Import, Lane};
 use crate::link::lanes::Waiter;
 use crate::rules::{Rule, mark};
 
+/// The most that one frame's descriptors and certificates take. Hints and gates are of others' choosing.
+const MAX_DESCRIBED: usize = MAX_BATCH / 2;
+
 /// Descriptors for the frame that is written next.
 pub(crate) struct Written<H: Host> {
     pub bytes: Vec<u8>,
-    pub is_hand_off: bool,
+    /// The size of their certificates.
+    pub certified: usize,
     pub is_ordered: bool,
     /// The last one that was an export in the frame's own session.
     pub own_export: Option<(H::Cap, ObjectId)>,
+}
+
+impl<H: Host> Written<H> {
+    pub fn is_hand_off(&self) -> bool {
+        self.certified > 0
+    }
 }
 
 /// The waiting messages that a reference must not overtake.
@@ -61,7 +71,12 @@ impl<H: Host> Endpoint<H> {
             };
             let held = session.exports as usize;
             let admitted = match self.config.quotas.exports_per_session {
-                quota if held < quota => self.accounts.admit(host, Resource::Exports, 0),
+                quota if held < quota => self.accounts.admit_many(
+                    host,
+                    Resource::Exports,
+                    payload.caps.len(),
+                    Resource::Exports.bytes(held),
+                ),
                 quota => {
                     Err(Error::overloaded(format_args!("the other peer holds its quota of {quota} exports")))
                 }
@@ -74,9 +89,10 @@ impl<H: Host> Endpoint<H> {
     /// Describes the references of a frame.
     #[inline]
     pub(crate) fn describe(&mut self, s: u32, caps: &[H::Cap], behind: Behind) -> Written<H> {
-        let mut out = Written { bytes: Vec::new(), is_hand_off: false, is_ordered: false, own_export: None };
+        let mut out = Written { bytes: Vec::new(), certified: 0, is_ordered: false, own_export: None };
         if !caps.is_empty() {
             out.bytes = buffer(96 * caps.len());
+            self.links[self.sessions[s].link].log.weigh(caps.len());
         }
         for cap in caps {
             if let Err(error) = self.describe_one(s, cap, behind, &mut out) {
@@ -88,6 +104,9 @@ impl<H: Host> Endpoint<H> {
 
     fn describe_one(&mut self, s: u32, cap: &H::Cap, behind: Behind, out: &mut Written<H>) -> Result<()> {
         let l = self.sessions[s].link;
+        if out.bytes.len() + out.certified > MAX_DESCRIBED {
+            return Err(Error::overloaded("the references of one message take too much room"));
+        }
         match self.host.describe(cap, &self.sessions[s].shared) {
             Described::Object { cap, host, object, path, note } => {
                 let holder = if host == self.sessions[s].peer {
@@ -110,7 +129,7 @@ impl<H: Host> Endpoint<H> {
                 if is_new {
                     let watcher =
                         self.host.follow(&cap, &self.sessions[s].shared, (self.link_id(l), promise));
-                    self.links[l].watched.insert(promise, watcher);
+                    self.links[l].followers.insert(promise, watcher);
                 }
                 put(&Descriptor::SenderPromise { promise }, &mut out.bytes);
             }
@@ -142,7 +161,7 @@ impl<H: Host> Endpoint<H> {
             let (promise, _) = self.links[l].exports.insert(s, None, H::pack(cap.clone()));
             self.add_row(s, Resource::Exports);
             let link = self.link_id(l);
-            self.queue_mut(lane).waiters.push_back(Waiter::Pass { link, promise });
+            self.pass_in_turn(lane, Waiter::Pass { link, promise });
             put(&Descriptor::SenderPromise { promise }, &mut out.bytes);
             return Ok(());
         }
@@ -157,6 +176,8 @@ impl<H: Host> Endpoint<H> {
         } else {
             let recipient = *self.links[l].names.key(self.sessions[s].parties.remote);
             let certificate = self.certify(import, recipient, crossing)?;
+            let certificate = encode(&certificate);
+            out.certified += certificate.len();
             let certificate = self.links[l].log.add_certificate(&certificate);
             let link = &self.links[host_link];
             let (node, host) = (link.remote, *link.names.key(self.sessions[lane.session].parties.remote));
@@ -164,7 +185,6 @@ impl<H: Host> Endpoint<H> {
                 &Descriptor::ThirdPartyHosted { certificate, node, hints: &link.hints, host, note },
                 &mut out.bytes,
             );
-            out.is_hand_off = true;
         }
         Ok(())
     }
@@ -188,7 +208,12 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn lane_of(&self, import: Import) -> Result<Lane> {
         let s = self.sessions.find(import.session.0);
         let s = s.ok_or_else(|| Error::not_delivered("the link to that node has ended"))?;
-        self.sessions[s].failure().cloned().map_or(Ok(Lane { session: s, object: import.object }), Err)
+        let ending = self.links[self.sessions[s].link].ending.as_ref().map(|ending| &ending.error);
+        self.sessions[s]
+            .failure()
+            .or(ending)
+            .cloned()
+            .map_or(Ok(Lane { session: s, object: import.object }), Err)
     }
 
     fn find_export(&self, s: u32, path: u64, cap: &H::Cap) -> Option<ExportId> {

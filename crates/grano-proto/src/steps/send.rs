@@ -38,6 +38,7 @@ impl<H: Host> Endpoint<H> {
         let Some(s) = self.sessions.find(import.session.0) else {
             return Err((message, Error::not_delivered("the link to that node has ended")));
         };
+        self.break_if_removed(s);
         let (l, lane) = (self.sessions[s].link, Lane { session: s, object: import.object });
         let must_wait = self.must_wait(lane, &message.payload);
         if let Err(error) =
@@ -67,7 +68,7 @@ impl<H: Host> Endpoint<H> {
     ) -> Result<u64, Message<H>> {
         let Some(s) = self.live_session(session) else { return Err(message) };
         let l = self.sessions[s].link;
-        let asked = self.links[l].questions.get(&question).filter(|asked| asked.batch > 0);
+        let asked = self.links[l].questions.get(question).filter(|asked| asked.batch > 0);
         let Some((last, is_urgent)) =
             asked.and_then(|asked| asked.pipe.as_ref()).map(|p| (p.last, p.is_urgent))
         else {
@@ -80,7 +81,7 @@ impl<H: Host> Endpoint<H> {
         let message = self.number(s, unknown, message);
         let last = self.write_call(s, &message, Target::Answer(question), last, None, is_urgent);
         let Outgoing { number, payload, options, is_call, .. } = message;
-        let asked = self.links[l].questions.get_mut(&question);
+        let asked = self.links[l].questions.get_mut(question);
         let pipe = asked.and_then(|asked| asked.pipe.as_mut()).expect("just found");
         pipe.last = last;
         pipe.messages.push(Piped { payload, options, question: is_call.then_some(number) });
@@ -123,12 +124,14 @@ impl<H: Host> Endpoint<H> {
         pipe: Option<Box<Pipe<H>>>,
     ) {
         let question = Question { session: s, caller, batch: 0, object, is_cancelled: false, pipe };
-        self.links[self.sessions[s].link].questions.insert(number, question);
+        let session = &mut self.sessions[s];
+        self.links[session.link].questions.insert(&mut session.lists.questions, number, question);
         self.add_row(s, Resource::Questions);
     }
 
     pub(crate) fn remove_question(&mut self, l: u32, number: u64) -> Option<Question<H>> {
-        let question = self.links[l].questions.remove(&number)?;
+        let question =
+            self.links[l].questions.remove(number, |it| &mut self.sessions[it.session].lists.questions)?;
         self.remove_row(question.session, Resource::Questions);
         Some(question)
     }
@@ -167,7 +170,7 @@ impl<H: Host> Endpoint<H> {
         link.last_message = batch;
 
         let (mut asked, mut is_cancelled) = (None, false);
-        if is_call && let Some(question) = link.questions.get_mut(&number) {
+        if is_call && let Some(question) = link.questions.get_mut(number) {
             (question.batch, is_cancelled) = (batch, question.is_cancelled);
             asked = Some(Asked { pipelined: question.pipe.is_some() });
             if let Some(pipe) = &mut question.pipe {
@@ -176,7 +179,7 @@ impl<H: Host> Endpoint<H> {
         }
         let body = upload.map_or(Body::Inline(payload.bytes[..].into()), Body::Uploaded);
         let content = Content { references: described.bytes[..].into(), body };
-        let urgency = if is_urgent || described.is_hand_off { Urgency::Urgent } else { Urgency::Normal };
+        let urgency = if is_urgent || described.is_hand_off() { Urgency::Urgent } else { Urgency::Normal };
         let call = Frame::Call { session, number, after, target, asked, options, content };
         let place = self.write(l, &call, is_ordered, Some(urgency));
         if is_cancelled {
@@ -189,7 +192,7 @@ impl<H: Host> Endpoint<H> {
     pub fn cancel(&mut self, session: SessionId, number: u64) {
         let Some(s) = self.live_session(session) else { return };
         let l = self.sessions[s].link;
-        let Some(question) = self.links[l].questions.get_mut(&number) else { return };
+        let Some(question) = self.links[l].questions.get_mut(number) else { return };
         let (lane, is_written) = (Lane { session: s, object: question.object }, question.batch > 0);
         if std::mem::replace(&mut question.is_cancelled, true) {
             return;
@@ -204,9 +207,19 @@ impl<H: Host> Endpoint<H> {
         self.settle();
     }
 
+    /// Forgets a call that has been cancelled and whose caller has stopped waiting, since its host may never answer.
+    /// What was piped on it comes back, to fail with its promise.
+    pub fn give_up(&mut self, session: SessionId, number: u64) {
+        let Some(l) = self.live_session(session).map(|s| self.sessions[s].link) else { return };
+        if let Some(Question { caller, pipe, .. }) = self.answered(l, number) {
+            let declined = pipe.map(|pipe| self.take_back(l, pipe.messages));
+            self.host.complete(caller, Err(cancelled()), declined);
+        }
+    }
+
     /// The question that an answer is for, unless its session has broken or it was taken back.
     fn answered(&mut self, l: u32, number: u64) -> Option<Question<H>> {
-        let question = self.links[l].questions.get(&number)?;
+        let question = self.links[l].questions.get(number)?;
         (question.batch > 0 && self.sessions[question.session].is_live()).then_some(())?;
         self.remove_question(l, number)
     }
@@ -226,9 +239,12 @@ impl<H: Host> Endpoint<H> {
     ) -> Result<(), Malformed> {
         let l = context.link;
         let body = self.take_body(l, content.body)?;
-        let question = self.links[l].questions.get(&number).filter(|question| question.batch > 0);
+        let question = self.links[l].questions.get(number).filter(|question| question.batch > 0);
         let Some(s) = question.map(|question| question.session).filter(|&s| self.sessions[s].is_live())
         else {
+            if adopted {
+                self.write(l, &Frame::Finish { question: number }, false, None);
+            }
             return self.discard(l, content.references);
         };
         let is_redemption = question.and_then(|it| it.pipe.as_ref()).is_some_and(|pipe| pipe.gift.is_some());

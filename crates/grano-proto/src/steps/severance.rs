@@ -1,68 +1,106 @@
 //! Ending sessions and links.
 //!
 //! Delivery stops at once. Holders hear of it only when the other side has stopped too: it says so, or its
-//! lease has run out. That is the fence.
+//! lease has run out. That is the fence. Their rows are dropped in slices meanwhile.
 
 use grano_wire::{Error, ErrorKind, Frame, Malformed, Time, clip};
 
 use crate::accounts::Resource;
-use crate::endpoint::Endpoint;
+use crate::endpoint::{Chore, Endpoint};
 use crate::host::Host;
-use crate::ids::{LinkId, PeerId, SessionId};
-use crate::link::lanes::Waiter;
+use crate::ids::{Lane, LinkId, PeerId, SessionId};
+use crate::link::lanes::{Line, Waiter};
 use crate::link::log::Urgency;
 use crate::link::state::Ending;
+use crate::list::Listed;
 use crate::rules::{Rule, mark};
 use crate::session::{Parties, State};
+use crate::slab::Map;
+use crate::steps::chores::{Slice, Unfinished};
+
+/// A sweep looks at all of a link's exports, so sessions that end within this many nanoseconds share one.
+const SWEEP_STEP: u64 = 250_000_000;
+const REMOVED: &str = "the peer was removed";
 
 /// Sessions.
 impl<H: Host> Endpoint<H> {
     /// Breaks every reference to the peer's objects, and every one that it holds.
     pub fn remove_peer(&mut self, peer: PeerId) {
         self.unlist_peer(peer);
-        if self.accounts.used(peer, Resource::Sessions) == 0 {
-            return;
+        if self.break_sessions_of(peer, &mut Slice::new()).is_err() && !self.removing.contains(&peer) {
+            self.removing.push(peer);
+            self.add_chore(Chore::RemovePeer(peer));
         }
-        let of_peer = self.sessions.iter().filter(|(_, session)| session.peer == peer && session.is_live());
-        let mut sessions: Vec<_> = of_peer.map(|(s, _)| s).collect();
-        sessions.sort_by_key(|&s| self.sessions[s].link);
-        let links: Vec<_> =
-            sessions.chunk_by(|&a, &b| self.sessions[a].link == self.sessions[b].link).collect();
-        for sessions in links {
-            self.break_sessions(self.sessions[sessions[0]].link, sessions, "the peer was removed");
+    }
+
+    pub(crate) fn break_sessions_of(&mut self, peer: PeerId, slice: &mut Slice) -> Result<(), Unfinished> {
+        // Its number may have gone to a new peer, once its last session had.
+        while let Some(s) =
+            self.sessions_of[peer.0 as usize].first().filter(|_| !self.peer_keys.contains_key(&peer))
+        {
+            slice.row()?;
+            self.break_one(s, REMOVED);
         }
-        self.settle();
+        self.removing.retain(|other| *other != peer);
+        Ok(())
+    }
+
+    /// Breaks a session that is about to be used, if its turn to be broken has yet to come. Returns whether it did.
+    #[inline]
+    pub(crate) fn break_if_removed(&mut self, s: u32) -> bool {
+        let is_removed = !self.removing.is_empty() && self.sessions[s].is_live() && {
+            let peer = self.sessions[s].peer;
+            self.removing.contains(&peer) && !self.peer_keys.contains_key(&peer)
+        };
+        if is_removed {
+            self.break_one(s, REMOVED);
+        }
+        is_removed
     }
 
     /// Breaks one session, and leaves its link alone.
     pub fn break_session(&mut self, session: SessionId, why: &str) {
         if let Some(s) = self.live_session(session) {
-            self.break_sessions(self.sessions[s].link, &[s], why);
-            self.settle();
+            self.break_one(s, why);
         }
     }
 
-    pub(crate) fn break_sessions(&mut self, l: u32, sessions: &[u32], why: &str) {
+    pub(crate) fn break_one(&mut self, s: u32, why: &str) {
         mark("a session was broken");
-        for &s in sessions {
-            let parties = self.sessions[s].parties;
-            self.end_session(s, Error::not_delivered(why));
-            self.totals.sessions_broken += 1;
-            self.links[l].unconfirmed.entry(parties).or_default().push_back(s);
-            self.write_break(l, parties, |session| Frame::Break { session, reason: clip(why) });
-        }
-        self.purge(l);
+        let (l, parties) = (self.sessions[s].link, self.sessions[s].parties);
+        self.end_session(s, Error::not_delivered(why));
+        self.totals.sessions_broken += 1;
+        self.links[l].unconfirmed.entry(parties).or_default().push_back(s);
+        self.write_break(l, parties, |session| Frame::Break { session, reason: clip(why) });
         if !Rule::ConfirmSessionBreak.holds() {
-            self.report(l, sessions);
+            self.report(s);
         }
+    }
+
+    /// Takes a session out of the tables of those that are live.
+    pub(crate) fn unlist_session(&mut self, s: u32) {
+        let session = &mut self.sessions[s];
+        self.links[session.link].sessions.remove(&session.parties);
+        let (peer, place) = (session.peer, *session.place());
+        self.sessions_of[peer.0 as usize].remove(&mut self.sessions, s, place);
     }
 
     fn end_session(&mut self, s: u32, error: Error) {
+        self.unlist_session(s);
+        self.sessions[s].state = State::Breaking(error);
+        self.links[self.sessions[s].link].ended.insert(s);
+        self.begin_winding_down(s);
+    }
+
+    fn begin_winding_down(&mut self, s: u32) {
         let session = &mut self.sessions[s];
-        session.state = State::Breaking(error);
-        let link = &mut self.links[session.link];
-        link.sessions.remove(&session.parties);
-        link.ended.push(s);
+        if session.rows > session.exports + session.imports
+            && !std::mem::replace(&mut session.is_winding_down, true)
+        {
+            self.links[session.link].winding_down += 1;
+            self.hold(s);
+            self.add_chore(Chore::WindDown(self.session_id(s)));
+        }
     }
 
     fn write_break<'a>(
@@ -74,6 +112,7 @@ impl<H: Host> Endpoint<H> {
         let batch = self.write_about(l, parties, Some(Urgency::Normal), frame).batch();
         let link = &mut self.links[l];
         link.wants_prompt = true;
+        link.break_order.push_back((batch, parties));
         if link.recent_breaks.insert(parties, batch).is_none() {
             link.names.hold(parties);
         }
@@ -83,8 +122,7 @@ impl<H: Host> Endpoint<H> {
         if let Some(&s) = self.links[l].sessions.get(&parties) {
             self.end_session(s, Error::not_delivered(reason));
             self.totals.sessions_broken += 1;
-            self.purge(l);
-            self.report(l, &[s]);
+            self.report(s);
         }
         self.write_break(l, parties, |session| Frame::Broken { session });
     }
@@ -97,84 +135,108 @@ impl<H: Host> Endpoint<H> {
         if sessions.is_empty() {
             unconfirmed.remove(&parties);
         }
-        self.report(l, &[s]);
+        self.report(s);
         Ok(())
     }
 
-    /// Drops whatever the link's ended sessions have yet to deliver or send.
-    fn purge(&mut self, l: u32) {
-        let (link, sessions) = (&mut self.links[l], &self.sessions);
-        let has_ended = |s: u32| !sessions[s].is_live();
-        link.rotations.retain(|&s, _| !has_ended(s));
-        link.backlogs.retain(|lane, _| !has_ended(lane.session));
-        let parked: Vec<_> = link.parked.extract_if(|line, _| has_ended(line.session())).collect();
-        let queues: Vec<_> = link.queues.extract_if(|lane, _| has_ended(lane.session)).collect();
-        let begun = link.uploads.begun(|upload| has_ended(upload.lane.session));
-        let uploads = link.uploads.extract(|upload| has_ended(upload.lane.session));
-        let answers = link.answers.iter().filter(|(_, answer)| has_ended(answer.session));
-        let answers: Vec<_> = answers.map(|(&question, _)| question).collect();
-
-        let gone = Error::not_delivered("the caller's session has broken");
-        answers.into_iter().for_each(|question| _ = self.close_answer(l, question, Some(&gone)));
-        for (line, queue) in parked {
-            queue.into_iter().for_each(|parked| self.abandon_parked(line, parked));
+    /// Tells the holders of an ended session. The other side can deliver nothing more in it.
+    fn report(&mut self, s: u32) {
+        let Some(session) = self.sessions.get(s) else { return };
+        let (State::Breaking(error), l) = (&session.state, session.link) else { return };
+        let linger_until = if Rule::Linger.holds() { self.latest_expiry(l) } else { Time(0) };
+        let (error, session) = (error.clone(), &mut self.sessions[s]);
+        self.host.session_broke(&session.shared, &error);
+        session.state = State::Broken { error, linger_until };
+        if session.exports > 0 {
+            self.links[l].lingering.insert(Time(linger_until.0.next_multiple_of(SWEEP_STEP)));
         }
-        for upload in begun {
-            // The other side would otherwise keep the part that it has.
-            self.write(l, &Frame::Chunk { upload, first: true, bytes: Default::default() }, true, None);
-        }
-        uploads.into_iter().for_each(|upload| self.end_upload(upload));
-        for (lane, queue) in queues {
-            for waiter in queue.waiters {
-                match waiter {
-                    Waiter::Message { message, .. } => self.end_wait(lane.session, &message.payload),
-                    Waiter::Pass { link, promise } => self.write_resolve(link, promise),
-                    Waiter::HandOver(hand_over) => _ = self.finish_hand_over(*hand_over),
-                }
-            }
-            self.let_go(lane.session);
-        }
-        self.resume_choked(l);
+        self.list_if_idle(s);
+        self.begin_winding_down(s);
     }
 
-    /// Tells the holders of ended sessions. The other side can deliver nothing more in them.
-    fn report(&mut self, l: u32, sessions: &[u32]) {
-        let linger_until = if Rule::Linger.holds() { self.latest_expiry(l) } else { Time(0) };
-        let mut has_waiters = false;
-        for &s in sessions {
-            let Some(State::Breaking(error)) = self.sessions.get(s).map(|session| &session.state) else {
+    /// Drops what an ended session has yet to deliver or send. Once it is reported, fails whoever waits on it too.
+    pub(crate) fn wind_down(&mut self, session: SessionId, slice: &mut Slice) -> Result<(), Unfinished> {
+        let Some(s) = self.sessions.find(session.0) else { return Ok(()) };
+        let l = self.sessions[s].link;
+        self.drop_incoming(l, s, slice)?;
+        self.drop_outgoing(l, s, slice)?;
+        if let Some(error) = self.sessions[s].reported().cloned() {
+            self.fail_waiters(l, s, &error, slice)?;
+        }
+        if self.links[l].choked.remove(&self.sessions[s].peer) {
+            self.host.resume(self.sessions[s].peer);
+        }
+        self.sessions[s].is_winding_down = false;
+        self.links[l].winding_down -= 1;
+        self.let_go(s);
+        Ok(())
+    }
+
+    fn drop_incoming(&mut self, l: u32, s: u32, slice: &mut Slice) -> Result<(), Unfinished> {
+        let gone = Error::not_delivered("the caller's session has broken");
+        while let Some(question) = self.links[l].answers.first(self.sessions[s].lists.answers) {
+            slice.waiter()?;
+            self.close_answer(l, question, Some(&gone));
+        }
+        for lines in Line::of(s) {
+            while let Some((&line, queue)) = self.links[l].parked.range_mut(lines.clone()).next() {
+                slice.row()?;
+                // From the back, so that no barrier comes to the front without the messages before it.
+                let parked = queue.pop_back().expect("no line is empty");
+                if queue.is_empty() {
+                    self.links[l].parked.remove(&line);
+                }
+                self.abandon_parked(line, parked);
+            }
+        }
+        while let Some((&lane, _)) = self.links[l].backlogs.range_mut(Lane::of(s)).next() {
+            slice.row()?;
+            self.links[l].backlogs.remove(&lane);
+        }
+        Ok(())
+    }
+
+    fn drop_outgoing(&mut self, l: u32, s: u32, slice: &mut Slice) -> Result<(), Unfinished> {
+        if self.sessions[s].uploads > 0 {
+            slice.waiter()?;
+            self.drop_ended_uploads(l);
+        }
+        self.links[l].rotations.remove(&s);
+        while let Some((&lane, queue)) = self.links[l].queues.range_mut(Lane::of(s)).next() {
+            slice.row()?;
+            let Some(waiter) = queue.pop() else {
+                self.links[l].queues.remove(&lane);
+                self.let_go(s);
                 continue;
             };
-            let (error, session) = (error.clone(), &mut self.sessions[s]);
-            self.host.session_broke(&session.shared, &error);
-            session.state = State::Broken { error, linger_until };
-            has_waiters |= session.rows > session.exports;
+            self.links[l].waiters -= 1;
+            match waiter {
+                Waiter::Message { message, .. } => self.end_wait(s, &message.payload),
+                Waiter::Pass { link, promise } => self.write_resolve(link, promise),
+                Waiter::HandOver(hand_over) => _ = self.finish_hand_over(*hand_over),
+                Waiter::Withdrawn => unreachable!("it is never first"),
+            }
         }
-        if !has_waiters {
-            return;
-        }
-        let link = &self.links[l];
-        let failed = link
-            .questions
-            .iter()
-            .filter(|(_, question)| self.sessions[question.session].reported().is_some());
-        let (mut failed, sealed): (Vec<_>, _) =
-            (failed.map(|(&number, _)| number).collect(), link.log.sealed);
-        failed.sort_unstable();
-        for number in failed {
+        Ok(())
+    }
+
+    fn fail_waiters(&mut self, l: u32, s: u32, error: &Error, slice: &mut Slice) -> Result<(), Unfinished> {
+        let unknown = Error::new(ErrorKind::OutcomeUnknown, error.message());
+        while let Some(number) = self.links[l].questions.first(self.sessions[s].lists.questions) {
+            slice.waiter()?;
             let question = self.remove_question(l, number).expect("just found");
-            let error = self.sessions[question.session].reported().expect("just found");
-            let error = match question.batch {
-                batch if (1..=sealed).contains(&batch) => {
-                    Error::new(ErrorKind::OutcomeUnknown, error.message())
-                }
-                _ => error.clone(),
-            };
+            let was_sent = (1..=self.links[l].log.sealed).contains(&question.batch);
             question.pipe.iter().for_each(|pipe| self.end_redemption(pipe, false));
-            self.host.complete(question.caller, Err(error), None);
+            self.host.complete(question.caller, Err(if was_sent { &unknown } else { error }.clone()), None);
         }
-        self.end_promises(l, |endpoint, promise| endpoint.sessions[promise.session].reported().cloned());
-        self.end_watches(l);
+        while let Some(promise) = self.links[l].promises.first(self.sessions[s].lists.promises) {
+            slice.waiter()?;
+            self.end_promise(l, promise, error.clone());
+        }
+        while let Some(export) = self.links[l].watching.first(self.sessions[s].lists.watches) {
+            self.tell_watchers(l, export, error, slice)?;
+        }
+        Ok(())
     }
 }
 
@@ -211,17 +273,13 @@ impl<H: Host> Endpoint<H> {
         tracing::info!(node = ?link.remote, why, "a link has ended");
         let fence =
             link.terms.filter(|_| Rule::Fence.holds()).map_or(Time(0), |it| link.lease.fence(it.lease));
-        let error = Error::not_delivered(why);
-        link.ending = Some(Ending { error: error.clone(), fence, reported: None });
+        let sessions = std::mem::replace(&mut link.sessions, Map::with_hasher(self.hasher.clone()));
+        let (error, unmarked) = (Error::not_delivered(why), Box::new(sessions.into_iter()));
+        link.ending = Some(Ending { error, fence, reported: None, unmarked, unreported: None });
         link.log.discard();
-        link.unconfirmed.clear();
-        link.watched.clear();
         self.current.remove(&link.remote);
         self.totals.links_broken += 1;
-        let mut sessions: Vec<_> = link.sessions.values().copied().collect();
-        sessions.sort_unstable();
-        sessions.into_iter().for_each(|s| self.end_session(s, error.clone()));
-        self.purge(l);
+        self.tidy(l);
         self.sever_gates(l);
         self.links[l].urgency = Some(Urgency::Urgent);
         self.announce(l);
@@ -239,32 +297,53 @@ impl<H: Host> Endpoint<H> {
 
     pub(crate) fn report_link(&mut self, l: u32) {
         let link = &mut self.links[l];
-        if let Some(Ending { reported: reported @ None, .. }) = &mut link.ending {
-            *reported = Some(self.host.now());
-            let ended = self.links[l].ended.clone();
-            self.report(l, &ended);
-            self.end_holds(l, Time::NEVER);
-            let loans = &mut self.links[l].gates.loans;
-            if self.host.now() >= loans.first_term_ends {
-                loans.rows.clear();
+        if let Some(Ending { reported: reported @ None, unreported, .. }) = &mut link.ending {
+            (*reported, *unreported) = (Some(self.host.now()), Some(0));
+            if self.host.now() >= link.gates.loans.first_term_ends {
+                link.gates.loans.rows.clear();
             }
+            self.tidy(l);
             self.announce(l);
         }
     }
 
-    /// Frees a link that has been reported, with whatever its sessions still have.
-    pub(crate) fn remove_link(&mut self, l: u32) {
-        self.end_sponsorship(l);
-        let link = self.links.remove(l);
-        self.by_nonce.remove(&link.nonce);
-        self.accounts.close(link.account);
-        for s in link.ended {
+    /// Marks the sessions of a link that has ended, and reports them once it has been.
+    pub(crate) fn end_sessions(&mut self, l: u32, slice: &mut Slice) -> Result<(), Unfinished> {
+        loop {
+            let link = &mut self.links[l];
+            let ending = link.ending.as_mut().expect("the link has ended");
+            if ending.unmarked.len() > 0 {
+                slice.row()?;
+                let (error, (_, s)) = (ending.error.clone(), ending.unmarked.next().expect("just counted"));
+                if self.sessions[s].is_live() {
+                    self.end_session(s, error);
+                }
+            } else if let Some(from) = ending.unreported {
+                slice.row()?;
+                let next = link.ended.range(from..).next().copied();
+                ending.unreported = next.map(|s| s + 1);
+                next.into_iter().for_each(|s| self.report(s));
+            } else {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Frees a link that has been reported and wound down, with whatever its sessions still have.
+    pub(crate) fn remove_link(&mut self, l: u32, slice: &mut Slice) -> Result<(), Unfinished> {
+        self.by_nonce.remove(&self.links[l].nonce);
+        while let Some(&s) = self.links[l].ended.first() {
+            slice.row()?;
+            self.links[l].ended.remove(&s);
             let session = self.sessions.remove(s);
             self.accounts.sub(session.peer, Resource::Exports, session.exports as usize);
             self.accounts.sub(session.peer, Resource::Imports, session.imports as usize);
             self.accounts.sub(session.peer, Resource::Promises, session.promises as usize);
             self.accounts.sub(session.peer, Resource::Sessions, 1);
         }
+        self.end_sponsorship(l);
+        self.accounts.close(self.links.remove(l).account);
+        Ok(())
     }
 
     /// Says goodbye on every link. The transport goes on until [`Self::is_fenced`].
@@ -282,10 +361,13 @@ impl<H: Host> Endpoint<H> {
     /// Fails whatever still waits, fenced or not, and frees every link.
     pub fn halt(&mut self) {
         self.close();
-        let links = self.links.slots();
-        links.iter().for_each(|&l| self.report_link(l));
-        self.settle();
-        links.into_iter().for_each(|l| self.remove_link(l));
+        self.links.slots().into_iter().for_each(|l| self.report_link(l));
+        while self.has_chores() {
+            self.do_chores();
+        }
+        for l in self.links.slots() {
+            while self.remove_link(l, &mut Slice::new()).is_err() {}
+        }
         self.redemptions.clear();
     }
 }

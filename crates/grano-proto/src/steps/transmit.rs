@@ -133,6 +133,7 @@ impl<H: Host> Endpoint<H> {
 
     pub(crate) fn upload(&mut self, l: u32, upload: Upload<H>) {
         self.hold(upload.lane.session);
+        self.sessions[upload.lane.session].uploads += 1;
         self.links[l].uploads.push(upload);
         self.want_flush(l, Urgency::Plenty);
     }
@@ -146,6 +147,10 @@ impl<H: Host> Endpoint<H> {
     fn write_chunk(&mut self, l: u32, most: usize) {
         let link = &mut self.links[l];
         let Some((index, mut upload)) = link.uploads.next() else { return };
+        if !self.sessions[upload.lane.session].is_live() {
+            link.uploads.put_back(upload);
+            return self.drop_ended_uploads(l);
+        }
         let (bytes, sent) = (&upload.payload().bytes, upload.sent);
         let end = bytes.len().min(sent + most);
         link.log
@@ -171,11 +176,23 @@ impl<H: Host> Endpoint<H> {
         self.go_on_leaving(l);
     }
 
-    pub(crate) fn end_upload(&mut self, Upload { lane, large, .. }: Upload<H>) {
+    pub(crate) fn drop_ended_uploads(&mut self, l: u32) {
+        let (uploads, has_ended) =
+            (&mut self.links[l].uploads, |it: &Upload<H>| !self.sessions[it.lane.session].is_live());
+        let (begun, ended) = (uploads.begun(has_ended), uploads.extract(has_ended));
+        for upload in begun {
+            // The other side would otherwise keep the part that it has.
+            self.write(l, &Frame::Chunk { upload, first: true, bytes: Default::default() }, true, None);
+        }
+        ended.into_iter().for_each(|upload| self.end_upload(upload));
+    }
+
+    fn end_upload(&mut self, Upload { lane, large, .. }: Upload<H>) {
         match large {
             Large::Message(message, _) => self.end_wait(lane.session, &message.payload),
             Large::Reply { payload, .. } => self.end_reply(lane, payload.cost()),
         }
+        self.sessions[lane.session].uploads -= 1;
         self.let_go(lane.session);
     }
 }

@@ -1,66 +1,64 @@
 //! What time does: heartbeats, expiries and sweeps.
 
-use std::time::Duration;
-
 use grano_wire::{Frame, Time};
 
 use crate::accounts::Resource;
-use crate::config::TICK;
-use crate::endpoint::Endpoint;
+use crate::endpoint::{Chore, Endpoint};
 use crate::host::Host;
+use crate::ids::LinkId;
 use crate::link::log::Urgency;
 use crate::rules::mark;
+use crate::steps::chores::{Slice, Unfinished};
 
 /// Ticks that a release and its like wait for a batch that is going anyway.
 const LAZY_TICKS: u8 = 3;
-/// While messages wait, the other side is asked to acknowledge every tick. A longer silence is an outage.
-const OUTAGE: Duration = Duration::from_millis(500);
-/// How long an ended link stays for the sake of its goodbye.
-const FAREWELL: Duration = Duration::from_secs(1);
 const SLOTS_PER_SWEEP: u32 = 2048;
 /// A link is never ended for holding less than this.
 const MODEST_ROWS: usize = 1 << 20;
 const MODEST_OUTPUT: usize = 64 << 20;
 
 impl<H: Host> Endpoint<H> {
-    /// Call it every [`TICK`].
+    /// Call it every [`TICK`](crate::TICK).
     pub fn tick(&mut self) {
         let now = self.host.now();
         let last = std::mem::replace(&mut self.last_tick, now);
-        // Time in which this process stood still is not the other side's fault.
-        let (elapsed, is_new_second) = ((now - last).min(2 * TICK), now.0 >> 30 != last.0 >> 30);
+        let is_new_second = now.0 >> 30 != last.0 >> 30;
         if is_new_second {
             self.offers.retain(|_, (_, until)| now < *until);
         }
         for l in self.links.slots() {
             self.check_lease(l, now);
             self.expire(l, now);
-            if self.links[l].is_open() {
-                self.tidy(l, now, is_new_second);
-                self.keep_alive(l, now, elapsed);
-            } else {
-                self.wind_up(l, now);
+            match &self.links[l].ending {
+                None => {
+                    self.review_link(l, now, is_new_second);
+                    self.keep_alive(l, now);
+                }
+                Some(ending) if now >= ending.fence => self.report_link(l),
+                Some(_) => {}
+            }
+            self.tidy(l);
+            if self.links[l].is_over(now) && !std::mem::replace(&mut self.links[l].is_tidying, true) {
+                self.add_chore(Chore::Tidy(self.link_id(l)));
             }
             self.settle();
         }
     }
 
     fn expire(&mut self, l: u32, now: Time) {
-        self.end_holds(l, now);
-        self.expire_barriers(l, now);
         self.expire_gates(l, now);
         let (id, link) = (self.link_id(l), &mut self.links[l]);
         link.spent.expire(now);
-        let is_due = |&s: &u32| self.sessions[s].exports > 0 && self.sessions[s].has_lingered(now);
-        if link.sweep.is_none() && link.ended.iter().any(is_due) {
+        if link.sweep.is_none() && link.lingering.first().is_some_and(|&until| until <= now) {
+            link.lingering.extract_if(..=now, |_| true).for_each(drop);
             link.sweep = Some(0);
-            self.sweeps.push_back(id);
+            self.add_chore(Chore::Sweep(id));
         }
         self.charge_link(l);
     }
 
-    /// Drops the rows that nothing needs any more.
-    fn tidy(&mut self, l: u32, now: Time, is_new_second: bool) {
+    /// Looks at an open link's small tables.
+    fn review_link(&mut self, l: u32, now: Time, is_new_second: bool) {
         let (link, sessions) = (&mut self.links[l], &self.sessions);
         link.imports.ripen();
         link.warned.clear();
@@ -68,90 +66,114 @@ impl<H: Host> Endpoint<H> {
         for ((s, _), _) in link.behind.extract_if(|_, until| *until <= now) {
             sessions.get(s).into_iter().for_each(|session| self.host.has_room(&session.shared));
         }
-        for (parties, _) in link.recent_breaks.extract_if(|_, batch| *batch <= link.log.acknowledged) {
-            link.names.let_go(parties, now);
-        }
-        if is_new_second && !link.promises.is_empty() {
-            self.release_forgotten_promises(l);
-        }
         if is_new_second {
-            self.links[l].trim();
+            link.promise_search = link.promise_search.or((link.promises.len() > 0).then_some(0));
+            link.trim();
         }
+        self.say_who_is_full(l);
         self.resume_choked(l);
+    }
 
-        for s in std::mem::take(&mut self.links[l].idle) {
-            let session = &mut self.sessions[s];
-            session.is_listed = false;
-            if session.rows == 0 && session.is_live() {
-                self.pay(s, None);
-                if self.sessions[s].outstanding == 0 {
-                    mark("an empty session was dropped");
-                    self.links[l].sessions.remove(&self.sessions[s].parties);
-                    self.remove_session(s, now);
-                }
-            }
+    /// Drops one slice of the rows that nothing needs any more, and leaves the rest to a chore.
+    pub(crate) fn tidy(&mut self, l: u32) {
+        let is_done = self.tidy_slice(l, &mut Slice::new()).is_ok();
+        if !is_done && !std::mem::replace(&mut self.links[l].is_tidying, true) {
+            self.add_chore(Chore::Tidy(self.link_id(l)));
         }
-        let is_over = |s: &mut u32| self.sessions[*s].rows == 0 && self.sessions[*s].reported().is_some();
-        for s in self.links[l].ended.extract_if(.., is_over).collect::<Vec<_>>() {
-            self.remove_session(s, now);
+    }
+
+    pub(crate) fn go_on_tidying(&mut self, link: LinkId, slice: &mut Slice) -> Result<(), Unfinished> {
+        let Some(l) = self.links.find(link.0) else { return Ok(()) };
+        self.tidy_slice(l, slice)?;
+        if self.links[l].is_over(self.last_tick) {
+            return self.remove_link(l, slice);
         }
+        self.links[l].is_tidying = false;
+        Ok(())
+    }
+
+    fn tidy_slice(&mut self, l: u32, slice: &mut Slice) -> Result<(), Unfinished> {
+        let (now, link) = (self.last_tick, &self.links[l]);
+        if !link.is_open() {
+            let holds_end = if link.is_fenced() { Time::NEVER } else { now };
+            self.end_sessions(l, slice)?;
+            return self.end_holds(l, holds_end, slice);
+        }
+        self.end_holds(l, now, slice)?;
+        self.expire_barriers(l, now, slice)?;
+        self.forget_breaks(l, now, slice)?;
+        self.drop_empty_sessions(l, now, slice)?;
+        self.release_forgotten_promises(l, slice)?;
         loop {
+            slice.row()?;
             let link = &mut self.links[l];
-            let Some(name) = link.names.next_to_forget(now, link.log.open_number()) else { break };
+            let Some(name) = link.names.next_to_forget(now, link.log.open_number()) else { return Ok(()) };
             mark("a name was forgotten");
             self.write(l, &Frame::Forget { name }, false, None);
         }
     }
 
-    fn remove_session(&mut self, s: u32, now: Time) {
-        let session = self.sessions.remove(s);
-        self.accounts.sub(session.peer, Resource::Sessions, 1);
-        self.links[session.link].names.let_go(session.parties, now);
+    fn forget_breaks(&mut self, l: u32, now: Time, slice: &mut Slice) -> Result<(), Unfinished> {
+        let link = &mut self.links[l];
+        while let Some(&(batch, parties)) =
+            link.break_order.front().filter(|it| it.0 <= link.log.acknowledged)
+        {
+            slice.row()?;
+            link.break_order.pop_front();
+            if link.recent_breaks.get(&parties) == Some(&batch) {
+                link.recent_breaks.remove(&parties);
+                link.names.let_go(parties, now);
+            }
+        }
+        Ok(())
     }
 
-    fn keep_alive(&mut self, l: u32, now: Time, elapsed: Duration) {
+    fn drop_empty_sessions(&mut self, l: u32, now: Time, slice: &mut Slice) -> Result<(), Unfinished> {
+        while let Some(&s) = self.links[l].idle.front() {
+            slice.row()?;
+            self.links[l].idle.pop_front();
+            let session = &mut self.sessions[s];
+            session.is_listed = false;
+            if session.rows > 0 {
+                continue;
+            } else if session.is_live() {
+                self.pay(s, None);
+                if self.sessions[s].outstanding > 0 {
+                    continue;
+                }
+                mark("an empty session was dropped");
+                self.unlist_session(s);
+            } else if session.reported().is_some() {
+                self.links[l].ended.remove(&s);
+            } else {
+                continue;
+            }
+            let session = self.sessions.remove(s);
+            self.accounts.sub(session.peer, Resource::Sessions, 1);
+            self.links[l].names.let_go(session.parties, now);
+        }
+        Ok(())
+    }
+
+    fn keep_alive(&mut self, l: u32, now: Time) {
         let link = &mut self.links[l];
         if !link.is_idle() {
             link.empty_since = now;
         } else if now - link.empty_since > self.config.idle_link {
             return self.sever(l, "the link was idle");
         }
-        let has_waiters = link.queues.values().any(|queue| queue.is_waiting());
-        if has_waiters && now - link.lease.last_heard < OUTAGE {
-            link.served += elapsed;
-        }
-        link.wants_prompt |= has_waiters;
         link.lazy_ticks =
             link.lazy_ticks.saturating_add((link.log.has_unsealed() || link.imports.ripe() > 0).into());
         let heartbeat = link.lease.next_heartbeat(link.heartbeat(self.config.lease));
-        if has_waiters || link.lazy_ticks >= LAZY_TICKS || now >= heartbeat {
+        if link.lazy_ticks >= LAZY_TICKS || now >= heartbeat {
             self.want_flush(l, Urgency::Normal);
         }
         self.tick_leaving(l, now);
     }
 
-    fn wind_up(&mut self, l: u32, now: Time) {
-        let link = &self.links[l];
-        let ending = link.ending.as_ref().expect("the link has ended");
-        let is_swept = || link.ended.iter().all(|&s| self.sessions[s].exports == 0);
-        let keeps_gates = !link.gates.kept.is_empty() || !link.gates.loans.rows.is_empty();
-        match ending.reported {
-            None if now >= ending.fence => self.report_link(l),
-            Some(reported) if now - reported >= FAREWELL && is_swept() && !keeps_gates => self.remove_link(l),
-            _ => {}
-        }
-    }
-
-    /// Whether [`Self::sweep`] has anything to do.
-    pub fn has_sweeps(&self) -> bool {
-        !self.sweeps.is_empty()
-    }
-
     /// Frees some of the exports that have finished lingering.
-    pub fn sweep(&mut self) {
-        let Some((id, l)) = self.sweeps.pop_front().and_then(|id| Some((id, self.links.find(id.0)?))) else {
-            return;
-        };
+    pub(crate) fn sweep(&mut self, link: LinkId) -> Result<(), Unfinished> {
+        let Some(l) = self.links.find(link.0) else { return Ok(()) };
         let (now, link) = (self.host.now(), &self.links[l]);
         let (exports, next) = link.exports.scan(link.sweep.unwrap_or(0), SLOTS_PER_SWEEP);
         let over = exports.filter(|(_, export)| self.sessions[export.session()].has_lingered(now));
@@ -160,11 +182,11 @@ impl<H: Host> Endpoint<H> {
             self.remove_export(l, export);
         }
         self.links[l].sweep = next;
-        self.sweeps.extend(next.map(|_| id));
+        next.map_or(Ok(()), |_| Err(Unfinished))
     }
 
-    /// Brings a link's own account up to date, and ends the link if it has outgrown its share.
-    pub(crate) fn charge_link(&mut self, l: u32) {
+    /// Brings a link's own account up to date.
+    pub(crate) fn count_link(&mut self, l: u32) {
         let link = &mut self.links[l];
         let now = (link.names.bytes() + link.spent.bytes() + link.gates.bytes(), link.log.backlog);
         let (account, before) = (link.account, std::mem::replace(&mut link.charged, now));
@@ -174,7 +196,13 @@ impl<H: Host> Endpoint<H> {
             self.accounts.add(account, resource, now);
             self.accounts.sub(account, resource, before);
         }
-        let is_over = |resource| self.accounts.admit(account, resource, 0).is_err();
+    }
+
+    /// Does that, and ends the link if it has outgrown its share.
+    pub(crate) fn charge_link(&mut self, l: u32) {
+        self.count_link(l);
+        let link = &self.links[l];
+        let is_over = |resource| self.accounts.admit(link.account, resource, 0).is_err();
         if link.names.bytes() > MODEST_ROWS && is_over(Resource::LinkRows) {
             self.sever(l, "the other node has named too many peers");
         } else if link.log.backlog > MODEST_OUTPUT && is_over(Resource::LinkBytes) {

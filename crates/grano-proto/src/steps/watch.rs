@@ -2,13 +2,16 @@
 
 use grano_wire::{Error, ExportId, Frame};
 
-use crate::endpoint::Endpoint;
+use crate::accounts::Resource;
+use crate::endpoint::{Chore, Endpoint};
 use crate::host::Host;
-use crate::ids::{Import, LinkId};
+use crate::ids::{Import, LinkId, PeerId, WatchedSet};
+use crate::session::questions::Watch;
+use crate::steps::chores::{Slice, Unfinished};
 
 /// One holder's wait for an import to break.
 #[derive(Clone, Copy, Debug)]
-pub struct WatchId(LinkId, (ExportId, u64));
+pub struct WatchId(LinkId, ExportId, u64);
 
 /// The holder.
 impl<H: Host> Endpoint<H> {
@@ -23,62 +26,132 @@ impl<H: Host> Endpoint<H> {
         let (s, export) = (s?, import.export);
         let l = self.sessions[s].link;
         let link = &mut self.links[l];
-        let is_first = link.watching.range((export, 0)..=(export, u64::MAX)).next().is_none();
-        let key = (export, link.take_number());
-        link.watching.insert(key, (s, watcher));
-        self.hold(s);
-        if is_first && export != ExportId::ROOT {
-            self.tell(l, &Frame::Watch { export });
+        let number = link.take_number();
+        if let Some(watch) = link.watching.get_mut(export).filter(|watch| watch.session == s) {
+            watch.others.insert(number, watcher);
+        } else {
+            // Every root is export 0, and breaks only with its session.
+            let key = if export == ExportId::ROOT { ExportId(!number) } else { export };
+            let watch = Watch { session: s, first: Some((number, watcher)), others: Default::default() };
+            link.watching.insert(&mut self.sessions[s].lists.watches, key, watch);
+            self.hold(s);
+            if export != ExportId::ROOT {
+                self.tell(l, &Frame::Watch { export });
+            }
+            return Some(WatchId(self.link_id(l), key, number));
         }
-        Some(WatchId(self.link_id(l), key))
+        Some(WatchId(self.link_id(l), export, number))
     }
 
     /// The watcher has lost interest.
-    pub fn unwatch(&mut self, WatchId(link, key): WatchId) {
-        if let Some((s, watcher)) = self.links.find(link.0).and_then(|l| self.links[l].watching.remove(&key))
-        {
-            self.let_go(s);
-            self.host.complete(watcher, Ok(Default::default()), None);
+    pub fn unwatch(&mut self, WatchId(link, export, number): WatchId) {
+        let Some(l) = self.links.find(link.0) else { return };
+        let Some(watch) = self.links[l].watching.get_mut(export) else { return };
+        let watcher = watch.first.take_if(|first| first.0 == number).map(|(_, watcher)| watcher);
+        let watcher = watcher.or_else(|| watch.others.remove(&number));
+        if watch.first.is_none() && watch.others.is_empty() {
+            self.remove_watch(l, export);
         }
+        watcher.into_iter().for_each(|watcher| self.host.complete(watcher, Ok(Default::default()), None));
+    }
+
+    fn remove_watch(&mut self, l: u32, export: ExportId) {
+        let watch = self.links[l].watching.remove(export, |it| &mut self.sessions[it.session].lists.watches);
+        watch.into_iter().for_each(|watch| self.let_go(watch.session));
     }
 
     pub(crate) fn on_gone(&mut self, l: u32, export: ExportId, error: &Error) {
-        // A break of the session must not be reported early by this route.
-        let is_live = |_: &_, (s, _): &mut (u32, _)| self.sessions[*s].is_live();
-        let gone: Vec<_> =
-            self.links[l].watching.extract_if((export, 0)..=(export, u64::MAX), is_live).collect();
-        for (_, (s, watcher)) in gone {
-            self.let_go(s);
-            self.host.complete(watcher, Err(error.clone()), None);
+        let link = self.link_id(l);
+        if self.pass_on_gone(link, export, error, &mut Slice::new()).is_err() {
+            self.add_chore(Chore::PassOnGone(link, export, error.clone()));
         }
     }
 
-    pub(crate) fn end_watches(&mut self, l: u32) {
-        let is_over = |_: &_, (s, _): &mut (u32, _)| self.sessions[*s].reported().is_some();
-        let over: Vec<_> = self.links[l].watching.extract_if(.., is_over).collect();
-        for (_, (s, watcher)) in over {
-            self.host.complete(watcher, Err(self.sessions[s].reported().expect("just found").clone()), None);
-            self.let_go(s);
+    pub(crate) fn pass_on_gone(
+        &mut self,
+        link: LinkId,
+        export: ExportId,
+        error: &Error,
+        slice: &mut Slice,
+    ) -> Result<(), Unfinished> {
+        // A break of the session must not be reported early by this route.
+        let is_live = |&l: &u32| {
+            self.links[l].watching.get(export).is_some_and(|it| self.sessions[it.session].is_live())
+        };
+        self.links
+            .find(link.0)
+            .filter(is_live)
+            .map_or(Ok(()), |l| self.tell_watchers(l, export, error, slice))
+    }
+
+    pub(crate) fn tell_watchers(
+        &mut self,
+        l: u32,
+        export: ExportId,
+        error: &Error,
+        slice: &mut Slice,
+    ) -> Result<(), Unfinished> {
+        while let Some(watch) = self.links[l].watching.get_mut(export) {
+            slice.waiter()?;
+            let (_, watcher) =
+                watch.first.take().or_else(|| watch.others.pop_first()).expect("no row is empty");
+            if watch.others.is_empty() {
+                self.remove_watch(l, export);
+            }
+            self.host.complete(watcher, Err(error.clone()), None);
         }
+        Ok(())
     }
 }
 
-/// The host.
+/// The host. All exports behind one set of gates share a watcher.
 impl<H: Host> Endpoint<H> {
     pub(crate) fn on_watch(&mut self, l: u32, export: ExportId) {
-        let id = self.link_id(l);
-        let link = &mut self.links[l];
-        let target = link.exported_object(export);
-        if let Some((_, target)) = target.filter(|_| !link.watched.contains_key(&export)) {
-            link.watched.extend(self.host.watch(&target, (id, export)).map(|watcher| (export, watcher)));
+        let (id, link) = (self.link_id(l), &mut self.links[l]);
+        let Some((lane, target)) = link.exported_object(export) else { return };
+        let peer = self.sessions[lane.session].peer;
+        let Some(set) = H::gate_set(&target).map(|set| (peer, set)) else { return };
+        if link.watched.exports.insert((set, export)) {
+            self.accounts.add(peer, Resource::Watches, 1);
+            link.watched.sets.entry(set).or_insert_with(|| {
+                self.accounts.add(peer, Resource::WatchedSets, 1);
+                self.host.watch(&target, WatchedSet(id, set))
+            });
         }
     }
 
-    /// A gate of a watched export has closed.
-    pub fn gone(&mut self, link: LinkId, export: ExportId, error: &Error) {
-        if let Some(l) = self.links.find(link.0).filter(|&l| self.links[l].watched.contains_key(&export)) {
-            self.links[l].watched.remove(&export);
+    fn first_watched(&self, l: u32, set: (PeerId, u64)) -> Option<ExportId> {
+        let mut exports = self.links[l].watched.exports.range((set, ExportId(0))..=(set, ExportId(u64::MAX)));
+        exports.next().map(|&(_, export)| export)
+    }
+
+    pub(crate) fn end_watch(&mut self, l: u32, set: (PeerId, u64), export: ExportId) {
+        if self.links[l].watched.exports.remove(&(set, export)) {
+            self.accounts.sub(set.0, Resource::Watches, 1);
+            if self.first_watched(l, set).is_none() {
+                self.links[l].watched.sets.remove(&set);
+                self.accounts.sub(set.0, Resource::WatchedSets, 1);
+            }
+        }
+    }
+
+    /// A gate of a watched set has closed.
+    pub fn gone(&mut self, set: WatchedSet, error: Error) {
+        self.add_chore(Chore::Gone(set, error));
+    }
+
+    pub(crate) fn write_gone(
+        &mut self,
+        WatchedSet(link, set): WatchedSet,
+        error: &Error,
+        slice: &mut Slice,
+    ) -> Result<(), Unfinished> {
+        let Some(l) = self.links.find(link.0) else { return Ok(()) };
+        while let Some(export) = self.first_watched(l, set) {
+            slice.row()?;
+            self.end_watch(l, set, export);
             self.tell(l, &Frame::Gone { export, fault: error.into() });
         }
+        Ok(())
     }
 }

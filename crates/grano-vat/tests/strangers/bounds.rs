@@ -9,7 +9,7 @@ use grano_vat::{Config, ErrorKind, Payload};
 
 use crate::node::Node;
 use crate::prices::gift;
-use crate::stranger::{FIRST, Stranger, own};
+use crate::stranger::{FIRST, Stranger, gate_of, named, out, own};
 use crate::{default_node, meet, meet_with};
 
 const BUDGET: usize = 4 << 20;
@@ -127,4 +127,17 @@ fn a_peer_that_holds_nothing_cannot_make_a_node_dial_or_redeem() {
     // That call gave it an object.
     assert!(pipe_a_gift(&node, &mut stranger));
     assert_eq!((node.vat.link_stats().len(), node.vat.stats().questions), (2, 1));
+}
+
+#[test]
+fn gates_that_nobody_answers_for_take_only_their_giver_s_part_of_the_budget() {
+    let node = small_node();
+    let ((mut greedy, held), (mut maker, other)) = (meet(&node, 0), meet(&node, 20));
+    let mut pass_behind = |gate| crate::pass(&node, &mut greedy, held, held.home(out(&named(&[gate]), None)));
+    let waiting: Vec<_> = (0..2000).map(|id| pass_behind(gate_of(20, id))).collect();
+    assert!(waiting[0].is_pending() && !waiting[1999].is_pending());
+
+    let own_gate = named(&[gate_of(20, u64::MAX)]);
+    let shared = crate::pass(&node, &mut maker, other, other.home(out(&own_gate, None)));
+    assert!(shared.is_pending(), "the maker's own share is {shared:?}");
 }

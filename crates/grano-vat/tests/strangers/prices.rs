@@ -100,6 +100,53 @@ fn objects_that_were_passed_back_and_released_leave_little_behind() {
     assert!(growth < 100_000, "40,000 objects left {growth} bytes");
 }
 
+/// By how much the heap and the accounts grow while the node's object takes `rounds` of references.
+fn growth(node: &Node, rounds: u64, mut round: impl FnMut(u64)) -> (usize, usize) {
+    let before = node.vat.stats().budget_bytes;
+    let heap = allocation_counter::measure(|| (0..rounds).for_each(&mut round)).bytes_current;
+    node.wait(Duration::from_millis(100));
+    (heap.max(0) as usize, node.vat.stats().budget_bytes - before)
+}
+
+#[test]
+fn gates_that_turn_out_to_be_closed_are_charged_for_as_long_as_they_are_kept() {
+    let node = default_node();
+    let (mut stranger, held) = meet(&node, 0);
+    let (heap, charged) = growth(&node, 500, |round| {
+        let gates: Vec<_> = (0..16).map(|id| gate_of(0, round * 16 + id)).collect();
+        crate::pass(&node, &mut stranger, held, held.home(out(&named(&gates), None)));
+        std::mem::take(&mut stranger.heard.holds).into_iter().for_each(|hold| stranger.close(hold));
+        stranger.send(&node);
+        (stranger.heard.kinds, stranger.heard.unholds) = Default::default();
+    });
+    assert!(heap < 100_000 + charged * 5 / 4, "{heap} bytes are charged as {charged}");
+}
+
+#[test]
+fn a_reference_behind_many_gates_is_charged_about_what_it_takes() {
+    let node = default_node();
+    let (mut stranger, desk) = meet(&node, 0);
+    let cross = |stranger: &mut Stranger, held: Held, ids: Vec<u64>| {
+        let gates: Vec<_> = ids.into_iter().map(|id| gate_of(0, id)).collect();
+        let gated = crate::pass(&node, stranger, desk, held.home(out(&named(&gates), None)));
+        std::mem::take(&mut stranger.heard.holds).into_iter().for_each(|hold| stranger.open(hold));
+        stranger.send(&node);
+        node.kept().references = vec![gated];
+        stranger.heard.kinds.clear();
+        crate::fetch(&node, stranger, desk, "give")
+    };
+    let deep =
+        (1..4).fold(desk, |held, round| cross(&mut stranger, held, (round * 16..round * 16 + 16).collect()));
+    cross(&mut stranger, desk, (0..16).collect());
+    // The same sixteen gates, in another order each time.
+    let (heap, charged) = growth(&node, 200, |round| {
+        let mut ids: Vec<_> = (0..16).collect();
+        ids.sort_by_key(|id: &u64| xxhash_rust::xxh3::xxh3_64_with_seed(&id.to_le_bytes(), round));
+        cross(&mut stranger, deep, ids);
+    });
+    assert!(heap < 100_000 + charged * 5 / 4, "{heap} bytes are charged as {charged}");
+}
+
 #[test]
 fn a_batch_of_repeated_closes_or_labels_takes_no_more_than_its_own_size() {
     for is_close in [true, false] {

@@ -166,6 +166,7 @@ pub enum Step<'a> {
     Credit(Session, u32),
     Backlog(Session, Own, i32),
     Behind(Session, Option<Own>),
+    Full(Session),
     Chunk {
         upload: u8,
         first: bool,
@@ -468,6 +469,7 @@ impl Play<'_> {
             Step::Backlog(session, own, change) => {
                 Frame::Backlog { session: session.pair(), object: own.object(), change: change.into() }
             }
+            Step::Full(session) => Frame::Full { session: session.pair() },
             Step::Behind(session, own) => {
                 Frame::Behind { session: session.pair(), object: own.map(Own::object) }
             }

@@ -329,5 +329,5 @@ macro_rules! kinds {
     };
 }
 
-kinds!(Call Return Fail Cancel Finish Resolve Relabel Release Credit Backlog Behind Chunk Watch Gone
+kinds!(Call Return Fail Cancel Finish Resolve Relabel Release Credit Backlog Behind Full Chunk Watch Gone
     Name Forget Break Broken Leaving Drained Hold Open Close Unhold);

@@ -77,6 +77,11 @@ impl Peer {
     pub async fn delete<T: Interface + ?Sized>(&self, key: &str) -> Result<bool> {
         let (tenant, name) = self.saved_name::<T>(key)?;
         let term = tenant.serving().await?;
+        let is_own = |own: &str| own.strip_prefix(key).is_some_and(|it| it.is_empty() || it.starts_with('/'));
+        if super::serving::key().is_some_and(|own| is_own(&own)) {
+            // An object that deletes itself still answers.
+            grano_vat::turn::close_own_gate();
+        }
         let services = tenant.group.services.clone();
         let deleting = async move {
             let mut slot = tenant.slot(&term, &name).await;

@@ -25,11 +25,12 @@ pub fn key() -> Option<String> {
 ///
 /// That is this peer's grant of the ticket from which its reference was opened, or through which the reference was
 /// fetched. Of several, it is the last that the reference passed through. It says whose access is being used,
-/// and not by whom, since a holder can pass a reference on.
+/// and not by whom, since a holder can pass a reference on. Only what this node saw counts: an object that another
+/// node has handed out through a share of this peer's does not take on that share's grant.
 pub fn grant() -> Option<GrantId> {
     let (gates, host) = (turn::gates(), turn::peer()?.key());
     gates
-        .iter()
+        .tags()
         .filter(|gate| !gate.is_of_another_than(&host))
         .find_map(|gate| GrantId::of_gate_tag(gate.spec().tag))
 }

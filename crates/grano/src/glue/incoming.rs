@@ -11,6 +11,9 @@ use crate::codec::head::Head;
 use crate::codec::{self, Decoder, Nesting, Spelling, invalid, table};
 use crate::{Reply, Result, options};
 
+/// What waiting for a late answer takes, beyond what any running method does.
+const LATE_ANSWER_BYTES: usize = 768;
+
 /// A `Vec<u8>` or `&[u8]` argument, read in one piece.
 #[derive(Deserialize)]
 #[serde(transparent)]
@@ -95,9 +98,9 @@ impl Answer {
         self.value(serde_bytes::Bytes::new(bytes));
     }
 
-    pub fn later<R: 'static>(self, reply: Reply<R>) {
+    pub fn later<R: 'static>(self, mut reply: Reply<R>) {
         let peer = turn::peer().expect("methods run as their peer");
-        let counted = match peer.count_late_answer() {
+        let counted = match peer.count_late_answer(LATE_ANSWER_BYTES + reply.size()) {
             Ok(counted) => counted,
             Err(error) => return self.refuse(failed(&error)),
         };

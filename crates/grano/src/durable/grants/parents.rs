@@ -1,6 +1,6 @@
 //! Which grants a new one is minted under.
 
-use grano_vat::{Error, ErrorKind, Gates, MAX_GATES, Result};
+use grano_vat::{Error, ErrorKind, Gate, Gates, MAX_GATES, Result};
 
 use crate::durable::grant_record::GrantKey;
 use crate::durable::term::LeaderTerm;
@@ -16,7 +16,7 @@ pub(super) fn among(term: &LeaderTerm, gates: &Gates) -> Result<Vec<GrantKey>> {
         return Err(invalid(&format!("a grant can depend on {MAX_ANCESTORS} others at most")));
     }
     let mut parents = Vec::new();
-    for gate in gates.innermost() {
+    for gate in gates.innermost().into_iter().map(Gate::original) {
         if gate.is_held() {
             return Err(invalid(
                 "this access came through another node's share, whose revocation could not end the ticket",

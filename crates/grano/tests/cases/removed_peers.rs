@@ -1,0 +1,79 @@
+//! Nothing comes from a peer once its removal has been seen.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use grano::Ref;
+use grano::testing::{Network, give};
+use grano_vat::untyped::Raw;
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+
+struct Listener(Arc<AtomicUsize>);
+
+#[grano::object]
+impl Listener {
+    pub async fn hear(&mut self) {
+        self.0.fetch_add(1, SeqCst);
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[derive(grano::Trace)]
+struct Feed(#[trace(skip)] mpsc::UnboundedSender<Ref<Listener>>);
+
+#[grano::object]
+impl Feed {
+    pub fn subscribe(&self, listener: Ref<Listener>) {
+        self.0.send(listener).unwrap();
+    }
+
+    pub async fn attend(&self) {
+        grano::caller_gone().await;
+    }
+
+    pub async fn news(&self) {
+        sleep(Duration::from_secs(5)).await;
+    }
+}
+
+// Carol has queued notices at Alice's listener, and is removed while Alice's node cannot hear of that.
+#[tokio::test(start_paused = true)]
+async fn a_removed_peers_guard_breaks_after_its_last_delivery() -> grano::Result<()> {
+    let (network, heard, (feed, mut listeners)) = (Network::new(), Arc::default(), mpsc::unbounded_channel());
+    let (alice, host) = (network.peer().await, network.node(grano::Node::builder()).await?);
+    let carol = host.transient_peer();
+    let feed = give(&carol, &carol.host(Feed(feed)).revocable()?.0, &alice).await?;
+    feed.subscribe(alice.host(Listener(Arc::clone(&heard)))).await?;
+    let listener = listeners.recv().await.unwrap();
+    (0..1000).try_for_each(|_| listener.oneway().hear())?;
+    sleep(Duration::from_secs(1)).await;
+
+    network.mute(&host, &alice);
+    host.raw().remove_peer(carol.raw());
+    assert!(listener.broken().await.is_broken());
+    let at_the_break = heard.load(SeqCst);
+    sleep(Duration::from_secs(60)).await;
+    assert!(at_the_break > 0);
+    assert_eq!(heard.load(SeqCst), at_the_break);
+    Ok(())
+}
+
+// Alice waits for two methods of her neighbour's, one of them behind a membrane.
+#[tokio::test(start_paused = true)]
+async fn a_removed_neighbour_hears_that_its_callers_are_gone() -> grano::Result<()> {
+    let node = Network::new().node(grano::Node::builder()).await?;
+    let (alice, carol) = (node.transient_peer(), node.transient_peer());
+    let feed = carol.host(Feed(mpsc::unbounded_channel().0));
+    let (plain, shared) =
+        (give(&carol, &feed, &alice).await?, give(&carol, &feed.revocable()?.0, &alice).await?);
+    let (attending, news) = (plain.attend(), shared.news());
+    sleep(Duration::from_secs(1)).await;
+
+    node.remove_transient_peer(&carol).await?;
+    tokio::time::timeout(Duration::from_secs(60), attending).await.expect("it still waits")?;
+    assert_eq!(news.await.unwrap_err().kind(), grano::ErrorKind::Failed);
+    Ok(())
+}
