@@ -29,6 +29,10 @@ struct Arguments {
     /// NewPorts, Firewall.
     #[arg(long, value_delimiter = ',')]
     weather: Vec<String>,
+    /// Have only these faults in the storm: Pause, Isolate, Mute, CutFrom, CutFromKeepers, Reset, Kill, Stop, OldDisk,
+    /// EmptyDisk.
+    #[arg(long, value_delimiter = ',')]
+    faults: Vec<String>,
     /// Judge the records in this folder again, list every violation, and run nothing.
     #[arg(long)]
     recheck: Option<PathBuf>,
@@ -61,6 +65,7 @@ fn run_one(arguments: &Arguments, seed: u64) -> Result<bool> {
         long_outage: Duration::from_secs(26),
         cert_ttl: grano_vat::Config::default().cert_ttl,
         weather: arguments.weather.clone(),
+        faults: arguments.faults.clone(),
     };
     let folder = tempfile::Builder::new().prefix(&format!("grano-audit-{seed}-")).tempdir()?;
     eprintln!("seed {seed}: recording in {}", folder.path().display());
@@ -74,11 +79,12 @@ fn run_one(arguments: &Arguments, seed: u64) -> Result<bool> {
 }
 
 /// A process keeps one record, so each seed gets its own.
-fn run_all(Arguments { seeds, calm, storm, nodes, rate, weather, .. }: &Arguments) -> Result<bool> {
+fn run_all(Arguments { seeds, calm, storm, nodes, rate, weather, faults, .. }: &Arguments) -> Result<bool> {
     let start = |seed| {
         let line = format!("--seeds {seed} --calm {calm} --storm {storm} --nodes {nodes} --rate {rate}");
         let weather = weather.iter().flat_map(|name| ["--weather", name]);
-        Command::new(std::env::current_exe()?).args(line.split(' ').chain(weather)).spawn()
+        let faults = faults.iter().flat_map(|name| ["--faults", name]);
+        Command::new(std::env::current_exe()?).args(line.split(' ').chain(weather).chain(faults)).spawn()
     };
     let mut is_clean = true;
     for mut run in seeds.iter().map(start).collect::<std::io::Result<Vec<_>>>()? {

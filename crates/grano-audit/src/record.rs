@@ -94,6 +94,8 @@ impl Authority {
 pub enum Mercy {
     Outright,
     FirstContact,
+    /// It went back through the gate that it came out of.
+    Moved,
 }
 
 /// How a reference came out of a share.
@@ -104,6 +106,10 @@ pub enum Way {
     Returned,
     /// Returned, and another tenant hosts it.
     Fetched,
+    /// Passed in and returned.
+    Echoed,
+    /// Returned and passed back in.
+    Moved,
     Listener,
     SentToListener,
     Minted,
@@ -175,6 +181,10 @@ pub enum Fault {
 }
 
 impl Fault {
+    pub fn name(self) -> String {
+        format!("{self:?}").trim_end_matches(|c: char| !c.is_alphabetic()).to_owned()
+    }
+
     pub fn ends_process(self) -> bool {
         matches!(self, Self::Kill | Self::Stop | Self::OldDisk | Self::EmptyDisk)
     }
@@ -242,6 +252,18 @@ pub enum Event {
     Cancelling {
         stamp: Stamp,
     },
+    /// A long poll is about to make its reply.
+    Replying {
+        stamp: Stamp,
+    },
+    /// A long poll listens for `caller_gone()`.
+    Listening {
+        stamp: Stamp,
+    },
+    /// That has completed.
+    Deserted {
+        stamp: Stamp,
+    },
     /// A large message or reply came, whole or not.
     Weighed {
         stamp: Stamp,
@@ -288,6 +310,14 @@ pub enum Event {
     },
     Closed {
         gate: Id,
+    },
+    /// The revocation failed, or was given up.
+    Unclosed {
+        gate: Id,
+    },
+    /// This process has begun to serve that node's ledger, or has its lease back.
+    Serving {
+        home: usize,
     },
     /// A visiting node's `shutdown()` has returned. The node is a gate, whose `Closing` came before the call.
     Left {

@@ -17,6 +17,7 @@ fn main() -> Result<()> {
         long_outage: Duration::from_secs(3),
         cert_ttl: Duration::from_secs(3),
         weather: Vec::new(),
+        faults: Vec::new(),
     };
     let folder = tempfile::tempdir()?;
     grano_audit::audit(&plan, folder.path())?;
@@ -31,6 +32,10 @@ fn main() -> Result<()> {
         "references that a revocation ended: Fetched",
         "references that a revocation ended: Listener",
         "references that outlasted a revocation: Outright",
+        "references that outlasted a revocation: Moved",
+        "long polls that answered after a revocation",
+        "calls under way that another node revoked",
+        "references that were identified",
         "objects freed",
         "tickets that stay dead",
         "references shared after writes through an equal one",

@@ -1,13 +1,12 @@
 //! The promises about messages: who gets them, how often, in what order, and what errors mean.
 
+use std::iter::successors;
+
 use grano::ErrorKind;
 
 use super::history::{Delivery, Handle, History, Message};
-use super::{Rule, Verdict, seconds};
-use crate::record::{Failure, Id, Origin, Process, SECOND, Stamp, Time};
-
-/// For the host's estimate of the caller's clock, and for a thread that waits for a core as it starts a method.
-const DEADLINE_SLACK: Time = SECOND;
+use super::{Rule, SLACK, Verdict, seconds};
+use crate::record::{Failure, Id, Mercy, Origin, Process, Stamp, Time};
 
 pub fn check(history: &History, verdict: &mut Verdict) {
     for (&id, handle) in &history.handles {
@@ -79,7 +78,7 @@ fn each_message(history: &History, id: Id, handle: &Handle, breach: &mut impl Fn
             breach(Rule::AtMostOnce, format!("message {seq} arrived {} times", message.deliveries.len()));
         }
         if let Some(deadline) = message.deadline
-            && let Some(late) = message.deliveries.iter().find(|it| it.cleared > deadline + DEADLINE_SLACK)
+            && let Some(late) = message.deliveries.iter().find(|it| it.cleared > deadline + SLACK)
         {
             breach(Rule::Deadline, format!("message {seq} started {} s late", seconds(late.at - deadline)));
         }
@@ -149,10 +148,14 @@ fn hand_off_order(
         let is_cut_off = |host: Process| history.was_disturbed(&[holder.process.node, host.node], first);
         let may_have_broken = !is_calm(history, first)
             && (!holder.is_settled || handle.deliveries().any(|(_, delivery)| is_cut_off(delivery.host)));
-        // An equal handle has gates of its own, and may be a hand-off that was never completed.
-        let ended_alone = handle.follows == Some(given_after)
-            && (history.may_be_closed(&giver.authority, first)
-                || !is_calm(history, first) && giver.deliveries().next().is_none());
+        // Another handle to the object may be a hand-off that was never completed.
+        let is_another = handle.follows == Some(given_after);
+        let never_worked = is_another && !is_calm(history, first) && giver.deliveries().next().is_none();
+        let has_own_gates = giver.authority.gates.iter().any(|gate| !handle.authority.gates.contains(gate));
+        let ended_alone = never_worked
+            || (is_another || has_own_gates)
+                && (history.may_be_closed(&giver.authority, first)
+                    || history.was_disturbed(&history.gatekeepers(&giver.authority), first));
         lost.iter().all(|message| message.deliveries.is_empty()) && (may_have_broken || ended_alone)
     };
     let overtaken = missing(&giver.messages[..given_after.seq as usize], first);
@@ -181,20 +184,27 @@ fn is_calm(history: &History, at: Time) -> bool {
 
 /// Whether the handle, or the one that it was still waiting on, may have been cut off on purpose.
 fn may_be_closed(history: &History, handle: &Handle, at: Time) -> bool {
-    history.may_be_closed(&handle.authority, at)
-        || match handle.origin {
-            Origin::Passed(parent) | Origin::Returned(parent) if handle.deliveries().next().is_none() => {
-                may_be_closed(history, &history.handles[&parent.handle], at)
-            }
-            _ => false,
+    // A document that was put back must not end with its mover's access, however soon that comes.
+    let spared = &handle.authority.spared;
+    let is_closing = |gate: Id| {
+        !spared.contains(&(gate, Mercy::Moved))
+            && history.gates.get(&gate).is_some_and(|gate| gate.closing.is_some_and(|closing| closing <= at))
+    };
+    let awaited = successors(Some(handle), |handle| match handle.origin {
+        Origin::Passed(parent) | Origin::Returned(parent) if handle.deliveries().next().is_none() => {
+            Some(&history.handles[&parent.handle])
         }
+        _ => None,
+    });
+    awaited.flat_map(|handle| handle.authority.closers()).any(is_closing)
 }
 
 fn is_needless(history: &History, handle: &Handle, at: Time, failure: &Failure) -> bool {
-    // These are meant to fail. `lifetime` checks the certificates that are not.
-    if matches!(handle.origin, Origin::Forged | Origin::Redeemed { .. }) || may_be_closed(history, handle, at)
-    {
+    if handle.origin == Origin::Forged || may_be_closed(history, handle, at) {
         return false;
+    } else if matches!(handle.origin, Origin::Redeemed { .. }) {
+        // Most of these are meant to fail. `lifetime` checks the certificates that are not.
+        return failure.kind == ErrorKind::Revoked;
     }
     let needs_a_cause =
         matches!(failure.kind, ErrorKind::Revoked | ErrorKind::Cancelled | ErrorKind::TimedOut);

@@ -13,6 +13,8 @@ pub struct Delivery {
     /// The earliest that the runtime can have cleared it. That is `at`, unless its thread was frozen between
     /// the runtime's check and the method's first line, which can happen to one method a thread.
     pub cleared: Time,
+    /// When its thread's previous method started.
+    pub previous: Time,
     pub object: Id,
     pub host: Process,
 }
@@ -26,6 +28,10 @@ pub struct Message {
     pub has_panicked: bool,
     pub deadline: Option<Time>,
     pub cancelled: Option<Time>,
+    /// A long poll's reply was made no earlier than this.
+    pub replied: Option<Time>,
+    /// Its method is waiting for `caller_gone()`, or was until it replied.
+    pub is_listening: bool,
 }
 
 impl Message {
@@ -108,6 +114,8 @@ pub struct Fate {
     pub left: Option<Time>,
     /// Who made it, if it is a grant.
     pub minter: Option<Process>,
+    /// Whose grant it is.
+    pub tenant: Option<Id>,
     /// Who made it, if it is a revocable reference.
     pub lender: Option<Process>,
     pub closer: Option<Process>,
@@ -117,6 +125,13 @@ impl Fate {
     pub fn was_closed_by_a_successor(&self) -> bool {
         self.minter.is_some_and(|minter| self.closer != Some(minter))
     }
+}
+
+pub struct Revocation {
+    pub by: Process,
+    pub began: Time,
+    /// When it was acknowledged or failed.
+    pub ended: Option<Time>,
 }
 
 pub struct Certificate {
@@ -153,6 +168,9 @@ pub struct History {
     /// The node of each tenant.
     pub homes: HashMap<Id, usize>,
     pub certificates: HashMap<Id, Certificate>,
+    pub revocations: HashMap<Id, Vec<Revocation>>,
+    /// When a process began to serve a home's ledger.
+    pub servings: Vec<(Time, Process, usize)>,
     pub outages: Vec<Outage>,
     pub minted: usize,
     pub audited: Vec<Audited>,
@@ -222,9 +240,11 @@ impl History {
             }
             Event::Delivered { stamp, object, thread } => {
                 self.side_by_side += usize::from(frozen.has_company(by, thread, at));
-                let cleared = frozen.cleared(&self.outages, by, thread, at);
+                let (previous, cleared) = frozen.cleared(&self.outages, by, thread, at);
                 match self.message_mut(stamp) {
-                    Some(message) => message.deliveries.push(Delivery { at, cleared, object, host: by }),
+                    Some(message) => {
+                        message.deliveries.push(Delivery { at, cleared, previous, object, host: by })
+                    }
                     None => self.phantoms.push(stamp),
                 }
             }
@@ -235,6 +255,9 @@ impl History {
                 self.message_mut(stamp).expect("it was sent").deadline = Some(due)
             }
             Event::Cancelling { stamp } => self.message_mut(stamp).expect("it was sent").cancelled = Some(at),
+            Event::Replying { stamp } => self.message_mut(stamp).expect("it was sent").replied = Some(at),
+            Event::Listening { stamp } => self.message_mut(stamp).expect("it was sent").is_listening = true,
+            Event::Deserted { stamp } => self.message_mut(stamp).expect("it was sent").is_listening = false,
             Event::Weighed { stamp, is_intact } => self.weighed.push((stamp, is_intact)),
             Event::Panicking { stamp } => self.message_mut(stamp).expect("it was sent").has_panicked = true,
             Event::Survived { stamp } => self.survivors.push(stamp),
@@ -246,10 +269,17 @@ impl History {
             }
             Event::Minted { authority, .. } => {
                 self.minted += 1;
-                self.gates.entry(authority.grant()).or_default().minter = Some(by);
+                let grant = self.gates.entry(authority.grant()).or_default();
+                (grant.minter, grant.tenant) = (Some(by), Some(authority.tenant));
             }
-            Event::Closing { gate } => keep_earliest(&mut self.gates.entry(gate).or_default().closing, at),
+            Event::Closing { gate } => {
+                keep_earliest(&mut self.gates.entry(gate).or_default().closing, at);
+                self.revocations.entry(gate).or_default().push(Revocation { by, began: at, ended: None });
+            }
+            Event::Unclosed { gate } => self.end_revocation(gate, by, at),
+            Event::Serving { home } => self.servings.push((at, by, home)),
             Event::Closed { gate } => {
+                self.end_revocation(gate, by, at);
                 let gate = self.gates.entry(gate).or_default();
                 keep_earliest(&mut gate.closed, at);
                 gate.closer.get_or_insert(by);
@@ -278,6 +308,11 @@ impl History {
         }
     }
 
+    fn end_revocation(&mut self, gate: Id, by: Process, at: Time) {
+        let mut all = self.revocations.get_mut(&gate).into_iter().flatten();
+        all.find(|it| it.by == by && it.ended.is_none()).expect("it began").ended = Some(at);
+    }
+
     fn handle(&mut self, id: Id) -> &mut Handle {
         self.handles.get_mut(&id).expect("it was issued")
     }
@@ -293,6 +328,11 @@ impl History {
     /// The earliest time of some kind among all that can cut a reference off.
     pub fn first(&self, authority: &Authority, time: impl Fn(&Fate) -> Option<Time>) -> Option<Time> {
         authority.closers().filter_map(|gate| time(self.gates.get(&gate)?)).min()
+    }
+
+    /// The same, among those that its host checks.
+    pub fn first_at_host(&self, authority: &Authority, time: impl Fn(&Fate) -> Option<Time>) -> Option<Time> {
+        authority.closers_at_host().filter_map(|gate| time(self.gates.get(&gate)?)).min()
     }
 
     pub fn may_be_closed(&self, authority: &Authority, at: Time) -> bool {
@@ -317,6 +357,22 @@ impl History {
             }
         }
         nodes
+    }
+
+    /// How much of this span some outage of that sort covers.
+    pub fn time_out(&self, from: Time, until: Time, counts: impl Fn(&Outage) -> bool) -> Time {
+        let mut outages: Vec<_> = self.outages.iter().filter(|outage| counts(outage)).collect();
+        outages.sort_by_key(|outage| outage.from);
+        let (mut total, mut reached) = (0, from);
+        for outage in outages {
+            total += outage.until.min(until).saturating_sub(outage.from.max(reached));
+            reached = reached.max(outage.until);
+        }
+        total
+    }
+
+    pub fn time_paused(&self, process: Process, from: Time, until: Time) -> Time {
+        self.time_out(from, until, |outage| outage.process == process && outage.fault == Fault::Pause)
     }
 
     /// A time by which the process was dead, if it died.
@@ -355,11 +411,13 @@ impl Frozen {
         threads.any(|(&other, &last)| other != thread && at - last < MOMENT)
     }
 
-    fn cleared(&mut self, outages: &[Outage], process: Process, thread: i32, at: Time) -> Time {
+    /// When the thread's previous method started, and the earliest that this one was cleared.
+    fn cleared(&mut self, outages: &[Outage], process: Process, thread: i32, at: Time) -> (Time, Time) {
         let previous = self.0.entry(process).or_default().insert(thread, at).unwrap_or(0);
         let mut pauses =
             outages.iter().filter(|outage| outage.process == process && outage.fault == Fault::Pause);
         let just_resumed = |pause: &&Outage| (pause.until..pause.until + crate::record::SECOND).contains(&at);
-        pauses.rfind(just_resumed).filter(|pause| previous < pause.until).map_or(at, |pause| pause.from)
+        let pause = pauses.rfind(just_resumed).filter(|pause| previous < pause.until);
+        (previous, pause.map_or(at, |pause| pause.from))
     }
 }

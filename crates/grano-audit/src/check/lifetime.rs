@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use super::delivery::is_undisturbed;
 use super::history::{Handle, History, Object};
 use super::{Rule, Verdict, seconds};
-use crate::record::{Fault, Id, Origin, SECOND, Time};
+use crate::record::{Id, Origin, SECOND, Time};
 
 pub fn check(history: &History, verdict: &mut Verdict) {
     let (mut of_object, mut of_certificate) = (HashMap::<Id, Vec<_>>::new(), HashMap::<Id, Vec<_>>::new());
@@ -56,11 +56,13 @@ pub fn check(history: &History, verdict: &mut Verdict) {
 fn wanted_until(history: &History, handle: &Handle) -> Time {
     let handed_off = match handle.origin {
         Origin::Passed(_) => Some(handle.issued),
-        // Its giver asks for the object and hands it off, so that is no earlier than its making.
+        // Another tenant's object is handed off, once the call has started and the object exists.
         Origin::Returned(call)
             if history.handles[&call.handle].authority.tenant != handle.authority.tenant =>
         {
-            history.objects.get(&handle.authority.object).map(|object| object.host.since)
+            let started = history.message(call).and_then(|call| call.deliveries.first()).map(|it| it.at);
+            let made = history.objects.get(&handle.authority.object).map(|object| object.host.since);
+            started.max(made).max(Some(handle.issued))
         }
         _ => None,
     };
@@ -74,13 +76,10 @@ fn wanted_until(history: &History, handle: &Handle) -> Time {
 
 /// How long a running host is known to have kept the object after `unwanted`.
 fn time_kept(history: &History, object: &Object, unwanted: Time) -> Time {
-    let own = || history.outages.iter().filter(|outage| outage.process == object.host.process);
-    let died = own().find(|outage| outage.fault.ends_process()).map(|outage| outage.from);
+    let mut own = history.outages.iter().filter(|outage| outage.process == object.host.process);
+    let died = own.find(|outage| outage.fault.ends_process()).map(|outage| outage.from);
     let Some(end) = object.freed.into_iter().chain(died).chain(history.ended).min() else { return 0 };
-    let pauses = own().filter(|outage| outage.fault == Fault::Pause);
-    let paused: Time =
-        pauses.map(|pause| pause.until.min(end).saturating_sub(pause.from.max(unwanted))).sum();
-    end.saturating_sub(unwanted).saturating_sub(paused)
+    end.saturating_sub(unwanted) - history.time_paused(object.host.process, unwanted, end)
 }
 
 /// Checks each certificate, and returns when each object's last was signed.

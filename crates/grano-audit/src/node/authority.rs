@@ -61,6 +61,22 @@ impl Authority {
         Self { tenant, way: Way::Fetched, ..self.returned(object) }
     }
 
+    /// A reference with no gates, after it has been passed in and returned.
+    pub fn echoed(&self, other: &Self) -> Self {
+        Self { way: Way::Echoed, ..self.fetched(other.object, other.tenant) }
+    }
+
+    /// An object that had no gates, back in the hands of the peer that let it out.
+    pub fn moved_back(&self) -> Self {
+        let spared = spare(self.membranes(), Mercy::Moved);
+        Self { spared, way: Way::Moved, ..Self::of(self.object, self.tenant) }
+    }
+
+    /// What a ticket opens, in a result.
+    pub fn reopened(&self, ticket: &Self) -> Self {
+        Self { gates: [ticket.gates.clone(), self.membranes()].concat(), way: Way::Fetched, ..ticket.clone() }
+    }
+
     /// A reference with no gates, as the host holds it after it has come in an argument.
     pub fn passed_in(&self, listener: &Self, is_outright: bool) -> Self {
         let (mut guards, mut spared) = (self.membranes(), self.first_contacts());
@@ -70,7 +86,7 @@ impl Authority {
         Self { guards, spared, way: Way::Listener, ..listener.clone() }
     }
 
-    /// The holder's own object, in a message on this guarded reference.
+    /// An object with no gates, in a message on this guarded reference.
     pub fn sent_out(&self, object: Id, tenant: Id) -> Self {
         Self { gates: self.guards.clone(), way: Way::SentToListener, ..Self::of(object, tenant) }
     }

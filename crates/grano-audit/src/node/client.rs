@@ -19,7 +19,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 use super::handle::{Gift, Handle};
 use super::objects::{Cell, Desk};
 use super::{Phase, Spec, TENANTS, sharing};
-use crate::record::{Authority, Event, Id, Origin, log, new_id};
+use crate::record::{Authority, Event, Gate, Id, Origin, log, new_id};
 
 /// A ticket, and what it should open.
 #[derive(Clone, Serialize, Deserialize)]
@@ -101,6 +101,21 @@ pub fn any_counter() -> Option<Counter> {
     open.choose(&mut *client().dice.lock()).cloned()
 }
 
+fn home_of(tenant: Id) -> Option<usize> {
+    let counters = client().counters.lock();
+    Some(counters.iter().position(|it| it.as_ref().is_some_and(|it| it.tenant == tenant))? / (TENANTS + 1))
+}
+
+/// Whether another node may come to hold these gates. Odd nodes' never are, so their keepers acknowledge a
+/// revocation as soon as they take over, when only the ledger's lease holds the old home back.
+pub fn may_lend(gates: &[Gate]) -> bool {
+    gates.iter().all(|gate| home_of(gate.maker).is_some_and(|home| home % 2 == 0))
+}
+
+pub fn any_pass() -> Option<Pass> {
+    client().passes.lock().make_contiguous().choose(&mut *client().dice.lock()).cloned()
+}
+
 pub fn remember(pass: Pass) {
     let mut passes = client().passes.lock();
     passes.push_front(pass);
@@ -157,17 +172,14 @@ async fn start_references() {
     loop {
         ticks.tick().await;
         let Some(counter) = any_counter() else { continue };
-        let pass = {
-            let mut passes = client().passes.lock();
-            passes.make_contiguous().choose(&mut *client().dice.lock()).cloned()
-        };
-        match (roll(20), pass) {
+        match (roll(21), any_pass()) {
             (0..8, _) => make(&counter).exercise(),
             (8..15, Some(pass)) => open(&pass, &pass.ticket, Origin::Opened).exercise(),
             (15, Some(pass)) => open(&pass, &pass.ticket.with_random_secret(), Origin::Forged).try_once(),
             (16, Some(pass)) => drop(tokio::spawn(revoke(pass))),
             (17, Some(pass)) => drop(tokio::spawn(sublet(pass))),
             (18, Some(pass)) if roll(2) == 0 => drop(tokio::spawn(sublet(pass))),
+            (19, _) => share_without_a_ticket(&counter),
             _ => drop(tokio::spawn(create(counter))),
         }
     }
@@ -177,6 +189,21 @@ pub fn make(counter: &Counter) -> Handle {
     let object = new_id();
     let authority = Authority::of(object, counter.tenant);
     Handle::obtain(authority, Origin::Made, true, || counter.desk.make(object).into_ref())
+}
+
+/// Some of these are never revoked, so that only their holders keep the gate.
+fn share_without_a_ticket(counter: &Counter) {
+    let delay = time_to_revoke();
+    sharing::spread(make(counter).borrow_for((roll(3) > 0).then_some(delay)), outlast(delay));
+}
+
+/// Some revocations come late enough to find another process in charge.
+fn time_to_revoke() -> Duration {
+    millis_below(if roll(4) == 0 { cert_ttl().as_millis() as u64 } else { 300 })
+}
+
+fn outlast(delay: Duration) -> Duration {
+    delay * 5 / 4 + Duration::from_millis(300)
 }
 
 fn open(pass: &Pass, ticket: &Ticket, origin: Origin) -> Handle {
@@ -192,8 +219,12 @@ fn spread(pass: Pass) {
 
 async fn create(counter: Counter) {
     let lifetime = (roll(6) == 0).then(|| Duration::from_secs(5 + roll(20)));
-    if let Some(pass) = noted("creating", counter.desk.create(lifetime).await) {
-        spread(pass);
+    let Some(pass) = noted("creating", counter.desk.create(lifetime).await) else { return };
+    spread(pass.clone());
+    if let Some(lifetime) = lifetime {
+        let lead = Duration::from_millis(500) + millis_below(4500);
+        sleep(lifetime - lead).await;
+        sharing::spread(open(&pass, &pass.ticket, Origin::Opened), outlast(lead));
     }
 }
 
@@ -201,9 +232,10 @@ async fn sublet(parent: Pass) {
     // This is expected to fail whenever the parent is closed, so a failure is no trouble.
     let (cell, Pass { authority, .. }) = (client().me.open::<Cell>(&parent.ticket), parent);
     let (object, is_outright) = (new_id(), roll(4) == 0);
+    let is_shared = !authority.membranes().is_empty() && may_lend(&authority.gates);
     let minted = match (roll(4), neighbour_or_stranger(authority.tenant)) {
         (0, _) => cell.issue(authority.minted(object, is_outright), is_outright),
-        (1, Some((tenant, desk))) if tenant != authority.tenant && !authority.membranes().is_empty() => {
+        (1, Some((tenant, desk))) if tenant != authority.tenant && is_shared => {
             cell.refer(desk).issue(authority.fetched(object, tenant).minted(object, is_outright), is_outright)
         }
         _ => cell.sublet(authority),
@@ -215,9 +247,8 @@ async fn sublet(parent: Pass) {
 
 /// A lasting tenant and its desk. Half of the time it has the same home as this one.
 fn neighbour_or_stranger(tenant: Id) -> Option<(Id, Ticket)> {
-    let Client { spec, counters, .. } = client();
-    let slot = counters.lock().iter().position(|it| it.as_ref().is_some_and(|it| it.tenant == tenant))?;
-    let node = if roll(2) == 0 { slot / (TENANTS + 1) } else { roll(spec.relays.len() as u64) as usize };
+    let spec = &client().spec;
+    let node = if roll(2) == 0 { home_of(tenant)? } else { roll(spec.relays.len() as u64) as usize };
     spec.folder.read_desk(node, roll(TENANTS as u64) as usize)
 }
 
@@ -230,11 +261,12 @@ async fn revoke(pass: Pass) {
     let gate = pass.authority.grant();
     // Some users are under way when the revocation comes.
     open(&pass, &pass.ticket, Origin::Opened).exercise();
-    // Some revocations come late enough to find another process in charge.
-    let delay = millis_below(if roll(4) == 0 { cert_ttl().as_millis() as u64 } else { 300 });
-    sharing::spread(open(&pass, &pass.ticket, Origin::Opened), delay * 5 / 4 + Duration::from_millis(300));
+    let (delay, mut share) = (time_to_revoke(), open(&pass, &pass.ticket, Origin::Opened));
+    let busy = (roll(3) == 0).then(|| share.fetch().unwrap_or_else(|| share.fork()));
+    sharing::spread(share, outlast(delay));
     sleep(delay).await;
     let Some(counter) = counter_of(pass.ticket.host()).filter(|_| !is_resting()) else { return };
+    busy.into_iter().for_each(sharing::pile_up);
     noted("revoking", counter.desk.revoke(pass.ticket.grant_id(), gate).await);
 }
 

@@ -11,7 +11,7 @@ use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use super::ballast::Ballast;
-use super::client::{self, Counter, any_counter, millis_below, noted, roll};
+use super::client::{self, Counter, Pass, any_counter, millis_below, noted, roll};
 use super::identity;
 use super::objects::{Cell, Voucher, me};
 use crate::record::{Authority, Event, Id, Origin, Seen, Stamp, log, new_id, now, span};
@@ -65,7 +65,7 @@ pub fn issue(authority: &Authority, origin: Origin) -> Id {
     handle
 }
 
-fn log_answer(stamp: Stamp, seen: grano::Result<Seen>) {
+pub fn log_answer(stamp: Stamp, seen: grano::Result<Seen>) {
     log(Event::Answered { stamp, outcome: seen.map(Some).map_err(Into::into) });
 }
 
@@ -161,7 +161,7 @@ impl Handle {
         }
     }
 
-    fn stamp(&mut self, wants_reply: bool) -> Stamp {
+    pub fn stamp(&mut self, wants_reply: bool) -> Stamp {
         let stamp = self.next;
         self.next.seq += 1;
         log(Event::Sent { stamp, wants_reply });
@@ -206,13 +206,13 @@ impl Handle {
         (stamp, vec![stamp.seq as u8; if roll(20) == 0 { roll(500_000) as usize } else { 16 }])
     }
 
-    fn hurry(&mut self) {
+    pub fn hurry(&mut self) {
         let ((stamp, ballast), timeout) = (self.waiting_write(), millis_below(40));
         log(Event::Deadline { stamp, due: now() + span(timeout) });
         await_answer(stamp, CallOptions::new().timeout(timeout).apply(|| self.cell.note(stamp, ballast)));
     }
 
-    fn cancel(&mut self) {
+    pub fn cancel(&mut self) {
         let ((stamp, ballast), delay) = (self.waiting_write(), millis_below(30));
         let (reply, canceller) = CallOptions::new().cancellable(|| self.cell.note(stamp, ballast));
         await_answer(stamp, reply);
@@ -297,20 +297,45 @@ impl Handle {
         self.derive(self.authority.given(object), |cell, stamp| cell.give_away(stamp, object))
     }
 
+    fn may_fetch(&self) -> bool {
+        !self.authority.membranes().is_empty() && client::may_lend(&self.authority.gates)
+    }
+
     /// Gets another tenant's object through a membrane, if there is one.
     pub fn fetch(&mut self) -> Option<Self> {
-        let is_other = |counter: &Counter| self.authority.closers().all(|closer| closer != counter.tenant);
-        let counter = any_counter().filter(is_other).filter(|_| !self.authority.membranes().is_empty())?;
-        let (object, stamp) = (new_id(), self.stamp(false));
+        let is_other = |counter: &Counter| counter.tenant != self.authority.tenant;
+        let counter = any_counter().filter(is_other).filter(|_| self.may_fetch())?;
+        let (object, ticket) = (new_id(), counter.ticket);
         let authority = self.authority.fetched(object, counter.tenant);
+        Some(self.derive_from_afar(authority, |cell, stamp| cell.fetch(stamp, ticket, object)))
+    }
+
+    /// Has the host open a ticket, and gets the result through a membrane.
+    pub fn reopen(&mut self, Pass { ticket, authority }: Pass) -> Option<Self> {
+        let authority = self.may_fetch().then(|| self.authority.reopened(&authority))?;
+        Some(self.derive_from_afar(authority, |cell, stamp| cell.reopen(stamp, ticket)))
+    }
+
+    /// Passes `other` in, and gets it back with this authority.
+    pub fn echo(&mut self, other: &Self, authority: Authority) -> Self {
+        self.derive_from_afar(authority, |cell, stamp| cell.bounce(stamp, &other.cell))
+    }
+
+    /// For a result that the call's target does not make itself.
+    fn derive_from_afar(
+        &mut self,
+        authority: Authority,
+        call: impl FnOnce(&Ref<Cell>, Stamp) -> Promise<Cell>,
+    ) -> Self {
+        let stamp = self.stamp(false);
         let handle = issue(&authority, Origin::Returned(stamp));
-        let promise = self.cell.fetch(stamp, counter.ticket, object);
+        let promise = call(&self.cell, stamp);
         // Any other error may be the other tenant's, and is judged as the new handle's.
         tokio::spawn(promise.clone().into_future().map(move |outcome| match outcome {
             Err(error) if error.kind() == ErrorKind::Overloaded => log_answer(stamp, Err(error)),
             _ => {}
         }));
-        Some(Self::hold(handle, promise.into_ref(), authority, self.depth + 1, self.is_settled))
+        Self::hold(handle, promise.into_ref(), authority, self.depth + 1, self.is_settled)
     }
 
     /// Passes a new object in, which the host then uses for `length`.
@@ -323,14 +348,18 @@ impl Handle {
         await_answer(stamp, self.cell.subscribe(stamp, self.authority.tenant, gift, is_outright, length));
     }
 
-    pub fn hand(&mut self, gift: Gift, length: Duration) {
+    pub fn hand(&mut self, gift: Gift, is_outright: bool, length: Duration) {
         let stamp = self.stamp(true);
-        await_answer(stamp, self.cell.hand(stamp, gift, length));
+        await_answer(stamp, self.cell.hand(stamp, gift, is_outright, length));
     }
 
     pub fn borrow(&mut self) -> Self {
+        self.borrow_for(Some(millis_below(600)))
+    }
+
+    pub fn borrow_for(&mut self, lifetime: Option<Duration>) -> Self {
         let gate = new_id();
-        self.derive(self.authority.through(gate), |cell, stamp| cell.lend(stamp, gate, millis_below(600)))
+        self.derive(self.authority.through(gate), |cell, stamp| cell.lend(stamp, gate, lifetime))
     }
 
     /// Passes the reference home, and gets it back as a result.

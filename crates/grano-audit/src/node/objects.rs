@@ -8,9 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use super::ballast::Ballast;
 use super::client::{self, Pass, noted};
+use super::closing::Closing;
 use super::handle::{Gift, Handle};
 use super::identity::Shelf;
-use super::sharing;
+use super::{polls, sharing};
 use crate::record::{Authority, Event, Id, Origin, Seen, Stamp, Time, log, log_at, new_id, now, span};
 
 #[derive(Serialize, Deserialize, grano::Trace)]
@@ -117,6 +118,22 @@ impl Cell {
         self.seen(stamp)
     }
 
+    pub async fn poll(&self, stamp: Stamp, wait: Duration) -> Seen {
+        self.witness(stamp);
+        polls::wait_for_news(stamp, wait).await;
+        self.seen(stamp)
+    }
+
+    pub fn poll_later(&self, stamp: Stamp, wait: Duration) -> Reply<Seen> {
+        self.witness(stamp);
+        let seen = self.seen(stamp);
+        Reply::later(async move {
+            tokio::time::sleep(wait).await;
+            log(Event::Replying { stamp });
+            Ok(seen)
+        })
+    }
+
     pub fn notes(&self) -> Vec<Stamp> {
         self.notes.values().copied().collect()
     }
@@ -142,7 +159,13 @@ impl Cell {
         me().open::<Desk>(&desk).make(id)
     }
 
-    /// The same, for an object that is only asked for a ticket.
+    /// Returns what a ticket opens, which has gates of its own.
+    pub fn reopen(&self, stamp: Stamp, ticket: Ticket) -> Ref<Cell> {
+        self.witness(stamp);
+        me().open::<Cell>(&ticket).into_ref()
+    }
+
+    /// Returns a new object of another tenant, which is only asked for a ticket.
     pub fn refer(&self, desk: Ticket) -> Promise<Cell> {
         me().open::<Desk>(&desk).make(new_id())
     }
@@ -161,10 +184,10 @@ impl Cell {
         self.seen(stamp)
     }
 
-    /// A listener is sent a reference.
-    pub fn hand(&self, stamp: Stamp, gift: Gift, length: Duration) -> Seen {
+    /// Takes a reference, and uses it for `length`.
+    pub fn hand(&self, stamp: Stamp, gift: Gift, is_outright: bool, length: Duration) -> Seen {
         self.witness(stamp);
-        sharing::persist(gift.accept(), length);
+        sharing::persist(if is_outright { gift.outright() } else { gift }.accept(), length);
         self.seen(stamp)
     }
 
@@ -174,17 +197,19 @@ impl Cell {
         other
     }
 
-    /// A reference that is revoked after `lifetime`.
-    pub fn lend(&self, stamp: Stamp, gate: Id, lifetime: Duration) -> Result<Ref<Cell>> {
+    /// A reference that is revoked after `lifetime`, or never.
+    pub fn lend(&self, stamp: Stamp, gate: Id, lifetime: Option<Duration>) -> Result<Ref<Cell>> {
         self.witness(stamp);
         log(Event::Lent { gate });
         let (lent, revoker) = grano::this::<Cell>().revocable()?;
-        tokio::spawn(async move {
-            tokio::time::sleep(lifetime).await;
-            log(Event::Closing { gate });
-            revoker.revoke().await;
-            log(Event::Closed { gate });
-        });
+        if let Some(lifetime) = lifetime {
+            tokio::spawn(async move {
+                tokio::time::sleep(lifetime).await;
+                let closing = Closing::begin(gate);
+                revoker.revoke().await;
+                closing.acknowledge();
+            });
+        }
         Ok(lent)
     }
 
@@ -249,9 +274,9 @@ impl Desk {
     }
 
     pub async fn revoke(&self, grant: GrantId, gate: Id) -> Result<()> {
-        log(Event::Closing { gate });
+        let closing = Closing::begin(gate);
         me().revoke(grant).await?;
-        log(Event::Closed { gate });
+        closing.acknowledge();
         Ok(())
     }
 

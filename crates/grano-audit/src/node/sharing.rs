@@ -7,7 +7,8 @@ use tokio::time::{Instant, sleep};
 
 use super::client::{self, any_counter, millis_below, noted, roll};
 use super::handle::Handle;
-use super::objects::Cell;
+use super::objects::{Cell, Desk};
+use super::{moving, polls};
 use crate::record::{Authority, Id, Origin, Way, new_id};
 
 /// Gets references out of `share` by every way, and uses them all for `length`.
@@ -24,6 +25,44 @@ pub fn spread(mut share: Handle, length: Duration) {
         }
         persist(handle, length);
     }
+    match roll(4) {
+        0 => _ = share_on(&mut share, length),
+        1 => {
+            if let Some(reopened) = client::any_pass().and_then(|pass| share.reopen(pass)) {
+                persist(reopened, length);
+            }
+        }
+        _ => {
+            let polled = if roll(2) == 0 { share.fetch() } else { None };
+            tokio::spawn(polls::start(polled.unwrap_or_else(|| share.fork()), length));
+        }
+    }
+    if roll(2) == 0 && share.authority.gates.iter().all(|gate| gate.is_membrane) {
+        tokio::spawn(moving::rearrange(share, length));
+    }
+}
+
+/// Shares of shares: host after host adds a gate of its own, and returns the next one's object.
+fn share_on(share: &mut Handle, length: Duration) -> Option<()> {
+    let mut link = share.fetch()?;
+    for _ in 0..=roll(3) {
+        let lifetime = (roll(2) == 0).then(|| millis_below(length.as_millis() as u64 + 1));
+        let next = link.borrow_for(lifetime).fetch().or_else(|| link.fetch());
+        persist(link, length);
+        link = next?;
+    }
+    persist(link, length);
+    Some(())
+}
+
+/// Queues writes behind slow calls, so that a revocation which follows finds them at their host.
+pub fn pile_up(mut busy: Handle) {
+    for _ in 0..8 {
+        busy.linger();
+        (0..4).for_each(|_| busy.note(false));
+    }
+    busy.hurry();
+    busy.cancel();
 }
 
 /// Uses a reference for `length`, and may pass it on for others to do the same.
@@ -49,16 +88,20 @@ pub fn persist(mut handle: Handle, length: Duration) {
     });
 }
 
-/// What a host does with a listener: it calls it, uses what it returns, and sends it objects of its own.
+/// What a host does with a listener: it calls it, uses what it returns, and sends it objects.
 pub async fn notify(host: Peer, tenant: Id, mut listener: Handle, length: Duration) {
     if roll(3) == 0 {
         persist(listener.fork(), length);
     }
     if roll(2) == 0 {
         let (object, is_settled) = (new_id(), client::is_settled(&host));
-        let bare = Authority::of(object, tenant);
-        let own = Handle::obtain(bare, Origin::Made, is_settled, || Cell::live(&host, object));
-        listener.hand(own.give_as(listener.authority.sent_out(object, tenant)), length);
+        let other = any_counter().filter(|_| roll(2) == 0 && client::may_lend(&listener.authority.guards));
+        let tenant = other.as_ref().map_or(tenant, |other| other.tenant);
+        let news = Handle::obtain(Authority::of(object, tenant), Origin::Made, is_settled, || match other {
+            Some(other) => host.open::<Desk>(&other.ticket).make(object).into_ref(),
+            None => Cell::live(&host, object),
+        });
+        listener.hand(news.give_as(listener.authority.sent_out(object, tenant)), false, length);
     }
     persist(listener, length);
 }

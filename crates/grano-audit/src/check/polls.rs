@@ -1,0 +1,31 @@
+//! The promises about a method that is still running when its caller's access ends.
+
+use super::history::History;
+use super::{Rule, SLACK, Verdict, seconds};
+
+pub fn check(history: &History, verdict: &mut Verdict) {
+    for (id, handle) in &history.handles {
+        let ended = history
+            .first_at_host(&handle.authority, |gate| gate.closed.into_iter().chain(gate.expired).min());
+        for (seq, delivery) in handle.deliveries() {
+            let message = &handle.messages[seq];
+            let Some((replied, ended)) =
+                message.replied.zip(ended).filter(|(replied, ended)| replied > ended)
+            else {
+                continue;
+            };
+            verdict.count("long polls that answered after a revocation", 1);
+            let late = seconds(replied - ended);
+            if message.succeeded().is_some() {
+                let what = format!("handle {id}: the reply to {seq} was made {late} s too late, and arrived");
+                verdict.breach(Rule::LateReply, what);
+            }
+            let deaf = replied - ended - history.time_paused(delivery.host, ended, replied);
+            if message.is_listening && deaf > SLACK {
+                let what =
+                    format!("handle {id}: method {seq} was not told in {late} s that its caller had gone");
+                verdict.breach(Rule::Progress, what);
+            }
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! The rules for what comes out of a share.
+
+use super::*;
+
+const TARGETS_TENANT: Id = 401;
+
+/// Each way out of the share that `FIRST` is, as the load describes it.
+fn ways_out() -> [Authority; 8] {
+    let share = Authority::of(OBJECT + 1, TENANT).through(GATE);
+    let listener = share.passed_in(&Authority::of(OBJECT, TARGETS_TENANT), false);
+    let fetched = share.fetched(OBJECT, TARGETS_TENANT);
+    [
+        share.returned(OBJECT + 2).returned(OBJECT),
+        share.minted(OBJECT, false).through(GATE + 1),
+        fetched.minted(OBJECT, false).through(GATE + 1),
+        listener.sent_out(OBJECT, TENANT),
+        fetched.through(GATE + 1).fetched(OBJECT, TARGETS_TENANT + 1),
+        fetched.passed_in(&Authority::of(OBJECT, TARGETS_TENANT + 1), false),
+        fetched,
+        listener,
+    ]
+}
+
+/// `OTHER` has that authority and has worked, and its giver has let go.
+fn out_of_a_share(authority: Authority) -> Story {
+    let mut story = Story::new(false);
+    story.authority = authority;
+    story.hold(OTHER, Origin::Passed(SECOND_MESSAGE)).call(OTHER, 1).release();
+    story
+}
+
+fn refuse_as_revoked(story: &mut Story) -> &mut Story {
+    let stamp = story.next(OTHER);
+    story.send(OTHER).add(Event::Answered { stamp, outcome: Err(failure(ErrorKind::Revoked)) })
+}
+
+#[test]
+fn a_leak_by_any_way_out_of_a_share() {
+    for authority in ways_out() {
+        let story = out_of_a_share(authority);
+        assert_eq!(refuse_as_revoked(story.clone().revoke()).breaches(), []);
+        assert_eq!(story.clone().revoke().call(OTHER, 1).breaches(), [Rule::Revocation]);
+        // No fault excuses it.
+        let mut late = story.clone();
+        late.revoke().storm(Process { node: 2, life: 0 }, Fault::OldDisk).call(OTHER, 1);
+        assert_eq!(late.breaches(), [Rule::Revocation]);
+    }
+}
+
+#[test]
+fn only_a_message_that_has_passed_a_guard_may_start_after_the_revocation() {
+    for authority in ways_out() {
+        let expected = if authority.guards.is_empty() { &[Rule::Revocation][..] } else { &[] };
+        assert_eq!(out_of_a_share(authority).send(OTHER).revoke().deliver(OTHER, 1).breaches(), expected);
+    }
+}
+
+#[test]
+fn a_ticket_that_outlasts_the_share_that_it_was_minted_through() {
+    let share = Authority::of(OBJECT, TENANT).through(GATE);
+    for authority in [share.minted(OBJECT, false), share.reshared()] {
+        let mut story = Story::new(true);
+        story.authority = authority.through(GATE + 1);
+        story.revoke().storm(HOST, Fault::Mute);
+        assert_eq!(story.clone().audit(Err(failure(ErrorKind::Refused))).breaches(), []);
+        assert_eq!(story.audit(Ok(vec![note(1)])).breaches(), [Rule::Revocation]);
+    }
+}
+
+#[test]
+fn a_revocation_that_ends_a_gift_or_what_a_first_contact_led_to() {
+    let (share, listener) =
+        (Authority::of(OBJECT + 1, TENANT).through(GATE), Authority::of(OBJECT, TARGETS_TENANT));
+    let contact = Authority::of(OBJECT + 1, TENANT).granted(GATE, true);
+    for authority in [
+        share.given(OBJECT),
+        share.fetched(OBJECT + 2, TARGETS_TENANT).given(OBJECT),
+        share.minted(OBJECT, true),
+        share.passed_in(&listener, true),
+        contact.returned(OBJECT),
+        contact.minted(OBJECT, false),
+        contact.passed_in(&listener, false),
+    ] {
+        let mut story = out_of_a_share(authority);
+        story.storm(HOST, Fault::Mute).revoke();
+        assert_eq!(story.clone().call(OTHER, 1).breaches(), []);
+        assert_eq!(refuse_as_revoked(&mut story).breaches(), [Rule::NeedlessFailure]);
+    }
+}
+
+#[test]
+fn an_object_that_came_through_a_share_has_no_extra_minute() {
+    let mut story =
+        out_of_a_share(Authority::of(OBJECT + 1, TENANT).through(GATE).fetched(OBJECT, TARGETS_TENANT));
+    story.wait(30).add(Event::Dropped { handle: OTHER });
+    assert_eq!(story.clone().wait(59).free().breaches(), []);
+    assert_eq!(story.wait(61).free().breaches(), [Rule::FreedLate]);
+}
+
+#[test]
+fn a_listener_that_says_revoked_when_its_ledger_moves() {
+    let share = Authority::of(OBJECT + 1, TENANT).through(GATE);
+    let mut story = out_of_a_share(share.passed_in(&Authority::of(OBJECT, TARGETS_TENANT), false));
+    story.add(Event::Minted { authority: share, ticket: String::new() }).audit(Ok(Vec::new()));
+    story.storm(HOST, Fault::CutFromKeepers);
+    let broke = Event::Broke { handle: OTHER, failure: failure(ErrorKind::NotDelivered) };
+    assert_eq!(story.clone().add(broke).breaches(), []);
+    assert_eq!(refuse_as_revoked(&mut story).breaches(), [Rule::NeedlessFailure]);
+}
+
+fn fetched() -> Story {
+    out_of_a_share(Authority::of(OBJECT + 1, TENANT).through(GATE).fetched(OBJECT, TARGETS_TENANT))
+}
+
+const ON_OTHER: Stamp = Stamp { handle: OTHER, seq: 1 };
+
+#[test]
+fn another_tenants_object_that_starts_a_method_after_a_break_or_a_deadline() {
+    let broke = Event::Broke { handle: OTHER, failure: failure(ErrorKind::NotDelivered) };
+    let mut story = fetched();
+    story.storm(HOST, Fault::Mute).send(OTHER);
+    assert_eq!(story.clone().deliver(OTHER, 1).add(broke.clone()).breaches(), []);
+    assert_eq!(story.clone().add(broke).deliver(OTHER, 1).breaches(), [Rule::BrokenStaysBroken]);
+    let due = story.now;
+    story.add(Event::Deadline { stamp: ON_OTHER, due });
+    assert_eq!(story.wait(2).deliver(OTHER, 1).breaches(), [Rule::Deadline]);
+}
+
+#[test]
+fn another_tenants_object_that_outlasts_the_removal_of_its_sharer() {
+    let mut story = fetched();
+    story.add(Event::Closing { gate: TENANT }).send(OTHER);
+    assert_eq!(story.clone().deliver(OTHER, 1).add(Event::Closed { gate: TENANT }).breaches(), []);
+    assert_eq!(story.add(Event::Closed { gate: TENANT }).deliver(OTHER, 1).breaches(), [Rule::Revocation]);
+}
+
+#[test]
+fn a_break_that_only_a_stranger_to_the_gate_explains() {
+    let share = Authority::of(OBJECT + 1, TENANT + 5).through(GATE + 5);
+    let after_a_fault_of = |node| {
+        let mut story = out_of_a_share(share.fetched(OBJECT, TENANT));
+        for event in [Event::Tenant { tenant: TENANT + 5 }, Event::Lent { gate: GATE + 5 }] {
+            story.add(event).entries.last_mut().expect("it was added").by.node = 2;
+        }
+        story.storm(Process { node, life: 0 }, Fault::Isolate);
+        story.add(Event::Broke { handle: OTHER, failure: failure(ErrorKind::NotDelivered) }).breaches()
+    };
+    assert_eq!(after_a_fault_of(2), []);
+    assert_eq!(after_a_fault_of(3), [Rule::NeedlessFailure]);
+}
+
+#[test]
+fn a_delivery_after_an_expiry() {
+    let mut story = fetched();
+    let latest = story.send(OTHER).send(OTHER).now;
+    story.add(Event::Expires { gate: GATE, earliest: latest, latest });
+    assert_eq!(story.clone().deliver(OTHER, 1).breaches(), []);
+    assert_eq!(story.clone().deliver(OTHER, 1).deliver(OTHER, 2).breaches(), [Rule::Revocation]);
+    assert_eq!(story.wait(2).deliver(OTHER, 1).breaches(), [Rule::Revocation]);
+}
+
+#[test]
+fn a_document_that_ends_with_its_mover() {
+    let taken = Authority::of(OBJECT + 1, TENANT).through(GATE).returned(OBJECT);
+    let mut story = Story::new(false);
+    story.authority = taken.moved_back();
+    story.hold(OTHER, Origin::Passed(SECOND_MESSAGE)).revoke();
+    assert_eq!(story.clone().call(OTHER, 1).breaches(), []);
+    assert_eq!(refuse_as_revoked(&mut story).breaches(), [Rule::NeedlessFailure]);
+}
+
+fn poll(story: &mut Story) -> &mut Story {
+    story.ask().deliver(FIRST, 1)
+}
+
+fn reply(story: &mut Story) -> &mut Story {
+    story.add(Event::Replying { stamp: SECOND_MESSAGE })
+}
+
+#[test]
+fn a_long_poll_that_tells_of_what_came_after_the_revocation() {
+    let leaked: Telling = |s| reply(poll(s).revoke()).answer(1);
+    live(Rule::LateReply, |s| reply(poll(s)).revoke().answer(1), leaked);
+    live(Rule::LateReply, |s| reply(poll(s).revoke()).fail(1, ErrorKind::Failed), leaked);
+}
+
+#[test]
+fn a_long_poll_that_never_hears_of_the_revocation() {
+    fn listen(story: &mut Story) -> &mut Story {
+        poll(story).add(Event::Listening { stamp: SECOND_MESSAGE }).revoke()
+    }
+    live(
+        Rule::Progress,
+        |s| {
+            reply(listen(s).add(Event::Deserted { stamp: SECOND_MESSAGE }).wait(2)).fail(1, ErrorKind::Failed)
+        },
+        |s| reply(listen(s).wait(2)).fail(1, ErrorKind::Failed),
+    );
+}
+
+fn revoke_in(story: &mut Story, seconds: Time) -> &mut Story {
+    story.add(Event::Closing { gate: GATE }).wait(seconds).add(Event::Closed { gate: GATE })
+}
+
+#[test]
+fn a_revocation_that_is_slow_or_never_ends() {
+    fn lend(story: &mut Story) -> &mut Story {
+        story.add(Event::Lent { gate: GATE })
+    }
+    let waited_out: Telling = |s| revoke_in(lend(s).add(Event::Storm), 11);
+    live(Rule::SlowRevocation, waited_out, |s| revoke_in(lend(s).add(Event::Storm), 12));
+    live(Rule::SlowRevocation, waited_out, |s| revoke_in(lend(s), 11));
+    live(Rule::SlowRevocation, waited_out, |s| {
+        lend(s).add(Event::Storm).add(Event::Closing { gate: GATE }).wait(12)
+    });
+}
+
+#[test]
+fn only_a_new_leader_may_wait_longer() {
+    fn take_over(story: &mut Story) -> &mut Story {
+        let authority = story.authority.clone();
+        story.add(Event::Minted { authority, ticket: String::new() }).audit(Ok(Vec::new()));
+        story.add(Event::Storm).add(Event::Serving { home: HOST.node })
+    }
+    let in_time: Telling = |s| revoke_in(take_over(s), 19);
+    live(Rule::SlowRevocation, in_time, |s| revoke_in(take_over(s), 20));
+    live(Rule::SlowRevocation, in_time, |s| revoke_in(take_over(s).wait(10), 12));
+}

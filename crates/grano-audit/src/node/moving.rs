@@ -1,0 +1,65 @@
+//! A share's holder takes references out of it and puts them back. Its host then uses what was put.
+
+use std::time::Duration;
+
+use super::client::{self, any_counter, roll};
+use super::handle::Handle;
+use super::sharing::persist;
+use crate::record::Authority;
+
+/// `share` is the very reference that a membrane was made for.
+pub async fn rearrange(mut share: Handle, length: Duration) -> Option<()> {
+    match roll(6) {
+        0..2 => move_own(share, length).await,
+        2 => move_own(share.fetch()?, length).await,
+        3 => move_fetched(share, length).await,
+        4 => wash_off_a_gate(share, length).await,
+        _ => wash_off_a_guard(share, length).await,
+    }
+}
+
+/// The folder's host gets its document back for good.
+async fn move_own(mut folder: Handle, length: Duration) -> Option<()> {
+    let document = folder.fork();
+    let restored = document.authority.moved_back();
+    put(folder, document, restored, length).await
+}
+
+/// The same, if another tenant hosts the document.
+async fn move_fetched(mut folder: Handle, length: Duration) -> Option<()> {
+    let mut document = folder.fetch()?;
+    // A fetch is answered late, so a revocation may cut it. An echo is not, and can be piped.
+    document.cell.resolved().await.ok()?;
+    if roll(2) == 0 {
+        document = folder.echo(&document, document.authority.clone());
+    }
+    let restored = document.authority.moved_back();
+    put(folder, document, restored, length).await
+}
+
+/// A box that the holder can reach another way is behind the gate once echoed, but is no part of the share.
+async fn wash_off_a_gate(mut share: Handle, length: Duration) -> Option<()> {
+    let (own_box, document) = (share.give_away(), share.fork());
+    let echoed_box = share.echo(&own_box, share.authority.echoed(&own_box.authority));
+    let unchanged = document.authority.clone();
+    put(echoed_box, document, unchanged, length).await
+}
+
+/// A listener that is echoed and passed in again is guarded, as it was the first time, even if it is kept outright.
+async fn wash_off_a_guard(mut share: Handle, length: Duration) -> Option<()> {
+    let listener = client::make(&any_counter().filter(|_| client::may_lend(&share.authority.gates))?);
+    let echoed = share.echo(&listener, share.authority.echoed(&listener.authority));
+    let guarded = share.authority.passed_in(&listener.authority, false);
+    put(share, echoed, guarded, length).await
+}
+
+/// `kept` is what the folder's host should then hold. The mover goes on using a copy too.
+async fn put(mut folder: Handle, mut item: Handle, kept: Authority, length: Duration) -> Option<()> {
+    if roll(2) == 0 {
+        item.cell.resolved().await.ok()?;
+    }
+    (0..roll(3)).for_each(|_| item.note(false));
+    folder.hand(item.give_as(kept), roll(2) == 0, length);
+    persist(item, length);
+    Some(())
+}
