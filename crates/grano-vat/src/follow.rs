@@ -11,7 +11,7 @@ use std::sync::{Arc, Weak};
 
 use grano_proto::Resource;
 use grano_proto::rules::{Rule, mark};
-use grano_wire::{Error, Result};
+use grano_wire::{Error, ErrorKind, Result};
 
 use crate::flat;
 use crate::gate::Gates;
@@ -24,6 +24,13 @@ const COPY_WEIGHT: usize = 3;
 /// A label counts in its high half. The low half is random, so that no two followers choose the same.
 fn label_above(highest: u64, vat: &Vat) -> u64 {
     (highest | u64::from(u32::MAX)).saturating_add(1) | vat.env.random() >> 32
+}
+
+impl Promise {
+    /// Whether what it settles on has already been given, so that its settling tells of nothing new.
+    pub(crate) fn is_arriving(&self) -> bool {
+        !matches!(self.awaits, Awaits::Answer | Awaits::Original)
+    }
 }
 
 impl Cap {
@@ -44,7 +51,7 @@ impl Cap {
                 end.take_offer();
                 let (heard, address) = (end.label.load(SeqCst), Arc::as_ptr(end).addr());
                 let has_moved = std::mem::replace(&mut awaited, address) != address;
-                if has_moved && matches!(end.awaits, Awaits::Original) {
+                if has_moved && matches!(end.awaits, Awaits::Original | Awaits::Arrival) {
                     told = *own.insert(label_above(told.max(heard), &vat));
                     relabel(told);
                 } else if own == Some(heard) && Rule::BreakPromiseCycles.holds() {
@@ -62,20 +69,21 @@ impl Cap {
 }
 
 impl Peer {
-    /// A promise for what `then` makes of `original`, once that [will do](Cap::follow). It breaks if one of
-    /// `gates` closes first.
+    /// A promise for what `then` makes of `original`, once that [will do](Cap::follow). It [usually](Self::after_closing)
+    /// breaks if one of `gates` closes first.
     pub(crate) fn copy_promise(
         self: &Arc<Self>,
         original: &Cap,
+        awaits: Awaits,
         will_do: impl Fn(&Promise) -> bool + Send + 'static,
         gates: &Gates,
         then: impl FnOnce(Cap) -> Cap + Send + 'static,
     ) -> Cap {
-        let copy = Promise::new(Awaits::Original);
+        let copy = Promise::new(awaits);
         let (told, resolved) = (Arc::downgrade(&copy), Arc::downgrade(&copy));
         let relabel = move |label| told.upgrade().into_iter().for_each(|copy| copy.relabel(label));
         let settled = original.clone().follow(self.vat.clone(), will_do, relabel);
-        let closed = (!gates.is_empty()).then(|| Box::pin(self.when_closed(gates.clone())));
+        let closed = (!gates.is_empty()).then(|| Box::pin(self.after_closing(gates, original)));
         // If the node halts, the resolver that this makes breaks the copy.
         let resolved = scopeguard::guard(resolved, |copy: Weak<Promise>| drop(Resolver(copy.upgrade())));
         self.vat.command(Command::Charge(self.clone(), Resource::Promises, COPY_WEIGHT));
@@ -84,8 +92,7 @@ impl Peer {
         });
         let follower = self.spawn(async move {
             let _charge = charge;
-            let closed =
-                async { Err(if let Some(closed) = closed { closed.await } else { pending().await }) };
+            let closed = async { if let Some(closed) = closed { closed.await } else { pending().await } };
             let outcome = either(settled, closed).await.map_or_else(Cap::broken, then);
             Resolver(scopeguard::ScopeGuard::into_inner(resolved).upgrade()).resolve(outcome);
         });
@@ -99,5 +106,27 @@ impl Peer {
             });
         }
         Cap(Kind::Promise(copy))
+    }
+
+    /// What a copy of `original` is made from once one of `gates` has closed.
+    ///
+    /// A reference that was only on its way here tells of nothing new, and its holder may have passed it back
+    /// already. So it still goes out, revoked, and can be restored. Otherwise a move would lose the document.
+    fn after_closing(
+        self: &Arc<Self>,
+        gates: &Gates,
+        original: &Cap,
+    ) -> impl Future<Output = Result<Cap>> + use<> {
+        let (closed, vat, original) = (self.when_closed(gates.clone()), self.vat.clone(), original.clone());
+        async move {
+            let why = closed.await;
+            if why.kind() != ErrorKind::Revoked {
+                return Err(why);
+            }
+            let arrived =
+                async { drop(original.clone().follow(vat.clone(), |it| !it.is_arriving(), drop).await) };
+            either(arrived, vat.timers.until(vat.now() + vat.config.cert_ttl)).await;
+            if original.is_pending() { Err(why) } else { Ok(original.shortened()) }
+        }
     }
 }

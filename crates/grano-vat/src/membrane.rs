@@ -10,7 +10,7 @@ use grano_proto::rules::{Rule, mark};
 use grano_wire::Result;
 
 use crate::gate::Gates;
-use crate::model::{Cap, Kind, Membrane, Payload, Peer, Promise};
+use crate::model::{Awaits, Cap, Kind, Membrane, Payload, Peer, Promise};
 
 impl Membrane {
     /// What a message to this hosted object crosses. It may have no gates.
@@ -45,7 +45,9 @@ impl Membrane {
         }
         let (membrane, judge) = (self.clone(), self.clone());
         let is_new = move |promise: &Promise| judge.is_new_to(promise);
-        self.peer.copy_promise(cap, is_new, Gates::NONE, move |cap| membrane.let_in_now(&cap, keeping))
+        self.peer.copy_promise(cap, Awaits::Arrival, is_new, Gates::NONE, move |cap| {
+            membrane.let_in_now(&cap, keeping)
+        })
     }
 
     /// Whether `cap` is a promise that may yet turn out to be coming back.
@@ -101,6 +103,7 @@ impl Membrane {
         let (membrane, to) = (self.clone(), to.cloned());
         self.peer.copy_promise(
             promise,
+            Awaits::Original,
             |_| false,
             &self.gates,
             move |cap| membrane.let_out(&cap, to.as_ref()),

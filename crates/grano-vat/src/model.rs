@@ -238,6 +238,9 @@ pub(crate) enum Awaits {
     Answer,
     /// Another promise, which is another peer's or across a membrane.
     Original,
+    /// The same, for a reference that has been given and is on its way: an argument that may turn out to be
+    /// coming back through a membrane, or a neighbour's gift.
+    Arrival,
     /// A redemption, with the note that its giver says it will bring.
     Gift(Option<Box<(Identity, Note)>>),
     Offer(Box<Offer>),

@@ -144,7 +144,7 @@ impl Membrane {
         match &promise.awaits {
             Awaits::Gift(Some(noted)) => self.read_note(noted.0, noted.1).is_none(),
             Awaits::Gift(None) => true,
-            Awaits::Answer | Awaits::Original | Awaits::Offer(_) => false,
+            Awaits::Answer | Awaits::Original | Awaits::Arrival | Awaits::Offer(_) => false,
         }
     }
 

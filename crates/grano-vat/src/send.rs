@@ -8,7 +8,8 @@ use grano_wire::{CallOptions, Error, ErrorKind, Result};
 use crate::flat;
 use crate::gate::{Gate, Gates};
 use crate::model::{
-    Cap, Delivery, Kind, Message, Payload, Peer, Recipient, Responder, Route, Session, Source, Stage, Tables,
+    Awaits, Cap, Delivery, Kind, Message, Payload, Peer, Recipient, Responder, Route, Session, Source, Stage,
+    Tables,
 };
 use crate::reply::Reply;
 use crate::turn;
@@ -242,8 +243,10 @@ impl Peer {
     /// A promise may settle on an import of its sender's, which is then handed off like any other.
     fn take_over_promise(self: &Arc<Self>, theirs: &Cap) -> Cap {
         let holder = self.clone();
+        let is_arriving = matches!(&theirs.0, Kind::Promise(promise) if promise.is_arriving());
         self.copy_promise(
             theirs,
+            if is_arriving { Awaits::Arrival } else { Awaits::Original },
             |promise| promise.offer().is_some(),
             Gates::NONE,
             move |settled| {
