@@ -9,8 +9,8 @@ use grano_ledger::Batch;
 use grano_vat::{LONGEST_LAPSE, Result, Time, Vat};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::records;
 use super::term::LeaderTerm;
+use super::{PATIENCE, records};
 
 /// How often a mark that may no longer be needed is looked at.
 const REVIEW: Duration = Duration::from_secs(5);
@@ -32,9 +32,18 @@ impl LeaderTerm {
         }
     }
 
+    /// How long a caller waits for a revocation. A long lease makes it longer than for other writes.
+    pub fn patience_for_revoking(&self, core: &Vat) -> Duration {
+        PATIENCE.max(with_margin(self.longest_lease(core) + LONGEST_LAPSE) + PATIENCE / 3)
+    }
+
+    fn longest_lease(&self, core: &Vat) -> Duration {
+        core.config().lease.max(self.old_lease.unwrap_or_default())
+    }
+
     /// Keeps the mark in the ledger for as long as it is needed. It returns only if a write fails.
     pub async fn mark_loans(&self, core: &Vat) -> Result<()> {
-        let lease = core.config().lease.max(self.old_lease.unwrap_or_default());
+        let lease = self.longest_lease(core);
         let mut is_marked = self.old_lease.is_some();
         loop {
             let mut batch = Batch::new();

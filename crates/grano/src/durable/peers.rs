@@ -60,6 +60,7 @@ impl Durable {
         records::check_name("the peer's name", name)?;
         let (group, name) = (self.own.clone(), name.to_owned());
         let term = group.serving().await?;
+        let patience = term.patience_for_revoking(&self.services.core);
         let removing = async move {
             let _name = group.names.lock(name.clone()).await;
             let key = records::peer_key(&name);
@@ -86,7 +87,7 @@ impl Durable {
             term.outlast_old_loans().await;
             Ok(true)
         };
-        self.services.finish(removing).await
+        self.services.finish_within(patience, removing).await
     }
 
     pub fn peer_events(&self) -> PeerEvents {

@@ -83,6 +83,7 @@ impl Peer {
             grano_vat::turn::close_own_gate();
         }
         let services = tenant.group.services.clone();
+        let patience = term.patience_for_revoking(&services.core);
         let deleting = async move {
             let mut slot = tenant.slot(&term, &name).await;
             let why = Error::new(ErrorKind::Revoked, "the object was deleted by its host");
@@ -102,7 +103,7 @@ impl Peer {
             tenant.revoke_facets(&term, name, why).await;
             Ok(true)
         };
-        services.finish(deleting).await
+        services.finish_within(patience, deleting).await
     }
 
     /// This peer's saved objects, in order of type and key.

@@ -6,6 +6,7 @@ mod halfway;
 mod idling;
 mod instances;
 mod keepers;
+mod loans;
 mod membranes;
 mod names;
 mod objects;

@@ -29,7 +29,8 @@ impl Peer {
         let tenant = Tenant::of(self)?;
         let term = tenant.serving().await?;
         let revoking = tenant.revoke(&term, &[id], Error::new(ErrorKind::Revoked, "revoked by its host"))?;
-        Ok(tenant.services().finish(revoking).await? > 0)
+        let services = tenant.services();
+        Ok(services.finish_within(term.patience_for_revoking(&services.core), revoking).await? > 0)
     }
 }
 

@@ -1,0 +1,246 @@
+//! A grant through which another node's object went out, while its ledger restarts or moves.
+//!
+//! Dave's tally is on Carol's desk, which she shares with Alice. Dave never hears that the ledger has left her home.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use grano::testing::{Network, give};
+use grano::{Config, ErrorKind, Grant, Peer, Ref, Reply, Result, Trace};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::objects::{Note, Tally};
+use crate::sites::{Cluster, Site};
+use crate::tickets::assert_refused;
+
+#[derive(Trace)]
+struct Desk {
+    tally: Ref<Tally>,
+    #[trace(skip)]
+    news: watch::Sender<u32>,
+}
+
+#[grano::object]
+impl Desk {
+    pub fn tally(&self) -> &Ref<Tally> {
+        &self.tally
+    }
+
+    pub fn keep(&mut self, tally: Ref<Tally>) {
+        self.tally = tally;
+    }
+
+    /// A long poll.
+    pub fn news(&self) -> Reply<u32> {
+        let mut news = self.news.subscribe();
+        Reply::later(async move {
+            news.changed().await.map_err(grano::Error::failed)?;
+            Ok(*news.borrow())
+        })
+    }
+}
+
+struct Scene {
+    cluster: Cluster,
+    dave: Peer,
+    count: Arc<AtomicU64>,
+    news: watch::Sender<u32>,
+    own: Ref<Desk>,
+    grant: Grant,
+    desk: Ref<Desk>,
+}
+
+impl Scene {
+    async fn new() -> Result<Self> {
+        let cluster = Cluster::in_memory(true).await;
+        let (carol, dave) = (cluster.carol().await, cluster.network().peer().await);
+        let (count, news) = (Arc::<AtomicU64>::default(), watch::Sender::default());
+        let tally = give(&dave, &dave.host(Tally(count.clone())), &carol).await?;
+        let own = carol.host(Desk { tally, news: news.clone() });
+        let grant = carol.mint_for(&own, "desk").await?;
+        let desk = cluster.alice.open(grant.ticket()).await?;
+        Ok(Self { cluster, dave, count, news, own, grant, desk })
+    }
+
+    async fn tally(&self) -> Result<Ref<Tally>> {
+        let tally = self.desk.tally().await?;
+        tally.add().await?;
+        Ok(tally)
+    }
+
+    fn cut_dave_off_from_the_home(&self) {
+        self.cluster.network().cut(self.cluster.node(0), &self.dave);
+    }
+
+    fn depose_the_home(&self) {
+        for keeper in [1, 2] {
+            self.cluster.network().cut(self.cluster.node(0), self.cluster.node(keeper));
+        }
+    }
+
+    async fn restart(&mut self) -> Peer {
+        self.cluster.close(0).await;
+        self.cluster.start(0).await;
+        self.cluster.await_home().await;
+        self.cluster.carol().await
+    }
+
+    async fn hand_over(&self) -> Result<Peer> {
+        self.cluster.node(0).drain().await?;
+        Ok(self.cluster.await_takeover().await)
+    }
+
+    /// Alice keeps calling. Nothing starts once either of two revocations at `carol` has returned.
+    async fn revoke_at(&self, carol: &Peer, tally: &Ref<Tally>) -> Result<()> {
+        let revoke = async |after| {
+            sleep(after).await;
+            carol.revoke(self.grant.id()).await?;
+            let count = self.count.load(SeqCst);
+            assert!(tally.add().await.is_err());
+            Result::<_>::Ok(count)
+        };
+        let other_work = async {
+            let note = carol.mint::<Note>("plan").await?;
+            self.cluster.alice.open::<Note>(note.ticket()).key().await
+        };
+        let calling = async {
+            while tally.add().await.is_ok() {
+                sleep(Duration::from_millis(5)).await;
+            }
+            Ok(())
+        };
+        let (first, repeat, ..) =
+            tokio::try_join!(revoke(Duration::ZERO), revoke(Duration::from_secs(1)), other_work, calling)?;
+        assert_eq!([first, repeat], [self.count.load(SeqCst); 2]);
+        assert_refused(&self.cluster.alice, self.grant.ticket()).await;
+        Ok(())
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revocation_outlasts_held_gates_at_a_silent_host() -> Result<()> {
+    let it = Scene::new().await?;
+    let tally = it.tally().await?;
+    it.cut_dave_off_from_the_home();
+    it.revoke_at(&it.cluster.carol().await, &tally).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revocation_outlasts_held_gates_after_two_restarts() -> Result<()> {
+    let mut it = Scene::new().await?;
+    let tally = it.tally().await?;
+    it.cut_dave_off_from_the_home();
+    it.restart().await;
+    let carol = it.restart().await;
+    it.revoke_at(&carol, &tally).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revocation_outlasts_held_gates_after_a_hand_over() -> Result<()> {
+    let it = Scene::new().await?;
+    let tally = it.tally().await?;
+    it.cut_dave_off_from_the_home();
+    it.revoke_at(&it.hand_over().await?, &tally).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revocation_outlasts_held_gates_that_a_deposed_home_could_renew() -> Result<()> {
+    let it = Scene::new().await?;
+    let tally = it.tally().await?;
+    it.depose_the_home();
+    it.revoke_at(&it.cluster.await_takeover().await, &tally).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revocation_outlasts_held_gates_of_a_long_lease_with_no_keepers() -> Result<()> {
+    let (network, site) = (Network::new(), Site::new());
+    let lasting = |builder: grano::NodeBuilder| builder.lease(Duration::from_secs(22));
+    let (node, daves_node) =
+        (network.node(lasting(site.builder())).await?, network.node(lasting(grano::Node::builder())).await?);
+    let (carol, dave, alice) = (node.peer("carol").await?, daves_node.transient_peer(), network.peer().await);
+    let tally = give(&dave, &dave.host(Tally::default()), &carol).await?;
+    let desk = carol.host(Desk { tally, news: watch::Sender::default() });
+    let grant = carol.mint_for(&desk, "desk").await?;
+    let tally = alice.open::<Desk>(grant.ticket()).tally().await?;
+    network.cut(&node, &dave);
+    node.close().await;
+
+    // The lease that counts is the one that the gate was lent under.
+    let node = network.node(site.builder().lease(Duration::from_secs(1))).await?;
+    assert!(node.peer("carol").await?.revoke(grant.id()).await?);
+    assert_eq!(tally.add().await.unwrap_err().kind(), ErrorKind::NotDelivered);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_ledger_that_has_lent_no_gate_revokes_at_once_after_a_move() -> Result<()> {
+    let mut it = Scene::new().await?;
+    let spare = it.cluster.carol().await.mint::<Note>("plan").await?;
+    // One that has lent waits for 18 s.
+    let revoke = async |carol: Peer, grant: &Grant| {
+        timeout(Config::default().lease, carol.revoke(grant.id())).await.expect("it waits for nothing")
+    };
+    assert!(revoke(it.restart().await, &spare).await?);
+    assert!(revoke(it.hand_over().await?, &it.grant).await?);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_deposed_home_answers_no_long_poll_that_a_keeper_has_revoked() -> Result<()> {
+    let it = Scene::new().await?;
+    let poll = it.desk.news();
+    crate::objects::eventually("the poll waits", async || it.news.receiver_count() == 1).await;
+    it.depose_the_home();
+    it.cluster.await_takeover().await.revoke(it.grant.id()).await?;
+    it.news.send_replace(7);
+    assert_eq!(poll.await.unwrap_err().kind(), ErrorKind::Failed);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_move_of_the_ledger_is_a_break_and_no_revocation() -> Result<()> {
+    let it = Scene::new().await?;
+    let (shared, count) = (it.tally().await?, Arc::<AtomicU64>::default());
+    it.desk.keep(it.cluster.alice.host(Tally(count.clone()))).await?;
+    let listener = it.own.tally().await?;
+    let telling = async {
+        while listener.oneway().add().is_ok() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        Ok(count.load(SeqCst))
+    };
+    let (told, _carol) = tokio::try_join!(telling, it.hand_over())?;
+    for tally in [&listener, &shared] {
+        assert_eq!(tally.broken().await.kind(), ErrorKind::NotDelivered);
+        assert_eq!(tally.add().await.unwrap_err().kind(), ErrorKind::NotDelivered);
+    }
+    sleep(Duration::from_millis(200)).await;
+    assert_eq!(count.load(SeqCst), told, "a message started after its reference had broken");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn removing_a_named_peer_outlasts_the_gates_that_it_lent() -> Result<()> {
+    let it = Scene::new().await?;
+    let tally = it.tally().await?;
+    it.cut_dave_off_from_the_home();
+    assert!(it.cluster.node(0).remove_peer("carol").await?);
+    assert_eq!(tally.add().await.unwrap_err().kind(), ErrorKind::NotDelivered);
+    assert_eq!(it.count.load(SeqCst), 1);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_expired_grant_ends_at_a_host_that_cannot_hear_of_it() -> Result<()> {
+    let (it, life) = (Scene::new().await?, Duration::from_secs(6));
+    let grant = it.cluster.carol().await.mint_for(&it.own, "desk").expires_in(life).await?;
+    let (end, tally) = (Instant::now() + life, it.cluster.alice.open::<Desk>(grant.ticket()).tally().await?);
+    tally.add().await?;
+    it.cut_dave_off_from_the_home();
+    tokio::time::sleep_until(end).await;
+    assert_eq!(tally.add().await.unwrap_err().kind(), ErrorKind::Revoked);
+    Ok(())
+}
