@@ -3,6 +3,7 @@
 mod charges;
 mod heap;
 mod large_values;
+mod listings;
 mod pending_promises;
 #[path = "../cases/support.rs"]
 mod support;

@@ -1,0 +1,14 @@
+//! A shared object behaves as if its host had given it, until whoever shared it revokes.
+//!
+//! Carol shares a folder with Alice, and Dave's document is in it. Most tests run for each [`scene::Way`] of
+//! sharing, and each [`scene::Place`] that Dave can be in.
+
+#[macro_use]
+mod scene;
+
+mod attacks;
+mod direct;
+mod faults;
+mod late_replies;
+mod moves;
+mod objects;
