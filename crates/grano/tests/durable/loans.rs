@@ -12,7 +12,7 @@ use grano::{Config, ErrorKind, Grant, Peer, Ref, Reply, Result, Trace};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::objects::{Note, Tally};
+use crate::objects::{Note, Tally, eventually};
 use crate::sites::{Cluster, Site};
 use crate::tickets::assert_refused;
 
@@ -165,6 +165,7 @@ async fn a_revocation_outlasts_held_gates_of_a_long_lease_with_no_keepers() -> R
     let desk = carol.host(Desk { tally, news: watch::Sender::default() });
     let grant = carol.mint_for(&desk, "desk").await?;
     let tally = alice.open::<Desk>(grant.ticket()).tally().await?;
+    tally.add().await?;
     network.cut(&node, &dave);
     node.close().await;
 
@@ -192,7 +193,7 @@ async fn a_ledger_that_has_lent_no_gate_revokes_at_once_after_a_move() -> Result
 async fn a_deposed_home_answers_no_long_poll_that_a_keeper_has_revoked() -> Result<()> {
     let it = Scene::new().await?;
     let poll = it.desk.news();
-    crate::objects::eventually("the poll waits", async || it.news.receiver_count() == 1).await;
+    eventually("the poll waits", async || it.news.receiver_count() == 1).await;
     it.depose_the_home();
     it.cluster.await_takeover().await.revoke(it.grant.id()).await?;
     it.news.send_replace(7);

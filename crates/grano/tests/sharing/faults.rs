@@ -42,7 +42,7 @@ async fn a_revocation_waits_out_a_silent_host_and_no_longer() -> Result<()> {
         for silent_for in [0, 3, 9, 11].map(Duration::from_secs) {
             let it = Scene::apart().await?;
             let (folder, share) = it.share().await?;
-            let doc = folder.get("draft").await?;
+            let doc = folder.get("draft").resolved().await?;
             silence(&it.network, &it.carol, &it.dave);
             writing_during(&doc, sleep(silent_for)).await;
             let start = Instant::now();
@@ -64,7 +64,7 @@ async fn a_revocation_waits_out_a_silent_host_and_no_longer() -> Result<()> {
 async fn a_revocation_waits_for_no_silent_caller_and_no_host_that_has_let_go() -> Result<()> {
     let it = Scene::apart().await?;
     let ((folder, share), (dropped, dropped_share)) = (it.share().await?, it.share().await?);
-    let _held = folder.get("draft").await?;
+    let _held = folder.get("draft").resolved().await?;
     dropped.get("draft").read().await?;
     sleep(60 * SECOND).await;
     it.network.isolate(&it.alice);
@@ -78,7 +78,7 @@ async fn a_revocation_waits_for_no_silent_caller_and_no_host_that_has_let_go() -
 async fn an_outage_of_four_seconds_breaks_no_share() -> Result<()> {
     let it = Scene::apart().await?;
     let ((folder, _share), listener) = (it.share().await?, it.alice.host(Doc::default()));
-    let doc = folder.get("draft").await?;
+    let doc = folder.get("draft").resolved().await?;
     doc.subscribe(&listener).await?;
     let pairs = [(&it.carol, &it.dave), (&it.dave, &it.carol), (&it.dave, &it.alice), (&it.alice, &it.carol)];
     for ((one, other), silence) in pairs.into_iter().flat_map(|pair| SILENCES.map(|it| (pair, it))) {
@@ -104,7 +104,7 @@ async fn an_outage_of_four_seconds_breaks_no_share() -> Result<()> {
 async fn calls_go_straight_to_the_host_while_the_sharer_is_out_of_reach() -> Result<()> {
     let it = Scene::apart().await?;
     let (folder, share) = it.share().await?;
-    let doc = folder.get("draft").await?;
+    let doc = folder.get("draft").resolved().await?;
     it.network.cut(&it.alice, &it.carol);
     assert!(folder.broken().await.is_broken());
     sleep(600 * SECOND).await;
@@ -118,7 +118,7 @@ async fn calls_go_straight_to_the_host_while_the_sharer_is_out_of_reach() -> Res
 async fn a_share_breaks_when_its_host_loses_the_sharer_and_stays_broken() -> Result<()> {
     let it = Scene::apart().await?;
     let ((folder, _share), listener) = (it.share().await?, it.alice.host(Doc::default()));
-    let (doc, given) = (folder.get("draft").await?, give(&it.dave, &it.doc, &it.alice).await?);
+    let (doc, given) = (folder.get("draft").resolved().await?, give(&it.dave, &it.doc, &it.alice).await?);
     doc.subscribe(&listener).await?;
     it.network.cut(&it.carol, &it.dave);
     let error = timeout(lease() + SECOND, doc.broken()).await.expect("its holder is told");
@@ -156,7 +156,7 @@ async fn a_gate_that_was_passed_on_is_held_from_its_maker() -> Result<()> {
     daves.put("eve's", give(&eve, &eves, &it.dave).await?, false).await?;
     it.folder.mount("dave", give(&it.dave, &daves, &it.carol).await?, false).await?;
     let (folder, share) = it.share().await?;
-    let doc = folder.folder("dave").get("eve's").await?;
+    let doc = folder.folder("dave").get("eve's").resolved().await?;
 
     it.network.isolate(&it.dave);
     sleep(60 * SECOND).await;
@@ -194,7 +194,7 @@ async fn a_share_expires_on_time_at_a_host_that_cannot_hear_its_sharer() -> Resu
         let (end, expires) = (Instant::now() + life, Some(it.carol.raw().vat().now() + life));
         let gate = Gate::new(GateSpec { expires, is_membrane: true, ..GateSpec::default() });
         let lent = Ref::<Folder>::from_cap(it.folder.as_cap().through(&gate)?);
-        let doc = give(&it.carol, &lent, &it.alice).await?.get("draft").await?;
+        let doc = give(&it.carol, &lent, &it.alice).await?.get("draft").resolved().await?;
         let poll = doc.next();
         tokio::time::sleep_until(end - SECOND).await;
         it.network.cut(&it.carol, &it.dave);
@@ -214,7 +214,7 @@ async fn removing_the_sharer_ends_what_it_shared() -> Result<()> {
     for place in [Place::CarolsNode, Place::OwnNode, Place::AlicesNode] {
         for is_silent in [false, true] {
             let it = Scene::new(Way::Revocable, place, false).await?;
-            let doc = it.share().await?.0.get("draft").await?;
+            let doc = it.share().await?.0.get("draft").resolved().await?;
             if is_silent && place != Place::CarolsNode {
                 it.network.cut(&it.carol, &it.dave);
             }
@@ -236,7 +236,7 @@ async fn a_share_outlasts_no_restart_of_its_sharer() -> Result<()> {
     let (bob, draft) = (node.transient_peer(), &it.doc);
     let bobs = bob.host(Folder::default());
     bobs.put("draft", give(&it.dave, draft, &bob).await?, false).await?;
-    let doc = give(&bob, &bobs.revocable()?.0, &it.alice).await?.get("draft").await?;
+    let doc = give(&bob, &bobs.revocable()?.0, &it.alice).await?.get("draft").resolved().await?;
     it.network.isolate(&node);
     node.close().await;
     let restarted = it.network.node(Node::builder().key(key)).await?;
