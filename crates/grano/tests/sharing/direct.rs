@@ -117,7 +117,7 @@ async fn a_subscriber_is_dropped_when_it_goes_or_is_revoked(it: &Scene) -> Resul
         it.doc.append("line").await?;
         Ok(it.doc.listeners().await? == count)
     };
-    bobs_node.shutdown().await;
+    bobs_node.remove_transient_peer(&bob).await?;
     eventually("Bob's listener is dropped", async || are_left(1).await).await;
     eventually("Alice hears", async || Ok(listener.read().await? == it.doc.read().await?)).await;
 

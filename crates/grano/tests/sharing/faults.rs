@@ -238,7 +238,7 @@ async fn a_share_outlasts_no_restart_of_its_sharer() -> Result<()> {
     bobs.put("draft", give(&it.dave, draft, &bob).await?, false).await?;
     let doc = give(&bob, &bobs.revocable()?.0, &it.alice).await?.get("draft").resolved().await?;
     it.network.isolate(&node);
-    node.close().await;
+    drop(node);
     let restarted = it.network.node(Node::builder().key(key)).await?;
     it.network.heal();
     let _linked = give(&it.dave, draft, &restarted.transient_peer()).await?;
