@@ -1,4 +1,4 @@
-//! Another node's objects cost whoever shares them no memory, however many are listed.
+//! Another node's objects cost whoever shares them no objects or exports, however many are listed.
 
 use grano::testing::{Network, give};
 use grano::{ErrorKind, Ref, Result, Trace};
@@ -29,7 +29,7 @@ impl Folder {
 }
 
 // Carol's folder holds a million of Dave's documents. Alice lists it through a share, and keeps them all.
-// The three nodes together need less than 1 kB for each, and Carol's tables do not grow.
+// The three nodes together need less than 1 kB for each, and Carol hosts and exports nothing for them.
 #[test]
 fn a_million_of_another_nodes_objects_are_listed_through_a_share() -> Result<()> {
     let _turn = TURN.lock();
@@ -55,7 +55,6 @@ fn a_million_of_another_nodes_objects_are_listed_through_a_share() -> Result<()>
             Ok(listed)
         })
         .await?;
-        println!("{mib} MiB");
         assert!(mib < 950, "the heap grew by {mib} MiB");
         assert!(carol.stats().objects < 10 && carol.stats().exports < 10, "{:?}", carol.stats());
 
