@@ -264,6 +264,11 @@ pub enum Event {
     Deserted {
         stamp: Stamp,
     },
+    /// A large message, reply or gift is being made. It is for whoever reads the records.
+    Bulky {
+        stamp: Stamp,
+        bytes: usize,
+    },
     /// A large message or reply came, whole or not.
     Weighed {
         stamp: Stamp,

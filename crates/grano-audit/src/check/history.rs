@@ -302,7 +302,7 @@ impl History {
             Event::Datagrams { what, times } => self.datagrams.push((what, times)),
             Event::Traffic(traffic) => self.traffic.entry(by).or_default().push(traffic),
             Event::Starved { .. } => self.starved += 1,
-            Event::Fault { .. } | Event::Weather { .. } => {}
+            Event::Bulky { .. } | Event::Fault { .. } | Event::Weather { .. } => {}
             Event::Mishap { what } => self.mishaps.push(what),
             Event::Ended => self.ended = Some(at),
         }

@@ -28,14 +28,21 @@ impl Ballast {
     }
 
     pub fn new(stamp: Stamp, size: usize) -> Self {
+        if size > 0 {
+            log(Event::Bulky { stamp, bytes: size });
+        }
+        Self { since: 0, size, bytes: Self::filling(stamp, size) }
+    }
+
+    fn filling(stamp: Stamp, size: usize) -> Vec<u8> {
         let mut bytes = vec![0; size];
         SmallRng::seed_from_u64(stamp.handle ^ u64::from(stamp.seq)).fill_bytes(&mut bytes);
-        Self { since: 0, size, bytes }
+        bytes
     }
 
     pub fn weigh(&self, stamp: Stamp) {
         if self.size > 0 {
-            log(Event::Weighed { stamp, is_intact: self.bytes == Self::new(stamp, self.size).bytes });
+            log(Event::Weighed { stamp, is_intact: self.bytes == Self::filling(stamp, self.size) });
         }
     }
 }

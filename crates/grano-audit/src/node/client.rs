@@ -229,17 +229,17 @@ async fn create(counter: Counter) {
 }
 
 async fn sublet(parent: Pass) {
-    // This is expected to fail whenever the parent is closed, so a failure is no trouble.
-    let (cell, Pass { authority, .. }) = (client().me.open::<Cell>(&parent.ticket), parent);
-    let (object, is_outright) = (new_id(), roll(4) == 0);
-    let is_shared = !authority.membranes().is_empty() && may_lend(&authority.gates);
-    let minted = match (roll(4), neighbour_or_stranger(authority.tenant)) {
-        (0, _) => cell.issue(authority.minted(object, is_outright), is_outright),
-        (1, Some((tenant, desk))) if tenant != authority.tenant && is_shared => {
-            cell.refer(desk).issue(authority.fetched(object, tenant).minted(object, is_outright), is_outright)
-        }
-        _ => cell.sublet(authority),
+    let (mut minter, is_outright) = (open(&parent, &parent.ticket, Origin::Opened), roll(4) == 0);
+    let (way, tenant) = (roll(4), parent.authority.tenant);
+    let other = neighbour_or_stranger(tenant).filter(|&(other, _)| way == 0 && other != tenant);
+    if let Some(fetched) = other.and_then(|(other, desk)| minter.fetch_from(other, desk)) {
+        minter = fetched;
+    }
+    let minted = match way {
+        0..2 => minter.cell.issue(minter.authority.minted(new_id(), is_outright), is_outright),
+        _ => minter.cell.sublet(parent.authority),
     };
+    // This fails whenever the parent is closed or another node's, so a failure is no trouble.
     if let Ok(pass) = minted.await {
         spread(pass);
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use grano::{CallOptions, ErrorKind, Promise, Ref, Reply};
+use grano::{CallOptions, ErrorKind, Promise, Ref, Reply, Ticket};
 use grano_vat::probe;
 use grano_vat::untyped::AsCap;
 use serde::{Deserialize, Serialize};
@@ -71,6 +71,15 @@ pub fn log_answer(stamp: Stamp, seen: grano::Result<Seen>) {
 
 fn await_answer(stamp: Stamp, reply: Reply<Seen>) {
     reply.on_reply(move |seen| log_answer(stamp, seen));
+}
+
+/// A note's bytes. One in `rarity` has up to `most`.
+fn padding(stamp: Stamp, rarity: u64, most: u64) -> Vec<u8> {
+    let bytes = if roll(rarity) == 0 { roll(most) as usize } else { 16 };
+    if bytes > 16 {
+        log(Event::Bulky { stamp, bytes });
+    }
+    vec![stamp.seq as u8; bytes]
 }
 
 impl Handle {
@@ -176,7 +185,7 @@ impl Handle {
     pub fn note(&mut self, wants_reply: bool) {
         let stamp = self.stamp(wants_reply);
         // A few are large enough to be sent in chunks, and to use up a session's credit.
-        let ballast = vec![stamp.seq as u8; if roll(300) == 0 { roll(1_500_000) as usize } else { 16 }];
+        let ballast = padding(stamp, 300, 1_500_000);
         if wants_reply {
             await_answer(stamp, self.cell.note(stamp, ballast));
         } else if let Err(error) = self.cell.oneway().note(stamp, ballast) {
@@ -203,7 +212,7 @@ impl Handle {
             self.linger();
         }
         let stamp = self.stamp(true);
-        (stamp, vec![stamp.seq as u8; if roll(20) == 0 { roll(500_000) as usize } else { 16 }])
+        (stamp, padding(stamp, 20, 500_000))
     }
 
     pub fn hurry(&mut self) {
@@ -304,10 +313,14 @@ impl Handle {
     /// Gets another tenant's object through a membrane, if there is one.
     pub fn fetch(&mut self) -> Option<Self> {
         let is_other = |counter: &Counter| counter.tenant != self.authority.tenant;
-        let counter = any_counter().filter(is_other).filter(|_| self.may_fetch())?;
-        let (object, ticket) = (new_id(), counter.ticket);
-        let authority = self.authority.fetched(object, counter.tenant);
-        Some(self.derive_from_afar(authority, |cell, stamp| cell.fetch(stamp, ticket, object)))
+        let counter = any_counter().filter(is_other)?;
+        self.fetch_from(counter.tenant, counter.ticket)
+    }
+
+    pub fn fetch_from(&mut self, tenant: Id, desk: Ticket) -> Option<Self> {
+        let object = self.may_fetch().then(new_id)?;
+        let authority = self.authority.fetched(object, tenant);
+        Some(self.derive_from_afar(authority, |cell, stamp| cell.fetch(stamp, desk, object)))
     }
 
     /// Has the host open a ticket, and gets the result through a membrane.

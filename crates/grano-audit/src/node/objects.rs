@@ -165,11 +165,6 @@ impl Cell {
         me().open::<Cell>(&ticket).into_ref()
     }
 
-    /// Returns a new object of another tenant, which is only asked for a ticket.
-    pub fn refer(&self, desk: Ticket) -> Promise<Cell> {
-        me().open::<Desk>(&desk).make(new_id())
-    }
-
     pub fn subscribe(
         &self,
         stamp: Stamp,
