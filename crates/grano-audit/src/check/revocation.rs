@@ -28,6 +28,8 @@ pub fn check(history: &History, verdict: &mut Verdict) {
                     Rule::Revocation,
                     format!("handle {id}: {way:?}, message {seq} came {late} s too late"),
                 );
+            } else if history.first(authority, |gate| gate.closed).is_some_and(|at| cleared > at) {
+                verdict.count("messages that passed a guard before a revocation, and started after it", 1);
             }
         }
         count(history, handle, verdict);
