@@ -303,6 +303,10 @@ impl Desk {
         sharing::persist(gift.accept(), length);
     }
 
+    pub fn poll(&self, gift: Gift, length: Duration) {
+        tokio::spawn(polls::start(gift.accept(), length));
+    }
+
     pub fn shelve(&self, gift: Gift) -> Ref<Shelf> {
         Ref::new(Shelf::new(gift.accept()))
     }

@@ -4,9 +4,19 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 
-use super::client::{millis_below, roll};
+use super::client::{any_counter, millis_below, noted, roll};
 use super::handle::{Handle, log_answer};
 use crate::record::{Event, Stamp, log};
+
+/// Polls, or has another tenant do so, whom a cut between this node and the host does not reach.
+pub fn entrust(handle: Handle, length: Duration) {
+    match any_counter().filter(|_| roll(4) > 0) {
+        Some(counter) => {
+            counter.desk.poll(handle.give(), length).on_reply(|taken| _ = noted("passing a reference", taken))
+        }
+        None => drop(tokio::spawn(start(handle, length))),
+    }
+}
 
 /// Starts a few polls, which end at any time within `length`. Nobody else may be using the object.
 pub async fn start(mut handle: Handle, length: Duration) {

@@ -6,7 +6,7 @@ use grano::{Peer, Ref};
 use tokio::time::{Instant, sleep};
 
 use super::client::{self, any_counter, millis_below, noted, roll};
-use super::handle::Handle;
+use super::handle::{Handle, log_answer};
 use super::objects::{Cell, Desk};
 use super::{moving, polls};
 use crate::record::{Authority, Id, Origin, Way, new_id};
@@ -34,7 +34,7 @@ pub fn spread(mut share: Handle, length: Duration) {
         }
         _ => {
             let polled = if roll(2) == 0 { share.fetch() } else { None };
-            tokio::spawn(polls::start(polled.unwrap_or_else(|| share.fork()), length));
+            polls::entrust(polled.unwrap_or_else(|| share.fork()), length);
         }
     }
     if roll(2) == 0 && share.authority.gates.iter().all(|gate| gate.is_membrane) {
@@ -76,6 +76,11 @@ pub fn persist(mut handle: Handle, length: Duration) {
     }
     tokio::spawn(async move {
         let (end, mut tries_when_broken) = (Instant::now() + length, 3);
+        let is_busy = !handle.authority.is_saved
+            && roll(if handle.authority.way == Way::Listener { 10 } else { 60 }) == 0;
+        while is_busy && Instant::now() < end && !client::is_resting() && queue_slow_calls(&mut handle).await
+        {
+        }
         while tries_when_broken > 0 && Instant::now() < end && !client::is_resting() {
             if roll(2) == 0 {
                 handle.peek()
@@ -86,6 +91,16 @@ pub fn persist(mut handle: Handle, length: Duration) {
             sleep(millis_below(length.as_millis() as u64 / 15 + 1)).await;
         }
     });
+}
+
+/// While this is repeated, whatever ends the reference finds a call waiting at its host. Returns whether it works.
+async fn queue_slow_calls(handle: &mut Handle) -> bool {
+    (0..3).for_each(|_| handle.linger());
+    let stamp = handle.stamp(true);
+    let answer = handle.cell.peek(stamp).await;
+    let works = answer.is_ok();
+    log_answer(stamp, answer);
+    works
 }
 
 /// What a host does with a listener: it calls it, uses what it returns, and sends it objects.
