@@ -55,6 +55,8 @@ pub struct Gate {
     /// A tenant, whose removal closes it too.
     pub maker: Id,
     pub is_membrane: bool,
+    /// It has been put on another tenant's object, so another node may be checking it.
+    pub is_held: bool,
 }
 
 /// What a reference is meant to lead to, and what can cut it off.

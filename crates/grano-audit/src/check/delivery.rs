@@ -151,7 +151,11 @@ fn hand_off_order(
         // Another handle to the object may be a hand-off that was never completed.
         let is_another = handle.follows == Some(given_after);
         let never_worked = is_another && !is_calm(history, first) && giver.deliveries().next().is_none();
-        let has_own_gates = giver.authority.gates.iter().any(|gate| !handle.authority.gates.contains(gate));
+        let has_own_gates = giver
+            .authority
+            .gates
+            .iter()
+            .any(|gate| handle.authority.gates.iter().all(|kept| kept.id != gate.id));
         let ended_alone = never_worked
             || (is_another || has_own_gates)
                 && (history.may_be_closed(&giver.authority, first)
@@ -184,19 +188,15 @@ fn is_calm(history: &History, at: Time) -> bool {
 
 /// Whether the handle, or the one that it was still waiting on, may have been cut off on purpose.
 fn may_be_closed(history: &History, handle: &Handle, at: Time) -> bool {
-    // A document that was put back must not end with its mover's access, however soon that comes.
-    let spared = &handle.authority.spared;
-    let is_closing = |gate: Id| {
-        !spared.contains(&(gate, Mercy::Moved))
-            && history.gates.get(&gate).is_some_and(|gate| gate.closing.is_some_and(|closing| closing <= at))
-    };
     let awaited = successors(Some(handle), |handle| match handle.origin {
         Origin::Passed(parent) | Origin::Returned(parent) if handle.deliveries().next().is_none() => {
             Some(&history.handles[&parent.handle])
         }
         _ => None,
     });
-    awaited.flat_map(|handle| handle.authority.closers()).any(is_closing)
+    let mut closing = awaited.flat_map(|handle| history.closing(&handle.authority, at));
+    // A document that was put back must not end with its mover's access, however soon that comes.
+    closing.any(|gate| !handle.authority.spared.contains(&(gate, Mercy::Moved)))
 }
 
 fn is_needless(history: &History, handle: &Handle, at: Time, failure: &Failure) -> bool {

@@ -110,6 +110,7 @@ pub struct Object {
 pub struct Fate {
     pub closing: Option<Time>,
     pub closed: Option<Time>,
+    pub expiring: Option<Time>,
     pub expired: Option<Time>,
     pub left: Option<Time>,
     /// Who made it, if it is a grant.
@@ -286,8 +287,10 @@ impl History {
             }
             Event::Left { gate } => self.gates.entry(gate).or_default().left = Some(at),
             Event::Expires { gate, earliest, latest } => {
-                self.gates
-                    .insert(gate, Fate { closing: Some(earliest), expired: Some(latest), ..Fate::default() });
+                self.gates.insert(
+                    gate,
+                    Fate { expiring: Some(earliest), expired: Some(latest), ..Fate::default() },
+                );
             }
             Event::Trouble { doing, failure } => {
                 self.troubles.push((at, format!("{by:?} {doing}: {failure:?}")))
@@ -336,7 +339,19 @@ impl History {
     }
 
     pub fn may_be_closed(&self, authority: &Authority, at: Time) -> bool {
-        self.first(authority, |gate| gate.closing).is_some_and(|closing| closing <= at)
+        self.closing(authority, at).next().is_some()
+    }
+
+    /// The gates and tenants that may have cut a reference off by `at`.
+    pub fn closing(&self, authority: &Authority, at: Time) -> impl Iterator<Item = Id> {
+        authority.closers().filter(move |&id| {
+            let Some(fate) = self.gates.get(&id) else { return false };
+            // Another node knows an expiry only on its own clock, and must never be late.
+            let is_held = authority.gates.iter().chain(&authority.guards).any(|it| it.id == id && it.is_held);
+            let early = if is_held { self.lease * 3 / 100 } else { 0 };
+            fate.closing.is_some_and(|closing| closing <= at)
+                || fate.expiring.is_some_and(|from| from <= at + early)
+        })
     }
 
     /// A home and its two keepers.

@@ -8,6 +8,10 @@ fn spare(gates: impl IntoIterator<Item = Gate>, mercy: Mercy) -> Vec<(Id, Mercy)
     gates.into_iter().map(|gate| (gate.id, mercy)).collect()
 }
 
+fn put_on(tenant: Id, gates: &[Gate]) -> Vec<Gate> {
+    gates.iter().map(|&gate| Gate { is_held: gate.is_held || gate.maker != tenant, ..gate }).collect()
+}
+
 impl Authority {
     pub fn of(object: Id, tenant: Id) -> Self {
         Self { object, tenant, ..Self::default() }
@@ -15,7 +19,7 @@ impl Authority {
 
     /// Behind one more membrane, which its host makes.
     pub fn through(&self, id: Id) -> Self {
-        let gate = Gate { id, maker: self.tenant, is_membrane: true };
+        let gate = Gate { id, maker: self.tenant, is_membrane: true, is_held: false };
         Self { gates: [&self.gates[..], &[gate]].concat(), ..self.clone() }
     }
 
@@ -24,7 +28,7 @@ impl Authority {
         let is_membrane = !is_first_contact;
         let parents = self.gates.iter().map(|&it| Gate { is_membrane: it.is_membrane || is_membrane, ..it });
         Self {
-            gates: parents.chain([Gate { id, maker: self.tenant, is_membrane }]).collect(),
+            gates: parents.chain([Gate { id, maker: self.tenant, is_membrane, is_held: false }]).collect(),
             ..self.clone()
         }
     }
@@ -58,7 +62,7 @@ impl Authority {
 
     /// Another tenant's object, in a result.
     pub fn fetched(&self, object: Id, tenant: Id) -> Self {
-        Self { tenant, way: Way::Fetched, ..self.returned(object) }
+        Self { tenant, gates: put_on(tenant, &self.membranes()), way: Way::Fetched, ..self.returned(object) }
     }
 
     /// A reference with no gates, after it has been passed in and returned.
@@ -74,7 +78,11 @@ impl Authority {
 
     /// What a ticket opens, in a result.
     pub fn reopened(&self, ticket: &Self) -> Self {
-        Self { gates: [ticket.gates.clone(), self.membranes()].concat(), way: Way::Fetched, ..ticket.clone() }
+        Self {
+            gates: [ticket.gates.clone(), put_on(ticket.tenant, &self.membranes())].concat(),
+            way: Way::Fetched,
+            ..ticket.clone()
+        }
     }
 
     /// A reference with no gates, as the host holds it after it has come in an argument.
@@ -88,7 +96,7 @@ impl Authority {
 
     /// An object with no gates, in a message on this guarded reference.
     pub fn sent_out(&self, object: Id, tenant: Id) -> Self {
-        Self { gates: self.guards.clone(), way: Way::SentToListener, ..Self::of(object, tenant) }
+        Self { gates: put_on(tenant, &self.guards), way: Way::SentToListener, ..Self::of(object, tenant) }
     }
 
     /// A new saved object, by the ticket that a method mints, short of that ticket's own grant.

@@ -160,6 +160,18 @@ fn a_delivery_after_an_expiry() {
 }
 
 #[test]
+fn an_expiry_that_comes_early() {
+    let refused_before = |mut story: Story, millis: Time| {
+        let earliest = story.now + millis * SECOND / 1000;
+        refuse_as_revoked(story.add(Event::Expires { gate: GATE, earliest, latest: earliest })).breaches()
+    };
+    assert_eq!(refused_before(fetched(), 290), []);
+    assert_eq!(refused_before(fetched(), 310), [Rule::NeedlessFailure]);
+    let own = out_of_a_share(Authority::of(OBJECT, TENANT).through(GATE));
+    assert_eq!(refused_before(own, 1), [Rule::NeedlessFailure]);
+}
+
+#[test]
 fn a_document_that_ends_with_its_mover() {
     let taken = Authority::of(OBJECT + 1, TENANT).through(GATE).returned(OBJECT);
     let mut story = Story::new(false);
@@ -182,6 +194,23 @@ fn a_long_poll_that_tells_of_what_came_after_the_revocation() {
     let leaked: Telling = |s| reply(poll(s).revoke()).answer(1);
     live(Rule::LateReply, |s| reply(poll(s)).revoke().answer(1), leaked);
     live(Rule::LateReply, |s| reply(poll(s).revoke()).fail(1, ErrorKind::Failed), leaked);
+}
+
+#[test]
+fn a_long_poll_that_outlasts_its_hosts_removal() {
+    let answered = |authority, caller| {
+        let mut story = Story::new(false);
+        story.authority = authority;
+        story.hold(OTHER, Origin::Made).entries.last_mut().expect("it is held").by = caller;
+        story.call(OTHER, 1).send(OTHER).deliver(OTHER, 1);
+        story.add(Event::Closing { gate: TENANT }).add(Event::Closed { gate: TENANT });
+        story.add(Event::Replying { stamp: ON_OTHER });
+        story.add(Event::Answered { stamp: ON_OTHER, outcome: Ok(None) }).breaches()
+    };
+    let plain = Authority::of(OBJECT, TENANT);
+    assert_eq!(answered(plain.clone(), HOST), []);
+    assert_eq!(answered(plain.through(GATE), HOST), [Rule::LateReply]);
+    assert_eq!(answered(plain, CLIENT), [Rule::LateReply]);
 }
 
 #[test]
