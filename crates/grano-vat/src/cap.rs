@@ -127,17 +127,16 @@ impl Cap {
             Ok(unwrapped) => unwrapped,
             Err(error) => return Some(error),
         };
-        if let Some((guard, why)) =
-            guard.and_then(|guard| Some((guard.clone(), guard.refusal(guard.peer.vat.now())?)))
-        {
-            return self.behind_ended(&guard, why).failure();
-        }
-        match &cap.0 {
+        let ended = guard.and_then(|guard| {
+            let why = guard.refusal(guard.peer.vat.now())?;
+            self.behind_ended(&guard, why).failure()
+        });
+        ended.or_else(|| match &cap.0 {
             Kind::Object(_) | Kind::Gated(_) => cap.hosted()?.1.failure_through(cap.gates()),
             Kind::Remote(remote) => remote.session.failure.get().cloned(),
             Kind::Promise(_) | Kind::Wrapped(_) => None,
             Kind::Broken(error) => Some(error.clone()),
-        }
+        })
     }
 
     /// The key of the peer that hosts the object, once known.

@@ -34,7 +34,7 @@ impl Turn {
             return responder;
         }
         let caller: Option<Arc<Peer>> = match &self.origin {
-            Origin::Local(caller, _) => caller.clone(),
+            Origin::Local(caller, _) => Some(caller.as_ref().unwrap_or(&membrane.peer).clone()),
             Origin::Remote(..) => None,
         };
         let (gates, call) = (self.target.gates().clone(), self.tally.await_exit());

@@ -284,6 +284,13 @@ impl Gates {
         found
     }
 
+    /// Whether both have the same gates, in whatever order they were added.
+    #[inline]
+    pub(crate) fn is_same_set(&self, other: &Gates) -> bool {
+        let serials = |set: &Gates| set.iter().map(|gate| gate.serial).collect::<BTreeSet<_>>();
+        self == other || self.len() == other.len() && self.len() > 1 && serials(self) == serials(other)
+    }
+
     /// This set, and `gate` with its ancestors. It fails beyond [`MAX_GATES`].
     pub fn with(&self, gate: &Arc<Gate>) -> Result<Gates> {
         self.union(&gate.spec.parents.add(gate)?)

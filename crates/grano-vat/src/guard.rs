@@ -3,7 +3,8 @@
 //! A guard is its holder's own. The holder checks the gates whenever it sends, and hands the reference on as it came.
 
 use std::borrow::Cow;
-use std::sync::{Arc, OnceLock};
+use std::future::pending;
+use std::sync::{Arc, OnceLock, Weak};
 
 use grano_proto::rules::{Rule, mark};
 use grano_proto::{TICK, absent};
@@ -23,14 +24,14 @@ impl Membrane {
             }
             Kind::Wrapped(wrapped) if let Role::Guard { membrane, .. } = &wrapped.role => {
                 match membrane.gates.union(&self.gates) {
-                    Ok(gates) if gates == membrane.gates => return cap.without_mark().clone(),
+                    Ok(gates) if gates.len() == membrane.gates.len() => return cap.without_mark().clone(),
                     _ => (&wrapped.cap, &membrane.gates),
                 }
             }
             _ => (cap.without_mark(), Gates::NONE),
         };
         earlier.union(&self.gates).map_or_else(Cap::broken, |gates| {
-            let is_inside = self.is_inside && gates == self.gates;
+            let is_inside = self.is_inside && gates.len() == self.gates.len();
             let membrane = Membrane { peer: self.peer.clone(), gates, is_inside };
             cap.wrap(Role::Guard { membrane, earlier: earlier.clone() })
         })
@@ -40,7 +41,7 @@ impl Membrane {
         Membrane {
             peer: self.peer.clone(),
             gates: gates.clone(),
-            is_inside: self.is_inside && *gates == self.gates,
+            is_inside: self.is_inside && gates.is_same_set(&self.gates),
         }
     }
 
@@ -100,6 +101,33 @@ impl Membrane {
         message
     }
 
+    /// Completes when the holder of `cap` may be told that this, its guard, has ended. It does not keep the object.
+    ///
+    /// A break is not told once the reference has been dropped, since its messages can no longer be followed.
+    pub fn when_ended(self, cap: &Cap) -> impl Future<Output = Error> + Send + use<> {
+        let wrapped =
+            if let Kind::Wrapped(it) = &cap.shortest().0 { Arc::downgrade(it) } else { Weak::new() };
+        let import = if let Kind::Remote(it) = &cap.end().0 {
+            Some((it.session.vat.clone(), it.import()))
+        } else {
+            None
+        };
+        let object = cap.downgrade().unwrap_or_default();
+        async move {
+            let why = self.peer.when_closed(self.gates.clone()).await;
+            // Its holder may have kept only a copy.
+            let copy =
+                || object.upgrade().or_else(|| import.and_then(|(vat, it)| vat.lock().another_handle(it)));
+            let cap =
+                wrapped.upgrade().map(|it| Cap(Kind::Wrapped(it))).or_else(|| Some(self.guard(&copy()?)));
+            let ended = match cap.or_else(|| (!why.is_broken()).then(|| Cap::broken(why.clone()))) {
+                Some(cap) => cap.behind_ended(&self, why),
+                None => pending().await,
+            };
+            ended.settled().await.expect_err("it stands for an error")
+        }
+    }
+
     /// A promise that breaks once every message that was sent through this guard to `end` has started, or never will.
     fn fence(&self, end: Cap, why: Error) -> Cap {
         mark("a guard ended with no revocation");
@@ -109,6 +137,7 @@ impl Membrane {
             peer.when_closed(gates).await;
             // It names no method, so it is refused when its turn comes.
             while end.call(Payload::default()).await.is_err_and(|error| error.kind() == ErrorKind::Overloaded)
+                && end.failure().is_none()
             {
                 peer.vat.timers.until(peer.vat.now() + TICK).await;
             }
@@ -227,7 +256,7 @@ impl Cap {
         let kept = match &cap.0 {
             Kind::Wrapped(wrapped)
                 if let Role::Guard { membrane, earlier } = &wrapped.role
-                    && earlier.union(&added).is_ok_and(|gates| gates == membrane.gates) =>
+                    && earlier.union(&added).is_ok_and(|gates| gates.is_same_set(&membrane.gates)) =>
             {
                 membrane.with_only(earlier).guard(&wrapped.cap)
             }

@@ -261,7 +261,8 @@ impl Host for Tables {
 
     fn answer_later(&mut self, promise: Cap, session: &Arc<Session>, question: u64) {
         let responder = Responder(Recipient::Remote(session.clone(), question));
-        let answer = async move { responder.pass_on(promise.settled().await.map(Payload::of_cap)) };
+        // It is the giver's reference, so it does not wait behind the host's stalled messages.
+        let answer = async move { responder.complete(promise.settled().await.map(Payload::of_cap), None) };
         session.local.spawn(answer).detach();
     }
 

@@ -25,7 +25,7 @@ impl Membrane {
     }
 
     pub fn and(&self, other: &Membrane) -> Result<Membrane> {
-        let is_inside = self.is_inside && other.is_inside && self.gates == other.gates;
+        let is_inside = self.is_inside && other.is_inside && self.gates.is_same_set(&other.gates);
         Ok(Membrane { peer: self.peer.clone(), gates: self.gates.union(&other.gates)?, is_inside })
     }
 
@@ -40,6 +40,7 @@ impl Membrane {
 
     /// `cap` as it is after coming in.
     pub fn let_in(&self, cap: &Cap, keeping: Keeping) -> Cap {
+        let cap = cap.without_mark();
         if !self.is_undecided(cap) {
             return self.let_in_now(cap, keeping);
         }
@@ -58,7 +59,7 @@ impl Membrane {
     fn let_in_now(&self, cap: &Cap, keeping: Keeping) -> Cap {
         self.restores().then(|| self.restore(cap)).flatten().unwrap_or_else(|| match keeping {
             Keeping::Guarded if Rule::GuardArguments.holds() => self.guard(cap),
-            _ => cap.without_mark().clone(),
+            _ => cap.clone(),
         })
     }
 
@@ -88,7 +89,8 @@ impl Membrane {
             kind => {
                 self.peer.answer_for(&gates);
                 match kind {
-                    Kind::Remote(_) => self.offer(end, guard, gates, is_echo),
+                    // Whoever gets it here could pass the offer on to its host.
+                    Kind::Remote(_) => self.offer(end, guard, gates, is_echo && to.is_none()),
                     _ => end.gain(&gates, |_| end.as_let_out(self, guard)),
                 }
             }

@@ -322,7 +322,7 @@ pub(crate) struct Exit {
     pub gates: Gates,
     /// Their membranes, if any.
     pub membrane: Membrane,
-    /// The caller, if that is another peer of this node.
+    /// The caller, if that is on this node.
     pub caller: Option<Arc<Peer>>,
     pub call: u64,
     pub judgement: Option<Judgement>,

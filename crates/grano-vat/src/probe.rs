@@ -4,8 +4,10 @@
 
 use std::sync::Arc;
 
-use grano_wire::{Error, ErrorKind, ExportId, ObjectId, PublicKey, Result};
+use grano_proto::{Change, Outward};
+use grano_wire::{Error, ErrorKind, ExportId, GateName, Note, ObjectId, PublicKey, Result};
 
+use crate::gate::{Gate, GateSpec};
 use crate::model::{Cap, Kind, Peer, Remote};
 use crate::turn::Context;
 
@@ -50,4 +52,21 @@ pub fn certify(cap: &Cap, recipient: PublicKey) -> Result<Vec<u8>> {
 pub fn redeem(holder: &Arc<Peer>, bytes: &[u8]) -> Cap {
     let presented = holder.vat.lock().present_certificate(holder.id, bytes);
     presented.unwrap_or_else(Cap::broken)
+}
+
+/// What other nodes call a gate, if any has heard of it.
+pub fn gate_name(gate: &Gate) -> Option<GateName> {
+    gate.name.get().map(|(name, _)| *name)
+}
+
+/// Asks the host of `cap` to take off the gates that it last gained, whoever put them on.
+pub fn take_gates_off(holder: &Arc<Peer>, cap: &Cap) -> Cap {
+    holder.take_import(cap.end(), Some(Change::Back))
+}
+
+/// Tells the host of `cap` that it went out through another's gate, from inside the share.
+pub fn put_gate_on(holder: &Arc<Peer>, cap: &Cap, name: GateName) -> Cap {
+    let (gates, note) =
+        (vec![(name, Gate::new(GateSpec::default()))], Some(Note { guard: None, seal: [0; 16] }));
+    holder.take_import(cap.end(), Some(Change::Out(Outward { gates, note, is_echo: false })))
 }

@@ -157,12 +157,12 @@ impl Membrane {
     pub fn restore(&self, cap: &Cap) -> Option<Cap> {
         let (was, guard) = match &cap.shortest().0 {
             Kind::Gated(gated) => match &gated.past {
-                Past::Bare if gated.gates == self.gates && self.hosts(cap) => {
+                Past::Bare if gated.gates.is_same_set(&self.gates) && self.hosts(cap) => {
                     (Cap(Kind::Object(gated.object.clone())), Gates::default())
                 }
                 Past::Recorded(record)
                     if let Place::Here { through, guard } = &record.place
-                        && *through == self.gates
+                        && through.is_same_set(&self.gates)
                         && record.by.map_or_else(|| self.hosts(cap), |by| by == self.peer.key) =>
                 {
                     (Cap::behind(&gated.object, record.past.clone(), record.gates.clone()), guard.clone())

@@ -2,7 +2,7 @@
 
 use std::future::pending;
 use std::pin::Pin;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use event_listener::EventListener;
 use grano_wire::{Error, Time};
@@ -24,17 +24,8 @@ impl Watch {
         match cap.unwrap() {
             Ok((end, None)) => Watch::of_end(end),
             Ok((end, Some(guard))) => {
-                let (guard, end) = (guard.into_owned(), Watch::of_end(end));
-                let wrapped =
-                    if let Kind::Wrapped(it) = &cap.shortest().0 { Arc::downgrade(it) } else { Weak::new() };
-                let ended = async move {
-                    let why = guard.peer.when_closed(guard.gates.clone()).await;
-                    let cap = wrapped.upgrade().map_or(Cap::broken(why.clone()), |it| Cap(Kind::Wrapped(it)));
-                    let ended = Watch::of_end(cap.behind_ended(&guard, why).end());
-                    drop(cap);
-                    ended.boxed().await
-                };
-                Watch::Waiting(Box::pin(either(ended, end.boxed())))
+                let own = if cap.is_pending() { Watch::Promised(cap.clone()) } else { Watch::of_end(end) };
+                Watch::Waiting(Box::pin(either(guard.into_owned().when_ended(cap), own.boxed())))
             }
             Err(error) => Watch::Broken(error),
         }

@@ -362,6 +362,14 @@ impl<H: Host> Endpoint<H> {
         self.links[session.link].imports.find(s, session.peer.0, import.export, import.object)
     }
 
+    /// A new handle to an import, unless that has been released.
+    pub fn another_handle(&mut self, import: Import) -> Option<H::Cap> {
+        let s = self.sessions.find(import.session.0)?;
+        let row = self.import_row(s, import)?;
+        self.links[self.sessions[s].link].imports.add_handle(row);
+        Some(self.host.import(&self.sessions[s].shared, import))
+    }
+
     /// One handle from [`Host::import`] has been dropped.
     pub fn drop_import(&mut self, import: Import) {
         let Some(s) = self.sessions.find(import.session.0) else { return };
