@@ -86,6 +86,8 @@ rules! {
     Restore,
     /// Only at an object that can be reached in no other way.
     RestoreInsideOnly,
+    /// What is behind one membrane is not inside another that has a gate in common with it.
+    InsideUnrelatedOnly,
     /// It regains the guard that it had.
     RestoreGuard,
     /// A host undoes a crossing only for the peer that made it.

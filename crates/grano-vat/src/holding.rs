@@ -110,7 +110,7 @@ impl Cap {
         })?;
         // Anyone can name a gate, but only its maker knows what was shared through it.
         let is_by_maker = gates.iter().all(|(name, _)| name.maker == giver_node);
-        let crossed = self.gain(&added, |_| self.as_let_out_elsewhere(giver, note, is_by_maker))?;
+        let crossed = self.gain(&added, |_| self.as_let_out_elsewhere(giver, note, &added, is_by_maker))?;
         [&added, crossed.gates()].into_iter().for_each(meter);
         let host = self.local_peer().expect("an export is hosted");
         let judge = move |added: &Gates, now| match added.failure(now) {

@@ -39,9 +39,14 @@ impl Cap {
         Past::Recorded(Arc::new(Record { hash, by, is_inside, gates, past, place }))
     }
 
-    /// Whether nothing that it has been through so far rules out its being inside.
-    fn may_be_inside(&self) -> bool {
-        !self.gates().has_membrane() || self.is_inside()
+    /// Whether nothing that it has been through so far rules out its being inside, once it is behind `added` too.
+    ///
+    /// A holder can mint a grant for a box of his own under the one that he came by. If the shared folder were
+    /// inside that as well, the two would be behind the same gates, and documents could be moved into the box.
+    fn may_be_inside(&self, added: &Gates) -> bool {
+        let own = self.gates().membranes();
+        let is_apart = || own.union(added).is_ok_and(|both| both.len() == own.len() + added.len());
+        own.is_empty() || self.is_inside() && (is_apart() || !Rule::InsideUnrelatedOnly.holds())
     }
 
     /// For the object that a membrane is made for, which will then be behind `gates`.
@@ -63,17 +68,18 @@ impl Cap {
             return Past::Bare;
         }
         let place = Place::Here { through: membrane.gates.clone(), guard: guard.clone() };
-        self.record(Some(membrane.peer.key), guard.is_empty() && self.may_be_inside(), place)
+        self.record(Some(membrane.peer.key), guard.is_empty() && self.may_be_inside(&membrane.gates), place)
     }
 
     pub(crate) fn as_let_out_elsewhere(
         &self,
         giver: PublicKey,
         note: Option<Note>,
+        added: &Gates,
         is_by_maker: bool,
     ) -> Past {
         let Some(note) = note else { return Past::Unknown };
-        let is_inside = is_by_maker && note.guard.is_none() && self.may_be_inside();
+        let is_inside = is_by_maker && note.guard.is_none() && self.may_be_inside(added);
         self.record(Some(giver), is_inside, Place::Elsewhere(note))
     }
 }
