@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use grano_vat::probe;
+use grano_vat::wire::GateName;
 
 use crate::mallory::Mallory;
 use crate::shadow::{GateId, HandleId, MessageId, Tenant};
@@ -53,6 +54,8 @@ pub struct Run {
     /// The identifiers of dropped handles.
     seen_ids: Vec<(HandleId, u64)>,
     mallory: Option<(usize, Mallory)>,
+    /// The real gates that a hostile node has heard of.
+    pub gate_names: Vec<GateName>,
     /// In a large world, the node whose handles and connections the next action picks from.
     pub focus: Option<usize>,
 }
@@ -60,7 +63,8 @@ pub struct Run {
 impl Run {
     pub fn on(world: World, rng: Rng) -> Run {
         let lease = world.setup.configs[0].lease;
-        Run { world, rng, lease, notes: Vec::new(), seen_ids: Vec::new(), mallory: None, focus: None }
+        let (notes, seen_ids, mallory, gate_names, focus) = Default::default();
+        Run { world, rng, lease, notes, seen_ids, mallory, gate_names, focus }
     }
 
     pub fn node(&mut self) -> usize {
@@ -123,7 +127,7 @@ impl Run {
         with.last().filter(|_| self.rng.u8(..3) == 0).map(|given| self.world.release(*given))
     }
 
-    fn manner(&mut self, wants: Wants, padding: usize) -> Manner {
+    pub fn manner(&mut self, wants: Wants, padding: usize) -> Manner {
         let within = (self.rng.u8(..16) == 0).then(|| Duration::from_micros(100 << self.rng.u32(..15)));
         Manner { wants, padding, cancellable: self.rng.u8(..6) == 0, within }
     }
@@ -287,13 +291,15 @@ impl Run {
         Some(())
     }
 
-    fn attack(&mut self) -> Option<()> {
+    pub fn attack(&mut self) -> Option<()> {
         if self.mallory.as_ref().is_none_or(|(_, mallory)| mallory.is_cut_off()) {
             let node = self.tenant()?.0;
             self.mallory = Mallory::connect(&self.world.machines[node].vat, &mut self.rng).map(|m| (node, m));
         }
         let (node, mallory) = self.mallory.as_mut()?;
-        self.world.machines[*node].is_running(self.world.now()).then(|| mallory.attack(&mut self.rng))
+        self.world.machines[*node]
+            .is_running(self.world.now())
+            .then(|| mallory.attack(&self.gate_names, &mut self.rng))
     }
 
     fn reset(&mut self) -> Option<()> {

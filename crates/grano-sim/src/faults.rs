@@ -1,5 +1,6 @@
 //! What can go wrong in a world.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use grano_vat::Tenure;
@@ -9,7 +10,7 @@ use crate::shadow::{Shadow, Tenant};
 use crate::world::World;
 
 impl World {
-    fn disturb(&mut self, nodes: &[usize], fault: std::fmt::Arguments<'_>) {
+    pub(crate) fn disturb(&mut self, nodes: &[usize], fault: std::fmt::Arguments<'_>) {
         let mut shadow = self.shared.shadow.lock();
         shadow.log(format_args!("FAULT {fault} on {nodes:?}"));
         nodes.iter().for_each(|node| shadow.faults[*node] += 1);
@@ -50,10 +51,34 @@ impl World {
         self.network.paths().change(from, to).cut_until = self.now() + span;
     }
 
+    /// Cuts two nodes off from each other, or pauses one that is given twice. That must break nothing.
+    pub fn harmless_outage(&mut self, one: usize, other: usize, span: Duration) {
+        self.disturb(&[], format_args!("an outage of {span:?} between {one} and {other}"));
+        let (end, paths) = (self.now() + span, self.network.paths());
+        let until = match one == other {
+            true => &mut self.machines[one].paused_until,
+            false => {
+                let back = &mut paths.change(other, one).cut_until;
+                *back = end.max(*back);
+                &mut paths.change(one, other).cut_until
+            }
+        };
+        *until = end.max(*until);
+    }
+
     /// Loses the connections between two nodes, or has a NAT change the first one's port. That alone must break nothing.
     pub fn reset(&mut self, one: usize, other: usize) {
         self.shared.shadow.lock().log(format_args!("connections between {one} and {other} are lost"));
         self.network.reset(one, other);
+    }
+
+    /// Has a node end its link with another, as when its transport gives up.
+    pub fn abandon_link(&mut self, node: usize, other: usize) {
+        self.disturb(&[node, other], format_args!("a link is abandoned"));
+        let mut links = self.machines[node].vat.links();
+        if let Some(link) = links.open_link(&self.machines[other].contact.key) {
+            links.abandon(link, "the transport gave up");
+        }
     }
 
     /// Swaps the next batch from one node to another for one that a copy of the sender might have sealed.
@@ -120,6 +145,7 @@ impl World {
     pub fn kill(&mut self, node: usize) {
         self.disturb(&[node], format_args!("kill"));
         self.machines[node].alive = false;
+        self.machines[node].env.is_killed.store(true, Relaxed);
         self.network.unplug(node);
         let mut shadow = self.shared.shadow.lock();
         shadow

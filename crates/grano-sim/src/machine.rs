@@ -8,6 +8,10 @@ use std::time::{Duration, Instant};
 use grano_vat::{Config, Contact, Env, Peer, SecretKey, Time, Vat};
 use parking_lot::Mutex;
 
+/// Any two clocks stay within the 1% that the protocol allows.
+const SLOWEST_CLOCK: f64 = 0.996;
+pub const FASTEST_CLOCK: f64 = 1.004;
+
 /// True time, which no node can read.
 #[derive(Clone, Default)]
 pub struct TrueClock(Arc<AtomicU64>);
@@ -30,6 +34,8 @@ pub struct SimEnv {
     readings: AtomicU64,
     rng: Mutex<fastrand::Rng>,
     pub woken: AtomicBool,
+    /// Nobody is left to see how its calls end.
+    pub is_killed: AtomicBool,
 }
 
 impl Env for SimEnv {
@@ -86,11 +92,11 @@ impl Machine {
         let env = Arc::new(SimEnv {
             clock: clock.clone(),
             offset: rng.u64(1..1 << 45),
-            // Any two clocks stay within the 1% that the protocol allows.
-            rate: 0.996 + rng.f64() * 0.008,
+            rate: SLOWEST_CLOCK + rng.f64() * (FASTEST_CLOCK - SLOWEST_CLOCK),
             readings: 0.into(),
             rng: Mutex::new(rng.fork()),
             woken: false.into(),
+            is_killed: false.into(),
         });
         let vat = Vat::new(config, key(node, None), vec![format!("machine:{node}")], env.clone());
         let next_tick = clock.now() + grano_vat::TICK.mul_f64(rng.f64());

@@ -5,8 +5,8 @@ use std::sync::{Arc, LazyLock};
 use fastrand::Rng;
 use grano_vat::wire::{
     Acknowledgement, After, Asked, Barrier, Batch, Body, Bytes, CallOptions, Certificate, Content, Crossing,
-    Descriptor, ExportId, Fault, Frame, Hello, ObjectId, Packet, Pair, Redemption, Target, VOUCH_DOMAIN,
-    decode, encode, put,
+    Descriptor, ExportId, Fault, Frame, GateId, GateName, Hello, MAX_NAMED_GATES, NamedGate, Note, ObjectId,
+    Packet, Pair, Redemption, Target, VOUCH_DOMAIN, decode, encode, put,
 };
 use grano_vat::{Config, Cursor, ErrorKind, LinkId, PublicKey, SecretKey, Time, Vat};
 use xxhash_rust::xxh3::xxh3_64;
@@ -39,6 +39,8 @@ pub struct Mallory {
     echo: Time,
     /// Her own peer and then the victim's, as she has announced them.
     names: u32,
+    /// Real gates that she has heard of.
+    gates: Vec<GateName>,
 }
 
 impl Mallory {
@@ -66,6 +68,7 @@ impl Mallory {
             digest: 0,
             echo,
             names: 1,
+            gates: Vec::new(),
         };
 
         let peer = key(POSITION, Some(0));
@@ -99,7 +102,7 @@ impl Mallory {
             prompt: self.sent.is_multiple_of(2),
             stamp: Time(self.sent + 1),
             echo: self.echo,
-            renews_after: None,
+            renews_after: (!self.sent.is_multiple_of(3)).then_some(self.history % (self.sent + 2)),
             certificates: certificates.into(),
             signature: Some([0; 64].into()),
             frames: frames.into(),
@@ -114,7 +117,8 @@ impl Mallory {
     }
 
     /// Sends a few frames with guessed identifiers, sometimes damaged or out of order.
-    pub fn attack(&mut self, rng: &mut Rng) {
+    pub fn attack(&mut self, gates: &[GateName], rng: &mut Rng) {
+        self.gates = gates.to_vec();
         let mut sections = [Vec::new(), Vec::new()];
         (0..rng.u8(1..6)).for_each(|_| self.frame(rng, &mut sections));
         let mut certificates = Vec::new();
@@ -147,6 +151,31 @@ impl Mallory {
         Barrier { after: self.after(rng), number: rng.u64(..200) }
     }
 
+    /// A real gate, one of her own, or a guess.
+    fn gate(&self, rng: &mut Rng) -> GateName {
+        let maker = if rng.bool() { node_key().public() } else { key(rng.usize(..5), None).public() };
+        let real = rng.choice(&self.gates).filter(|_| rng.u8(..4) > 0);
+        real.copied().unwrap_or(GateName { maker, id: GateId(rng.u64(..3)) })
+    }
+
+    fn note(&self, rng: &mut Rng) -> Option<Note> {
+        rng.bool().then(|| Note { guard: rng.bool().then(|| self.gate(rng)), seal: [rng.u8(..2); 16] })
+    }
+
+    /// Its gates are written into `run`.
+    fn crossing<'a>(&self, run: &'a mut Vec<u8>, rng: &mut Rng) -> Crossing<'a> {
+        let count = match rng.u8(..20) {
+            0..8 => return Crossing::None,
+            8..11 => return Crossing::Back,
+            11 => MAX_NAMED_GATES + rng.usize(..2),
+            _ => rng.usize(..3),
+        };
+        for _ in 0..count {
+            put(&NamedGate { name: self.gate(rng), hints: &format!("machine:{}", rng.usize(..5)) }, run);
+        }
+        Crossing::Out { gates: run[..].into(), note: self.note(rng), is_echo: rng.bool() }
+    }
+
     fn certificate(&self, rng: &mut Rng) -> Vec<u8> {
         encode(&Certificate {
             link: self.nonce,
@@ -156,34 +185,40 @@ impl Mallory {
             recipient: key(POSITION, Some(0)).public(),
             gift: rng.u64(..4),
             expiry: Time(self.echo.0 + rng.u64(..1 << 32)),
-            crossing: Crossing::None,
+            crossing: self.crossing(&mut Vec::new(), rng),
         })
     }
 
-    fn descriptor(&self, session: Pair, rng: &mut Rng) -> Descriptor<'static> {
+    fn descriptor(&self, session: Pair, rng: &mut Rng) -> Vec<u8> {
+        let mut gates = Vec::new();
         let node = key(rng.usize(..5), None).public();
-        match rng.u8(..5) {
-            0 => Descriptor::SenderHosted { session, export: guess(rng), object: object(rng), note: None },
+        encode(&match rng.u8(..5) {
+            0 => Descriptor::SenderHosted {
+                session,
+                export: guess(rng),
+                object: object(rng),
+                note: self.note(rng),
+            },
             1 => Descriptor::ReceiverHosted {
                 export: guess(rng),
                 barrier: self.barrier(rng),
-                crossing: Crossing::None,
+                crossing: self.crossing(&mut gates, rng),
             },
             2 => Descriptor::ThirdPartyHosted {
                 certificate: rng.u32(..2),
                 node,
                 hints: "",
                 host: PublicKey([1; 32]),
-                note: None,
+                note: self.note(rng),
             },
             3 => Descriptor::SenderPromise { promise: guess(rng) },
             _ => Descriptor::Broken(LIE),
-        }
+        })
     }
 
     fn frame(&self, rng: &mut Rng, sections: &mut [Vec<u8>; 2]) {
         let (session, mut references) = (self.pair(rng), Vec::new());
-        (0..rng.u8(..4).saturating_sub(1)).for_each(|_| put(&self.descriptor(session, rng), &mut references));
+        (0..rng.u8(..4).saturating_sub(1)).for_each(|_| references.extend(self.descriptor(session, rng)));
         let target = match rng.u8(..5) {
             0 => Target::Redeem,
             1 => Target::Answer(rng.u64(..200)),
@@ -200,9 +235,10 @@ impl Mallory {
         let body = if rng.u8(..10) == 0 { Body::Uploaded(rng.u8(..5)) } else { Body::Inline(bytes) };
         let content = Content { references, body };
         let (question, export, object) = (rng.u64(..200), guess(rng), object(rng));
-        let frame = match rng.u8(..44) {
+        let frame = match rng.u8(..50) {
             0 => Frame::Return { question: question % 4, adopted: rng.bool(), content },
             1 => Frame::Fail { question: question % 4, fault: LIE },
+            2 => Frame::Unhold { hold: question % 8 },
             3 => Frame::Cancel { question },
             4 => Frame::Finish { question },
             5 => Frame::Resolve { promise: export, reference: references },
@@ -219,6 +255,13 @@ impl Mallory {
             16 => Frame::Broken { session },
             17 => Frame::Leaving,
             18 => Frame::Drained,
+            19 | 20 => Frame::Open {
+                hold: question % 8,
+                until: rng.bool().then(|| Time(rng.u64(..) >> rng.u32(..64))),
+            },
+            21 => Frame::Close { hold: question % 8, fault: LIE },
+            26 => Frame::Full { session },
+            22..26 => Frame::Hold { hold: question, gate: self.gate(rng).id },
             _ => {
                 let asked = (rng.u8(..3) > 0).then(|| Asked { pipelined: rng.bool() });
                 let deadline = rng.bool().then(|| Time(rng.u64(..) >> rng.u32(..64)));

@@ -10,7 +10,7 @@ use grano_vat::{Config, Quotas};
 use rayon::prelude::*;
 
 use crate::actions::{Action, FAULTS, MTUS, PATH_CHANGES, Run, WORK};
-use crate::{Carrier, Climate, Setup, Weather, World, sharing};
+use crate::{Carrier, Climate, Setup, Sharing, Weather, World, heist};
 
 /// How much a run judged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -71,18 +71,33 @@ pub fn search(
     Ok(total)
 }
 
-/// Runs one seed to its end. A panic in a vat counts as a failure.
+/// Runs one seed to its end. A panic in a vat counts as a failure. Every fourth also has a run of membranes,
+/// and another fourth a heist.
 pub fn run_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
-    judge(seed, || {
+    let summary = judge(seed, || {
         let mut run = Run::new(seed, trace);
         run.play();
-        run
+        (run.world.finish(), run.world.summary())
+    })?;
+    Ok(match seed % 4 {
+        0 => summary + run_sharing_seed(seed, trace)?,
+        2 => summary + run_heist_seed(seed, trace)?,
+        _ => summary,
     })
 }
 
-/// Runs a seed's run of membranes.
+/// Runs only a seed's run of membranes.
 pub fn run_sharing_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
-    judge(seed, || sharing::play(Run::new(seed, trace)))
+    judge(seed, || {
+        let mut sharing = Sharing::on(Run::new(seed, trace));
+        sharing.play();
+        (sharing.finish(), sharing.summary())
+    })
+}
+
+/// Runs only a seed's heist, in which a hostile holder tries to outlast its revocation.
+pub fn run_heist_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
+    judge(seed, || heist::play(seed, trace))
 }
 
 /// Runs one world of many nodes with default settings: 20 s with no fault, and then 30 s with every kind.
@@ -104,27 +119,28 @@ pub fn run_large_seed(seed: u64, nodes: usize, trace: bool) -> Result<Summary, F
         run.play_everywhere(20, &WORK);
         let work = WORK.map(|(weight, action)| (weight * 8, action));
         run.play_everywhere(30, &[&work[..], &FAULTS.map(|fault| (1, fault))].concat());
-        run
+        (run.world.finish(), run.world.summary())
     })
 }
 
-fn judge(seed: u64, play: impl FnOnce() -> Run + UnwindSafe) -> Result<Summary, Failure> {
-    let outcome = std::panic::catch_unwind(|| {
-        let mut run = play();
-        let violations = run.world.finish();
-        let shadow = run.world.shared.shadow.lock();
-        let summary = Summary {
+impl World {
+    pub(crate) fn summary(&self) -> Summary {
+        let shadow = self.shared.shadow.lock();
+        Summary {
             deliveries: shadow.messages.iter().filter(|message| message.delivered).count() as u64,
             errors: shadow.messages.iter().filter(|message| matches!(message.outcome, Some(Err(_)))).count()
                 as u64,
             frees: shadow.objects.iter().filter(|object| object.freed).count() as u64,
             fingerprint: shadow.fingerprint,
-        };
-        (summary, violations)
-    });
-    match outcome {
-        Ok((summary, violations)) if violations.is_empty() => Ok(summary),
-        Ok((_, violations)) => Err(Failure { seed, violations }),
+        }
+    }
+}
+
+/// `play` returns the promises that were broken, and how much it judged.
+fn judge(seed: u64, play: impl FnOnce() -> (Vec<String>, Summary) + UnwindSafe) -> Result<Summary, Failure> {
+    match std::panic::catch_unwind(play) {
+        Ok((violations, summary)) if violations.is_empty() => Ok(summary),
+        Ok((violations, _)) => Err(Failure { seed, violations }),
         Err(_) => Err(Failure { seed, violations: vec!["a panic".into()] }),
     }
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use grano_vat::{Error, Identity, Time};
 
+pub use self::judge::DEADLINE_SLACK;
 use crate::machine::TrueClock;
 
 /// A peer, by its node and its position there.
@@ -24,7 +25,7 @@ pub struct HandleId(pub(crate) usize);
 pub struct MessageId(pub(crate) usize);
 
 /// One revocable grant.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct GateId(pub(crate) usize);
 
 #[derive(Clone, Debug)]

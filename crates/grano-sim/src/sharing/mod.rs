@@ -1,309 +1,313 @@
-//! Random runs that pass references in and out through membranes, revoke them, and judge who is cut off.
+//! Worlds in which references pass in and out through membranes, and are revoked.
 //!
-//! They use the same worlds and faults as the others, but a model of their own: a forwarder is an object with its
-//! own identity and its own moment of delivery, which the shadow knows nothing of.
+//! They have the same networks and faults as the others, and a model of their own that says which gates each
+//! reference must depend on, and which it must not. Each action tells the model, and then a vat.
 
+mod finish;
+mod grants;
 mod judge;
+mod ledger;
 mod model;
 mod party;
+mod path;
+mod random;
+mod siege;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use grano_vat::{Cap, Error, ErrorKind, Gate, GateSpec, Gates, Payload, Peer, Responder, TICK, probe};
+use fastrand::Rng;
+use grano_vat::turn::{self, Options};
+use grano_vat::{Cap, Control, Env, Error, ErrorKind, Payload, Responder, TICK, Task, probe};
 
-use self::model::{Message, Model, Origin};
-use self::party::{Books, Op};
-use crate::Wants;
-use crate::actions::{FAULTS, Run};
+pub use self::grants::Grant;
+use self::grants::Made;
+use self::model::{Message, Origin};
+pub use self::party::Ask;
+use self::party::{Books, Held};
+use crate::actions::Run;
 use crate::machine::key;
-use crate::shadow::Tenant;
+use crate::shadow::{GateId, HandleId, MessageId, Tenant};
+use crate::{Manner, Setup, Wants, World};
 
-type Action = fn(&mut Sharing) -> Option<()>;
-
-const WORK: [(usize, Action); 9] = [
-    (3, Sharing::open),
-    (24, Sharing::message),
-    (1, Sharing::burst),
-    (8, Sharing::answer),
-    (5, Sharing::gate),
-    (1, Sharing::revoke),
-    (1, Sharing::extend_lease),
-    (3, Sharing::release),
-    (3, Sharing::try_old),
-];
-
-/// A handle, its holder, and the reference.
-type Held = (usize, Tenant, Arc<Peer>, Cap);
-
-struct Sharing {
-    run: Run,
-    books: Arc<Books>,
-    gates: Vec<Arc<Gate>>,
+/// A handle to pass on.
+#[derive(Clone, Copy, Debug)]
+pub struct Gift {
+    /// The giver's own.
+    pub handle: HandleId,
+    /// It gains no gate on the way.
+    pub is_outright: bool,
 }
 
-/// Plays one run, and lets go of everything.
-pub fn play(run: Run) -> Run {
-    let model = Model { extensions: vec![0; run.world.machines.len()], ..Model::default() };
-    let (world, (held, unanswered)) = (run.world.shared.clone(), Default::default());
-    let books = Arc::new(Books { world, model: model.into(), held, unanswered });
-    let mut sharing = Sharing { run, books, gates: Vec::new() };
-    sharing.play();
-    sharing.finish();
-    sharing.run
+impl From<HandleId> for Gift {
+    fn from(handle: HandleId) -> Gift {
+        Gift { handle, is_outright: false }
+    }
+}
+
+/// A [`World`] whose programs share references through grants. Let time pass with [`Sharing::wait`].
+pub struct Sharing {
+    run: Run,
+    books: Arc<Books>,
+    gates: Vec<Made>,
+    controls: BTreeMap<MessageId, Arc<Control>>,
+    watches: BTreeMap<HandleId, Task<()>>,
 }
 
 impl Sharing {
-    fn play(&mut self) {
-        let actions: Vec<_> = WORK.iter().flat_map(|&(weight, action)| vec![action; weight]).collect();
-        let faults = [0.0, 0.0, 0.01, 0.03][self.run.rng.usize(..4)];
-        for _ in 0..self.run.rng.usize(100..600) {
-            if self.run.rng.f64() < faults {
-                FAULTS[self.run.rng.usize(..FAULTS.len())](&mut self.run);
-            }
-            self.forget_the_dead();
-            actions[self.run.rng.usize(..actions.len())](self);
-            let longest = [0, 0, 0, 10_000, 10_000, 100_000][self.run.rng.usize(..6)];
-            if longest > 0 {
-                self.run.world.advance(Duration::from_micros(self.run.rng.u64(..longest)));
-            }
+    /// Starts every node.
+    pub fn new(setup: Setup) -> Sharing {
+        let rng = Rng::with_seed(setup.seed);
+        Sharing::on(Run::on(World::new(setup), rng))
+    }
+
+    pub(crate) fn on(run: Run) -> Sharing {
+        let books = Arc::new(Books { world: run.world.shared.clone(), ..Books::default() });
+        Sharing { run, books, gates: Vec::new(), controls: BTreeMap::new(), watches: BTreeMap::new() }
+    }
+
+    /// For its faults and its figures.
+    pub fn world(&mut self) -> &mut World {
+        &mut self.run.world
+    }
+
+    /// Lets `span` pass, while ledgers do their work and holders look at their references.
+    pub fn wait(&mut self, span: Duration) {
+        let end = self.run.world.now() + span;
+        while self.run.world.now() < end {
+            self.run.world.advance((end - self.run.world.now()).min(TICK));
+            self.tend_grants();
+            self.observe();
         }
     }
 
-    /// Heals the world, tries every handle once more, and demands an end to every call.
-    fn finish(&mut self) {
-        self.run.world.heal();
-        self.books.model.lock().extensions.iter_mut().for_each(|count| *count += 1);
+    fn observe(&mut self) {
         self.forget_the_dead();
-        let handles: Vec<_> = self.books.held.lock().keys().copied().collect();
-        for held in handles.into_iter().filter_map(|handle| self.held(handle)).collect::<Vec<_>>() {
-            self.post(held, Op::Keep, &[], Wants::Reply, 0);
-        }
-        let is_troubled = {
-            let shadow = self.books.world.shadow.lock();
-            shadow.tight || !shadow.is_undisturbed()
-        };
-        // One-way messages may go on arriving, and bring more references.
-        let (mut quiet_since, end) = (self.run.world.now(), self.run.world.now() + Duration::from_secs(300));
-        while self.run.world.now() < end.min(quiet_since + self.run.lease * 2) {
-            self.forget_the_dead();
-            while self.answer_with(None).is_some() {}
-            let is_owed = self.books.model.lock().owed(is_troubled).is_some();
-            if is_owed || !std::mem::take(&mut *self.books.held.lock()).is_empty() {
-                quiet_since = self.run.world.now();
+        let handles: Vec<_> = self.books.held.lock().iter().map(|(id, it)| (*id, it.cap.clone())).collect();
+        for (handle, cap) in handles {
+            if !self.is_usable(handle) {
+                continue;
             }
-            self.run.world.advance(TICK);
+            let (failure, is_pending) = (cap.failure(), cap.is_pending());
+            self.books.judge(|model, shadow| match failure {
+                Some(error) if !std::mem::replace(&mut model[handle].has_failed, true) => {
+                    shadow.log(format_args!("{handle:?} is seen broken: {error}"));
+                    model.on_failure(handle, &error, shadow);
+                }
+                None if !is_pending && !std::mem::replace(&mut model[handle].has_settled, true) => {
+                    match (model.paths(handle).first(), cap.identity()) {
+                        (Some(path), Some(identity)) => shadow.require_identity(path.object, identity),
+                        _ => shadow.require(false, "P1", format_args!("{handle:?} has settled")),
+                    }
+                }
+                _ => {}
+            });
         }
-        let owed = self.books.model.lock().owed(is_troubled);
-        self.books.world.shadow.lock().require(owed.is_none(), "P3", format_args!("{owed:?} never ended"));
-        self.run
-            .world
-            .machines
-            .iter()
-            .flat_map(|it| it.peers.iter().flatten())
-            .for_each(|it| it.clear_root());
     }
 
     fn forget_the_dead(&mut self) {
-        let held: Vec<_> = self.books.held.lock().extract_if(.., |_, (peer, _)| peer.is_removed()).collect();
-        let calls: Vec<_> = self.books.unanswered.lock().extract_if(.., |_, it| it.1.is_removed()).collect();
-        drop((held, calls));
+        // A removed peer's tasks go on, and may still hear of breaks.
+        let is_watched = |handle: &HandleId, it: &Held| {
+            let machine = &self.run.world.machines[self.holder(*handle).0];
+            machine.alive
+                && Arc::ptr_eq(it.peer.vat(), &machine.vat)
+                && self.watches.get(handle).is_some_and(|watch| !watch.is_finished())
+        };
+        let removed: Vec<_> = self
+            .books
+            .held
+            .lock()
+            .iter()
+            .filter(|(_, it)| it.peer.is_removed())
+            .map(|(id, it)| (*id, it.clone()))
+            .collect();
+        let gone: Vec<_> = removed.iter().filter(|(id, it)| !is_watched(id, it)).map(|(id, _)| *id).collect();
+        gone.into_iter().for_each(|handle| self.release(handle));
+        let calls: Vec<_> =
+            self.books.unanswered.lock().extract_if(.., |_, it| it.peer.is_removed()).collect();
+        drop(calls);
     }
 
-    fn tenant(&mut self) -> Option<(Tenant, Arc<Peer>)> {
-        let tenant = Tenant(self.run.node(), self.run.rng.usize(..self.run.world.setup.peers));
-        Some((tenant, self.run.world.peer(tenant)?))
+    fn held(&self, handle: HandleId) -> Held {
+        self.books.held.lock()[&handle].clone()
     }
 
-    /// A handle, if its holder is running.
-    fn held(&self, handle: usize) -> Option<Held> {
-        let (peer, cap) = self.books.held.lock().get(&handle).cloned()?;
-        let holder = self.books.model.lock().handles[handle].holder;
-        self.run.world.peer(holder).map(|_| (handle, holder, peer, cap))
+    /// Whether it is held by a peer that is running.
+    fn is_usable(&self, handle: HandleId) -> bool {
+        let is_held = self.books.held.lock().get(&handle).is_some_and(|it| !it.peer.is_removed());
+        is_held && self.run.world.peer(self.holder(handle)).is_some()
     }
 
-    /// Prefers new handles, which have crossed the most and are still in races.
-    fn pick(&mut self, suits: impl Fn(&Held) -> bool) -> Option<Held> {
-        let window = [3, 12, usize::MAX][self.run.rng.usize(..3)];
-        let handles: Vec<_> = self.books.held.lock().keys().rev().copied().collect();
-        // A promise that passed through dozens of forwarders would be taken for a cycle.
-        let is_short = |it: &usize| self.books.model.lock().path(*it).is_none_or(|path| path.hops.len() < 6);
-        let suitable =
-            handles.into_iter().filter(is_short).filter_map(|handle| self.held(handle)).filter(suits);
-        let suitable: Vec<_> = suitable.take(window).collect();
-        self.run.rng.choice(suitable)
+    /// Who holds a handle.
+    pub fn holder(&self, handle: HandleId) -> Tenant {
+        self.books.model.lock()[handle].holder
     }
 
-    fn open(&mut self) -> Option<()> {
-        let ((holder, peer), (host, hosting)) = (self.tenant()?, self.tenant()?);
+    /// The reference behind a handle.
+    pub fn cap(&self, handle: HandleId) -> Cap {
+        self.held(handle).cap
+    }
+
+    /// The handle that the first reference in a message became, once that has been delivered.
+    pub fn argument(&self, message: MessageId) -> Option<HandleId> {
+        let is_it = |origin| matches!(origin, Origin::Argument(it, 0, _) if it == message);
+        self.books.model.lock().handles.iter().position(|handle| is_it(handle.origin)).map(HandleId)
+    }
+
+    /// Whether a message has been delivered.
+    pub fn delivered(&self, message: MessageId) -> bool {
+        self.books.model.lock()[message].is_delivered
+    }
+
+    /// Whether a handle's holder has been told of a break.
+    pub fn is_broken(&self, handle: HandleId) -> bool {
+        self.books.model.lock()[handle].is_broken
+    }
+
+    /// How a call ended, if it has.
+    pub fn outcome(&self, message: MessageId) -> Option<Result<(), ErrorKind>> {
+        self.books.model.lock()[message].outcome.clone().map(|outcome| outcome.map_err(|error| error.kind()))
+    }
+
+    /// Whether the method of an unanswered [`Ask::Later`] has heard that its caller has gone.
+    pub fn has_caller_gone(&self, message: MessageId) -> bool {
+        self.books.unanswered.lock()[&message].caller_gone.is_finished()
+    }
+
+    /// A new object of the peer's own.
+    pub fn host(&mut self, tenant: Tenant) -> HandleId {
+        self.books.host(tenant, &self.run.world.peer(tenant).expect("a running peer"), false).0
+    }
+
+    /// A promise for a new object on `host`, behind no gate. Both peers must be running.
+    pub fn open(&mut self, holder: Tenant, host: Tenant) -> HandleId {
+        let [peer, hosting] = [holder, host].map(|it| self.run.world.peer(it).expect("a running peer"));
         let (handle, root) = self.books.host(host, &hosting, true);
-        self.books.held.lock().remove(&handle);
+        self.books.release(handle);
         hosting.set_root(root);
         let root = peer.root_of(&self.run.world.machines[host.0].contact, key(host.0, Some(host.1)).public());
-        let id = self.new_message(Message::default());
-        let promise = probe::as_peer(&peer, || root.call_for_cap(Op::Create.payload(id, 0)));
-        self.books.hold(holder, &peer, Origin::ResultOf(id), promise);
-        Some(())
+        let id = self.new_message(Message { root: Some(host), ..Message::default() });
+        let promise = probe::as_peer(&peer, || root.call_for_cap(Ask::Create.payload(id, 0)));
+        self.books.hold(holder, &peer, Origin::ResultOf(id), promise)
     }
 
-    fn new_message(&self, message: Message) -> usize {
-        let (world, mut model) = (&self.run.world, self.books.model.lock());
-        let has_lapsed = |node: usize| !world.tenures[node].holds_at(world.machines[node].vat.now());
-        let lapses = model.extensions.iter().enumerate().map(|(node, &it)| has_lapsed(node).then_some(it));
-        let (id, lapses) = (model.messages.len(), lapses.collect());
-        message.on.into_iter().for_each(|on| model.handles[on].sent.push(id));
-        model.messages.push(Message { lapses, ..message });
+    /// Drops a handle.
+    pub fn release(&mut self, handle: HandleId) {
+        self.watches.remove(&handle);
+        self.books.release(handle);
+    }
+
+    /// Has its holder wait for a handle to break.
+    pub fn watch(&mut self, handle: HandleId) {
+        let (Held { peer, cap }, books) = (self.held(handle), self.books.clone());
+        let (failure, env) = (cap.when_broken(), self.run.world.machines[self.holder(handle).0].env.clone());
+        let task = peer.spawn(async move {
+            let error = failure.await;
+            books.log(format_args!("{handle:?} is heard to break: {error}"));
+            if !env.is_killed.load(Relaxed) {
+                books.judge(|model, shadow| model.on_failure(handle, &error, shadow));
+            }
+        });
+        self.watches.insert(handle, task);
+    }
+
+    fn new_message(&self, message: Message) -> MessageId {
+        let mut model = self.books.model.lock();
+        let lapses = model.ledgers.iter().map(|it| (!it.has_lease()).then_some(it.renewals)).collect();
+        let dead = (0..model.gates.len()).map(GateId).filter(|&gate| model[gate].is_dead()).collect();
+        let id = MessageId(model.messages.len());
+        message.on.into_iter().for_each(|on| model[on].sent.push(id));
+        model.messages.push(Message { lapses, dead, ..message });
         id
     }
 
-    fn post(
+    /// Sends a message of any kind. Also returns its promise, if one is wanted. Only a call that wants a reply can
+    /// have a deadline, or be cancelled.
+    pub fn post(
         &mut self,
-        (on, holder, peer, target): Held,
-        op: Op,
-        with: &[Held],
-        wants: Wants,
-        padding: usize,
-    ) {
-        let given = with.iter().map(|it| self.books.model.lock().give(it.0, self.run.rng.u8(..8) == 0));
-        let arguments: Vec<_> = given.collect();
-        let caps = with.iter().zip(&arguments);
-        let caps =
-            caps.map(|((.., cap), given)| if given.is_outright { cap.outright() } else { cap.clone() });
-        let (caps, text) = (caps.collect(), format!("{on}.{op:?}({arguments:?}), {wants:?}"));
-        let (is_one_way, is_awaited) = (wants == Wants::Nothing, wants == Wants::Reply);
+        on: HandleId,
+        ask: Ask,
+        with: &[Gift],
+        manner: Manner,
+    ) -> (MessageId, Option<HandleId>) {
+        let (Held { peer, cap: target }, holder) = (self.held(on), self.holder(on));
+        let Manner { wants, padding, cancellable, within } = manner;
+        let is_controlled = wants == Wants::Reply && (cancellable || within.is_some());
+        let give = |&Gift { handle, is_outright }| {
+            let cap = self.cap(handle);
+            let given = self.books.model.lock().give(handle, is_outright, cap.is_pending());
+            (if is_outright { cap.outright() } else { cap }, given)
+        };
+        let (caps, arguments) = with.iter().map(give).unzip();
         let id = self.new_message(Message {
             on: Some(on),
+            was_target_pending: target.is_pending(),
             arguments,
-            is_one_way,
-            is_awaited,
+            deadline: within.filter(|_| is_controlled).map(|within| self.run.world.now() + within),
+            is_one_way: wants == Wants::Nothing,
+            is_awaited: wants == Wants::Reply,
             ..Message::default()
         });
-        self.books.log(format_args!("message {id} = {text}"));
+        self.books.log(format_args!("{id:?} = {on:?}.{ask:?}({with:?}), {manner:?}"));
 
-        let (payload, books, sender) =
-            (Payload { caps, ..op.payload(id, padding) }, self.books.clone(), peer.clone());
+        let (payload, books, env) = (
+            Payload { caps, ..ask.payload(id, padding) },
+            self.books.clone(),
+            self.run.world.machines[holder.0].env.clone(),
+        );
         let on_outcome = move |result: Result<Payload, Error>| {
-            let mut model = books.model.lock();
-            match sender.is_removed() {
-                true => model.messages[id].has_ended = true,
-                false => model.on_outcome(id, result.map(drop), &mut books.world.shadow.lock()),
+            let outcome = result.map(drop);
+            books.judge(|model, shadow| match env.is_killed.load(Relaxed) {
+                true => (model[id].is_awaited, model[id].is_one_way) = (false, false),
+                false => model.on_outcome(id, outcome, shadow),
+            });
+        };
+        let send = || {
+            match wants {
+                Wants::Nothing => _ = target.send(payload).map_err(|error| on_outcome(Err(error))),
+                Wants::Reply => target.deliver(payload, Responder::callback(on_outcome)),
+                Wants::Promise => return Some(target.call_for_cap(payload)),
             }
+            None
         };
-        probe::as_peer(&peer, || match wants {
-            Wants::Nothing => _ = target.send(payload).map_err(|error| on_outcome(Err(error))),
-            Wants::Reply => target.deliver(payload, Responder::callback(on_outcome)),
-            Wants::Promise => {
-                _ = self.books.hold(holder, &peer, Origin::ResultOf(id), target.call_for_cap(payload))
-            }
+        let deadline = within.map(|within| self.run.world.machines[holder.0].env.instant() + within);
+        let (promise, controls) = probe::as_peer(&peer, || match is_controlled {
+            true => turn::with_options(Options { deadline, trace: None }, send),
+            false => (send(), Vec::new()),
         });
+        self.controls.extend(controls.into_iter().map(|control| (id, control)));
+        (id, promise.map(|promise| self.books.hold(holder, &peer, Origin::ResultOf(id), promise)))
     }
 
-    fn message(&mut self) -> Option<()> {
-        let on = self.pick(|_| true)?;
-        let with: Vec<_> =
-            (0..self.run.rng.usize(..3)).filter_map(|_| self.pick(|it| it.1 == on.1)).collect();
-        let op = [Op::Keep, Op::Keep, Op::Later, Op::Later].into_iter().chain(Op::ALL);
-        let op = self.run.rng.choice(op.collect::<Vec<_>>())?;
-        let wants = match op {
-            Op::Keep | Op::KeepOutright if self.run.rng.bool() => Wants::Nothing,
-            Op::Keep | Op::KeepOutright => Wants::Reply,
-            _ => Wants::Promise,
-        };
-        self.post(on, op, &with, wants, 0);
-        Some(())
+    /// Cancels a call, if its caller is running.
+    pub fn cancel(&mut self, id: MessageId) {
+        let caller = { self.books.model.lock()[id].on }.and_then(|on| self.run.world.peer(self.holder(on)));
+        let Some((caller, control)) = caller.zip(self.controls.remove(&id)) else { return };
+        self.books.log(format_args!("{id:?} is cancelled"));
+        self.books.model.lock()[id].is_cancelled = true;
+        probe::as_peer(&caller, || control.cancel());
     }
 
-    /// Sometimes enough to use up the credit of a forwarder's session.
-    fn burst(&mut self) -> Option<()> {
-        let (on, padding) = (self.pick(|_| true)?, if self.run.rng.u8(..8) == 0 { 400_000 } else { 0 });
-        (0..6).for_each(|_| self.post(on.clone(), Op::Keep, &[], Wants::Nothing, padding));
-        Some(())
+    /// Answers an [`Ask::Later`] with one of the host's handles, or else with a new object.
+    pub fn answer(&mut self, message: MessageId, with: Option<Gift>) {
+        let call = { self.books.unanswered.lock().remove(&message) }.expect("an unanswered call");
+        let Gift { handle, is_outright } =
+            with.unwrap_or_else(|| self.books.host(call.host, &call.peer, false).0.into());
+        self.books.judge(|model, _| model[message].reply = model.judge_late_reply(message));
+        let result = (handle, self.cap(handle));
+        probe::as_peer(&call.peer, || self.books.answer(message, result, is_outright, call.responder));
     }
 
-    /// Calls a handle that should be dead.
-    fn try_old(&mut self) -> Option<()> {
-        let books = self.books.clone();
-        let on = self.pick(|it| books.model.lock().is_revoked(it.0) == Some(true))?;
-        self.post(on.clone(), Op::Keep, &[], Wants::Reply, 0);
-        self.books.held.lock().remove(&on.0).map(drop)
-    }
-
-    fn answer(&mut self) -> Option<()> {
-        let unanswered: Vec<_> = self.books.unanswered.lock().iter().map(|(id, it)| (*id, it.0)).collect();
-        let ((message, host), books) = (self.run.rng.choice(unanswered)?, self.books.clone());
-        // A promise will do if it waits for a later answer alone, so that none waits for itself.
-        let is_safe = |handle: usize| {
-            let mut model = books.model.lock();
-            let origin = model.handles[handle].origin;
-            model.path(handle).is_some()
-                || matches!(origin, Origin::ResultOf(it) if it > message && model.messages[it].is_delivered
-                    && model.messages[it].result.is_none())
-        };
-        let with = self.pick(|it| it.1 == host && is_safe(it.0))?;
-        self.answer_with(Some((message, with)))
-    }
-
-    /// By default it answers the oldest call with a new object.
-    fn answer_with(&mut self, choice: Option<(usize, Held)>) -> Option<()> {
-        let mut unanswered = self.books.unanswered.lock();
-        let message = choice.as_ref().map(|it| it.0).or(unanswered.keys().next().copied())?;
-        let (host, peer, responder) = unanswered.remove(&message)?;
-        drop(unanswered);
-        let with = choice.map_or_else(|| self.books.host(host, &peer, false), |(_, it)| (it.0, it.3));
-        let is_outright = self.run.rng.u8(..8) == 0;
-        probe::as_peer(&peer, || self.books.answer(message, with, is_outright, responder));
-        Some(())
-    }
-
-    /// Puts a gate on an object or a forwarder of the holder's own. It may be a re-share of an earlier one.
-    fn gate(&mut self) -> Option<()> {
-        let is_own = |(_, _, peer, cap): &Held| cap.local_peer().is_some_and(|host| Arc::ptr_eq(&host, peer));
-        let (handle, holder, peer, cap) = self.pick(is_own)?;
-        let (rng, mut model) = (&mut self.run.rng, self.books.model.lock());
-        let tenure = &self.run.world.tenures[holder.0];
-        let is_of_this_life = |gate: &Arc<Gate>| gate.spec().tenure.iter().all(|it| Arc::ptr_eq(it, tenure));
-        let siblings = (0..self.gates.len()).filter(|&it| {
-            model.gates[it].peer == holder
-                && model.gates[it].lineage.iter().all(|&it| is_of_this_life(&self.gates[it]))
-        });
-        let parent = rng.choice(siblings.collect::<Vec<_>>()).filter(|_| rng.u8(..3) == 0);
-        let (number, is_membrane, is_leased) = (self.gates.len(), rng.u8(..5) > 0, rng.u8(..3) == 0);
-        let lineage =
-            parent.iter().flat_map(|&it| &model.gates[it].lineage).copied().chain([number]).collect();
-        model.gates.push(model::Gate { peer: holder, lineage, is_membrane, is_leased, revoked_at: None });
-        drop(model);
-        let parents =
-            parent.map_or(Ok(Gates::default()), |it| Gates::default().with(&self.gates[it])).ok()?;
-        let (tenure, tag) = (is_leased.then(|| tenure.clone()), rng.u8(..2).into());
-        self.gates.push(Gate::new(GateSpec { tenure, tag, parents, is_membrane, expires: None }));
-        self.books
-            .log(format_args!("gate {number} under {parent:?}: membrane {is_membrane}, leased {is_leased}"));
-        self.books.hold(holder, &peer, Origin::Gated(handle, number), cap.through(&self.gates[number]).ok()?);
-        Some(())
-    }
-
-    fn revoke(&mut self) -> Option<()> {
-        let number = self.run.rng.choice(0..self.gates.len())?;
-        self.books.log(format_args!("gate {number} is revoked"));
-        let mut model = self.books.model.lock();
-        let sent = model.messages.len();
-        model.gates[number].revoked_at.get_or_insert(sent);
-        drop(model);
-        self.gates[number].close(Error::new(ErrorKind::Revoked, "revoked by its host"));
-        Some(())
-    }
-
-    fn extend_lease(&mut self) -> Option<()> {
-        let (node, span) = (self.run.node(), Duration::from_millis(self.run.rng.u64(..3000)));
-        self.books.log(format_args!("node {node} has its lease for {span:?}"));
-        self.books.model.lock().extensions[node] += 1;
-        self.run.world.extend_tenure(node, span);
-        Some(())
-    }
-
-    fn release(&mut self) -> Option<()> {
-        let (handle, ..) = self.pick(|_| true)?;
-        self.books.log(format_args!("handle {handle} is dropped"));
-        self.books.held.lock().remove(&handle).map(drop)
+    /// Asks a handle's host to take off the gates that it last gained. Only the peer that put them on may.
+    pub fn steal(&mut self, handle: HandleId) -> HandleId {
+        let Held { peer, cap } = self.held(handle);
+        self.books.hold(
+            self.holder(handle),
+            &peer,
+            Origin::Forged(handle),
+            probe::take_gates_off(&peer, &cap),
+        )
     }
 }

@@ -1,20 +1,39 @@
 //! What each reference should depend on, worked out from how it was passed and with no help from the vats.
 
 use std::collections::BTreeSet;
+use std::ops::{Index, IndexMut};
+use std::sync::Arc;
+use std::time::Duration;
 
-use crate::shadow::Tenant;
+use grano_vat::{Env, Error, Time};
 
-/// Gates, by their numbers.
-pub type GateSet = BTreeSet<usize>;
+use super::ledger::Ledger;
+use super::path::{Family, GateSet, Membrane, Path, Trip};
+use crate::machine::SimEnv;
+use crate::shadow::{GateId, HandleId, MessageId, Tenant};
 
 pub struct Gate {
     pub peer: Tenant,
-    /// Itself and its ancestors.
-    pub lineage: GateSet,
-    pub is_membrane: bool,
-    pub is_leased: bool,
-    /// How many messages had been sent when it was revoked.
-    pub revoked_at: Option<usize>,
+    /// Its maker's.
+    pub clock: Arc<SimEnv>,
+    pub ledger: Option<usize>,
+    pub expires: Option<Time>,
+    /// When its maker closed it.
+    pub revoked_at: Option<Duration>,
+    /// Its revocation, or its peer's removal, has been acknowledged.
+    pub is_acknowledged: bool,
+    /// Its maker keeps it only for as long as references do.
+    pub is_forgotten: bool,
+}
+
+impl Gate {
+    pub fn expires_within(&self, span: Duration) -> bool {
+        self.expires.is_some_and(|expires| self.clock.now() + span >= expires)
+    }
+
+    pub fn is_dead(&self) -> bool {
+        self.is_acknowledged || self.expires_within(Duration::ZERO)
+    }
 }
 
 /// Where a handle came from.
@@ -22,165 +41,219 @@ pub struct Gate {
 pub enum Origin {
     Object(usize, Tenant),
     /// Another handle, and a gate that its holder put on it.
-    Gated(usize, usize),
-    ResultOf(usize),
+    Gated(HandleId, GateId),
+    ResultOf(MessageId),
     /// A message, a place among its references, and whether the receiver kept that outright.
-    Argument(usize, usize, bool),
+    Argument(MessageId, usize, bool),
+    /// A request about another handle, which its host must refuse.
+    Forged(HandleId),
 }
 
 /// A handle as it was passed on.
 #[derive(Clone, Debug)]
 pub struct Given {
-    pub handle: usize,
+    pub handle: HandleId,
     pub is_outright: bool,
+    pub was_pending: bool,
     /// Once it has got a message through, none of these may arrive.
-    pub follows: Vec<usize>,
-}
-
-/// The way from a handle to its object.
-#[derive(Clone, Debug)]
-pub struct Path {
-    pub object: usize,
-    /// What its holder checks before sending.
-    pub guard: GateSet,
-    /// Each forwarder's peer, and last the object's, with the gates that are checked there.
-    pub hops: Vec<(Tenant, GateSet)>,
+    pub follows: Vec<MessageId>,
 }
 
 pub struct Handle {
     pub holder: Tenant,
     pub origin: Origin,
-    pub path: Option<Path>,
-    pub sent: Vec<usize>,
+    /// What it may be, once every promise on the way has been answered.
+    paths: BTreeSet<Path>,
+    pub sent: Vec<MessageId>,
+    /// Its holder has seen it lead to its object.
+    pub has_settled: bool,
+    /// Its holder has seen it fail.
+    pub has_failed: bool,
+    /// Its holder has been told of a break.
+    pub is_broken: bool,
+}
+
+/// What may become of a reply.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Reply {
+    /// It was made in the method's synchronous part.
+    #[default]
+    AtOnce,
+    Late,
+    /// It was made while a gate was closing, or lacked its lease.
+    InDoubt,
+    /// It was made after a gate had died.
+    TooLate,
 }
 
 #[derive(Default)]
 pub struct Message {
-    /// None if it asks a root for a new object.
-    pub on: Option<usize>,
+    /// Its handle, or else the peer whose root it asks for a new object.
+    pub on: Option<HandleId>,
+    pub root: Option<Tenant>,
+    pub was_target_pending: bool,
     pub arguments: Vec<Given>,
     pub result: Option<Given>,
-    /// For each node that lacked its lease when this was sent, how often that had been extended.
+    pub reply: Reply,
+    /// The gates that had died when it was sent.
+    pub dead: GateSet,
+    /// For each ledger that lacked its lease then, how often that had been renewed.
     pub lapses: Vec<Option<usize>>,
+    pub deadline: Option<Duration>,
+    pub is_cancelled: bool,
     pub is_one_way: bool,
     pub is_awaited: bool,
     pub is_delivered: bool,
-    pub has_ended: bool,
-    pub overtaken_by: Option<usize>,
+    pub outcome: Option<Result<(), Error>>,
+    pub overtaken_by: Option<MessageId>,
 }
 
 #[derive(Default)]
 pub struct Model {
     pub gates: Vec<Gate>,
+    pub family: Family,
+    pub ledgers: Vec<Ledger>,
     pub handles: Vec<Handle>,
     pub messages: Vec<Message>,
-    /// How often each node's lease has been extended.
-    pub extensions: Vec<usize>,
 }
 
-impl Path {
-    pub fn gates(&self) -> impl Iterator<Item = usize> {
-        self.hops.iter().flat_map(|(_, gates)| gates).chain(&self.guard).copied()
-    }
-
-    /// It leaves `peer` through `membranes`.
-    fn go_out(&mut self, peer: Tenant, membranes: &GateSet) {
-        if !membranes.is_empty() {
-            if self.hops[0].0 != peer {
-                self.hops.insert(0, (peer, GateSet::new()));
+macro_rules! index {
+    ($($id:ty => $table:ident: $row:ty),*) => {$(
+        impl Index<$id> for Model {
+            type Output = $row;
+            fn index(&self, id: $id) -> &$row {
+                &self.$table[id.0]
             }
-            self.hops[0].1.extend(membranes.iter().chain(&std::mem::take(&mut self.guard)));
         }
-    }
 
-    fn travel(&mut self, from: Tenant, to: Tenant) {
-        if from != to {
-            self.guard.clear();
+        impl IndexMut<$id> for Model {
+            fn index_mut(&mut self, id: $id) -> &mut $row {
+                &mut self.$table[id.0]
+            }
         }
-    }
+    )*};
 }
+
+index!(GateId => gates: Gate, HandleId => handles: Handle, MessageId => messages: Message);
 
 impl Model {
-    /// A handle's path, once every promise on the way has been answered.
-    pub fn path(&mut self, handle: usize) -> Option<Path> {
-        if self.handles[handle].path.is_none() {
-            self.handles[handle].path = match self.handles[handle].origin {
-                Origin::Object(object, host) => {
-                    Some(Path { object, guard: GateSet::new(), hops: vec![(host, GateSet::new())] })
+    pub fn new_handle(&mut self, holder: Tenant, origin: Origin) -> HandleId {
+        let (paths, sent, has_settled, has_failed, is_broken) = Default::default();
+        self.handles.push(Handle { holder, origin, paths, sent, has_settled, has_failed, is_broken });
+        HandleId(self.handles.len() - 1)
+    }
+
+    /// Empty until that is known.
+    pub fn paths(&mut self, handle: HandleId) -> Vec<Path> {
+        if self[handle].paths.is_empty() {
+            let paths = match self[handle].origin {
+                Origin::Object(object, host) => vec![Path::to(object, host)],
+                Origin::Gated(inner, gate) => {
+                    self.paths(inner).into_iter().map(|path| self.family.share(path, gate)).collect()
                 }
-                Origin::Gated(inner, gate) => self.path(inner).map(|mut path| {
-                    path.hops[0].1.extend(&self.gates[gate].lineage);
-                    path
-                }),
-                Origin::ResultOf(message) => self.result_path(message),
-                Origin::Argument(message, place, is_kept) => self.argument_path(message, place, is_kept),
+                Origin::ResultOf(message) => self.result_paths(message),
+                Origin::Argument(message, place, is_kept) => self.argument_paths(message, place, is_kept),
+                Origin::Forged(_) => Vec::new(),
             };
+            self[handle].paths = paths.into_iter().collect();
         }
-        self.handles[handle].path.clone()
+        self[handle].paths.iter().cloned().collect()
     }
 
-    /// Each peer that a message on this path visits, with the membranes that it enters there.
-    fn crossings(&self, target: &Path) -> Vec<(Tenant, GateSet)> {
-        let membranes = |gates: &GateSet| {
-            let membranes = gates.iter().map(|&gate| &self.gates[gate]).filter(|gate| gate.is_membrane);
-            membranes.flat_map(|gate| &gate.lineage).copied().collect()
-        };
-        target.hops.iter().map(|(peer, gates)| (*peer, membranes(gates))).collect()
+    /// The paths that a message may have taken.
+    pub fn targets(&mut self, message: MessageId) -> Vec<Path> {
+        let Message { on, was_target_pending, .. } = self[message];
+        let paths = on.map(|on| self.paths(on)).unwrap_or_default();
+        paths.into_iter().flat_map(|path| path.routes(was_target_pending)).collect()
     }
 
-    fn argument_path(&mut self, message: usize, place: usize, is_kept: bool) -> Option<Path> {
-        let (on, given) = (self.messages[message].on?, self.messages[message].arguments[place].clone());
-        let (target, mut path, mut at) = (self.path(on)?, self.path(given.handle)?, self.handles[on].holder);
-        if !given.is_outright {
-            path.go_out(at, &target.guard);
-        }
-        for (index, (peer, membranes)) in self.crossings(&target).into_iter().enumerate() {
-            path.travel(std::mem::replace(&mut at, peer), peer);
-            if index + 1 < target.hops.len() {
-                path.go_out(peer, &membranes);
-            } else if !is_kept {
-                path.guard.extend(membranes);
+    /// Each path of a message that has been delivered, with each of a handle that it carries.
+    fn pairs(&mut self, message: MessageId, given: &Given) -> Vec<(Path, Path)> {
+        let (targets, paths) = (self.targets(message), self.paths(given.handle));
+        targets.iter().flat_map(|target| paths.iter().map(|path| (target.clone(), path.clone()))).collect()
+    }
+
+    fn argument_paths(&mut self, message: MessageId, place: usize, is_kept: bool) -> Vec<Path> {
+        let (given, mut arrived) = (self[message].arguments[place].clone(), Vec::new());
+        let (from, was_target_pending) = (self[given.handle].holder, self[message].was_target_pending);
+        for (target, path) in self.pairs(message, &given) {
+            let trip = Trip { from, to: target.host, was_pending: given.was_pending, was_target_pending };
+            let guards = if given.is_outright { &[] } else { &target.guards[..] };
+            for path in self.family.go_out_through(path, guards, trip).into_iter().map(|it| it.travel(trip)) {
+                arrived.extend(self.take_in(path, trip.to, self.family.membrane_of(&target), is_kept));
             }
         }
-        Some(path)
+        arrived
     }
 
-    fn result_path(&mut self, message: usize) -> Option<Path> {
-        let given = self.messages[message].result.clone()?;
-        let mut path = self.path(given.handle)?;
-        let Some(on) = self.messages[message].on else { return Some(path) };
-        let (target, mut at) = (self.path(on)?, self.handles[given.handle].holder);
-        for (index, (peer, membranes)) in self.crossings(&target).into_iter().rev().enumerate() {
-            path.travel(std::mem::replace(&mut at, peer), peer);
-            if index > 0 || !given.is_outright {
-                path.go_out(peer, &membranes);
+    fn result_paths(&mut self, message: MessageId) -> Vec<Path> {
+        let Message { on, ref result, reply, .. } = self[message];
+        let Some(given) = result.clone().filter(|_| reply != Reply::TooLate) else { return Vec::new() };
+        let Some(on) = on else { return self.paths(given.handle) };
+        let (to, was_pending, mut arrived) = (self[on].holder, given.was_pending, Vec::new());
+        for (target, path) in self.pairs(message, &given) {
+            let trip = Trip { from: target.host, to, was_pending, was_target_pending: false };
+            // A method that gives out its own object adds every gate, if it can tell.
+            let is_itself = reply == Reply::AtOnce && path.object == target.object && !given.is_outright;
+            let mut made = Vec::from_iter(is_itself.then(|| path.clone().gain(&target.gates)));
+            made.extend((!is_itself || was_pending).then_some(path));
+            let membrane = self.family.membrane_of(&target).filter(|_| !given.is_outright);
+            let out = made.into_iter().flat_map(|path| match &membrane {
+                Some(membrane) => self.family.go_out(path, membrane, trip),
+                None => vec![path],
+            });
+            for path in out {
+                arrived.extend(self.take_in(path.travel(trip), to, Membrane::join(&target.guards), false));
             }
         }
-        path.travel(at, self.handles[on].holder);
-        path.guard.extend(target.guard);
-        Some(path)
+        arrived
+    }
+
+    fn take_in(&self, path: Path, peer: Tenant, membrane: Option<Membrane>, is_kept: bool) -> Vec<Path> {
+        match membrane {
+            Some(membrane) => self.family.come_in(path, peer, &membrane, is_kept),
+            None => vec![path],
+        }
+    }
+
+    /// The handle that this is a copy of, and the message that brought it.
+    pub fn source(&self, handle: HandleId) -> (Option<&Given>, Option<&Message>) {
+        match self[handle].origin {
+            Origin::Argument(message, place, _) => {
+                (Some(&self[message].arguments[place]), Some(&self[message]))
+            }
+            Origin::ResultOf(message) => (self[message].result.as_ref(), Some(&self[message])),
+            Origin::Object(..) | Origin::Gated(..) | Origin::Forged(_) => (None, None),
+        }
+    }
+
+    /// A handle and those that had a part in making it, looking no further back than one that `is_last`.
+    pub fn makers(
+        &mut self,
+        handle: HandleId,
+        is_last: impl Fn(&mut Model, HandleId) -> bool,
+    ) -> BTreeSet<HandleId> {
+        let (mut seen, mut open) = (BTreeSet::new(), vec![handle]);
+        while let Some(handle) = open.pop() {
+            if seen.insert(handle) && !is_last(self, handle) {
+                let (given, message) = self.source(handle);
+                open.extend(given.map(|given| given.handle).into_iter().chain(message.and_then(|it| it.on)));
+                if let Origin::Gated(inner, _) | Origin::Forged(inner) = self[handle].origin {
+                    open.push(inner);
+                }
+            }
+        }
+        seen
     }
 
     /// What a handle must not overtake.
-    pub fn follows(&self, handle: usize) -> &[usize] {
-        match self.handles[handle].origin {
-            Origin::Argument(message, place, _) => &self.messages[message].arguments[place].follows,
-            Origin::ResultOf(message) => self.messages[message].result.as_ref().map_or(&[], |it| &it.follows),
-            Origin::Object(..) | Origin::Gated(..) => &[],
-        }
+    pub fn follows(&self, handle: HandleId) -> &[MessageId] {
+        self.source(handle).0.map_or(&[], |given| &given.follows)
     }
 
-    pub fn give(&self, handle: usize, is_outright: bool) -> Given {
-        let earlier = self.follows(handle).iter().chain(&self.handles[handle].sent).copied();
-        Given {
-            handle,
-            is_outright,
-            follows: earlier.filter(|&it| !self.messages[it].is_delivered).collect(),
-        }
-    }
-
-    /// Whether a gate on a handle's path has been revoked, if that path is known.
-    pub fn is_revoked(&mut self, handle: usize) -> Option<bool> {
-        Some(self.path(handle)?.gates().any(|gate| self.gates[gate].revoked_at.is_some()))
+    pub fn give(&self, handle: HandleId, is_outright: bool, was_pending: bool) -> Given {
+        let earlier = self.follows(handle).iter().chain(&self[handle].sent).copied();
+        let follows = earlier.filter(|&it| !self[it].is_delivered).collect();
+        Given { handle, is_outright, was_pending, follows }
     }
 }

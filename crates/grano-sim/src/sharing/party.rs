@@ -2,48 +2,69 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
-use grano_vat::{Call, Cap, Method, Payload, Peer, Responder, Servant, turn};
+use grano_vat::{Call, Cap, Error, Method, Payload, Peer, Responder, Servant, Task, turn};
 use parking_lot::Mutex;
 
-use super::model::{Handle, Model, Origin};
-use crate::shadow::Tenant;
+use super::model::{Model, Origin};
+use crate::shadow::{GateId, HandleId, MessageId, Shadow, Tenant};
 use crate::thing::Shared;
 
 /// What a message asks of its object. The object's peer keeps every reference in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Op {
+pub enum Ask {
+    /// Nothing more.
     Keep,
+    /// The peer keeps them whatever becomes of the message's gates.
     KeepOutright,
     /// Returns a new object.
     Create,
+    /// The same, as an outright gift.
     CreateOutright,
-    /// Returns whatever its peer's program chooses later.
+    /// Returns its first reference, or else a new object.
+    Echo,
+    /// Returns whatever [`Sharing::answer`](super::Sharing::answer) is given later.
     Later,
 }
 
-impl Op {
-    pub const ALL: [Op; 5] = [Op::Keep, Op::KeepOutright, Op::Create, Op::CreateOutright, Op::Later];
+impl Ask {
+    pub(super) const ALL: [Ask; 6] =
+        [Ask::Keep, Ask::KeepOutright, Ask::Create, Ask::CreateOutright, Ask::Echo, Ask::Later];
 
-    pub fn payload(self, message: usize, padding: usize) -> Payload {
+    pub(super) fn payload(self, message: MessageId, padding: usize) -> Payload {
         let mut payload = Payload::call("share");
         payload.bytes.push(self as u8);
-        payload.bytes.extend(message.to_le_bytes());
+        payload.bytes.extend(message.0.to_le_bytes());
         payload.bytes.resize(payload.bytes.len() + padding, 0);
         payload
     }
 }
 
-type Unanswered = (Tenant, Arc<Peer>, Responder);
+/// A reference, and the life of the peer that holds it.
+#[derive(Clone)]
+pub struct Held {
+    pub peer: Arc<Peer>,
+    pub cap: Cap,
+}
 
-/// No lock is held while a vat is called, and the model's is taken before the shadow's.
+pub struct Unanswered {
+    pub host: Tenant,
+    pub peer: Arc<Peer>,
+    pub responder: Responder,
+    pub caller_gone: Task<Error>,
+}
+
+/// No lock is held while a vat is called. They are taken in this order, and then the shadow's.
+#[derive(Default)]
 pub struct Books {
     pub world: Arc<Shared>,
     pub model: Mutex<Model>,
-    /// By handle, with the life of the peer that holds each.
-    pub held: Mutex<BTreeMap<usize, (Arc<Peer>, Cap)>>,
-    /// By message.
-    pub unanswered: Mutex<BTreeMap<usize, Unanswered>>,
+    pub held: Mutex<BTreeMap<HandleId, Held>>,
+    pub unanswered: Mutex<BTreeMap<MessageId, Unanswered>>,
+    /// The run is over, so programs keep nothing more.
+    pub is_closed: AtomicBool,
 }
 
 impl Books {
@@ -51,25 +72,46 @@ impl Books {
         self.world.shadow.lock().log(event);
     }
 
-    pub fn hold(&self, holder: Tenant, peer: &Arc<Peer>, origin: Origin, cap: Cap) -> usize {
+    pub fn judge<R>(&self, judge: impl FnOnce(&mut Model, &mut Shadow) -> R) -> R {
         let mut model = self.model.lock();
-        let handle = model.handles.len();
-        model.handles.push(Handle { holder, origin, path: None, sent: Vec::new() });
-        self.log(format_args!("{holder:?} gets handle {handle} = {origin:?}"));
-        self.held.lock().insert(handle, (peer.clone(), cap));
+        judge(&mut model, &mut self.world.shadow.lock())
+    }
+
+    pub fn acknowledge(&self, gate: GateId) {
+        self.log(format_args!("the end of {gate:?} is acknowledged"));
+        self.model.lock()[gate].is_acknowledged = true;
+    }
+
+    pub fn hold(&self, holder: Tenant, peer: &Arc<Peer>, origin: Origin, cap: Cap) -> HandleId {
+        let handle = self.model.lock().new_handle(holder, origin);
+        self.log(format_args!("{holder:?} gets {handle:?} = {origin:?}"));
+        if !self.is_closed.load(Relaxed) {
+            self.held.lock().insert(handle, Held { peer: peer.clone(), cap });
+        }
         handle
     }
 
-    pub fn host(self: &Arc<Self>, host: Tenant, peer: &Arc<Peer>, is_root: bool) -> (usize, Cap) {
+    pub fn release(&self, handle: HandleId) {
+        self.log(format_args!("{handle:?} is dropped"));
+        let _held = { self.held.lock().remove(&handle) };
+    }
+
+    pub fn host(self: &Arc<Self>, host: Tenant, peer: &Arc<Peer>, is_root: bool) -> (HandleId, Cap) {
         let id = self.world.shadow.lock().new_object(host, is_root);
         let cap = peer.host(Box::new(Party { id, host, books: self.clone() }));
         (self.hold(host, peer, Origin::Object(id, host), cap.clone()), cap)
     }
 
-    pub fn answer(&self, message: usize, (handle, cap): (usize, Cap), is_outright: bool, to: Responder) {
-        self.log(format_args!("message {message} is answered with {handle}, outright: {is_outright}"));
+    pub fn answer(
+        &self,
+        message: MessageId,
+        (handle, cap): (HandleId, Cap),
+        is_outright: bool,
+        to: Responder,
+    ) {
+        self.log(format_args!("{message:?} is answered with {handle:?}, outright: {is_outright}"));
         let mut model = self.model.lock();
-        model.messages[message].result = Some(model.give(handle, is_outright));
+        model[message].result = Some(model.give(handle, is_outright, cap.is_pending()));
         drop(model);
         to.reply(Ok(Payload::of_cap(if is_outright { cap.outright() } else { cap })));
     }
@@ -88,31 +130,48 @@ impl Servant for Party {
 
     fn call(&self, Call { payload, responder, .. }: Call) {
         let (books, peer) = (&self.books, turn::peer().expect("in a turn"));
-        let (op, number) = payload.split_call().and_then(|(_, rest)| rest.split_first()).expect("an op");
-        let (op, id) =
-            (Op::ALL[*op as usize], usize::from_le_bytes(*number.first_chunk().expect("a number")));
-        let mut model = books.model.lock();
-        model.on_delivery(id, self.id, &mut books.world.shadow.lock());
-        // What a peer sends to itself may be behind this same guard already.
-        let is_kept = op == Op::KeepOutright
-            && model.messages[id].on.is_some_and(|on| model.handles[on].holder != self.host);
-        drop(model);
-        for (place, cap) in payload.caps.into_iter().enumerate() {
+        let (ask, number) = payload.split_call().and_then(|(_, rest)| rest.split_first()).expect("an ask");
+        let ask = Ask::ALL[*ask as usize];
+        let id = MessageId(usize::from_le_bytes(*number.first_chunk().expect("a number")));
+        let is_kept = books.judge(|model, shadow| {
+            model.on_delivery(id, self.id, shadow);
+            // What a peer sends to itself may be behind this same guard already.
+            ask == Ask::KeepOutright && model[id].on.is_some_and(|on| model[on].holder != self.host)
+        });
+        let keep = |(place, cap): (usize, Cap)| {
             let cap = if is_kept { cap.outright() } else { cap };
-            books.hold(self.host, &peer, Origin::Argument(id, place, is_kept), cap);
-        }
-        match op {
-            Op::Keep | Op::KeepOutright => responder.reply(Ok(Payload::default())),
-            Op::Create | Op::CreateOutright => {
-                books.answer(id, books.host(self.host, &peer, false), op == Op::CreateOutright, responder);
+            (books.hold(self.host, &peer, Origin::Argument(id, place, is_kept), cap.clone()), cap)
+        };
+        let arguments: Vec<_> = payload.caps.into_iter().enumerate().map(keep).collect();
+        match ask {
+            Ask::Keep | Ask::KeepOutright => responder.reply(Ok(Payload::default())),
+            Ask::Later if !books.is_closed.load(Relaxed) => {
+                let caller_gone = peer.spawn(turn::caller_gone());
+                books
+                    .unanswered
+                    .lock()
+                    .insert(id, Unanswered { host: self.host, peer, responder, caller_gone });
             }
-            Op::Later => _ = books.unanswered.lock().insert(id, (self.host, peer, responder)),
+            _ => {
+                let echoed = arguments.into_iter().next().filter(|_| ask == Ask::Echo);
+                let result = echoed.unwrap_or_else(|| books.host(self.host, &peer, false));
+                books.answer(id, result, ask == Ask::CreateOutright, responder);
+            }
         }
     }
 }
 
 impl Drop for Party {
     fn drop(&mut self) {
-        self.books.world.shadow.lock().on_free(self.id, Default::default());
+        let held: Vec<_> = self.books.held.lock().keys().copied().collect();
+        self.books.judge(|model, shadow| {
+            shadow.on_free(self.id, Default::default());
+            let holder = held.into_iter().find(|&handle| model.still_holds(handle, self.id, shadow));
+            shadow.require(
+                holder.is_none(),
+                "P4",
+                format_args!("object {} was freed under {holder:?}", self.id),
+            );
+        });
     }
 }

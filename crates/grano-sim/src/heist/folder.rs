@@ -1,0 +1,191 @@
+//! A folder that does whatever its callers ask.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
+
+use grano_vat::{
+    Call, Cap, Error, Gate, GateSpec, Identity, Method, Payload, Peer, Result, Servant, WeakCap, turn,
+};
+use parking_lot::Mutex;
+
+use crate::shadow::Tenant;
+use crate::thing::Shared;
+
+/// What a message asks of a folder. Its two numbers pick items.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verb {
+    /// Keeps its reference.
+    Put,
+    Get,
+    /// Returns its reference.
+    Echo,
+    /// Returns a new subfolder.
+    Create,
+    /// Returns a new public folder, outright.
+    Fresh,
+    /// Puts one item in another, as it would tell a listener.
+    Notify,
+    /// Gets an item's item, and both keeps and returns it.
+    Pull,
+    /// Returns a revocable copy of an item.
+    Revocable,
+    /// Returns what a new ticket for an item opens.
+    Mint,
+    /// Does nothing.
+    Touch,
+}
+
+impl Verb {
+    const ALL: [Verb; 10] = {
+        use Verb::*;
+        [Put, Get, Echo, Create, Fresh, Notify, Pull, Revocable, Mint, Touch]
+    };
+
+    /// `is_wary` marks a secret folder's call that would move a stranger's reference.
+    pub fn payload(self, from: Tenant, picks: [u8; 2], with: Option<Cap>, is_wary: bool) -> Payload {
+        let mut payload = Payload::call("folder");
+        payload.bytes.extend([self as u8, from.0 as u8, from.1 as u8, picks[0], picks[1], is_wary.into()]);
+        payload.caps.extend(with);
+        payload
+    }
+}
+
+#[derive(Clone)]
+pub struct Listed {
+    pub cap: Cap,
+    pub host: Tenant,
+    pub is_secret: bool,
+    pub items: Arc<Mutex<Vec<Cap>>>,
+}
+
+/// What all folders know.
+#[derive(Default)]
+pub struct Estate {
+    pub world: Arc<Shared>,
+    pub secrets: Mutex<BTreeSet<Identity>>,
+    pub folders: Mutex<Vec<Listed>>,
+    /// While this is set, no message may reach a folder that is secret, or one that is not.
+    pub out_of_reach: Mutex<Option<bool>>,
+}
+
+impl Estate {
+    pub fn folder(self: &Arc<Self>, host: Tenant, peer: &Arc<Peer>, is_secret: bool, items: Vec<Cap>) -> Cap {
+        let (id, itself) = (self.world.shadow.lock().new_object(host, false), Arc::<OnceLock<_>>::default());
+        let items = Arc::new(Mutex::new(items));
+        let folder = Folder {
+            id,
+            host,
+            is_secret,
+            items: items.clone(),
+            itself: itself.clone(),
+            estate: self.clone(),
+        };
+        let cap = peer.host(Box::new(folder));
+        itself.get_or_init(|| cap.downgrade().expect("a local object"));
+        self.secrets.lock().extend(cap.identity().filter(|_| is_secret));
+        self.folders.lock().push(Listed { cap: cap.clone(), host, is_secret, items });
+        cap
+    }
+
+    fn is_secret(&self, cap: &Cap) -> bool {
+        !cap.is_pending() && cap.identity().is_some_and(|it| self.secrets.lock().contains(&it))
+    }
+}
+
+struct Folder {
+    id: usize,
+    host: Tenant,
+    is_secret: bool,
+    items: Arc<Mutex<Vec<Cap>>>,
+    itself: Arc<OnceLock<WeakCap>>,
+    estate: Arc<Estate>,
+}
+
+impl Folder {
+    /// Counts from the newest. The folder itself comes last.
+    fn item(&self, pick: u8) -> Cap {
+        let items = self.items.lock();
+        let item = items.iter().rev().nth(usize::from(pick) % (items.len() + 1)).cloned();
+        item.or_else(|| self.itself.get()?.upgrade()).expect("alive in its own turn")
+    }
+
+    fn keep(&self, cap: Cap) -> Cap {
+        self.items.lock().push(cap.clone());
+        cap
+    }
+
+    /// As a ledger does: the ticket names the bare object, and descends from the gates of the call and the item.
+    fn mint(&self, item: &Cap) -> Result<Cap> {
+        let parents = turn::membranes()?.union(item.gates())?;
+        let is_own =
+            item.local_peer().zip(turn::peer()).is_some_and(|(host, peer)| Arc::ptr_eq(&host, &peer));
+        let bare = item.downgrade().and_then(|it| it.upgrade());
+        let bare = bare.filter(|_| is_own && !parents.iter().any(|gate| gate.is_held()));
+        let gate = Gate::new(GateSpec { parents, is_membrane: true, tag: 0xee, ..GateSpec::default() });
+        Ok(bare.ok_or_else(|| Error::failed("no ticket can be minted for that"))?.through(&gate)?.outright())
+    }
+}
+
+impl Servant for Folder {
+    fn method(&self, name: &str) -> Option<Method> {
+        (name == "folder").then_some(Method { index: 0, exclusive: false, is_async: false })
+    }
+
+    fn call(&self, Call { mut payload, responder, .. }: Call) {
+        let Some((_, &[verb, node, index, first, second, is_wary])) = payload.split_call() else { return };
+        let (verb, caller) = (Verb::ALL[usize::from(verb)], Tenant(node.into(), index.into()));
+        let (estate, peer) = (&self.estate, turn::peer().expect("in a turn"));
+        let is_allowed = *estate.out_of_reach.lock() != Some(self.is_secret);
+        let mut shadow = estate.world.shadow.lock();
+        let kind = if self.is_secret { "secret" } else { "public" };
+        shadow.log(format_args!(
+            "{kind} folder {} on {:?}: {verb:?} {first} {second} from {caller:?}, behind {:?}",
+            self.id,
+            self.host,
+            turn::gates()
+        ));
+        shadow.require(
+            is_allowed,
+            "P5",
+            format_args!("{kind} folder {} was reached after the revocation", self.id),
+        );
+        drop(shadow);
+
+        let (argument, item) = (payload.caps.pop(), self.item(first));
+        // A guard is its holder's own. An owner who hands a stranger's reference to another has put it in the share.
+        let would_lose_guard = self.is_secret && is_wary == 1 && caller != self.host;
+        let result = match verb {
+            Verb::Put => {
+                self.items.lock().extend(argument.filter(|_| !would_lose_guard));
+                return responder.reply(Ok(Payload::default()));
+            }
+            Verb::Get if would_lose_guard && !estate.is_secret(&item) => Err(Error::failed("not ours")),
+            Verb::Get => Ok(item),
+            Verb::Echo => Ok(argument.unwrap_or(item)),
+            Verb::Create => Ok(self.keep(estate.folder(self.host, &peer, self.is_secret, Vec::new()))),
+            Verb::Fresh => Ok(estate.folder(self.host, &peer, false, Vec::new()).outright()),
+            Verb::Notify => {
+                let news = self.item(second);
+                let is_wary = self.is_secret && !estate.is_secret(&news);
+                // It would take the call's gates along, and an owner who calls through her grant is a holder.
+                let is_itself = turn::this().is_some_and(|this| this.address() == news.address());
+                if !(self.is_secret && is_itself && (item.is_pending() || estate.is_secret(&item))) {
+                    let _ = item.send(Verb::Put.payload(self.host, [0; 2], Some(news), is_wary));
+                }
+                return responder.reply(Ok(Payload::default()));
+            }
+            Verb::Pull => Ok(self.keep(item.call_for_cap(Verb::Get.payload(
+                self.host,
+                [second, 0],
+                None,
+                self.is_secret,
+            )))),
+            Verb::Revocable => {
+                item.through(&Gate::new(GateSpec { is_membrane: true, ..GateSpec::default() }))
+            }
+            Verb::Mint => self.mint(&item),
+            Verb::Touch => return,
+        };
+        responder.reply(result.map(Payload::of_cap));
+    }
+}

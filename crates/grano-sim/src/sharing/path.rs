@@ -1,0 +1,285 @@
+//! The rules of membranes, as arithmetic on sets.
+//!
+//! Where timing may decide, a step has several outcomes. They differ only in whether a reference sheds a gate.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use crate::shadow::{GateId, Tenant};
+
+/// Gates as one node knows them: it knows the ancestors of its own only.
+pub type GateSet = BTreeSet<GateId>;
+
+/// How a gate stands to the others.
+#[derive(Clone)]
+struct Kin {
+    node: usize,
+    /// Itself and its ancestors.
+    lineage: GateSet,
+    is_membrane: bool,
+    /// A child that its maker adds when another node names it, so that no reference passes for its ticket's.
+    stand_in: Option<GateId>,
+}
+
+/// Every gate's [`Kin`].
+#[derive(Default)]
+pub struct Family(BTreeMap<GateId, Kin>);
+
+/// Stand-ins are numbered from here.
+const STAND_INS: usize = 1 << 32;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Membrane {
+    pub gates: GateSet,
+    /// What is behind it was put in the share by the share's owner.
+    is_inside: bool,
+}
+
+/// How a reference last gained gates, if it can come back from that.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Crossing {
+    by: Tenant,
+    through: GateSet,
+    is_inside: bool,
+    gates_before: GateSet,
+    guard_before: GateSet,
+    crossing_before: Option<Arc<Crossing>>,
+    /// It went out as a promise, which breaks if a gate closes first.
+    was_pending: bool,
+}
+
+/// What a handle leads to, and what it depends on.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Path {
+    pub object: usize,
+    pub host: Tenant,
+    /// What its host checks.
+    pub gates: GateSet,
+    /// What its holder checks before sending, innermost first.
+    pub guards: Vec<Membrane>,
+    /// Gates that it has shed, but which may break it until it has settled.
+    pub shed: GateSet,
+    crossing: Option<Arc<Crossing>>,
+    /// It was restored from this, behind this guard. What was piped on it may have gone that way.
+    piped_through: Option<Arc<(Path, Membrane)>>,
+    /// Its hand-off may not say that it can be restored.
+    is_unannounced: bool,
+}
+
+/// One passing of a reference.
+#[derive(Clone, Copy)]
+pub struct Trip {
+    pub from: Tenant,
+    pub to: Tenant,
+    /// The reference was a promise, or the one that it was sent on.
+    pub was_pending: bool,
+    pub was_target_pending: bool,
+}
+
+impl Membrane {
+    /// Guards that are checked together.
+    pub fn join(guards: &[Membrane]) -> Option<Membrane> {
+        guards.iter().cloned().reduce(|one, other| Membrane {
+            is_inside: one.is_inside && other.is_inside && one.gates == other.gates,
+            gates: &one.gates | &other.gates,
+        })
+    }
+}
+
+impl Path {
+    pub fn to(object: usize, host: Tenant) -> Path {
+        let (gates, guards, shed, crossing, piped_through, is_unannounced) = Default::default();
+        Path { object, host, gates, guards, shed, crossing, piped_through, is_unannounced }
+    }
+
+    pub fn guard(&self) -> GateSet {
+        Membrane::join(&self.guards).map(|guard| guard.gates).unwrap_or_default()
+    }
+
+    fn is_inside(&self) -> bool {
+        self.crossing.as_ref().is_some_and(|crossing| crossing.is_inside)
+    }
+
+    /// The ways that a message may take, if it was sent before this had settled.
+    pub fn routes(self, was_pending: bool) -> Vec<Path> {
+        let Some((unrestored, guard)) = self.piped_through.as_deref().filter(|_| was_pending) else {
+            return vec![self];
+        };
+        let piped = |path: &Path| Path {
+            guards: [&self.guards[..], std::slice::from_ref(guard)].concat(),
+            ..path.clone()
+        };
+        vec![piped(unrestored), piped(&self), self]
+    }
+
+    /// A guard is its holder's own.
+    pub fn travel(self, trip: Trip) -> Path {
+        if trip.from == trip.to { self } else { Path { guards: Vec::new(), piped_through: None, ..self } }
+    }
+
+    /// It gains gates by no crossing, and so will never shed those that it has.
+    pub fn gain(self, gates: &GateSet) -> Path {
+        if gates.is_subset(&self.gates) {
+            self
+        } else {
+            Path { gates: &self.gates | gates, crossing: None, ..self }
+        }
+    }
+
+    fn crossing(&self, by: Tenant, through: &GateSet, is_inside: bool, was_pending: bool) -> Crossing {
+        Crossing {
+            by,
+            through: through.clone(),
+            is_inside,
+            gates_before: self.gates.clone(),
+            guard_before: self.guard(),
+            crossing_before: self.crossing.clone(),
+            was_pending,
+        }
+    }
+
+    /// Whether `peer` was the last to let it out.
+    pub fn was_let_out_by(&self, peer: Tenant) -> bool {
+        self.crossing.as_ref().is_some_and(|crossing| crossing.by == peer)
+    }
+
+    /// Only a peer that sends to itself guards what is guarded already. A promise may stand between the two.
+    fn behind(self, guard: &Membrane) -> Vec<Path> {
+        let merge = |inner: Membrane| match guard.gates.is_subset(&inner.gates) {
+            true => inner,
+            false => Membrane {
+                is_inside: guard.is_inside && inner.gates.is_subset(&guard.gates),
+                gates: &inner.gates | &guard.gates,
+            },
+        };
+        let merged = (0..self.guards.len()).filter_map(|from| {
+            Some([&self.guards[..from], &[merge(Membrane::join(&self.guards[from..])?)]].concat())
+        });
+        let stacked = [self.guards.clone(), vec![guard.clone()]].concat();
+        merged.chain([stacked]).map(|guards| Path { guards, ..self.clone() }).collect()
+    }
+}
+
+impl Family {
+    /// A ticket, or a child of one, has a stand-in.
+    pub fn add(
+        &mut self,
+        gate: GateId,
+        node: usize,
+        parent: Option<GateId>,
+        is_membrane: bool,
+        is_ticket: bool,
+    ) {
+        let lineage: GateSet = self.lineages(&parent).chain([gate]).collect();
+        let has_stand_in = is_ticket || parent.is_some_and(|parent| self.0[&parent].stand_in.is_some());
+        let stand_in = has_stand_in.then_some(GateId(STAND_INS + gate.0));
+        self.0.extend(stand_in.map(|it| {
+            (it, Kin { node, lineage: &lineage | &GateSet::from([it]), is_membrane: true, stand_in: None })
+        }));
+        self.0.insert(gate, Kin { node, lineage, is_membrane, stand_in });
+    }
+
+    fn lineages<'a>(&self, gates: impl IntoIterator<Item = &'a GateId>) -> impl Iterator<Item = GateId> {
+        gates.into_iter().flat_map(|gate| &self.0[gate].lineage).copied()
+    }
+
+    /// The gates whose end is that of one of these.
+    pub fn with_ancestors<'a>(&self, gates: impl IntoIterator<Item = &'a GateId>) -> GateSet {
+        self.lineages(gates).filter(|gate| gate.0 < STAND_INS).collect()
+    }
+
+    fn known_on(&self, node: usize, gates: &GateSet) -> GateSet {
+        self.lineages(gates.iter().filter(|gate| self.0[gate].node == node)).chain(gates.clone()).collect()
+    }
+
+    fn innermost(&self, node: usize, gates: &GateSet) -> GateSet {
+        let own = || gates.iter().filter(|gate| self.0[gate].node == node);
+        let is_ancestor = |gate| own().any(|other| other != gate && self.0[other].lineage.contains(gate));
+        gates.iter().filter(|gate| !is_ancestor(gate)).copied().collect()
+    }
+
+    /// What a message on `target` crosses at its host.
+    pub fn membrane_of(&self, target: &Path) -> Option<Membrane> {
+        let membranes = target.gates.iter().filter(|gate| self.0[gate].is_membrane).copied().collect();
+        let gates = self.known_on(target.host.0, &membranes);
+        (!gates.is_empty()).then(|| Membrane { gates, is_inside: target.is_inside() })
+    }
+
+    /// Its host makes `gate` for it.
+    pub fn share(&self, path: Path, gate: GateId) -> Path {
+        let mut shared = path.clone().gain(&self.0[&gate].lineage);
+        if let Some(membrane) = self.membrane_of(&shared).filter(|_| self.0[&gate].is_membrane) {
+            let crossing = path.crossing(path.host, &membrane.gates, true, false);
+            shared.crossing = Some(Arc::new(Crossing { guard_before: GateSet::new(), ..crossing }));
+        }
+        shared
+    }
+
+    /// It is sent to a reference behind `guards`. Promises between those make it cross them one after another.
+    pub fn go_out_through(&self, path: Path, guards: &[Membrane], trip: Trip) -> Vec<Path> {
+        if guards.is_empty() {
+            return vec![path];
+        }
+        let splits = if trip.was_target_pending { 0..guards.len() } else { 0..1 };
+        let crossed = splits.flat_map(|split| {
+            let outer = Membrane::join(&guards[split..]).expect("at least one");
+            self.go_out(path.clone(), &outer, trip).into_iter().map(move |path| (path, split))
+        });
+        let again = Trip { was_pending: true, ..trip };
+        crossed.flat_map(|(path, split)| self.go_out_through(path, &guards[..split], again)).collect()
+    }
+
+    pub fn go_out(&self, path: Path, membrane: &Membrane, trip: Trip) -> Vec<Path> {
+        let (node, guard) = (trip.from.0, path.guard());
+        let named = self.innermost(node, &(&guard | &membrane.gates));
+        let is_remote = node != path.host.0;
+        let bare = Path { guards: Vec::new(), piped_through: None, ..path.clone() };
+        let comes_home =
+            |gate: &GateId| is_remote && self.0[gate].node == path.host.0 && !path.gates.contains(gate);
+        let added =
+            named.iter().map(|gate| self.0[gate].stand_in.filter(|_| comes_home(gate)).unwrap_or(*gate));
+        let added = self.known_on(path.host.0, &added.collect());
+        let mut out = bare.clone().gain(&added);
+        if out.gates == path.gates {
+            out.is_unannounced = is_remote;
+        } else if membrane.is_inside && (!is_remote || self.innermost(node, &guard).len() <= 1) {
+            let is_by_maker = !is_remote || named.iter().all(|gate| self.0[gate].node == node);
+            let may_be_inside =
+                self.membrane_of(&path).is_none_or(|own| own.is_inside && own.gates.is_disjoint(&added));
+            let is_inside = guard.is_empty() && is_by_maker && may_be_inside;
+            let was_pending = trip.was_pending || trip.was_target_pending;
+            out.crossing = Some(Arc::new(path.crossing(trip.from, &membrane.gates, is_inside, was_pending)));
+        }
+        let is_going_home = membrane.gates.is_subset(&guard) && trip.to == path.host && trip.from != trip.to;
+        let home = Path { shed: &bare.shed | &guard, ..bare };
+        match (is_going_home, trip.was_target_pending) {
+            (false, _) => vec![out],
+            (true, false) => vec![home],
+            (true, true) => vec![home, out],
+        }
+    }
+
+    /// `peer` takes it in. Unless it is coming back or `is_kept` outright, it is guarded.
+    pub fn come_in(&self, path: Path, peer: Tenant, membrane: &Membrane, is_kept: bool) -> Vec<Path> {
+        let guarded = || if is_kept { vec![path.clone()] } else { path.clone().behind(membrane) };
+        let is_back = |it: &&Arc<Crossing>| it.by == peer && it.through == membrane.gates;
+        let crossing = path.crossing.as_ref().filter(is_back);
+        let Some(crossing) = crossing.filter(|_| membrane.is_inside && path.guards.is_empty()) else {
+            return guarded();
+        };
+        let (gates, is_remote) = (crossing.guard_before.clone(), peer.0 != path.host.0);
+        // A note names a guard, which its peer may have stopped holding.
+        let may_forget = gates.difference(&membrane.gates).any(|gate| self.0[gate].node != peer.0);
+        let restored = Path {
+            shed: if crossing.was_pending { &path.shed | &path.gates } else { path.shed.clone() },
+            gates: crossing.gates_before.clone(),
+            guards: Vec::from_iter((!gates.is_empty()).then_some(Membrane { gates, is_inside: false })),
+            crossing: crossing.crossing_before.clone(),
+            piped_through: Some(Arc::new((path.clone(), membrane.clone()))),
+            is_unannounced: is_remote,
+            ..path.clone()
+        };
+        let may_stay = is_remote && (path.is_unannounced || may_forget);
+        [restored].into_iter().chain(may_stay.then(guarded).into_iter().flatten()).collect()
+    }
+}
