@@ -38,4 +38,4 @@ The first guess for the jitter was that it passed for a queue. Discounting it ch
 The first bursts lost everything for 5 ms after each loss, which made a nominal 10% far more on a busy path. Bursts now start less often, so that the total is as stated.
 
 Most worlds shorten the lease to 2 or 3 s and certificates to about 3 s, which suited a network with no limit on its speed. With heavy loss or jitter a few megabytes take that long, and a share behind them expired as documented.
-Worlds with over 1% loss, or 20 ms of jitter, keep the default times.
+For a while, worlds with over 1% loss or 20 ms of jitter kept the default times, and bottlenecks ended when a world healed. Neither is needed once the bursts are right, and both were undone.

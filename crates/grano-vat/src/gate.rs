@@ -436,8 +436,11 @@ impl Gates {
         self.row().is_some_and(|row| row.tenure.is_some())
     }
 
+    /// That of a held gate may yet be put off a little.
     pub(crate) fn expiry(&self) -> Time {
-        self.row().map_or(Time::NEVER, |row| row.expires)
+        let Some(row) = self.row() else { return Time::NEVER };
+        let held = self.iter().filter_map(|gate| gate.held.as_ref()).take(row.held.into());
+        held.map(|held| held.own.until()).fold(row.expires, Time::min)
     }
 
     pub(crate) fn tenures(&self) -> impl Iterator<Item = &Arc<Tenure>> {

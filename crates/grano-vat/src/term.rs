@@ -34,6 +34,10 @@ impl Term {
         renewed == Ok(NOT_BEGUN)
     }
 
+    pub(crate) fn until(&self) -> Time {
+        Time(self.until.load(SeqCst))
+    }
+
     pub(crate) fn has_begun(&self) -> bool {
         self.until.load(SeqCst) != NOT_BEGUN
     }

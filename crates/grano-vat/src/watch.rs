@@ -89,15 +89,16 @@ async fn local_failure(peer: Option<Arc<Peer>>, gates: Gates) -> Error {
 impl Peer {
     /// Waits until there is a `failure`, which may come from `gates` or from this peer's removal.
     pub(crate) async fn when(&self, gates: &Gates, failure: impl Fn() -> Option<Error>) -> Error {
-        let mut expiry = gates.expiry();
+        let mut passed = Time::NEVER;
         loop {
             let mut changes: Vec<EventListener> = gates.changes().chain([self.removal.listen()]).collect();
             if let Some(error) = failure() {
                 return error;
             }
+            let expiry = gates.expiry();
             let expired = async {
-                self.vat.timers.until(expiry).await;
-                expiry = Time::NEVER;
+                self.vat.timers.until(if expiry == passed { Time::NEVER } else { expiry }).await;
+                passed = expiry;
             };
             either(any(&mut changes), expired).await;
         }

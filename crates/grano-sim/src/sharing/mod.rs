@@ -24,7 +24,8 @@ use grano_vat::{Cap, Control, Env, Error, ErrorKind, Payload, Responder, TICK, T
 
 pub use self::grants::Grant;
 use self::grants::Made;
-use self::model::{Message, Origin};
+use self::ledger::Ledger;
+use self::model::{Message, Origin, Reply};
 pub use self::party::Ask;
 use self::party::{Books, Held};
 use crate::actions::Run;
@@ -80,6 +81,7 @@ impl Sharing {
             self.run.world.advance((end - self.run.world.now()).min(TICK));
             self.tend_grants();
             self.observe();
+            self.observe_polls();
         }
     }
 
@@ -105,6 +107,27 @@ impl Sharing {
                 _ => {}
             });
         }
+    }
+
+    /// A method soon hears that its caller has lost access, unless its node has yet to learn that it was deposed.
+    fn observe_polls(&self) {
+        let (world, now) = (&self.run.world, self.run.world.now());
+        self.books.judge(|model, shadow| {
+            let mut unanswered = self.books.unanswered.lock();
+            for (&id, call) in unanswered.iter_mut().filter(|(_, call)| !call.caller_gone.is_finished()) {
+                let is_stuck =
+                    |it: &Ledger| it.node == call.host.0 && it.is_deposed() && it.tenure.failure().is_none();
+                if model.judge_late_reply(id) == Reply::TooLate && !model.ledgers.iter().any(is_stuck) {
+                    let since =
+                        world.machines[call.host.0].paused_until.max(*call.lost_at.get_or_insert(now));
+                    shadow.require(
+                        now < since + TICK * 3,
+                        "P5",
+                        format_args!("{id:?} never heard that its caller had gone"),
+                    );
+                }
+            }
+        });
     }
 
     fn forget_the_dead(&mut self) {

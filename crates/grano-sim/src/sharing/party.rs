@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use grano_vat::{Call, Cap, Error, Method, Payload, Peer, Responder, Servant, Task, turn};
 use parking_lot::Mutex;
@@ -54,9 +55,11 @@ pub struct Unanswered {
     pub peer: Arc<Peer>,
     pub responder: Responder,
     pub caller_gone: Task<Error>,
+    /// When its caller was first seen to have lost access.
+    pub lost_at: Option<Duration>,
 }
 
-/// No lock is held while a vat is called. They are taken in this order, and then the shadow's.
+/// No lock is held while a vat is called. The model's is taken before the shadow's.
 #[derive(Default)]
 pub struct Books {
     pub world: Arc<Shared>,
@@ -150,7 +153,7 @@ impl Servant for Party {
                 books
                     .unanswered
                     .lock()
-                    .insert(id, Unanswered { host: self.host, peer, responder, caller_gone });
+                    .insert(id, Unanswered { host: self.host, peer, responder, caller_gone, lost_at: None });
             }
             _ => {
                 let echoed = arguments.into_iter().next().filter(|_| ask == Ask::Echo);

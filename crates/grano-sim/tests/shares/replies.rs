@@ -38,6 +38,20 @@ fn c75_nor_at_a_host_that_never_heard_of_it() {
 }
 
 #[test]
+fn c75_an_expiry_is_noticed_at_a_host_that_is_cut_off() {
+    stage(Grant { lifetime: Some(secs(6.0)), ..REVOCABLE }, |s, _| {
+        let document = s.document(DAVE);
+        let poll = poll(s, document);
+        s.wait(2.0);
+        s.cut(CAROL, DAVE, 100.0);
+        s.wait(1.5);
+        assert!(!s.has_caller_gone(poll));
+        s.wait(1.0);
+        assert!(s.has_caller_gone(poll));
+    });
+}
+
+#[test]
 fn c75_a_reply_that_was_made_in_time_arrives_after_it() {
     stage(REVOCABLE, |s, folder| {
         let poll = poll(s, folder);
