@@ -210,7 +210,10 @@ impl World {
         self.shared.hands.lock().controls.remove(&id);
         let mut shadow = self.shared.shadow.lock();
         shadow.log(format_args!("{id:?} is cancelled, given up: {gives_up}"));
-        (shadow.messages[id.0].cancelled, shadow.messages[id.0].given_up) = (true, gives_up);
+        shadow.messages[id.0].cancelled = true;
+        if gives_up {
+            shadow.give_up(id);
+        }
         drop(shadow);
         self.act_as(caller, || if gives_up { control.give_up() } else { control.cancel() });
     }
