@@ -88,6 +88,8 @@ rules! {
     RestoreInsideOnly,
     /// What is behind one membrane is not inside another that has a gate in common with it.
     InsideUnrelatedOnly,
+    /// An object that was behind a membrane when another was made for it is not restored.
+    ResharedRootStays,
     /// It regains the guard that it had.
     RestoreGuard,
     /// A host undoes a crossing only for the peer that made it.

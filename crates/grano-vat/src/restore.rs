@@ -50,15 +50,16 @@ impl Cap {
     }
 
     /// For the object that a membrane is made for, which will then be behind `gates`.
+    ///
+    /// If it was behind a membrane already it is never restored. That would leave its owner calling it through her
+    /// own grant, and so taking what holders had brought in with no guard on it.
     pub(crate) fn as_root_of(&self, gates: &Gates) -> Past {
-        match self.gates().is_empty() {
-            true => Past::Bare,
-            false => self.record(
-                None,
-                true,
-                Place::Here { through: gates.membranes().clone(), guard: Gates::default() },
-            ),
+        if self.gates().is_empty() {
+            return Past::Bare;
         }
+        let is_reshared = self.gates().has_membrane() && Rule::ResharedRootStays.holds();
+        let through = if is_reshared { Gates::NONE } else { gates.membranes() }.clone();
+        self.record(None, true, Place::Here { through, guard: Gates::default() })
     }
 
     pub(crate) fn as_let_out(&self, membrane: &Membrane, guard: &Gates) -> Past {

@@ -209,7 +209,9 @@ impl Family {
     pub fn share(&self, path: Path, gate: GateId) -> Path {
         let mut shared = path.clone().gain(&self.0[&gate].lineage);
         if let Some(membrane) = self.membrane_of(&shared).filter(|_| self.0[&gate].is_membrane) {
-            let crossing = path.crossing(path.host, &membrane.gates, true, false);
+            // What is shared again never comes back from that.
+            let through = if self.membrane_of(&path).is_some() { GateSet::new() } else { membrane.gates };
+            let crossing = path.crossing(path.host, &through, true, false);
             shared.crossing = Some(Arc::new(Crossing { guard_before: GateSet::new(), ..crossing }));
         }
         shared

@@ -131,3 +131,20 @@ fn c79_and_the_folder_is_not_inside_that_ticket() {
         });
     }
 }
+
+#[test]
+fn a_folder_that_is_shared_again_and_put_in_itself_is_guarded() {
+    stage(REVOCABLE, |s, folder| {
+        let (inbox, own) = (s.object(ALICE, CAROL), s.own);
+        let carols = s.put(inbox, folder);
+        let again = s.share(carols, REVOCABLE, ALICE).1;
+        let (stored, listener) = (s.put(again, again), s.object(ALICE, BOB));
+        // Carol takes Alice's listener out of the stored folder, and tells it of a document.
+        let subscribed = s.put(folder, listener);
+        let taken = s.fetch(stored, subscribed);
+        let bobs = s.put(taken, own);
+        let alices = s.give(bobs, ALICE);
+        s.revoke_under(&[]);
+        assert_eq!(s.try_out(alices), Err(Revoked));
+    });
+}
