@@ -105,6 +105,7 @@ fn every_stress_ends_rightly_when_small_and_fails_no_bystander() {
         ("log-out", 20),
         ("crowd", 50),
         ("cancel", 500),
+        ("time-outs", 200),
         ("watchers", 100),
         ("incast", 3),
         ("large-replies", 1),

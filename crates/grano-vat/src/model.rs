@@ -555,6 +555,7 @@ pub struct Tables {
     pub(crate) next_wake: Time,
     /// Jobs since the last slow one.
     pub(crate) step: usize,
+    pub(crate) slow_due: Option<Time>,
     pub(crate) did_chores_last: bool,
     pub(crate) running: usize,
     /// How long the process has been awake, as of `last_seen`. Queues do not age while it stands still.

@@ -22,7 +22,11 @@ const SLOW: Duration = Duration::from_millis(2);
 const EFFECTS_PER_JOB: usize = 16;
 const REMAINS_PER_JOB: usize = 64;
 const COMMANDS_PER_STEP: usize = 256;
+/// However busy a node is, slow work gets a job after this many others, and one for each [`SLOW_JOB_GAP`].
 const STEPS_PER_SLOW_JOB: usize = 128;
+const SLOW_JOB_GAP: Duration = Duration::from_millis(1);
+/// How far those may be made up for after a long job.
+const SLOW_JOB_ARREARS: Duration = Duration::from_millis(50);
 /// What a signature or a slice counts as in a budget, so that a run of them does not keep output waiting.
 const HEAVY_JOB: usize = 8;
 
@@ -184,7 +188,7 @@ fn next_job(state: &mut State, now: Time) -> Option<Job> {
     let tenants = |state: &mut State| next_tenant_job(state, ALL, now);
     let urgent = |state: &mut State| next_urgent_job(state, now);
     let job = match step % 4 {
-        _ if step >= STEPS_PER_SLOW_JOB => next_slow_job(state)
+        0 if is_slow_job_due(state, now) => next_slow_job(state, now)
             .or_else(|| effects(state))
             .or_else(|| tenants(state))
             .or_else(|| urgent(state)),
@@ -192,12 +196,24 @@ fn next_job(state: &mut State, now: Time) -> Option<Job> {
         2 => tenants(state).or_else(|| urgent(state)).or_else(|| effects(state)),
         _ => urgent(state).or_else(|| tenants(state)).or_else(|| effects(state)),
     };
-    job.or_else(|| next_slow_job(state))
+    job.or_else(|| next_slow_job(state, now))
+}
+
+#[inline]
+fn is_slow_job_due(state: &mut State, now: Time) -> bool {
+    if !state.has_chores() && !state.has_slow_checks() {
+        state.host.slow_due = None;
+        return false;
+    }
+    now >= *state.host.slow_due.get_or_insert(now + SLOW_JOB_GAP) || state.host.step >= STEPS_PER_SLOW_JOB
 }
 
 /// Work that grows with the data. It is done when there is no other, and now and then even if there is.
-fn next_slow_job(state: &mut State) -> Option<Job> {
+fn next_slow_job(state: &mut State, now: Time) -> Option<Job> {
     state.host.step %= 4;
+    let owed_since = |due: Time| Time(now.0 - (now - due).min(SLOW_JOB_ARREARS).as_nanos() as u64);
+    let has_any = state.has_chores() || state.has_slow_checks();
+    state.host.slow_due = state.host.slow_due.filter(|_| has_any).map(|due| owed_since(due) + SLOW_JOB_GAP);
     if state.has_slow_checks() && (state.host.did_chores_last || !state.has_chores()) {
         state.host.did_chores_last = false;
         return Some(state.next_slow_check().map(Box::new).map_or(Job::Slice, Job::Check));

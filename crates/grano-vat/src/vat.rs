@@ -59,6 +59,7 @@ impl Vat {
             sleepers: Default::default(),
             next_wake: Time::NEVER,
             step: 0,
+            slow_due: None,
             did_chores_last: false,
             running: 0,
             awake: Duration::ZERO,
