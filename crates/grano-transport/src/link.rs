@@ -1,6 +1,6 @@
 //! What a connection carries.
 
-use grano_vat::{Cursor, LinkId, Transmit, Vat};
+use grano_vat::{Cursor, LinkId, Time, Transmit, Vat};
 
 /// The number that a goodbye has in place of a batch's.
 pub const GOODBYE: u64 = 0;
@@ -18,6 +18,9 @@ pub trait Link {
     fn has(&self, number: u64) -> bool;
     /// Takes a whole batch. Returns false if it must come again.
     fn take(&mut self, number: u64, batch: &[u8]) -> bool;
+    fn pulse(&mut self) -> Option<(Time, Time)>;
+    /// `part` is [`crate::reassembly::Reassembly::oldest`].
+    fn take_pulse(&mut self, pulse: (Time, Time), part: (u64, usize));
 }
 
 impl Link for (&Vat, LinkId) {
@@ -45,5 +48,13 @@ impl Link for (&Vat, LinkId) {
         let mut links = self.0.links();
         // A violation ends the link, which then needs nothing more.
         links.receive(self.1, batch).is_err() || links.has_batch(self.1, number)
+    }
+
+    fn pulse(&mut self) -> Option<(Time, Time)> {
+        self.0.links().pulse(self.1)
+    }
+
+    fn take_pulse(&mut self, pulse: (Time, Time), part: (u64, usize)) {
+        self.0.links().take_pulse(self.1, pulse, part);
     }
 }

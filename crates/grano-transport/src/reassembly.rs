@@ -100,6 +100,12 @@ impl Reassembly {
         is_taken != Some(false)
     }
 
+    /// The first batch that has come in part, and how many bytes from its start. Zeros if there is none.
+    pub fn oldest(&self) -> (u64, usize) {
+        let first = self.batches.first_key_value();
+        first.map_or((0, 0), |(batch, partial)| (*batch, partial.parts.get(&0).map_or(0, Vec::len)))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.batches.is_empty()
     }

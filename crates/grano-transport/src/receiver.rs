@@ -89,6 +89,7 @@ impl Receiver {
                     signal(Signal::Data);
                 }
                 Item::Proof(token) => signal(Signal::Proof(token)),
+                Item::Pulse(pulse) => link.take_pulse(pulse, self.reassembly.oldest()),
                 Item::Ping | Item::End => {}
             }
         }

@@ -34,6 +34,8 @@ const CHUNKS_IN_WINDOW: usize = 8;
 const TURN_BYTES: usize = 256 << 10;
 /// A datagram with less room than this is full.
 const SCRAP: usize = 64;
+/// How often a sender that is behind with its link's batches adds a pulse to them.
+const PULSE_GAP: Duration = Duration::from_millis(100);
 /// This many unanswered probes are an outage, which says nothing about how much the path loses or carries.
 const OUTAGE: u32 = 3;
 
@@ -74,6 +76,7 @@ pub struct Sender {
     cursor: Option<Cursor>,
     /// The link may have batches to give.
     has_more: bool,
+    next_pulse: Time,
     outbox: Outbox,
     /// What the next datagram must say.
     pub notice: Option<Item<'static>>,
@@ -103,6 +106,7 @@ impl Sender {
             header,
             cursor: None,
             has_more: false,
+            next_pulse: now + PULSE_GAP,
             outbox: Outbox::default(),
             notice: None,
             flight: Flight::default(),
@@ -147,16 +151,19 @@ impl Sender {
         self.has_more = true;
         let would_wait = || self.has_backlog() || !self.congestion.may_send(now, self.mtu.size, &self.rtt);
         if is_urgent && would_wait() && self.outbox.bytes < 4 * PULL_BYTES {
-            self.pull(link, 1);
+            self.pull(link, now, 1);
         }
     }
 
-    fn pull(&mut self, link: &mut impl Link, bytes: usize) {
+    fn pull(&mut self, link: &mut impl Link, now: Time, bytes: usize) {
         let Self { cursor, outbox, congestion, .. } = self;
         // What comes after a chunk waits for it, so on a slow path it is small.
         let chunk = congestion.window() / CHUNKS_IN_WINDOW;
         self.has_more =
             cursor.as_mut().is_some_and(|cursor| link.pull(cursor, bytes, chunk, &mut |it| outbox.push(it)));
+        if !self.has_more {
+            self.next_pulse = now + PULSE_GAP;
+        }
     }
 
     /// Whether all that it was given has arrived.
@@ -280,7 +287,7 @@ impl Sender {
             self.requeue(pieces);
             self.notice.get_or_insert(Item::Ping);
             // The silence may mean that the path has shrunk.
-            self.write_data(turn, Kind::Probe, BASE_SIZE);
+            self.write_data(link, turn, Kind::Probe, BASE_SIZE);
         }
         if let Some(oldest) = self.flight.oldest().filter(|_| self.is_in_outage()) {
             self.stall.keeps_failing(now, oldest.at);
@@ -314,14 +321,14 @@ impl Sender {
         while bytes < TURN_BYTES {
             let may_send = self.congestion.may_send(turn.now, self.mtu.size, &self.rtt);
             if may_send && self.has_more && self.outbox.bytes < self.mtu.size {
-                self.pull(link, self.congestion.room().min(PULL_BYTES));
+                self.pull(link, turn.now, self.congestion.room().min(PULL_BYTES));
             }
             let kind = match may_send && self.outbox.bytes > 0 {
                 true => Kind::Data,
                 false if self.may_express() => Kind::Express,
                 false => break,
             };
-            bytes += self.write_data(turn, kind, self.mtu.size);
+            bytes += self.write_data(link, turn, kind, self.mtu.size);
         }
         bytes
     }
@@ -362,11 +369,15 @@ impl Sender {
     }
 
     /// Writes a datagram of pieces, and returns its size.
-    fn write_data(&mut self, turn: &mut Turn<'_>, kind: Kind, limit: usize) -> usize {
+    fn write_data(&mut self, link: &mut impl Link, turn: &mut Turn<'_>, kind: Kind, limit: usize) -> usize {
         let is_probe = kind == Kind::Probe;
         let (parity_delay, is_at_risk) = self.protection(turn);
         let is_prompt = is_probe || is_at_risk || self.congestion.is_half_full();
         let number = self.begin(turn, parity_delay.is_some(), is_prompt);
+        if turn.now >= self.next_pulse {
+            self.next_pulse = turn.now + PULSE_GAP;
+            link.pulse().inspect(|pulse| put(&Item::Pulse(*pulse), turn.train.bytes));
+        }
 
         let (mut pieces, full) = (SmallVec::new(), limit - PARITY_OVERHEAD);
         while turn.train.len() + SCRAP <= full

@@ -35,6 +35,12 @@ pub struct Lease {
     has_echo: bool,
     /// The latest stamp that counts.
     pub latest: Heard,
+    /// The stamp to echo: that one, or a later pulse's. A pulse may have passed a Break, so it dates no certificate.
+    earned: Heard,
+    /// The latest pulse. It is echoed only once the batches have got further, so a link that is stuck still lapses.
+    pulse: Heard,
+    /// The furthest that they have got: a batch, and bytes of it.
+    progress: (u64, usize),
     /// The stamp that was least delayed, which says most about their clock.
     quickest: Option<Heard>,
     pub last_heard: Time,
@@ -70,7 +76,27 @@ impl Lease {
     pub fn count(&mut self, heard: Heard) {
         if heard.stamp > self.latest.stamp {
             self.latest = heard;
+            self.earn(if self.pulse.stamp > heard.stamp { self.pulse } else { heard });
+        }
+    }
+
+    #[inline]
+    fn earn(&mut self, heard: Heard) {
+        if heard.stamp > self.earned.stamp {
+            self.earned = heard;
             self.unechoed_since.get_or_insert(heard.at);
+        }
+    }
+
+    /// `part` is how much of the next batch has arrived, if any has.
+    pub fn take_pulse(&mut self, stamp: Time, now: Time, part: Option<(u64, usize)>) {
+        self.hear(stamp, now);
+        if stamp > self.pulse.stamp {
+            self.pulse = Heard { stamp, at: now };
+        }
+        if let Some(part) = part.filter(|part| *part > self.progress) {
+            self.progress = part;
+            self.earn(self.pulse);
         }
     }
 
@@ -82,9 +108,14 @@ impl Lease {
 
     /// The echo for a batch that is sealed `now`. It lets the other side deliver for one more lease.
     pub fn echo(&mut self, now: Time) -> Time {
-        (self.last_stamp, self.last_batch) = (now, now);
-        (self.echoed, self.unechoed_since) = (Some(self.latest), None);
-        self.latest.stamp
+        (self.last_batch, self.unechoed_since) = (now, None);
+        self.pulse(now)
+    }
+
+    /// The same for a pulse, which takes the place of no heartbeat.
+    pub fn pulse(&mut self, now: Time) -> Time {
+        (self.last_stamp, self.echoed) = (now, Some(self.earned));
+        self.earned.stamp
     }
 
     /// Echoing half a period after each heartbeat makes the two sides alternate, which keeps both leases fresh.
@@ -96,7 +127,7 @@ impl Lease {
     /// Whether the other side has gone unusually long without an echo, as after an outage.
     #[inline]
     pub fn is_echo_overdue(&self, period: Duration) -> bool {
-        self.echoed.is_none_or(|echoed| self.latest.stamp - echoed.stamp > period * 5 / 4)
+        self.echoed.is_none_or(|echoed| self.earned.stamp - echoed.stamp > period * 5 / 4)
     }
 
     /// When the other side can deliver no more, if we echo nothing further.

@@ -19,6 +19,7 @@ pub mod inspect;
 pub mod leave;
 mod look_ahead;
 pub mod promises;
+mod pulse;
 pub mod receive;
 pub mod references;
 pub mod send;

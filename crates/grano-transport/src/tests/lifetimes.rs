@@ -26,3 +26,46 @@ fn new_keys_do_not_shrink_the_window() {
     assert_eq!(nodes.ends[0].transport.totals().handshakes, 2);
     assert!(nodes.wait_for(nodes.call(1 << 20)) < warm + ms(20));
 }
+
+#[test]
+fn a_link_outlives_a_path_that_slows_to_a_crawl() {
+    let mut nodes = Nodes::new(100_000_000);
+    nodes.wait_for(nodes.call(8 << 20));
+    let upload = nodes.call(4 << 20);
+    nodes.run(ms(2));
+    nodes.rate = 20_000;
+    let took = nodes.wait_for(upload);
+    assert!(!nodes.links_broken());
+    assert!(took > Duration::from_secs(20), "it was through after {took:?}");
+}
+
+#[test]
+fn a_link_outlives_batches_that_each_take_longer_than_a_lease() {
+    let mut nodes = Nodes::new(4000);
+    let calls: Vec<_> = (0..6).map(|_| nodes.call(30_000)).collect();
+    calls.into_iter().for_each(|call| _ = nodes.wait_for(call));
+    assert!(!nodes.links_broken());
+}
+
+#[test]
+fn pulses_keep_no_link_alive_while_its_next_batch_stands_still() {
+    let mut nodes = Nodes::new(1_000_000);
+    nodes.wait_for(nodes.call(100));
+    let link = nodes.ends[0].vat.links().link_ids()[0];
+    let far = nodes.ends[1].vat.links().link_ids()[0];
+    let _call = nodes.call(30_000);
+    // From now on only pulses pass.
+    nodes.rate = 1;
+    for step in 0..200 {
+        for (from, to) in [((0, link), (1, far)), ((1, far), (0, link))] {
+            let pulse = nodes.ends[from.0].vat.links().pulse(from.1);
+            // The batch starts afresh again and again, and never gets further.
+            let parts = (0..10).map(|batch| (batch, step % 5 * 1000));
+            for (pulse, part) in parts.filter_map(|part| Some((pulse?, part))) {
+                nodes.ends[to.0].vat.links().take_pulse(to.1, pulse, part);
+            }
+        }
+        nodes.run(ms(100));
+    }
+    assert!(nodes.links_broken());
+}

@@ -59,6 +59,12 @@ impl Link for Batches {
         }
         !self.is_full
     }
+
+    fn pulse(&mut self) -> Option<(Time, Time)> {
+        Some((self.now, self.now))
+    }
+
+    fn take_pulse(&mut self, _: (Time, Time), _: (u64, usize)) {}
 }
 
 pub struct End {
