@@ -195,7 +195,7 @@ impl Accounts {
         let (quota, what) = resource.quota(&self.quotas);
         // One holder may have most of a tenant's references, as an indexer does.
         let culprit = if kind == Kind::References { culprit.min(self.pool_size / 16) } else { culprit };
-        let used = account.kinds[kind as usize] + self.total[kind.pool() as usize] + 2 * count * price;
+        let used = account.kinds[kind as usize] + self.taken(kind.pool()) + 2 * count * price;
         if account.used[resource as usize] >= quota {
             Err(Error::overloaded(format_args!("the peer has reached its quota of {quota} {what}")))
         } else if used.saturating_add(culprit) >= self.pool_size {
@@ -205,10 +205,21 @@ impl Accounts {
         }
     }
 
-    /// The method has run, so its reply is kept even beyond a fair share, as long as a little is left for others.
+    /// Replies never keep others from the last eighth.
+    #[inline]
+    fn taken(&self, pool: Pool) -> usize {
+        match (pool, self.total[pool as usize]) {
+            (Pool::Tables, total) => total,
+            (Pool::Messages, total) => {
+                total.min(self.pool_size - self.pool_size / 8).max(total - self.replies)
+            }
+        }
+    }
+
+    /// Methods that run side by side may all make large replies before [`Self::has_reply_room`] knows. That memory
+    /// has been taken already, so their replies are kept even beyond the pool.
     pub(crate) fn admit_reply(&self, bytes: usize) -> Result<()> {
-        let fits = self.total[Pool::Messages as usize] + bytes <= self.pool_size - self.pool_size / 8;
-        if fits { Ok(()) } else { Err(no_room("replies")) }
+        if self.replies + bytes <= 2 * self.pool_size { Ok(()) } else { Err(no_room("replies")) }
     }
 
     /// Whether [`Self::has_reply_room`] can be false for anyone.

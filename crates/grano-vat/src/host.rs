@@ -9,7 +9,7 @@ use grano_proto::{
     Arrival, Declined, Described, Host, Import, Incoming, LinkId, Origin, PeerId, Promised, SessionId,
     WatchedSet, absent, prefetch,
 };
-use grano_wire::{Error, ExportId, ObjectId, Result, Signature, Time, VOUCH_DOMAIN};
+use grano_wire::{Error, ExportId, ObjectId, Result, Signature, Time};
 use ptr_union::Union4;
 
 use crate::gate::Gate;
@@ -66,7 +66,7 @@ impl Host for Tables {
     }
 
     fn vouch(&self, session: &Arc<Session>) -> Signature {
-        *session.local.vouch.get_or_init(|| session.local.secret.sign(VOUCH_DOMAIN, &self.key.0))
+        session.local.vouch
     }
 
     fn open_session(&mut self, id: SessionId, origin: Origin<'_>) -> Option<Arc<Session>> {

@@ -388,7 +388,7 @@ pub struct Peer {
     pub(crate) id: PeerId,
     pub(crate) key: PublicKey,
     pub(crate) secret: SecretKey,
-    pub(crate) vouch: OnceLock<Signature>,
+    pub(crate) vouch: Signature,
     pub(crate) is_removed: AtomicBool,
     pub(crate) removal: Event,
     pub(crate) room: Event,
@@ -537,7 +537,6 @@ pub struct Tables {
     pub(crate) vat: Weak<Vat>,
     pub(crate) env: Arc<dyn Env>,
     pub(crate) secret: SecretKey,
-    pub(crate) key: PublicKey,
     pub(crate) queue_delay: Duration,
     /// By [`PeerId`].
     pub(crate) tenants: Vec<Option<Box<Tenant>>>,

@@ -9,7 +9,7 @@ use async_task::Task;
 use crossbeam_queue::SegQueue;
 use event_listener::Event;
 use grano_proto::{Config, Endpoint, effort};
-use grano_wire::{Contact, PublicKey, SecretKey, Time};
+use grano_wire::{Contact, PublicKey, SecretKey, Time, VOUCH_DOMAIN};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::env::Env;
@@ -48,7 +48,6 @@ impl Vat {
             vat: vat.clone(),
             env: env.clone(),
             secret,
-            key,
             queue_delay: config.quotas.queue_delay,
             tenants: Vec::new(),
             runnable: Default::default(),
@@ -152,6 +151,8 @@ impl Vat {
 
     /// The peer with this key, which is added unless it is here already.
     pub fn add_peer(self: &Arc<Self>, secret: SecretKey) -> Arc<Peer> {
+        // Signed now, because it is needed under the lock.
+        let vouch = secret.sign(VOUCH_DOMAIN, &self.key().0);
         let (key, mut state) = (secret.public(), self.lock());
         if let Some(peer) = find_peer(&mut state, &key) {
             return peer;
@@ -161,7 +162,7 @@ impl Vat {
             id: state.add_peer(key),
             key,
             secret,
-            vouch: OnceLock::new(),
+            vouch,
             is_removed: false.into(),
             removal: Event::new(),
             room: Event::new(),
