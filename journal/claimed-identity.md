@@ -1,5 +1,7 @@
 # Only the host says what a reference is
 
+Claims have since been replaced: see [settled-identity.md](settled-identity.md).
+
 ## The problem
 
 A gift or a promise compared equal to whatever it *said* it was. Someone who had once held an object could pass a promise that claimed it and never resolved, and the receiver's `==` said true.

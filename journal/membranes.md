@@ -1,5 +1,7 @@
 # Revoking a share ends the sharing
 
+Forwarders have since been replaced: see [held-gates.md](held-gates.md).
+
 ## The problem
 
 Revoking closed one reference and its copies. With the obvious code, three things outlived it: a document that a folder had returned, a ticket
