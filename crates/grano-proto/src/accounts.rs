@@ -19,6 +19,8 @@ pub enum Resource {
     Answers,
     Sessions,
     Certificates,
+    /// Gates that it has named to another node, which may ask for them for as long as a certificate lasts.
+    Crossings,
     /// References that another node has yet to resolve: imported promises, gifts and those at barriers.
     Promises,
     /// Exports whose holders wait to hear that a gate has closed, and the sets of gates among those.
@@ -73,6 +75,7 @@ impl Resource {
         match self {
             Exports | Imports => (Kind::References, 96),
             Certificates => (Kind::References, 16),
+            Crossings => (Kind::References, 32),
             Watches => (Kind::References, 48),
             WatchedSets => (Kind::References, 1536),
             Questions | Answers => (Kind::Calls, 256),
@@ -104,6 +107,7 @@ impl Resource {
             RunningBytes => (usize::MAX, "running methods"),
             Imports => (usize::MAX, "imports"),
             Watches | WatchedSets => (usize::MAX, "watchers"),
+            Crossings => (usize::MAX, "references that cross a membrane"),
             ReplyBytes => (usize::MAX, "replies"),
             Promises => (usize::MAX, "references that have yet to resolve"),
             Answers => (usize::MAX, "calls to answer"),

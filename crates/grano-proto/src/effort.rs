@@ -4,6 +4,7 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::hash::{BuildHasher, Hash};
 use std::ops::{Deref, DerefMut, RangeBounds};
 
 use hashbrown::HashMap;
@@ -117,6 +118,19 @@ impl<K, V, S> Counted<HashMap<K, V, S>> {
         Counted(HashMap::with_hasher(hasher))
     }
 
+    /// A full table moves every row to grow.
+    #[inline]
+    pub fn insert(&mut self, key: K, value: V) -> Option<V>
+    where
+        K: Eq + Hash,
+        S: BuildHasher,
+    {
+        if self.0.len() == self.0.capacity() {
+            touch(self.0.len());
+        }
+        self.0.insert(key, value)
+    }
+
     pub fn extract_if(&mut self, take: impl FnMut(&K, &mut V) -> bool) -> impl Iterator<Item = (K, V)> {
         touch(self.0.len());
         self.0.extract_if(take)
@@ -133,12 +147,22 @@ impl<T: Ord> Counted<BTreeSet<T>> {
     pub fn range(&self, keys: impl RangeBounds<T>) -> impl Iterator<Item = &T> {
         counted(self.0.range(keys))
     }
+
+    pub fn retain(&mut self, keep: impl FnMut(&T) -> bool) {
+        touch(self.0.len());
+        self.0.retain(keep);
+    }
 }
 
 impl<T> Counted<VecDeque<T>> {
     pub fn retain(&mut self, keep: impl FnMut(&T) -> bool) {
         touch(self.0.len());
         self.0.retain(keep);
+    }
+
+    pub fn insert(&mut self, place: usize, row: T) {
+        touch(place.min(self.0.len() - place));
+        self.0.insert(place, row);
     }
 
     pub fn remove(&mut self, place: usize) -> Option<T> {
@@ -150,6 +174,12 @@ impl<T> Counted<VecDeque<T>> {
     pub fn pop_front(&mut self) -> Option<T> {
         touch(1);
         self.0.pop_front()
+    }
+
+    #[inline]
+    pub fn pop_front_if(&mut self, is_due: impl FnOnce(&mut T) -> bool) -> Option<T> {
+        touch(1);
+        self.0.pop_front_if(is_due)
     }
 }
 

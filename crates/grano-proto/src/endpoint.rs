@@ -9,7 +9,7 @@ use crate::config::Config;
 use crate::errors::absent;
 use crate::host::{Host, Origin};
 use crate::ids::{LinkId, PeerId, SessionId, WatchedSet};
-use crate::link::lanes::Line;
+use crate::link::lines::Line;
 use crate::link::log::Urgency;
 use crate::link::state::{Link, usable_hints};
 use crate::list::List;
@@ -17,6 +17,7 @@ use crate::rules::Rule;
 use crate::session::{Parties, Session};
 use crate::slab::{Hasher, Map, Slab};
 use crate::stats::Stats;
+use crate::table::Table;
 
 /// Output beyond this is worth a packet of its own.
 const PLENTY_BYTES: usize = 32 << 10;
@@ -27,6 +28,12 @@ pub(crate) enum Chore {
     RemovePeer(PeerId),
     /// Dropping the rows of a session that has ended.
     WindDown(SessionId),
+    /// Moving on a long line.
+    Advance(LinkId, Line),
+    /// Moving on the many lines that waited for a batch which has arrived.
+    Unblock(LinkId, u64),
+    /// Sending what waited for a link that was congested.
+    Pump(LinkId),
     /// What a link's tick had no time for.
     Tidy(LinkId),
     /// Freeing exports that have finished lingering.
@@ -48,8 +55,8 @@ pub struct Endpoint<H: Host> {
     pub(crate) key: PublicKey,
     pub(crate) hints: String,
     pub(crate) hasher: Hasher,
-    pub(crate) peers: Map<PublicKey, PeerId>,
-    pub(crate) peer_keys: Map<PeerId, PublicKey>,
+    pub(crate) peers: Table<PublicKey, PeerId>,
+    pub(crate) peer_keys: Table<PeerId, PublicKey>,
     pub(crate) links: Slab<Link<H>>,
     /// The open link to each node.
     pub(crate) current: Map<PublicKey, u32>,
@@ -87,8 +94,8 @@ impl<H: Host> Endpoint<H> {
             config,
             key,
             hints: usable_hints(hints.iter().map(String::as_str)).join(" "),
-            peers: Map::with_hasher(hasher.clone()),
-            peer_keys: Map::with_hasher(hasher.clone()),
+            peers: Table::new(&hasher),
+            peer_keys: Table::new(&hasher),
             links: Slab::default(),
             current: Map::with_hasher(hasher.clone()),
             offers: Map::with_hasher(hasher.clone()),

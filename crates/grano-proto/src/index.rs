@@ -4,41 +4,49 @@ use hashbrown::HashTable;
 
 /// A large index is this many tables, so that none takes long to grow.
 const PARTS: usize = 64;
-const SPLIT_AT: usize = 14_000;
+const SPLIT_AT: usize = 1750;
 
 /// A table takes its bucket from the low bits, and its tag from the high ones.
 fn widen(hash: u32) -> u64 {
     u64::from(hash).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
 
-pub(crate) struct Index {
-    parts: Vec<HashTable<u32>>,
+/// It holds the rows' slots, or else small rows themselves.
+pub(crate) struct Index<T = u32> {
+    parts: Vec<HashTable<T>>,
     len: usize,
 }
 
-impl Default for Index {
-    fn default() -> Index {
+impl<T> Default for Index<T> {
+    fn default() -> Self {
         Index { parts: vec![HashTable::new()], len: 0 }
     }
 }
 
-impl Index {
+impl<T: Copy> Index<T> {
     pub fn len(&self) -> usize {
         self.len
     }
 
+    /// The first part gets twice the share of the last. With equal shares, all would fill and grow together.
     #[inline]
     fn part(&self, hash: u32) -> usize {
-        (hash >> 24) as usize & (self.parts.len() - 1)
+        let x = u64::from(hash >> 16);
+        ((x * (x + (2 << 16)) / 3 * self.parts.len() as u64) >> 32) as usize
     }
 
     #[inline]
-    pub fn find(&self, hash: u32, is_it: impl Fn(u32) -> bool) -> Option<u32> {
-        self.parts[self.part(hash)].find(widen(hash), |&slot| is_it(slot)).copied()
+    pub fn get(&self, hash: u32, is_it: impl Fn(T) -> bool) -> Option<&T> {
+        self.parts[self.part(hash)].find(widen(hash), |&slot| is_it(slot))
     }
 
     #[inline]
-    pub fn insert(&mut self, slot: u32, hash_of: impl Fn(u32) -> u32) {
+    pub fn find(&self, hash: u32, is_it: impl Fn(T) -> bool) -> Option<T> {
+        self.get(hash, is_it).copied()
+    }
+
+    #[inline]
+    pub fn insert(&mut self, slot: T, hash_of: impl Fn(T) -> u32) {
         if self.len == SPLIT_AT && self.parts.len() == 1 {
             let whole = std::mem::replace(&mut self.parts, vec![HashTable::new(); PARTS]);
             whole.into_iter().flatten().for_each(|slot| self.place(slot, &hash_of));
@@ -48,14 +56,14 @@ impl Index {
     }
 
     #[inline]
-    fn place(&mut self, slot: u32, hash_of: &impl Fn(u32) -> u32) {
+    fn place(&mut self, slot: T, hash_of: &impl Fn(T) -> u32) {
         let hash = hash_of(slot);
         let part = self.part(hash);
         self.parts[part].insert_unique(widen(hash), slot, |&slot| widen(hash_of(slot)));
     }
 
     #[inline]
-    pub fn take(&mut self, hash: u32, is_it: impl Fn(u32) -> bool) -> Option<u32> {
+    pub fn take(&mut self, hash: u32, is_it: impl Fn(T) -> bool) -> Option<T> {
         let part = self.part(hash);
         let (slot, _) = self.parts[part].find_entry(widen(hash), |&slot| is_it(slot)).ok()?.remove();
         self.len -= 1;
@@ -63,7 +71,7 @@ impl Index {
     }
 
     /// Shrinks the parts that are nearly empty.
-    pub fn trim(&mut self, hash_of: impl Fn(u32) -> u32) {
+    pub fn trim(&mut self, hash_of: impl Fn(T) -> u32) {
         for part in
             self.parts.iter_mut().filter(|part| part.len() < PARTS && part.capacity() > 8 * (part.len() + 4))
         {
@@ -71,6 +79,13 @@ impl Index {
         }
     }
 
+    pub fn into_rows(self) -> impl ExactSizeIterator<Item = T> {
+        let mut rows = self.parts.into_iter().flatten();
+        (0..self.len).map(move |_| rows.next().expect("the rows are counted"))
+    }
+}
+
+impl Index {
     /// Returns whether it was there.
     pub fn remove(&mut self, hash: u32, slot: u32) -> bool {
         self.take(hash, |other| other == slot).is_some()

@@ -25,6 +25,7 @@ mod slab;
 mod stats;
 mod steps;
 mod tab;
+mod table;
 
 pub use accounts::{Accounts, Resource};
 pub use config::{Config, JAM_DEPTH, Quotas, TICK, WINDOW};

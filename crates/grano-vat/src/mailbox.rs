@@ -18,6 +18,8 @@ use crate::turn::{Origin, Turn};
 use crate::wait::notify_all;
 
 const SPARE_QUEUES: usize = 64;
+/// How many messages one hold of the lock moves or refuses.
+const SLICE: usize = 256;
 
 /// A message that has been cleared to start. Its object is [`BUSY`].
 pub(crate) struct Cleared {
@@ -88,7 +90,7 @@ fn count_down(counts: &mut BTreeMap<ObjectId, usize>, object: ObjectId) -> bool 
 impl Mailbox {
     #[inline]
     pub fn has_work(&self) -> bool {
-        !self.queue.is_empty() || !self.resumed.is_empty()
+        !self.queue.is_empty() || !self.resumed.is_empty() || self.is_putting_back
     }
 
     pub fn len(&self) -> usize {
@@ -165,14 +167,38 @@ impl Mailbox {
     }
 
     /// Gives the messages that were set aside another chance. They are older than any others for their objects.
+    ///
+    /// It moves one slice. Until all have been moved, each look at the mailbox moves another instead.
     pub fn put_back(&mut self) {
-        (self.awaits_lease, self.has_yielded, self.aside_lanes) = Default::default();
-        touch(self.aside.len());
-        while let Some(delivery) = self.aside.pop_back() {
+        (self.awaits_lease, self.has_yielded) = (false, false);
+        for _ in 0..SLICE.min(self.aside_lanes.len()) {
+            self.aside_lanes.pop_first();
+        }
+        for _ in 0..SLICE.min(self.aside.len()) {
+            touch(1);
+            let delivery = self.aside.pop_back().expect("just counted");
             let object = delivery.object().id();
             self.backlog_for(&delivery).messages.push_front(delivery);
             self.list(object);
         }
+        self.is_putting_back = !self.aside.is_empty() || !self.aside_lanes.is_empty();
+    }
+
+    /// Any message, for a peer that will start no more.
+    fn take_any(&mut self) -> Option<Delivery> {
+        touch(1);
+        self.aside.pop_front().or_else(|| self.take_backlogged()).or_else(|| self.pop_queue())
+    }
+
+    fn take_backlogged(&mut self) -> Option<Delivery> {
+        self.resumed.clear();
+        let mut first = self.backlogs.first_entry()?;
+        let delivery = first.get_mut().messages.pop_front().expect("no backlog is empty");
+        if first.get().messages.is_empty() {
+            first.remove();
+            delivery.object().set(BACKLOGGED, false);
+        }
+        Some(delivery)
     }
 }
 
@@ -226,8 +252,8 @@ pub(crate) trait Deliver {
         cost: usize,
     ) -> (Responder, Origin, Option<Box<TraceContext>>);
     fn refuse(&mut self, peer: PeerId, delivery: Delivery, error: Option<Error>);
-    /// Refuses all of a peer's messages.
-    fn empty_mailbox(&mut self, peer: PeerId);
+    /// Refuses a slice of the messages of a peer that is ending. Returns whether that was all of them.
+    fn empty_mailbox(&mut self, peer: PeerId) -> bool;
 }
 
 impl Deliver for State {
@@ -326,17 +352,15 @@ impl Deliver for State {
         }
     }
 
-    fn empty_mailbox(&mut self, peer: PeerId) {
-        let mailbox = &mut self.host.tenant(peer).mailbox;
-        let mut messages = std::mem::take(&mut mailbox.aside);
-        for (_, backlog) in std::mem::take(&mut mailbox.backlogs) {
-            backlog.messages[0].object().set(BACKLOGGED, false);
-            messages.extend(backlog.messages);
+    fn empty_mailbox(&mut self, peer: PeerId) -> bool {
+        for _ in 0..SLICE {
+            let Some(delivery) = self.host.tenant(peer).mailbox.take_any() else {
+                self.host.offer_room(peer);
+                return true;
+            };
+            self.refuse(peer, delivery, Some(absent()));
         }
-        messages.append(&mut mailbox.queue);
-        (mailbox.queue_bytes, mailbox.urgent, mailbox.resumed) = Default::default();
-        messages.into_iter().for_each(|delivery| self.refuse(peer, delivery, Some(absent())));
-        self.host.offer_room(peer);
+        false
     }
 }
 
@@ -345,6 +369,10 @@ impl Deliver for State {
 fn next_free(state: &mut State, peer: PeerId) -> Option<(Delivery, usize)> {
     let limit = state.host.queue_delay;
     let mailbox = &mut state.host.tenant(peer).mailbox;
+    if mailbox.is_putting_back {
+        mailbox.put_back();
+        return None;
+    }
     mailbox.backlog_next = !mailbox.backlog_next;
     if !mailbox.resumed.is_empty() && (mailbox.backlog_next || mailbox.queue.is_empty()) {
         return mailbox.pop_backlog();

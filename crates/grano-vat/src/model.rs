@@ -470,6 +470,8 @@ pub(crate) struct Mailbox {
     /// Messages that wait for something other than their object, and the lanes that they hold up.
     pub aside: VecDeque<Delivery>,
     pub aside_lanes: BTreeSet<(Sender, ObjectId)>,
+    /// Those are being moved to their backlogs, and nothing starts meanwhile.
+    pub is_putting_back: bool,
     /// Some of those wait until the peer has nothing else to do, and how often that has ended such a wait.
     pub has_yielded: bool,
     pub idles: u32,

@@ -15,6 +15,7 @@ use crate::gate::Gates;
 use crate::mailbox::Deliver;
 use crate::model::{Cap, Command, Kind, Object, Peer, Servant, Vat};
 use crate::turn::Context;
+use crate::vat::Links;
 use crate::wait::notify_all;
 
 impl Peer {
@@ -155,13 +156,22 @@ impl Peer {
         }
     }
 
+    /// Starts no more of its messages, and refuses them in slices. Returns the lock under which none is left.
+    pub(crate) fn empty_mailbox(&self) -> Links<'_> {
+        loop {
+            let mut state = self.vat.lock();
+            state.host.tenant(self.id).ending.get_or_insert_default();
+            if state.empty_mailbox(self.id) {
+                return state;
+            }
+        }
+    }
+
     /// Breaks every reference to and from it.
     pub(crate) fn retire(&self) {
-        let mut state = self.vat.lock();
-        self.is_removed.store(true, SeqCst);
-        state.host.tenant(self.id).ending.get_or_insert_default();
         // First, so that each waiting call is told for certain that it did not run.
-        state.empty_mailbox(self.id);
+        let mut state = self.empty_mailbox();
+        self.is_removed.store(true, SeqCst);
         state.remove_peer(self.id);
         drop(state);
         self.clear_root();

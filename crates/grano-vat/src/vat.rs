@@ -240,13 +240,13 @@ impl Vat {
     ///
     /// The driver goes on until [`Vat::has_left`], and then calls [`Vat::close`].
     pub fn leave(&self) {
-        let mut state = self.lock();
+        let state = self.lock();
         // Two nodes that leave together must not each wait for messages that the other will never start.
         let stopped = state.host.tenants.iter().flatten().filter(|tenant| tenant.ending.is_some());
-        for peer in stopped.filter_map(|tenant| tenant.peer.upgrade()).collect::<Vec<_>>() {
-            state.empty_mailbox(peer.id);
-        }
-        state.leave();
+        let stopped: Vec<_> = stopped.filter_map(|tenant| tenant.peer.upgrade()).collect();
+        drop(state);
+        stopped.iter().for_each(|peer| drop(peer.empty_mailbox()));
+        self.lock().leave();
     }
 
     /// Whether every link has ended.

@@ -1,11 +1,9 @@
 //! The gates that the two sides of a link hold of each other.
 
-use std::collections::VecDeque;
-
 use grano_wire::{Error, Time};
 
+use crate::effort::{Deque, Sorted};
 use crate::gatekeeper::Gatekeeper;
-use crate::slab::{Hasher, Map};
 use crate::tab::{Charge, Tab};
 
 /// About what a hold or a loan takes, with its gate and its task.
@@ -21,46 +19,49 @@ pub struct Hold<G: Gatekeeper> {
 
 /// Their gates that we enforce.
 pub struct Holds<G: Gatekeeper> {
-    pub rows: Map<u64, Hold<G>>,
+    pub rows: Sorted<u64, Hold<G>>,
     /// Present while there are rows.
     pub term: Option<G::Term>,
 }
 
 /// Our gates that they enforce.
 pub struct Loans<G: Gatekeeper> {
-    pub rows: Map<u64, G::Loan>,
+    pub rows: Sorted<u64, G::Loan>,
     /// Closes that go in the next batch to be sealed, ahead of any that are already full.
-    pub unwritten: VecDeque<(u64, Error)>,
+    pub unwritten: Deque<(u64, Error)>,
     /// The last batch with a Close in it.
     pub last_close: u64,
     /// A holder's first term begins with its Hold, which may come early and so go unechoed. This is when the
     /// latest such term is over.
     pub first_term_ends: Time,
     /// Closed loans, each with the time by which its holder must have stopped.
-    pub closing: VecDeque<(Time, u64)>,
+    pub closing: Deque<(Time, u64)>,
+    /// The same for all of them, once the link has ended.
+    pub all_end: Time,
 }
 
 pub struct Gates<G: Gatekeeper> {
     pub holds: Holds<G>,
     pub loans: Loans<G>,
-    /// Gates that were named on this link, and until when they may be asked for.
-    pub kept: VecDeque<(Time, G::Gate)>,
+    /// Gates that were named on this link, until when they may be asked for, and the session that pays.
+    pub kept: Deque<(Time, G::Gate, u32)>,
     /// Gates that are held on the other side's word, which its next certificates are likely to name too.
-    pub named: VecDeque<(Time, G::Gate)>,
+    pub named: Deque<(Time, G::Gate)>,
     pub tab: Tab,
 }
 
 impl<G: Gatekeeper> Gates<G> {
-    pub fn new(hasher: &Hasher) -> Self {
+    pub fn new() -> Self {
         let (unwritten, first_term_ends, closing, kept, named, tab) = Default::default();
         Gates {
-            holds: Holds { rows: Map::with_hasher(hasher.clone()), term: None },
+            holds: Holds { rows: Sorted::default(), term: None },
             loans: Loans {
-                rows: Map::with_hasher(hasher.clone()),
+                rows: Sorted::default(),
                 unwritten,
                 last_close: 0,
                 first_term_ends,
                 closing,
+                all_end: Time::NEVER,
             },
             kept,
             named,
@@ -73,8 +74,7 @@ impl<G: Gatekeeper> Gates<G> {
     }
 
     pub fn bytes(&self) -> usize {
-        let kept = self.kept.len() * size_of::<(Time, G::Gate)>() + self.named.len() * GATE_BYTES;
-        self.loans.rows.len() * ROW_BYTES + kept + self.tab.bytes()
+        self.loans.rows.len() * ROW_BYTES + self.named.len() * GATE_BYTES + self.tab.bytes()
     }
 
     /// The hold that its maker has just said is open.

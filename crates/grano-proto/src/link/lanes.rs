@@ -1,13 +1,11 @@
-//! Messages that cannot move yet: ours that wait for credit, and theirs that wait for a predecessor.
+//! Our messages that wait for credit, and how much of theirs waits at each object.
 
-use std::ops::RangeInclusive;
-
-use grano_wire::{After, CallOptions, ExportId, Payload, Time};
+use grano_wire::{CallOptions, ExportId, Payload};
 
 use crate::effort::Deque;
-use crate::gatekeeper::{Arrival, Change};
-use crate::host::{Host, Receipt};
-use crate::ids::{Import, Lane, LinkId, SessionId};
+use crate::gatekeeper::Change;
+use crate::host::Host;
+use crate::ids::{Import, LinkId, SessionId};
 
 /// One of our messages that has its number. It is encoded only when it goes.
 pub struct Outgoing<H: Host> {
@@ -81,14 +79,11 @@ impl<H: Host> Queue<H> {
         Some(waiter)
     }
 
+    /// These are not counted as effort. They hold nothing, so a million go in a few milliseconds.
     fn skip_withdrawn(&mut self) {
         let is_withdrawn = |(_, waiter): &mut (u64, Waiter<H>)| matches!(waiter, Waiter::Withdrawn);
-        while self
-            .waiters
-            .pop_front_if(is_withdrawn)
-            .or_else(|| self.waiters.pop_back_if(is_withdrawn))
-            .is_some()
-        {}
+        let waiters = &mut *self.waiters;
+        while waiters.pop_front_if(is_withdrawn).or_else(|| waiters.pop_back_if(is_withdrawn)).is_some() {}
     }
 }
 
@@ -100,63 +95,24 @@ pub struct Backlog {
     pub reported: usize,
 }
 
-/// What arriving messages line up for. Answers sort first, because their messages may go on to an object.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Line {
-    Answer { session: u32, question: u64 },
-    Object(Lane),
+/// One round of a link's sessions, by slot. It begins where the last one stopped, so that none is always last.
+#[derive(Default)]
+pub struct Lap {
+    pub next: u32,
+    /// How many slots it has yet to pass. Zero once it is over.
+    pub left: u64,
 }
 
-impl Line {
-    /// All of a session's lines, in a sorted table.
-    pub fn of(session: u32) -> [RangeInclusive<Line>; 2] {
-        let (first, last) = Lane::of(session).into_inner();
-        let answer = |question| Line::Answer { session, question };
-        [answer(0)..=answer(u64::MAX), Line::Object(first)..=Line::Object(last)]
+impl Lap {
+    /// Every slot, and one more, so that `left` is zero only when [`Self::go_to`] has said so.
+    pub const WHOLE: u64 = (1 << u32::BITS) + 1;
+
+    /// Moves past a slot, unless that would complete the round. `None` ends it too.
+    pub fn go_to(&mut self, slot: Option<u32>) -> Option<u32> {
+        let left = slot.and_then(|slot| self.left.checked_sub(slot.wrapping_sub(self.next).into()));
+        let slot = slot.filter(|_| left > Some(1));
+        self.left = slot.and(left).map_or(0, |left| left - 1);
+        self.next = slot.map_or(self.next, |slot| slot.wrapping_add(1));
+        slot
     }
-
-    pub fn session(self) -> u32 {
-        match self {
-            Line::Answer { session, .. } | Line::Object(Lane { session, .. }) => session,
-        }
-    }
-}
-
-/// One of their messages, with its references resolved.
-pub struct Arrived<H: Host> {
-    /// Absent while it is piped on an answer.
-    pub target: Option<H::Cap>,
-    pub payload: Payload<H::Cap>,
-    pub receipt: Receipt,
-}
-
-/// Who is waiting for the giver's earlier messages to an object.
-pub enum Recipient<H: Host> {
-    Redemption {
-        link: LinkId,
-        question: u64,
-    },
-    /// The object was passed back to this node.
-    Home(H::Caller),
-}
-
-/// An object that has been passed on, until its recipient has it.
-pub struct Passing<H: Host> {
-    pub cap: H::Cap,
-    pub arrival: Option<Box<Arrival<H::Gate>>>,
-    pub recipient: Recipient<H>,
-    /// It fails then, since the giver can put its messages off for ever.
-    pub expiry: Time,
-}
-
-pub enum Item<H: Host> {
-    Message(Arrived<H>),
-    Barrier(Passing<H>),
-}
-
-pub struct Parked<H: Host> {
-    /// A message's number doubled, plus one. A barrier goes just before the message with its number.
-    pub place: u128,
-    pub after: After,
-    pub item: Item<H>,
 }

@@ -6,6 +6,7 @@ pub mod gates;
 pub mod gifts;
 pub mod lanes;
 pub mod lease;
+pub mod lines;
 pub mod log;
 pub mod names;
 pub mod order;

@@ -8,7 +8,8 @@ use grano_wire::{Frame, Malformed, Pair, PublicKey, Signature, Time};
 use crate::link::log::Log;
 use crate::rules::Rule;
 use crate::session::Parties;
-use crate::slab::{Hasher, Id, Map, Slab};
+use crate::slab::{Hasher, Id, Slab};
+use crate::table::Table;
 
 /// How long an unused name is kept for the next session, and how many are.
 const IDLE_NAME: Duration = Duration::from_secs(30);
@@ -46,8 +47,8 @@ struct OurName {
 
 pub struct Names {
     parties: Slab<Party>,
-    by_key: Map<PublicKey, u32>,
-    theirs: Map<u32, u32>,
+    by_key: Table<PublicKey, u32>,
+    theirs: Table<u32, u32>,
     idle: VecDeque<(Time, Id)>,
     next_name: u32,
     /// Forgotten names, each with the batch that must be acknowledged before it is used again.
@@ -55,11 +56,11 @@ pub struct Names {
 }
 
 impl Names {
-    pub fn new(hasher: Hasher) -> Names {
+    pub fn new(hasher: &Hasher) -> Names {
         Names {
             parties: Slab::default(),
-            by_key: Map::with_hasher(hasher.clone()),
-            theirs: Map::with_hasher(hasher),
+            by_key: Table::new(hasher),
+            theirs: Table::new(hasher),
             idle: VecDeque::new(),
             next_name: 0,
             forgotten: VecDeque::new(),
@@ -89,8 +90,12 @@ impl Names {
 
     /// The party with this key. Unless it is then held or named, [`Self::let_go`] must follow.
     pub fn intern(&mut self, key: PublicKey) -> u32 {
-        let party = || Party { key, uses: 0, theirs: 0, ours: None, vouch: Vouch::Absent, is_listed: false };
-        *self.by_key.entry(key).or_insert_with(|| self.parties.insert(party()).slot)
+        self.find(&key).unwrap_or_else(|| {
+            let party = Party { key, uses: 0, theirs: 0, ours: None, vouch: Vouch::Absent, is_listed: false };
+            let slot = self.parties.insert(party).slot;
+            self.by_key.insert(key, slot);
+            slot
+        })
     }
 
     pub fn hold(&mut self, Parties { local, remote }: Parties) {

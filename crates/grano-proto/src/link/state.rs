@@ -12,8 +12,9 @@ use crate::ids::{Lane, PeerId};
 use crate::link::arrivals::Arrivals;
 use crate::link::gates::Gates;
 use crate::link::gifts::{Spent, Verified};
-use crate::link::lanes::{Backlog, Line, Parked, Queue};
+use crate::link::lanes::{Backlog, Lap, Queue};
 use crate::link::lease::{Lease, Terms};
+use crate::link::lines::Lines;
 use crate::link::log::{Log, Urgency};
 use crate::link::names::Names;
 use crate::link::order::Order;
@@ -26,9 +27,12 @@ use crate::session::exports::Exports;
 use crate::session::imports::Imports;
 use crate::session::questions::{ImportedPromise, Question, Watch};
 use crate::slab::{Hasher, Id, Map};
+use crate::table::Table;
 
 /// How long an ended link stays for the sake of its goodbye.
 const FAREWELL: Duration = Duration::from_secs(1);
+/// About what a break takes until it is acknowledged.
+const BREAK_BYTES: usize = 56;
 const MAX_HINTS: usize = 8;
 const MAX_HINT_BYTES: usize = 120;
 /// With this much output unacknowledged, new messages wait, and so do calls that would add replies.
@@ -108,7 +112,7 @@ pub struct Link<H: Host> {
     pub uploads: Uploads<H>,
 
     pub names: Names,
-    pub sessions: Map<Parties, u32>,
+    pub(crate) sessions: Table<Parties, u32>,
     /// Sessions that may have no rows left.
     pub idle: Deque<u32>,
     pub empty_since: Time,
@@ -121,9 +125,9 @@ pub struct Link<H: Host> {
     /// A chore is doing its upkeep.
     pub is_tidying: bool,
     /// Sessions that we broke, oldest first, until the other side confirms it.
-    pub unconfirmed: Map<Parties, VecDeque<u32>>,
+    pub unconfirmed: Sorted<Parties, VecDeque<u32>>,
     /// The unacknowledged batch that carries the latest Break or Broken between two peers.
-    pub recent_breaks: Map<Parties, u64>,
+    pub(crate) recent_breaks: Table<Parties, u64>,
     pub break_order: Deque<(u64, Parties)>,
 
     pub exports: Exports<H::Packed>,
@@ -148,14 +152,12 @@ pub struct Link<H: Host> {
     pub waiters: usize,
     /// For each session with waiting messages, the lanes that take turns at its credit.
     pub rotations: Sorted<u32, Deque<ObjectId>>,
+    /// Whose turn it is among those, after the link has been congested.
+    pub lap: Lap,
     /// Lanes, or whole sessions, whose host has said that it is behind, and until when.
     pub behind: Map<(u32, Option<ObjectId>), Time>,
 
-    pub parked: Sorted<Line, Deque<Parked<H>>>,
-    /// Lines whose first message waits for a batch, by that batch.
-    pub blocked: SortedSet<(u64, Line)>,
-    /// When the barriers in each line fail, and how many do then.
-    pub barriers: Sorted<(Time, Line), u32>,
+    pub parked: Lines<H>,
     pub backlogs: Sorted<Lane, Backlog>,
     /// Sessions of which half a window may be waiting for the host.
     pub full: SortedSet<u32>,
@@ -171,7 +173,7 @@ pub struct Link<H: Host> {
     pub exempt: Map<Lane, u64>,
 
     /// Import rows that we keep until our certificates for them have expired.
-    pub holds: VecDeque<(Time, u32)>,
+    pub holds: Deque<(Time, u32)>,
     pub arrears: Deque<Arrears>,
     pub spent: Spent,
     pub verified: Verified,
@@ -206,15 +208,15 @@ impl<H: Host> Link<H> {
             last_message: 0,
             next_number: 0,
             uploads: Uploads::default(),
-            names: Names::new(hasher.clone()),
-            sessions: map(hasher),
+            names: Names::new(hasher),
+            sessions: Table::new(hasher),
             idle: Deque::default(),
             ended: SortedSet::default(),
             winding_down: 0,
             lingering: SortedSet::default(),
             is_tidying: false,
-            unconfirmed: map(hasher),
-            recent_breaks: map(hasher),
+            unconfirmed: Sorted::default(),
+            recent_breaks: Table::new(hasher),
             break_order: Deque::default(),
             exports: Exports::new(hasher.clone()),
             imports: Imports::new(hasher.clone()),
@@ -231,10 +233,9 @@ impl<H: Host> Link<H> {
             queues: Sorted::default(),
             waiters: 0,
             rotations: Sorted::default(),
+            lap: Lap::default(),
             behind: map(hasher),
-            parked: Sorted::default(),
-            blocked: SortedSet::default(),
-            barriers: Sorted::default(),
+            parked: Lines::default(),
             backlogs: Sorted::default(),
             full: SortedSet::default(),
             undelivered: 0,
@@ -243,11 +244,11 @@ impl<H: Host> Link<H> {
             unsent_reply_bytes: 0,
             choked: BTreeSet::new(),
             exempt: map(hasher),
-            holds: VecDeque::new(),
+            holds: Deque::default(),
             arrears: Deque::default(),
             spent: Spent::new(hasher.clone()),
             verified: Verified::default(),
-            gates: Gates::new(hasher),
+            gates: Gates::new(),
         }
     }
 
@@ -260,6 +261,11 @@ impl<H: Host> Link<H> {
         self.sessions.len()
             + self.ended.len()
             + self.ending.as_ref().map_or(0, |ending| ending.unmarked.len())
+    }
+
+    /// What the other side's Names and Breaks have made it keep. Neither can be refused.
+    pub fn imposed_bytes(&self) -> usize {
+        self.names.bytes() + self.break_order.len() * BREAK_BYTES
     }
 
     /// Whether no session or gate needs it.

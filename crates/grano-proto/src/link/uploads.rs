@@ -1,9 +1,8 @@
 //! Large messages, which travel in chunks so that others can pass.
 
-use std::collections::VecDeque;
-
 use grano_wire::{Payload, UPLOADS};
 
+use crate::effort::{Sorted, SortedSet};
 use crate::host::Host;
 use crate::ids::Lane;
 use crate::link::lanes::Outgoing;
@@ -44,8 +43,11 @@ pub struct Download {
 }
 
 pub struct Uploads<H: Host> {
-    /// The merely large, and the huge.
-    waiting: [VecDeque<Upload<H>>; 2],
+    /// The merely large, and the huge, by a serial number.
+    waiting: [Sorted<u64, Upload<H>>; 2],
+    /// The same ones, by session.
+    of_sessions: SortedSet<(u32, u64)>,
+    serial: u64,
     sending: [Option<Upload<H>>; UPLOADS],
     last: usize,
     /// The latest batch had no chunk, so the next one gets one.
@@ -55,18 +57,20 @@ pub struct Uploads<H: Host> {
 
 impl<H: Host> Default for Uploads<H> {
     fn default() -> Self {
-        let (waiting, sending, receiving) = Default::default();
-        Uploads { waiting, sending, last: 0, is_due: false, receiving }
+        let (waiting, of_sessions, sending, receiving) = Default::default();
+        Uploads { waiting, of_sessions, serial: 0, sending, last: 0, is_due: false, receiving }
     }
 }
 
 impl<H: Host> Uploads<H> {
     pub fn is_empty(&self) -> bool {
-        self.waiting.iter().all(VecDeque::is_empty) && self.sending.iter().all(Option::is_none)
+        self.of_sessions.is_empty() && self.sending.iter().all(Option::is_none)
     }
 
     pub fn push(&mut self, upload: Upload<H>) {
-        self.waiting[usize::from(upload.payload().bytes.len() > HUGE)].push_back(upload);
+        self.serial += 1;
+        self.of_sessions.insert((upload.lane.session, self.serial));
+        self.waiting[usize::from(upload.payload().bytes.len() > HUGE)].insert(self.serial, upload);
     }
 
     /// The upload whose turn it is, with its index. If it is not finished, [`Self::put_back`] must follow.
@@ -74,9 +78,11 @@ impl<H: Host> Uploads<H> {
         (0..UPLOADS).find_map(|_| {
             self.last = (self.last + 1) % UPLOADS;
             let [large, huge] = &mut self.waiting;
-            let upload = self.sending[self.last].take().or_else(|| match self.last {
-                0 => large.pop_front(),
-                _ => huge.pop_front().or_else(|| large.pop_front()),
+            let upload = self.sending[self.last].take().or_else(|| {
+                let huge = if self.last == 0 { None } else { huge.pop_first() };
+                let (serial, upload) = huge.or_else(|| large.pop_first())?;
+                self.of_sessions.remove(&(upload.lane.session, serial));
+                Some(upload)
             });
             Some((self.last as u8, upload?))
         })
@@ -86,23 +92,15 @@ impl<H: Host> Uploads<H> {
         self.sending[self.last] = Some(upload);
     }
 
-    /// The indexes of the uploads that have begun and that `is_over`.
-    pub fn begun(&self, is_over: impl Fn(&Upload<H>) -> bool) -> Vec<u8> {
-        (0..)
-            .zip(&self.sending)
-            .filter(|(_, slot)| slot.as_ref().is_some_and(&is_over))
-            .map(|(index, _)| index)
-            .collect()
-    }
-
-    pub fn extract(&mut self, is_over: impl Fn(&Upload<H>) -> bool) -> Vec<Upload<H>> {
-        let mut over: Vec<_> =
-            self.sending.iter_mut().filter_map(|slot| slot.take_if(|up| is_over(up))).collect();
-        for queue in &mut self.waiting {
-            let (ended, rest): (VecDeque<_>, _) = queue.drain(..).partition(&is_over);
-            over.extend(ended);
-            *queue = rest;
-        }
-        over
+    /// Takes one of a session's uploads, with its index if it has begun.
+    pub fn take_of(&mut self, session: u32) -> Option<(Option<u8>, Upload<H>)> {
+        let begun = (0..).zip(&mut self.sending).find_map(|(index, slot)| {
+            slot.take_if(|upload| upload.lane.session == session).map(|upload| (Some(index), upload))
+        });
+        begun.or_else(|| {
+            let (_, serial) =
+                self.of_sessions.extract_if((session, 0)..=(session, u64::MAX), |_| true).next()?;
+            self.waiting.iter_mut().find_map(|waiting| waiting.remove(&serial)).map(|upload| (None, upload))
+        })
     }
 }

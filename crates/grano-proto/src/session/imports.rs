@@ -5,7 +5,8 @@ use std::hash::BuildHasher;
 use grano_wire::{ExportId, ObjectId};
 
 use crate::index::Index;
-use crate::slab::{Hasher, Map, Pages};
+use crate::slab::{Hasher, Pages};
+use crate::table::Table;
 
 /// In a row's `handles`: it is in a list of dropped rows.
 const LISTED: u32 = 1 << 31;
@@ -34,7 +35,7 @@ pub struct Imports {
     /// By holder and object, which also answers whether a holder has an object at all.
     index: Index,
     /// Further rows of a holder for the same object, behind other gates. By hash, session and export.
-    twins: Map<(u32, u32, ExportId), u32>,
+    twins: Table<(u32, u32, ExportId), u32>,
     young: Vec<u32>,
     ripe: Vec<u32>,
     hasher: Hasher,
@@ -46,7 +47,7 @@ impl Imports {
             rows: Pages::default(),
             free: Vec::new(),
             index: Index::default(),
-            twins: Map::with_hasher(hasher.clone()),
+            twins: Table::new(&hasher),
             young: Vec::new(),
             ripe: Vec::new(),
             hasher,

@@ -14,7 +14,7 @@ use crate::list::{List, Listed, Place};
 use crate::session::running::Running;
 
 /// The two peers of a session, as rows of its link's table of names.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Parties {
     pub local: u32,
     pub remote: u32,
@@ -58,6 +58,7 @@ pub struct Session<S> {
     pub imports: u32,
     pub answers: u32,
     pub promises: u32,
+    pub crossings: u32,
     /// It is in its link's list of sessions that may be empty.
     pub is_listed: bool,
     /// It has ended, and a chore is dropping its rows.
@@ -104,6 +105,7 @@ impl<S> Session<S> {
             imports: 0,
             answers: 0,
             promises: 0,
+            crossings: 0,
             is_listed: false,
             is_winding_down: false,
             outstanding: 0,
@@ -125,6 +127,7 @@ impl<S> Session<S> {
             Resource::Imports => &mut self.imports,
             Resource::Answers => &mut self.answers,
             Resource::Promises => &mut self.promises,
+            Resource::Crossings => &mut self.crossings,
             _ => return,
         };
         *count = count.strict_add_signed(change);

@@ -7,7 +7,7 @@ use crate::endpoint::Endpoint;
 use crate::errors::{cancelled, withdrawn};
 use crate::host::Host;
 use crate::ids::{Lane, SessionId};
-use crate::link::lanes::Line;
+use crate::link::lines::Line;
 use crate::link::log::Urgency;
 use crate::link::uploads::{Large, Upload};
 use crate::rules::mark;

@@ -15,7 +15,7 @@ impl Slice {
         Slice(Slice::ROWS)
     }
 
-    fn take(&mut self, amount: usize) -> Result<(), Unfinished> {
+    pub fn take(&mut self, amount: usize) -> Result<(), Unfinished> {
         self.0 = self.0.checked_sub(amount).ok_or(Unfinished)?;
         Ok(())
     }
@@ -49,6 +49,9 @@ impl<H: Host> Endpoint<H> {
             let outcome = match &chore {
                 Chore::RemovePeer(peer) => self.break_sessions_of(*peer, slice),
                 Chore::WindDown(session) => self.wind_down(*session, slice),
+                Chore::Advance(link, line) => self.go_on_advancing(*link, *line, slice),
+                Chore::Unblock(link, arrived) => self.unblock_lines(*link, *arrived, slice),
+                Chore::Pump(link) => self.pump_link(*link, slice),
                 Chore::Tidy(link) => self.go_on_tidying(*link, slice),
                 Chore::Sweep(link) => self.sweep(*link),
                 Chore::PassOnGone(link, export, error) => self.pass_on_gone(*link, *export, error, slice),

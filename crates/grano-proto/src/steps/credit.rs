@@ -10,14 +10,15 @@ use grano_wire::{Error, Frame, ObjectId, Payload, Result};
 
 use crate::accounts::Resource;
 use crate::config::{JAM_DEPTH, TICK, WINDOW};
-use crate::endpoint::Endpoint;
+use crate::endpoint::{Chore, Endpoint};
 use crate::host::{Described, Host, Message, Receipt};
-use crate::ids::{Import, Lane};
-use crate::link::lanes::{Outgoing, Queue, Waiter};
+use crate::ids::{Import, Lane, LinkId};
+use crate::link::lanes::{Lap, Outgoing, Queue, Waiter};
 use crate::link::log::Urgency;
 use crate::link::uploads::{Large, Upload};
 use crate::rules::{Rule, mark};
 use crate::session::Parties;
+use crate::steps::chores::{Slice, Unfinished};
 
 /// A longer body travels in chunks.
 pub(crate) const INLINE_BYTES: usize = 32 << 10;
@@ -212,6 +213,29 @@ impl<H: Host> Endpoint<H> {
                 self.start(l, lane, waiter);
             }
             self.review(lane);
+        }
+    }
+
+    /// Gives a turn to each session that waited for the link.
+    pub(crate) fn end_congestion(&mut self, l: u32) {
+        let link = self.link_id(l);
+        let has_chore = std::mem::replace(&mut self.links[l].lap.left, Lap::WHOLE) > 0;
+        if !has_chore && self.pump_link(link, &mut Slice::new()).is_err() {
+            self.add_chore(Chore::Pump(link));
+        }
+    }
+
+    pub(crate) fn pump_link(&mut self, id: LinkId, slice: &mut Slice) -> Result<(), Unfinished> {
+        let Some(l) = self.links.find(id.0) else { return Ok(()) };
+        loop {
+            let link = &mut self.links[l];
+            let (is_congested, waiters) = (link.is_congested(), link.waiters);
+            let next = link.rotations.range(link.lap.next..).chain(link.rotations.iter()).next();
+            let Some(s) = link.lap.go_to(next.map(|(&s, _)| s).filter(|_| !is_congested)) else {
+                return Ok(());
+            };
+            self.pump(s);
+            slice.take(1 + waiters.saturating_sub(self.links[l].waiters))?;
         }
     }
 

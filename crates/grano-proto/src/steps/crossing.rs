@@ -19,10 +19,17 @@ fn some_hints(hints: &str) -> &str {
 }
 
 impl<H: Host> Endpoint<H> {
-    /// What asks the host on link `l` for `change`, with its gates written into `run`.
+    /// Whether the local peer of session `s` may name this many more gates in it.
+    pub(crate) fn admit_crossings(&self, s: u32, count: usize) -> Result<()> {
+        let session = &self.sessions[s];
+        let named = Resource::Crossings.bytes(session.crossings as usize);
+        self.accounts.admit_many(session.peer, Resource::Crossings, count, named)
+    }
+
+    /// What asks the remote peer of session `s` for `change`, with its gates written into `run`.
     pub(crate) fn write_crossing<'a>(
         &mut self,
-        l: u32,
+        s: u32,
         change: Option<&Change<H::Gate>>,
         run: &'a mut Vec<u8>,
     ) -> Crossing<'a> {
@@ -31,6 +38,7 @@ impl<H: Host> Endpoint<H> {
             Some(Change::Back) => return Crossing::Back,
             Some(Change::Out(outward)) => outward,
         };
+        let l = self.sessions[s].link;
         let lifetime = self.links[l].terms.map_or(self.config.cert_ttl, |terms| terms.cert_ttl);
         let until = self.host.now() + lifetime + drift(lifetime);
         for (name, gate) in gates {
@@ -40,7 +48,8 @@ impl<H: Host> Endpoint<H> {
                 run,
             );
             if Rule::KeepNamedGates.holds() {
-                self.links[l].gates.kept.push_back((until, gate.clone()));
+                self.links[l].gates.kept.push_back((until, gate.clone(), s));
+                self.add_row(s, Resource::Crossings);
             }
         }
         Crossing::Out { gates: run[..].into(), note: *note, is_echo: *is_echo }

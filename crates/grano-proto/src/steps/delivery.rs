@@ -11,11 +11,11 @@ use grano_wire::{
 };
 
 use crate::accounts::Resource;
-use crate::endpoint::Endpoint;
+use crate::endpoint::{Chore, Endpoint};
 use crate::errors::{cancelled, too_late};
 use crate::host::{Host, Incoming, Receipt};
-use crate::ids::Lane;
-use crate::link::lanes::{Arrived, Item, Line, Parked, Passing};
+use crate::ids::{Lane, LinkId};
+use crate::link::lines::{Arrived, Item, Line, Passing, Spot};
 use crate::link::log::Urgency;
 use crate::link::uploads::Download;
 use crate::rules::{Rule, mark};
@@ -321,21 +321,22 @@ impl<H: Host> Endpoint<H> {
 }
 
 /// Order.
+///
+/// An object's line may go on later than it could, so a long one does so in slices. An answer's line may not,
+/// since a Finish or a message to the result may be next. A sender pipes at most half a window.
 impl<H: Host> Endpoint<H> {
     #[inline]
-    fn line_up(&mut self, l: u32, line: Line, after: After, mut message: Arrived<H>) {
+    pub(crate) fn line_up(&mut self, l: u32, line: Line, after: After, mut message: Arrived<H>) {
         let link = &self.links[l];
         if let Line::Object(lane) = line {
-            let is_first = link.parked.is_empty() || !link.parked.contains_key(&line);
-            if is_first && link.arrivals.has_passed(after) {
+            if link.parked.first(line).is_none() && link.arrivals.has_passed(after) {
                 return self.deliver(lane.session, message);
             }
             mark("a message was parked");
             self.set_aside(&mut message.receipt);
         }
-        let place = u128::from(message.receipt.number) * 2 + 1;
         message.receipt.was_parked = true;
-        self.park(l, line, Parked { place, after, item: Item::Message(message) });
+        self.park(l, line, message.receipt.number, after, Item::Message(message));
     }
 
     #[inline]
@@ -346,11 +347,8 @@ impl<H: Host> Endpoint<H> {
         self.host.deliver(&self.sessions[s].shared, Incoming { target, payload, receipt });
     }
 
-    fn park(&mut self, l: u32, line: Line, parked: Parked<H>) {
-        let queue = self.links[l].parked.entry(line).or_default();
-        let place = queue.partition_point(|other| other.place <= parked.place);
-        queue.insert(place, parked);
-        if place == 0 {
+    fn park(&mut self, l: u32, line: Line, number: u64, after: After, item: Item<H>) {
+        if self.links[l].parked.insert(line, number, after, item) {
             self.lines.push_back((self.link_id(l), line));
         }
     }
@@ -359,9 +357,8 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn pass_barrier(&mut self, lane: Lane, barrier: Barrier) -> Result<bool> {
         let session = &self.sessions[lane.session];
         let link = &self.links[session.link];
-        let first = link.parked.get(&Line::Object(lane)).and_then(|queue| queue.front());
-        if link.arrivals.has_passed(barrier.after)
-            && first.is_none_or(|first| first.place / 2 >= barrier.number.into())
+        let first = link.parked.first(Line::Object(lane));
+        if link.arrivals.has_passed(barrier.after) && first.is_none_or(|(it, _)| it.number >= barrier.number)
         {
             self.exempt(lane, barrier.number);
             Ok(true)
@@ -375,22 +372,47 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn await_barrier(&mut self, lane: Lane, barrier: Barrier, passing: Passing<H>) {
         mark("a recipient waited at a barrier");
         self.add_row(lane.session, Resource::Promises);
-        let deadline = (passing.expiry, Line::Object(lane));
-        *self.links[self.sessions[lane.session].link].barriers.entry(deadline).or_default() += 1;
-        let (place, item) = (u128::from(barrier.number) * 2, Item::Barrier(passing));
-        self.park(
-            self.sessions[lane.session].link,
-            Line::Object(lane),
-            Parked { place, after: barrier.after, item },
-        );
+        let l = self.sessions[lane.session].link;
+        self.park(l, Line::Object(lane), barrier.number, barrier.after, Item::Barrier(passing));
     }
 
     /// Moves on every line that may be able to. It works from a list, since one line can set off a long chain.
     #[inline]
     pub(crate) fn settle(&mut self) {
+        let slice = &mut Slice::new();
         while let Some((link, line)) = self.lines.pop_front() {
             if let Some(l) = self.links.find(link.0) {
-                while self.advance(l, line).is_some() {}
+                self.advance_or_put_off(l, line, slice);
+            }
+        }
+    }
+
+    fn advance_or_put_off(&mut self, l: u32, line: Line, slice: &mut Slice) {
+        if !self.links[l].parked.in_chores.contains(&line) && self.advance_line(l, line, slice).is_err() {
+            self.links[l].parked.in_chores.insert(line);
+            self.add_chore(Chore::Advance(self.link_id(l), line));
+        }
+    }
+
+    pub(crate) fn go_on_advancing(
+        &mut self,
+        link: LinkId,
+        line: Line,
+        slice: &mut Slice,
+    ) -> Result<(), Unfinished> {
+        let Some(l) = self.links.find(link.0) else { return Ok(()) };
+        self.advance_line(l, line, slice)?;
+        self.links[l].parked.in_chores.remove(&line);
+        Ok(())
+    }
+
+    fn advance_line(&mut self, l: u32, line: Line, slice: &mut Slice) -> Result<(), Unfinished> {
+        loop {
+            if matches!(line, Line::Object(_)) {
+                slice.row()?;
+            }
+            if self.advance(l, line).is_none() {
+                return Ok(());
             }
         }
     }
@@ -398,28 +420,39 @@ impl<H: Host> Endpoint<H> {
     /// Moves on the lines that wait for batches which have been taken in, or for the one that has `arrived`.
     #[inline]
     pub(crate) fn unblock(&mut self, l: u32, arrived: u64) {
-        if self.links[l].blocked.is_empty() {
-            return;
+        if self.links[l].parked.has_blocked() {
+            let link = self.link_id(l);
+            if self.unblock_lines(link, arrived, &mut Slice::new()).is_err() {
+                self.add_chore(Chore::Unblock(link, arrived));
+            }
+            self.settle();
         }
-        let (id, link) = (self.link_id(l), &mut self.links[l]);
-        let from = |batch| (batch, Line::Answer { session: 0, question: 0 });
-        let (through, mut lines) = (link.arrivals.through, Vec::new());
-        for batches in [from(0)..from(through + 1), from(arrived)..from(arrived.saturating_add(1))] {
-            lines.extend(link.blocked.extract_if(batches, |_| true).map(|(_, line)| (id, line)));
+    }
+
+    pub(crate) fn unblock_lines(
+        &mut self,
+        link: LinkId,
+        arrived: u64,
+        slice: &mut Slice,
+    ) -> Result<(), Unfinished> {
+        let Some(l) = self.links.find(link.0) else { return Ok(()) };
+        loop {
+            let link = &mut self.links[l];
+            let Some(line) = link.parked.unblock(&link.arrivals, arrived) else { return Ok(()) };
+            self.advance_or_put_off(l, line, slice);
+            if matches!(line, Line::Object(_)) {
+                slice.row()?;
+            }
         }
-        lines.sort_unstable();
-        self.lines.extend(lines);
-        self.settle();
     }
 
     /// Takes the first item out of a line, unless it must go on waiting.
     fn advance(&mut self, l: u32, line: Line) -> Option<()> {
         let s = line.session();
         let link = &mut self.links[l];
-        let queue = link.parked.get_mut(&line).filter(|_| self.sessions[s].is_live())?;
-        let first = queue.front().expect("no line is empty");
-        if !link.arrivals.has_passed(first.after) {
-            link.blocked.insert((first.after.batch(), line));
+        let (spot, after) = link.parked.first(line).filter(|_| self.sessions[s].is_live())?;
+        if !link.arrivals.has_passed(after) {
+            link.parked.block(line, after);
             return None;
         }
         let mut adopted = None;
@@ -430,11 +463,7 @@ impl<H: Host> Endpoint<H> {
                 None => None,
             };
         }
-        let Parked { place, item, .. } = queue.pop_front().expect("no line is empty");
-        if queue.is_empty() {
-            link.parked.remove(&line);
-        }
-        match (line, item, adopted) {
+        match (line, link.parked.remove(spot), adopted) {
             (Line::Object(_), Item::Message(message), _) => self.deliver(s, message),
             (_, Item::Message(mut message), Some((cap, object))) => {
                 (message.target, message.receipt.object) = (Some(cap), object);
@@ -447,10 +476,10 @@ impl<H: Host> Endpoint<H> {
                 }
                 self.consume(receipt);
             }
-            (_, Item::Barrier(Passing { cap, arrival, recipient, expiry }), _) => {
+            (_, Item::Barrier(Passing { cap, arrival, recipient, .. }), _) => {
                 let object = H::object_id(&cap).expect("a barrier is for an object");
-                self.exempt(Lane { session: s, object }, (place / 2) as u64);
-                self.remove_barrier(line, expiry);
+                self.exempt(Lane { session: s, object }, spot.number);
+                self.remove_row(s, Resource::Promises);
                 let result = self.cross(cap, arrival);
                 self.give(recipient, result);
             }
@@ -458,39 +487,21 @@ impl<H: Host> Endpoint<H> {
         Some(())
     }
 
-    fn remove_barrier(&mut self, line: Line, expiry: Time) {
-        let barriers = &mut self.links[self.sessions[line.session()].link].barriers;
-        let count = barriers.get_mut(&(expiry, line)).expect("barriers are counted");
-        *count -= 1;
-        if *count == 0 {
-            barriers.remove(&(expiry, line));
-        }
-        self.remove_row(line.session(), Resource::Promises);
-    }
-
     /// Fails the barriers that have waited too long.
     pub(crate) fn expire_barriers(&mut self, l: u32, now: Time, slice: &mut Slice) -> Result<(), Unfinished> {
-        let has_expired = |parked: &Parked<H>| matches!(&parked.item, Item::Barrier(it) if now >= it.expiry);
-        while let Some((&(_, line), _)) =
-            self.links[l].barriers.first_key_value().filter(|(key, _)| key.0 <= now)
-        {
+        while let Some(spot) = self.links[l].parked.expired_barrier(now) {
             slice.waiter()?;
-            let queue = self.links[l].parked.remove(&line).expect("a barrier is in its line");
-            let (over, rest): (Vec<_>, Vec<_>) = queue.into_iter().partition(has_expired);
-            if !rest.is_empty() {
-                self.links[l].parked.entry(line).or_default().extend(rest);
-                self.lines.push_back((self.link_id(l), line));
-            }
-            over.into_iter().for_each(|parked| self.abandon_parked(line, parked));
+            self.abandon_parked(l, spot);
+            self.lines.push_back((self.link_id(l), spot.line));
         }
         Ok(())
     }
 
-    pub(crate) fn abandon_parked(&mut self, line: Line, parked: Parked<H>) {
-        match parked.item {
+    pub(crate) fn abandon_parked(&mut self, l: u32, spot: Spot) {
+        match self.links[l].parked.remove(spot) {
             Item::Message(message) => self.consume(message.receipt),
             Item::Barrier(passing) => {
-                self.remove_barrier(line, passing.expiry);
+                self.remove_row(spot.line.session(), Resource::Promises);
                 self.give(passing.recipient, Err(barrier_failed()));
             }
         }

@@ -12,9 +12,10 @@ use crate::config::drift;
 use crate::endpoint::Endpoint;
 use crate::host::Host;
 use crate::ids::HoldId;
-use crate::link::gates::Hold;
+use crate::link::gates::{Gates, Hold};
 use crate::link::log::Urgency;
 use crate::rules::{Rule, mark};
+use crate::steps::chores::{Slice, Unfinished};
 
 const CLOSES_PER_BATCH: usize = 1024;
 
@@ -29,16 +30,30 @@ impl<H: Host> Endpoint<H> {
         self.links[l].terms.map(|terms| terms.lease.min(self.config.lease))
     }
 
-    /// Ends the terms, loans and keepings that have run out.
-    pub(crate) fn expire_gates(&mut self, l: u32, now: Time) {
-        let gates = &mut self.links[l].gates;
-        for kept in [&mut gates.kept, &mut gates.named] {
-            while kept.pop_front_if(|(until, _)| *until <= now).is_some() {}
+    /// Ends the loans and keepings that have run out.
+    pub(crate) fn expire_gates(&mut self, l: u32, now: Time, slice: &mut Slice) -> Result<(), Unfinished> {
+        let Gates { loans, named, .. } = &mut self.links[l].gates;
+        while loans.all_end <= now && !loans.rows.is_empty() {
+            slice.waiter()?;
+            loans.rows.pop_first();
         }
-        while let Some((_, hold)) = gates.loans.closing.pop_front_if(|(until, _)| *until <= now) {
-            gates.loans.rows.remove(&hold);
+        while let Some(&(_, hold)) = loans.closing.front().filter(|(until, _)| *until <= now) {
+            slice.row()?;
+            loans.closing.pop_front();
+            loans.rows.remove(&hold);
         }
-        if gates.holds.term.as_ref().is_some_and(|term| H::has_lapsed(term, now)) {
+        while named.pop_front_if(|(until, _)| *until <= now).is_some() {
+            slice.row()?;
+        }
+        while let Some((.., s)) = self.links[l].gates.kept.pop_front_if(|(until, ..)| *until <= now) {
+            self.remove_row(s, Resource::Crossings);
+            slice.row()?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn check_term(&mut self, l: u32, now: Time) {
+        if self.links[l].gates.holds.term.as_ref().is_some_and(|term| H::has_lapsed(term, now)) {
             mark("held gates lapsed");
             self.end_term(l);
         }
@@ -47,12 +62,7 @@ impl<H: Host> Endpoint<H> {
     /// For a link that has ended, and so renews nothing more in either direction.
     pub(crate) fn sever_gates(&mut self, l: u32) {
         self.end_term(l);
-        let until = self.loans_end(l);
-        let loans = &mut self.links[l].gates.loans;
-        loans.unwritten.clear();
-        let mut holds: Vec<_> = loans.rows.keys().copied().collect();
-        holds.sort_unstable();
-        loans.closing.extend(holds.into_iter().map(|hold| (until, hold)));
+        self.links[l].gates.loans.all_end = self.loans_end(l);
     }
 }
 
@@ -81,7 +91,7 @@ impl<H: Host> Endpoint<H> {
     fn hold_gate(&mut self, l: u32, name: GateName) -> H::Gate {
         mark("a gate was held");
         let now = self.host.now();
-        self.expire_gates(l, now);
+        self.check_term(l, now);
         if self.links[l].gates.holds.term.is_none() {
             self.links[l].gates.holds.term = Some(self.host.begin_term());
             self.renew_holds(l, now);

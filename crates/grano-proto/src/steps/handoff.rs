@@ -12,7 +12,8 @@ use crate::errors::absent;
 use crate::gatekeeper::{Arrival, Change};
 use crate::host::{Host, Promised};
 use crate::ids::{Import, Lane, PeerId};
-use crate::link::lanes::{HandOver, Passing, Recipient, Waiter};
+use crate::link::lanes::{HandOver, Waiter};
+use crate::link::lines::{Passing, Recipient};
 use crate::link::log::Urgency;
 use crate::redeeming::{GiftRefusal, GiftRequest};
 use crate::rules::{Rule, mark};
@@ -109,7 +110,11 @@ impl<H: Host> Endpoint<H> {
         let (identity, host) = (Identity { node: link.remote, object: import.object }, giver.parties.remote);
         let admitted = self.accounts.admit(giver.peer, Resource::Certificates, 0);
         let (l, host) = (giver.link, *link.names.key(host));
-        let s = match admitted.and_then(|()| self.session_with(l, to, host)) {
+        let s = admitted.and_then(|()| self.session_with(l, to, host)).and_then(|s| match &change {
+            Some(Change::Out(outward)) => self.admit_crossings(s, outward.gates.len()).map(|()| s),
+            _ => Ok(s),
+        });
+        let s = match s {
             Ok(s) => s,
             Err(error) => return Ok(H::broken(error)),
         };
@@ -133,7 +138,7 @@ impl<H: Host> Endpoint<H> {
         let (session, mut gates) = (&self.sessions[s], Vec::new());
         let (l, failure) = (session.link, session.failure().cloned());
         let recipient = *self.links[l].names.key(session.parties.local);
-        let crossing = self.write_crossing(l, change.as_ref(), &mut gates);
+        let crossing = self.write_crossing(s, change.as_ref(), &mut gates);
         match failure.map_or_else(|| self.certify(import, recipient, crossing), Err) {
             Err(error) => {
                 self.host.complete(resolver, Err(error), None);

@@ -130,8 +130,7 @@ impl<H: Host> Endpoint<H> {
         }
         if was_congested && !self.links[l].is_congested() {
             self.resume_choked(l);
-            let sessions: Vec<_> = self.links[l].rotations.keys().copied().collect();
-            sessions.into_iter().for_each(|s| self.pump(s));
+            self.end_congestion(l);
         }
         self.go_on_leaving(l);
         self.charge_link(l);

@@ -60,10 +60,13 @@ impl<H: Host> Endpoint<H> {
             let (cap, host, path) = match self.host.describe(cap, &session.shared) {
                 Described::Object { cap, host, path, .. } => (cap, host, path),
                 Described::Promise { cap, path, .. } => (cap, session.peer, path),
-                Described::Import(import, _) => {
-                    let giver = self.live_session(import.session).map(|giver| &self.sessions[giver]);
-                    if let Some(giver) = giver.filter(|giver| giver.link != session.link) {
-                        self.accounts.admit(giver.peer, Resource::Certificates, 0)?;
+                Described::Import(import, outward) => {
+                    let Some(giver) = self.live_session(import.session) else { continue };
+                    if self.sessions[giver].link != session.link {
+                        self.accounts.admit(self.sessions[giver].peer, Resource::Certificates, 0)?;
+                    }
+                    if let Some(outward) = outward {
+                        self.admit_crossings(giver, outward.gates.len() * payload.caps.len())?;
                     }
                     continue;
                 }
@@ -166,7 +169,7 @@ impl<H: Host> Endpoint<H> {
             return Ok(());
         }
         let (mut gates, note) = (Vec::new(), self.note_after(import, change.as_ref()));
-        let crossing = self.write_crossing(host_link, change.as_ref(), &mut gates);
+        let crossing = self.write_crossing(lane.session, change.as_ref(), &mut gates);
         if host_link == l {
             let barrier = self.barrier(lane);
             let (after, is_ordered) = self.links[l].log.follow(barrier.after);

@@ -9,14 +9,14 @@ use crate::accounts::Resource;
 use crate::endpoint::{Chore, Endpoint};
 use crate::host::Host;
 use crate::ids::{Lane, LinkId, PeerId, SessionId};
-use crate::link::lanes::{Line, Waiter};
+use crate::link::lanes::Waiter;
 use crate::link::log::Urgency;
 use crate::link::state::Ending;
 use crate::list::Listed;
 use crate::rules::{Rule, mark};
 use crate::session::{Parties, State};
-use crate::slab::Map;
 use crate::steps::chores::{Slice, Unfinished};
+use crate::table::Table;
 
 /// A sweep looks at all of a link's exports, so sessions that end within this many nanoseconds share one.
 const SWEEP_STEP: u64 = 250_000_000;
@@ -112,8 +112,11 @@ impl<H: Host> Endpoint<H> {
         let batch = self.write_about(l, parties, Some(Urgency::Normal), frame).batch();
         let link = &mut self.links[l];
         link.wants_prompt = true;
-        link.break_order.push_back((batch, parties));
-        if link.recent_breaks.insert(parties, batch).is_none() {
+        let before = link.recent_breaks.insert(parties, batch);
+        if before != Some(batch) {
+            link.break_order.push_back((batch, parties));
+        }
+        if before.is_none() {
             link.names.hold(parties);
         }
     }
@@ -178,16 +181,10 @@ impl<H: Host> Endpoint<H> {
             slice.waiter()?;
             self.close_answer(l, question, Some(&gone));
         }
-        for lines in Line::of(s) {
-            while let Some((&line, queue)) = self.links[l].parked.range_mut(lines.clone()).next() {
-                slice.row()?;
-                // From the back, so that no barrier comes to the front without the messages before it.
-                let parked = queue.pop_back().expect("no line is empty");
-                if queue.is_empty() {
-                    self.links[l].parked.remove(&line);
-                }
-                self.abandon_parked(line, parked);
-            }
+        // From the back, so that no barrier comes to the front without the messages before it.
+        while let Some(spot) = self.links[l].parked.last_of(s) {
+            slice.row()?;
+            self.abandon_parked(l, spot);
         }
         while let Some((&lane, _)) = self.links[l].backlogs.range_mut(Lane::of(s)).next() {
             slice.row()?;
@@ -197,9 +194,9 @@ impl<H: Host> Endpoint<H> {
     }
 
     fn drop_outgoing(&mut self, l: u32, s: u32, slice: &mut Slice) -> Result<(), Unfinished> {
-        if self.sessions[s].uploads > 0 {
+        while self.sessions[s].uploads > 0 {
             slice.waiter()?;
-            self.drop_ended_uploads(l);
+            self.drop_upload(l, s);
         }
         self.links[l].rotations.remove(&s);
         while let Some((&lane, queue)) = self.links[l].queues.range_mut(Lane::of(s)).next() {
@@ -273,14 +270,14 @@ impl<H: Host> Endpoint<H> {
         tracing::info!(node = ?link.remote, why, "a link has ended");
         let fence =
             link.terms.filter(|_| Rule::Fence.holds()).map_or(Time(0), |it| link.lease.fence(it.lease));
-        let sessions = std::mem::replace(&mut link.sessions, Map::with_hasher(self.hasher.clone()));
-        let (error, unmarked) = (Error::not_delivered(why), Box::new(sessions.into_iter()));
+        let sessions = std::mem::replace(&mut link.sessions, Table::new(&self.hasher));
+        let (error, unmarked) = (Error::not_delivered(why), Box::new(sessions.into_rows()));
         link.ending = Some(Ending { error, fence, reported: None, unmarked, unreported: None });
         link.log.discard();
         self.current.remove(&link.remote);
         self.totals.links_broken += 1;
-        self.tidy(l);
         self.sever_gates(l);
+        self.tidy(l);
         self.links[l].urgency = Some(Urgency::Urgent);
         self.announce(l);
         if fence <= self.host.now() {
@@ -291,8 +288,9 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn on_goodbye(&mut self, l: u32, reason: &str) {
         mark("a goodbye ended a link");
         self.sever(l, &format!("the other node ended the link: {reason}"));
-        self.links[l].gates.loans.rows.clear();
+        self.links[l].gates.loans.all_end = Time(0);
         self.report_link(l);
+        self.tidy(l);
     }
 
     pub(crate) fn report_link(&mut self, l: u32) {
@@ -300,7 +298,7 @@ impl<H: Host> Endpoint<H> {
         if let Some(Ending { reported: reported @ None, unreported, .. }) = &mut link.ending {
             (*reported, *unreported) = (Some(self.host.now()), Some(0));
             if self.host.now() >= link.gates.loans.first_term_ends {
-                link.gates.loans.rows.clear();
+                link.gates.loans.all_end = Time(0);
             }
             self.tidy(l);
             self.announce(l);
@@ -339,6 +337,7 @@ impl<H: Host> Endpoint<H> {
             self.accounts.sub(session.peer, Resource::Exports, session.exports as usize);
             self.accounts.sub(session.peer, Resource::Imports, session.imports as usize);
             self.accounts.sub(session.peer, Resource::Promises, session.promises as usize);
+            self.accounts.sub(session.peer, Resource::Crossings, session.crossings as usize);
             self.accounts.sub(session.peer, Resource::Sessions, 1);
         }
         self.end_sponsorship(l);

@@ -147,9 +147,10 @@ impl<H: Host> Endpoint<H> {
     fn write_chunk(&mut self, l: u32, most: usize) {
         let link = &mut self.links[l];
         let Some((index, mut upload)) = link.uploads.next() else { return };
-        if !self.sessions[upload.lane.session].is_live() {
+        let s = upload.lane.session;
+        if !self.sessions[s].is_live() {
             link.uploads.put_back(upload);
-            return self.drop_ended_uploads(l);
+            return self.drop_upload(l, s);
         }
         let (bytes, sent) = (&upload.payload().bytes, upload.sent);
         let end = bytes.len().min(sent + most);
@@ -176,15 +177,14 @@ impl<H: Host> Endpoint<H> {
         self.go_on_leaving(l);
     }
 
-    pub(crate) fn drop_ended_uploads(&mut self, l: u32) {
-        let (uploads, has_ended) =
-            (&mut self.links[l].uploads, |it: &Upload<H>| !self.sessions[it.lane.session].is_live());
-        let (begun, ended) = (uploads.begun(has_ended), uploads.extract(has_ended));
-        for upload in begun {
+    /// Drops one upload of a session that has ended.
+    pub(crate) fn drop_upload(&mut self, l: u32, s: u32) {
+        let (index, upload) = self.links[l].uploads.take_of(s).expect("a session's uploads are counted");
+        if let Some(upload) = index {
             // The other side would otherwise keep the part that it has.
             self.write(l, &Frame::Chunk { upload, first: true, bytes: Default::default() }, true, None);
         }
-        ended.into_iter().for_each(|upload| self.end_upload(upload));
+        self.end_upload(upload);
     }
 
     fn end_upload(&mut self, Upload { lane, large, .. }: Upload<H>) {

@@ -46,7 +46,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     fn expire(&mut self, l: u32, now: Time) {
-        self.expire_gates(l, now);
+        self.check_term(l, now);
         let (id, link) = (self.link_id(l), &mut self.links[l]);
         link.spent.expire(now);
         if link.sweep.is_none() && link.lingering.first().is_some_and(|&until| until <= now) {
@@ -93,6 +93,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     fn tidy_slice(&mut self, l: u32, slice: &mut Slice) -> Result<(), Unfinished> {
+        self.expire_gates(l, self.last_tick, slice)?;
         let (now, link) = (self.last_tick, &self.links[l]);
         if !link.is_open() {
             let holds_end = if link.is_fenced() { Time::NEVER } else { now };
@@ -188,7 +189,7 @@ impl<H: Host> Endpoint<H> {
     /// Brings a link's own account up to date.
     pub(crate) fn count_link(&mut self, l: u32) {
         let link = &mut self.links[l];
-        let now = (link.names.bytes() + link.spent.bytes() + link.gates.bytes(), link.log.backlog);
+        let now = (link.imposed_bytes() + link.spent.bytes() + link.gates.bytes(), link.log.backlog);
         let (account, before) = (link.account, std::mem::replace(&mut link.charged, now));
         for (resource, now, before) in
             [(Resource::LinkRows, now.0, before.0), (Resource::LinkBytes, now.1, before.1)]
@@ -203,8 +204,8 @@ impl<H: Host> Endpoint<H> {
         self.count_link(l);
         let link = &self.links[l];
         let is_over = |resource| self.accounts.admit(link.account, resource, 0).is_err();
-        if link.names.bytes() > MODEST_ROWS && is_over(Resource::LinkRows) {
-            self.sever(l, "the other node has named too many peers");
+        if link.imposed_bytes() > MODEST_ROWS && is_over(Resource::LinkRows) {
+            self.sever(l, "the other node has named too many peers or sessions");
         } else if link.log.backlog > MODEST_OUTPUT && is_over(Resource::LinkBytes) {
             self.sever(l, "the other node is not reading");
         }
