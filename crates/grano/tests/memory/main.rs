@@ -1,5 +1,6 @@
 //! What others can make a node allocate is bounded. These tests count the whole process's heap.
 
+mod budget;
 mod charges;
 mod heap;
 mod large_values;

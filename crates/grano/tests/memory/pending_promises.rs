@@ -26,6 +26,11 @@ async fn pass(sink: &Ref<Sink>, promise: &Promise<Sink>, thousands: usize) -> Re
     Ok(())
 }
 
+async fn assert_released(before: isize) {
+    let kept_mib = || (heap::used() - before) >> 20;
+    assert!(eventually(secs(20), || kept_mib() < 12).await, "{} MiB were still held after 20 s", kept_mib());
+}
+
 // A user with a quota of 10,000 exports passes one pending promise 300,000 times to a method that drops it.
 // Either the quota stops that, or the memory is given back within 20 s.
 #[test]
@@ -41,12 +46,28 @@ fn dropped_copies_are_released_or_limited() {
         pass(&sink, &promise, 1).await?;
         let before = heap::used();
         pass(&sink, &promise, 300).await?;
-        let kept_mib = || (heap::used() - before) >> 20;
-        assert!(
-            eventually(secs(20), || kept_mib() < 12).await,
-            "{} MiB were still held after 20 s",
-            kept_mib()
-        );
+        assert_released(before).await;
+        Ok(())
+    });
+}
+
+// The same 200,000 times between two tenants of one node, where no quota applies.
+#[test]
+fn dropped_copies_within_a_node_are_released() {
+    let _turn = TURN.lock();
+    case(async {
+        let (node, alice) = site().await?;
+        let sink = offer(&node.transient_peer(), Sink, &alice).await?;
+        let (promise, _resolver) = Promise::<Sink>::pending();
+        let pass_as_alice = |thousands| {
+            let (sink, promise) = (sink.clone(), promise.clone());
+            alice.spawn(async move { pass(&sink, &promise, thousands).await })
+        };
+
+        pass_as_alice(1).await??;
+        let before = heap::used();
+        pass_as_alice(200).await??;
+        assert_released(before).await;
         Ok(())
     });
 }
