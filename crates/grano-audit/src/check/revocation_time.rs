@@ -1,11 +1,8 @@
 //! The promises about how long a revocation takes.
 
 use super::history::{History, Outage, Revocation};
-use super::{Rule, SLACK, Verdict, seconds};
-use crate::record::{Id, SECOND, Time};
-
-/// How long a home that has lost its ledger's lease may go on renewing its gates.
-const LONGEST_LAPSE: Time = 8 * SECOND;
+use super::{LONGEST_LAPSE, Rule, SLACK, Verdict, seconds};
+use crate::record::{Id, Time};
 
 pub fn check(history: &History, verdict: &mut Verdict) {
     let mut quiet = Vec::new();

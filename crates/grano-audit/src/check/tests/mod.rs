@@ -118,6 +118,12 @@ impl Story {
         self.add(Event::Freed { object: OBJECT })
     }
 
+    /// Makes the gate a grant.
+    fn mint(&mut self) -> &mut Self {
+        let authority = self.authority.clone();
+        self.add(Event::Minted { authority, ticket: String::new() }).audit(Ok(Vec::new()))
+    }
+
     fn revoke(&mut self) -> &mut Self {
         self.add(Event::Closing { gate: GATE }).add(Event::Closed { gate: GATE })
     }

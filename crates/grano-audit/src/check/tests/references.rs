@@ -285,15 +285,11 @@ fn a_certificate_that_its_recipient_cannot_redeem() {
     fn without_a_keeper(story: &mut Story) -> &mut Story {
         refuse(story.storm(Process { node: 2, life: 0 }, Fault::Kill), CLIENT)
     }
-    fn mint(story: &mut Story) -> &mut Story {
-        let authority = story.authority.clone();
-        story.add(Event::Minted { authority, ticket: String::new() }).audit(Ok(Vec::new()))
-    }
-    live(Rule::NeedlessFailure, |s| without_a_keeper(mint(s)), without_a_keeper);
+    live(Rule::NeedlessFailure, |s| without_a_keeper(s.mint()), without_a_keeper);
     live(
         Rule::NeedlessFailure,
-        |s| without_a_keeper(mint(s)),
-        |s| refuse(mint(s).storm(Process { node: 3, life: 0 }, Fault::Kill), CLIENT),
+        |s| without_a_keeper(s.mint()),
+        |s| refuse(s.mint().storm(Process { node: 3, life: 0 }, Fault::Kill), CLIENT),
     );
 }
 

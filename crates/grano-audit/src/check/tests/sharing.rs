@@ -218,13 +218,13 @@ fn a_long_poll_that_never_hears_of_the_revocation() {
     fn listen(story: &mut Story) -> &mut Story {
         poll(story).add(Event::Listening { stamp: SECOND_MESSAGE }).revoke()
     }
-    live(
-        Rule::Progress,
-        |s| {
-            reply(listen(s).add(Event::Deserted { stamp: SECOND_MESSAGE }).wait(2)).fail(1, ErrorKind::Failed)
-        },
-        |s| reply(listen(s).wait(2)).fail(1, ErrorKind::Failed),
-    );
+    fn cut(story: &mut Story) -> &mut Story {
+        reply(story).fail(1, ErrorKind::Failed)
+    }
+    let told: Telling = |s| cut(listen(s).add(Event::Deserted { stamp: SECOND_MESSAGE }).wait(2));
+    live(Rule::Progress, told, |s| cut(listen(s).wait(2)));
+    // Here the host has been deposed.
+    live(Rule::Progress, |s| cut(listen(s.mint()).wait(8)), |s| cut(listen(s.mint()).wait(10)));
 }
 
 fn revoke_in(story: &mut Story, seconds: Time) -> &mut Story {
@@ -247,9 +247,7 @@ fn a_revocation_that_is_slow_or_never_ends() {
 #[test]
 fn only_a_new_leader_may_wait_longer() {
     fn take_over(story: &mut Story) -> &mut Story {
-        let authority = story.authority.clone();
-        story.add(Event::Minted { authority, ticket: String::new() }).audit(Ok(Vec::new()));
-        story.add(Event::Storm).add(Event::Serving { home: HOST.node })
+        story.mint().add(Event::Storm).add(Event::Serving { home: HOST.node })
     }
     let in_time: Telling = |s| revoke_in(take_over(s), 19);
     live(Rule::SlowRevocation, in_time, |s| revoke_in(take_over(s), 20));
