@@ -1,6 +1,8 @@
 //! What one batch of a stranger's can make a node do in one step, and what it can make it keep.
 
-use grano_vat::wire::{After, Barrier, Crossing, Descriptor, ExportId, Frame, Pair, Target, VOUCH_DOMAIN};
+use grano_vat::wire::{
+    After, Barrier, Body, Content, Crossing, Descriptor, ExportId, Frame, Pair, Target, VOUCH_DOMAIN,
+};
 use grano_vat::{Config, Payload, PublicKey, SecretKey, TICK};
 
 use crate::node::{Node, key};
@@ -74,14 +76,21 @@ fn break_beside(calls: usize) -> usize {
         }
         assert!(stranger.send(&node));
     }
-    let names = 4..10_004;
-    names.clone().for_each(|name| write_name(&mut stranger, name, false));
+    let (names, body) = (4..5004, Payload::call("create").bytes);
+    for from in names.clone() {
+        write_name(&mut stranger, from, true);
+        let content = Content { references: Default::default(), body: Body::Inline(body[..].into()) };
+        let (session, number) = (Pair { from, ..FIRST }, stranger.number + u64::from(from));
+        let (after, target, asked, options) =
+            (After::Nothing, Target::Export(ExportId::ROOT), Some(Default::default()), Default::default());
+        stranger.write(&Frame::Call { session, number, after, target, asked, options, content }, false);
+    }
     assert!(stranger.send(&node));
     for from in names {
         stranger.write(&Frame::Break { session: Pair { from, ..FIRST }, reason: "" }, true);
     }
     let longest = longest_step(|| assert!(stranger.send(&node)));
-    assert_eq!(stranger.heard.kinds.iter().filter(|kind| **kind == "Broken").count(), 10_000);
+    assert_eq!(node.vat.stats().sessions_broken, 5000);
     longest
 }
 
