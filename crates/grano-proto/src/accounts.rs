@@ -209,6 +209,11 @@ impl Accounts {
         }
     }
 
+    /// Whether `bytes` of a resource, which have been charged, are by themselves as much as is free.
+    pub(crate) fn outweighs_what_is_free(&self, resource: Resource, bytes: usize) -> bool {
+        bytes + self.taken(resource.price().0.pool()) >= self.pool_size
+    }
+
     /// Replies never keep others from the last eighth.
     #[inline]
     fn taken(&self, pool: Pool) -> usize {

@@ -199,14 +199,15 @@ impl<H: Host> Endpoint<H> {
         }
     }
 
-    /// Does that, and ends the link if it has outgrown its share.
+    /// Does that, and ends the link if what cannot be refused has outgrown its share.
     pub(crate) fn charge_link(&mut self, l: u32) {
         self.count_link(l);
         let link = &self.links[l];
-        let is_over = |resource| self.accounts.admit(link.account, resource, 0).is_err();
-        if link.imposed_bytes() > MODEST_ROWS && is_over(Resource::LinkRows) {
+        let is_over =
+            |resource, bytes, modest| bytes > modest && self.accounts.outweighs_what_is_free(resource, bytes);
+        if is_over(Resource::LinkRows, link.imposed_bytes(), MODEST_ROWS) {
             self.sever(l, "the other node has named too many peers or sessions");
-        } else if link.log.backlog > MODEST_OUTPUT && is_over(Resource::LinkBytes) {
+        } else if is_over(Resource::LinkBytes, link.log.backlog, MODEST_OUTPUT) {
             self.sever(l, "the other node is not reading");
         }
     }

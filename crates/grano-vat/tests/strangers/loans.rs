@@ -5,7 +5,7 @@ use std::task::{Context, Waker};
 use std::time::Duration;
 
 use grano_vat::wire::{After, Frame, GateId, Packet, Target, encode};
-use grano_vat::{Error, ErrorKind, Payload};
+use grano_vat::{Config, Error, ErrorKind, Payload, PublicKey};
 
 use crate::node::Node;
 use crate::stranger::{Stranger, own};
@@ -157,4 +157,23 @@ fn a_result_that_another_object_gives_for_a_method_does_not_cross_a_closed_gate(
     caller.answer(caller.heard.questions[0], own(3));
     caller.send(&node);
     assert!(caller.heard.kinds.contains(&"Fail") && !caller.heard.kinds.contains(&"Return"));
+}
+
+#[test]
+fn a_gateway_that_holds_all_the_gates_that_it_may_keeps_its_link() {
+    let node = Node::new(10, Config { memory_budget: 16 << 20, ..Config::default() });
+    let (mut gateway, gate) = lend(&node);
+    let name = |name: u32| {
+        let mut key = [0; 32];
+        key[..4].copy_from_slice(&name.to_le_bytes());
+        Frame::Name { name, key: PublicKey(key), vouch: None }
+    };
+    (4..6000).for_each(|user| gateway.write(&name(user), false));
+    (1..=4000).for_each(|hold| gateway.write(&Frame::Hold { hold, gate }, false));
+    assert!(gateway.send(&node), "the link has ended");
+    assert_eq!((refusal(&gateway, 1), refusal(&gateway, 4000)), (None, Some(ErrorKind::Overloaded)));
+
+    // Names cannot be refused, so the link ends once they alone take more than is free.
+    (6000..30_000).for_each(|user| gateway.write(&name(user), false));
+    assert!(!gateway.send(&node));
 }
