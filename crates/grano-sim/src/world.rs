@@ -88,6 +88,7 @@ impl World {
             clock,
             rng,
         };
+        world.shared.shadow.lock().log(format_args!("the network is {:?}", world.setup.carrier));
         (0..nodes).for_each(|node| world.add_peers(node));
         world
     }

@@ -1,11 +1,8 @@
 //! A folder that does whatever its callers ask.
 
-use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
-use grano_vat::{
-    Call, Cap, Error, Gate, GateSpec, Identity, Method, Payload, Peer, Result, Servant, WeakCap, turn,
-};
+use grano_vat::{Call, Cap, Error, Gate, GateSpec, Method, Payload, Peer, Result, Servant, WeakCap, turn};
 use parking_lot::Mutex;
 
 use crate::shadow::Tenant;
@@ -41,7 +38,7 @@ impl Verb {
         [Put, Get, Echo, Create, Fresh, Notify, Pull, Revocable, Mint, Touch]
     };
 
-    /// `is_wary` marks a secret folder's call that would move a stranger's reference.
+    /// `is_wary` marks a secret folder's call that would move what a caller brought.
     pub fn payload(self, from: Tenant, picks: [u8; 2], with: Option<Cap>, is_wary: bool) -> Payload {
         let mut payload = Payload::call("folder");
         payload.bytes.extend([self as u8, from.0 as u8, from.1 as u8, picks[0], picks[1], is_wary.into()]);
@@ -51,27 +48,39 @@ impl Verb {
 }
 
 #[derive(Clone)]
+pub struct Item {
+    pub cap: Cap,
+    /// The folder's owner put it there, and no caller.
+    is_own: bool,
+}
+
+#[derive(Clone)]
 pub struct Listed {
     pub cap: Cap,
     pub host: Tenant,
     pub is_secret: bool,
-    pub items: Arc<Mutex<Vec<Cap>>>,
+    pub items: Arc<Mutex<Vec<Item>>>,
 }
 
 /// What all folders know.
 #[derive(Default)]
 pub struct Estate {
     pub world: Arc<Shared>,
-    pub secrets: Mutex<BTreeSet<Identity>>,
     pub folders: Mutex<Vec<Listed>>,
     /// While this is set, no message may reach a folder that is secret, or one that is not.
     pub out_of_reach: Mutex<Option<bool>>,
 }
 
+impl Listed {
+    pub fn caps(&self) -> Vec<Cap> {
+        self.items.lock().iter().map(|item| item.cap.clone()).collect()
+    }
+}
+
 impl Estate {
     pub fn folder(self: &Arc<Self>, host: Tenant, peer: &Arc<Peer>, is_secret: bool, items: Vec<Cap>) -> Cap {
         let (id, itself) = (self.world.shadow.lock().new_object(host, false), Arc::<OnceLock<_>>::default());
-        let items = Arc::new(Mutex::new(items));
+        let items = Arc::new(Mutex::new(items.into_iter().map(|cap| Item { cap, is_own: true }).collect()));
         let folder = Folder {
             id,
             host,
@@ -82,13 +91,8 @@ impl Estate {
         };
         let cap = peer.host(Box::new(folder));
         itself.get_or_init(|| cap.downgrade().expect("a local object"));
-        self.secrets.lock().extend(cap.identity().filter(|_| is_secret));
         self.folders.lock().push(Listed { cap: cap.clone(), host, is_secret, items });
         cap
-    }
-
-    fn is_secret(&self, cap: &Cap) -> bool {
-        !cap.is_pending() && cap.identity().is_some_and(|it| self.secrets.lock().contains(&it))
     }
 }
 
@@ -96,21 +100,22 @@ struct Folder {
     id: usize,
     host: Tenant,
     is_secret: bool,
-    items: Arc<Mutex<Vec<Cap>>>,
+    items: Arc<Mutex<Vec<Item>>>,
     itself: Arc<OnceLock<WeakCap>>,
     estate: Arc<Estate>,
 }
 
 impl Folder {
     /// Counts from the newest. The folder itself comes last.
-    fn item(&self, pick: u8) -> Cap {
+    fn item(&self, pick: u8) -> Item {
         let items = self.items.lock();
         let item = items.iter().rev().nth(usize::from(pick) % (items.len() + 1)).cloned();
-        item.or_else(|| self.itself.get()?.upgrade()).expect("alive in its own turn")
+        item.or_else(|| Some(Item { cap: self.itself.get()?.upgrade()?, is_own: true }))
+            .expect("alive in its own turn")
     }
 
-    fn keep(&self, cap: Cap) -> Cap {
-        self.items.lock().push(cap.clone());
+    fn keep(&self, cap: Cap, is_own: bool) -> Cap {
+        self.items.lock().push(Item { cap: cap.clone(), is_own });
         cap
     }
 
@@ -151,35 +156,34 @@ impl Servant for Folder {
         );
         drop(shadow);
 
-        let (argument, item) = (payload.caps.pop(), self.item(first));
-        // A guard is its holder's own. An owner who hands a stranger's reference to another has put it in the share.
+        let (argument, Item { cap: item, is_own }) = (payload.caps.pop(), self.item(first));
+        // A guard is its holder's own. An owner who hands what a caller brought to another has put it in the share.
         let would_lose_guard = self.is_secret && is_wary == 1 && caller != self.host;
         let result = match verb {
             Verb::Put => {
-                self.items.lock().extend(argument.filter(|_| !would_lose_guard));
+                self.items
+                    .lock()
+                    .extend(argument.filter(|_| !would_lose_guard).map(|cap| Item { cap, is_own: false }));
                 return responder.reply(Ok(Payload::default()));
             }
-            Verb::Get if would_lose_guard && !estate.is_secret(&item) => Err(Error::failed("not ours")),
+            Verb::Get if would_lose_guard && !is_own => Err(Error::failed("not ours")),
             Verb::Get => Ok(item),
             Verb::Echo => Ok(argument.unwrap_or(item)),
-            Verb::Create => Ok(self.keep(estate.folder(self.host, &peer, self.is_secret, Vec::new()))),
+            Verb::Create => Ok(self.keep(estate.folder(self.host, &peer, self.is_secret, Vec::new()), true)),
             Verb::Fresh => Ok(estate.folder(self.host, &peer, false, Vec::new()).outright()),
             Verb::Notify => {
-                let news = self.item(second);
-                let is_wary = self.is_secret && !estate.is_secret(&news);
+                let Item { cap: news, is_own } = self.item(second);
                 // It would take the call's gates along, and an owner who calls through her grant is a holder.
-                let is_itself = turn::this().is_some_and(|this| this.address() == news.address());
-                if !(self.is_secret && is_itself && (item.is_pending() || estate.is_secret(&item))) {
+                if !self.is_secret || turn::this().is_none_or(|this| this.address() != news.address()) {
+                    let is_wary = self.is_secret && !is_own;
                     let _ = item.send(Verb::Put.payload(self.host, [0; 2], Some(news), is_wary));
                 }
                 return responder.reply(Ok(Payload::default()));
             }
-            Verb::Pull => Ok(self.keep(item.call_for_cap(Verb::Get.payload(
-                self.host,
-                [second, 0],
-                None,
-                self.is_secret,
-            )))),
+            Verb::Pull => {
+                let get = Verb::Get.payload(self.host, [second, 0], None, self.is_secret);
+                Ok(self.keep(item.call_for_cap(get), false))
+            }
             Verb::Revocable => {
                 item.through(&Gate::new(GateSpec { is_membrane: true, ..GateSpec::default() }))
             }

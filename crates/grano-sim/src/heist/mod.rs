@@ -240,7 +240,7 @@ impl Heist {
         self.ransack();
         *self.estate.out_of_reach.lock() = Some(false);
         let secrets = self.folders(true);
-        secrets.iter().for_each(|folder| self.touch(folder.host, &folder.items.lock().clone()));
+        secrets.iter().for_each(|folder| self.touch(folder.host, &folder.caps()));
         self.world.advance(QUIET);
         std::mem::take(&mut self.world.shared.shadow.lock().violations)
     }
@@ -257,8 +257,9 @@ impl Heist {
     /// Mallory calls all that she has, and is given all that the public folders have.
     fn ransack(&mut self) {
         let (mut loot, peer) = (Vec::from_iter(self.loot.values().cloned()), self.peer(MALLORY));
-        for Listed { cap, host, items, .. } in self.folders(false) {
-            let (folder, items) = (self.give(cap, host, MALLORY), items.lock().clone());
+        for listed in self.folders(false) {
+            let host = listed.host;
+            let (folder, items) = (self.give(listed.cap.clone(), host, MALLORY), listed.caps());
             let get = |pick| folder.call_for_cap(Verb::Get.payload(MALLORY, [pick as u8, 0], None, false));
             probe::as_peer(&peer, || loot.extend((0..items.len()).map(get)));
             self.touch(host, &items);
