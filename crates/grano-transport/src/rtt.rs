@@ -43,10 +43,13 @@ impl Rtt {
         if self.samples == 0 {
             *self = Self::new(sample);
         }
+        // It takes two samples, so that one datagram that took a short cut does not make all the others look queued.
+        let earlier = self.recent[..self.samples.min(RECENT)].iter().min();
+        let least = earlier.map_or(Duration::MAX, |&earlier| earlier.max(sample));
         if now >= self.period_ends {
-            (self.least, self.period_ends) = ([sample, self.least[0]], now + PERIOD);
+            (self.least, self.period_ends) = ([least, self.least[0]], now + PERIOD);
         }
-        self.least[0] = self.least[0].min(sample);
+        self.least[0] = self.least[0].min(least);
         self.variation = (3 * self.variation + self.smoothed.abs_diff(sample)) / 4;
         self.smoothed = (7 * self.smoothed + sample) / 8;
         self.recent[self.samples % RECENT] = sample;
@@ -69,5 +72,20 @@ impl Rtt {
     /// Whether the queue is long enough to explain a loss, and stands out from the jitter.
     pub fn is_queueing(&self) -> bool {
         self.queue() > (self.least() / 8).min(AMPLE_QUEUE).max(self.variation)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_quick_sample_is_no_sign_of_a_queue_but_two_are() {
+        for (quick, is_queueing) in [(1, false), (2, true)] {
+            let mut rtt = Rtt::new(Duration::from_millis(100));
+            let samples = [&[100; 4][..], &[60; 2][..quick], &[100; 40]].concat();
+            samples.into_iter().for_each(|millis| rtt.record(Duration::from_millis(millis), Time(1)));
+            assert_eq!(rtt.is_queueing(), is_queueing);
+        }
     }
 }
