@@ -80,13 +80,18 @@ impl Membrane {
         let _entered = Entered::new(&self.gates);
         match self.refusal(now) {
             Some(why) => target.behind_ended(self, why).dispatch(message),
-            None => end.dispatch(self.carry_out(message, end.hosted().map(|(_, host)| host))),
+            None => end.dispatch(self.carry_out(message, Some(end))),
         }
     }
 
-    /// A message on a guarded reference, which `to` hosts: its references go out, and its result will come in.
+    /// A message on a guarded reference, which leads to `end`: its references go out, and its result will come in.
     #[inline]
-    pub fn carry_out(&self, mut message: Message, to: Option<&Arc<Peer>>) -> Message {
+    pub fn carry_out(&self, mut message: Message, end: Option<&Cap>) -> Message {
+        let to = match end {
+            Some(Cap(Kind::Remote(_))) => None,
+            // A promise may turn out to be for an object of this peer's own.
+            _ => Some(end.and_then(Cap::hosted).map_or(&self.peer, |(_, host)| host)),
+        };
         if Rule::GateNotices.holds() {
             message.payload.caps.iter_mut().for_each(|cap| *cap = self.let_out(cap, to));
         }

@@ -63,7 +63,7 @@ impl Membrane {
         })
     }
 
-    /// `cap` as it is after going out. `to` is who gets it, if that is a peer of this node.
+    /// `cap` as it is after going out. `to` is who gets it, if that is or may be a peer of this node.
     pub fn let_out(&self, cap: &Cap, to: Option<&Arc<Peer>>) -> Cap {
         if self.gates.is_empty() || cap.outright_in().is_some() {
             return cap.clone();

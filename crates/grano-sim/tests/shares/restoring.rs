@@ -148,3 +148,25 @@ fn a_folder_that_is_shared_again_and_put_in_itself_is_guarded() {
         assert_eq!(s.try_out(alices), Err(Revoked));
     });
 }
+
+#[test]
+fn c74_nor_does_it_lose_the_gate_by_reaching_its_host_through_another_holder() {
+    stage(REVOCABLE, |s, _| {
+        // The other holder is Carol herself, by way of a guarded promise for an object of her own.
+        let (own, folder, place) = (s.own, s.host(CAROL), s.host(CAROL));
+        let (gate, folder) = s.grant(folder, REVOCABLE);
+        let place = s.echo(folder, place);
+        let [(to_target, target), (to_item, item)] = [(); 2].map(|()| s.ask(own, Ask::Later, &[]));
+        let [target, item] = [target, item].map(|promise| s.put(place, promise));
+        let (sent, _) = s.post(target, Ask::Keep, &[item.into()], Manner::default());
+        let alices = s.object(CAROL, ALICE);
+        s.answer(to_target, None);
+        s.answer(to_item, Some(alices.into()));
+        s.wait(0.1);
+        let passed = s.argument(sent).unwrap();
+        let home = s.give(passed, ALICE);
+        s.gate = gate;
+        s.revoke_under(&[]);
+        assert_eq!(s.try_out(home), Err(Revoked));
+    });
+}
