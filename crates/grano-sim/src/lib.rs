@@ -15,14 +15,16 @@ mod program;
 mod scenario;
 mod shadow;
 mod sharing;
+mod summary;
 mod thing;
 mod world;
 
 pub use certificates::{Fraud, Note};
 pub use network::{Carrier, Climate, Weather};
 pub use program::{Manner, Wants};
-pub use scenario::{Failure, Summary, run_heist_seed, run_large_seed, run_seed, run_sharing_seed, search};
+pub use scenario::{Failure, run_heist_seed, run_large_seed, run_seed, run_sharing_seed, search};
 pub use shadow::{GateId, HandleId, MessageId, Tenant};
 pub use sharing::{Ask, Gift, Grant, Sharing};
+pub use summary::Summary;
 pub use thing::Op;
 pub use world::{Setup, World};

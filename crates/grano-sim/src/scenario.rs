@@ -10,32 +10,8 @@ use grano_vat::{Config, Quotas};
 use rayon::prelude::*;
 
 use crate::actions::{Action, FAULTS, MTUS, PATH_CHANGES, Run, WORK};
+use crate::summary::Summary;
 use crate::{Carrier, Climate, Setup, Sharing, Weather, World, heist};
-
-/// How much a run judged.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Summary {
-    /// Messages delivered.
-    pub deliveries: u64,
-    /// Calls that failed.
-    pub errors: u64,
-    /// Objects freed.
-    pub frees: u64,
-    /// Equal for equal runs.
-    pub fingerprint: u64,
-}
-
-impl std::ops::Add for Summary {
-    type Output = Summary;
-    fn add(self, other: Summary) -> Summary {
-        Summary {
-            deliveries: self.deliveries + other.deliveries,
-            errors: self.errors + other.errors,
-            frees: self.frees + other.frees,
-            fingerprint: self.fingerprint ^ other.fingerprint,
-        }
-    }
-}
 
 /// A seed that broke a promise.
 #[derive(Debug)]
@@ -121,19 +97,6 @@ pub fn run_large_seed(seed: u64, nodes: usize, trace: bool) -> Result<Summary, F
         run.play_everywhere(30, &[&work[..], &FAULTS.map(|fault| (1, fault))].concat());
         (run.world.finish(), run.world.summary())
     })
-}
-
-impl World {
-    pub(crate) fn summary(&self) -> Summary {
-        let shadow = self.shared.shadow.lock();
-        Summary {
-            deliveries: shadow.messages.iter().filter(|message| message.delivered).count() as u64,
-            errors: shadow.messages.iter().filter(|message| matches!(message.outcome, Some(Err(_)))).count()
-                as u64,
-            frees: shadow.objects.iter().filter(|object| object.freed).count() as u64,
-            fingerprint: shadow.fingerprint,
-        }
-    }
 }
 
 /// `play` returns the promises that were broken, and how much it judged.

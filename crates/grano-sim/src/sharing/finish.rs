@@ -7,8 +7,8 @@ use grano_vat::TICK;
 
 use super::{Ask, Sharing};
 use crate::Manner;
-use crate::scenario::Summary;
 use crate::shadow::GateId;
+use crate::summary::Summary;
 
 /// The gates that are left are revoked in this many groups, so that what must outlive one gets the chance.
 const ROUNDS: usize = 3;
