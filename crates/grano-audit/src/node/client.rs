@@ -18,7 +18,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::handle::{Gift, Handle};
 use super::objects::{Cell, Desk};
-use super::{Phase, Spec, TENANTS, sharing};
+use super::{Phase, Spec, TENANTS, moving, sharing};
 use crate::record::{Authority, Event, Gate, Id, Origin, log, new_id};
 
 /// A ticket, and what it should open.
@@ -81,6 +81,10 @@ pub fn roll(sides: u64) -> u64 {
 
 pub fn millis_below(limit: u64) -> Duration {
     Duration::from_millis(roll(limit))
+}
+
+pub fn me() -> &'static Peer {
+    &client().me
 }
 
 pub fn cert_ttl() -> Duration {
@@ -157,7 +161,7 @@ async fn keep_desk_open(slot: usize) {
     let (node, place) = (slot / (TENANTS + 1), slot % (TENANTS + 1));
     loop {
         if let Some((tenant, ticket)) = client().spec.folder.read_desk(node, place)
-            && let Some(desk) = noted("opening a desk", client().me.open::<Desk>(&ticket).await)
+            && let Some(desk) = noted("opening a desk", me().open::<Desk>(&ticket).await)
         {
             client().counters.lock()[slot] = Some(Counter { desk: desk.clone(), ticket, tenant });
             noted::<()>("holding a desk", Err(desk.broken().await));
@@ -207,7 +211,7 @@ fn outlast(delay: Duration) -> Duration {
 }
 
 fn open(pass: &Pass, ticket: &Ticket, origin: Origin) -> Handle {
-    Handle::obtain(pass.authority.clone(), origin, true, || client().me.open::<Cell>(ticket).into_ref())
+    Handle::obtain(pass.authority.clone(), origin, true, || me().open::<Cell>(ticket).into_ref())
 }
 
 fn spread(pass: Pass) {
@@ -264,6 +268,10 @@ async fn revoke(pass: Pass) {
     let (delay, mut share) = (time_to_revoke(), open(&pass, &pass.ticket, Origin::Opened));
     let busy = (roll(3) == 0).then(|| share.fetch().unwrap_or_else(|| share.fork()));
     sharing::spread(share, outlast(delay));
+    if roll(8) == 0 && pass.authority.gates.iter().all(|gate| gate.is_membrane) {
+        let share = open(&pass, &pass.ticket, Origin::Opened);
+        tokio::spawn(moving::wash_in_a_shared_box(share, pass.clone(), outlast(delay)));
+    }
     sleep(delay).await;
     let Some(counter) = counter_of(pass.ticket.host()).filter(|_| !is_resting()) else { return };
     busy.into_iter().for_each(sharing::pile_up);
@@ -283,7 +291,7 @@ async fn revoke_at_takeovers(node: &Node, step: usize) {
         if node.ledger_status().iter().any(|ledger| ledger.home == home && ledger.is_serving) {
             for (Pass { ticket, authority }, desk) in in_use.drain(..) {
                 let gate = authority.grant();
-                let revoked = client().me.open::<Desk>(desk).revoke(ticket.grant_id(), gate);
+                let revoked = me().open::<Desk>(desk).revoke(ticket.grant_id(), gate);
                 revoked.on_reply(|revoked| _ = noted("revoking", revoked));
             }
         } else if tick % 30 == 0 {

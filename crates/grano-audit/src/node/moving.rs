@@ -2,19 +2,25 @@
 
 use std::time::Duration;
 
-use super::client::{self, any_counter, roll};
+use grano::Ref;
+use grano_vat::probe;
+use grano_vat::untyped::{AsCap, Raw};
+
+use super::client::{self, Pass, any_counter, roll};
 use super::handle::Handle;
 use super::sharing::persist;
-use crate::record::Authority;
+use crate::record::{Authority, Origin};
 
 /// `share` is the very reference that a membrane was made for.
 pub async fn rearrange(mut share: Handle, length: Duration) -> Option<()> {
-    match roll(6) {
+    match roll(8) {
         0..2 => move_own(share, length).await,
         2 => move_own(share.fetch()?, length).await,
         3 => move_fetched(share, length).await,
         4 => wash_off_a_gate(share, length).await,
-        _ => wash_off_a_guard(share, length).await,
+        5 => wash_off_a_guard(share, length).await,
+        6 => pass_a_share_to_itself(share, length),
+        _ => ask_the_host_to_wash(share).await,
     }
 }
 
@@ -43,6 +49,34 @@ async fn wash_off_a_gate(mut share: Handle, length: Duration) -> Option<()> {
     let echoed_box = share.echo(&own_box, share.authority.echoed(&own_box.authority));
     let unchanged = document.authority.clone();
     put(echoed_box, document, unchanged, length).await
+}
+
+/// The same with a share of that box, through which the holder then fetches the folder, so both have the same gates.
+pub async fn wash_in_a_shared_box(mut share: Handle, pass: Pass, length: Duration) -> Option<()> {
+    let own_box = share.give_away();
+    let mut shared_box = share.echo(&own_box, share.authority.echoed(&own_box.authority)).borrow_for(None);
+    let document = shared_box.reopen(pass)?.fork();
+    let unchanged = document.authority.clone();
+    put(shared_box, document, unchanged, length).await
+}
+
+/// A share of a share keeps its own gate too.
+fn pass_a_share_to_itself(mut share: Handle, length: Duration) -> Option<()> {
+    let mut again = share.borrow();
+    again.hand(again.give(), false, length);
+    Some(())
+}
+
+/// Only the peer that put a gate on another's object may have it taken off.
+async fn ask_the_host_to_wash(mut share: Handle) -> Option<()> {
+    let document = share.fetch()?;
+    let (folder, cell) = (share.cell.resolved().await.ok()?, document.cell.resolved().await.ok()?);
+    // On the sharer's node this would be the sharer's own request, and on the host's there is nobody to ask.
+    if !Ref::is_local(&folder) && !Ref::is_local(&cell) {
+        let washed = || Ref::from_cap(probe::take_gates_off(client::me().raw(), cell.as_cap()));
+        Handle::obtain(document.authority.clone(), Origin::Forged, true, washed).try_once();
+    }
+    Some(())
 }
 
 /// A listener that is echoed and passed in again is guarded, as it was the first time, even if it is kept outright.
