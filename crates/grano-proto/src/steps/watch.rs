@@ -25,22 +25,25 @@ impl<H: Host> Endpoint<H> {
         }
         let (s, export) = (s?, import.export);
         let l = self.sessions[s].link;
+        let is_held = export != ExportId::ROOT && self.import_row(s, import).is_some();
         let link = &mut self.links[l];
         let number = link.take_number();
-        if let Some(watch) = link.watching.get_mut(export).filter(|watch| watch.session == s) {
-            watch.others.insert(number, watcher);
-        } else {
-            // Every root is export 0, and breaks only with its session.
-            let key = if export == ExportId::ROOT { ExportId(!number) } else { export };
-            let watch = Watch { session: s, first: Some((number, watcher)), others: Default::default() };
-            link.watching.insert(&mut self.sessions[s].lists.watches, key, watch);
-            self.hold(s);
-            if export != ExportId::ROOT {
-                self.tell(l, &Frame::Watch { export });
+        let key = match link.watching.get_mut(export) {
+            Some(watch) if watch.session == s => {
+                watch.others.insert(number, watcher);
+                return Some(WatchId(self.link_id(l), export, number));
             }
-            return Some(WatchId(self.link_id(l), key, number));
+            None if is_held => export,
+            // A root, or a number that is not this session's alone, breaks only with the session.
+            _ => ExportId(!number),
+        };
+        let watch = Watch { session: s, first: Some((number, watcher)), others: Default::default() };
+        link.watching.insert(&mut self.sessions[s].lists.watches, key, watch);
+        self.hold(s);
+        if key == export {
+            self.tell(l, &Frame::Watch { export });
         }
-        Some(WatchId(self.link_id(l), export, number))
+        Some(WatchId(self.link_id(l), key, number))
     }
 
     /// The watcher has lost interest.

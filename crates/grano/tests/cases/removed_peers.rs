@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use grano::Ref;
 use grano::testing::{Network, give};
-use grano_vat::untyped::Raw;
+use grano_vat::probe;
+use grano_vat::untyped::{AsCap, Raw};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
@@ -76,4 +77,21 @@ async fn a_removed_neighbour_hears_that_its_callers_are_gone() -> grano::Result<
     tokio::time::timeout(Duration::from_secs(60), attending).await.expect("it still waits")?;
     assert_eq!(news.await.unwrap_err().kind(), grano::ErrorKind::Failed);
     Ok(())
+}
+
+// Mallory watches the number of Alice's export, which her own session lacks. Both are on one node.
+#[tokio::test(start_paused = true)]
+async fn a_removed_neighbours_watch_breaks_nobody_elses() -> grano::Result<()> {
+    let network = Network::new();
+    let (node, carol) = (network.node(grano::Node::builder()).await?, network.peer().await);
+    let (alice, mallory) = (node.transient_peer(), node.transient_peer());
+    let listener = carol.host(Listener(Arc::default()));
+    let (hers, own) = (give(&carol, &listener, &alice).await?, give(&carol, &listener, &mallory).await?);
+    let guess = || probe::forge(own.as_cap(), probe::export_id(hers.as_cap()).unwrap()).when_broken();
+    let (before, watch, after) = (guess(), hers.broken(), guess());
+
+    node.remove_transient_peer(&mallory).await?;
+    assert!(before.await.is_broken() && after.await.is_broken());
+    assert!(tokio::time::timeout(Duration::from_secs(60), watch).await.is_err());
+    hers.hear().await
 }
