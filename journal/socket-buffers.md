@@ -32,6 +32,20 @@ With 3,000 nodes that each uploaded 1 MiB again and again, two more faults showe
 Then 92 links still broke. Each one's socket was read once a second, and had room only for the first datagram after that, so every probe was dropped. The probes held the oldest pieces, and passed them from one to the next.
 An acknowledgement now takes the pieces back from unanswered probes, and the oldest go first.
 
+## A caller who is taken for an uploader
+
+A bystander that called every millisecond still waited 3 to 10 s in `micro bystander --stress incast`, and once lost its link. After one hiccup its datagram was large enough to earn it a socket of its own.
+Each socket gave 16 datagrams in its turn. That is 140 kB for an uploader and 2 kB for a caller, who then fell further behind in every round. Runs on a busy machine:
+
+| | The bystander's longest wait |
+|---|---|
+| 16 datagrams in a turn | 3.2, 3.9, 4.6, 6.8 and 9.1 s |
+| Sockets that had little last time go first | 0.04 and 0.7 s |
+| That, and waiting output takes turns with output that is due | 1.4, 3.6, 8.6 and 10 s |
+| **Those, and a turn lasts for 128 KiB** | 28, 64, 67 and 77 ms |
+
+The second row looked like the fix, and was luck: once behind, a caller no longer had little. Printing its round trip, which grew with no loss, showed that.
+
 ## The send buffer
 
 A datagram that awaits ARP is charged to its socket for up to 3 s, so 60 dials of absent hosts fill a stock buffer. A second socket for dials would fill just the same, and shut out dials of hosts that are there.

@@ -45,6 +45,7 @@ pub struct OutputRule<Link> {
     due: VecDeque<Link>,
     /// Links whose output waits, and since when, oldest first. One that has sent meanwhile is passed over.
     waiting: VecDeque<(Time, Link)>,
+    is_turn_of_waiting: bool,
     /// Each overlap moves this ahead of the present.
     overlaps_until: Time,
     stretch: Duration,
@@ -70,6 +71,7 @@ impl<Link> Default for OutputRule<Link> {
             urgent: VecDeque::new(),
             due: VecDeque::new(),
             waiting: VecDeque::new(),
+            is_turn_of_waiting: false,
             overlaps_until: Time(0),
             stretch: Duration::ZERO,
             reviews: 0,
@@ -120,14 +122,21 @@ impl<Link: Copy + Eq + Hash> OutputRule<Link> {
 
     /// The next link whose ordinary output may leave.
     pub fn next_ordinary(&mut self, now: Time) -> Option<Link> {
-        let tick = self.tick(now);
-        let mut next = self.due.pop_front();
+        // They take turns, since links with large bodies are always due.
+        self.is_turn_of_waiting ^= true;
+        let waited = if self.is_turn_of_waiting { self.next_waiting(now) } else { None };
+        let next = waited.or_else(|| self.due.pop_front()).or_else(|| self.next_waiting(now));
+        next.inspect(|link| self.sent(link))
+    }
+
+    fn next_waiting(&mut self, now: Time) -> Option<Link> {
+        let (tick, mut next) = (self.tick(now), None);
         while next.is_none() {
             let &(since, link) = self.waiting.front()?;
             next = self.links.get(&link).filter(|state| state.waiting_since == Some(since)).map(|_| link);
             self.waiting.pop_front_if(|_| next.is_none() || now >= since + tick)?;
         }
-        next.inspect(|link| self.sent(link))
+        next
     }
 
     fn sent(&mut self, link: &Link) {
@@ -276,6 +285,16 @@ mod tests {
         let urgency = |step| if step / 9 % 5 == 0 { Urgency::Urgent } else { Urgency::Normal };
         let mut packets = || (0..4500).map(|step| node.step(step % 9, urgency(step)).len()).sum::<usize>();
         assert_eq!([packets(), packets()][1], 4500 / 5);
+    }
+
+    #[test]
+    fn links_that_are_always_due_do_not_starve_one_that_has_waited() {
+        let (mut rule, now) = (OutputRule::default(), Time(1));
+        rule.offer(now, 0, Urgency::Urgent);
+        assert_eq!(rule.next_urgent(), Some(0));
+        rule.offer(now, 0, Urgency::Normal);
+        (1..100).for_each(|link| rule.offer(now, link, Urgency::Plenty));
+        assert!([rule.next_ordinary(now), rule.next_ordinary(now)].contains(&Some(0)));
     }
 
     #[test]

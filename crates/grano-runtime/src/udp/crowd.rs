@@ -22,6 +22,12 @@ const MAX_SOCKETS: usize = 16_384;
 /// Room for a few of the largest datagrams, and what a crowd is given before that is too much.
 const AMPLE_BUFFER: usize = 192 << 10;
 const CROWD_BYTES: usize = 64 << 20;
+/// A member that had no more than this when it was last read goes ahead of the others.
+const LIGHT_BYTES: usize = 16 << 10;
+/// What a read of empty datagrams counts as.
+const LEAST_READ: usize = 1 << 10;
+/// A member keeps its turn until this much has been read, so that small datagrams get as much as large ones.
+const VISIT_BYTES: usize = 128 << 10;
 /// How long the sockets stay after the node last fell behind, and how long an unused one stays.
 const CALM: Duration = Duration::from_secs(5);
 /// The pause after a socket could not be made.
@@ -38,13 +44,17 @@ struct Member {
     /// The shared socket whose port it has.
     shared: usize,
     last_read: Time,
+    /// What has been read in its present turn.
+    visit: usize,
+    is_light: bool,
 }
 
 pub(super) struct Crowd {
     members: HashMap<Token, Member>,
     senders: HashSet<(SocketAddr, usize)>,
-    /// The members that may have input.
-    ready: VecDeque<Token>,
+    /// The members that may have input: the heavy, and the light. A caller who was behind for a moment may have
+    /// been taken for a heavy sender, and would stay behind if he waited for all of those.
+    ready: [VecDeque<Token>; 2],
     last_token: Token,
     most: usize,
     until: Time,
@@ -56,7 +66,7 @@ impl Crowd {
         Self {
             members: HashMap::default(),
             senders: HashSet::default(),
-            ready: VecDeque::new(),
+            ready: Default::default(),
             last_token: FIRST_CROWD_TOKEN,
             most: MAX_SOCKETS.min(socket::descriptors() / 4),
             until: Time(0),
@@ -90,30 +100,40 @@ impl Crowd {
             Bound::new(socket, registry, self.last_token)
         });
         let Ok(bound) = bound else { return self.next_try = now + RETRY };
-        self.members.insert(self.last_token, Member { bound, sender, shared, last_read: now });
+        self.members.insert(
+            self.last_token,
+            Member { bound, sender, shared, last_read: now, visit: 0, is_light: true },
+        );
         self.senders.insert((sender, shared));
-        self.ready.push_back(self.last_token);
+        self.ready[1].push_back(self.last_token);
     }
 
     pub(super) fn notice(&mut self, token: Token) {
         if let Some(member) = self.members.get_mut(&token)
             && !std::mem::replace(&mut member.bound.may_have_input, true)
         {
-            self.ready.push_back(token);
+            self.ready[usize::from(member.is_light)].push_back(token);
         }
     }
 
     pub(super) fn has_input(&self) -> bool {
-        !self.ready.is_empty()
+        self.ready.iter().any(|ready| !ready.is_empty())
     }
 
     /// Reads the socket whose turn it is. Returns the shared one that it stands in for, and the bytes that came.
-    pub(super) fn read(&mut self, now: Time, inbox: &mut Inbox) -> Option<(usize, usize)> {
-        let token = self.ready.pop_front()?;
+    pub(super) fn read(&mut self, now: Time, inbox: &mut Inbox, is_first: bool) -> Option<(usize, usize)> {
+        // The first read of each turn keeps the heavy from starving.
+        let line = usize::from(self.ready[0].is_empty() || !is_first && !self.ready[1].is_empty());
+        let token = self.ready[line].pop_front()?;
         let member = self.members.get_mut(&token).expect("a member with input stays");
         let bytes = member.bound.read(inbox);
-        member.last_read = now;
-        self.ready.extend(member.bound.may_have_input.then_some(token));
+        (member.last_read, member.visit) = (now, member.visit + bytes.max(LEAST_READ));
+        if member.bound.may_have_input && member.visit < VISIT_BYTES {
+            self.ready[line].push_front(token);
+        } else {
+            member.is_light = std::mem::take(&mut member.visit) <= LIGHT_BYTES;
+            self.ready[0].extend(member.bound.may_have_input.then_some(token));
+        }
         Some((member.shared, bytes))
     }
 
@@ -123,5 +143,38 @@ impl Crowd {
         for (_, member) in self.members.extract_if(|_, member| is_needless(member)) {
             self.senders.remove(&(member.sender, member.shared));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+
+    use super::*;
+
+    #[test]
+    fn small_datagrams_are_read_in_one_visit_and_their_sender_then_goes_first() -> io::Result<()> {
+        let (poll, mut crowd, mut inbox) = (mio::Poll::new()?, Crowd::new(), Inbox::default());
+        let mut join = |shared| {
+            let (sender, socket) = (UdpSocket::bind("127.0.0.1:0")?, UdpSocket::bind("127.0.0.1:0")?);
+            sender.connect(socket.local_addr()?)?;
+            socket.set_nonblocking(true)?;
+            crowd.add(Time(1), (sender.local_addr()?, shared), Ok(socket.into()), poll.registry());
+            io::Result::Ok((sender, crowd.last_token))
+        };
+        let (caller, uploader) = (join(0)?, join(1)?);
+        let mut reads = |sends: [(&(UdpSocket, Token), usize, usize); 2]| {
+            for ((sender, token), count, size) in sends {
+                (0..count).for_each(|_| _ = sender.send(&vec![0; size]).unwrap());
+                crowd.notice(*token);
+            }
+            std::iter::from_fn(|| crowd.read(Time(2), &mut inbox, false)).collect::<Vec<_>>()
+        };
+        assert_eq!(
+            reads([(&caller, 40, 100), (&uploader, 3, 9000)]),
+            [(0, 1600), (0, 1600), (0, 800), (1, 27_000)]
+        );
+        assert_eq!(reads([(&uploader, 1, 9000), (&caller, 1, 100)]), [(0, 100), (1, 9000)]);
+        Ok(())
     }
 }

@@ -88,7 +88,7 @@ impl UdpSockets {
         }
         (0..UDP_SOCKETS).for_each(|index| self.read_shared(now, index, inbox, take));
         let mut cost = 0;
-        while let Some((index, bytes)) = self.crowd.read(now, inbox) {
+        while let Some((index, bytes)) = self.crowd.read(now, inbox, cost == 0) {
             self.pass_on(now, index, inbox, take);
             cost += bytes + READ_COST;
             if cost >= TURN_BYTES {
