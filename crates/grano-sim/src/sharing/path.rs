@@ -44,8 +44,6 @@ struct Crossing {
     gates_before: GateSet,
     guard_before: GateSet,
     crossing_before: Option<Arc<Crossing>>,
-    /// It went out as a promise, which breaks if a gate closes first.
-    was_pending: bool,
 }
 
 /// What a handle leads to, and what it depends on.
@@ -57,7 +55,7 @@ pub struct Path {
     pub gates: GateSet,
     /// What its holder checks before sending, innermost first.
     pub guards: Vec<Membrane>,
-    /// Gates that it has shed, but which may break it until it has settled.
+    /// Gates that may break it until it has settled, even if it has shed them.
     pub shed: GateSet,
     crossing: Option<Arc<Crossing>>,
     /// It was restored from this, behind this guard. What was piped on it may have gone that way.
@@ -126,7 +124,7 @@ impl Path {
         }
     }
 
-    fn crossing(&self, by: Tenant, through: &GateSet, is_inside: bool, was_pending: bool) -> Crossing {
+    fn crossing(&self, by: Tenant, through: &GateSet, is_inside: bool) -> Crossing {
         Crossing {
             by,
             through: through.clone(),
@@ -134,7 +132,6 @@ impl Path {
             gates_before: self.gates.clone(),
             guard_before: self.guard(),
             crossing_before: self.crossing.clone(),
-            was_pending,
         }
     }
 
@@ -211,7 +208,7 @@ impl Family {
         if let Some(membrane) = self.membrane_of(&shared).filter(|_| self.0[&gate].is_membrane) {
             // What is shared again never comes back from that.
             let through = if self.membrane_of(&path).is_some() { GateSet::new() } else { membrane.gates };
-            let crossing = path.crossing(path.host, &through, true, false);
+            let crossing = path.crossing(path.host, &through, true);
             shared.crossing = Some(Arc::new(Crossing { guard_before: GateSet::new(), ..crossing }));
         }
         shared
@@ -235,7 +232,11 @@ impl Family {
         let (node, guard) = (trip.from.0, path.guard());
         let named = self.innermost(node, &(&guard | &membrane.gates));
         let is_remote = node != path.host.0;
-        let bare = Path { guards: Vec::new(), piped_through: None, ..path.clone() };
+        let mut bare = Path { guards: Vec::new(), piped_through: None, ..path.clone() };
+        if trip.was_pending || trip.was_target_pending {
+            // A promise that goes out breaks if the membrane closes first.
+            bare.shed.extend(&membrane.gates);
+        }
         let comes_home =
             |gate: &GateId| is_remote && self.0[gate].node == path.host.0 && !path.gates.contains(gate);
         let added =
@@ -249,8 +250,7 @@ impl Family {
             let may_be_inside =
                 self.membrane_of(&path).is_none_or(|own| own.is_inside && own.gates.is_disjoint(&added));
             let is_inside = guard.is_empty() && is_by_maker && may_be_inside;
-            let was_pending = trip.was_pending || trip.was_target_pending;
-            out.crossing = Some(Arc::new(path.crossing(trip.from, &membrane.gates, is_inside, was_pending)));
+            out.crossing = Some(Arc::new(path.crossing(trip.from, &membrane.gates, is_inside)));
         }
         let is_going_home = membrane.gates.is_subset(&guard) && trip.to == path.host && trip.from != trip.to;
         let home = Path { shed: &bare.shed | &guard, ..bare };
@@ -273,7 +273,6 @@ impl Family {
         // A note names a guard, which its peer may have stopped holding.
         let may_forget = gates.difference(&membrane.gates).any(|gate| self.0[gate].node != peer.0);
         let restored = Path {
-            shed: if crossing.was_pending { &path.shed | &path.gates } else { path.shed.clone() },
             gates: crossing.gates_before.clone(),
             guards: Vec::from_iter((!gates.is_empty()).then_some(Membrane { gates, is_inside: false })),
             crossing: crossing.crossing_before.clone(),
