@@ -203,7 +203,8 @@ impl Model {
                 None => vec![path],
             });
             for path in out {
-                arrived.extend(self.take_in(path.travel(trip), to, Membrane::join(&target.guards), false));
+                let taken = self.take_in(path.travel(trip), to, Membrane::join(&target.guards), false);
+                arrived.extend(taken.into_iter().map(|path| path.returned_through(&target.guards)));
             }
         }
         arrived

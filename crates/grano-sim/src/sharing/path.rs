@@ -58,7 +58,7 @@ pub struct Path {
     /// Gates that may break it until it has settled, even if it has shed them.
     pub shed: GateSet,
     crossing: Option<Arc<Crossing>>,
-    /// It was restored from this, behind this guard. What was piped on it may have gone that way.
+    /// What was piped on it may have gone this way, as before it was restored, and behind this guard.
     piped_through: Option<Arc<(Path, Membrane)>>,
     /// Its hand-off may not say that it can be restored.
     is_unannounced: bool,
@@ -108,6 +108,14 @@ impl Path {
             ..path.clone()
         };
         vec![piped(unrestored), piped(&self), self]
+    }
+
+    /// It is the result of a call that crossed `guards`. What was piped on it has crossed the outermost alone.
+    pub fn returned_through(mut self, guards: &[Membrane]) -> Path {
+        if let ([_, .., outermost], None) = (guards, &self.piped_through) {
+            self.piped_through = Some(Arc::new((self.clone(), outermost.clone())));
+        }
+        self
     }
 
     /// A guard is its holder's own.
