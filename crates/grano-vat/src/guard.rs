@@ -141,7 +141,13 @@ impl Membrane {
             let Membrane { peer, gates, .. } = guard;
             peer.when_closed(gates).await;
             // It names no method, so it is refused when its turn comes.
-            while end.call(Payload::default()).await.is_err_and(|error| error.kind() == ErrorKind::Overloaded)
+            let call = || {
+                let (responder, reply) = Responder::pair();
+                let message = turn::new_message(Payload::default(), responder, false);
+                let _ = end.dispatch(Message { accepted: true, ..message });
+                reply
+            };
+            while call().await.is_err_and(|error| error.kind() == ErrorKind::Overloaded)
                 && end.failure().is_none()
             {
                 peer.vat.timers.until(peer.vat.now() + TICK).await;

@@ -165,7 +165,11 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
         responder = Responder(Recipient::Peer(Box::new((sender, responder))));
     }
 
-    let (must_go, is_urgent) = (accepted && !responder.wants_reply(), payload.caps.iter().any(Cap::is_gift));
+    // What waits behind a fence may be using up the room that its nameless call needs.
+    let (must_go, is_urgent) = (
+        accepted && (!responder.wants_reply() || payload.bytes.is_empty()),
+        payload.caps.iter().any(Cap::is_gift),
+    );
     let mut state = host.vat.lock();
     let admitted = if host.is_removed() {
         Err(absent())
