@@ -10,7 +10,7 @@ use grano_proto::rules::{Rule, mark};
 use grano_wire::Result;
 
 use crate::gate::Gates;
-use crate::model::{Awaits, Cap, Kind, Membrane, Payload, Peer, Promise};
+use crate::model::{Awaits, Cap, Kind, Membrane, Payload, Peer, Promise, Responder};
 
 impl Membrane {
     /// What a message to this hosted object crosses. It may have no gates.
@@ -36,6 +36,16 @@ impl Membrane {
 
     pub fn let_all_in(&self, payload: &mut Payload) {
         payload.caps.iter_mut().for_each(|cap| *cap = self.let_in(cap, Keeping::Guarded));
+    }
+
+    /// The same for a result. One that has taken piped messages is not restored: a revocation may have dropped
+    /// them, and later ones must not arrive after that gap.
+    pub fn let_result_in(&self, payload: &mut Payload, caller: &Responder) {
+        if self.restores() && caller.promise().is_some_and(|promise| promise.pending.lock().has_piped) {
+            payload.caps.iter_mut().for_each(|cap| *cap = self.guard(cap));
+        } else {
+            self.let_all_in(payload);
+        }
     }
 
     /// `cap` as it is after coming in.

@@ -228,7 +228,7 @@ impl Recipient {
             Recipient::Outside(exit) => exit.give(result),
             Recipient::Serving(mut serving) => std::mem::take(&mut serving.1.0).give(result),
             Recipient::Inside(mut inside) => {
-                result.iter_mut().for_each(|payload| inside.0.let_all_in(payload));
+                result.iter_mut().for_each(|payload| inside.0.let_result_in(payload, &inside.1));
                 std::mem::take(&mut inside.1.0).give(result);
             }
         }

@@ -202,7 +202,8 @@ impl Model {
                 Some(membrane) => self.family.go_out(path, membrane, trip),
                 None => vec![path],
             });
-            for path in out {
+            for mut path in out {
+                path.may_stay |= path.host == target.host && !target.guards.is_empty();
                 let taken = self.take_in(path.travel(trip), to, Membrane::join(&target.guards), false);
                 arrived.extend(taken.into_iter().map(|path| path.returned_through(&target.guards)));
             }

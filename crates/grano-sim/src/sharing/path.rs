@@ -60,8 +60,8 @@ pub struct Path {
     crossing: Option<Arc<Crossing>>,
     /// What was piped on it may have gone this way, as before it was restored, and behind this guard.
     piped_through: Option<Arc<(Path, Membrane)>>,
-    /// Its hand-off may not say that it can be restored.
-    is_unannounced: bool,
+    /// It may not be restored: its hand-off may not say that it can be, or it may have taken piped messages.
+    pub may_stay: bool,
 }
 
 /// One passing of a reference.
@@ -86,8 +86,8 @@ impl Membrane {
 
 impl Path {
     pub fn to(object: usize, host: Tenant) -> Path {
-        let (gates, guards, shed, crossing, piped_through, is_unannounced) = Default::default();
-        Path { object, host, gates, guards, shed, crossing, piped_through, is_unannounced }
+        let (gates, guards, shed, crossing, piped_through, may_stay) = Default::default();
+        Path { object, host, gates, guards, shed, crossing, piped_through, may_stay }
     }
 
     pub fn guard(&self) -> GateSet {
@@ -252,7 +252,7 @@ impl Family {
         let added = self.known_on(path.host.0, &added.collect());
         let mut out = bare.clone().gain(&added);
         if out.gates == path.gates {
-            out.is_unannounced = is_remote;
+            out.may_stay = is_remote;
         } else if membrane.is_inside && (!is_remote || self.innermost(node, &guard).len() <= 1) {
             let is_by_maker = !is_remote || named.iter().all(|gate| self.0[gate].node == node);
             let may_be_inside =
@@ -285,10 +285,10 @@ impl Family {
             guards: Vec::from_iter((!gates.is_empty()).then_some(Membrane { gates, is_inside: false })),
             crossing: crossing.crossing_before.clone(),
             piped_through: Some(Arc::new((path.clone(), membrane.clone()))),
-            is_unannounced: is_remote,
+            may_stay: is_remote,
             ..path.clone()
         };
-        let may_stay = is_remote && (path.is_unannounced || may_forget);
+        let may_stay = is_remote && (path.may_stay || may_forget);
         [restored].into_iter().chain(may_stay.then(guarded).into_iter().flatten()).collect()
     }
 }

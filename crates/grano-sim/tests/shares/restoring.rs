@@ -170,3 +170,19 @@ fn c74_nor_does_it_lose_the_gate_by_reaching_its_host_through_another_holder() {
         assert_eq!(s.try_out(home), Err(Revoked));
     });
 }
+
+#[test]
+fn a_result_whose_piped_message_was_revoked_is_not_restored() {
+    stage(REVOCABLE, |s, folder| {
+        let (daves, document) = (s.object(ALICE, DAVE), s.object(CAROL, DAVE));
+        let listener = s.put(folder, daves);
+        let (call, result) = s.ask(listener, Ask::Later, &[document]);
+        let (piped, _) =
+            s.post(result, Ask::Keep, &[], Manner { wants: Wants::Nothing, ..Manner::default() });
+        s.revoke_under(&[]);
+        let sent_back = s.argument(call).map(Into::into);
+        s.answer(call, sent_back);
+        s.wait(0.4);
+        assert_eq!((s.delivered(piped), s.try_out(result)), (false, Err(Revoked)));
+    });
+}
