@@ -231,7 +231,7 @@ impl Accounts {
         if self.replies + bytes <= 2 * self.pool_size { Ok(()) } else { Err(no_room("replies")) }
     }
 
-    /// Whether [`Self::has_reply_room`] can be false for anyone.
+    /// Whether any method may have to wait for replies to leave.
     #[inline]
     pub fn is_short_of_reply_room(&self) -> bool {
         self.replies >= self.pool_size / 4
