@@ -14,6 +14,8 @@ pub trait Link {
         chunk: usize,
         each: &mut dyn FnMut(Transmit),
     ) -> bool;
+    /// The last batch through which the other end has acknowledged everything, on any connection.
+    fn acknowledged(&self) -> u64;
     /// Whether a batch is needed no more.
     fn has(&self, number: u64) -> bool;
     /// Takes a whole batch. Returns false if it must come again.
@@ -38,6 +40,10 @@ impl Link for (&Vat, LinkId) {
             each(batch);
         }
         true
+    }
+
+    fn acknowledged(&self) -> u64 {
+        self.0.links().progress(self.1).map_or(0, |(acknowledged, _)| acknowledged)
     }
 
     fn has(&self, number: u64) -> bool {

@@ -76,6 +76,15 @@ impl Outbox {
         queue.insert(queue.partition_point(|other| order(other) <= order(&piece)), piece);
     }
 
+    /// Drops the pieces of the batches up to `last`.
+    pub fn drop_through(&mut self, last: u64) {
+        for queue in &mut self.queues {
+            while let Some(piece) = queue.pop_front_if(|piece| (1..=last).contains(&piece.place.batch)) {
+                self.bytes -= piece.bytes.len();
+            }
+        }
+    }
+
     pub fn has_urgent(&self) -> bool {
         !self.queues[0].is_empty()
     }

@@ -376,6 +376,8 @@ impl Sender {
         let number = self.begin(turn, parity_delay.is_some(), is_prompt);
         if turn.now >= self.next_pulse {
             self.next_pulse = turn.now + PULSE_GAP;
+            // TCP may have carried a whole window meanwhile, and sending that again could take longer than a lease.
+            self.outbox.drop_through(link.acknowledged());
             link.pulse().inspect(|pulse| put(&Item::Pulse(*pulse), turn.train.bytes));
         }
 

@@ -40,6 +40,24 @@ fn a_link_outlives_a_path_that_slows_to_a_crawl() {
 }
 
 #[test]
+fn datagrams_do_not_repeat_what_tcp_carried_past_a_firewall() {
+    let mut nodes = Nodes::new(100_000_000);
+    nodes.wait_for(nodes.call(8 << 20));
+    // A whole window goes into the firewall before TCP takes over.
+    nodes.mtu = 0;
+    let upload = nodes.call(4 << 20);
+    nodes.run(ms(600));
+    nodes.stream = Some(Default::default());
+    nodes.wait_for(upload);
+    nodes.run(ms(2000));
+    (nodes.stream, nodes.mtu, nodes.rate) = (None, 1252, 100_000);
+    nodes.run(ms(1000));
+    let took = nodes.wait_for(nodes.call(100));
+    assert!(!nodes.links_broken());
+    assert!(took < ms(1000), "the next call took {took:?}");
+}
+
+#[test]
 fn a_link_outlives_batches_that_each_take_longer_than_a_lease() {
     let mut nodes = Nodes::new(4000);
     let calls: Vec<_> = (0..6).map(|_| nodes.call(30_000)).collect();

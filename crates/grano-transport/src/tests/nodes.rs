@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
 
-use grano_vat::{Cap, Config, Env, Payload, Peer, SecretKey, TICK, Time, Vat};
+use grano_vat::{Cap, Config, Cursor, Env, Payload, Peer, SecretKey, TICK, Time, Vat};
 
 use super::ms;
 use crate::{Address, Transport};
@@ -47,6 +47,10 @@ pub struct Nodes {
     pub ends: [Node; 2],
     /// Bytes a second each way.
     pub rate: u64,
+    /// The largest datagram that passes.
+    pub mtu: usize,
+    /// A connection beside the datagrams, as over TCP, which carries the link at once.
+    pub stream: Option<[Cursor; 2]>,
     clock: Arc<Clock>,
     /// By arrival, each with the node that it is for.
     travelling: BTreeMap<(Time, u64), (usize, Vec<u8>)>,
@@ -76,7 +80,7 @@ impl Nodes {
             Node { vat, transport, peer, busy_until: Time(0) }
         });
         let target = ends[0].peer.root_of(&ends[1].vat.contact(), ends[1].peer.key());
-        Self { ends, rate, clock, travelling: BTreeMap::new(), sent: 0, target }
+        Self { ends, rate, mtu: 1472, stream: None, clock, travelling: BTreeMap::new(), sent: 0, target }
     }
 
     /// Makes a call with this many bytes. Its answer is that there is no such method.
@@ -104,6 +108,17 @@ impl Nodes {
         for _ in 0..span.as_millis() {
             self.clock.nanos.fetch_add(1_000_000, Relaxed);
             (0..2).for_each(|end| self.turn(end));
+            self.run_stream();
+        }
+    }
+
+    fn run_stream(&mut self) {
+        for (end, cursor) in self.stream.iter_mut().flatten().enumerate() {
+            let [mut from, mut to] = [end, 1 - end].map(|end| self.ends[end].vat.links());
+            let (near, far) = (from.link_ids()[0], to.link_ids()[0]);
+            while let Some(batch) = from.transmit(near, cursor) {
+                to.receive(far, &batch.bytes).unwrap();
+            }
         }
     }
 
@@ -130,7 +145,7 @@ impl Nodes {
         }
         transport.send(socket, now);
         while transport.next_changed().is_some() {}
-        for datagram in socket.drain(..).filter(|datagram| datagram.len() <= 1472) {
+        for datagram in socket.drain(..).filter(|datagram| datagram.len() <= self.mtu) {
             if *busy_until <= now + ms(100) {
                 *busy_until = now.max(*busy_until)
                     + Duration::from_nanos(datagram.len() as u64 * 1_000_000_000 / self.rate);

@@ -49,6 +49,10 @@ impl Link for Batches {
         !self.unsent.is_empty()
     }
 
+    fn acknowledged(&self) -> u64 {
+        0
+    }
+
     fn has(&self, number: u64) -> bool {
         self.arrived.contains_key(&number)
     }
