@@ -150,6 +150,22 @@ fn a_break_that_only_a_stranger_to_the_gate_explains() {
 }
 
 #[test]
+fn a_gift_that_ends_with_a_sharer_who_is_not_its_holder() {
+    let broken_when_shared_from = |sharer| {
+        let mut story = Story::new(false);
+        story.add(Event::Tenant { tenant: TENANT + 5 }).entries.last_mut().expect("it was added").by = sharer;
+        story.authority = Authority::of(OBJECT, TENANT + 5);
+        story.hold(3, Origin::Made).send(3).deliver(3, 0).entries.last_mut().expect("it came").by = sharer;
+        story.authority = Authority::of(OBJECT, TENANT);
+        story.hold(OTHER, Origin::Returned(Stamp { handle: 3, seq: 0 })).call(OTHER, 1);
+        story.add(Event::Storm).add(Event::Closing { gate: TENANT + 5 });
+        story.add(Event::Broke { handle: OTHER, failure: failure(ErrorKind::NotDelivered) }).breaches()
+    };
+    assert_eq!(broken_when_shared_from(CLIENT), []);
+    assert_eq!(broken_when_shared_from(Process { node: 2, life: 0 }), [Rule::NeedlessFailure]);
+}
+
+#[test]
 fn a_delivery_after_an_expiry() {
     let mut story = fetched();
     let latest = story.send(OTHER).send(OTHER).now;
