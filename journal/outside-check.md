@@ -1,4 +1,7 @@
-# Auditing protocol 2 from outside
+# Auditing from outside
+
+Three rounds, oldest first: protocol 2, datagrams and membranes, and [held gates](#held-gates). The last replaces what the others say of
+forwarders and equality.
 
 ## The problem
 
@@ -100,7 +103,7 @@ must not arrive, deadlines are not judged, and each forwarder has its own 60 s.
 | A call waited 30 s for a false claim that was sent after it, and so did all behind it. | 2 or 3 in most runs |
 | Two references to one object were unequal on a method's first line. The first fix for that wait caused it. | 2 in 2 runs |
 
-Each was fixed in the system. Two findings are open:
+Each was fixed in the system. Two findings stayed open until held gates:
 
 - A long burst on one reference can get `Overloaded` while some other node is paused or cut off, probably behind a call whose argument that
   node must confirm. The limit on a queue's delay spares only an outage of its own link, but the rule counts it, so a full run often fails
@@ -115,3 +118,94 @@ Each was fixed in the system. Two findings are open:
 - An object behind a forwarder seemed to leak for 72 s. Two links had broken in turn, and each kept its exports for a certificate's life.
 - A removed tenant seemed to get through a revoked share. It was sending on a listener that had no gate of its own, which nothing forbids.
 - A certificate seemed to be refused for no reason. Its object was behind a grant, and both of the host's keepers were down.
+
+## Held gates
+
+Forwarders and claims are gone, so the audit holds every reference to the same rules. Another node's object no longer may start a method
+after a revocation or a break, miss a deadline or take a second minute to be freed. A guard may not say `Revoked` when its ledger moves.
+A third node's fault excuses a failure only if that node keeps one of the reference's gates: a member of a grant's ledger, or the maker of
+a revocable reference.
+
+| Promise | Load | Rule |
+|---|---|---|
+| Nothing starts after a revocation, at any host. | Writes queue behind slow calls just before it. Up to five hosts in a chain each add a gate. A keeper revokes while the deposed home and the object's host run. | `Revocation` |
+| Nor after an expiry, but for the one method that each thread was starting. | Shares are in use across their expiry. | `Revocation` |
+| A late reply does not cross a closed gate, and its method is told. | Long polls, as async methods and as `Reply::later`, from any node. | `LateReply`, `Progress` |
+| A moved document outlasts its mover. | The host's own and another's are taken and put back, piped or awaited. The host then uses and shares them. | `NeedlessFailure` |
+| No move washes a gate or a guard off. | An echoed box, a shared box, an echoed listener, a share passed to itself, and a request to the host. | `Revocation`, `Authority` |
+| One object has one identity, and no other has it. | Every handle's is written down. | `Identity` |
+| A revocation takes at most a lease and 1%, or 18.4 s from a takeover. | Every revocation is timed, even one that never ends. | `SlowRevocation` |
+
+Odd nodes never share another's objects. A ledger that has lent a gate makes its successor wait 18.4 s, by which time the old home has given up,
+and that wait would hide every rule about the ledger's own lease.
+
+### Whether it sees a rule's removal
+
+These ran at half or two thirds of the usual rate. The first twelve needed 30 s of short outages. The others
+needed `--faults CutFromKeepers` and a storm of 100 to 150 s.
+
+| Rule taken out | Violations |
+|---|---|
+| `GateOthers` | 4,110 `Revocation` |
+| `AskMaker` | 96 `Revocation` |
+| `HeldGatesExpire` | 5 `Revocation` |
+| `AwaitHolders` | 60 `Revocation` |
+| `KeepNamedGates` | 21 `NeedlessFailure` |
+| `Restore` | 47 `NeedlessFailure` |
+| `RestoreInsideOnly` | 129 `Revocation` |
+| `InsideUnrelatedOnly` | 116 `Revocation` |
+| `ResharedRootStays` | 105 `Revocation` |
+| `RestoreGuard` | 31 `Revocation` |
+| `UndoForGiverOnly` | 6 `Authority` |
+| `CutLateReplies` | 66 `LateReply` |
+| `MarkBeforeLending` | 10 `Revocation` |
+| `LateRepliesAwaitLease` | 5 `LateReply`. None until other nodes polled too: a keeper's own polls are cut off with the home. |
+| `GuardBreaksLast` | 8 `BrokenStaysBroken`. None until some listeners were kept busy. |
+
+Three removals showed nothing, since on real processes another rule acts first. They are left to the simulator.
+
+| Rule taken out | What it would take |
+|---|---|
+| `HeldGatesLapse` | A term that ends while its link lives. Both run on the same echoes, and a link's end closes its gates. |
+| `RenewAfterCloses` | One batch that is lost for a whole lease while later ones pass. The transport repeats it, and a relay cannot tell which it is. |
+| `RenewWhileLeading` | One stuck thread in a deposed home. A pause stops them all. |
+
+### What it found
+
+Nothing started through a grant or a revocable reference after its revocation was acknowledged. These were fixed in the system:
+
+| Fault | Seen |
+|---|---|
+| A guard reported a break before its earlier messages had started, when its peer was removed or its ledger went home. | Up to 16 messages in a run |
+| A removed peer's long polls were not told, and answered callers on their node through its gates. | 27 to 40 in a run |
+| A move that was piped lost its document, if the revocation came before the document had settled. | 2 in 8 runs |
+| A burst behind its sender's own slow upload got `Overloaded`. | 1 to 75 in a run |
+| A held gate's expiry woke nobody if its maker was silent. | 2 in 5 runs |
+| One session's watch took the number of another's, so a sound reference reported a break and went on working. | 1 to 3 references in each of 10 runs |
+
+### What is open
+
+Seeds 320 to 336 ran after those fixes, and all but 321, 327 and 336 were clean. Seed 322 is clean by the rule for holders below. The causes
+here are read from the records, and not proved.
+
+| Fault | Seen |
+|---|---|
+| `remove_peer` returned at a home that had just got its ledger back, and the peer's objects at the keeper started methods for 0.9 s more. The ledger had lent no gate, so the home did not wait. | Seed 319, on one core |
+| A neighbour's write overtook its giver's, which were sent on another handle just as that resolved. | Seed 321 |
+| A guard on a neighbour's object reported its peer's removal 0.4 ms before a call started. | Seed 321 |
+| A host that was short of cores gave `Overloaded` while it worked off a 4 s outage. | Seeds 317 and 321 |
+| One direction of a link stopped when a firewall lifted and left a lossy path of 1,280 bytes. The link broke. | Seed 327 |
+| A message of 1.8 MB, and those behind it, had not arrived after 15 s on a lossy link with no outage. | Seed 336 |
+| A firewall at one keeper and then a 4 s outage of the home added up to a takeover. | Seed 312 |
+
+Seed 319 ran all six processes on one core, where threads waited for 90% of the time. Links also broke there with no outage, and one revocation took
+10.9 s. Seed 332 was clean on two cores.
+
+### What the checker got wrong
+
+- Objects seemed to leak for up to 72 s. The load had handed them off without writing that down, so their 60 s began 30 s too soon.
+- A long poll had to hear of a revocation within a second. A deposed home cannot, and now has the 8 s in which it gives its ledger up.
+  Its replies must be withheld from the first moment.
+- A held gate said that it had expired 60 ms early, with its maker silent. The holder's clock may be slow, so the promise now allows 3% of a lease.
+- A plain call within one node may get its result after its host's removal. One through a gate, or from another node, may not.
+- An outright gift seemed to end with a sharer on the caller's own node. The load's tasks run as no peer, so the sharer was its holder.
