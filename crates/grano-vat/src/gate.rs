@@ -424,6 +424,11 @@ impl Gates {
         self.failure(now).filter(|error| !error.is_broken() || self.row().is_some_and(Row::is_quiet))
     }
 
+    /// Whether something may have found it open, and be on its way through.
+    pub(crate) fn is_entered(&self) -> bool {
+        self.row().is_some_and(|row| !row.is_quiet() && row.starting.load(SeqCst) > 0)
+    }
+
     /// Whether its messages must wait, because a ledger's lease has lapsed.
     #[inline]
     pub(crate) fn awaits_lease(&self, now: Time) -> bool {

@@ -14,6 +14,7 @@ use crate::gate::{Entered, Gates};
 use crate::membrane::Keeping;
 use crate::model::{Cap, Kind, Membrane, Message, Payload, Peer, Recipient, Responder, Role, Wrapped};
 use crate::turn;
+use crate::wait::until;
 
 impl Membrane {
     /// `cap` behind this guard too.
@@ -139,7 +140,9 @@ impl Membrane {
         let ((fence, resolver), guard) = (Cap::promise(), self.clone());
         let wait = async move {
             let Membrane { peer, gates, .. } = guard;
-            peer.when_closed(gates).await;
+            peer.when_closed(gates.clone()).await;
+            // A peer's removal closes no gate, and so waits for no sender who has just passed it.
+            until(&peer.vat.ticked, || !gates.is_entered()).await;
             // It names no method, so it is refused when its turn comes.
             let call = || {
                 let (responder, reply) = Responder::pair();

@@ -399,6 +399,36 @@ fn nothing_is_delivered_after_a_guard_has_been_seen_to_break() {
 }
 
 #[test]
+fn nor_after_its_holder_has_been_seen_to_be_removed() {
+    Rig::race(|rig, round| {
+        let (vat, (tray, sent), midway) = (rig.carol.vat(), mpsc::channel(), Barrier::new(2));
+        let guest = vat.add_peer(SecretKey::from_seed(rig.carol.derive_secret(&round.to_string())));
+        let (tray, (counter, diary)) = (guest.host(Box::new(Tray(tray))), rig.counter(round));
+        let taken = Payload { caps: vec![counter.clone()], ..Payload::call("take") };
+        tray.through(&membrane(None)).unwrap().send(taken).unwrap();
+        let guarded = sent.recv().unwrap();
+        let seen = scope(|threads| {
+            let watcher = threads.spawn(|| {
+                midway.wait();
+                vat.remove_peer(&guest);
+                assert!(finish(guarded.when_broken()).is_broken());
+                diary.numbers.lock().len()
+            });
+            for number in 0..MESSAGES {
+                // Many references keep the sender between the guard and the queue for longer.
+                let mut payload = message(number, 0);
+                payload.caps = vec![tray.clone(); if number == MESSAGES / 2 { 10_000 } else { 0 }];
+                _ = (number == MESSAGES / 2).then(|| midway.wait());
+                drop(guarded.call(payload));
+            }
+            watcher.join().unwrap()
+        });
+        finish(counter.call(Payload::call("absent"))).unwrap_err();
+        assert_counted_to(&diary, seen as u64);
+    });
+}
+
+#[test]
 fn order_holds_while_a_ledgers_lease_lapses_and_returns() {
     Rig::race(|rig, round| {
         let ((counter, diary), tenure) = (rig.counter(round), Tenure::new());
