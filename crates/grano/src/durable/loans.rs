@@ -2,6 +2,7 @@
 //!
 //! Such gates outlive their leadership by a little. The next leader serves at once, but acknowledges no revocation
 //! until they must have closed. The mark is cleared when nothing has been lent for a while, so most never wait.
+//! Another mark does the same for the peers that a keeper hosted, since their ungated objects need no lease.
 
 use std::time::Duration;
 
@@ -14,6 +15,9 @@ use super::{PATIENCE, records};
 
 /// How often a mark that may no longer be needed is looked at.
 const REVIEW: Duration = Duration::from_secs(5);
+
+/// How long a keeper that has given up may take to notice, and remove its peers.
+const EVICTION: Duration = Duration::from_secs(2);
 
 /// `span`, however two clocks differ.
 fn with_margin(span: Duration) -> Duration {
@@ -32,6 +36,20 @@ impl LeaderTerm {
         }
     }
 
+    pub fn is_at_home(&self, core: &Vat) -> bool {
+        self.leadership.home().0 == core.key().0
+    }
+
+    fn keeping_ends(&self) -> Instant {
+        self.began + if self.was_kept { with_margin(LONGEST_LAPSE) + EVICTION } else { Duration::ZERO }
+    }
+
+    /// Waits until no earlier leader runs anything for a peer, on its own node or through a gate on another.
+    pub async fn outlast_old_peers(&self) {
+        sleep_until(self.keeping_ends()).await;
+        self.outlast_old_loans().await;
+    }
+
     /// How long a caller waits for a revocation. A long lease makes it longer than for other writes.
     pub fn patience_for_revoking(&self, core: &Vat) -> Duration {
         PATIENCE.max(with_margin(self.longest_lease(core) + LONGEST_LAPSE) + PATIENCE / 3)
@@ -41,11 +59,18 @@ impl LeaderTerm {
         core.config().lease.max(self.old_lease.unwrap_or_default())
     }
 
-    /// Keeps the mark in the ledger for as long as it is needed. It returns only if a write fails.
+    /// Keeps the marks in the ledger for as long as they are needed. It returns only if a write fails.
     pub async fn mark_loans(&self, core: &Vat) -> Result<()> {
         let lease = self.longest_lease(core);
         let mut is_marked = self.old_lease.is_some();
+        let mut is_kept_mark_stale = self.was_kept && self.is_at_home(core);
         loop {
+            if is_kept_mark_stale && self.keeping_ends() <= Instant::now() {
+                let mut batch = Batch::new();
+                batch.delete(records::KEPT);
+                self.write(batch)?.await?;
+                is_kept_mark_stale = false;
+            }
             let mut batch = Batch::new();
             if timeout(REVIEW, self.tenure.wants_to_lend()).await.is_ok() {
                 batch.put(records::LENT, &records::to_bytes(&lease));

@@ -66,7 +66,7 @@ impl Durable {
             let key = records::peer_key(&name);
             let Some(seed) = term.read(&key)? else {
                 // An earlier leader may have died in the middle of removing it.
-                term.outlast_old_loans().await;
+                term.outlast_old_peers().await;
                 return Ok(false);
             };
             let public = SecretKey::from_seed(seed).public();
@@ -84,7 +84,7 @@ impl Durable {
                 peer.raw().drained().await;
             }
             term.close_grants_of(public).await;
-            term.outlast_old_loans().await;
+            term.outlast_old_peers().await;
             Ok(true)
         };
         self.services.finish_within(patience, removing).await

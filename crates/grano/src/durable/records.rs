@@ -13,6 +13,7 @@
 //! | `x` prefix | nothing: every key under that prefix is yet to be deleted |
 //! | `i` | `None` once every grant is indexed, and until then the key of the last that is |
 //! | `l` | the lease of the links over which other nodes may hold this ledger's gates |
+//! | `k` | nothing: a keeper may still host the peers |
 //! | `n` | how many times the ledger was restored with nobody to vouch for it |
 
 use grano_vat::{Error, ErrorKind, PublicKey, Result};
@@ -26,6 +27,7 @@ pub(super) const RECORDS_REMOVALS: &[u8] = b"u";
 pub(super) const TRASH: &[u8] = b"x";
 pub(super) const INDEXED: &[u8] = b"i";
 pub(super) const LENT: &[u8] = b"l";
+pub(super) const KEPT: &[u8] = b"k";
 pub(super) const GENERATION: &[u8] = b"n";
 
 /// No text has this byte.

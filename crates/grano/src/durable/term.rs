@@ -37,6 +37,8 @@ pub(super) struct LeaderTerm {
     pub began: Instant,
     /// Present if other nodes may hold gates of an earlier leadership, over links with this lease.
     pub old_lease: Option<Duration>,
+    /// A keeper has led lately, or does now.
+    pub was_kept: bool,
     pub gates: GrantGates,
     pub findings: Findings,
     /// Told when a listing has had to skip many grants that have ended.
@@ -76,6 +78,7 @@ impl LeaderTerm {
             tenure,
             began: Instant::now(),
             old_lease: None,
+            was_kept: false,
             gates: GrantGates::default(),
             findings: Findings::default(),
             cluttered: Notify::new(),
@@ -84,6 +87,12 @@ impl LeaderTerm {
         };
         term.generation = term.read(records::GENERATION)?.unwrap_or(0);
         term.old_lease = term.read(records::LENT)?;
+        term.was_kept = term.read::<()>(records::KEPT)?.is_some();
+        if !term.is_at_home(core) && !std::mem::replace(&mut term.was_kept, true) {
+            let mut batch = Batch::new();
+            batch.put(records::KEPT, &[]);
+            term.write(batch)?.await?;
+        }
         if term.leadership.may_be_stale() {
             term.generation += 1;
             let mut batch = term.generation_record();

@@ -245,3 +245,21 @@ async fn an_expired_grant_ends_at_a_host_that_cannot_hear_of_it() -> Result<()> 
     assert_eq!(tally.add().await.unwrap_err().kind(), ErrorKind::Revoked);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_removal_outlasts_the_peers_objects_at_a_deposed_keeper() -> Result<()> {
+    let cluster = Cluster::in_memory(true).await;
+    cluster.carol().await;
+    cluster.network().isolate(cluster.node(0));
+    let kept = cluster.await_takeover().await;
+    let tally = give(&kept, &kept.host(Tally::default()), &cluster.alice).await?;
+    let keeper = cluster.server().unwrap();
+    cluster.network().heal();
+    [0, 3 - keeper]
+        .into_iter()
+        .for_each(|other| cluster.network().cut(cluster.node(keeper), cluster.node(other)));
+
+    assert!(cluster.node(0).remove_peer("carol").await?);
+    assert!(tally.add().await.is_err_and(|error| error.is_broken()));
+    Ok(())
+}
