@@ -206,13 +206,16 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Someone has been let in behind a lane's messages, so those may no longer be passed over.
+    ///
+    /// Nor may any that is queued already. A later call that was piped on a promise can have joined the lane
+    /// first, and would hold them up.
     pub(crate) fn exempt(&mut self, lane: Lane, below: u64) {
         let session = &self.sessions[lane.session];
         if session.undelivered > 0 {
             let link = &mut self.links[session.link];
             let lane = if link.exempt.len() < EXEMPT_LANES { lane } else { every_lane(lane.session) };
             let exempt = link.exempt.entry(lane).or_default();
-            *exempt = below.max(*exempt);
+            *exempt = below.max(link.last_queued.saturating_add(1)).max(*exempt);
             if link.choked.remove(&session.peer) {
                 self.host.resume(session.peer);
             }

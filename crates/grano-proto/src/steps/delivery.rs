@@ -343,6 +343,8 @@ impl<H: Host> Endpoint<H> {
     fn deliver(&mut self, s: u32, Arrived { target, payload, mut receipt }: Arrived<H>) {
         receipt.is_queued = true;
         self.note_queued(s, receipt.cost);
+        let link = &mut self.links[self.sessions[s].link];
+        link.last_queued = link.last_queued.max(receipt.number);
         let target = target.expect("a message in an object's line has its target");
         self.host.deliver(&self.sessions[s].shared, Incoming { target, payload, receipt });
     }

@@ -96,6 +96,36 @@ fn a_recipient_does_not_pass_calls_that_wait_for_their_replies_to_leave() {
     });
 }
 
+/// Alice's call on a promise for the object is queued ahead of her earlier write, and waits for replies to leave.
+fn share_before_a_piped_call(recipient: Tenant) {
+    stage(|s, object| {
+        s.bob = s.open(ALICE, recipient);
+        s.wait(0.1);
+        s.cut(2, 0, secs(2.0));
+        let (_, promise) = s.pipeline(object, Op::This, &[]);
+        (0..20).for_each(|_| _ = s.call(object, Op::Fetch, &[]));
+        s.wait(0.1);
+        let write = s.lose(0.05, |s| s.send(object, Op::Echo, &[], 0));
+        s.world.send(s.bob, Op::Echo, &[object], 0);
+        s.echo(promise);
+        s.wait(0.008);
+        let copy = s.copy_of(object).unwrap();
+        let read = s.send(copy, Op::Echo, &[], 0);
+        s.wait(0.2);
+        assert_eq!((s.delivered(write), s.delivered(read)), (true, true));
+    });
+}
+
+#[test]
+fn a_recipient_does_not_pass_a_write_that_a_later_piped_call_holds_up() {
+    share_before_a_piped_call(BOB);
+}
+
+#[test]
+fn a_neighbour_does_not_pass_a_write_that_a_later_piped_call_holds_up() {
+    share_before_a_piped_call(Tenant(0, 1));
+}
+
 #[test]
 fn calls_that_pass_a_busy_object_home_leave_the_session_its_credit() {
     stage(|s, object| {
