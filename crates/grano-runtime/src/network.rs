@@ -77,8 +77,10 @@ impl Network {
             self.tcp.serve(event).map(&mut heard);
         }
         if self.sockets.has_input() {
-            let now = self.vat.now();
-            self.sockets.read(now, &mut self.inbox, &mut |sockets, address, datagram| {
+            self.sockets.read(self.vat.now(), &mut self.inbox, &mut |sockets, address, datagram| {
+                // It may have come since the turn began. An earlier time would shorten the least round trip, and
+                // every later sample would look like a queue.
+                let now = self.vat.now();
                 self.datagrams.receive(sockets, now, address, datagram).map(&mut heard).is_some()
             });
         }
