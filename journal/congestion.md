@@ -26,6 +26,15 @@ No single cut suits both rivals. Halving gives everything to BBR, which ignores 
 The queue is the quickest of the last eight round trips, less the quickest known. With 20 ms of jitter on a short path that is never near zero, and the simulator found windows of 3 to 8 datagrams.
 Comparing it with the round trip's variation mended that. The threshold of an eighth of the round trip also missed a 15 ms queue on a 150 ms path, where Cubic got 5%, so it is capped at 3 ms.
 
+## A stale clock looked like a queue
+
+After the work on crowds, `federation` had a p99 excess of 356 to 3,244 ms in three runs, where `b168c65` had 2 to 6. The host was busy just then, and I first blamed that. Four more pairs on a quiet one gave 2.8, 2.9, 23 and 83 ms, against 2.6 to 9.
+
+The slowest shares all crossed a few links, with their nodes half idle. Printing the windows showed a steady round trip of 20.3 ms with a "queue" of 4 to 8 ms, so the least round trip was shorter than the path.
+One reading of the clock served a whole turn's datagrams. Those that came during a long turn were dated too early, and for the next 20 s each random loss cut the window.
+
+With a reading for each datagram, three pairs gave 2.7 to 2.9 ms against 2.5 to 2.8. No test covers it, since the simulated paths have an exact clock.
+
 ## Small calls beside a transfer
 
 They had a median of 112 ms on a path of 60, behind chunks of 48 KiB. Letting small batches pass large ones did nothing, because asking the link for a small batch often gave another chunk.

@@ -186,7 +186,7 @@ Nothing started through a grant or a revocable reference after its revocation wa
 ### What is open
 
 Seeds 320 to 336 ran after those fixes, and all but 321, 327 and 336 were clean. Seed 322 is clean by the rule for holders below. The causes
-here are read from the records, and not proved.
+here are read from the records, and not proved. The first three, and the link that broke, have since been staged in tests and mended.
 
 | Fault | Seen |
 |---|---|

@@ -48,5 +48,5 @@ That was not enough for 24 tenants who were each asked for 60 MB. Each method wa
 
 ## What is left
 
-Completions wait in one queue for the whole node, and a link's frames in one log. So 100,000 cancellations delay a bystander on their link by about 50 ms.
-Methods that fill 60 MB take the cores from everyone, by the kernel's rules.
+Completions wait in one queue for the whole node, and a link's frames in one log. So 100,000 cancellations or time-outs delay a bystander on their link by 9 to 75 ms.
+Methods that fill 60 MB take the cores from everyone, by the kernel's rules. With 240 tenants doing so, every thread was taken, a bystander waited 8 s and was refused, and replies were lost.

@@ -165,7 +165,7 @@ impl World {
             return;
         }
         // After a pause, what was already queued may run before anything notices the time.
-        let mut active = self.machines[node].vat.run(usize::MAX) > 0;
+        let mut active = run_until_idle(&self.machines[node].vat) > 0;
         active |= self.network.receive(node, &self.machines, now);
         let machine = &mut self.machines[node];
         let is_tick = now >= machine.next_tick;
@@ -176,7 +176,10 @@ impl World {
         }
         let machine = &self.machines[node];
         if machine.env.woken.swap(false, Relaxed) || active || is_tick {
-            machine.vat.run(if self.rng.f64() < self.laziness { self.rng.usize(..3) } else { usize::MAX });
+            match self.rng.f64() < self.laziness {
+                true => machine.vat.run(self.rng.usize(..3)),
+                false => run_until_idle(&machine.vat),
+            };
             machine.env.woken.store(false, Relaxed);
             self.network.flush(node, &self.machines, now);
             self.observe(node);
@@ -231,4 +234,12 @@ impl Drop for World {
             self.machines.iter().for_each(|machine| machine.vat.halt());
         }
     }
+}
+
+/// No time passes meanwhile, so a node that spins would hang the run.
+fn run_until_idle(vat: &grano_vat::Vat) -> usize {
+    const MOST_JOBS: usize = 5_000_000;
+    let jobs = vat.run(MOST_JOBS);
+    assert!(jobs < MOST_JOBS, "a node never came to rest");
+    jobs
 }
