@@ -2,10 +2,9 @@
 
 use std::{future, sync::Arc, thread, time::Duration};
 
-use parking_lot::RwLock;
 use tokio::{
-    runtime::{self, Handle, Runtime},
-    sync::{SetOnce, mpsc},
+    runtime::{self, Runtime},
+    sync::{SetOnce, mpsc, watch},
 };
 
 use crate::{
@@ -14,6 +13,7 @@ use crate::{
     node::{self, Node},
     seal::Seals,
     store::{Fault, FileStore, MemoryStore, OnDamage, Store},
+    tasks::Executor,
     time::{BootClock, ms},
 };
 
@@ -23,7 +23,8 @@ const BEFORE_REPAIR: Duration = ms(500);
 
 /// What the ledger's handles share with its thread.
 pub(crate) struct Shared {
-    pub current: RwLock<(Arc<Node>, Handle)>,
+    /// A repair replaces both.
+    pub current: watch::Sender<(Arc<Node>, Arc<Executor>)>,
     pub stop: SetOnce<()>,
     pub stopped: SetOnce<()>,
     pub failed: SetOnce<Error>,
@@ -40,6 +41,7 @@ pub(crate) struct Driver {
 /// A node on one store.
 struct Run {
     node: Arc<Node>,
+    executor: Arc<Executor>,
     runtime: Runtime,
     disk: Option<Arc<FileStore>>,
     leaderships: mpsc::UnboundedReceiver<Leadership>,
@@ -56,7 +58,7 @@ impl Driver {
         let site = folder.as_ref().map_or(Ok(0), Folder::site)?;
         let driver = Self { folder, site, config, transport, leaderships: sender };
         let run = driver.start(seals.as_ref()).map_err(|fault| driver.refusal(fault))?;
-        let current = RwLock::new((run.node.clone(), run.runtime.handle().clone()));
+        let current = watch::Sender::new((run.node.clone(), run.executor.clone()));
         let shared = Arc::new(Shared {
             current,
             stop: SetOnce::new(),
@@ -95,18 +97,19 @@ impl Driver {
                 site: self.site,
                 compact_entries: COMPACT_ENTRIES,
             };
-            let started = {
-                let _context = runtime.enter();
-                Node::start(self.config.clone(), world)
-            };
+            let executor = Executor::new(runtime.handle().clone());
+            let started = executor.enter(|| Node::start(self.config.clone(), world));
             // Only now, so that the earlier release can still open a folder after a refused start.
             let started = started.map_err(Fault::from).and_then(|started| {
                 self.folder.iter().try_for_each(Folder::mark_format)?;
                 Ok(started)
             });
             match started {
-                Ok((node, leaderships)) => Ok(Run { node: Arc::new(node), runtime, disk, leaderships }),
+                Ok((node, leaderships)) => {
+                    Ok(Run { node: Arc::new(node), executor, runtime, disk, leaderships })
+                }
                 Err(error) => {
+                    drop(executor.close());
                     runtime.shutdown_background();
                     Err(error)
                 }
@@ -127,15 +130,17 @@ impl Driver {
     fn drive(&self, mut run: Run, shared: &Shared) {
         while self.run_until_damaged(run, shared) {
             let Some(repaired) = self.repair(shared) else { return };
-            let mut current = shared.current.write();
-            repaired.node.set_draining(current.0.host.is_draining());
-            *current = (repaired.node.clone(), repaired.runtime.handle().clone());
+            shared.current.send_modify(|current| {
+                repaired.node.set_draining(current.0.host.is_draining());
+                *current = (repaired.node.clone(), repaired.executor.clone());
+            });
             run = repaired;
         }
     }
 
     /// Stops the node and closes its store, and says whether that was because of damage.
-    fn run_until_damaged(&self, Run { node, runtime, disk, mut leaderships }: Run, shared: &Shared) -> bool {
+    fn run_until_damaged(&self, run: Run, shared: &Shared) -> bool {
+        let Run { node, executor, runtime, disk, mut leaderships } = run;
         let damage = async {
             let disk_failed = async {
                 let Some(disk) = &disk else { return future::pending().await };
@@ -149,6 +154,7 @@ impl Driver {
                 },
                 error = node.host.failed.wait() => error.clone(),
             };
+            node.wake();
             let _ = shared.failed.set(error);
             future::pending().await
         };
@@ -163,11 +169,13 @@ impl Driver {
                 _ = shared.stop.wait() => None,
                 error = damage => Some(error),
                 () = announce => None,
+                () = executor.clone().run() => None,
             }
         });
+        let tasks = executor.close();
         damage.iter().for_each(|error| tracing::error!(%error, "stopping the ledger to repair it"));
         node.stop(damage.clone().unwrap_or_else(Error::shut_down));
-        drop(runtime);
+        drop((tasks, runtime));
         node.host.store.close();
         damage.is_some()
     }

@@ -44,6 +44,7 @@ mod seal;
 mod sim;
 mod status;
 mod store;
+mod tasks;
 mod time;
 mod wire;
 

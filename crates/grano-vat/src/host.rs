@@ -12,12 +12,14 @@ use grano_proto::{
 use grano_wire::{Error, ExportId, ObjectId, Result, Signature, Time};
 use ptr_union::Union4;
 
+use crate::follow::Follower;
 use crate::gate::Gate;
 use crate::model::{
     Awaits, Cap, Delivery, Effect, Gated, Kind, Object, Payload, Promise, Recipient, Remote, Responder,
     Route, Session, Source, Tables, Tenant,
 };
 use crate::send::foreign;
+use crate::slot::Notice;
 use crate::wait::notify_all;
 
 /// One word, which for an object is the reference itself.
@@ -78,6 +80,7 @@ impl Host for Tables {
             node,
             remote,
             failure: OnceLock::new(),
+            has_broken_import: false.into(),
             room: Event::new(),
         }))
     }
@@ -154,7 +157,7 @@ impl Host for Tables {
     #[inline]
     fn prefetch_caller(caller: &Responder) {
         match &caller.0 {
-            Recipient::Future(slot) => prefetch::shared(&**slot),
+            Recipient::Future(giver) => giver.prefetch(),
             Recipient::Promise(resolver) => prefetch::shared(&**resolver.promise()),
             _ => {}
         }
@@ -242,9 +245,9 @@ impl Host for Tables {
     ) -> Task<()> {
         let (vat, told) = (session.vat.clone(), session.vat.clone());
         let relabel = move |label| told.lock().relabel(link, export, label);
-        let settled = promise.clone().follow(vat.clone(), |promise| promise.offer().is_some(), relabel);
+        let mut follower = Follower::new(promise.clone(), vat.clone(), relabel);
         session.local.spawn(async move {
-            match settled.await {
+            match follower.until(|promise| promise.offer().is_some()).await {
                 Ok(_) => vat.lock().resolve(link, export),
                 Err(error) => vat.lock().break_promise(link, export, error),
             }
@@ -285,8 +288,7 @@ impl Host for Tables {
         let delivery = Delivery { target, payload, source, is_urgent, arrived: self.awake };
         // A refusal is a break, which must wait for the turns that are starting.
         if matches!(self.tenant(peer), Tenant { ending: Some(_), starting: 0, .. }) {
-            self.refused.push_back((peer, delivery, absent()));
-            self.env.wake();
+            self.turn_away(peer, delivery, absent());
         } else {
             self.post(peer, delivery);
         }
@@ -303,6 +305,17 @@ impl Host for Tables {
         result: Result<Payload>,
         declined: Option<Vec<Declined<Self>>>,
     ) {
-        self.push(Effect::Complete(caller, result, declined));
+        // Whoever has a reply must find the promises that were answered before it settled.
+        let is_in_turn = declined.is_none() && matches!(self.effects.back(), None | Some(Effect::Tell(_)));
+        match caller.into_recipient() {
+            Recipient::Future(giver) if is_in_turn => match giver.give(result) {
+                Some(Notice::Schedule(task)) if self.effects.is_empty() && !self.is_closed => {
+                    self.wake_in_place(task)
+                }
+                Some(notice) => self.push(Effect::Tell(notice)),
+                None => {}
+            },
+            other => self.push(Effect::Complete(Responder(other), result, declined)),
+        }
     }
 }

@@ -1,4 +1,4 @@
-//! Hosted objects: their host, their flags, and their end.
+//! Hosted objects: their host, their pauses, and their end.
 
 use std::any::Any;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -7,23 +7,15 @@ use std::sync::{Arc, Weak};
 
 use grano_proto::prefetch;
 use grano_wire::ObjectId;
-use parking_lot::RwLock;
 
 use crate::cycles::standing_of;
 use crate::flat::{self, contain_panic};
-use crate::model::{Cap, Command, Kind, Object, Peer, Servant};
+use crate::model::{Cap, Command, Kind, Object, Peer, QueueId, Servant};
 use crate::once_arc::OnceArc;
+use crate::turn_word::{TurnLock, TurnWord};
 
-/// A turn is starting, or an async `&mut self` method is running.
-pub(crate) const BUSY: u64 = 1;
-/// Async `&self` methods are running.
-pub(crate) const READ: u64 = 2;
-pub(crate) const PAUSED: u64 = 4;
-/// The mailbox has a backlog for it.
-pub(crate) const BACKLOGGED: u64 = 8;
-/// Its owner has keepsakes for it.
-const KEEPSAKES: u64 = 16;
-const FLAGS: u64 = 31;
+/// The bit of an object's word which says that its owner has keepsakes for it.
+const KEEPSAKES: u64 = 1;
 
 impl Object {
     pub fn new(servant: Box<dyn Servant>, owner: Option<&Arc<Peer>>) -> Arc<Object> {
@@ -31,10 +23,10 @@ impl Object {
         let random = owner.map_or_else(from_the_system, |peer| peer.vat.env.random());
         let object = Arc::new(Object {
             owner: OnceArc::default(),
-            word: AtomicU64::new(random & !FLAGS),
+            word: AtomicU64::new(random & !KEEPSAKES),
             standing: standing_of(&*servant),
             export_slot: 0.into(),
-            servant: RwLock::new(Some(servant)),
+            servant: TurnLock::new(Some(servant)),
         });
         if let Some(peer) = owner {
             object.adopt(peer);
@@ -44,20 +36,18 @@ impl Object {
 
     #[inline]
     pub fn id(&self) -> ObjectId {
-        ObjectId(self.word.load(Relaxed) & !FLAGS)
+        ObjectId(self.word.load(Relaxed) & !KEEPSAKES)
     }
 
-    /// Whether it has any of `flags`.
+    /// It changes only under the vat's lock.
     #[inline]
-    pub fn has(&self, flags: u64) -> bool {
-        self.word.load(Relaxed) & flags != 0
+    pub fn queue(&self) -> Option<QueueId> {
+        TurnWord::of(&self.servant).queue().map(QueueId)
     }
 
-    /// Only under the vat's lock.
     #[inline]
-    pub fn set(&self, flag: u64, on: bool) {
-        let word = self.word.load(Relaxed);
-        self.word.store(if on { word | flag } else { word & !flag }, Relaxed);
+    pub fn set_queue(&self, id: Option<QueueId>) {
+        TurnWord::of(&self.servant).set_queue(id.map(|id| id.0));
     }
 
     #[inline]
@@ -75,15 +65,18 @@ impl Object {
         self.owner.get().expect("just set")
     }
 
-    /// Where the servant is, as a hint for the cache.
+    /// Where the servant is, as a hint for the cache. One that has a queue is there already, or must wait anyway.
     #[inline]
     pub fn state_address(&self) -> Option<*const ()> {
+        if self.queue().is_some() {
+            return None;
+        }
         Some(std::ptr::from_ref(self.servant.try_read()?.as_deref()?).cast())
     }
 
     /// What is left to drop, in order, now that the servant has been taken out.
     pub fn remains(&self, servant: Option<Box<dyn Servant>>) -> Option<Box<dyn Send>> {
-        match self.owner().filter(|_| self.has(KEEPSAKES)) {
+        match self.owner().filter(|_| self.word.load(Relaxed) & KEEPSAKES != 0) {
             Some(peer) => Some(Box::new((servant, peer.keepsakes.lock().remove(&self.id())))),
             None => Some(servant?),
         }
@@ -127,8 +120,7 @@ impl Cap {
     pub fn keep_until_dropped(&self, keepsake: impl Any + Send) {
         if let Some((object, host)) = self.hosted() {
             host.keepsakes.lock().entry(object.id()).or_default().push(Box::new(keepsake));
-            let _state = host.vat.lock();
-            object.set(KEEPSAKES, true);
+            object.word.fetch_or(KEEPSAKES, Relaxed);
         }
     }
 
@@ -136,8 +128,8 @@ impl Cap {
     pub fn pause(&self) -> Option<Pause> {
         let (object, host) = self.hosted()?;
         let mut state = host.vat.lock();
-        *state.host.tenant(host.id).mailbox.pauses.entry(object.id()).or_default() += 1;
-        object.set(PAUSED, true);
+        let id = state.host.queues.open(object, host.id);
+        state.host.queues[id].pauses += 1;
         Some(Pause(object.clone()))
     }
 }
@@ -173,7 +165,8 @@ impl Pause {
     pub fn empty(&self) -> bool {
         let mut state = self.host().vat.lock();
         state.obey(&self.host().vat);
-        let is_running = self.0.has(BUSY | READ);
+        let queue = &state.host.queues[self.0.queue().expect("a paused object has one")];
+        let is_running = queue.is_busy || queue.readers > 0;
         drop(state);
         if !is_running {
             let servant = self.0.servant.write().take();

@@ -22,6 +22,9 @@ use crate::{
 
 /// Entries are written out in steps of about this many records, to bound memory while catching up.
 const APPLY_RECORDS: usize = 4096;
+/// The group is told of plain writes after this many bytes or entries, since the log may need compacting.
+const NEWS_BYTES: usize = 1 << 20;
+const NEWS_ENTRIES: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Holder {
@@ -85,9 +88,15 @@ impl Tenure {
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct State {
     applied: Option<LogId>,
-    membership: Membership,
+    membership: Arc<Membership>,
     tenure: Tenure,
     generation: u64,
+}
+
+/// The last entry that `view` has applied to a group, and the generation of its records.
+pub(crate) fn position(view: &dyn Read, home: MemberId) -> io::Result<(Option<LogId>, u64)> {
+    let state: State = store::load(view, &keys::machine(home))?.unwrap_or_default();
+    Ok((state.applied, state.generation))
 }
 
 /// A snapshot is never built ahead of time: it is the store as it stands when a member needs it.
@@ -103,14 +112,16 @@ pub(crate) struct Machine {
     home: MemberId,
     store: Arc<dyn Store>,
     state: Arc<RwLock<State>>,
-    /// Told of everything but plain writes.
+    /// Told at once of everything but plain writes.
     changed: Arc<Notify>,
+    /// The weight of the entries that it has not been told of.
+    untold: usize,
 }
 
 impl Machine {
     pub(crate) fn load(home: MemberId, store: Arc<dyn Store>, changed: Arc<Notify>) -> io::Result<Self> {
         let state = store::load(&*store, &keys::machine(home))?.unwrap_or_default();
-        Ok(Self { home, store, state: Arc::new(RwLock::new(state)), changed })
+        Ok(Self { home, store, state: Arc::new(RwLock::new(state)), changed, untold: 0 })
     }
 
     pub(crate) fn applied(&self) -> Option<LogId> {
@@ -121,7 +132,7 @@ impl Machine {
         self.state.read().tenure
     }
 
-    pub(crate) fn membership(&self) -> Membership {
+    pub(crate) fn membership(&self) -> Arc<Membership> {
         self.state.read().membership.clone()
     }
 
@@ -155,7 +166,7 @@ impl Machine {
 impl State {
     fn into_snapshot(self, view: Option<Box<dyn Read>>) -> Snapshot {
         Snapshot {
-            meta: SnapshotMeta { last_log_id: self.applied, last_membership: self.membership },
+            meta: SnapshotMeta { last_log_id: self.applied, last_membership: (*self.membership).clone() },
             snapshot: Image { tenure: self.tenure, generation: self.generation, view },
         }
     }
@@ -174,7 +185,7 @@ impl RaftStateMachine<Types> for Machine {
     type SnapshotBuilder = Self;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Membership)> {
-        Ok((self.applied(), self.membership()))
+        Ok((self.applied(), (*self.membership()).clone()))
     }
 
     async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
@@ -184,20 +195,25 @@ impl RaftStateMachine<Types> for Machine {
         loop {
             let mut state = self.state.read().clone();
             let prefix = keys::records(self.home, state.generation);
-            let (mut puts, mut replies, mut only_writes) = (Vec::new(), Vec::new(), true);
+            let (mut puts, mut replies) = (Vec::new(), Vec::new());
             while puts.len() < APPLY_RECORDS
                 && let Some(next) = entries.next().await
             {
                 let (entry, responder) = next?;
                 state.applied = Some(entry.log_id);
-                only_writes &= matches!(entry.payload, EntryPayload::Normal(Command::Write { .. }));
+                self.untold += match &entry.payload {
+                    EntryPayload::Normal(Command::Write { changes, .. }) => {
+                        changes.len().max(NEWS_BYTES / NEWS_ENTRIES)
+                    }
+                    _ => NEWS_BYTES,
+                };
                 let outcome = match entry.payload {
                     EntryPayload::Blank => Outcome::Done,
                     EntryPayload::Normal(command) => {
                         state.tenure.execute(entry.log_id.leader_id.term, command, &prefix, &mut puts)?
                     }
                     EntryPayload::Membership(membership) => {
-                        state.membership = Membership::new(state.applied, membership);
+                        state.membership = Membership::new(state.applied, membership).into();
                         Outcome::Done
                     }
                 };
@@ -212,7 +228,8 @@ impl RaftStateMachine<Types> for Machine {
             for (responder, outcome) in replies {
                 responder.into_iter().for_each(|responder| responder.send(outcome));
             }
-            if !only_writes {
+            if self.untold >= NEWS_BYTES {
+                self.untold = 0;
                 self.changed.notify_one();
             }
             if finished {
@@ -227,8 +244,12 @@ impl RaftStateMachine<Types> for Machine {
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, image: Image) -> io::Result<()> {
         let Image { tenure, generation, .. } = image;
-        let state =
-            State { applied: meta.last_log_id, membership: meta.last_membership.clone(), tenure, generation };
+        let state = State {
+            applied: meta.last_log_id,
+            membership: meta.last_membership.clone().into(),
+            tenure,
+            generation,
+        };
         self.save(state, Vec::new(), Until::Synced).await?;
         self.changed.notify_one();
         Ok(())

@@ -3,10 +3,7 @@
 use std::cell::Cell;
 
 use grano_proto::{Exports, Hasher, Imports};
-use grano_vat::{
-    Cap,
-    wire::{ExportId, ObjectId},
-};
+use grano_vat::{Cap, wire::ExportId};
 
 use super::{Session, Violation};
 use crate::{
@@ -16,7 +13,7 @@ use crate::{
     op::{BOOTSTRAP, Position},
 };
 
-/// The tables can serve many sessions and holders. Here each session has its own.
+/// The tables can serve many sessions. Here each session has its own.
 const ONLY: u32 = 0;
 
 pub(super) enum Exported {
@@ -98,12 +95,11 @@ impl Session {
 
     /// Counts one more mention of one of their exports, which is kept until a matching [`Self::let_go`].
     pub(super) fn hold(&mut self, position: Position) {
-        // OCapN names an object only by its position.
-        self.imports.receive(ONLY, ONLY, (ExportId(position), ObjectId(position)), 1);
+        self.imports.receive(ONLY, ExportId(position), 1);
     }
 
     pub(super) fn let_go(&mut self, position: Position) {
-        let row = self.imports.find(ONLY, ONLY, ExportId(position), ObjectId(position));
+        let row = self.imports.find(ONLY, ExportId(position));
         self.imports.drop_handle(row.expect("it was held"));
         // `releases` decides how long it waits.
         self.imports.ripen();

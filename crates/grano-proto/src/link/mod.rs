@@ -2,6 +2,7 @@
 //! not a lapse of its lease.
 
 pub mod arrivals;
+pub mod flight;
 pub mod gates;
 pub mod gifts;
 pub mod lanes;
@@ -10,6 +11,7 @@ pub mod lines;
 pub mod log;
 pub mod names;
 pub mod order;
+pub mod ring;
 pub mod rows;
 pub mod state;
 pub mod uploads;

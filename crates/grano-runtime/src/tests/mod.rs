@@ -3,6 +3,7 @@
 mod connections;
 mod datagrams;
 mod driver;
+mod pool;
 mod relay;
 mod support;
 mod threads;

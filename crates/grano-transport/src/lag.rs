@@ -1,0 +1,63 @@
+//! How far behind the two ends of a connection are, and what follows from that.
+//!
+//! Silence usually means loss, and is answered with more packets. From a node that is behind it means a queue,
+//! which those would lengthen. So each datagram says how far behind its sender is.
+
+use std::time::Duration;
+
+use grano_vat::Time;
+use grano_vat::rules::Rule;
+
+use crate::loss::Protection;
+
+/// The longest that ordinary output waits for company.
+pub const LONGEST_HOLD: Duration = Duration::from_millis(256);
+/// A queue can grow this many times over before its node is heard from again.
+const GROWTH: u32 = 4;
+/// Output is held for this long after the other end last said that it was behind.
+const FRESH: Duration = Duration::from_millis(750);
+
+#[derive(Default)]
+pub struct Lag {
+    pub own: Duration,
+    /// What the other end last said, and when.
+    other: (Duration, Time),
+    /// See [`grano_vat::Transmit::heartbeat`]. Holds and patience stay small beside it, so that no lease runs out.
+    pub heartbeat: Duration,
+}
+
+impl Lag {
+    /// This node's, as a datagram gives it.
+    pub fn own_millis(&self) -> u16 {
+        self.own.as_micros().div_ceil(1000).try_into().unwrap_or(u16::MAX)
+    }
+
+    pub fn hear(&mut self, now: Time, millis: u16) {
+        self.other = (Duration::from_millis(millis.into()), now);
+    }
+
+    /// How long ordinary output and acknowledgements wait for company.
+    pub fn hold(&self, now: Time) -> Duration {
+        let lag = if now < self.other.1 + FRESH { self.worse() } else { self.own };
+        if Rule::BoundHold.holds() { lag.min(LONGEST_HOLD).min(self.heartbeat / 8) } else { lag }
+    }
+
+    fn worse(&self) -> Duration {
+        self.own.max(self.other.0)
+    }
+
+    /// How much longer a silence must last before it means anything.
+    pub fn patience(&self) -> Duration {
+        let patience = GROWTH * self.worse();
+        if Rule::BoundPatience.holds() { patience.min(self.heartbeat * 2 / 5) } else { patience }
+    }
+
+    /// Hand-offs keep their parity until holding has no more to give.
+    pub fn protection(&self) -> Protection {
+        match self.worse() {
+            Duration::ZERO => Protection::Everything,
+            lag if lag <= LONGEST_HOLD => Protection::HandOffs,
+            _ => Protection::Nothing,
+        }
+    }
+}
