@@ -35,23 +35,6 @@ One reading of the clock served a whole turn's datagrams. Those that came during
 
 With a reading for each datagram, three pairs gave 2.7 to 2.9 ms against 2.5 to 2.8. No test covers it, since the simulated paths have an exact clock.
 
-## A longer path looked like a queue
-
-In the audit (seed 403) a firewall lifted, and a busy link went back from TCP to datagrams. It counted about 2,000 as lost at once, and then crawled for 12 s. The two had separate causes, and `c7a24b3` has both.
-
-The first acknowledgement after an outage may be for a datagram from before it. The outage was taken to end when that one was sent, so the whole window after it counted as lost. It now ends when the acknowledgement arrives.
-I expected that to be the crawl, but on an unchanged path the link was back at its full rate within a second.
-
-The audit had also added 11 ms of delay as the firewall lifted. The least round trip was still the old path's, so the delay looked like a queue, and each random loss cut the window until the least had aged out.
-It is now forgotten after an outage, and at a new address.
-
-The figures are in virtual time, from the transport's `tests/changes.rs`. The second row has calls of 5 MB/s for 3 s, on a path that went from 2 to 16 ms and loses 2%.
-
-| | Before | After |
-|---|---|---|
-| Counted as lost after a firewall, on a clean path | 52 to 6,620 | 0 |
-| The next call takes | 7.8 to 9.7 s | 19 ms |
-
 ## Small calls beside a transfer
 
 They had a median of 112 ms on a path of 60, behind chunks of 48 KiB. Letting small batches pass large ones did nothing, because asking the link for a small batch often gave another chunk.
@@ -60,6 +43,3 @@ Chunks of an eighth of the window brought it to 59 ms.
 ## Left
 
 A queue under 3 ms, or a policer, shows only as loss, and grano backs off only at 20%. Cubic got 6% beside it there.
-
-A route that gets longer with no outage still looks like a queue. Going from 0.2 to 11 ms with 2% loss, a link carried about 1.3 MB/s of the 5 offered, for 19 s.
-A rival's standing queue looks the same, so forgetting the least round trip sooner would need the fairness runs above again.

@@ -1,3 +1,5 @@
+This entry's code is not on main, except for fixes that a `bug-*` entry carries over. It is in commit 832e36d.
+
 # Protocol 4 beside `c7a24b3`, on one machine
 
 [performance.md](../docs/performance.md) has the commands and the medians. These are all the runs behind it.

@@ -37,14 +37,4 @@ ones leave too, because order on a reference is a promise.
 
 I first forgot that a stopped node drops the task that keeps the limit, which left the waiting callers with no answer.
 
-## Readers wait after all
-
-I left readers answering at once, and called what they might see a limit. It is a wrong answer: a balance of 30 was shown, the node
-stopped in good order, and it came back with 0 (`tests/cases/shown_then_lost.rs`). Readers now wait with the writers.
-
-The price is the circle that ruled out pausing. A halfway method that awaits a read of its own object, directly or through a bot, waits
-10 s and gets an error. That is loud, and moving the change behind the `.await` mends it. Letting direct calls to itself through would need
-a sender on every local message, and would not help the bot.
-
-The error at 10 s is now `TimedOut`. `OutcomeUnknown` was true of the call, but it also says that the reference is broken, and callers
-threw a working one away.
+A reader can still see a value that a crash or a panic then undoes. Only making it wait would prevent that.

@@ -49,8 +49,6 @@ Each of these was found after the first version passed the seven reported cases.
 
 ## What is left
 
-"Inside" leaked again, and [borrowing](borrowing.md) replaced it.
-
 A move still ties the document to the share if `take` returns a call's promise that is unsettled at the revocation. Letting that settle would tell a revoked holder when a long poll ended.
 A move between two peers' folders is not restored, since neither can read the other's note.
 

@@ -1,3 +1,5 @@
+This entry's code is not on main, except for fixes that a `bug-*` entry carries over. It is in commit 832e36d.
+
 # A quieter ledger, on the worker's thread
 
 ## The problem

@@ -24,14 +24,6 @@ A call was timed 200 µs after another tenant began a 10 ms computation, 300 tim
 
 That is inside the noise. It stays for the sake of helpers, where [the effect was large](several-workers.md).
 
-## One timer for two purposes
-
-The watchdog's timer also wakes the supervisor when a new thread is wanted, and is not moved while that wish stands. A supervisor that woke late found both the wish and a running job,
-and set the timer before it took the wish. So the timer stayed unset, and if the job blocked, the sockets went unread. It now takes the wish first.
-
-The test in which four methods meet at a barrier ran 16 at a time on four cores of a busy machine. Before the change 12 of 16,712 runs hung, and after it none of 35,263.
-The first suspects were the limit on computing threads and the more frequent clearing of the watchdog, but the fault was older than both.
-
 ## The size
 
 I expected the runtime to be much shorter than the driver that it replaced. Without tests it is about 3,300 lines against 3,500. Threads, timers and the rule for output lost a fifth.

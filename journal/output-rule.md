@@ -16,8 +16,6 @@ Nagle's rule uses the same sign, but lets go when an answer arrives. It was not 
 
 ## How long a tick
 
-[A later design](busy-tick.md) replaced the poll and the wait that were chosen here.
-
 The plan was one tick of about 300 µs for all I/O. To judge the rule apart from the new core, it first ran on the old core through an adapter that was not committed.
 The load is `brindlewood.toml` cut to 15 s and 600,000 objects. **The machine was shared with compilers**, so the share p99 varied tenfold between identical runs and is left out.
 Medians and ranges of three alternating runs; a busy node read its sockets every 240 µs in each.

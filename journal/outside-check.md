@@ -1,6 +1,6 @@
 # Auditing from outside
 
-Four stages, oldest first: protocol 2, datagrams and membranes, [held gates](#held-gates) and [protocol 4](#protocol-4). The third replaces what the first two say of
+Three rounds, oldest first: protocol 2, datagrams and membranes, and [held gates](#held-gates). The last replaces what the others say of
 forwarders and equality.
 
 ## The problem
@@ -209,97 +209,3 @@ Seed 319 ran all six processes on one core, where threads waited for 90% of the 
 - A held gate said that it had expired 60 ms early, with its maker silent. The holder's clock may be slow, so the promise now allows 3% of a lease.
 - A plain call within one node may get its result after its host's removal. One through a gate, or from another node, may not.
 - An outright gift seemed to end with a sharer on the caller's own node. The load's tasks run as no peer, so the sharer was its holder.
-
-## Protocol 4
-
-The audit's nodes have all met, never fall idle and keep up with their packets. So a clean run said nothing of first flights, the end of idle links, or nodes that are behind.
-
-| Promise | Load | Rule |
-|---|---|---|
-| A first flight keeps every promise. | Short-lived *strangers* are handed objects of hosts they have no link with, and pipe calls on them. One host in each process, the *outpost*, has a relay that delays, loses and replays each meeting's first datagrams. | All |
-| Even if it reaches two processes. | In the storm the outpost is killed every 2 to 22 s. Its relay may hold a flight for 18 s, or lead the rest of the meeting to a second node with the same key. | `Truth`, `AtMostOnce`, `BrokenStaysBroken`, `Deadline` |
-| An idle link's end fails no work. | Strangers and outposts end idle links within 0.4 s, on paths with round trips of up to 0.4 s. The next hand-off comes up to 2 s after the last. | `NeedlessFailure` |
-| A node that is behind gives no wrong answer. | A new fault, `DearPackets`, charges 0.5 to 2 ms for each packet. | All |
-| Borrowing ends with the call, and what came in is not passed on. | Objects try both, as they would a guessed identifier. | `Authority` |
-| No ticket outlasts the share that it was minted for. | Mints in tasks, and at other tenants. | `Revocation` |
-
-No rule of the checker changed. The short audit fails unless the nodes' own counters show fast and slow meetings, ended links and time spent behind.
-
-### Whether it sees a rule's removal
-
-Each ran once on three nodes, for 40 to 95 s of load. The rules of links had 20 strangers in each process.
-
-| Rule taken out | Violations |
-|---|---|
-| `PartByAgreement` | 219 `NeedlessFailure` |
-| `CarryOver` | 84 `NeedlessFailure` |
-| `DoubtFlightFailures` | 93 `Truth` |
-| `FlightFence` | 126 `BrokenStaysBroken` |
-| `NoDeadlineInFlight` | 14 `Deadline`. None until strangers also set deadlines of up to 0.5 s. |
-| `LeaseFromBeacon` | 1 `BrokenStaysBroken`, so another run may miss it |
-| `OnlyRedemptionsInFlight` | 1 `AtMostOnce`, likewise |
-| `RestoreToGiverOnly` | 331 `Revocation` |
-| `BorrowForOneCall` | 18 `Authority` |
-| `KeepGuardedArguments` | 106 `Authority` |
-| `KeepGuardedResolutions` | 38 `Authority` |
-| `FlagSharedCalls` | 1,010 `Revocation` |
-| `FlagSharedTasks` | 3,468 `Revocation` |
-
-The others are left to the simulator and the tests.
-
-| Rule taken out | What it would take |
-|---|---|
-| `FlightOnce` | A look at the host's links. The replay makes a spare one, and its certificate is spent already. |
-| `FreshBeacon` | A flight that is 5 to 10 s late, where no failure is allowed. That is longer than a promised outage. |
-| `FlightFindsNoLink` | A stranger that restarts under its key, and a host that dials it. |
-| `FlightAllowance` | A count of the bytes that go to a forged address. It was not run. |
-| `UndoAtGiversNodeOnly` | A node that poses under another's key. |
-| `JudgeResolutions` | A rule that reads a broken promise's error. |
-| `ExcuseOwnGateOnly` | A method that revokes its own gate, and then waits. |
-| `CutNeighboursReplies` | A long poll with no gate, within one node, at a tenant that is being removed. The checker has the rule, but this run did not meet the case. |
-| `ReleaseFollowsUse` | A release that passes full batches which name its import. This run showed no effect. |
-
-### What it found
-
-| Fault | Seen | Now |
-|---|---|---|
-| A first dial was given up after 2 s if TCP was accepted and closed, though datagrams were only silent. | 4 runs with strangers | Fixed |
-| With no TCP, a first dial sent no datagram between its eighth and sixteenth rounds, so a 4 s outage could outlast the lease. | 2 in 18 runs of the test for the first fault | Fixed |
-| A busy link crawled for 12 s after a firewall lifted. | Seed 403 | [Fixed](congestion.md#a-longer-path-looked-like-a-queue) |
-| A declined message lost its sender, and the model of gates had been made to allow for that. | Reading the change to the model | [Fixed](borrowing.md#choices-within-it) |
-
-### The last runs
-
-These ran on `43f06d5` with the default settings, on a machine of 32 cores that was also building and testing. The first five ran side by side at a load average of about 100, and the last two at about 20 to 110.
-A second is *short* for a process if one of its threads waited for a core for over a quarter of it. A run has about 1,700 seconds of its six main processes.
-
-| Seed | Cores | Short seconds | Delivered | Fast and slow meetings | Violations |
-|---|---|---|---|---|---|
-| 501 | Any | 976 | 1,792,690 | 680, 721 | 193 `NeedlessFailure` |
-| 502 | Any | 941 | 1,720,352 | 675, 810 | 28 `NeedlessFailure` |
-| 503 | Any | 981 | 1,772,136 | 637, 641 | 100 `NeedlessFailure`, 1 `FreedLate` |
-| 504 | 2 | 980 | 838,421 | 405, 512 | 3,836 `NeedlessFailure`, 160 `Progress`, 9 `SlowRevocation`, 6 `Order`, 4 `HandOffOrder`, 2 `FreedLate` |
-| 505 | 1 | 1,156 | 282,009 | 296, 365 | 8,460 `NeedlessFailure`, 2 `Progress`, 16 `SlowRevocation`, 16 `Order`, 1 `HandOffOrder`, 6 `FreedLate`, 1 `FreedEarly` |
-| 506 | Any | 167 | 1,863,895 | 718, 720 | 1 `NeedlessFailure`: `Overloaded` |
-| 507 | Any | 185 | 1,980,448 | 757, 762 | None |
-
-None had a message that reached the wrong object, came twice, or started after a break or a revocation. Seed 505 ended before its tickets were opened, because a node did not become ready within a minute.
-
-### What remains
-
-The causes are read from the records, and not proved.
-
-| Fault | Seen |
-|---|---|
-| Later messages pass a call that never runs, and its sender gets `OutcomeUnknown` or dies first. The host has most likely refused it as `Overloaded`, and the break came before that answer. The promise excuses only a call whose sender *got* `Overloaded`. | Every `Order` in seeds 403, 504 and 505. The message that was passed was always a call. |
-| A host that is short of cores gives `Overloaded` while it works off an outage. | All but 14 of the failures in seeds 501 to 503 and 506. Those 14 were tickets that no node served for 15 s. |
-| An object was freed 62.7 s after its last hand-off should have expired. That hand-off seems to have waited 10 s for a node with dear packets, and its giver was paused when the certificate really expired. | Seed 503 |
-| On one or two shared cores, links and ledgers lose their leases with no outage. Revocations take up to 30 s, and frees up to 75 s. The `HandOffOrder` and `FreedEarly` violations follow such breaks, for which the checker knows no cause. | Seeds 504 and 505 |
-| A guarded argument breaks with `Invalid` where the simulator's model expects no such error. Nothing leaks. | `--membranes` seeds 5619 and 48242 |
-
-### Wrong guesses
-
-- Strangers first reached their giver through the main relays, which search `/proc` for the owner of each new flow. Eight such audits at once took the load average to 1,400, and even the one with
-  every rule in place failed. The giver is now a node in the same process, and the searches share four threads.
-- `Overloaded` after an outage seemed to have become commoner since each object has its own queue: seed 466 on three nodes failed in 3 of 7 runs, and in none of 3 before that change.
-  One object's late queue can now send Behind for the whole peer, which looked like the cause. With that confined to the object it failed in 2 of 6, so the change was dropped.

@@ -1,3 +1,5 @@
+This entry's code is not on main, except for fixes that a `bug-*` entry carries over. It is in commit 832e36d.
+
 # Why `micro save` and `micro open` are still slow
 
 Both ran at about a third of 94158cd's rate. Neither goal, that rate and 1.5 times it, is met. The builds had no LTO, and single runs on the shared machine varied by a third.

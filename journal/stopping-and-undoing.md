@@ -1,3 +1,5 @@
+This entry's code is not on main, except for fixes that a `bug-*` entry carries over. It is in commit 832e36d.
+
 # What a shutdown finishes, and whom a rollback tells
 
 Each of these faults was found by a short program that used the public API. None of the options was timed.

@@ -1,3 +1,5 @@
+This entry's code is not on main, except for fixes that a `bug-*` entry carries over. It is in commit 832e36d.
+
 # Where the main job's memory goes
 
 `brindlewood.toml` peaked at 2,867 MiB, summed over its processes. The goal was 1,800, and 160 bytes for an export with its import. Both are missed.

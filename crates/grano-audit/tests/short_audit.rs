@@ -11,7 +11,6 @@ fn main() -> Result<()> {
         seed: 1,
         nodes: 4,
         rate: 15,
-        strangers: 4,
         calm: Duration::from_secs(5),
         short_outage: Duration::from_secs(1),
         storm: Duration::from_secs(12),
@@ -44,10 +43,6 @@ fn main() -> Result<()> {
         "methods that panicked",
         "messages that failed: Cancelled",
         "one-way messages before a shutdown",
-        "first meetings in which the hand-off went with the handshake",
-        "first meetings that waited for the handshake",
-        "links of strangers that ended with no storm",
-        "tenths of a second in which a node said that it was behind",
     ] {
         ensure!(verdict.counts.get(needed).is_some_and(|&times| times > 0), "there were no {needed}");
     }

@@ -7,9 +7,6 @@ pub const MAX_KEY: usize = 4096;
 /// The largest batch, in bytes: its keys and values, and 9 more for each change.
 pub const MAX_BATCH: usize = 8 << 20;
 
-/// A few small changes fit in this, and growing step by step would cost more than they do.
-const USUAL_BYTES: usize = 256;
-
 const PUT: u8 = 0;
 const DELETE: u8 = 1;
 const CLEAR_STALE: u8 = 2;
@@ -61,7 +58,7 @@ impl Batch {
 
     fn push(&mut self, tag: u8, key: &[u8], value: &[u8]) {
         self.longest_key = self.longest_key.max(key.len());
-        self.bytes.reserve((9 + key.len() + value.len()).max(USUAL_BYTES.saturating_sub(self.size())));
+        self.bytes.reserve(9 + key.len() + value.len());
         self.bytes.push(tag);
         self.bytes.extend((key.len() as u32).to_be_bytes());
         self.bytes.extend((value.len() as u32).to_be_bytes());

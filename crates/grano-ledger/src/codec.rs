@@ -5,10 +5,7 @@ use std::io;
 use serde::{Serialize, de::DeserializeOwned};
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
-    // Enough for a message with one small write.
-    let mut bytes = Vec::with_capacity(512);
-    rmp_serde::encode::write(&mut bytes, value).expect("the ledger's own types always encode");
-    bytes
+    rmp_serde::to_vec(value).expect("the ledger's own types always encode")
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {

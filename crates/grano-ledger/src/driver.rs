@@ -2,9 +2,10 @@
 
 use std::{future, sync::Arc, thread, time::Duration};
 
+use parking_lot::RwLock;
 use tokio::{
-    runtime::{self, Runtime},
-    sync::{SetOnce, mpsc, watch},
+    runtime::{self, Handle, Runtime},
+    sync::{SetOnce, mpsc},
 };
 
 use crate::{
@@ -13,7 +14,6 @@ use crate::{
     node::{self, Node},
     seal::Seals,
     store::{Fault, FileStore, MemoryStore, OnDamage, Store},
-    tasks::Executor,
     time::{BootClock, ms},
 };
 
@@ -23,8 +23,7 @@ const BEFORE_REPAIR: Duration = ms(500);
 
 /// What the ledger's handles share with its thread.
 pub(crate) struct Shared {
-    /// A repair replaces both.
-    pub current: watch::Sender<(Arc<Node>, Arc<Executor>)>,
+    pub current: RwLock<(Arc<Node>, Handle)>,
     pub stop: SetOnce<()>,
     pub stopped: SetOnce<()>,
     pub failed: SetOnce<Error>,
@@ -41,7 +40,6 @@ pub(crate) struct Driver {
 /// A node on one store.
 struct Run {
     node: Arc<Node>,
-    executor: Arc<Executor>,
     runtime: Runtime,
     disk: Option<Arc<FileStore>>,
     leaderships: mpsc::UnboundedReceiver<Leadership>,
@@ -58,7 +56,7 @@ impl Driver {
         let site = folder.as_ref().map_or(Ok(0), Folder::site)?;
         let driver = Self { folder, site, config, transport, leaderships: sender };
         let run = driver.start(seals.as_ref()).map_err(|fault| driver.refusal(fault))?;
-        let current = watch::Sender::new((run.node.clone(), run.executor.clone()));
+        let current = RwLock::new((run.node.clone(), run.runtime.handle().clone()));
         let shared = Arc::new(Shared {
             current,
             stop: SetOnce::new(),
@@ -97,19 +95,18 @@ impl Driver {
                 site: self.site,
                 compact_entries: COMPACT_ENTRIES,
             };
-            let executor = Executor::new(runtime.handle().clone());
-            let started = executor.enter(|| Node::start(self.config.clone(), world));
+            let started = {
+                let _context = runtime.enter();
+                Node::start(self.config.clone(), world)
+            };
             // Only now, so that the earlier release can still open a folder after a refused start.
             let started = started.map_err(Fault::from).and_then(|started| {
                 self.folder.iter().try_for_each(Folder::mark_format)?;
                 Ok(started)
             });
             match started {
-                Ok((node, leaderships)) => {
-                    Ok(Run { node: Arc::new(node), executor, runtime, disk, leaderships })
-                }
+                Ok((node, leaderships)) => Ok(Run { node: Arc::new(node), runtime, disk, leaderships }),
                 Err(error) => {
-                    drop(executor.close());
                     runtime.shutdown_background();
                     Err(error)
                 }
@@ -130,17 +127,15 @@ impl Driver {
     fn drive(&self, mut run: Run, shared: &Shared) {
         while self.run_until_damaged(run, shared) {
             let Some(repaired) = self.repair(shared) else { return };
-            shared.current.send_modify(|current| {
-                repaired.node.set_draining(current.0.host.is_draining());
-                *current = (repaired.node.clone(), repaired.executor.clone());
-            });
+            let mut current = shared.current.write();
+            repaired.node.set_draining(current.0.host.is_draining());
+            *current = (repaired.node.clone(), repaired.runtime.handle().clone());
             run = repaired;
         }
     }
 
     /// Stops the node and closes its store, and says whether that was because of damage.
-    fn run_until_damaged(&self, run: Run, shared: &Shared) -> bool {
-        let Run { node, executor, runtime, disk, mut leaderships } = run;
+    fn run_until_damaged(&self, Run { node, runtime, disk, mut leaderships }: Run, shared: &Shared) -> bool {
         let damage = async {
             let disk_failed = async {
                 let Some(disk) = &disk else { return future::pending().await };
@@ -154,7 +149,6 @@ impl Driver {
                 },
                 error = node.host.failed.wait() => error.clone(),
             };
-            node.wake();
             let _ = shared.failed.set(error);
             future::pending().await
         };
@@ -169,13 +163,11 @@ impl Driver {
                 _ = shared.stop.wait() => None,
                 error = damage => Some(error),
                 () = announce => None,
-                () = executor.clone().run() => None,
             }
         });
-        let tasks = executor.close();
         damage.iter().for_each(|error| tracing::error!(%error, "stopping the ledger to repair it"));
         node.stop(damage.clone().unwrap_or_else(Error::shut_down));
-        drop((tasks, runtime));
+        drop(runtime);
         node.host.store.close();
         damage.is_some()
     }

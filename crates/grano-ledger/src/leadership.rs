@@ -12,7 +12,6 @@ use tokio::sync::{Notify, SetOnce, oneshot};
 use crate::{
     Batch, Error, MAX_KEY, Member, MemberId, Result, keys,
     raft::{Command, Machine, Outcome, Raft},
-    tasks,
     time::{BUSY_TICK, Time, ms},
 };
 
@@ -42,19 +41,7 @@ pub enum Lease {
 pub struct Leadership(Arc<Inner>);
 
 type Observer = Box<dyn Fn(Lease) + Send + Sync>;
-
-/// Who waits for a write, and what it holds until then.
-struct Waiter {
-    outcome: oneshot::Sender<Result<()>>,
-    held: Box<dyn Send>,
-}
-
-impl Waiter {
-    fn tell(self, outcome: Result<()>) {
-        drop(self.held);
-        let _ = self.outcome.send(outcome);
-    }
-}
+type Waiter = oneshot::Sender<Result<()>>;
 
 struct Inner {
     home: MemberId,
@@ -151,24 +138,17 @@ impl Leadership {
     /// `Ok` means synced on a majority and visible to reads. After [`Error::Ended`] or
     /// [`Error::Storage`] the outcome is unknown and every later write fails too.
     pub fn write(&self, batch: Batch) -> Commit {
-        self.write_holding(batch, ())
-    }
-
-    /// Like [`write`](Self::write), and drops `held` once the outcome is known, whether or not
-    /// anyone awaits it. Dropping it must not use the ledger.
-    pub fn write_holding(&self, batch: Batch, held: impl Send + 'static) -> Commit {
-        let (sender, outcome) = oneshot::channel();
-        let waiter = Waiter { outcome: sender, held: Box::new(held) };
+        let (waiter, outcome) = oneshot::channel();
         let mut queue = self.0.queue.lock();
         match self.check().and_then(|()| batch.into_bytes()) {
-            Ok(bytes) if queue.bytes + bytes.len() > QUEUE_BYTES => waiter.tell(Err(Error::Busy)),
+            Ok(bytes) if queue.bytes + bytes.len() > QUEUE_BYTES => drop(waiter.send(Err(Error::Busy))),
             Ok(bytes) => {
                 queue.bytes += bytes.len() + BATCH_OVERHEAD;
                 queue.batches.push_back((bytes, waiter));
                 drop(queue);
                 self.0.queued.notify_one();
             }
-            Err(error) => waiter.tell(Err(error)),
+            Err(error) => drop(waiter.send(Err(error))),
         }
         Commit(outcome)
     }
@@ -219,7 +199,7 @@ impl Leadership {
             error: OnceLock::new(),
             ended: SetOnce::new(),
         }));
-        tasks::spawn(leadership.clone().commit_writes(raft));
+        tokio::spawn(leadership.clone().commit_writes(raft));
         leadership
     }
 
@@ -243,7 +223,7 @@ impl Leadership {
     pub(crate) async fn wind_down(&self, error: &Error) {
         self.0.lease.lock().end(error);
         loop {
-            tasks::sleep(BUSY_TICK).await;
+            tokio::time::sleep(BUSY_TICK).await;
             if self.write(Batch::new()).await.is_err() || self.0.queue.lock().batches.is_empty() {
                 return;
             }
@@ -258,7 +238,7 @@ impl Leadership {
         lease.end(&error);
         drop(lease);
         let waiting = std::mem::take(&mut *self.0.queue.lock());
-        waiting.batches.into_iter().for_each(|(_, waiter)| waiter.tell(Err(error.clone())));
+        waiting.batches.into_iter().for_each(|(_, waiter)| drop(waiter.send(Err(error.clone()))));
         let _ = self.0.ended.set(error);
     }
 
@@ -276,7 +256,7 @@ impl Leadership {
                 error = self.ended() => Err(error),
                 () = self.commit(&raft, command) => self.check(),
             };
-            waiters.into_iter().for_each(|waiter| waiter.tell(outcome.clone()));
+            waiters.into_iter().for_each(|waiter| drop(waiter.send(outcome.clone())));
         }
     }
 
@@ -300,12 +280,12 @@ impl Leadership {
     /// Proposes until the write is applied or fenced. If Raft itself fails, the group ends us.
     async fn commit(&self, raft: &Raft, command: Command) {
         loop {
-            match tasks::timeout(PROPOSAL_TIMEOUT, raft.client_write(command.clone())).await {
+            match tokio::time::timeout(PROPOSAL_TIMEOUT, raft.client_write(command.clone())).await {
                 Ok(Ok(response)) if matches!(response.data, Outcome::Fenced) => {
                     return self.end(superseded());
                 }
                 Ok(Ok(_)) => return,
-                Ok(Err(_)) | Err(_) => tasks::sleep(BUSY_TICK).await,
+                Ok(Err(_)) | Err(_) => tokio::time::sleep(BUSY_TICK).await,
             }
         }
     }

@@ -1,16 +1,17 @@
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
-    time::Instant,
 };
 
-use tokio::sync::{Mutex, mpsc};
+use tokio::{
+    sync::{Mutex, mpsc},
+    task::JoinHandle,
+};
 
 use crate::{
     Backup, Config, Error, Folder, GroupStatus, Leadership, Member, MemberId, Result, Transport, codec,
     driver::{Driver, Shared},
     node::Node,
-    tasks::JoinHandle,
     wire::Reply,
 };
 
@@ -62,31 +63,6 @@ impl Ledger {
         async { reply.await.unwrap_or_else(|_| codec::encode(&Reply::Err("it has shut down".into()))) }
     }
 
-    /// Does the ledger's light work wherever this future is polled, until the ledger shuts down.
-    ///
-    /// Spawn it, at most once, on the thread that runs the [`Transport`]. A write then wakes no thread
-    /// but the disk's. Work that keeps that thread for milliseconds, or waits long for it, goes back
-    /// to the ledger's own for a while, as all of it does if the future is dropped.
-    pub fn assist<S, F>(&self, sleep_until: F) -> impl Future<Output = ()> + use<S, F>
-    where
-        F: Fn(Instant) -> S,
-        S: Future,
-    {
-        let shared = self.0.shared.clone();
-        async move {
-            let mut current = shared.current.subscribe();
-            loop {
-                let executor = current.borrow_and_update().1.clone();
-                executor.run_as_guest(&sleep_until).await;
-                tokio::select! {
-                    biased;
-                    _ = shared.stop.wait() => return,
-                    _ = current.changed() => {}
-                }
-            }
-        }
-    }
-
     /// The next leadership that this node gains, of any group. `None` after a shutdown.
     pub async fn next_leadership(&self) -> Option<Leadership> {
         self.0.leaderships.lock().await.recv().await
@@ -106,7 +82,7 @@ impl Ledger {
     /// Lets this node serve again, which brings its own group back to it.
     pub fn undrain(&self) {
         // The lock keeps a repair from copying the old value meanwhile.
-        self.0.shared.current.borrow().0.set_draining(false);
+        self.0.shared.current.read().0.set_draining(false);
     }
 
     /// Replaces a keeper of this node's group, and returns once the new one holds a full copy.
@@ -124,18 +100,13 @@ impl Ledger {
 
     /// Writes one file that holds the ledger as of one instant, and the folder's other files.
     /// It blocks the caller, but not the ledger.
-    ///
-    /// It holds every write that was acknowledged before the call, in every group that this node is
-    /// a member of. If the node cannot make sure of that within 5 s, it fails.
     pub fn backup(&self, destination: &Path) -> Result<()> {
         self.begin_backup()?.save(destination)
     }
 
     /// The same bytes a part at a time, with no copy on this disk.
     pub fn begin_backup(&self) -> Result<Backup> {
-        let node = self.node();
-        let homes = node.await_current_groups()?;
-        Backup::begin(node.host.store.view()?, &homes, self.0.folder.as_deref())
+        Backup::begin(self.node().host.store.view()?, self.0.folder.as_deref())
     }
 
     /// Ends every leadership, syncs, and unlocks the folder.
@@ -155,11 +126,11 @@ impl Ledger {
     where
         F: Future<Output: Send> + Send + 'static,
     {
-        let (node, executor) = self.0.shared.current.borrow().clone();
-        executor.spawn(work(node))
+        let (node, runtime) = self.0.shared.current.read().clone();
+        runtime.spawn(work(node))
     }
 
     fn node(&self) -> Arc<Node> {
-        self.0.shared.current.borrow().0.clone()
+        self.0.shared.current.read().0.clone()
     }
 }

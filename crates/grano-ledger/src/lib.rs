@@ -44,7 +44,6 @@ mod seal;
 mod sim;
 mod status;
 mod store;
-mod tasks;
 mod time;
 mod wire;
 

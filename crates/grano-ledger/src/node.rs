@@ -1,4 +1,4 @@
-//! All the groups of one node. Everything here runs in the tasks of one executor, and
+//! All the groups of one node. Everything here runs on the one thread of a tokio runtime, and
 //! reaches the world only through [`World`], so the simulation runs the same code.
 
 use std::{
@@ -16,13 +16,11 @@ use crate::{
     host::{Host, World},
     keys,
     store::{self, Read, Until},
-    tasks,
     time::{BUSY_TICK, ms},
     wire::{Envelope, Reply},
 };
 
 const DRAIN_TIMEOUT: Duration = ms(2000);
-const BACKUP_TIMEOUT: Duration = ms(5000);
 
 /// Whether the store belongs to `me` yet. It is an error if it belongs to another node.
 pub(crate) fn is_owned(store: &dyn Read, me: MemberId) -> Result<bool> {
@@ -94,32 +92,8 @@ impl Node {
         groups
     }
 
-    /// Blocks another thread than the node's until each group that it is a member of has every write
-    /// that has been acknowledged so far. Returns their homes.
-    pub(crate) fn await_current_groups(&self) -> Result<Vec<MemberId>> {
-        let asked = self.host.now();
-        loop {
-            let mut groups = self.groups();
-            groups.retain(|group| group.phase() != Phase::Outside);
-            let Some(late) = groups.iter().find(|group| !group.is_current_as_of(asked)) else {
-                return Ok(groups.iter().map(|group| group.home).collect());
-            };
-            if self.host.now() > asked + BACKUP_TIMEOUT {
-                let (home, phase) = (late.home, late.phase());
-                return Err(Error::Unavailable(format!(
-                    "cannot take a backup: this node may lack writes to the ledger of {home} ({phase})"
-                )));
-            }
-            std::thread::sleep(BUSY_TICK);
-        }
-    }
-
     pub(crate) fn set_draining(&self, draining: bool) {
         self.host.set_draining(draining);
-        self.wake();
-    }
-
-    pub(crate) fn wake(&self) {
         self.groups().iter().for_each(|group| group.wake());
     }
 
@@ -130,7 +104,7 @@ impl Node {
         while self.host.now() < deadline
             && self.groups().iter().any(|group| is_held(group) && !group.is_alone())
         {
-            tasks::sleep(BUSY_TICK).await;
+            tokio::time::sleep(BUSY_TICK).await;
         }
         let Some(group) = self.groups().into_iter().find(is_held) else { return Ok(()) };
         let why = if group.is_alone() { "it has no keepers" } else { "no other member is ready" };
@@ -145,7 +119,7 @@ impl Node {
         self.group(home)?.force().await
     }
 
-    /// Ends every leadership. The executor must not run the groups' tasks after this.
+    /// Ends every leadership. The runtime must not run the groups' tasks after this.
     pub(crate) fn stop(&self, error: Error) {
         self.host.stop_announcing();
         for group in self.groups() {

@@ -36,13 +36,9 @@ pub enum Phase {
     Outside,
     /// Its log is behind the best one that it heard of when it started.
     CatchingUp,
-    /// It is not in touch with a majority, so it cannot tell what it lacks.
-    CutOff,
-    /// It hears from a leader, but is more than a lease behind it or is not heard by it.
-    Behind,
-    /// It holds a replica that is less than a lease old.
+    /// It holds a replica.
     Following,
-    /// It serves the group, and is in touch with a majority.
+    /// It serves the group.
     Leading,
     /// It has stopped until the node restarts.
     Failed(Error),
@@ -64,8 +60,6 @@ impl fmt::Display for Phase {
             }
             Self::Outside => f.write_str("not a member"),
             Self::CatchingUp => f.write_str("catching up"),
-            Self::CutOff => f.write_str("waiting for a majority of its members"),
-            Self::Behind => f.write_str("behind its leader"),
             Self::Following => f.write_str("following"),
             Self::Leading => f.write_str("leading"),
             Self::Failed(error) => write!(f, "failed: {error}"),

@@ -30,9 +30,8 @@ pub(crate) const LEASE_WAIT: Duration = ms(2600);
 /// The silence after which a follower looks for a new leader. With [`LEASE_WAIT`], it makes the
 /// shortest outage that can end a leadership.
 pub(crate) const ELECTION: Duration = ms(3000);
-/// How long a follower stands by a silent leader when the other asks, which may have last heard a round earlier.
-pub(crate) const LOYALTY: Duration = ms(2900);
 /// A leadership whose lease has been lapsed this long ends, so that its callers stop waiting.
 pub(crate) const GIVE_UP: Duration = ms(8000);
-/// How often a group looks at its state while something is changing.
+/// How often a group looks at its state while something is changing, and otherwise.
 pub(crate) const BUSY_TICK: Duration = ms(20);
+pub(crate) const IDLE_TICK: Duration = ms(250);

@@ -1,7 +1,5 @@
 //! What the members of a group say to each other.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use openraft::raft::{
     AppendEntriesRequest, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -25,11 +23,7 @@ pub(crate) struct Envelope {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
     Report,
-    Append {
-        request: AppendEntriesRequest<Types>,
-        /// How many entries the follower must have applied to be in step.
-        goal: Option<u64>,
-    },
+    Append(AppendEntriesRequest<Types>),
     Vote(VoteRequest<Types>),
     Transfer(TransferLeaderRequest<Types>),
     Snapshot(Box<SnapshotPiece>),
@@ -70,7 +64,6 @@ pub(crate) struct Stance {
     pub willing: bool,
     /// It was forced to go on after losing its disk, so the leader's log may lack committed writes.
     pub forced: bool,
-    pub is_in_step: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -85,7 +78,7 @@ pub(crate) enum Appended {
 pub(crate) struct Report {
     pub term: u64,
     pub last_log: Option<LogId>,
-    pub membership: Arc<Membership>,
+    pub membership: Membership,
     /// From the home: itself and the keepers in its configuration.
     pub founders: Vec<Member>,
     pub origin: Origin,
@@ -107,7 +100,7 @@ pub(crate) enum Origin {
 pub(crate) struct Running {
     /// It votes for no log behind this one.
     pub floor: Option<LogId>,
-    /// The leader that it has heard from lately, which may be itself.
+    /// The leader that it has heard from within a lease, which may be itself.
     pub leader: Option<MemberId>,
     /// Whether it would serve if it were the leader.
     pub willing: bool,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use grano::{Error, ErrorKind, Ref, Result};
+use grano::{Error, Ref, Result};
 use grano_vat::untyped::AsCap;
 use grano_vat::{Call, Method, Payload, Responder, Servant};
 use parking_lot::Mutex;
@@ -35,10 +35,7 @@ impl<F: Fn(Vec<Value>) -> Result<Value> + Send + Sync + 'static> Servant for Fun
     }
 
     fn call(&self, call: Call) {
-        // Any kind but `Failed` would say that the function did not run, or that its reference is broken.
-        let ran = |error: Error| if error.kind() == ErrorKind::Failed { error } else { Error::failed(error) };
-        let run = |args| self.0(args).and_then(payload::from_value).map_err(ran);
-        call.responder.reply(payload::to_args(call.payload).and_then(run));
+        call.responder.reply(payload::to_args(call.payload).and_then(&self.0).and_then(payload::from_value));
     }
 
     fn type_name(&self) -> &'static str {

@@ -34,10 +34,6 @@ impl Folder {
         self.watchers.push(watcher);
     }
 
-    pub async fn forward(&self, doc: Ref<Doc>) -> Result<()> {
-        self.watchers[0].keep(doc).await
-    }
-
     pub async fn announce(&self, index: usize) -> Result<()> {
         self.watchers[0].keep(&self.docs[index]).await
     }
@@ -180,25 +176,6 @@ async fn two_foreign_peers_behind_one_bridge_do_not_keep_each_other_s_objects() 
         let hers = alice.peer.host(Doc::default());
         alice.ocapn.open::<Folder>(&link).add(&hers).await.unwrap();
         let his = bob.ocapn.open::<Folder>(&link).get(0).await.unwrap();
-        assert!(!is_revoked(&his).await);
-        revoker.revoke().await;
-        assert!(is_revoked(&his).await && !is_revoked(&hers).await);
-    }
-}
-
-#[tokio::test]
-async fn what_one_foreign_peer_brought_is_passed_to_another_only_behind_the_gate() {
-    let (alice, bob, bridge, carol) =
-        tokio::join!(Party::start(), Party::start(), Party::start(), Party::start());
-    let (neighbour, bobs) = (bridge.node.peer("tenant").await.unwrap(), bob.peer.host(Bot::default()));
-    let bot = bridge.ocapn.open::<Bot>(&bob.ocapn.publish(&bobs)).await.unwrap();
-    for host in [&bridge.peer, &neighbour, &carol.peer] {
-        let watchers = vec![give(&bridge.peer, &bot, host).await.unwrap()];
-        let (role, revoker) = host.host(Folder { docs: vec![], watchers }).revocable().unwrap();
-        let link = bridge.ocapn.publish(&give(host, &role, &bridge.peer).await.unwrap());
-        let hers = alice.peer.host(Doc::default());
-        alice.ocapn.open::<Folder>(&link).forward(&hers).await.unwrap();
-        let his = bobs.take().await.unwrap().unwrap();
         assert!(!is_revoked(&his).await);
         revoker.revoke().await;
         assert!(is_revoked(&his).await && !is_revoked(&hers).await);

@@ -26,8 +26,6 @@ pub enum Resource {
     /// Exports whose holders wait to hear that a gate has closed, and the sets of gates among those.
     Watches,
     WatchedSets,
-    /// Sets of gates that were made for references going out through its membranes.
-    GateSets,
     RunningMethods,
     /// A link's names and spent certificates, in bytes.
     LinkRows,
@@ -80,7 +78,6 @@ impl Resource {
             Crossings => (Kind::References, 32),
             Watches => (Kind::References, 48),
             WatchedSets => (Kind::References, 1536),
-            GateSets => (Kind::References, 640),
             Questions | Answers => (Kind::Calls, 256),
             Sessions => (Kind::Calls, 384),
             Promises => (Kind::Calls, 640),
@@ -110,7 +107,7 @@ impl Resource {
             RunningBytes => (usize::MAX, "running methods"),
             Imports => (usize::MAX, "imports"),
             Watches | WatchedSets => (usize::MAX, "watchers"),
-            Crossings | GateSets => (usize::MAX, "references that cross a membrane"),
+            Crossings => (usize::MAX, "references that cross a membrane"),
             ReplyBytes => (usize::MAX, "replies"),
             Promises => (usize::MAX, "references that have yet to resolve"),
             Answers => (usize::MAX, "calls to answer"),
@@ -127,7 +124,7 @@ struct Account {
 
 /// What each peer and link of a node uses.
 pub struct Accounts {
-    accounts: Slab<Account, 1>,
+    accounts: Slab<Account>,
     total: [usize; 2],
     replies: usize,
     pool_size: usize,
@@ -164,7 +161,7 @@ impl Accounts {
         self.total.iter().sum()
     }
 
-    #[inline(always)]
+    #[inline]
     pub fn add(&mut self, owner: PeerId, resource: Resource, count: usize) {
         let (account, (kind, price)) = (&mut self.accounts[owner.0], resource.price());
         account.used[resource as usize] += count;
@@ -175,7 +172,7 @@ impl Accounts {
         }
     }
 
-    #[inline(always)]
+    #[inline]
     pub fn sub(&mut self, owner: PeerId, resource: Resource, count: usize) {
         let (account, (kind, price)) = (&mut self.accounts[owner.0], resource.price());
         account.used[resource as usize] -= count;
@@ -190,13 +187,13 @@ impl Accounts {
     ///
     /// `culprit` is how many bytes of the owner's are due to whoever asks now. They count twice, so that one
     /// remote peer cannot take all of a local peer's share.
-    #[inline(always)]
+    #[inline]
     pub fn admit(&self, owner: PeerId, resource: Resource, culprit: usize) -> Result<()> {
         self.admit_many(owner, resource, 0, culprit)
     }
 
     /// Whether `owner` may take `count` more, and still hold less than is free.
-    #[inline(always)]
+    #[inline]
     pub fn admit_many(&self, owner: PeerId, resource: Resource, count: usize, culprit: usize) -> Result<()> {
         let (account, (kind, price)) = (&self.accounts[owner.0], resource.price());
         let (quota, what) = resource.quota(&self.quotas);
@@ -204,7 +201,7 @@ impl Accounts {
         let culprit = if kind == Kind::References { culprit.min(self.pool_size / 16) } else { culprit };
         let used = account.kinds[kind as usize] + self.taken(kind.pool()) + 2 * count * price;
         if account.used[resource as usize] >= quota {
-            Err(over_quota(quota, what))
+            Err(Error::overloaded(format_args!("the peer has reached its quota of {quota} {what}")))
         } else if used.saturating_add(culprit) >= self.pool_size {
             Err(no_room(what))
         } else {
@@ -246,11 +243,6 @@ impl Accounts {
         let (room, own) = (self.pool_size / 4 * 3, self.used(peer, Resource::ReplyBytes));
         [own, 2 * unsent].into_iter().all(|held| held == 0 || held + self.replies < room)
     }
-}
-
-#[cold]
-fn over_quota(quota: usize, what: &str) -> Error {
-    Error::overloaded(format_args!("the peer has reached its quota of {quota} {what}"))
 }
 
 #[cold]

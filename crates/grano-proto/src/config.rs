@@ -11,8 +11,6 @@ pub const TICK: Duration = Duration::from_millis(100);
 const RECLAIM_BOUND: Duration = Duration::from_secs(60);
 /// The part of that bound left for sweeping tables.
 const SWEEP_ALLOWANCE: Duration = Duration::from_secs(2);
-/// The part left for noticing a long wait, and for the link's output to drain.
-const OUTPUT_ALLOWANCE: Duration = Duration::from_millis(4500);
 
 /// The longest pause between the cycle collector's passes.
 const COLLECTION_PAUSE: Duration = Duration::from_secs(10);
@@ -24,7 +22,7 @@ pub struct Config {
     pub lease: Duration,
     /// How long a certificate for one of this node's objects can be redeemed.
     pub cert_ttl: Duration,
-    /// How long a link with no sessions stays open for the next stranger. One that has needed TCP stays 30 times as long.
+    /// How long a link with no sessions stays open for the next stranger.
     pub idle_link: Duration,
     /// The bytes that all tables and queued messages may use together.
     ///
@@ -40,8 +38,7 @@ impl Default for Config {
         Config {
             lease: Duration::from_secs(10),
             cert_ttl: Duration::from_secs(30),
-            // A link's heartbeats cost as much in this time as its end and a new meeting do.
-            idle_link: Duration::from_secs(20),
+            idle_link: Duration::from_secs(600),
             memory_budget: 1 << 31,
             quotas: Quotas::default(),
         }
@@ -56,16 +53,8 @@ impl Config {
 
     /// The pause between the cycle collector's passes: what a dead holder's exports leave of the bound.
     pub fn collection_pause(&self) -> Duration {
-        (self.spare() + SWEEP_ALLOWANCE / 4).min(COLLECTION_PAUSE)
-    }
-
-    /// How long a message may wait for a slow path. An outage that the lease survives fails none.
-    pub(crate) fn longest_wait(&self) -> Duration {
-        self.spare().saturating_sub(OUTPUT_ALLOWANCE).min(RECLAIM_BOUND / 4).max(self.lease)
-    }
-
-    fn spare(&self) -> Duration {
-        (RECLAIM_BOUND - SWEEP_ALLOWANCE).saturating_sub(longest_hold(self.lease, self.cert_ttl))
+        let spare = (RECLAIM_BOUND - SWEEP_ALLOWANCE).saturating_sub(longest_hold(self.lease, self.cert_ttl));
+        (spare + SWEEP_ALLOWANCE / 4).min(COLLECTION_PAUSE)
     }
 }
 

@@ -2,10 +2,9 @@
 
 use std::collections::VecDeque;
 
-use grano_wire::{After, Error, ExportId, Frame, Pair, PublicKey, Result, Roots, Time};
+use grano_wire::{After, Error, ExportId, Frame, Pair, PublicKey, Result, Time};
 
 use crate::accounts::{Accounts, Resource};
-use crate::beacons::Beacons;
 use crate::config::Config;
 use crate::errors::absent;
 use crate::host::{Host, Origin};
@@ -58,12 +57,11 @@ pub struct Endpoint<H: Host> {
     pub(crate) hasher: Hasher,
     pub(crate) peers: Table<PublicKey, PeerId>,
     pub(crate) peer_keys: Table<PeerId, PublicKey>,
-    pub(crate) links: Slab<Link<H>, 1>,
+    pub(crate) links: Slab<Link<H>>,
     /// The open link to each node.
     pub(crate) current: Map<PublicKey, u32>,
     /// The nonce that the next link to a node will have, because its dial was answered so, and until when.
     pub(crate) offers: Map<PublicKey, (u128, Time)>,
-    pub(crate) beacons: Beacons,
     pub(crate) by_nonce: Map<u128, u32>,
     pub(crate) sessions: Slab<Session<H::Session>>,
     /// Each peer's live sessions, by its number.
@@ -76,7 +74,6 @@ pub struct Endpoint<H: Host> {
     pub(crate) lines: VecDeque<(LinkId, Line)>,
     /// Redemptions that have yet to be looked at: the question, and its body.
     pub(crate) redemptions: VecDeque<(LinkId, u64, Vec<u8>)>,
-    pub(crate) roots: Roots,
     /// Links with [arrears](Link::arrears): those with a few, and those with many.
     pub(crate) in_arrears: [VecDeque<LinkId>; 2],
     pub(crate) chores: VecDeque<Chore>,
@@ -102,7 +99,6 @@ impl<H: Host> Endpoint<H> {
             links: Slab::default(),
             current: Map::with_hasher(hasher.clone()),
             offers: Map::with_hasher(hasher.clone()),
-            beacons: Beacons::new(&hasher),
             by_nonce: Map::with_hasher(hasher.clone()),
             sessions: Slab::default(),
             sessions_of: Vec::new(),
@@ -110,7 +106,6 @@ impl<H: Host> Endpoint<H> {
             ready: VecDeque::new(),
             lines: VecDeque::new(),
             redemptions: VecDeque::new(),
-            roots: Roots::default(),
             in_arrears: Default::default(),
             chores: VecDeque::new(),
             totals: Stats::default(),
@@ -148,13 +143,7 @@ impl<H: Host> Endpoint<H> {
 
     #[inline]
     pub(crate) fn link_id(&self, l: u32) -> LinkId {
-        LinkId(self.links.id(l), self.links[l].life)
-    }
-
-    /// The link that a connection serves, unless its row has gone or now stands for a later link.
-    #[inline]
-    pub(crate) fn served(&self, link: LinkId) -> Option<u32> {
-        self.links.find(link.0).filter(|&l| self.links[l].life == link.1)
+        LinkId(self.links.id(l))
     }
 
     #[inline]
@@ -162,7 +151,7 @@ impl<H: Host> Endpoint<H> {
         SessionId(self.sessions.id(s))
     }
 
-    #[inline(always)]
+    #[inline]
     pub(crate) fn live_session(&self, id: SessionId) -> Option<u32> {
         self.sessions.find(id.0).filter(|&s| self.sessions[s].is_live())
     }
@@ -208,13 +197,13 @@ impl<H: Host> Endpoint<H> {
         self.sessions[s].rows += 1;
     }
 
-    #[inline(always)]
+    #[inline]
     pub(crate) fn let_go(&mut self, s: u32) {
         self.sessions[s].rows -= 1;
         self.list_if_idle(s);
     }
 
-    #[inline(always)]
+    #[inline]
     pub(crate) fn list_if_idle(&mut self, s: u32) {
         let session = &mut self.sessions[s];
         if session.rows == 0 && !std::mem::replace(&mut session.is_listed, true) {
@@ -223,7 +212,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Counts a new row of the session, and charges its local peer.
-    #[inline(always)]
+    #[inline]
     pub(crate) fn add_row(&mut self, s: u32, resource: Resource) {
         let session = &mut self.sessions[s];
         session.rows += 1;
@@ -231,7 +220,7 @@ impl<H: Host> Endpoint<H> {
         self.accounts.add(session.peer, resource, 1);
     }
 
-    #[inline(always)]
+    #[inline]
     pub(crate) fn remove_row(&mut self, s: u32, resource: Resource) {
         let session = &mut self.sessions[s];
         session.count(resource, -1);
@@ -260,22 +249,21 @@ impl<H: Host> Endpoint<H> {
 
     /// Our names for a session, which a frame that is written next may use. Also returns whether that frame
     /// must be ordered.
-    #[inline(always)]
+    #[inline]
     pub(crate) fn pair(&mut self, s: u32) -> (Pair, bool) {
-        (self.sessions[s].pair.unwrap_or_else(|| self.define_pair(s)), self.follows_break(s))
-    }
-
-    fn define_pair(&mut self, s: u32) -> Pair {
         let session = &mut self.sessions[s];
-        let link = &mut self.links[session.link];
-        let vouch = || self.host.vouch(&session.shared);
-        let pair = link.names.pair(session.parties, &mut link.log, Some(&vouch));
-        session.pair = link.names.is_known(session.parties, &link.log).then_some(pair);
-        pair
+        let pair = session.pair.unwrap_or_else(|| {
+            let link = &mut self.links[session.link];
+            let vouch = || self.host.vouch(&session.shared);
+            let pair = link.names.pair(session.parties, &mut link.log, Some(&vouch));
+            session.pair = link.names.is_known(session.parties, &link.log).then_some(pair);
+            pair
+        });
+        (pair, self.follows_break(s))
     }
 
     /// Whether a session's frames must be ordered, so as not to overtake the end of the last one.
-    #[inline(always)]
+    #[inline]
     pub(crate) fn follows_break(&self, s: u32) -> bool {
         let (session, link) = (&self.sessions[s], &self.links[self.sessions[s].link]);
         !link.recent_breaks.is_empty()
@@ -284,19 +272,8 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Writes a frame. With no `urgency` it waits a few ticks for a batch that is going anyway.
+    #[inline]
     pub(crate) fn write(
-        &mut self,
-        l: u32,
-        frame: &Frame<'_>,
-        is_ordered: bool,
-        urgency: Option<Urgency>,
-    ) -> After {
-        self.write_in_line(l, frame, is_ordered, urgency)
-    }
-
-    /// The same for calls and replies, whose fields then go straight into the batch.
-    #[inline(always)]
-    pub(crate) fn write_in_line(
         &mut self,
         l: u32,
         frame: &Frame<'_>,
@@ -338,7 +315,7 @@ impl<H: Host> Endpoint<H> {
         self.write(l, &frame(pair), false, urgency)
     }
 
-    #[inline(always)]
+    #[inline]
     pub(crate) fn want_flush(&mut self, l: u32, urgency: Urgency) {
         if self.links[l].urgency < Some(urgency) {
             self.links[l].urgency = Some(urgency);

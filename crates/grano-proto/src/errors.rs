@@ -17,11 +17,6 @@ pub fn too_late() -> Error {
     Error::new(ErrorKind::Cancelled, "the call's deadline passed before it started")
 }
 
-/// For a call whose caller has stopped waiting.
-pub fn timed_out() -> Error {
-    Error::new(ErrorKind::TimedOut, "no answer came by the deadline")
-}
-
 /// For a method whose call was cancelled while it ran.
 pub fn withdrawn() -> Error {
     Error::new(ErrorKind::Cancelled, "the caller no longer wants the answer")

@@ -154,8 +154,6 @@ pub struct Message<H: Host> {
     /// Its sender was told that it is queued, so a busy host is no reason to refuse it now.
     pub accepted: bool,
     pub options: CallOptions,
-    /// The object that sent it. It stays on this node, and comes back if the message is [`Declined`].
-    pub from: Option<ObjectId>,
 }
 
 /// A piped message that did not run, and must be sent again to whatever its promise resolves to.
@@ -189,8 +187,6 @@ pub struct Receipt {
     pub peer: PeerId,
     pub(crate) object: ObjectId,
     pub(crate) cost: u32,
-    /// The tick in which it came.
-    pub(crate) arrived: Time,
     /// It counts in its lane's backlog, and no longer in its session's window.
     pub(crate) in_backlog: bool,
     /// It has been given to the host.

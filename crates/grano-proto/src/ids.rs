@@ -6,9 +6,9 @@ use grano_wire::{ExportId, ObjectId};
 
 use crate::slab::Id;
 
-/// A link: its row, and how often that had begun again as a new link. The name is never used again.
+/// A link. The name is never used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct LinkId(pub(crate) Id, pub(crate) u32);
+pub struct LinkId(pub(crate) Id);
 
 /// A session. The name is never used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -34,11 +34,6 @@ pub struct Import {
     pub object: ObjectId,
 }
 
-impl Import {
-    /// No object has this number. A probe's handle names it, and so matches no row.
-    pub const FORGED: ObjectId = ObjectId(u64::MAX - 1);
-}
-
 /// One session's messages to one object, which keep their order. Different lanes commute.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Lane {
@@ -50,11 +45,5 @@ impl Lane {
     /// All of a session's lanes, in a sorted table.
     pub fn of(session: u32) -> RangeInclusive<Lane> {
         Lane { session, object: ObjectId(0) }..=Lane { session, object: ObjectId(u64::MAX) }
-    }
-
-    /// The next that a sorted table could have.
-    pub fn successor(self) -> Option<Lane> {
-        let (object, carry) = self.object.0.overflowing_add(1);
-        Some(Lane { session: self.session.checked_add(carry.into())?, object: ObjectId(object) })
     }
 }

@@ -8,7 +8,6 @@
 //! protocol, written as methods of the endpoint.
 
 mod accounts;
-mod beacons;
 mod config;
 pub mod effort;
 mod endpoint;
@@ -31,12 +30,12 @@ mod table;
 pub use accounts::{Accounts, Resource};
 pub use config::{Config, JAM_DEPTH, Quotas, TICK, WINDOW};
 pub use endpoint::Endpoint;
-pub use errors::{absent, cancelled, timed_out, too_late, withdrawn};
+pub use errors::{absent, cancelled, too_late, withdrawn};
 pub use gatekeeper::{Arrival, Change, Gatekeeper, Outward};
 pub use grano_wire::prefetch;
 pub use host::{Declined, Described, Host, Incoming, Message, Origin, Promised, Receipt};
 pub use ids::{HoldId, Import, LinkId, PeerId, SessionId, WatchedSet};
-pub use link::log::{Cursor, Purpose, Transmit, Urgency};
+pub use link::log::{Cursor, Transmit, Urgency};
 pub use redeeming::{GiftRefusal, GiftRequest};
 pub use session::exports::{Export, Exports};
 pub use session::imports::Imports;

@@ -84,46 +84,30 @@ rules! {
     KeepNamedGates,
     /// A reference that goes back through the membrane that it came out of is what it was.
     Restore,
-    /// Only at the very object that handed it out.
-    RestoreToGiverOnly,
-    /// Any other object only borrows it, until its call ends.
-    BorrowForOneCall,
+    /// Only at an object that can be reached in no other way.
+    RestoreInsideOnly,
+    /// What is behind one membrane is not inside another that has a gate in common with it.
+    InsideUnrelatedOnly,
+    /// An object that was behind a membrane when another was made for it is not restored.
+    ResharedRootStays,
     /// It regains the guard that it had.
     RestoreGuard,
     /// A host undoes a crossing only for the peer that made it.
     UndoForGiverOnly,
-    /// And only if that peer asks from the same node.
-    UndoAtGiversNodeOnly,
     /// A late reply does not cross a closed gate.
     CutLateReplies,
     /// Nor does it cross one whose ledger lacks its lease.
     LateRepliesAwaitLease,
-    /// What a promise settles on is judged like a late reply.
-    JudgeResolutions,
-    /// A call that closes a gate is excused from that gate alone.
-    ExcuseOwnGateOnly,
-    /// A removed peer gives no late reply to a caller on its own node.
-    CutNeighboursReplies,
     /// A guard that ends with no revocation breaks only after its earlier messages have started.
     GuardBreaksLast,
     /// A reference that came in through a membrane carries no messages once that has closed.
     GuardArguments,
     /// Nor does it while the membrane's ledger lacks its lease.
     GuardAwaitsLease,
-    /// It is not passed on as an argument to another peer than its host.
-    KeepGuardedArguments,
-    /// Nor is a promise that settles on it.
-    KeepGuardedResolutions,
-    /// A call that is made for a shared call says so, and nothing is minted for it that would outlast the share.
-    FlagSharedCalls,
-    /// So it is with a task that a shared call starts.
-    FlagSharedTasks,
     /// Nothing passes a message that waits for a ledger's lease at its object.
     LeaseHoldsObject,
     /// An export stays until every sending of it has been released.
     CountReleases,
-    /// A release passes no unsealed frame that names its import.
-    ReleaseFollowsUse,
     /// A message waits for its predecessor.
     AwaitPredecessor,
     /// Ordered frames wait for every earlier batch.
@@ -142,32 +126,6 @@ rules! {
     CheckCancelled,
     /// Promises that wait for each other break.
     BreakPromiseCycles,
-    /// An idle link ends only if the other side agrees.
-    PartByAgreement,
-    /// Work that waited for that answer goes on in a new link.
-    CarryOver,
-    /// A first flight holds only redemptions, and what is piped on them.
-    OnlyRedemptionsInFlight,
-    /// It holds no call whose deadline comes before its fence.
-    NoDeadlineInFlight,
-    /// A link that it makes has its lease from the beacon's birth.
-    LeaseFromBeacon,
-    /// It is taken only while half of that lease is left.
-    FreshBeacon,
-    /// It is not taken while there is a link with its node.
-    FlightFindsNoLink,
-    /// Nor once a hello of its link has been answered.
-    FlightOnce,
-    /// Its failures say nothing until their certificate has been spent on this link.
-    DoubtFlightFailures,
-    /// No failure or break is reported while another process may deliver it.
-    FlightFence,
-    /// Its address gets three times what came from there at most, until it is proved.
-    FlightAllowance,
-    /// However far behind a node says that it is, output waits for a small part of the lease.
-    BoundHold,
-    /// So does a probe.
-    BoundPatience,
 }
 
 #[cfg(feature = "sabotage")]

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use grano_wire::{
-    Acknowledgement, After, Asked, Barrier, Batch, Beacon, Body, Bytes, Certificate, Content, Crossing,
-    Descriptor, ErrorKind, ExportId, Frame, GateId, GateName, Hello, NamedGate, ObjectId, Packet, Pair,
-    Payload, PublicKey, Run, Target, Time, decode, encode,
+    Acknowledgement, After, Asked, Barrier, Batch, Body, Bytes, Certificate, Content, Crossing, Descriptor,
+    ErrorKind, ExportId, Frame, GateId, GateName, Hello, NamedGate, ObjectId, Packet, Pair, Payload,
+    PublicKey, Run, Target, Time, decode, encode,
 };
 
 const PAGE: &str = include_str!("../../../docs/protocol.md");
@@ -31,16 +31,7 @@ fn table(heading: &str) -> Vec<Vec<&'static str>> {
 #[test]
 fn the_examples_are_what_a_node_writes() {
     let (lease, cert_ttl) = (Duration::from_secs(10), Duration::from_secs(30));
-    let hello = Hello {
-        nonce: 300,
-        knows: 0,
-        received: 0,
-        stamp: Time(1000),
-        lease,
-        cert_ttl,
-        hints: "a:1",
-        took_flight: false,
-    };
+    let hello = Hello { nonce: 300, knows: 0, received: 0, stamp: Time(1000), lease, cert_ttl, hints: "a:1" };
     assert_eq!(example("hello"), hello.to_bytes());
 
     let key = |byte| PublicKey([byte; 32]);
@@ -62,7 +53,6 @@ fn the_examples_are_what_a_node_writes() {
         hints: "c:1",
         host: key(0x44),
         note: None,
-        beacon: Some(Beacon([0x55; 32])),
     });
     let body = [Payload::<()>::call("give").bytes, vec![0x91], Payload::of_cap(()).bytes].concat();
     let call = Frame::Call {
@@ -96,7 +86,7 @@ fn the_examples_are_what_a_node_writes() {
 /// A value of the type for each tag that it has, with every field zero but the lengths of keys.
 fn one_of_each<T>(read: impl Fn(&[u8]) -> Option<T>) -> Vec<T> {
     let key = [&[32][..], &[0; 32]].concat();
-    let fields = [vec![0; 32], [&[0][..], &key, &[0], &key, &[0, 0]].concat()];
+    let fields = [vec![0; 24], [&[0][..], &key, &[0], &key, &[0]].concat()];
     let of_tag = |tag: u8| {
         let mut prefixes =
             fields.iter().flat_map(|fields| (0..=fields.len()).map(|length| &fields[..length]));

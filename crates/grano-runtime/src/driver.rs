@@ -84,18 +84,13 @@ impl Driver {
         self.counters.snapshot()
     }
 
-    /// For benchmarks: from now on, each packet that is sent or received holds the node up for this long.
-    pub fn set_packet_cost(&self, cost: Duration) {
-        self.counters.toll.set_price(cost);
-    }
-
     /// A timer that is precise to microseconds. A task of this node wakes from it with no switch of thread.
     pub fn sleep_until(&self, deadline: Instant) -> Sleep {
         Sleep::new(self.runtime.env.timers.clone(), deadline)
     }
 
     /// Blocks until the sends and replies that the node has accepted have arrived or their links have
-    /// broken, and its objects have been dropped. Then it [closes](Self::close) the node. Called by one of the node's own methods, it returns at once.
+    /// broken, and then [closes](Self::close) it. Called by one of the node's own methods, it returns at once.
     pub fn shutdown(&self) {
         self.stop(true);
     }
@@ -114,11 +109,7 @@ impl Driver {
             let may_block = !runtime.is_on_worker();
             if is_orderly {
                 runtime.vat.leave();
-                if may_block {
-                    wait_until(|| runtime.vat.has_left());
-                    port.free();
-                    wait_until(runtime.vat.clear_out());
-                }
+                wait_until(|| !may_block || runtime.vat.has_left());
             } else {
                 port.free();
                 runtime.vat.close();
@@ -154,7 +145,7 @@ impl Drop for Driver {
     }
 }
 
-fn wait_until(mut done: impl FnMut() -> bool) {
+fn wait_until(done: impl Fn() -> bool) {
     while !done() {
         std::thread::sleep(Duration::from_millis(1));
     }

@@ -6,12 +6,10 @@ use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
 use crossbeam_channel::{Receiver, Sender};
-use grano_vat::{Env, Runnable, Time};
+use grano_vat::{Env, Time};
 use mio::Registry;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::budget::with_budget;
-use crate::census::Census;
 use crate::pool::WorkerPool;
 use crate::timers::Timers;
 use crate::wakeup::Wakeup;
@@ -20,13 +18,12 @@ pub(crate) struct SystemEnv {
     pub(crate) wakeup: Arc<Wakeup>,
     pub(crate) timers: Arc<Timers>,
     pub(crate) pool: WorkerPool,
-    pub(crate) census: Census,
 }
 
 impl SystemEnv {
     pub(crate) fn new(registry: &Registry, pool: WorkerPool) -> io::Result<Self> {
         let wakeup = Arc::new(Wakeup::new(registry)?);
-        Ok(Self { timers: Arc::new(Timers::new(wakeup.clone())), wakeup, pool, census: Census::default() })
+        Ok(Self { timers: Arc::new(Timers::new(wakeup.clone())), wakeup, pool })
     }
 }
 
@@ -72,18 +69,5 @@ impl Env for SystemEnv {
 
     fn max_threads(&self) -> usize {
         self.pool.max_running()
-    }
-
-    fn max_computing(&self) -> usize {
-        self.pool.parallelism()
-    }
-
-    fn count_blocked_threads(&self) {
-        self.census.want();
-        self.wakeup.wake();
-    }
-
-    fn poll(&self, task: Runnable) {
-        with_budget(|| _ = task.run());
     }
 }

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use foldhash::HashMap;
-use grano_transport::{PacketCause, Path, Totals, Transport};
-use grano_vat::{LinkId, SecretKey, TICK, Time, Vat};
+use grano_transport::{Protection, Totals, Transport};
+use grano_vat::{LinkId, SecretKey, Time, Vat};
 use mio::Registry;
 use mio::event::Event;
 use tracing::debug;
@@ -23,7 +23,6 @@ use crate::udp::{Inbox, Knocks, UdpSockets};
 /// A dial costs as much as hundreds of messages. A node that made thousands before it read again would find
 /// every other link overdue, and dial those too.
 const DIALS_PER_TURN: usize = 2;
-const DISTANT: Duration = Duration::from_millis(900);
 
 pub(crate) struct Network {
     vat: Arc<Vat>,
@@ -98,15 +97,6 @@ impl Network {
         self.datagrams.deadline().min(self.agenda.first().map_or(Time::NEVER, |(due, _)| *due))
     }
 
-    pub(crate) fn path(&self, now: Time, link: LinkId) -> Path {
-        self.datagrams.path(now, link)
-    }
-
-    /// Whether the last reading left datagrams in a socket.
-    pub(crate) fn has_input(&self) -> bool {
-        self.sockets.has_input()
-    }
-
     /// Sends a link's output on whatever connections it has.
     pub(crate) fn flush(&mut self, link: LinkId, is_urgent: bool) {
         self.datagrams.flush(&mut self.sockets, self.vat.now(), link, is_urgent);
@@ -176,9 +166,6 @@ impl Network {
             self.resolver.forget(link);
             return self.datagrams.close(&mut self.sockets, now, link);
         };
-        if !status.is_bound {
-            self.datagrams.flush(&mut self.sockets, now, link, true);
-        }
         let route = self.routes.entry(link).or_insert_with(|| Route::new(status.remote, now));
         loop {
             let datagrams =
@@ -190,8 +177,8 @@ impl Network {
             self.dials += usize::from(matches!(step, Step::Dial(_) | Step::FallBack(_)));
             match step {
                 Step::Wait(due) => {
-                    route.due = coarsen(due, now);
-                    self.agenda.insert((route.due, link));
+                    route.due = due;
+                    self.agenda.insert((due, link));
                     return;
                 }
                 Step::Resolve => {
@@ -213,9 +200,8 @@ impl Network {
         }
     }
 
-    pub(crate) fn tick(&mut self, now: Instant, lag: Duration) {
-        self.datagrams.set_lag(lag);
-        self.counters.ticks_behind.add((!lag.is_zero()).into());
+    pub(crate) fn tick(&mut self, now: Instant, protection: Protection) {
+        self.datagrams.set_protection(protection);
         let time = self.vat.now();
         self.sockets.tidy(time);
         self.knocks.tidy(time);
@@ -232,26 +218,15 @@ impl Network {
             counters.handshakes.add((new.handshakes - old.handshakes) as usize);
             counters.handshakes_failed.add((new.handshakes_failed - old.handshakes_failed) as usize);
             counters.packets_lost.set(new.lost as usize);
-            counters.repeats.set(new.sent[PacketCause::Parity as usize] as usize);
-            counters.sealed.iter().zip(new.sent).for_each(|(counter, sent)| counter.set(sent as usize));
+            counters.repeats.set(new.parities as usize);
         }
     }
-}
-
-/// Puts a distant time off a little, so that the checks of many links share one wake-up.
-fn coarsen(due: Time, now: Time) -> Time {
-    let is_distant = due - now >= DISTANT && due != Time::NEVER;
-    if is_distant { Time(due.0.next_multiple_of(TICK.as_nanos() as u64)) } else { due }
 }
 
 /// Tells a route that a dial over TCP has failed.
 fn fail(route: &mut Route, knocks: &mut Knocks, now: Time, address: SocketAddr, error: &io::Error) {
     let may_listen = match error.kind() {
-        // A proxy with nothing behind it hangs up, and so does a node that is full.
-        ErrorKind::ConnectionRefused
-        | ErrorKind::ConnectionReset
-        | ErrorKind::BrokenPipe
-        | ErrorKind::UnexpectedEof => route.may_give_up() && knocks.may_listen(now, address),
+        ErrorKind::ConnectionRefused => route.may_give_up() && knocks.may_listen(now, address),
         kind => kind == ErrorKind::TimedOut,
     };
     route.failed(format!("{address}: {error}"), may_listen);

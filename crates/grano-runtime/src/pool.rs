@@ -81,10 +81,6 @@ impl WorkerPool {
         Ok(Self { parallelism, state: Mutex::default(), watchdog: Alarm::new()?, counters })
     }
 
-    pub(crate) fn parallelism(&self) -> usize {
-        self.parallelism
-    }
-
     pub(crate) fn max_running(&self) -> usize {
         self.parallelism.saturating_add(STAND_INS)
     }
@@ -113,15 +109,12 @@ impl WorkerPool {
                 return;
             }
             state.watchdog_at = None;
-            if state.owner_deadline.is_some_and(|deadline| deadline <= now) {
-                self.replace_owner(&mut state);
+            match state.owner_deadline {
+                Some(deadline) if deadline <= now => self.replace_owner(&mut state),
+                Some(deadline) => self.set_watchdog(&mut state, deadline),
+                None => {}
             }
-            // This comes first, because the watchdog cannot be set while a thread is wanted.
-            let wants_thread = std::mem::take(&mut state.wants_thread);
-            if let Some(deadline) = state.owner_deadline {
-                self.set_watchdog(&mut state, deadline);
-            }
-            if wants_thread && state.threads <= self.max_running() {
+            if std::mem::take(&mut state.wants_thread) && state.threads <= self.max_running() {
                 drop(state);
                 if let Err(error) = self.add_thread(&spawn) {
                     tracing::warn!(%error, "cannot start a worker");

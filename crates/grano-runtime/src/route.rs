@@ -23,8 +23,7 @@ const PROBATION: Duration = Duration::from_secs(1);
 /// How long a node that was never reached may refuse connections, as one does while it starts.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// When an address that has never answered gets datagrams. The fifth is well after a burst, and before giving up.
-/// The tenth is after an outage of 4 s, and well within the lease.
-const UNANSWERED_ROUNDS: [u32; 7] = [1, 2, 4, 5, 8, 10, 16];
+const UNANSWERED_ROUNDS: [u32; 6] = [1, 2, 4, 5, 8, 16];
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// How seldom a link that TCP carries tries datagrams again.

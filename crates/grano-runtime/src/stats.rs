@@ -2,10 +2,6 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use grano_transport::{Census, PacketCause};
-
-use crate::toll::Toll;
-
 #[derive(Default)]
 pub(crate) struct Counter(AtomicU64);
 
@@ -30,47 +26,19 @@ macro_rules! counters {
         #[non_exhaustive]
         pub struct NetStats {
             $($(#[$doc])* pub $name: u64,)*
-            sealed: Census<u64>,
         }
 
         #[derive(Default)]
         pub(crate) struct Counters {
             $(pub(crate) $name: Counter,)*
-            /// The transport's own count.
-            pub(crate) sealed: Census<Counter>,
-            pub(crate) toll: Toll,
         }
 
         impl Counters {
             pub(crate) fn snapshot(&self) -> NetStats {
-                NetStats { $($name: self.$name.get(),)* sealed: self.sealed.each_ref().map(Counter::get) }
+                NetStats { $($name: self.$name.get(),)* }
             }
         }
     };
-}
-
-impl Counters {
-    pub(crate) fn sent(&self, packets: usize, bytes: usize) {
-        self.packets_sent.add(packets);
-        self.bytes_sent.add(bytes);
-        self.toll.pay(packets);
-    }
-
-    pub(crate) fn received(&self, packets: usize, bytes: usize) {
-        self.packets_received.add(packets);
-        self.bytes_received.add(bytes);
-        self.toll.pay(packets);
-    }
-}
-
-impl NetStats {
-    /// The part of [`packets_sent`](Self::packets_sent) that has this cause.
-    pub fn packets_sent_for(&self, cause: PacketCause) -> u64 {
-        match cause {
-            PacketCause::Connection => self.packets_sent.saturating_sub(self.sealed.iter().sum()),
-            _ => self.sealed[cause as usize],
-        }
-    }
 }
 
 counters! {
@@ -90,8 +58,6 @@ counters! {
     packets_lost,
     /// Datagrams of parity, from which a lost one can be rebuilt.
     repeats,
-    /// Tenths of a second in which the node had more packets than it could carry, and told others so.
-    ticks_behind,
     /// Outgoing connections started.
     dials,
     /// Connections, either way, that came to carry a link.

@@ -11,10 +11,7 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 
-use crate::budget;
-use crate::census::Member;
 use crate::env::SystemEnv;
-use crate::output::BUSY_TICK;
 use crate::pool::{PATIENCE, Role, Work};
 use crate::shard::Shard;
 
@@ -30,10 +27,6 @@ const URGENT_JOBS_PER_TURN: usize = 64;
 const BACKLOG: Duration = Duration::from_millis(1);
 /// Shorter jobs spend most of their time under the vat's lock, where a second thread only gets in the way.
 const JOB_WORTH_SHARING: Duration = Duration::from_micros(5);
-
-/// While jobs wait for a core, how soon and how seldom the owner looks for threads that have blocked.
-const FIRST_CENSUS_GAP: Duration = Duration::from_micros(100);
-const LAST_CENSUS_GAP: Duration = Duration::from_millis(4);
 
 thread_local! {
     /// The runtime that this thread works for. Only ever compared.
@@ -65,14 +58,8 @@ impl Runtime {
         let runtime = self.clone();
         let work = move || {
             WORKS_FOR.set(&*runtime);
-            budget::prepare_thread().expect("a runtime with no drivers needs nothing from the system");
-            let (_context, member) = (runtime.tokio.as_ref().map(Handle::enter), runtime.env.census.join());
-            runtime.env.pool.work(&mut Worker {
-                runtime: &runtime,
-                member,
-                backlog: None,
-                next_census: None,
-            });
+            let _context = runtime.tokio.as_ref().map(Handle::enter);
+            runtime.env.pool.work(&mut Worker { runtime: &runtime, backlog: None });
         };
         Builder::new().name("grano-worker".into()).spawn(work).map(drop)
     }
@@ -101,11 +88,8 @@ impl Runtime {
 
 struct Worker<'a> {
     runtime: &'a Runtime,
-    member: Arc<Member>,
     /// Measured for as long as every slice leaves jobs behind.
     backlog: Option<Effort>,
-    /// With the gap before it.
-    next_census: Option<(Instant, Duration)>,
 }
 
 impl Work for Worker<'_> {
@@ -113,27 +97,22 @@ impl Work for Worker<'_> {
         let Runtime { vat, env, shard, .. } = self.runtime;
         let Some(turn) = shard.lock().as_mut().map(Shard::turn) else { return Role::Owner };
         let timers_fired = env.timers.fire(Instant::now());
-        self.take_census();
-        let stretch = turn.hold.min(LONGEST_STRETCHED_SLICE);
+        let stretch = turn.stretch.min(LONGEST_STRETCHED_SLICE);
         // A thread that is held up only for want of a core is not worth replacing.
         let patience = PATIENCE.max(4 * stretch);
 
         if vat.has_urgent_jobs() {
-            let jobs = || _ = self.member.run_jobs(|| vat.run_urgent(URGENT_JOBS_PER_TURN));
-            if env.pool.run_as_owner(me, patience, jobs) != Role::Owner {
+            if env.pool.run_as_owner(me, patience, || _ = vat.run_urgent(URGENT_JOBS_PER_TURN)) != Role::Owner
+            {
                 return Role::Replaced;
             }
-            // The other jobs will be done in a moment, and their output can share the hand-offs' packets.
-            if !turn.is_on_tick {
-                shard.lock().as_mut().map(Shard::send);
-            }
+            shard.lock().as_mut().map(Shard::send);
         }
         if !timers_fired && !vat.has_jobs() {
             self.backlog = None;
             return Role::Owner;
         }
-        let shortest = if turn.is_on_tick { BUSY_TICK / 2 } else { SHORTEST_SLICE };
-        let slice = (2 * turn.worked).clamp(shortest, LONGEST_SLICE.max(stretch));
+        let slice = (2 * turn.worked).clamp(SHORTEST_SLICE, LONGEST_SLICE).max(stretch);
         env.pool.run_as_owner(me, patience, || {
             if self.run_slice(slice) == Some(true) {
                 env.pool.call_helper();
@@ -146,29 +125,15 @@ impl Work for Worker<'_> {
     }
 
     fn rest(&mut self) {
-        (self.backlog, self.next_census) = (None, None);
+        self.backlog = None;
         self.runtime.env.wakeup.wake();
     }
 }
 
 impl Worker<'_> {
-    /// While jobs wait for a core, tells the vat how many threads are not using theirs.
-    fn take_census(&mut self) {
-        let Runtime { vat, env, .. } = self.runtime;
-        if !env.census.is_wanted() {
-            self.next_census = None;
-        } else if self.next_census.is_none_or(|(due, _)| Instant::now() >= due) {
-            vat.note_blocked_threads(env.census.take());
-            let gap = self.next_census.map_or(FIRST_CENSUS_GAP, |(_, gap)| LAST_CENSUS_GAP.min(2 * gap));
-            let due = Instant::now() + gap;
-            self.next_census = Some((due, gap));
-            env.timers.wake_at(due);
-        }
-    }
-
     /// Runs jobs. Each time that a backlog has lasted a while, says whether several threads suit it.
     fn run_slice(&mut self, slice: Duration) -> Option<bool> {
-        match (self.member.run_jobs(|| self.runtime.run_jobs(slice)), &mut self.backlog) {
+        match (self.runtime.run_jobs(slice), &mut self.backlog) {
             ((_, false), backlog) => *backlog = None,
             (_, backlog @ None) => *backlog = Some(Effort::start()),
             ((jobs, _), Some(effort)) => {

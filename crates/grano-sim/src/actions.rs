@@ -249,7 +249,6 @@ impl Run {
             host(other) == host(sibling) && shadow.handles[other.0].holder.0 == holder.0
         };
         let undisturbed = self.world.shared.shadow.lock().is_undisturbed();
-        let undisturbed = undisturbed && self.world.stats(holder.0).links_broken == 0;
         // A node with no room for early batches can lose a link with no fault.
         let undisturbed = undisturbed && !self.world.shared.shadow.lock().tight;
         let id = if self.rng.bool() {

@@ -4,9 +4,9 @@ use std::sync::{Arc, LazyLock};
 
 use fastrand::Rng;
 use grano_vat::wire::{
-    Acknowledgement, After, Asked, Barrier, Batch, Beacon, Body, Bytes, CallOptions, Certificate, Content,
-    Crossing, Descriptor, ExportId, Fault, Frame, GateId, GateName, Hello, MAX_NAMED_GATES, NamedGate, Note,
-    ObjectId, Packet, Pair, Redemption, Target, VOUCH_DOMAIN, decode, encode, put,
+    Acknowledgement, After, Asked, Barrier, Batch, Body, Bytes, CallOptions, Certificate, Content, Crossing,
+    Descriptor, ExportId, Fault, Frame, GateId, GateName, Hello, MAX_NAMED_GATES, NamedGate, Note, ObjectId,
+    Packet, Pair, Redemption, Target, VOUCH_DOMAIN, decode, encode, put,
 };
 use grano_vat::{Config, Cursor, ErrorKind, LinkId, PublicKey, SecretKey, Time, Vat};
 use xxhash_rust::xxh3::xxh3_64;
@@ -47,9 +47,7 @@ impl Mallory {
     pub fn connect(victim: &Arc<Vat>, rng: &mut Rng) -> Option<Mallory> {
         let Config { lease, cert_ttl, .. } = *victim.config();
         let (nonce, stamp) = (rng.u128(1..), Time(1));
-        let mut hello =
-            Hello { nonce, knows: 0, received: 0, stamp, lease, cert_ttl, hints: "", took_flight: false }
-                .to_bytes();
+        let mut hello = Hello { nonce, knows: 0, received: 0, stamp, lease, cert_ttl, hints: "" }.to_bytes();
         let is_damaged = rng.u8(..10) == 0;
         if is_damaged {
             damage(&mut hello, rng);
@@ -212,7 +210,6 @@ impl Mallory {
                 hints: "",
                 host: PublicKey([1; 32]),
                 note: self.note(rng),
-                beacon: Some(Beacon([self.sent as u8; 32])),
             },
             3 => Descriptor::SenderPromise { promise: guess(rng) },
             _ => Descriptor::Broken(LIE),
@@ -264,12 +261,11 @@ impl Mallory {
             },
             21 => Frame::Close { hold: question % 8, fault: LIE },
             26 => Frame::Full { session },
-            27 => [Frame::Idle { through: question }, Frame::Stay, Frame::Start][rng.usize(..3)].clone(),
             22..26 => Frame::Hold { hold: question, gate: self.gate(rng).id },
             _ => {
                 let asked = (rng.u8(..3) > 0).then(|| Asked { pipelined: rng.bool() });
                 let deadline = rng.bool().then(|| Time(rng.u64(..) >> rng.u32(..64)));
-                let (after, options) = (self.after(rng), CallOptions { deadline, ..CallOptions::default() });
+                let (after, options) = (self.after(rng), CallOptions { deadline, trace: None });
                 Frame::Call { session, number: question, after, target, asked, options, content }
             }
         };

@@ -11,7 +11,7 @@ use rayon::prelude::*;
 
 use crate::actions::{Action, FAULTS, MTUS, PATH_CHANGES, Run, WORK};
 use crate::summary::Summary;
-use crate::{Carrier, Climate, Setup, Sharing, Weather, World, heist, meeting, polls};
+use crate::{Carrier, Climate, Setup, Sharing, Weather, World, heist};
 
 /// A seed that broke a promise.
 #[derive(Debug)]
@@ -48,7 +48,7 @@ pub fn search(
 }
 
 /// Runs one seed to its end. A panic in a vat counts as a failure. Every fourth also has a run of membranes,
-/// and the others long polls, a heist and first meetings in turn.
+/// and another fourth a heist.
 pub fn run_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
     let summary = judge(seed, || {
         let mut run = Run::new(seed, trace);
@@ -57,9 +57,8 @@ pub fn run_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
     })?;
     Ok(match seed % 4 {
         0 => summary + run_sharing_seed(seed, trace)?,
-        1 => summary + judge(seed, || polls::play(seed, trace))?,
         2 => summary + run_heist_seed(seed, trace)?,
-        _ => summary + judge(seed, || meeting::play(seed, trace))?,
+        _ => summary,
     })
 }
 
@@ -139,10 +138,6 @@ impl Run {
                 if !defaults {
                     config.lease = Duration::from_millis(rng.u64(2000..3000));
                     config.cert_ttl = Duration::from_millis(rng.u64(2500..4000));
-                }
-                // Without a draw, so that a seed keeps the rest of its world.
-                if seed.is_multiple_of(3) {
-                    config.idle_link = Duration::from_millis(seed % 7 * 50);
                 }
                 if tight {
                     let (count, bytes) = (rng.usize(3..30), rng.usize(200..200_000));

@@ -50,7 +50,6 @@ pub struct Initiation {
     /// It tells copies from others.
     pub mac: Mac,
     pub noise: Vec<u8>,
-    pub part: Vec<u8>,
 }
 
 /// Whoever has one IPv6 address has its whole /64.
@@ -126,8 +125,7 @@ mod tests {
         for remote in (1..=10_000).map(crowd).chain([other]) {
             let address = Address { remote, local: None };
             let mut admit = |cookie| {
-                let (from, mac, noise, part) = Default::default();
-                let initiation = Initiation { address, from, mac, noise, part };
+                let initiation = Initiation { address, from: [0; 4], mac: [0; 16], noise: Vec::new() };
                 admission.admit(Time(1), &secret, initiation, cookie)
             };
             admit(Mac::default()).map(admit);

@@ -2,11 +2,9 @@
 
 use std::ops::BitXorAssign;
 
-use grano_vat::wire::{Beacon, Bytes, each};
+use grano_vat::wire::{Bytes, each};
 use grano_vat::{PublicKey, Time};
 use serde::{Deserialize, Serialize};
-
-use crate::haste::Haste;
 
 /// What every path must carry: the payload of IPv6's smallest packet. A handshake is padded to it.
 pub const BASE_SIZE: usize = 1232;
@@ -30,9 +28,6 @@ pub enum Datagram<'a> {
         mac: Mac,
         #[serde(borrow)]
         noise: Bytes<'a>,
-        /// A part of the first flight as a `Sealed` datagram, or nothing.
-        #[serde(borrow)]
-        part: Bytes<'a>,
     },
     Response {
         to: ConnectionId,
@@ -66,9 +61,6 @@ pub struct Greeting<'a> {
     pub key: PublicKey,
     #[serde(borrow)]
     pub hello: Bytes<'a>,
-    /// For a first flight: the responder's beacon, and a handshake with that.
-    #[serde(borrow)]
-    pub flight: Option<(Beacon, Bytes<'a>)>,
 }
 
 /// The payload of a response.
@@ -87,12 +79,10 @@ pub enum Body<'a> {
         group: Option<u8>,
         /// How far back the oldest datagram is that the sender still cares about.
         floor: u32,
-        haste: Haste,
-        /// How many milliseconds behind its sender is.
-        lag: u16,
-        /// Absent if a later datagram of the same train will have it.
+        /// The sender is waiting for the acknowledgement.
+        is_prompt: bool,
         #[serde(borrow)]
-        ack: Option<Ack<'a>>,
+        ack: Ack<'a>,
     },
     /// The XOR of some bodies follows it.
     Parity {

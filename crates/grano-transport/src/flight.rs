@@ -3,11 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use grano_vat::{Purpose, Time};
+use grano_vat::Time;
 use smallvec::SmallVec;
 
 use crate::datagram::Ack;
-use crate::haste::Haste;
 use crate::outbox::Piece;
 use crate::rtt::Rtt;
 
@@ -17,8 +16,6 @@ const GRANULARITY: Duration = Duration::from_millis(1);
 const REORDERING: Duration = Duration::from_millis(40);
 /// Probes slow down no further, so that a link comes back promptly after an outage.
 const LONGEST_PROBE_GAP: Duration = Duration::from_millis(250);
-/// With this many datagrams in flight a link is not quiet, and no more are acknowledged lazily.
-const FEW: usize = 16;
 
 pub struct Sent {
     pub number: u32,
@@ -27,18 +24,10 @@ pub struct Sent {
     /// What it counts for in the window, with any parity that followed it.
     pub charge: usize,
     pub pieces: SmallVec<[Piece; 1]>,
-    pub haste: Haste,
     /// How long its acknowledgement may be held, and how long it may wait to be rebuilt.
     pub ack_delay: Duration,
     pub parity_delay: Duration,
     pub kind: Kind,
-}
-
-impl Sent {
-    /// When its acknowledgement is due, less the round trip.
-    fn due(&self) -> Time {
-        self.at + self.ack_delay + self.parity_delay
-    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -63,8 +52,6 @@ pub struct Flight {
     /// Probes since anything arrived, and when the last was sent.
     pub probes: u32,
     last_probe: Time,
-    /// See [`crate::lag::Lag::patience`].
-    pub patience: Duration,
 }
 
 impl Flight {
@@ -79,49 +66,6 @@ impl Flight {
     /// The first datagram that is waiting for its acknowledgement.
     pub fn oldest(&self) -> Option<&Sent> {
         self.sent.iter().find(|sent| sent.kind != Kind::MtuProbe)
-    }
-
-    pub fn has_few(&self) -> bool {
-        self.sent.len() < FEW
-    }
-
-    /// When an acknowledgement is first due, less the round trip, and the place of its datagram.
-    pub fn first_due(&self) -> Option<(Time, usize)> {
-        let mut first = None;
-        for (place, sent) in
-            self.sent.iter().enumerate().filter(|it| it.1.kind != Kind::MtuProbe).take(FEW + 1)
-        {
-            if first.is_some_and(|(due, _)| due <= sent.at) {
-                break;
-            }
-            first = first.filter(|(due, _)| *due <= sent.due()).or(Some((sent.due(), place)));
-        }
-        first
-    }
-
-    /// The other end has spoken without acknowledging these, which should have reached it if they left by `then`.
-    pub fn miss_unhurried(&mut self, then: Time) {
-        let old = self.sent.iter().take(FEW).take_while(|sent| sent.at + self.patience <= then);
-        if let Some(last) = old.filter(|sent| !sent.haste.is_awaited()).last() {
-            self.highest_arrived = self.highest_arrived.max(last.number + 1);
-        }
-    }
-
-    /// Gives up the pieces that left since `then` with no parity, the latest first, as far as they fit in `room`.
-    pub fn recall_uncovered(&mut self, then: Time, mut room: usize) -> SmallVec<[Piece; 1]> {
-        let recent = self.sent.iter_mut().rev().take(FEW).take_while(|sent| sent.at >= then);
-        let uncovered = recent.filter(|sent| sent.parity_delay.is_zero());
-        let mut fits = |piece: &mut Piece| {
-            let left = room.checked_sub(piece.len()).filter(|_| piece.purpose > Purpose::Upkeep);
-            left.map(|left| room = left).is_some()
-        };
-        let mut pieces = SmallVec::new();
-        for sent in uncovered {
-            for mut piece in std::mem::take(&mut sent.pieces) {
-                if fits(&mut piece) { &mut pieces } else { &mut sent.pieces }.push(piece);
-            }
-        }
-        pieces
     }
 
     /// The lowest number whose arrival would still be news.
@@ -167,20 +111,16 @@ impl Flight {
     fn probe_time(&self, rtt: &Rtt) -> Option<Time> {
         let wait = rtt.smoothed + (4 * rtt.variation).max(2 * GRANULARITY);
         Some(match self.probes {
-            0 => self.first_due()?.0 + wait + self.patience,
-            probes => {
-                let longest = LONGEST_PROBE_GAP.max(wait) + self.patience / 2;
-                self.last_probe + ((wait + self.patience) * (1 << probes.min(8))).min(longest)
-            }
+            0 => self.oldest().map(|oldest| oldest.at + wait + oldest.ack_delay + oldest.parity_delay)?,
+            probes => self.last_probe + (wait * (1 << probes.min(8))).min(LONGEST_PROBE_GAP.max(wait)),
         })
     }
 
-    /// If a probe is due, gives up the pieces of the datagram that is overdue, or else the oldest, for the probe to carry.
+    /// If a probe is due, gives up the pieces of the first datagram that has any, for the probe to carry.
     pub fn start_probe(&mut self, now: Time, rtt: &Rtt) -> Option<SmallVec<[Piece; 1]>> {
         self.probe_time(rtt).filter(|&time| time <= now && self.loss_time(rtt).is_none())?;
         (self.probes, self.last_probe) = (self.probes + 1, now);
-        let overdue = self.first_due().filter(|_| self.probes == 1).map_or(0, |(_, place)| place);
-        let first = self.sent.iter_mut().skip(overdue).find(|sent| !sent.pieces.is_empty());
+        let first = self.sent.iter_mut().find(|sent| !sent.pieces.is_empty());
         Some(first.map(|first| std::mem::take(&mut first.pieces)).unwrap_or_default())
     }
 

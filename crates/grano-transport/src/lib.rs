@@ -8,18 +8,11 @@
 //! `sender` and a `receiver`.
 
 mod admission;
-mod allowance;
-mod beacons;
-mod census;
 mod congestion;
 mod connection;
 mod datagram;
-mod dial;
-mod first_flight;
 mod flight;
 mod handshakes;
-mod haste;
-mod lag;
 mod link;
 mod loss;
 mod mtu;
@@ -39,7 +32,6 @@ mod tests;
 mod transport;
 mod x25519;
 
-pub use census::{Census, PacketCause};
-pub use lag::LONGEST_HOLD;
+pub use loss::Protection;
 pub use socket::{Address, Socket};
-pub use transport::{KEY_LIFETIME, Path, Totals, Transport};
+pub use transport::{KEY_LIFETIME, Totals, Transport};

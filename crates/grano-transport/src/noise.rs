@@ -1,24 +1,18 @@
 //! The Noise IK handshake between two node keys, and the keys that it gives.
-//!
-//! A first flight's key joins what IK has after its first message with a one-way K handshake to the responder's
-//! beacon. The first proves who reads the flight. The second keeps it secret once the beacon is gone, and proves who
-//! sent it even to a responder whose own key has leaked.
 
 use aws_lc_rs::aead::{AES_128_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::digest::{SHA512, digest};
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use grano_vat::wire::{Beacon, decode, encode};
+use grano_vat::wire::{decode, encode};
 use grano_vat::{PublicKey, SecretKey};
 use snow::{Builder, HandshakeState};
 use zeroize::Zeroizing;
 
 use crate::datagram::{BASE_SIZE, ConnectionId, Datagram, Greeting, HEADER, Header, Seal, TAG, Welcome};
-use crate::x25519::{Resolver, Scalar};
+use crate::x25519::Resolver;
 
 const PATTERN: &str = "Noise_IK_25519_ChaChaPoly_SHA256";
-const FLIGHT_PATTERN: &str = "Noise_K_25519_ChaChaPoly_SHA256";
-const FLIGHT_CONTEXT: &str = "grano/4/first-flight";
 const PROLOGUE: &[u8] = b"grano/2/datagrams";
 
 /// The X25519 form of an Ed25519 key.
@@ -29,7 +23,7 @@ fn montgomery(key: PublicKey) -> Option<[u8; 32]> {
 
 pub struct Identity {
     key: PublicKey,
-    scalar: Scalar,
+    scalar: Zeroizing<[u8; 32]>,
 }
 
 impl Identity {
@@ -38,73 +32,43 @@ impl Identity {
         Self { key: secret.public(), scalar: scalar.into() }
     }
 
-    /// The first message, and the key of a flight under `beacon`. There is none for a key that nobody can own.
+    /// `remote` is the responder's X25519 key, which only a dialler knows.
+    fn start(
+        &self,
+        responder: PublicKey,
+        dial: ConnectionId,
+        remote: Option<[u8; 32]>,
+    ) -> Option<HandshakeState> {
+        // Two Ed25519 keys share each X25519 key, so the prologue says which one is meant.
+        let prologue = [PROLOGUE, &responder.0, &dial].concat();
+        let builder = Builder::with_resolver(PATTERN.parse().ok()?, Box::new(Resolver));
+        let builder = builder.local_private_key(&*self.scalar).ok()?;
+        let builder = builder.prologue(&prologue).ok()?;
+        match &remote {
+            Some(remote) => builder.remote_public_key(remote).ok()?.build_initiator().ok(),
+            None => builder.build_responder().ok(),
+        }
+    }
+
+    /// The first message. There is none for a key that nobody can own.
     pub fn initiate(
         &self,
         remote: PublicKey,
         id: ConnectionId,
         hello: &[u8],
-        beacon: Option<Beacon>,
-    ) -> Option<(Initiator, Vec<u8>, Option<Key>)> {
-        let flight = beacon.and_then(|beacon| {
-            let prologue = prologue(remote, id, hello);
-            let builder = builder(FLIGHT_PATTERN, &self.scalar, &prologue)?;
-            let mut state = builder.remote_public_key(&beacon.0).ok()?.build_initiator().ok()?;
-            Some((beacon, write(&mut state, &[])?, state))
-        });
-        let (prologue, responder) = (prologue(remote, id, &[]), montgomery(remote)?);
-        let builder = builder(PATTERN, &self.scalar, &prologue)?;
-        let mut state = builder.remote_public_key(&responder).ok()?.build_initiator().ok()?;
-        let proof = flight.as_ref().map(|(beacon, message, _)| (*beacon, message[..].into()));
-        let message =
-            write(&mut state, &encode(&Greeting { key: self.key, hello: hello.into(), flight: proof }))?;
-        let key = flight.map(|(.., flight)| flight_key(&mut state, flight));
-        Some((Initiator(state.into()), message, key))
+    ) -> Option<(Initiator, Vec<u8>)> {
+        let mut state = self.start(remote, id, Some(montgomery(remote)?))?;
+        let message = write(&mut state, &encode(&Greeting { key: self.key, hello: hello.into() }))?;
+        Some((Initiator(state.into()), message))
     }
 
-    /// Reads a first message, which may be a replay.
-    pub fn read<'a>(
-        &self,
-        from: ConnectionId,
-        message: &[u8],
-        secret_of: impl FnOnce(Beacon) -> Option<&'a Scalar>,
-    ) -> Option<(Responder, Greeted)> {
-        let mut state =
-            builder(PATTERN, &self.scalar, &prologue(self.key, from, &[]))?.build_responder().ok()?;
+    /// Reads a first message, which may be a replay. Returns its sender and hello.
+    pub fn read(&self, from: ConnectionId, message: &[u8]) -> Option<(Responder, PublicKey, Vec<u8>)> {
+        let mut state = self.start(self.key, from, None)?;
         let payload = read(&mut state, message)?;
-        let Greeting { key, hello, flight } = decode(&payload).ok()?;
-        let dialler = montgomery(key).filter(|it| state.get_remote_static() == Some(it))?;
-        let flight = flight.and_then(|(beacon, message)| {
-            let prologue = prologue(self.key, from, hello);
-            let builder = builder(FLIGHT_PATTERN, secret_of(beacon)?, &prologue)?;
-            let mut flight = builder.remote_public_key(&dialler).ok()?.build_responder().ok()?;
-            read(&mut flight, message).map(|_| (beacon, flight_key(&mut state, flight)))
-        });
-        Some((Responder(state), Greeted { remote: key, hello: hello.to_vec(), flight }))
+        let Greeting { key, hello } = decode(&payload).ok()?;
+        (state.get_remote_static()? == montgomery(key)?).then(|| (Responder(state), key, hello.to_vec()))
     }
-}
-
-/// What a first message says.
-pub struct Greeted {
-    pub remote: PublicKey,
-    pub hello: Vec<u8>,
-    /// Absent if there is none, or its beacon is not this process's.
-    pub flight: Option<(Beacon, Key)>,
-}
-
-/// Two Ed25519 keys share each X25519 key, so it says which one is meant.
-fn prologue(responder: PublicKey, dial: ConnectionId, hello: &[u8]) -> Vec<u8> {
-    [PROLOGUE, &responder.0, &dial, hello].concat()
-}
-
-fn builder<'a>(pattern: &str, secret: &'a Scalar, prologue: &'a [u8]) -> Option<Builder<'a>> {
-    let builder = Builder::with_resolver(pattern.parse().ok()?, Box::new(Resolver));
-    builder.local_private_key(&**secret).ok()?.prologue(prologue).ok()
-}
-
-fn flight_key(link: &mut HandshakeState, mut flight: HandshakeState) -> Key {
-    let halves = Zeroizing::new([link.dangerously_get_raw_split().0, flight.dangerously_get_raw_split().0]);
-    Key::new(&*Zeroizing::new(blake3::derive_key(FLIGHT_CONTEXT, halves.as_flattened())))
 }
 
 fn write(state: &mut HandshakeState, payload: &[u8]) -> Option<Vec<u8>> {
@@ -147,8 +111,7 @@ pub struct Keys {
 
 impl Keys {
     pub fn new(sealing: [u8; 32], opening: [u8; 32]) -> Self {
-        let [sealing, opening] = [sealing, opening].map(|bytes| Key::new(&*Zeroizing::new(bytes)));
-        Self { sealing, opening }
+        Self { sealing: Key::new(sealing.into()), opening: Key::new(opening.into()) }
     }
 }
 
@@ -156,8 +119,7 @@ impl Keys {
 pub struct Key(LessSafeKey);
 
 impl Key {
-    /// It takes the first 16 `bytes`.
-    pub fn new(bytes: &[u8]) -> Self {
+    fn new(bytes: Zeroizing<[u8; 32]>) -> Self {
         Self(LessSafeKey::new(UnboundKey::new(&AES_128_GCM_SIV, &bytes[..16]).expect("the length is right")))
     }
 
@@ -167,13 +129,6 @@ impl Key {
         let (body, room) = rest.split_at_mut(rest.len() - TAG);
         let tag = self.0.seal_in_place_separate_tag(nonce(header), Aad::from(&*header), body);
         room.copy_from_slice(tag.expect("a datagram is short enough to encrypt").as_ref());
-    }
-
-    /// A keyed hash. This cipher's tag is a pseudorandom function of its input, even under one nonce.
-    pub fn fingerprint(&self, bytes: &[u8]) -> u64 {
-        let tag = self.0.seal_in_place_separate_tag(nonce(&[0; HEADER]), Aad::from(bytes), &mut []);
-        let tag = tag.expect("a batch is short enough to authenticate");
-        u64::from_le_bytes(*tag.as_ref().first_chunk().expect("the tag has 16 bytes"))
     }
 
     /// Whether a body that was rebuilt from parity is the one that got this header and seal.

@@ -3,16 +3,13 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use grano_vat::{Purpose, Time, Transmit};
+use grano_vat::{Time, Transmit};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::census::PacketCause;
 use crate::datagram::{Item, Place};
-use crate::noise::Key;
 
 /// A hand-off's batch that is larger than this has mostly other things in it.
 const SMALL_BATCH: usize = 8 << 10;
-/// About the most that one datagram holds.
-const PIECES_IN_DATAGRAM: usize = 16;
 
 pub struct Piece {
     /// It gets its version when the batch is first cut.
@@ -20,7 +17,8 @@ pub struct Piece {
     bytes: Bytes,
     /// A hand-off waits for it.
     is_urgent: bool,
-    pub purpose: Purpose,
+    /// Nobody does.
+    is_upkeep: bool,
     /// How often it has been lost, and when it was first sent if so.
     pub losses: (u32, Time),
 }
@@ -35,22 +33,14 @@ impl Piece {
         }
     }
 
-    pub fn len(&self) -> usize {
-        self.bytes.len()
-    }
-
-    pub fn cause(&self) -> PacketCause {
-        if self.losses.0 > 0 { PacketCause::Repair } else { self.purpose.into() }
-    }
-
     fn is_whole(&self) -> bool {
         self.place.offset == 0 && self.place.is_last
     }
 
     /// Cuts off its first bytes.
-    fn cut(&mut self, length: usize, versions: &Key) -> Self {
+    fn cut(&mut self, length: usize, seed: u64) -> Self {
         if self.is_whole() {
-            self.place.version = versions.fingerprint(&self.bytes);
+            self.place.version = xxh3_64_with_seed(&self.bytes, seed);
         }
         let place = Place { is_last: false, ..self.place };
         self.place.offset += length as u32;
@@ -68,10 +58,10 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    pub fn push(&mut self, Transmit { number, bytes, purpose, .. }: Transmit) {
-        let is_urgent = purpose == Purpose::HandOff && bytes.len() <= SMALL_BATCH;
+    pub fn push(&mut self, Transmit { number, bytes, is_hand_off, is_upkeep }: Transmit) {
+        let is_urgent = is_hand_off && bytes.len() <= SMALL_BATCH;
         let place = Place { batch: number, version: 0, offset: 0, is_last: true };
-        self.enqueue(Piece { place, bytes, is_urgent, purpose, losses: (0, Time::NEVER) }, 2);
+        self.enqueue(Piece { place, bytes, is_urgent, is_upkeep, losses: (0, Time::NEVER) }, 2);
     }
 
     pub fn push_lost(&mut self, piece: Piece) {
@@ -99,14 +89,8 @@ impl Outbox {
         !self.queues[0].is_empty()
     }
 
-    /// What the next datagram may be for.
-    pub fn purpose(&self) -> Purpose {
-        let first = self.queues.iter().flat_map(|queue| queue.iter().take(PIECES_IN_DATAGRAM));
-        first.map(|piece| piece.purpose).max().unwrap_or_default()
-    }
-
-    pub fn has_repairs(&self) -> bool {
-        self.queues.iter().filter_map(VecDeque::front).any(|piece| piece.losses.0 > 0)
+    pub fn has_messages(&self) -> bool {
+        self.queues.iter().flatten().any(|piece| !piece.is_upkeep)
     }
 
     /// The queues take turns at starting a datagram. Later batches wait for earlier ones, so none may starve.
@@ -114,38 +98,12 @@ impl Outbox {
         self.first = (self.first + 1) % self.queues.len();
     }
 
-    /// Takes up to `room` bytes of the next piece. `versions` is the key for the versions of batches.
-    pub fn pop(&mut self, room: usize, only_urgent: bool, versions: &Key) -> Option<Piece> {
+    /// Takes up to `room` bytes of the next piece. `seed` is for the versions of batches.
+    pub fn pop(&mut self, room: usize, only_urgent: bool, seed: u64) -> Option<Piece> {
         let order = if only_urgent { &[0][..] } else { &[self.first, 0, 1, 2] };
         let queue = &mut self.queues[*order.iter().find(|&&queue| !self.queues[queue].is_empty())?];
         let first = queue.front_mut()?;
         self.bytes -= first.bytes.len().min(room);
-        if first.bytes.len() <= room { queue.pop_front() } else { Some(first.cut(room, versions)) }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn version(key: u8, bytes: &[u8]) -> u64 {
-        let place = Place { batch: 1, version: 0, offset: 0, is_last: true };
-        let bytes = Bytes::copy_from_slice(bytes);
-        let mut piece =
-            Piece { place, bytes, is_urgent: false, purpose: Purpose::Call, losses: (0, Time::NEVER) };
-        piece.cut(1, &Key::new(&[key; 16])).place.version
-    }
-
-    #[test]
-    fn a_version_depends_on_the_key_and_on_every_bit_of_its_batch() {
-        let flipped = |bit: usize| {
-            let mut batch = [0; 300];
-            batch[bit / 8] ^= 1 << (bit % 8);
-            batch
-        };
-        let pairs = (0..8).flat_map(|key| (0..2400).map(move |bit| (key, bit)));
-        let versions: foldhash::HashSet<_> = pairs.map(|(key, bit)| version(key, &flipped(bit))).collect();
-        assert_eq!(versions.len(), 8 * 2400);
-        assert_eq!(version(1, &flipped(7)), version(1, &flipped(7)));
+        if first.bytes.len() <= room { queue.pop_front() } else { Some(first.cut(room, seed)) }
     }
 }

@@ -56,22 +56,12 @@ impl Rtt {
         self.samples += 1;
     }
 
-    /// Forgets the least round trip. A longer path would look like a queue, and every random loss would cut the window.
-    pub fn restart(&mut self) {
-        self.least = [Duration::MAX; 2];
-    }
-
     pub fn latest(&self) -> Duration {
         self.recent[(self.samples + RECENT - 1) % RECENT]
     }
 
     fn least(&self) -> Duration {
         self.least[0].min(self.least[1])
-    }
-
-    /// The round trip without queues, once that is known.
-    pub fn path(&self) -> Option<Duration> {
-        Some(self.least()).filter(|&least| least < Duration::MAX)
     }
 
     /// How long datagrams are waiting somewhere on the path.

@@ -3,15 +3,12 @@
 use std::time::Duration;
 
 use grano_vat::wire::put;
-use grano_vat::{Cursor, Purpose, TICK, Time, Transmit};
+use grano_vat::{Cursor, Time};
 use smallvec::SmallVec;
 
-use crate::census::{Census, PacketCause};
 use crate::congestion::Congestion;
 use crate::datagram::{Ack, BASE_SIZE, Body, Header, Item, PARITY_OVERHEAD, PIECE_OVERHEAD, Seal};
 use crate::flight::{Flight, Kind, Sent};
-use crate::haste::Haste;
-use crate::lag::Lag;
 use crate::link::Link;
 use crate::loss::{Loss, Pool, Protection};
 use crate::mtu::Mtu;
@@ -19,7 +16,7 @@ use crate::noise::Key;
 use crate::outbox::{Outbox, Piece};
 use crate::parity::Group;
 use crate::reassembly::Held;
-use crate::received::Received;
+use crate::received::{ACK_DELAY, PROMPT_ACK_DELAY, Received};
 use crate::rtt::Rtt;
 use crate::secret::Secret;
 use crate::socket::Train;
@@ -28,8 +25,6 @@ use crate::stall::Stall;
 /// How long parity waits for more datagrams to cover: after a hand-off's, and after any other.
 const URGENT_PARITY_DELAY: Duration = Duration::from_millis(1);
 const PARITY_DELAY: Duration = Duration::from_millis(4);
-/// What a hand-off's datagram may repeat of earlier ones.
-const RECALL_BYTES: usize = 600;
 /// What hand-offs may have in flight beyond the window.
 const EXPRESS_BYTES: usize = 16 << 10;
 /// What is taken from the link at once. The rest waits there, where small frames can pass large ones.
@@ -37,8 +32,6 @@ const PULL_BYTES: usize = 64 << 10;
 const CHUNKS_IN_WINDOW: usize = 8;
 /// What one connection may send before the others get their turn.
 const TURN_BYTES: usize = 256 << 10;
-/// Room for all that a datagram on a quiet link has besides its pieces.
-const HEADROOM: usize = 160;
 /// A datagram with less room than this is full.
 const SCRAP: usize = 64;
 /// How often a sender that is behind with its link's batches adds a pulse to them.
@@ -50,22 +43,20 @@ const OUTAGE: u32 = 3;
 pub struct Shared {
     pub secret: Secret,
     /// Secret, so that nobody can write two batches with one version.
-    versions: Key,
-    /// How far behind this node is.
-    pub lag: Duration,
+    version_seed: u64,
+    pub protection: Protection,
     pub pool: Pool,
     pub held: Held,
     pub lost: u64,
-    /// Sealed datagrams.
-    pub sent: Census<u64>,
+    pub parities: u64,
 }
 
 impl Shared {
     pub fn new(random: [u8; 32]) -> Self {
-        let (lag, pool, held) = Default::default();
+        let (protection, pool, held) = Default::default();
         let mut secret = Secret::new(random);
-        let versions = Key::new(&secret.draw::<16>());
-        Self { secret, versions, lag, pool, held, lost: 0, sent: Census::default() }
+        let version_seed = u64::from_le_bytes(secret.draw());
+        Self { secret, version_seed, protection, pool, held, lost: 0, parities: 0 }
     }
 }
 
@@ -85,20 +76,17 @@ pub struct Sender {
     cursor: Option<Cursor>,
     /// The link may have batches to give.
     has_more: bool,
-    /// A hand-off has been flushed since the last turn.
-    has_hand_off: bool,
     next_pulse: Time,
     outbox: Outbox,
     /// What the next datagram must say.
     pub notice: Option<Item<'static>>,
     flight: Flight,
     express: usize,
-    pub rtt: Rtt,
+    rtt: Rtt,
     congestion: Congestion,
     mtu: Mtu,
     loss: Loss,
     stall: Stall,
-    pub lag: Lag,
     /// The other end's count of datagrams that it rebuilt, and the acknowledgement that gave it.
     rebuilt: (u8, u32),
     /// The losses of datagrams sent before this were an outage's.
@@ -118,7 +106,6 @@ impl Sender {
             header,
             cursor: None,
             has_more: false,
-            has_hand_off: false,
             next_pulse: now + PULSE_GAP,
             outbox: Outbox::default(),
             notice: None,
@@ -129,11 +116,10 @@ impl Sender {
             mtu: Mtu::new(is_ipv4),
             loss: Loss::new(now),
             stall: Stall::default(),
-            lag: Lag::default(),
             rebuilt: (0, 0),
             outage_ended: Time(0),
             group: None,
-            gap: (4 * PARITY_DELAY, now),
+            gap: (2 * PARITY_DELAY, now),
             proven: (0, Time(0)),
         }
     }
@@ -162,7 +148,7 @@ impl Sender {
 
     /// Notes that the link has output. A hand-off is taken at once, so that it can pass what is waiting.
     pub fn flush(&mut self, link: &mut impl Link, now: Time, is_urgent: bool) {
-        (self.has_more, self.has_hand_off) = (true, is_urgent);
+        self.has_more = true;
         let would_wait = || self.has_backlog() || !self.congestion.may_send(now, self.mtu.size, &self.rtt);
         if is_urgent && would_wait() && self.outbox.bytes < 4 * PULL_BYTES {
             self.pull(link, now, 1);
@@ -170,14 +156,11 @@ impl Sender {
     }
 
     fn pull(&mut self, link: &mut impl Link, now: Time, bytes: usize) {
-        let Self { cursor, outbox, congestion, lag, .. } = self;
+        let Self { cursor, outbox, congestion, .. } = self;
         // What comes after a chunk waits for it, so on a slow path it is small.
         let chunk = congestion.window() / CHUNKS_IN_WINDOW;
-        let mut push = |batch: Transmit| {
-            lag.heartbeat = batch.heartbeat;
-            outbox.push(batch);
-        };
-        self.has_more = cursor.as_mut().is_some_and(|cursor| link.pull(cursor, bytes, chunk, &mut push));
+        self.has_more =
+            cursor.as_mut().is_some_and(|cursor| link.pull(cursor, bytes, chunk, &mut |it| outbox.push(it)));
         if !self.has_more {
             self.next_pulse = now + PULSE_GAP;
         }
@@ -210,14 +193,8 @@ impl Sender {
         self.outage_ended = now;
         if is_new_path {
             self.congestion.restart();
-            self.rtt.restart();
             self.mtu.restart();
         }
-    }
-
-    /// The other end has waited a round trip for something, which may be a reply that it lacks.
-    pub fn take_probe(&mut self, now: Time) {
-        self.flight.miss_unhurried(earlier(now, self.rtt.smoothed * 3 / 4));
     }
 
     /// `number` is that of the datagram that brought `ack`.
@@ -236,9 +213,6 @@ impl Sender {
             self.mtu.arrived(sent.number, sent.size);
             (datagrams, bytes) = (datagrams + 1, bytes + sent.charge);
         });
-        self.flight.patience = self.lag.patience();
-        self.flight
-            .miss_unhurried(earlier(now, 2 * self.rtt.smoothed + 4 * self.rtt.variation + 10 * PARITY_DELAY));
         let Some((last, sent)) = latest else { return };
         if last > self.proven.0 {
             let delay = Duration::from_micros(ack.delay.into());
@@ -250,10 +224,8 @@ impl Sender {
             self.requeue(pieces);
         }
         if self.is_in_outage() {
-            // What is acknowledged may be from before the outage, with a whole window lost after it.
-            self.outage_ended = now;
+            self.outage_ended = sent;
             self.congestion.restart();
-            self.rtt.restart();
         }
         (self.flight.probes, self.proven) = (0, self.proven.max((last, sent)));
         self.congestion.acknowledged(sent, datagrams, bytes, self.mtu.size, &self.rtt);
@@ -295,8 +267,6 @@ impl Sender {
     /// Sends whatever is due.
     pub fn send(&mut self, link: &mut impl Link, turn: &mut Turn<'_>) {
         let now = turn.now;
-        self.lag.own = turn.shared.lag;
-        self.flight.patience = self.lag.patience();
         while let Some(mut sent) = self.flight.next_lost(now, &self.rtt) {
             release(&sent, &mut self.congestion, &mut self.express);
             if sent.kind == Kind::MtuProbe {
@@ -308,7 +278,7 @@ impl Sender {
             for Piece { losses: (count, since), .. } in &mut sent.pieces {
                 (*count, *since) = (*count + 1, sent.at.min(*since));
                 if *count >= OUTAGE {
-                    self.stall.keeps_failing(now, *since + self.flight.patience);
+                    self.stall.keeps_failing(now, *since);
                 }
             }
             self.requeue(sent.pieces);
@@ -319,17 +289,8 @@ impl Sender {
             // The silence may mean that the path has shrunk.
             self.write_data(link, turn, Kind::Probe, BASE_SIZE);
         }
-        if self.is_in_outage()
-            && let Some((due, _)) = self.flight.first_due()
-        {
-            self.stall.keeps_failing(now, due + self.flight.patience);
-        }
-        // A hand-off may have to wait for what went before it, so it takes a copy of that along.
-        if std::mem::take(&mut self.has_hand_off) && self.wants_parity(turn) && !self.has_backlog() {
-            let slowest = self.rtt.smoothed + Haste::Slow.delay().unwrap_or_default();
-            let pieces = self.flight.recall_uncovered(earlier(now, slowest), RECALL_BYTES);
-            self.requeue(pieces);
-            self.pull(link, now, 1);
+        if let Some(oldest) = self.flight.oldest().filter(|_| self.is_in_outage()) {
+            self.stall.keeps_failing(now, oldest.at);
         }
         // Output that was waiting for company takes the acknowledgement along.
         self.has_more |= turn.received.ack_due <= now;
@@ -372,48 +333,27 @@ impl Sender {
         bytes
     }
 
-    fn wants_parity(&self, turn: &Turn<'_>) -> bool {
-        self.loss.is_lossy(turn.now, &turn.shared.pool)
-            && !self.congestion.is_congested(turn.now)
-            && !self.is_in_outage()
-    }
-
-    /// How long the next datagram may wait for its parity, if it gets any.
-    fn parity_delay(&self, turn: &Turn<'_>, purpose: Purpose) -> Option<Duration> {
-        match self.lag.protection() {
-            _ if purpose == Purpose::Upkeep || !self.wants_parity(turn) => None,
+    /// How long the next datagram may wait for its parity, if it gets any, and whether it may well need a repair.
+    fn protection(&self, turn: &Turn<'_>) -> (Option<Duration>, bool) {
+        if !self.loss.is_lossy(turn.now, &turn.shared.pool) || !self.outbox.has_messages() {
+            return (None, false);
+        }
+        let delay = match turn.shared.protection {
+            _ if self.congestion.is_congested(turn.now) || self.is_in_outage() => None,
             Protection::Everything | Protection::HandOffs if self.outbox.has_urgent() => {
                 Some(URGENT_PARITY_DELAY)
             }
-            // On a quiet link the parity would be a second copy, and a rare repair costs far less.
-            Protection::Everything if self.gap.0 < 2 * PARITY_DELAY || self.loss.is_severe() => {
-                Some(PARITY_DELAY)
-            }
+            Protection::Everything => Some(PARITY_DELAY),
             _ => None,
-        }
-    }
-
-    fn haste(&self, turn: &Turn<'_>, purpose: Purpose, has_parity: bool) -> Haste {
-        let is_lossy = self.loss.is_lossy(turn.now, &turn.shared.pool);
-        let is_failing =
-            self.loss.is_severe() || self.congestion.is_congested(turn.now) || self.is_in_outage();
-        let is_quiet =
-            self.proven.0 > 0 && self.flight.has_few() && !is_failing && !self.outbox.has_repairs();
-        let asks = matches!(purpose, Purpose::Call | Purpose::HandOff);
-        match purpose {
-            _ if self.congestion.is_half_full() => Haste::Prompt,
-            _ if is_failing && purpose > Purpose::Upkeep && self.flight.patience.is_zero() => Haste::Prompt,
-            // If it is lost, so is the acknowledgement, and the other end asks again.
-            _ if is_quiet && turn.received.is_awaited && purpose != Purpose::Call => Haste::Lazy,
-            Purpose::Upkeep if is_quiet => Haste::Lazy,
-            Purpose::OneWay if is_quiet => Haste::Slow,
-            _ if asks && is_lossy && !has_parity => Haste::Soon,
-            _ => Haste::Usual,
-        }
+        };
+        (
+            delay,
+            turn.shared.protection == Protection::Everything && (delay.is_none() || self.loss.is_severe()),
+        )
     }
 
     /// Starts a datagram, and returns its number.
-    fn begin(&mut self, turn: &mut Turn<'_>, is_protected: bool, haste: Haste, has_ack: bool) -> u32 {
+    fn begin(&mut self, turn: &mut Turn<'_>, is_protected: bool, is_prompt: bool) -> u32 {
         if self.group.as_ref().is_some_and(|(group, _)| !group.has_room_for(self.header.number + 1)) {
             self.write_parity(turn);
         }
@@ -423,8 +363,7 @@ impl Sender {
         let group = group.map(|(group, _)| (number - group.first) as u8);
         let floor = number - self.flight.floor().unwrap_or(number);
         turn.train.begin(self.header);
-        let (lag, ack) = (self.lag.own_millis(), has_ack.then(|| turn.received.ack(turn.now)));
-        put(&Body::Data { group, floor, haste, lag, ack }, turn.train.bytes);
+        put(&Body::Data { group, floor, is_prompt, ack: turn.received.ack(turn.now) }, turn.train.bytes);
         self.notice.take().inspect(|notice| put(notice, turn.train.bytes));
         number
     }
@@ -432,12 +371,9 @@ impl Sender {
     /// Writes a datagram of pieces, and returns its size.
     fn write_data(&mut self, link: &mut impl Link, turn: &mut Turn<'_>, kind: Kind, limit: usize) -> usize {
         let is_probe = kind == Kind::Probe;
-        let purpose = self.outbox.purpose();
-        let parity_delay = self.parity_delay(turn, purpose);
-        let haste = if is_probe { Haste::Prompt } else { self.haste(turn, purpose, parity_delay.is_some()) };
-        // The other end asks again only while it lacks the acknowledgement, so that goes with the end of a reply.
-        let has_ack = haste != Haste::Lazy || self.outbox.bytes + HEADROOM <= limit;
-        let number = self.begin(turn, parity_delay.is_some(), haste, has_ack);
+        let (parity_delay, is_at_risk) = self.protection(turn);
+        let is_prompt = is_probe || is_at_risk || self.congestion.is_half_full();
+        let number = self.begin(turn, parity_delay.is_some(), is_prompt);
         if turn.now >= self.next_pulse {
             self.next_pulse = turn.now + PULSE_GAP;
             // TCP may have carried a whole window meanwhile, and sending that again could take longer than a lease.
@@ -445,12 +381,12 @@ impl Sender {
             link.pulse().inspect(|pulse| put(&Item::Pulse(*pulse), turn.train.bytes));
         }
 
-        let (mut pieces, full) = (SmallVec::<[Piece; 1]>::new(), limit - PARITY_OVERHEAD);
+        let (mut pieces, full) = (SmallVec::new(), limit - PARITY_OVERHEAD);
         while turn.train.len() + SCRAP <= full
             && let Some(piece) = self.outbox.pop(
                 full - turn.train.len() - PIECE_OVERHEAD,
                 kind == Kind::Express,
-                &turn.shared.versions,
+                turn.shared.version_seed,
             )
         {
             put(&piece.item(), turn.train.bytes);
@@ -460,8 +396,6 @@ impl Sender {
             group.add(number, turn.train.body());
             *due = (turn.now + delay).min(*due);
         }
-        let cause = pieces.iter().map(Piece::cause).min().filter(|_| !is_probe);
-        turn.shared.sent[cause.unwrap_or(PacketCause::Repair) as usize] += 1;
         if kind != Kind::Express {
             self.outbox.rotate();
         }
@@ -469,8 +403,7 @@ impl Sender {
         if let (Some(_), Some((group, _))) = (parity_delay, &mut self.group) {
             group.seals ^= seal;
         }
-        // An echo leaves on the other end's tick, which may be late.
-        let ack_delay = haste.delay().unwrap_or(self.lag.heartbeat / 2 + 2 * TICK);
+        let ack_delay = if is_prompt { PROMPT_ACK_DELAY } else { ACK_DELAY };
         let parity_delay = parity_delay.unwrap_or_default();
         self.flight.push(Sent {
             number,
@@ -478,7 +411,6 @@ impl Sender {
             size,
             charge: size,
             pieces,
-            haste,
             ack_delay,
             parity_delay,
             kind,
@@ -501,21 +433,16 @@ impl Sender {
     /// Writes a datagram with the acknowledgement and the notice, if any, but no pieces.
     pub fn write_notice(&mut self, turn: &mut Turn<'_>, at_least: usize, kind: Kind) {
         let is_tracked = matches!(self.notice, Some(Item::Ping));
-        let haste = if is_tracked { Haste::Prompt } else { Haste::Usual };
-        let number = self.begin(turn, false, haste, true);
+        let number = self.begin(turn, false, is_tracked);
         let (size, _) = turn.train.finish(&self.key, at_least.max(self.least_size()));
-        let cause = if is_tracked { PacketCause::Repair } else { PacketCause::Acknowledgement };
-        turn.shared.sent[cause as usize] += 1;
         if is_tracked {
-            let (pieces, ack_delay, parity_delay) =
-                (SmallVec::new(), haste.delay().unwrap_or_default(), Duration::ZERO);
+            let (pieces, ack_delay, parity_delay) = (SmallVec::new(), PROMPT_ACK_DELAY, Duration::ZERO);
             self.flight.push(Sent {
                 number,
                 at: turn.now,
                 size,
                 charge: 0,
                 pieces,
-                haste,
                 ack_delay,
                 parity_delay,
                 kind,
@@ -538,17 +465,13 @@ impl Sender {
         put(&Body::Parity { group: (self.header.number - first) as u8, members, seals }, turn.train.bytes);
         turn.train.bytes.extend_from_slice(&sum);
         let (size, _) = self.finish(turn, self.mtu.size);
-        turn.shared.sent[PacketCause::Parity as usize] += 1;
+        turn.shared.parities += 1;
         // Nothing acknowledges parity, so it stays in the window for as long as the datagram before it.
         if let Some(last) = self.flight.last_mut() {
             last.charge += size;
             self.congestion.sent(turn.now, size, &self.rtt);
         }
     }
-}
-
-fn earlier(time: Time, by: Duration) -> Time {
-    Time(time.0.saturating_sub(by.as_nanos() as u64))
 }
 
 fn release(sent: &Sent, congestion: &mut Congestion, express: &mut usize) {

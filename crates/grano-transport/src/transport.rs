@@ -7,16 +7,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use grano_vat::{Cursor, LinkId, SecretKey, TICK, Time, Vat};
+use grano_vat::{Cursor, LinkId, SecretKey, Time, Vat};
 use smallvec::SmallVec;
 use tracing::debug;
 
 use crate::admission::{Initiation, Rate};
-use crate::allowance::{Allowance, Metered};
-use crate::census::Census;
 use crate::connection::{Connection, Context};
 use crate::datagram::{BASE_SIZE, ConnectionId, Datagram, HEADER, Header, TAG, split};
-use crate::handshakes::{Handshakes, Opened, Outcome};
+use crate::handshakes::{Handshakes, Opened};
+use crate::loss::Protection;
 use crate::reassembly::Reassembly;
 use crate::sender::Shared;
 use crate::socket::{Address, Socket, send_plain};
@@ -34,8 +33,6 @@ const WORN_OUT: u32 = u32::MAX - (1 << 28);
 /// It also asks once its keys are this old. The end that did not dial waits longer, since it may be unable to.
 pub const KEY_LIFETIME: Duration = Duration::from_secs(180);
 const RESPONDER_GRACE: Duration = Duration::from_secs(60);
-/// A node that is behind serves this many timers between two readings, so that hand-offs wait for no more.
-const DUE_WHILE_BEHIND: usize = 4;
 const RESET_GAP: Duration = Duration::from_micros(200);
 const RESET_BURST: u32 = 1024;
 
@@ -50,17 +47,7 @@ pub struct Totals {
     pub handshakes_failed: u64,
     /// Datagrams that were lost, outages apart, whether they were sent again or rebuilt.
     pub lost: u64,
-    /// Datagrams, but for those that make connections.
-    pub sent: Census<u64>,
-}
-
-/// What bears on how long a link's ordinary output waits for company.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Path {
-    /// How long either end, being behind, wants it to wait.
-    pub hold: Duration,
-    /// Without queues. It is zero until datagrams have measured it.
-    pub round_trip: Duration,
+    pub parities: u64,
 }
 
 struct Entry {
@@ -78,8 +65,6 @@ struct Entry {
     closing: Option<Time>,
     /// It gives way to whichever connection the other end sends on.
     follows: bool,
-    /// Present if a first flight opened it, until a datagram has come on it.
-    allowance: Option<Allowance>,
 }
 
 /// Carries a vat's links in datagrams.
@@ -123,18 +108,9 @@ impl Transport {
         }
     }
 
-    /// Says how far behind the node is, which every datagram then tells the other end.
-    pub fn set_lag(&mut self, lag: Duration) {
-        self.shared.lag = lag;
-    }
-
-    pub fn path(&self, now: Time, link: LinkId) -> Path {
-        let carrier = self.links.get(&link).and_then(|ids| ids.last()).map(|id| &self.entries[id]);
-        let sender = carrier.map(|it| &it.connection.sender);
-        Path {
-            hold: sender.map_or(self.shared.lag.min(TICK), |it| it.lag.hold(now)),
-            round_trip: sender.and_then(|it| it.rtt.path()).unwrap_or_default(),
-        }
+    /// Says how much parity the node can afford.
+    pub fn set_protection(&mut self, protection: Protection) {
+        self.shared.protection = protection;
     }
 
     pub fn totals(&self) -> Totals {
@@ -144,7 +120,7 @@ impl Transport {
             handshakes: self.opened,
             handshakes_failed: self.handshakes.failed,
             lost: self.shared.lost,
-            sent: self.shared.sent,
+            parities: self.shared.parities,
         }
     }
 
@@ -193,14 +169,12 @@ impl Transport {
         );
     }
 
-    /// Sends a link's new output. With no connection, that is only what fits its first flight.
+    /// Sends a link's new output, if it has a connection.
     pub fn flush(&mut self, socket: &mut dyn Socket, now: Time, link: LinkId, is_urgent: bool) {
-        let Some(&id) = self.links.get(&link).and_then(|ids| ids.last()) else {
-            return self.handshakes.flush(&self.vat, context!(self, socket, now), link);
-        };
+        let Some(&id) = self.links.get(&link).and_then(|ids| ids.last()) else { return };
         let entry = self.entries.get_mut(&id).expect("a link's connections exist");
         entry.connection.sender.flush(&mut (&*self.vat, link), now, is_urgent);
-        entry.send(&self.vat, context!(self, socket, now));
+        entry.connection.send(&mut (&*self.vat, link), context!(self, socket, now));
         entry.set_timer(id, &mut self.timers);
     }
 
@@ -227,20 +201,15 @@ impl Transport {
                 return self.receive_sealed(socket, now, address, header, bytes);
             }
             // Its size makes sure that no answer is larger.
-            Datagram::Initiation { from, cookie, mac, noise, part }
+            Datagram::Initiation { from, cookie, mac, noise }
                 if bytes.len() == BASE_SIZE && address.local.is_some() =>
             {
-                let initiation =
-                    Initiation { address, from, mac, noise: noise.to_vec(), part: part.to_vec() };
+                let initiation = Initiation { address, from, mac, noise: noise.to_vec() };
                 self.handshakes.take_initiation(context!(self, socket, now), initiation, cookie);
             }
             Datagram::Response { to, noise } => {
-                let (opened, overtakers) = self.handshakes.take_response(&self.vat, now, to, noise)?;
+                let opened = self.handshakes.take_response(&self.vat, now, to, noise)?;
                 self.add(opened);
-                return overtakers
-                    .into_iter()
-                    .filter_map(|mut it| self.receive(socket, now, address, &mut it))
-                    .max();
             }
             Datagram::Cookie { to, cookie } => {
                 self.handshakes.take_cookie(context!(self, socket, now), to, cookie)
@@ -263,7 +232,7 @@ impl Transport {
             if let Some(opened) = self.handshakes.take_proof(&self.vat, now, id, bytes) {
                 self.add(opened);
                 return self.receive_sealed(socket, now, address, Header { to: id, from, number }, bytes);
-            } else if !self.handshakes.keep(id, bytes) && self.resets.take(now) {
+            } else if !self.handshakes.has(id) && self.resets.take(now) {
                 send_plain(socket, address, &Datagram::Reset { to: from, from: id }, 0);
             }
             return None;
@@ -274,9 +243,6 @@ impl Transport {
             return None;
         }
         let (link, plain) = (entry.link, entry.connection.open(number, bytes)?);
-        if let Some(allowance) = entry.allowance.take() {
-            allowance.end(context.socket, entry.connection.address);
-        }
         let has_data = entry.connection.receive(&mut (&*self.vat, link), context, address, plain);
         entry.is_reset = false;
         entry.is_stalled = entry.is_stalled && entry.connection.sender.is_stalled();
@@ -305,7 +271,7 @@ impl Transport {
         self.drop_if_done(socket, now, link);
     }
 
-    fn add(&mut self, Opened { link, cursor, mut connection, allowance }: Opened) {
+    fn add(&mut self, Opened { link, cursor, mut connection }: Opened) {
         connection.receiver.reassembly = Reassembly::new(self.shared.held.clone());
         let id = connection.sender.header().from;
         let remote = self.vat.links().status(link).map(|status| status.remote);
@@ -325,7 +291,6 @@ impl Transport {
             is_stalled: false,
             closing: None,
             follows,
-            allowance,
         };
         self.entries.insert(id, entry.into());
         self.choose(link, id, cursor);
@@ -389,7 +354,7 @@ impl Transport {
     /// Sends whatever has become due: answers, acknowledgements, parity, repairs and output that was waiting.
     pub fn send(&mut self, socket: &mut dyn Socket, now: Time) {
         let mut due = SmallVec::<[ConnectionId; 16]>::new();
-        while self.first_timer() <= now && (self.shared.lag.is_zero() || due.len() < DUE_WHILE_BEHIND) {
+        while self.first_timer() <= now {
             due.extend(self.timers.pop().map(|Reverse((_, id))| id));
             due.last()
                 .and_then(|id| self.entries.get_mut(id))
@@ -398,7 +363,7 @@ impl Transport {
         }
         for id in due {
             let entry = self.entries.get_mut(&id).expect("its timer was live");
-            entry.send(&self.vat, context!(self, socket, now));
+            entry.connection.send(&mut (&*self.vat, entry.link), context!(self, socket, now));
             if !entry.is_stalled && entry.connection.sender.is_stalled() {
                 entry.is_stalled = true;
                 self.changed.push_back(entry.link);
@@ -407,16 +372,8 @@ impl Transport {
         }
         if self.handshakes.admission.deadline() <= now {
             let id = self.new_id();
-            for outcome in self.handshakes.answer(&self.vat, context!(self, socket, now), id) {
-                match outcome {
-                    Outcome::Opened(opened) => self.add(*opened),
-                    Outcome::Repeated(id) => {
-                        self.entries.get_mut(&id).into_iter().for_each(|it| it.earn(socket))
-                    }
-                }
-            }
+            self.handshakes.answer(&self.vat, context!(self, socket, now), id);
         }
-        self.handshakes.beacons.review(&self.vat, now);
         if self.next_tidy <= now {
             self.next_tidy = now + TIDY_GAP;
             self.tidy(socket, now);
@@ -472,19 +429,6 @@ impl Transport {
 }
 
 impl Entry {
-    fn send(&mut self, vat: &Vat, Context { now, socket, shared, buffer }: &mut Context<'_>) {
-        let socket: &mut dyn Socket = match &mut self.allowance {
-            Some(allowance) => &mut Metered(allowance, *socket),
-            None => *socket,
-        };
-        self.connection.send(&mut (vat, self.link), &mut Context { now: *now, socket, shared, buffer });
-    }
-
-    /// Notes one more initiation of the first flight that opened it.
-    fn earn(&mut self, socket: &mut dyn Socket) {
-        self.allowance.iter_mut().for_each(|allowance| allowance.earn(socket, self.connection.address));
-    }
-
     fn set_timer(&mut self, id: ConnectionId, timers: &mut BinaryHeap<Reverse<(Time, ConnectionId)>>) {
         let deadline = self.connection.deadline();
         if deadline < self.timer {

@@ -9,7 +9,7 @@ use grano_wire::{Error, ErrorKind, Identity, PublicKey, Result};
 
 use crate::gate::{Gate, Gates};
 use crate::model::{
-    Awaits, Cap, Command, Gated, Kind, Object, Past, Peer, Promise, Remote, Resolver, Servant, Session,
+    Awaits, Cap, Command, Gated, Kind, Object, Past, Peer, Promise, Remote, Resolver, Servant,
 };
 use crate::turn;
 
@@ -52,7 +52,7 @@ impl Cap {
     }
 
     /// The promise that this is, resolved or not, within any guards.
-    pub(crate) fn own_promise(&self) -> Option<&Arc<Promise>> {
+    fn own_promise(&self) -> Option<&Arc<Promise>> {
         let mut cap = self;
         while let Kind::Wrapped(wrapped) = &cap.0 {
             cap = &wrapped.cap;
@@ -98,24 +98,17 @@ impl Cap {
         }
     }
 
-    /// For the caller: waits for the method's result, and for any promise that it passed on, but not for a hand-off.
-    ///
-    /// A method whose result turns out to be broken has still run, so the error never says that it did not.
+    /// Like [`Cap::resolved`], for the caller: a method that returned a broken reference has still run.
     pub async fn answered(&self) -> Result<Cap> {
-        let is_given = |promise: &Arc<Promise>| matches!(promise.awaits, Awaits::Gift(_) | Awaits::Offer(_));
-        let mut outcome = self.resolved().await;
-        while let Ok(cap) = &outcome
-            && cap.own_promise().is_some_and(|promise| !is_given(promise))
-        {
-            outcome = cap.resolved().await;
-        }
         let has_returned = || self.own_promise().is_some_and(|promise| promise.has_returned.load(Acquire));
-        outcome.map_err(|error| match error.kind() {
-            _ if !has_returned() => error,
-            ErrorKind::NotDelivered | ErrorKind::OutcomeUnknown => {
-                Error::new(ErrorKind::OutcomeUnknown, error.message())
+        self.resolved().await.or_else(|error| match error.kind() {
+            ErrorKind::NotDelivered if has_returned() => {
+                Err(Error::new(ErrorKind::OutcomeUnknown, error.message()))
             }
-            _ => Error::failed(error.message()),
+            ErrorKind::Overloaded if has_returned() => Err(Error::failed(error.message())),
+            // Just as if it had been revoked a moment later.
+            ErrorKind::Revoked if has_returned() => Ok(Cap::broken(error)),
+            _ => Err(error),
         })
     }
 
@@ -135,15 +128,12 @@ impl Cap {
             Err(error) => return Some(error),
         };
         let ended = guard.and_then(|guard| {
-            if let Some(error) = guard.overdue() {
-                return Some(error);
-            }
             let why = guard.refusal(guard.peer.vat.now())?;
             self.behind_ended(&guard, why).failure()
         });
         ended.or_else(|| match &cap.0 {
             Kind::Object(_) | Kind::Gated(_) => cap.hosted()?.1.failure_through(cap.gates()),
-            Kind::Remote(remote) => remote.failure(),
+            Kind::Remote(remote) => remote.session.failure.get().cloned(),
             Kind::Promise(_) | Kind::Wrapped(_) => None,
             Kind::Broken(error) => Some(error.clone()),
         })
@@ -212,20 +202,26 @@ impl Cap {
 
     /// A copy of this local reference that also needs `gate` to be open.
     pub fn through(&self, gate: &Arc<Gate>) -> Result<Cap> {
-        self.through_all(&Gates::NONE.with(gate)?)
+        let added = Gates::NONE.with(gate)?;
+        self.map_end(|end| {
+            end.gain(
+                &added,
+                |gates| if gate.spec().is_membrane { end.as_root_of(gates) } else { Past::Unknown },
+            )
+        })
     }
 
     /// The same for a set of gates.
     pub fn through_all(&self, added: &Gates) -> Result<Cap> {
-        self.map_end(|end| end.gain(added, || Past::Unknown))
+        self.map_end(|end| end.gain(added, |_| Past::Unknown))
     }
 
-    /// This local object behind more gates. If any is new, it has that `past`.
-    pub(crate) fn gain(&self, added: &Gates, past: impl FnOnce() -> Past) -> Result<Cap> {
+    /// This local object behind more gates. If any is new, `past` is given them all.
+    pub(crate) fn gain(&self, added: &Gates, past: impl FnOnce(&Gates) -> Past) -> Result<Cap> {
         let not_here = || Error::new(ErrorKind::Invalid, "only an object's host can put a gate on it");
         let (object, gates) = (self.object().ok_or_else(not_here)?, self.gates().union(added)?);
         let is_new = gates.len() > self.gates().len();
-        Ok(if is_new { Cap::behind(object, past(), gates) } else { self.clone() })
+        Ok(if is_new { Cap::behind(object, past(&gates), gates) } else { self.clone() })
     }
 
     pub(crate) fn behind(object: &Arc<Object>, past: Past, gates: Gates) -> Cap {
@@ -274,12 +270,6 @@ impl fmt::Debug for Cap {
 }
 
 impl Remote {
-    fn failure(&self) -> Option<Error> {
-        let Session { failure, has_broken_import, vat, .. } = &*self.session;
-        let own = || has_broken_import.load(Acquire).then(|| vat.lock().import_failure(self.import()))?;
-        failure.get().cloned().or_else(own)
-    }
-
     #[inline]
     pub fn import(&self) -> Import {
         Import { session: self.session.id, export: self.export, object: self.object }

@@ -5,8 +5,8 @@ use std::time::Instant;
 
 use event_listener::Event;
 use grano_proto::rules::Rule;
-use grano_proto::{cancelled, timed_out, too_late};
-use grano_wire::{Error, Result};
+use grano_proto::{cancelled, too_late};
+use grano_wire::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
 
 use crate::model::{Control, Controlled, Payload, Responder, Stage};
@@ -20,17 +20,13 @@ impl Control {
         Arc::new(Control { deadline, promise, state, changed: Event::new() })
     }
 
-    /// Asks that the call not run. It fails with [`crate::ErrorKind::Cancelled`] if that was in time. Otherwise its
+    /// Asks that the call not run. It fails with [`ErrorKind::Cancelled`] if that was in time. Otherwise its
     /// method is told, and the caller gets whatever that answers.
     pub fn cancel(&self) {
         let mut state = self.state.lock();
         state.is_cancelled = true;
-        let parked = match &state.stage {
-            Stage::Parked(promise, cost) => promise.upgrade().zip(Some(*cost)),
-            _ => None,
-        };
         let (sent, unsent) = match &state.stage {
-            Stage::Queued | Stage::Parked(..) => (None, state.responder.take()),
+            Stage::Queued => (None, state.responder.take()),
             Stage::Sent(session, number) => (Some((session.clone(), *number)), None),
             Stage::Running => (None, None),
         };
@@ -38,7 +34,6 @@ impl Control {
         if let Some((session, number)) = sent {
             session.vat.lock().cancel(session.id, number);
         }
-        parked.into_iter().for_each(|(promise, cost)| promise.note_cancelled(cost));
         unsent.into_iter().for_each(|responder| responder.reply(Err(cancelled())));
         notify_all(&self.changed);
     }
@@ -46,7 +41,7 @@ impl Control {
     /// Cancels the call, and does not wait to hear whether that was in time.
     pub fn give_up(&self) {
         self.cancel();
-        self.finish(Err(timed_out()));
+        self.finish(Err(Error::new(ErrorKind::TimedOut, "no answer came by the deadline")));
         let stage = std::mem::replace(&mut self.state.lock().stage, Stage::Queued);
         if let Stage::Sent(session, number) = stage {
             session.vat.lock().give_up(session.id, number);
@@ -78,14 +73,12 @@ impl Control {
     /// For a call to a local object, which is about to start.
     pub(crate) fn begin(&self, now: Instant) -> Result<()> {
         let mut state = self.state.lock();
-        self.withdrawal(&state, now).map_or(Ok(()), Err)?;
+        if state.is_cancelled && Rule::CheckCancelled.holds() {
+            return Err(cancelled());
+        } else if self.deadline.is_some_and(|deadline| now >= deadline) && Rule::CheckCancelled.holds() {
+            return Err(too_late());
+        }
         state.stage = Stage::Running;
         Ok(())
-    }
-
-    /// Why a call that has not started never will.
-    pub(crate) fn withdrawal(&self, state: &Controlled, now: Instant) -> Option<Error> {
-        let late = || self.deadline.is_some_and(|deadline| now >= deadline).then(too_late);
-        state.is_cancelled.then(cancelled).or_else(late).filter(|_| Rule::CheckCancelled.holds())
     }
 }

@@ -2,7 +2,6 @@
 
 use std::time::Instant;
 
-use async_task::Runnable;
 use grano_wire::Time;
 
 /// The clock, randomness and threads of a driver. Each method may be called under the vat's lock.
@@ -27,16 +26,5 @@ pub trait Env: Send + Sync + 'static {
     /// How many threads may be in [`Vat::run`](crate::Vat::run) at once. No peer gets them all.
     fn max_threads(&self) -> usize {
         1
-    }
-    /// How many of those may be computing at once. Beyond that, only peers whose jobs are quick get a thread.
-    fn max_computing(&self) -> usize {
-        self.max_threads()
-    }
-    /// A job waits for that limit, so [`Vat::note_blocked_threads`](crate::Vat::note_blocked_threads) should be
-    /// called soon. It asks again if the job goes on waiting.
-    fn count_blocked_threads(&self) {}
-    /// Polls a peer's task or async method, never under the lock.
-    fn poll(&self, task: Runnable) {
-        task.run();
     }
 }

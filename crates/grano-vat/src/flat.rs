@@ -27,39 +27,20 @@ impl Section {
     pub fn locked() -> Section {
         Section::enter(MAX_DEPTH)
     }
-
-    #[inline(always)]
-    fn leave(&self) {
-        if self.0 == 0 && HAS_POSTPONED.get() {
-            run_postponed();
-        }
-        DEPTH.set(self.0);
-    }
-
-    /// Leaves a [locked](Section::locked) section for as long as `work` runs.
-    #[inline(always)]
-    pub fn outside<R>(&mut self, work: impl FnOnce() -> R) -> R {
-        self.leave();
-        let result = work();
-        DEPTH.set(self.0 + MAX_DEPTH);
-        result
-    }
 }
 
 impl Drop for Section {
-    #[inline(always)]
+    #[inline]
     fn drop(&mut self) {
-        self.leave();
+        if self.0 == 0 && HAS_POSTPONED.get() {
+            DEPTH.set(1);
+            while let Ok(Some(next)) = POSTPONED.try_with(|queue| queue.borrow_mut().pop_front()) {
+                contain_panic(next);
+            }
+            HAS_POSTPONED.set(false);
+        }
+        DEPTH.set(self.0);
     }
-}
-
-#[cold]
-fn run_postponed() {
-    DEPTH.set(1);
-    while let Ok(Some(next)) = POSTPONED.try_with(|queue| queue.borrow_mut().pop_front()) {
-        contain_panic(next);
-    }
-    HAS_POSTPONED.set(false);
 }
 
 /// Runs `work` now, or, under a lock or deep in other such work, before the outermost section ends.

@@ -12,8 +12,8 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
 
 use event_listener::{Event, EventListener};
-use grano_proto::Tab;
 use grano_proto::rules::Rule;
+use grano_proto::{Charge, Tab};
 use grano_wire::{Error, ErrorKind, GateName, PublicKey, Result, Time};
 use parking_lot::Mutex;
 
@@ -31,34 +31,8 @@ const ROW_BYTES: usize = 640;
 
 /// Names gates and rows. Unlike addresses, these sort the same way in each replay of a simulation.
 fn next_serial() -> u64 {
-    NEXT_SERIAL.fetch_add(1, Relaxed)
-}
-
-static NEXT_SERIAL: AtomicU64 = AtomicU64::new(1);
-
-/// A point among the closings of gates, for [`Excused::ClosedSince`].
-pub(crate) fn moment() -> u64 {
-    NEXT_SERIAL.load(Relaxed)
-}
-
-/// The closed gates that a late result may cross.
-pub(crate) enum Excused {
-    /// Its own call closed them, with copies of these errors.
-    ClosedWith(Vec<Error>),
-    /// They were still open at the [`moment`] when it was made.
-    ClosedSince(u64),
-}
-
-impl Excused {
-    fn covers(&self, gate: &Gate) -> bool {
-        let Some((why, closed_at)) = gate.closing.get() else { return false };
-        match self {
-            Excused::ClosedWith(own) => {
-                own.iter().any(|own| own.is_copy_of(why) || !Rule::ExcuseOwnGateOnly.holds())
-            }
-            Excused::ClosedSince(made_at) => closed_at >= made_at,
-        }
-    }
+    static NEXT: AtomicU64 = AtomicU64::new(1);
+    NEXT.fetch_add(1, Relaxed)
 }
 
 /// What a gate depends on besides being open, and how far it reaches.
@@ -80,8 +54,7 @@ pub struct GateSpec {
 pub struct Gate {
     spec: GateSpec,
     serial: u64,
-    /// Why it was closed, and at what [`moment`].
-    closing: OnceLock<(Error, u64)>,
+    reason: OnceLock<Error>,
     /// The rows that add this gate to a set, by the serial of that set.
     rows: Mutex<BTreeMap<u64, Weak<Row>>>,
     /// The rows through which a turn was starting, or that another node held, when it closed.
@@ -119,19 +92,8 @@ impl Gate {
     }
 
     fn open(spec: GateSpec, held: Option<Held>) -> Gate {
-        let (closing, rows, draining, name, maker, stand_in, is_stand_in) = Default::default();
-        Gate {
-            spec,
-            serial: next_serial(),
-            closing,
-            rows,
-            draining,
-            held,
-            name,
-            maker,
-            stand_in,
-            is_stand_in,
-        }
+        let (reason, rows, draining, name, maker, stand_in, is_stand_in) = Default::default();
+        Gate { spec, serial: next_serial(), reason, rows, draining, held, name, maker, stand_in, is_stand_in }
     }
 
     /// What to add when another node names this gate. Anyone who has learnt its name can, so a reference must not
@@ -178,7 +140,7 @@ impl Gate {
 
     /// Whether it has closed, expired, lapsed or lost its ledger. Its ancestors do not count.
     pub(crate) fn has_failed(&self, now: Time) -> bool {
-        self.closing.get().is_some()
+        self.reason.get().is_some()
             || self.spec.expires.is_some_and(|expires| now >= expires)
             || self.spec.tenure.as_ref().is_some_and(|tenure| tenure.is_ended())
             || self.terms().any(|term| term.failure(now).is_some())
@@ -191,7 +153,7 @@ impl Gate {
 
     /// Clears no more turns. Await [`Gate::drained`] before telling anyone so.
     pub fn close(&self, why: Error) {
-        let (why, _) = self.closing.get_or_init(|| (why, next_serial()));
+        let why = self.reason.get_or_init(|| why);
         let mut open: Vec<_> = self.rows.lock().values().cloned().collect();
         // A row that is closed already is no place to stop: whoever closed it may not have finished.
         while let Some(weak) = open.pop() {
@@ -208,7 +170,7 @@ impl Gate {
 
     /// Whether [`Gate::close`] was called, on it or on an ancestor.
     pub fn is_closed(&self) -> bool {
-        self.closing.get().is_some() || self.spec.parents.row().is_some_and(Row::is_closed)
+        self.reason.get().is_some() || self.spec.parents.row().is_some_and(Row::is_closed)
     }
 
     /// After [`Gate::close`], waits until every turn that was cleared before it has started, on any node.
@@ -264,8 +226,8 @@ struct Row {
     serial: u64,
     reason: OnceLock<Error>,
     changed: Event,
-    /// Present if a crossing made it. It is refunded when this is dropped.
-    charge: OnceLock<Box<dyn Send + Sync>>,
+    /// Present if another node asked for it.
+    charge: OnceLock<Charge>,
     /// The rows that add a gate to this one, by their serials.
     children: Mutex<BTreeMap<u64, Weak<Row>>>,
 }
@@ -387,7 +349,7 @@ impl Gates {
             rest.children.lock().insert(row.serial, Arc::downgrade(&row));
         }
         // Either a closer finds the row, or this finds the reason. The lock keeps it from others until then.
-        if let Some(why) = gate.closing.get().map(|(why, _)| why).or_else(|| self.row()?.reason.get()) {
+        if let Some(why) = gate.reason.get().or_else(|| self.row()?.reason.get()) {
             row.close(why);
         }
         Ok(Gates(Some(row)))
@@ -399,20 +361,9 @@ impl Gates {
         move |set| {
             let rows = std::iter::successors(set.row(), |row| row.rest.row());
             for row in rows.take_while(|row| row.serial > since) {
-                row.charge.get_or_init(|| Box::new(tab.charge(ROW_BYTES + size_of_val(&*row.terms))));
+                row.charge.get_or_init(|| tab.charge(ROW_BYTES + size_of_val(&*row.terms)));
             }
         }
-    }
-
-    /// For a union of `parts`: the places for the charges of the rows that it added, and that nobody pays for.
-    #[inline]
-    pub(crate) fn unpaid<'a>(
-        &'a self,
-        parts: [&'a Gates; 2],
-    ) -> impl Iterator<Item = &'a OnceLock<Box<dyn Send + Sync>>> {
-        let sets = std::iter::successors(Some(self), |set| Some(&set.row()?.rest));
-        let added = sets.take_while(move |set| !parts.contains(set)).filter_map(Gates::row);
-        added.map(|row| &row.charge).take_while(|charge| charge.get().is_none())
     }
 
     /// Whether any of its gates is a membrane.
@@ -460,21 +411,11 @@ impl Gates {
         self.row().is_some_and(|row| row.has_membrane || row.has_tag)
     }
 
-    /// Those gates, unless they are excused.
-    fn revocable<'a>(&'a self, excused: &'a Excused) -> impl Iterator<Item = &'a Arc<Gate>> {
-        self.iter().filter(|gate| (gate.spec.is_membrane || gate.spec.tag != 0) && !excused.covers(gate))
-    }
-
     /// The failure, if one of those gates is to blame.
-    pub(crate) fn loss_of_access(&self, now: Time, excused: &Excused) -> Option<Error> {
-        self.failure(now).filter(|_| self.revocable(excused).any(|gate| gate.has_failed(now)))
-    }
-
-    /// Whether a keeper may have revoked one of those gates, because its ledger lacks its lease.
-    pub(crate) fn is_in_doubt(&self, now: Time, excused: &Excused) -> bool {
-        let has_lapsed = |tenure: &Arc<Tenure>| !tenure.holds_at(now);
-        self.tenures().any(has_lapsed)
-            && self.revocable(excused).filter_map(|gate| gate.spec.tenure.as_ref()).any(has_lapsed)
+    pub(crate) fn loss_of_access(&self, now: Time) -> Option<Error> {
+        let is_to_blame =
+            |gate: &Arc<Gate>| (gate.spec.is_membrane || gate.spec.tag != 0) && gate.has_failed(now);
+        self.failure(now).filter(|_| self.iter().any(is_to_blame))
     }
 
     /// The failure that holders may be told of. A break waits for the turns that are starting, because
@@ -629,40 +570,27 @@ impl Drop for Row {
     }
 }
 
-impl Gates {
-    /// Marks a turn, from before the gates are checked until its synchronous part has run and it [leaves](Self::leave).
-    /// So either the turn sees a closing, or the closer sees the turn.
-    #[inline]
-    pub(crate) fn enter(&self) {
-        self.row().into_iter().for_each(|row| _ = row.starting.fetch_add(1, SeqCst));
-    }
+/// A turn's place in its target's gates, from before they are checked until its synchronous part has run.
+/// So either the turn sees a closing, or the closer sees the turn.
+pub(crate) struct Entered(Gates);
 
+impl Entered {
     #[inline]
-    pub(crate) fn leave(&self) {
-        if let Some(row) = self.row()
+    pub fn new(gates: &Gates) -> Entered {
+        gates.row().into_iter().for_each(|row| _ = row.starting.fetch_add(1, SeqCst));
+        Entered(gates.clone())
+    }
+}
+
+impl Drop for Entered {
+    #[inline]
+    fn drop(&mut self) {
+        if let Some(row) = self.0.row()
             && row.starting.fetch_sub(1, SeqCst) == 1
             && row.is_quiet()
         {
             notify_all(&row.changed);
         }
-    }
-}
-
-/// Such a mark, until this is dropped.
-pub(crate) struct Entered<'a>(&'a Gates);
-
-impl<'a> Entered<'a> {
-    #[inline]
-    pub fn new(gates: &'a Gates) -> Self {
-        gates.enter();
-        Entered(gates)
-    }
-}
-
-impl Drop for Entered<'_> {
-    #[inline]
-    fn drop(&mut self) {
-        self.0.leave();
     }
 }
 
@@ -773,7 +701,7 @@ mod tests {
                 }
             }
             for set in &sets {
-                assert_eq!(is_open(set), set.iter().all(|gate| gate.closing.get().is_none()));
+                assert_eq!(is_open(set), set.iter().all(|gate| gate.reason.get().is_none()));
                 let membranes = set.iter().filter(|gate| gate.spec.is_membrane);
                 let passed_on = BTreeSet::from_iter(membranes.flat_map(|gate| serials(&of(gate))));
                 assert_eq!(serials(set.membranes()), Vec::from_iter(passed_on));

@@ -12,14 +12,12 @@ use grano_proto::{
 use grano_wire::{Error, ExportId, ObjectId, Result, Signature, Time};
 use ptr_union::Union4;
 
-use crate::follow::Follower;
 use crate::gate::Gate;
 use crate::model::{
     Awaits, Cap, Delivery, Effect, Gated, Kind, Object, Payload, Promise, Recipient, Remote, Responder,
     Route, Session, Source, Tables, Tenant,
 };
 use crate::send::foreign;
-use crate::slot::Notice;
 use crate::wait::notify_all;
 
 /// One word, which for an object is the reference itself.
@@ -80,7 +78,6 @@ impl Host for Tables {
             node,
             remote,
             failure: OnceLock::new(),
-            has_broken_import: false.into(),
             room: Event::new(),
         }))
     }
@@ -157,7 +154,7 @@ impl Host for Tables {
     #[inline]
     fn prefetch_caller(caller: &Responder) {
         match &caller.0 {
-            Recipient::Future(giver) => giver.prefetch(),
+            Recipient::Future(slot) => prefetch::shared(&**slot),
             Recipient::Promise(resolver) => prefetch::shared(&**resolver.promise()),
             _ => {}
         }
@@ -245,9 +242,9 @@ impl Host for Tables {
     ) -> Task<()> {
         let (vat, told) = (session.vat.clone(), session.vat.clone());
         let relabel = move |label| told.lock().relabel(link, export, label);
-        let mut follower = Follower::new(promise.clone(), vat.clone(), relabel);
+        let settled = promise.clone().follow(vat.clone(), |promise| promise.offer().is_some(), relabel);
         session.local.spawn(async move {
-            match follower.until(|promise| promise.offer().is_some()).await {
+            match settled.await {
                 Ok(_) => vat.lock().resolve(link, export),
                 Err(error) => vat.lock().break_promise(link, export, error),
             }
@@ -288,7 +285,8 @@ impl Host for Tables {
         let delivery = Delivery { target, payload, source, is_urgent, arrived: self.awake };
         // A refusal is a break, which must wait for the turns that are starting.
         if matches!(self.tenant(peer), Tenant { ending: Some(_), starting: 0, .. }) {
-            self.turn_away(peer, delivery, absent());
+            self.refused.push_back((peer, delivery, absent()));
+            self.env.wake();
         } else {
             self.post(peer, delivery);
         }
@@ -305,17 +303,6 @@ impl Host for Tables {
         result: Result<Payload>,
         declined: Option<Vec<Declined<Self>>>,
     ) {
-        // Whoever has a reply must find the promises that were answered before it settled.
-        let is_in_turn = declined.is_none() && matches!(self.effects.back(), None | Some(Effect::Tell(_)));
-        match caller.into_recipient() {
-            Recipient::Future(giver) if is_in_turn => match giver.give(result) {
-                Some(Notice::Schedule(task)) if self.effects.is_empty() && !self.is_closed => {
-                    self.wake_in_place(task)
-                }
-                Some(notice) => self.push(Effect::Tell(notice)),
-                None => {}
-            },
-            other => self.push(Effect::Complete(Responder(other), result, declined)),
-        }
+        self.push(Effect::Complete(caller, result, declined));
     }
 }

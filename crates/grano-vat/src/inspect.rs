@@ -74,7 +74,7 @@ impl Peer {
         let mut state = self.vat.lock();
         state.obey(&self.vat);
         let mailbox = &state.host.tenant(self.id).mailbox;
-        let (inbox_messages, delivered) = (mailbox.len + mailbox.aside_len, mailbox.delivered);
+        let (inbox_messages, delivered) = (mailbox.len(), mailbox.delivered);
         let used = |resource| state.accounts.used(self.id, resource);
         PeerStats {
             objects: self.objects.load(Relaxed),

@@ -3,15 +3,16 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::ready;
 
 use grano_proto::Resource;
 use grano_wire::{Error, ErrorKind, Result};
 
 use crate::flat::contain_panic;
 use crate::mailbox::Cleared;
-use crate::model::{Call, Cap, Command, Method, Object, Payload, Peer, Responder};
-use crate::turn::{Context, Origin, Tally, Turn};
+use crate::model::{Call, Command, Method, Object, Peer};
+use crate::object::{BACKLOGGED, READ};
+use crate::turn::{Context, Origin};
 
 /// State beyond this many bytes is charged separately.
 const USUAL_STATE: usize = 256;
@@ -58,109 +59,67 @@ impl Peer {
         state.accounts.add(self.id, Resource::RunningMethods, 1);
         state.accounts.add(self.id, Resource::RunningBytes, bytes);
         if let Some((object, Method { exclusive: false, .. })) = &method {
-            state.host.queues[object.queue().expect("its turn is starting")].readers += 1;
+            *state.host.tenant(self.id).mailbox.readers.entry(object.id()).or_default() += 1;
+            object.set(READ, true);
         }
         Ok(Running(self.clone(), bytes, method))
     }
 }
 
-impl Object {
-    fn has_waiting_messages(&self) -> bool {
-        let state = self.owner().expect("it is hosted").vat.lock();
-        self.queue().is_some_and(|id| !state.host.queues[id].messages.is_empty())
-    }
-}
-
-/// A turn whose synchronous part has run.
-pub(crate) struct Started {
-    pub target: Cap,
-    /// An async method goes on holding the object.
-    pub is_held: bool,
-}
-
 impl Cleared {
-    #[inline(always)]
-    pub fn start(self) -> Started {
-        let Cleared {
-            target, mut payload, mut responder, origin, trace, is_for_share, joins_readers, ..
-        } = self;
-        let mut turn = Turn { target, origin, trace, tally: Tally::new(is_for_share) };
-        let started = if let Err(error) = turn.begin() {
+    /// Runs the turn. Returns its object, unless an async method goes on holding that.
+    #[inline]
+    pub fn start(self) -> Option<Arc<Object>> {
+        let Cleared { mut turn, mut payload, mut responder, _entered, .. } = self;
+        let object = turn.target.object().expect("only local objects have turns").clone();
+        if let Origin::Local(_, Some(control)) = &turn.origin
+            && let Err(error) = control.begin(object.owner().expect("it is hosted").vat.env.instant())
+        {
             contain_panic(|| responder.reply(Err(error)));
-            Started { target: turn.target, is_held: false }
-        } else {
-            (turn.tally.inherited, turn.tally.wants_reply) =
-                (responder.served_through(), responder.wants_reply());
-            if turn.has_exit() {
-                responder = turn.admit(&mut payload, responder);
-            }
-            invoke(Context::Turn(turn), payload, responder, joins_readers)
-        };
-        started.target.gates().leave();
-        started
-    }
-}
-
-impl Turn {
-    #[inline]
-    fn object(&self) -> &Arc<Object> {
-        self.target.object().expect("only local objects have turns")
-    }
-
-    /// The last moment at which a caller on this node can withdraw the call.
-    #[inline]
-    fn begin(&self) -> Result<()> {
-        let Origin::Local(_, Some(control)) = &self.origin else { return Ok(()) };
-        control.begin(self.object().owner().expect("it is hosted").vat.env.instant())
-    }
-}
-
-#[inline(always)]
-fn invoke(context: Context, payload: Payload, responder: Responder, joins_readers: bool) -> Started {
-    let turn = context.turn().expect("it is a turn");
-    let object = turn.object();
-    // Nothing else holds the lock for long, except async `&self` methods.
-    let mut writer = if joins_readers { None } else { Some(object.servant.write()) };
-    let reader = joins_readers.then(|| object.servant.read());
-    object.touch();
-    let servant = writer.as_deref().or(reader.as_deref()).and_then(Option::as_deref);
-    let name = payload.split_call().map(|(name, _)| name);
-    match servant.zip(name).and_then(|(servant, name)| servant.method(name)) {
-        Some(method) if method.is_async => {
-            drop((writer, reader));
-            let (target, mut is_held) = (turn.target.clone(), false);
-            let (object, call) =
-                (target.object().expect("it is the same"), Call { method: method.index, payload, responder });
-            contain_panic(|| is_held = start_async(context, object, method, call));
-            return Started { target, is_held };
+            return Some(object);
         }
-        Some(method) => {
-            let call = Call { method: method.index, payload, responder };
-            contain_panic(|| {
-                context.enter(|| match (writer.as_deref_mut(), reader.as_deref()) {
-                    (Some(Some(servant)), _) if method.exclusive => servant.call_mut(call),
-                    (Some(Some(servant)), _) => servant.call(call),
-                    (_, Some(Some(servant))) => servant.call(call),
-                    _ => {}
-                })
-            });
-            drop((writer, reader));
-        }
-        None => {
+        // Nothing else holds the lock for long, except async `&self` methods.
+        let mut writer = if object.has(READ) { None } else { Some(object.servant.write()) };
+        let reader = writer.is_none().then(|| object.servant.read());
+        object.touch();
+        let servant = writer.as_deref().or(reader.as_deref()).and_then(Option::as_deref);
+        let name = payload.split_call().map(|(name, _)| name);
+        let Some(method) = servant.zip(name).and_then(|(servant, name)| servant.method(name)) else {
             let (name, kind) = (name.unwrap_or_default(), servant.map_or("the object", |it| it.type_name()));
             let error = Error::new(ErrorKind::Invalid, format_args!("{kind} has no method {name:?}"));
             drop((writer, reader));
-            contain_panic(|| context.enter(|| responder.reply(Err(error))));
+            contain_panic(|| responder.reply(Err(error)));
+            return Some(object);
+        };
+        (turn.tally.inherited, turn.tally.wants_reply) =
+            (responder.served_through(), responder.wants_reply());
+        if turn.target.gates().is_revocable() {
+            responder = turn.admit(&mut payload, responder);
         }
+        let (context, call) = (Context::Turn(turn), Call { method: method.index, payload, responder });
+        if method.is_async {
+            drop((writer, reader));
+            let mut is_held = false;
+            contain_panic(|| is_held = start_async(context, &object, method, call));
+            return (!is_held).then_some(object);
+        }
+        contain_panic(|| {
+            context.enter(|| match (writer.as_deref_mut(), reader.as_deref()) {
+                (Some(Some(servant)), _) if method.exclusive => servant.call_mut(call),
+                (Some(Some(servant)), _) => servant.call(call),
+                (_, Some(Some(servant))) => servant.call(call),
+                _ => {}
+            })
+        });
+        drop((writer, reader));
+        Some(object)
     }
-    let Context::Turn(Turn { target, .. }) = context else { unreachable!("it is a turn") };
-    Started { target, is_held: false }
 }
 
 /// Polls an async method once. Returns whether its task keeps the object to itself.
 #[expect(
     clippy::await_holding_lock,
-    reason = "the object's queue keeps other turns from waiting for this lock"
+    reason = "the object's flags keep other turns from waiting for this lock"
 )]
 fn start_async(context: Context, object: &Arc<Object>, method: Method, call: Call) -> bool {
     let peer = object.owner().expect("it is hosted");
@@ -203,10 +162,8 @@ fn start_async(context: Context, object: &Arc<Object>, method: Method, call: Cal
         });
         poll_fn(|cx| {
             // Others must not wait at the object for the sake of one caller's path.
-            if brake.as_mut().is_some_and(|brake| context.is_late() && brake.poll(cx).is_pending())
-                && !object.has_waiting_messages()
-            {
-                return Poll::Pending;
+            if let Some(brake) = brake.as_mut().filter(|_| context.is_late() && !object.has(BACKLOGGED)) {
+                ready!(brake.poll(cx));
             }
             let poll = context.enter(|| turn.as_mut().poll(cx));
             context.end_start();
@@ -215,6 +172,6 @@ fn start_async(context: Context, object: &Arc<Object>, method: Method, call: Cal
         .await;
     });
     task.detach();
-    peer.vat.env.poll(first_poll);
+    first_poll.run();
     method.exclusive
 }

@@ -16,11 +16,9 @@
 
 #![allow(clippy::result_large_err, reason = "a message that is refused is given back to its sender")]
 
-mod borrow;
 mod brake;
 mod cap;
 mod control;
-mod cores;
 mod cycles;
 mod env;
 mod exit;
@@ -39,36 +37,29 @@ mod model;
 mod object;
 mod offer;
 mod once_arc;
-mod passing;
 mod peer;
 pub mod probe;
 mod promise;
-mod queue;
 mod reply;
 mod restore;
 mod schedule;
 mod send;
-mod slot;
 mod stall;
-mod stopping;
-mod sweep;
-mod task;
 mod tenure;
 mod term;
 mod timers;
 pub mod turn;
-mod turn_word;
 pub mod untyped;
 mod vat;
 mod wait;
 mod watch;
 
-pub use async_task::{Runnable, Task};
+pub use async_task::Task;
 pub use env::Env;
 pub use gate::{Gate, GateSpec, Gates, MAX_GATES};
 pub use grano_proto::{
-    Accepted, Config, Cursor, LinkId, LinkStats, LinkStatus, Purpose, Quotas, Stats, TICK, Transmit, Urgency,
-    Waits, effort, rules,
+    Accepted, Config, Cursor, LinkId, LinkStats, LinkStatus, Quotas, Stats, TICK, Transmit, Urgency, Waits,
+    effort, rules,
 };
 pub use grano_wire as wire;
 pub use grano_wire::{
@@ -79,6 +70,5 @@ pub use inspect::{Holding, Inspection, PeerStats};
 pub use model::{BoxFuture, Call, Cap, Control, Method, Payload, Peer, Resolver, Responder, Servant, Vat};
 pub use object::{Pause, WeakCap};
 pub use reply::Reply;
-pub use stopping::Errand;
 pub use tenure::{LONGEST_LAPSE, Tenure};
 pub use vat::Links;

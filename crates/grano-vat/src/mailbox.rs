@@ -1,93 +1,240 @@
-//! Queueing a message for a peer, and the moment of delivery.
+//! A peer's undelivered messages, and the choice of the next.
 
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use grano_proto::effort::touch;
 use grano_proto::rules::{Rule, mark};
 use grano_proto::{JAM_DEPTH, LinkId, PeerId, Resource, Verdict, WINDOW, absent};
-use grano_wire::{Error, Time, TraceContext};
+use grano_wire::{Error, ObjectId, Result, Time, TraceContext};
 
-use crate::gate::Gates;
+use crate::gate::Entered;
 use crate::model::{
-    Cap, Delivery, Effect, Mailbox, Payload, QueueId, Recipient, Responder, Sender, Source, State, Tables,
+    Backlog, Delivery, Effect, Mailbox, Object, Payload, Recipient, Responder, Sender, Source, State, Tables,
 };
-use crate::queue::SLICE;
-use crate::turn::Origin;
+use crate::object::{BACKLOGGED, BUSY, PAUSED, READ};
+use crate::turn::{Origin, Turn};
 use crate::wait::notify_all;
 
-/// A message that has been cleared to start. Its object is busy, and it has entered its gates.
+const SPARE_QUEUES: usize = 64;
+/// How many messages one hold of the lock moves or refuses.
+const SLICE: usize = 256;
+
+/// A message that has been cleared to start. Its object is [`BUSY`].
 pub(crate) struct Cleared {
-    pub target: Cap,
+    pub turn: Turn,
     pub payload: Payload,
     pub responder: Responder,
-    pub origin: Origin,
-    pub trace: Option<Box<TraceContext>>,
-    pub is_for_share: bool,
-    /// Async `&self` methods are running on its object.
-    pub joins_readers: bool,
+    pub _entered: Entered,
     /// The link that it came on.
     pub link: Option<LinkId>,
 }
 
-impl Source {
-    #[inline]
-    fn is_for_share(&self) -> bool {
-        match self {
-            Source::Remote(_, receipt) => {
-                receipt.options.as_ref().is_some_and(|options| options.is_for_share)
-            }
-            Source::Local { is_for_share, .. } => *is_for_share,
-        }
-    }
-}
-
 impl Delivery {
-    fn sender(&self) -> Sender {
-        match &self.source {
+    #[inline]
+    fn object(&self) -> &Arc<Object> {
+        self.target.object().expect("only local objects have messages queued")
+    }
+
+    fn lane(&self) -> (Sender, ObjectId) {
+        let sender = match &self.source {
             Source::Remote(session, _) => Sender::Remote(session.id),
             Source::Local { sender, .. } => Sender::Local(*sender),
-        }
+        };
+        (sender, self.object().id())
     }
 
-    /// Nobody would hear that a one-way message was shed, so those are held back at the sender.
     fn may_be_shed(&self) -> bool {
         match &self.source {
             Source::Remote(_, receipt) => receipt.is_call && !receipt.was_parked,
             Source::Local { responder, .. } => responder.wants_reply(),
         }
     }
+
+    /// Whether its object is free for it.
+    #[inline]
+    fn can_start(&self) -> bool {
+        let object = self.object();
+        // Only a `&self` method may join those that are running.
+        let is_shared = || {
+            let (servant, name) = (object.servant.try_read()?, self.payload.split_call());
+            let method = servant.as_ref().zip(name).and_then(|(servant, (name, _))| servant.method(name));
+            Some(method.is_none_or(|method| !method.exclusive))
+        };
+        !object.has(BUSY | PAUSED | READ) || !object.has(BUSY | PAUSED) && is_shared() == Some(true)
+    }
+}
+
+/// Whether a queue had been stuck for long when a call arrived. So a burst is never refused, however long it takes.
+///
+/// Nobody would hear that a one-way message was shed, so those are held back at the sender.
+#[inline]
+fn is_jammed(queue: &VecDeque<Delivery>, newcomer: &Delivery, limit: Duration) -> bool {
+    queue.get(JAM_DEPTH).is_some_and(|old| newcomer.arrived.saturating_sub(old.arrived) > limit)
+        && newcomer.may_be_shed()
+}
+
+fn jammed() -> Error {
+    mark("a jammed queue refused a call");
+    Error::overloaded("the host is too far behind with its messages")
+}
+
+/// Counts down, and returns whether that was the last.
+fn count_down(counts: &mut BTreeMap<ObjectId, usize>, object: ObjectId) -> bool {
+    let count = counts.get_mut(&object).expect("it was counted up");
+    *count -= 1;
+    *count == 0 && counts.remove(&object).is_some()
+}
+
+impl Mailbox {
+    #[inline]
+    pub fn has_work(&self) -> bool {
+        !self.queue.is_empty() || !self.resumed.is_empty() || self.is_putting_back
+    }
+
+    pub fn len(&self) -> usize {
+        self.queue.len()
+            + self.aside.len()
+            + self.backlogs.values().map(|it| it.messages.len()).sum::<usize>()
+    }
+
+    /// Whether a message to this object would not join a long queue.
+    pub fn has_room(&self, object: ObjectId) -> bool {
+        self.queue_bytes < WINDOW && self.backlogs.get(&object).is_none_or(|backlog| backlog.bytes < WINDOW)
+    }
+
+    /// Clears a flag that held the object's messages back.
+    #[inline]
+    pub fn release(&mut self, object: &Object, flag: u64) {
+        let is_last = match flag {
+            READ => count_down(&mut self.readers, object.id()),
+            PAUSED => count_down(&mut self.pauses, object.id()),
+            _ => true,
+        };
+        if is_last {
+            object.set(flag, false);
+            if object.has(BACKLOGGED) {
+                self.list(object.id());
+            }
+        }
+    }
+
+    fn list(&mut self, object: ObjectId) {
+        if self
+            .backlogs
+            .get_mut(&object)
+            .is_some_and(|backlog| !std::mem::replace(&mut backlog.is_listed, true))
+        {
+            self.resumed.push_back(object);
+        }
+    }
+
+    /// Where a message goes whose object is not free. The caller puts it in.
+    fn backlog_for(&mut self, delivery: &Delivery) -> &mut Backlog {
+        let object = delivery.object();
+        object.set(BACKLOGGED, true);
+        let backlog = self.backlogs.entry(object.id()).or_default();
+        backlog.was_paused |= object.has(PAUSED);
+        backlog.bytes += delivery.payload.cost();
+        backlog
+    }
+
+    #[inline]
+    fn pop_queue(&mut self) -> Option<Delivery> {
+        let delivery = self.queue.pop_front()?;
+        self.queue_bytes -= delivery.payload.cost();
+        self.urgent -= usize::from(delivery.is_urgent);
+        Some(delivery)
+    }
+
+    /// The first message of a backlog that may go on, and how many are behind it through the host's slowness.
+    fn pop_backlog(&mut self) -> Option<(Delivery, usize)> {
+        let id = self.resumed.pop_front()?;
+        let backlog = self.backlogs.get_mut(&id).expect("a listed backlog exists");
+        backlog.is_listed = false;
+        let Some(delivery) = backlog.messages.pop_front_if(|first| first.can_start()) else {
+            backlog.was_paused |= backlog.messages[0].object().has(PAUSED);
+            return None;
+        };
+        backlog.bytes -= delivery.payload.cost();
+        let behind = if backlog.was_paused { 0 } else { backlog.messages.len() };
+        if backlog.messages.is_empty() {
+            self.backlogs.remove(&id);
+            delivery.object().set(BACKLOGGED, false);
+        }
+        Some((delivery, behind))
+    }
+
+    /// Gives the messages that were set aside another chance. They are older than any others for their objects.
+    ///
+    /// It moves one slice. Until all have been moved, each look at the mailbox moves another instead.
+    pub fn put_back(&mut self) {
+        (self.awaits_lease, self.has_yielded) = (false, false);
+        for _ in 0..SLICE.min(self.aside_lanes.len()) {
+            self.aside_lanes.pop_first();
+        }
+        for _ in 0..SLICE.min(self.aside.len()) {
+            touch(1);
+            let delivery = self.aside.pop_back().expect("just counted");
+            let object = delivery.object().id();
+            self.backlog_for(&delivery).messages.push_front(delivery);
+            self.list(object);
+        }
+        self.is_putting_back = !self.aside.is_empty() || !self.aside_lanes.is_empty();
+    }
+
+    /// Any message, for a peer that will start no more.
+    fn take_any(&mut self) -> Option<Delivery> {
+        touch(1);
+        self.aside.pop_front().or_else(|| self.take_backlogged()).or_else(|| self.pop_queue())
+    }
+
+    fn take_backlogged(&mut self) -> Option<Delivery> {
+        self.resumed.clear();
+        let mut first = self.backlogs.first_entry()?;
+        let delivery = first.get_mut().messages.pop_front().expect("no backlog is empty");
+        if first.get().messages.is_empty() {
+            first.remove();
+            delivery.object().set(BACKLOGGED, false);
+        }
+        Some(delivery)
+    }
 }
 
 impl Tables {
     /// Queues a message that has been charged to its peer.
-    #[inline(always)]
+    #[inline]
     pub(crate) fn post(&mut self, peer: PeerId, delivery: Delivery) {
-        let (delivery, limit) = (self.queues.pack(delivery), self.queue_delay);
-        let (mut mail, object) = (self.mail(peer), delivery.object());
-        if mail.is_jammed(object, limit) && delivery.may_be_shed() {
-            mark("a jammed queue refused a call");
-            return self.turn_away(
-                peer,
-                *delivery,
-                Error::overloaded("the host is too far behind with its messages"),
-            );
+        let limit = self.queue_delay;
+        if self.tenant(peer).mailbox.queue.capacity() == 0 {
+            self.tenant(peer).mailbox.queue = self.spare_queues.pop().unwrap_or_default();
         }
-        let id = mail.queues.open(object, peer);
-        mail.push(id, delivery);
+        let mailbox = &mut self.tenant(peer).mailbox;
+        if is_jammed(&mailbox.queue, &delivery, limit) {
+            self.refused.push_back((peer, delivery, jammed()));
+            return self.env.wake();
+        }
+        mailbox.queue_bytes += delivery.payload.cost();
+        mailbox.urgent += usize::from(delivery.is_urgent);
+        mailbox.queue.push_back(delivery);
         self.list(peer);
     }
 
-    /// Refuses a message once the endpoint has finished its step.
-    #[cold]
-    pub(crate) fn turn_away(&mut self, peer: PeerId, delivery: Delivery, error: Error) {
-        self.refused.push_back((peer, delivery, error));
-        self.env.wake();
+    #[inline]
+    fn keep_spare(&mut self, mut queue: VecDeque<Delivery>) {
+        if self.spare_queues.len() < SPARE_QUEUES {
+            // Rewinds the ring.
+            queue.clear();
+            queue.shrink_to(1024);
+            self.spare_queues.push(queue);
+        }
     }
 
-    /// Lets whoever waits for room at this peer look again.
-    #[cold]
-    pub(crate) fn offer_room(&mut self, peer: PeerId) {
+    fn offer_room(&mut self, peer: PeerId) {
         let tenant = self.tenant(peer);
-        if std::mem::take(&mut tenant.mailbox.wants_room)
-            && let Some(peer) = tenant.peer.upgrade()
-        {
+        tenant.mailbox.wants_room = false;
+        if let Some(peer) = tenant.peer.upgrade() {
             self.push(Effect::Chore(Box::new(move || notify_all(&peer.room))));
         }
     }
@@ -96,7 +243,7 @@ impl Tables {
 /// The steps that need the protocol's tables as well as the mailbox.
 pub(crate) trait Deliver {
     /// Looks at a peer's next message. The moment of delivery is here: all that could forbid a turn is checked.
-    fn clear_next(&mut self, peer: PeerId, line: usize, now: Time) -> Option<Cleared>;
+    fn clear_next(&mut self, peer: PeerId, now: Time) -> Option<Cleared>;
     /// Takes a message off its peer's account, and returns whom to answer.
     fn open(
         &mut self,
@@ -110,34 +257,60 @@ pub(crate) trait Deliver {
 }
 
 impl Deliver for State {
-    #[inline(always)]
-    fn clear_next(&mut self, peer: PeerId, line: usize, now: Time) -> Option<Cleared> {
-        let (id, delivery, is_behind) = next_free(self, peer, line)?;
-        let gates = delivery.target.gates();
-        gates.enter();
-        if let Err(hindrance) = judge(self, peer, id, &delivery, gates, now) {
-            hold_back(self, peer, id, delivery, hindrance);
-            return None;
+    #[inline]
+    fn clear_next(&mut self, peer: PeerId, now: Time) -> Option<Cleared> {
+        let (limit, awake) = (self.host.queue_delay, self.host.awake);
+        let (mut delivery, behind) = next_free(self, peer)?;
+        let object = delivery.object().clone();
+        let mailbox = &mut self.host.tenant(peer).mailbox;
+        mailbox.late = if awake.saturating_sub(delivery.arrived) > limit / 2 { mailbox.late + 1 } else { 0 };
+        let is_behind = mailbox.late > JAM_DEPTH && behind > JAM_DEPTH;
+        if mailbox.wants_room && mailbox.has_room(object.id()) {
+            self.host.offer_room(peer);
         }
-        let queue = &mut self.host.queues[id];
-        queue.is_busy = true;
-        let joins_readers = queue.readers > 0;
-        let Delivery { target, payload, source, .. } = self.host.queues.unpack(delivery);
-        let link = match &source {
-            Source::Remote(session, receipt) => {
-                if is_behind {
+
+        let entered = Entered::new(delivery.target.gates());
+        match judge(self, peer, &delivery, now) {
+            Ok(true) => {
+                if let Source::Remote(_, receipt) = &delivery.source
+                    && is_behind
+                {
                     self.warn_behind(receipt);
                 }
-                self.begin_start(session.id)
+                object.set(BUSY, true);
+                let Delivery { target, payload, source, .. } = delivery;
+                let link = match &source {
+                    Source::Remote(session, _) => self.begin_start(session.id),
+                    Source::Local { .. } => None,
+                };
+                let (responder, origin, trace) = self.open(peer, source, payload.cost());
+                return Some(Cleared {
+                    turn: Turn { target, origin, trace, tally: Default::default() },
+                    payload,
+                    responder,
+                    _entered: entered,
+                    link,
+                });
             }
-            Source::Local { .. } => None,
-        };
-        let is_for_share = source.is_for_share();
-        let (responder, origin, trace) = self.open(peer, source, payload.cost());
-        Some(Cleared { target, payload, responder, origin, trace, is_for_share, joins_readers, link })
+            Ok(false) => {
+                // Such a wait is no sign that the host is behind, and must not use up the session's credit.
+                if let Source::Remote(_, receipt) = &mut delivery.source {
+                    self.set_aside(receipt);
+                }
+                let mailbox = &mut self.host.tenant(peer).mailbox;
+                let arrived = if mailbox.has_yielded { delivery.arrived } else { Duration::MAX };
+                mailbox.aside.push_back(Delivery { arrived, ..delivery });
+            }
+            Err(error) => self.refuse(peer, delivery, error),
+        }
+        if object.has(BACKLOGGED) {
+            self.host.tenant(peer).mailbox.list(object.id());
+        }
+        crate::flat::run(move || drop(entered));
+        None
     }
 
-    #[inline(always)]
+    #[inline]
     fn open(
         &mut self,
         peer: PeerId,
@@ -181,140 +354,92 @@ impl Deliver for State {
 
     fn empty_mailbox(&mut self, peer: PeerId) -> bool {
         for _ in 0..SLICE {
-            let Some(delivery) = self.host.mail(peer).take_any() else {
+            let Some(delivery) = self.host.tenant(peer).mailbox.take_any() else {
                 self.host.offer_room(peer);
                 return true;
             };
-            if let Some(delivery) = delivery {
-                self.refuse(peer, *delivery, Some(absent()));
-            }
+            self.refuse(peer, delivery, Some(absent()));
         }
         false
     }
 }
 
-/// The first message of the queue whose turn it is, if its object is free, and whether the host is behind.
-#[inline(always)]
-fn next_free(state: &mut State, peer: PeerId, line: usize) -> Option<(QueueId, Box<Delivery>, bool)> {
-    let patience = state.host.queue_delay / 2;
-    let mut mail = state.host.mail(peer);
-    if mail.mailbox.is_putting_back {
-        mail.put_back_slice();
-        state.host.list(peer);
+/// The next message if its object is free, and how many are behind it. If not, it joins the object's backlog.
+#[inline]
+fn next_free(state: &mut State, peer: PeerId) -> Option<(Delivery, usize)> {
+    let limit = state.host.queue_delay;
+    let mailbox = &mut state.host.tenant(peer).mailbox;
+    if mailbox.is_putting_back {
+        mailbox.put_back();
         return None;
     }
-    let id = mail.next(line)?;
-    let queue = &mail.queues[id];
-    if !queue.can_start(queue.messages.front()?) {
-        wait_at_object(state, peer, id);
+    mailbox.backlog_next = !mailbox.backlog_next;
+    if !mailbox.resumed.is_empty() && (mailbox.backlog_next || mailbox.queue.is_empty()) {
+        return mailbox.pop_backlog();
+    }
+    let mut delivery = mailbox.pop_queue()?;
+    if mailbox.queue.is_empty() {
+        let queue = std::mem::take(&mut mailbox.queue);
+        state.host.keep_spare(queue);
+    }
+    let mailbox = &mut state.host.tenant(peer).mailbox;
+    if !delivery.object().has(BACKLOGGED) && delivery.can_start() {
+        return Some((delivery, mailbox.queue.len()));
+    }
+    let backlog = mailbox.backlogs.get(&delivery.object().id()).filter(|backlog| !backlog.was_paused);
+    if backlog.is_some_and(|backlog| is_jammed(&backlog.messages, &delivery, limit)) {
+        state.refuse(peer, delivery, Some(jammed()));
         return None;
     }
-    let delivery = mail.pop(id)?;
-    let (mailbox, queue) = (mail.mailbox, &mut mail.queues[id]);
-    let is_late = mail.awake.0.saturating_sub(delivery.arrived.0) > patience && !queue.was_paused;
-    (mailbox.late, queue.late) = if is_late { (mailbox.late + 1, queue.late + 1) } else { (0, 0) };
-    let is_behind = is_late && mailbox.late.max(queue.late) > JAM_DEPTH && mailbox.len > JAM_DEPTH;
-    if mailbox.wants_room && mailbox.shares < WINDOW && queue.bytes < WINDOW {
+    if mailbox.wants_room && mailbox.queue.is_empty() {
         state.host.offer_room(peer);
     }
-    Some((id, delivery, is_behind))
-}
-
-/// Leaves a queue out of line until its object is free, once its messages have stopped using their sessions' credit.
-#[cold]
-fn wait_at_object(state: &mut State, peer: PeerId, id: QueueId) {
-    let queue = &mut state.host.queues[id];
-    queue.was_paused |= queue.pauses > 0;
-    let (fresh, mut messages) = (queue.fresh.min(queue.messages.len()), std::mem::take(&mut queue.messages));
-    queue.fresh = fresh.saturating_sub(SLICE);
-    for delivery in messages.range_mut(messages.len() - fresh..).take(SLICE) {
-        if let Source::Remote(_, receipt) = &mut delivery.source {
-            state.set_aside(receipt);
-        }
-    }
-    let mut mail = state.host.mail(peer);
-    mail.queues[id].messages = messages;
-    mail.set_stuck(id, true);
-    if fresh > SLICE {
-        mail.list(id);
-    }
-    state.host.offer_room(peer);
-}
-
-/// Why a message whose object is free does not start.
-enum Hindrance {
-    /// It must be set aside, and its sender's later messages too.
-    Wait,
-    /// The same, until its peer has nothing else to do.
-    Yield,
-    Lease,
-    /// It never may. With what its caller has yet to be told.
-    Refused(Option<Error>),
-}
-
-#[inline(always)]
-fn judge(
-    state: &mut State,
-    peer: PeerId,
-    id: QueueId,
-    delivery: &Delivery,
-    gates: &Gates,
-    now: Time,
-) -> Result<(), Hindrance> {
-    if gates.awaits_lease(now) {
-        return Err(Hindrance::Lease);
-    } else if let Some(aside) = &state.host.queues[id].aside
-        && [delivery.sender(), Sender::Anyone].iter().any(|sender| aside.senders.contains(sender))
-    {
-        return Err(Hindrance::Wait);
-    } else if let Source::Remote(_, receipt) = &delivery.source {
-        let Mailbox { idles, holds_remote, .. } = state.host.tenant(peer).mailbox;
-        match state.clear(receipt, now, idles) {
-            Verdict::Run if !holds_remote => {}
-            Verdict::Run | Verdict::Wait => return Err(Hindrance::Wait),
-            Verdict::Yield => return Err(Hindrance::Yield),
-            Verdict::Drop => return Err(Hindrance::Refused(None)),
-        }
-    }
-    match gates.failure(now).filter(|_| Rule::GateAtDelivery.holds()) {
-        Some(error) => Err(Hindrance::Refused(Some(error))),
-        None => Ok(()),
-    }
-}
-
-#[cold]
-fn hold_back(
-    state: &mut State,
-    peer: PeerId,
-    id: QueueId,
-    mut delivery: Box<Delivery>,
-    hindrance: Hindrance,
-) {
-    let (gates, mut senders) = (delivery.target.gates().clone(), vec![delivery.sender()]);
-    crate::flat::run(move || gates.leave());
-    let mailbox = &mut state.host.tenant(peer).mailbox;
-    match hindrance {
-        Hindrance::Wait => {}
-        Hindrance::Yield => mailbox.has_yielded = true,
-        Hindrance::Lease => {
-            mark("a message waited for a ledger's lease");
-            mailbox.awaits_lease = true;
-            state.host.sleepers.insert(peer);
-            // Its sender may have passed on an equal reference that needs no lease, to anybody.
-            senders.extend(Rule::LeaseHoldsObject.holds().then_some(Sender::Anyone));
-        }
-        Hindrance::Refused(error) => {
-            state.host.mail(peer).close_if_idle(id, delivery.object());
-            return state.refuse(peer, *delivery, error);
-        }
-    }
-    // Such a wait is no sign that the host is behind, and must not use up the session's credit.
     if let Source::Remote(_, receipt) = &mut delivery.source {
         state.set_aside(receipt);
     }
-    let mut mail = state.host.mail(peer);
-    if !mail.mailbox.has_yielded {
-        delivery.arrived = Time::NEVER;
+    state.host.tenant(peer).mailbox.backlog_for(&delivery).messages.push_back(delivery);
+    None
+}
+
+/// Whether a message may start now, or must be set aside. An error says that it never may, and what its caller
+/// has yet to be told.
+#[inline]
+fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Result<bool, Option<Error>> {
+    let mailbox = &state.host.tenant(peer).mailbox;
+    let is_held = |(sender, object)| {
+        [sender, Sender::Anyone].iter().any(|&it| mailbox.aside_lanes.contains(&(it, object)))
+    };
+    let follows_aside = !mailbox.aside.is_empty() && is_held(delivery.lane());
+    let idles = mailbox.idles;
+    let may_start = match &delivery.source {
+        Source::Remote(_, receipt) => match state.clear(receipt, now, idles) {
+            Verdict::Drop => return Err(None),
+            Verdict::Yield => {
+                state.host.tenant(peer).mailbox.has_yielded = true;
+                false
+            }
+            verdict => verdict == Verdict::Run,
+        },
+        Source::Local { .. } => true,
+    };
+    let gates = delivery.target.gates();
+    if gates.awaits_lease(now) {
+        mark("a message waited for a ledger's lease");
+        let mailbox = &mut state.host.tenant(peer).mailbox;
+        mailbox.awaits_lease = true;
+        // Its sender may have passed on an equal reference that needs no lease, to anybody.
+        if Rule::LeaseHoldsObject.holds() {
+            mailbox.aside_lanes.insert((Sender::Anyone, delivery.object().id()));
+        }
+        mailbox.aside_lanes.insert(delivery.lane());
+        state.host.sleepers.insert(peer);
+        return Ok(false);
+    } else if follows_aside || !may_start {
+        state.host.tenant(peer).mailbox.aside_lanes.insert(delivery.lane());
+        return Ok(false);
     }
-    mail.set_aside(id, delivery, &senders);
+    match gates.failure(now).filter(|_| Rule::GateAtDelivery.holds()) {
+        Some(error) => Err(Some(error)),
+        None => Ok(true),
+    }
 }

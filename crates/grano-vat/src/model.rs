@@ -3,7 +3,6 @@
 
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock, Weak};
@@ -20,18 +19,15 @@ use grano_wire::{
     Contact, Error, ExportId, GateName, Identity, Note, ObjectId, PublicKey, Result, SecretKey, Signature,
     Time, TraceContext,
 };
-use parking_lot::Mutex;
-use slab::Slab;
+use parking_lot::{Mutex, RwLock};
 
 use crate::env::Env;
-use crate::gate::{Excused, Gate, Gates};
+use crate::gate::{Gate, Gates};
 use crate::once_arc::OnceArc;
-use crate::slot::{Giver, Notice};
 use crate::tenure::Tenure;
 use crate::timers::Timers;
-use crate::turn_word::TurnLock;
 
-// References: see `cap` and `send`, and for membranes `membrane`, `guard`, `offer`, `restore` and `borrow`.
+// References: see `cap` and `send`, and for membranes `membrane`, `guard`, `offer` and `restore`.
 
 /// MessagePack bytes, and the references that they name by index.
 pub type Payload = grano_wire::Payload<Cap>;
@@ -62,26 +58,29 @@ pub(crate) struct Gated {
 pub(crate) enum Past {
     #[default]
     Unknown,
-    /// This object, of its own host's, handed it out with no gate or guard. That is usual, and takes no record.
-    Bare(ObjectId),
+    /// Its own host let it out with no gate or guard. This is nearly always so, and takes no record.
+    Bare,
     Recorded(Arc<Record>),
 }
 
+#[derive(PartialEq)]
 pub(crate) struct Record {
-    /// Of the gates, the past and the place.
+    /// Of all the rest.
     pub hash: u64,
+    /// The peer that let it out, or `None` for the object that a gate was made for.
+    pub by: Option<PublicKey>,
+    /// See [`Membrane::is_inside`].
+    pub is_inside: bool,
     pub gates: Gates,
     pub past: Past,
     pub place: Place,
-    /// Present if another node caused it.
-    pub charge: Option<grano_proto::Charge>,
 }
 
 /// Where a reference went out through a membrane.
 #[derive(PartialEq, Hash)]
 pub(crate) enum Place {
-    Here { peer: PublicKey, by: Option<ObjectId>, through: Gates, guard: Gates },
-    Elsewhere { giver: Caller, note: Note },
+    Here { through: Gates, guard: Gates },
+    Elsewhere(Note),
 }
 
 /// A reference with something that only its holder takes notice of.
@@ -104,10 +103,9 @@ pub(crate) enum Role {
 pub(crate) struct Membrane {
     pub peer: Arc<Peer>,
     pub gates: Gates,
-    /// The object that hands references out through them, or takes them in. A guard at rest has none.
-    pub object: Option<ObjectId>,
-    /// Present on the guard of a borrowed reference.
-    pub borrowing: Option<Arc<Borrowing>>,
+    /// The object behind them is part of what was shared, and not something that a holder brought in and may
+    /// reach in another way. Only there is a reference that comes back restored.
+    pub is_inside: bool,
 }
 
 /// One handle to a row of the import table.
@@ -126,8 +124,6 @@ pub struct Session {
     pub(crate) node: PublicKey,
     pub(crate) remote: PublicKey,
     pub(crate) failure: OnceLock<Error>,
-    /// A watcher has heard that one of its imports broke, so the others' rows are worth a look.
-    pub(crate) has_broken_import: AtomicBool,
     pub(crate) room: Event,
 }
 
@@ -200,13 +196,13 @@ pub trait Servant: Any + Send + Sync {
 
 pub(crate) struct Object {
     pub owner: OnceArc<Peer>,
-    /// The random identifier, and whether its owner has keepsakes for it.
+    /// The random identifier, and flags that change only under the vat's lock.
     pub word: AtomicU64,
     /// Its place in the cycle collector's books.
     pub standing: AtomicU32,
     /// The slot of one of its exports, plus one. It changes only under the vat's lock.
     pub export_slot: AtomicU32,
-    pub servant: TurnLock<Option<Box<dyn Servant>>>,
+    pub servant: RwLock<Option<Box<dyn Servant>>>,
 }
 
 #[derive(Default)]
@@ -228,10 +224,6 @@ pub(crate) struct Promise {
     pub awaits: Awaits,
     /// The call behind it returned a reference, whatever has become of that.
     pub has_returned: AtomicBool,
-    /// The [`moment`](crate::gate::moment) when what it stands for was decided. A copy has its original's.
-    pub decided_at: AtomicU64,
-    /// It could settle on a guarded reference. See `passing`.
-    pub may_become_guarded: AtomicBool,
     /// The highest that it has been told. See `follow`.
     pub label: AtomicU64,
     /// Its followers have yet to be told that the label has risen.
@@ -247,8 +239,8 @@ pub(crate) enum Awaits {
     /// Another promise, which is another peer's or across a membrane.
     Original,
     /// The same, for a reference that has been given and is on its way: an argument that may turn out to be
-    /// coming back through a membrane, and then perhaps borrowed, or a neighbour's gift.
-    Arrival(Option<Arc<Borrowing>>),
+    /// coming back through a membrane, or a neighbour's gift.
+    Arrival,
     /// A redemption, with the note that its giver says it will bring.
     Gift(Option<Box<(Identity, Note)>>),
     Offer(Box<Offer>),
@@ -267,8 +259,6 @@ pub(crate) struct Offer {
 pub(crate) struct Pending {
     pub parked: VecDeque<Message>,
     pub parked_bytes: usize,
-    /// How much of that may belong to calls that have been cancelled.
-    pub cancelled_bytes: usize,
     /// What all its messages cost so far. Piped ones are kept too, until the answer says whether they ran.
     pub sent_bytes: usize,
     pub charges: Vec<Charge>,
@@ -311,7 +301,7 @@ pub struct Responder(pub(crate) Recipient);
 pub(crate) enum Recipient {
     #[default]
     Nobody,
-    Future(Giver<Payload>),
+    Future(Arc<Mutex<Slot>>),
     Promise(Resolver),
     Remote(Arc<Session>, u64),
     Callback(Box<dyn FnOnce(Result<Payload>) + Send + Sync>),
@@ -330,21 +320,31 @@ pub(crate) enum Recipient {
 pub(crate) struct Exit {
     /// Those that the call came through.
     pub gates: Gates,
-    /// The object that was called, and its host.
-    pub object: ObjectId,
-    pub peer: Arc<Peer>,
-    /// Whether the caller is on this node, and which peer it is if not the host.
-    pub is_local: bool,
+    /// Their membranes, if any.
+    pub membrane: Membrane,
+    /// The caller, if that is on this node.
     pub caller: Option<Arc<Peer>>,
     pub call: u64,
     pub judgement: Option<Judgement>,
     pub responder: Responder,
 }
 
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Judgement {
     Final,
     /// The result was made while a ledger lacked its lease.
-    AwaitsLease(Excused),
+    AwaitsLease,
+}
+
+#[derive(Default)]
+pub(crate) struct Slot {
+    pub result: Option<Result<Payload>>,
+    pub waiter: Option<Waiter>,
+}
+
+pub(crate) enum Waiter {
+    Task(Waker),
+    Callback(Box<dyn FnOnce(Result<Payload>) + Send>),
 }
 
 /// A call that can be cancelled or given up, from [`turn::with_options`](crate::turn::with_options).
@@ -363,10 +363,8 @@ pub(crate) struct Controlled {
 }
 
 pub(crate) enum Stage {
-    /// It is in a queue of this process.
+    /// It is in a queue of this process, or on a promise.
     Queued,
-    /// It waits on a promise, at this cost, or did so last.
-    Parked(Weak<Promise>, usize),
     Sent(Arc<Session>, u64),
     Running,
 }
@@ -377,16 +375,12 @@ pub(crate) struct Message {
     pub responder: Responder,
     /// The peer whose method or task sent it, if that may matter.
     pub sender: Option<Arc<Peer>>,
-    /// The object whose call sent it.
-    pub from: Option<ObjectId>,
     pub trace: Option<Box<TraceContext>>,
-    /// See [`turn::is_for_share`](crate::turn::is_for_share).
-    pub is_for_share: bool,
     /// Its sender was told that it is queued, so a busy host is no reason to refuse it now.
     pub accepted: bool,
 }
 
-// Peers and their work: see `peer`, `queue`, `mailbox`, `schedule` and `cores`.
+// Peers and their work: see `peer`, `mailbox` and `schedule`.
 
 /// A tenant: an identity that hosts objects and holds references. It is freed once nothing refers to it.
 pub struct Peer {
@@ -433,17 +427,12 @@ pub(crate) struct Delivery {
     pub source: Source,
     pub is_urgent: bool,
     /// On [`Tables::awake`].
-    pub arrived: Time,
+    pub arrived: Duration,
 }
 
 pub(crate) enum Source {
     Remote(Arc<Session>, Receipt),
-    Local {
-        responder: Responder,
-        sender: Option<PeerId>,
-        trace: Option<Box<TraceContext>>,
-        is_for_share: bool,
-    },
+    Local { responder: Responder, sender: Option<PeerId>, trace: Option<Box<TraceContext>> },
 }
 
 /// Whose messages keep their order among themselves.
@@ -455,91 +444,42 @@ pub(crate) enum Sender {
     Anyone,
 }
 
-/// Steps of hand-offs have lines of their own, beside those for all work.
-pub(crate) const URGENT: usize = 0;
-pub(crate) const ALL: usize = 1;
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct QueueId(pub u32);
-
-/// What an object has only while it is not idle.
+/// The messages of an object that was busy when their turn came.
 #[derive(Default)]
-pub(crate) struct Queue {
-    /// `None` while no object has it.
-    pub peer: Option<PeerId>,
-    pub messages: VecDeque<Box<Delivery>>,
-    /// What those cost, and how much of that is in [`Mailbox::shares`].
+pub(crate) struct Backlog {
+    pub messages: VecDeque<Delivery>,
     pub bytes: usize,
-    pub share: usize,
-    /// How many of them are steps of hand-offs.
-    pub urgent: usize,
-    /// No more than this many, at the back, still count in their sessions' windows.
-    pub fresh: usize,
-    /// How many in a row have waited long.
-    pub late: usize,
-    /// How many the sweep has passed.
-    pub swept: usize,
-    pub aside: Option<Box<Aside>>,
-    /// A turn is starting, or an async `&mut self` method is running.
-    pub is_busy: bool,
-    /// Async `&self` methods that are running.
-    pub readers: u32,
-    pub pauses: u32,
+    /// It is in [`Mailbox::resumed`].
+    pub is_listed: bool,
     /// A pause is there to slow the senders down, so the delay is no reason to refuse them.
     pub was_paused: bool,
-    /// Its first message has found the object not free.
-    pub is_stuck: bool,
-    /// Whether it is in each of [`Mailbox::lines`], what follows it there, and when it last joined one.
-    pub is_listed: [bool; 2],
-    pub next: [QueueId; 2],
-    pub listed_at: Time,
-}
-
-/// Messages that wait for something other than their object, and the senders whom they hold up.
-#[derive(Default)]
-pub(crate) struct Aside {
-    pub messages: VecDeque<Box<Delivery>>,
-    pub senders: BTreeSet<Sender>,
-}
-
-/// All of a node's queues. The next object takes the one that was freed last, which is still in the cache.
-#[derive(Default)]
-pub(crate) struct Queues {
-    pub rows: Vec<Queue>,
-    pub free: Vec<QueueId>,
-    #[expect(clippy::vec_box, reason = "the boxes are what is kept")]
-    pub spare_boxes: Vec<Box<MaybeUninit<Delivery>>>,
-    /// The row that the sweep visited last.
-    pub swept: usize,
-}
-
-/// Queues that wait for a turn.
-#[derive(Default)]
-pub(crate) struct Line {
-    pub first: QueueId,
-    pub last: QueueId,
-    pub len: usize,
 }
 
 /// A peer's undelivered messages.
 #[derive(Default)]
 pub(crate) struct Mailbox {
-    pub lines: [Line; 2],
-    /// Messages in all its queues, and those that are set aside.
-    pub len: usize,
-    pub aside_len: usize,
-    /// What waits for the peer and not for an object, counting only so much for each queue.
-    pub shares: usize,
-    pub stuck: BTreeSet<QueueId>,
-    /// Queues that have messages set aside.
-    pub aside: BTreeSet<QueueId>,
-    /// Those are being moved back, and nothing starts meanwhile.
+    pub queue: VecDeque<Delivery>,
+    pub queue_bytes: usize,
+    /// How many in the queue are steps of hand-offs.
+    pub urgent: usize,
+    pub backlogs: BTreeMap<ObjectId, Backlog>,
+    /// Objects whose backlog may go on.
+    pub resumed: VecDeque<ObjectId>,
+    /// Alternates, so that neither backlogs nor the queue starve.
+    pub backlog_next: bool,
+    /// Messages that wait for something other than their object, and the lanes that they hold up.
+    pub aside: VecDeque<Delivery>,
+    pub aside_lanes: BTreeSet<(Sender, ObjectId)>,
+    /// Those are being moved to their backlogs, and nothing starts meanwhile.
     pub is_putting_back: bool,
     /// Some of those wait until the peer has nothing else to do, and how often that has ended such a wait.
     pub has_yielded: bool,
     pub idles: u32,
     /// Some of those wait for a ledger's lease.
     pub awaits_lease: bool,
+    /// How many async `&self` methods, and how many pauses, each object has.
+    pub readers: BTreeMap<ObjectId, usize>,
+    pub pauses: BTreeMap<ObjectId, usize>,
     /// The least time between deliveries, and when the next is due.
     pub throttle: Option<(Duration, Time)>,
     /// How many messages in a row have waited long.
@@ -547,8 +487,6 @@ pub(crate) struct Mailbox {
     pub delivered: u64,
     /// Somebody waits in [`Cap::ready`].
     pub wants_room: bool,
-    /// The node is stopping, so messages from other nodes are set aside.
-    pub holds_remote: bool,
 }
 
 /// The part of a peer that is behind the vat's lock.
@@ -563,28 +501,14 @@ pub(crate) struct Tenant {
     pub is_listed: [bool; 2],
     /// Takes its kinds of work in turn.
     pub rotation: u8,
-    /// It is in [`Cores::line`].
-    pub awaits_core: bool,
     /// Threads that are running its jobs, and how many of those jobs are turns.
     pub running: usize,
     pub starting: usize,
-    /// A slow job raises it, and each quick one lowers it.
-    pub slowness: u8,
+    pub was_slow: bool,
     /// Set when no more turns are cleared: what waits for the last ones to start.
     pub ending: Option<Vec<Box<dyn FnOnce() + Send>>>,
     /// The peer has been freed, and this goes once it has no work left.
     pub is_dropped: bool,
-}
-
-/// The threads that run peers' jobs.
-#[derive(Default)]
-pub(crate) struct Cores {
-    pub running: usize,
-    /// How many of those were last seen not to use their core.
-    pub blocked: usize,
-    /// Peers that wait for a core, and when the last of them got one.
-    pub line: VecDeque<PeerId>,
-    pub moved_at: Time,
 }
 
 // The node: see `vat` and `host`.
@@ -601,23 +525,11 @@ pub struct Vat {
     pub(crate) timers: Timers,
     /// The gates that other nodes know of, whoever made them.
     pub(crate) gate_names: Mutex<BTreeMap<GateName, Weak<Gate>>>,
-    pub(crate) stopping: Stopping,
     pub(crate) is_halted: AtomicBool,
     /// Only then is it worth asking the tables whether a method should wait. See `brake`.
     pub(crate) is_short_of_reply_room: AtomicBool,
     /// Its copies, besides this and the tables', count the promises that a shutdown has to wait for.
     pub(crate) unsent: Arc<()>,
-}
-
-/// See `stopping`.
-#[derive(Default)]
-pub(crate) struct Stopping {
-    /// How many [`Errand`](crate::Errand)s there are.
-    pub errands: AtomicUsize,
-    /// A peer's task that is woken is dropped, and not run.
-    pub cancels_tasks: AtomicBool,
-    /// The tasks that have waited, so that they can be woken for that.
-    pub waiting: Mutex<Slab<Waker>>,
 }
 
 pub(crate) type State = Endpoint<Tables>;
@@ -627,15 +539,15 @@ pub struct Tables {
     pub(crate) vat: Weak<Vat>,
     pub(crate) env: Arc<dyn Env>,
     pub(crate) secret: SecretKey,
-    /// In nanoseconds.
-    pub(crate) queue_delay: u64,
+    pub(crate) queue_delay: Duration,
     /// By [`PeerId`].
     pub(crate) tenants: Vec<Option<Box<Tenant>>>,
     /// Peers with work: those with steps of hand-offs, and all.
     pub(crate) runnable: [VecDeque<PeerId>; 2],
     /// When the peer at the front of each has had its share.
     pub(crate) visit_ends: [Option<Time>; 2],
-    pub(crate) queues: Queues,
+    /// The rings of empty mailboxes. The next message takes the last, which is still in the cache.
+    pub(crate) spare_queues: Vec<VecDeque<Delivery>>,
     pub(crate) effects: VecDeque<Effect>,
     /// Messages that were turned away on arrival.
     pub(crate) refused: VecDeque<(PeerId, Delivery, Error)>,
@@ -646,9 +558,9 @@ pub struct Tables {
     pub(crate) step: usize,
     pub(crate) slow_due: Option<Time>,
     pub(crate) did_chores_last: bool,
-    pub(crate) cores: Cores,
+    pub(crate) running: usize,
     /// How long the process has been awake, as of `last_seen`. Queues do not age while it stands still.
-    pub(crate) awake: Time,
+    pub(crate) awake: Duration,
     pub(crate) last_seen: Time,
     /// The leaderships that other nodes may hold gates of.
     pub(crate) lenders: Vec<Arc<Tenure>>,
@@ -658,8 +570,6 @@ pub struct Tables {
 
 /// Work that may run user code, and so waits until the lock is released.
 pub(crate) enum Effect {
-    /// A result is in its slot.
-    Tell(Notice<Payload>),
     Complete(Responder, Result<Payload>, Option<Vec<Declined<Tables>>>),
     Chore(Box<dyn FnOnce() + Send>),
 }
@@ -681,26 +591,4 @@ pub(crate) enum Command {
     Unpause(Arc<Object>),
     ForgetPeer(PeerId),
     Chore(Box<dyn FnOnce() + Send>),
-}
-
-/// One argument's borrowing, which all its copies share. See `borrow`.
-pub(crate) struct Borrowing {
-    pub peer: Arc<Peer>,
-    pub outcome: OnceLock<Outcome>,
-    pub changed: Event,
-}
-
-#[derive(PartialEq)]
-pub(crate) enum Outcome {
-    Kept,
-    Over,
-}
-
-/// Who sent a message from another node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Caller {
-    /// The node, as its connection proved.
-    pub node: PublicKey,
-    /// The peer, which has signed that the node speaks for it.
-    pub peer: PublicKey,
 }

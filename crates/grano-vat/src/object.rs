@@ -1,4 +1,4 @@
-//! Hosted objects: their host, their pauses, and their end.
+//! Hosted objects: their host, their flags, and their end.
 
 use std::any::Any;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -7,15 +7,23 @@ use std::sync::{Arc, Weak};
 
 use grano_proto::prefetch;
 use grano_wire::ObjectId;
+use parking_lot::RwLock;
 
 use crate::cycles::standing_of;
 use crate::flat::{self, contain_panic};
-use crate::model::{Cap, Command, Kind, Object, Peer, QueueId, Servant};
+use crate::model::{Cap, Command, Kind, Object, Peer, Servant};
 use crate::once_arc::OnceArc;
-use crate::turn_word::{TurnLock, TurnWord};
 
-/// The bit of an object's word which says that its owner has keepsakes for it.
-const KEEPSAKES: u64 = 1;
+/// A turn is starting, or an async `&mut self` method is running.
+pub(crate) const BUSY: u64 = 1;
+/// Async `&self` methods are running.
+pub(crate) const READ: u64 = 2;
+pub(crate) const PAUSED: u64 = 4;
+/// The mailbox has a backlog for it.
+pub(crate) const BACKLOGGED: u64 = 8;
+/// Its owner has keepsakes for it.
+const KEEPSAKES: u64 = 16;
+const FLAGS: u64 = 31;
 
 impl Object {
     pub fn new(servant: Box<dyn Servant>, owner: Option<&Arc<Peer>>) -> Arc<Object> {
@@ -23,10 +31,10 @@ impl Object {
         let random = owner.map_or_else(from_the_system, |peer| peer.vat.env.random());
         let object = Arc::new(Object {
             owner: OnceArc::default(),
-            word: AtomicU64::new(random & !KEEPSAKES),
+            word: AtomicU64::new(random & !FLAGS),
             standing: standing_of(&*servant),
             export_slot: 0.into(),
-            servant: TurnLock::new(Some(servant)),
+            servant: RwLock::new(Some(servant)),
         });
         if let Some(peer) = owner {
             object.adopt(peer);
@@ -36,18 +44,20 @@ impl Object {
 
     #[inline]
     pub fn id(&self) -> ObjectId {
-        ObjectId(self.word.load(Relaxed) & !KEEPSAKES)
+        ObjectId(self.word.load(Relaxed) & !FLAGS)
     }
 
-    /// It changes only under the vat's lock.
+    /// Whether it has any of `flags`.
     #[inline]
-    pub fn queue(&self) -> Option<QueueId> {
-        TurnWord::of(&self.servant).queue().map(QueueId)
+    pub fn has(&self, flags: u64) -> bool {
+        self.word.load(Relaxed) & flags != 0
     }
 
+    /// Only under the vat's lock.
     #[inline]
-    pub fn set_queue(&self, id: Option<QueueId>) {
-        TurnWord::of(&self.servant).set_queue(id.map(|id| id.0));
+    pub fn set(&self, flag: u64, on: bool) {
+        let word = self.word.load(Relaxed);
+        self.word.store(if on { word | flag } else { word & !flag }, Relaxed);
     }
 
     #[inline]
@@ -65,18 +75,15 @@ impl Object {
         self.owner.get().expect("just set")
     }
 
-    /// Where the servant is, as a hint for the cache. One that has a queue is there already, or must wait anyway.
+    /// Where the servant is, as a hint for the cache.
     #[inline]
     pub fn state_address(&self) -> Option<*const ()> {
-        if self.queue().is_some() {
-            return None;
-        }
         Some(std::ptr::from_ref(self.servant.try_read()?.as_deref()?).cast())
     }
 
     /// What is left to drop, in order, now that the servant has been taken out.
     pub fn remains(&self, servant: Option<Box<dyn Servant>>) -> Option<Box<dyn Send>> {
-        match self.owner().filter(|_| self.word.load(Relaxed) & KEEPSAKES != 0) {
+        match self.owner().filter(|_| self.has(KEEPSAKES)) {
             Some(peer) => Some(Box::new((servant, peer.keepsakes.lock().remove(&self.id())))),
             None => Some(servant?),
         }
@@ -120,7 +127,8 @@ impl Cap {
     pub fn keep_until_dropped(&self, keepsake: impl Any + Send) {
         if let Some((object, host)) = self.hosted() {
             host.keepsakes.lock().entry(object.id()).or_default().push(Box::new(keepsake));
-            object.word.fetch_or(KEEPSAKES, Relaxed);
+            let _state = host.vat.lock();
+            object.set(KEEPSAKES, true);
         }
     }
 
@@ -128,8 +136,8 @@ impl Cap {
     pub fn pause(&self) -> Option<Pause> {
         let (object, host) = self.hosted()?;
         let mut state = host.vat.lock();
-        let id = state.host.queues.open(object, host.id);
-        state.host.queues[id].pauses += 1;
+        *state.host.tenant(host.id).mailbox.pauses.entry(object.id()).or_default() += 1;
+        object.set(PAUSED, true);
         Some(Pause(object.clone()))
     }
 }
@@ -165,8 +173,7 @@ impl Pause {
     pub fn empty(&self) -> bool {
         let mut state = self.host().vat.lock();
         state.obey(&self.host().vat);
-        let queue = &state.host.queues[self.0.queue().expect("a paused object has one")];
-        let is_running = queue.is_busy || queue.readers > 0;
+        let is_running = self.0.has(BUSY | READ);
         drop(state);
         if !is_running {
             let servant = self.0.servant.write().take();

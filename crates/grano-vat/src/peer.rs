@@ -1,16 +1,20 @@
 //! A tenant of a node.
 
 use std::any::Any;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use async_task::{Runnable, Task};
 use grano_proto::absent;
 use grano_wire::{Contact, Error, PublicKey, Result, Time};
 
 use crate::gate::Gates;
 use crate::mailbox::Deliver;
 use crate::model::{Cap, Command, Kind, Object, Peer, Servant, Vat};
+use crate::turn::Context;
 use crate::vat::Links;
 use crate::wait::notify_all;
 
@@ -57,6 +61,36 @@ impl Peer {
     /// A new object hosted by this peer.
     pub fn host(self: &Arc<Self>, servant: Box<dyn Servant>) -> Cap {
         Cap(Kind::Object(Object::new(servant, Some(self))))
+    }
+
+    /// Runs `future` on the node's threads, as this peer. Dropping the task cancels it.
+    pub fn spawn<T: Send + 'static>(
+        self: &Arc<Self>,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        self.spawn_in(Context::Task(self.clone()), future)
+    }
+
+    pub(crate) fn spawn_in<T: Send + 'static>(
+        self: &Arc<Self>,
+        context: Context,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        let (runnable, task) = self.task(async move {
+            let mut future = pin!(future);
+            poll_fn(|cx| context.enter(|| future.as_mut().poll(cx))).await
+        });
+        runnable.schedule();
+        task
+    }
+
+    pub(crate) fn task<T: Send + 'static>(
+        self: &Arc<Self>,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> (Runnable, Task<T>) {
+        let peer = self.clone();
+        let schedule = move |runnable| peer.vat.command(Command::Task(Some(peer.id), runnable));
+        async_task::Builder::new().propagate_panic(true).spawn(|()| future, schedule)
     }
 
     /// Sets the one object that anybody may call, which is how tickets are opened. It must be local. A peer

@@ -4,13 +4,12 @@
 
 use std::sync::Arc;
 
-use grano_proto::Import;
 use grano_proto::{Change, Outward};
 use grano_wire::{Error, ErrorKind, ExportId, GateName, Note, ObjectId, PublicKey, Result};
 
 use crate::gate::{Gate, GateSpec};
 use crate::model::{Cap, Kind, Peer, Remote};
-use crate::turn::{Context, Late};
+use crate::turn::Context;
 
 fn remote(cap: &Cap) -> Result<&Remote> {
     match &cap.end().0 {
@@ -22,13 +21,6 @@ fn remote(cap: &Cap) -> Result<&Remote> {
 /// Runs `work` on this thread as if it were one of the peer's tasks.
 pub fn as_peer<R>(peer: &Arc<Peer>, work: impl FnOnce() -> R) -> R {
     Context::Task(peer.clone()).enter(work)
-}
-
-/// The same, as if it were the rest of a call to `object`, if there is one, that came through no gate.
-pub fn as_object<R>(peer: &Arc<Peer>, object: Option<ObjectId>, work: impl FnOnce() -> R) -> R {
-    let Some(object) = object else { return as_peer(peer, work) };
-    let (gates, tally) = Default::default();
-    Context::Late(Late { peer: peer.clone(), object, gates, tally }).enter(work)
 }
 
 /// The number by which this reference is known on the wire.
@@ -44,7 +36,8 @@ pub fn same_session(one: &Cap, other: &Cap) -> bool {
 /// A reference that claims export `id` in the session of `sibling`, which must outlive it. Dropping it releases nothing.
 pub fn forge(sibling: &Cap, id: u64) -> Cap {
     remote(sibling).map_or_else(Cap::broken, |sibling| {
-        let (session, object) = (sibling.session.clone(), Import::FORGED);
+        // No object has this number, so the handle matches no row.
+        let (session, object) = (sibling.session.clone(), ObjectId(1));
         Cap(Kind::Remote(triomphe::Arc::new(Remote { session, export: ExportId(id), object })))
     })
 }
@@ -71,7 +64,7 @@ pub fn take_gates_off(holder: &Arc<Peer>, cap: &Cap) -> Cap {
     holder.take_import(cap.end(), Some(Change::Back))
 }
 
-/// Tells the host of `cap` that it went out through another's gate, with a note.
+/// Tells the host of `cap` that it went out through another's gate, from inside the share.
 pub fn put_gate_on(holder: &Arc<Peer>, cap: &Cap, name: GateName) -> Cap {
     let (gates, note) =
         (vec![(name, Gate::new(GateSpec::default()))], Some(Note { guard: None, seal: [0; 16] }));

@@ -3,8 +3,7 @@
 //! Messages on a promise are *piped* to the host that owes the answer when that is possible, and otherwise
 //! parked here until it resolves. No third party ever forwards one.
 
-use std::collections::VecDeque;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::fence;
 use std::sync::{Arc, OnceLock};
 
@@ -15,8 +14,7 @@ use grano_wire::{Error, MAX_MESSAGE, Result};
 use parking_lot::Mutex;
 
 use crate::flat::{self, Section};
-use crate::gate;
-use crate::model::{Awaits, Cap, Charge, Command, Kind, Message, Pending, Promise, Resolver, Route, Stage};
+use crate::model::{Awaits, Cap, Charge, Command, Kind, Message, Pending, Promise, Resolver, Route};
 use crate::wait::{notify_all, until};
 
 const MAX_PARKED_BYTES: usize = 2 * MAX_MESSAGE;
@@ -27,10 +25,8 @@ impl Promise {
     pub fn new(awaits: Awaits) -> Arc<Promise> {
         Arc::new(Promise {
             resolution: OnceLock::new(),
-            may_become_guarded: matches!(awaits, Awaits::Answer | Awaits::Arrival(_)).into(),
             awaits,
             has_returned: false.into(),
-            decided_at: u64::MAX.into(),
             label: 0.into(),
             has_new_label: false.into(),
             changed: Event::new(),
@@ -77,7 +73,7 @@ impl Promise {
         }
     }
 
-    pub fn send(self: &Arc<Self>, mut message: Message) -> Result<()> {
+    pub fn send(self: &Arc<Self>, message: Message) -> Result<()> {
         self.take_offer();
         let _section = Section::locked();
         let mut pending = self.pending.lock();
@@ -88,52 +84,18 @@ impl Promise {
             return message.responder.refuse(error);
         }
         pending.parked_bytes += message.payload.cost();
-        self.note_parked(&message);
         if pending.follower.is_some() {
             pending.kept.get_or_insert_with(|| self.clone());
         }
         pending.has_one_way |= !message.responder.wants_reply();
-        message.accepted = true;
-        if pending.parked.is_empty() {
-            // Most promises never park a message, and so need no queue.
-            pending.hold_up_shutdown();
-            pending.pipe_one(self, message);
-        } else {
-            pending.parked.push_back(message);
-            pending.pipe(self);
-        }
+        pending.parked.push_back(Message { accepted: true, ..message });
+        pending.pipe();
         let is_wanted = pending.parked.len() == 1;
         drop(pending);
         if is_wanted {
             self.notify();
         }
         Ok(())
-    }
-
-    /// Lets a cancellation find a call that waits here.
-    #[inline]
-    fn note_parked(self: &Arc<Self>, message: &Message) {
-        if let Some(control) = message.responder.control() {
-            control.state.lock().stage = Stage::Parked(Arc::downgrade(self), message.payload.cost());
-        }
-    }
-
-    /// A call of this cost has been cancelled. Such calls are dropped together, before they take much room.
-    pub fn note_cancelled(self: &Arc<Self>, cost: usize) {
-        let (section, mut pending) = (Section::locked(), self.pending.lock());
-        pending.cancelled_bytes += cost;
-        if pending.cancelled_bytes < pending.parked_bytes / 8 {
-            return;
-        }
-        let is_cancelled =
-            |it: &Message| it.responder.control().is_some_and(|it| it.state.lock().is_cancelled);
-        let (cancelled, kept): (VecDeque<_>, _) = pending.parked.drain(..).partition(is_cancelled);
-        (pending.parked, pending.cancelled_bytes) = (kept, 0);
-        cancelled.iter().for_each(|message| pending.refund(message));
-        pending.pipe(self);
-        drop((pending, section));
-        cancelled.into_iter().for_each(|message| _ = message.responder.refuse(grano_proto::cancelled()));
-        self.notify();
     }
 
     /// What this promise stands for now that its call has failed.
@@ -149,7 +111,7 @@ impl Promise {
     }
 
     /// The call behind this promise has gone out, so messages can follow it.
-    pub fn set_route(self: &Arc<Self>, route: Route) {
+    pub fn set_route(&self, route: Route) {
         let _section = Section::locked();
         let mut pending = self.pending.lock();
         // A resolution under way has taken older messages out to send them.
@@ -158,7 +120,7 @@ impl Promise {
                 pending.shutdown = Arc::downgrade(&session.vat.unsent);
             }
             pending.route = Some(route);
-            pending.pipe(self);
+            pending.pipe();
         }
     }
 
@@ -171,7 +133,7 @@ impl Promise {
     }
 
     /// Takes back piped messages that the host declined. They are older than anything parked.
-    pub fn take_back(self: &Arc<Self>, declined: Vec<Message>) {
+    pub fn take_back(&self, declined: Vec<Message>) {
         let mut pending = self.pending.lock();
         if let Some(target) = self.resolution() {
             // Its caller gave up on it.
@@ -179,7 +141,6 @@ impl Promise {
             return declined.into_iter().for_each(|message| _ = target.dispatch(message));
         }
         pending.parked_bytes += declined.iter().map(|message| message.payload.cost()).sum::<usize>();
-        declined.iter().for_each(|message| self.note_parked(message));
         (pending.route, pending.has_piped) = (None, false);
         if Rule::ResendInOrder.holds() {
             declined.into_iter().rev().for_each(|message| pending.parked.push_front(message));
@@ -191,7 +152,6 @@ impl Promise {
     fn resolve(self: &Arc<Self>, mut target: Cap) {
         // Two promises resolved to each other at once could each miss the cycle, so those take turns.
         static JOINING: Mutex<()> = Mutex::new(());
-        self.decided_at.fetch_min(gate::moment(), Relaxed);
         let _done = loop {
             let joining = target.is_pending().then(|| JOINING.lock());
             let end = target.shortened();
@@ -251,64 +211,36 @@ impl Pending {
         Ok(())
     }
 
-    /// Undoes that for a message that is no longer parked.
-    fn refund(&mut self, message: &Message) {
-        let cost = message.payload.cost();
-        (self.parked_bytes, self.sent_bytes) =
-            (self.parked_bytes - cost, self.sent_bytes.saturating_sub(cost));
-        let is_its =
-            |charge: &Charge| message.sender.as_ref().is_some_and(|sender| Arc::ptr_eq(&charge.0, sender));
-        if let Some(place) = self.charges.iter().rposition(|charge| is_its(charge) && charge.1 >= cost) {
-            let Charge(sender, left) = &mut self.charges[place];
-            *left -= cost;
-            drop(Charge(sender.clone(), cost));
-            if *left == 0 {
-                self.charges.swap_remove(place);
-            }
-        }
-    }
-
     /// Sends parked messages ahead on the route, for as long as it takes them.
-    fn pipe(&mut self, promise: &Arc<Promise>) {
-        self.hold_up_shutdown();
-        while let Some(message) = self.parked.pop_front()
-            && self.pipe_one(promise, message)
-        {}
-    }
-
-    #[inline]
-    fn hold_up_shutdown(&mut self) {
+    fn pipe(&mut self) {
         if self.has_one_way && self.unsent.is_none() {
             self.unsent = self.shutdown.upgrade();
         }
-    }
-
-    /// Sends the oldest message ahead on the route, or parks it in front. Returns whether it went.
-    fn pipe_one(&mut self, promise: &Arc<Promise>, mut message: Message) -> bool {
-        let cost = message.payload.cost();
-        let sent = match self.route.as_ref().filter(|route| route.takes_arguments(&mut message, promise)) {
-            None => Err((message, ())),
-            Some(Route::Question(_, _, Some(guard))) if !guard.is_clear() => Err((message, ())),
-            Some(Route::Question(session, question, guard)) => {
-                if let Some(guard) = guard {
-                    message = guard.carry_out(message, None);
+        let Pending { parked, parked_bytes, has_piped, route: Some(route), .. } = self else { return };
+        while let Some(message) = parked.pop_front() {
+            let cost = message.payload.cost();
+            let sent = match route {
+                Route::Question(_, _, Some(guard)) if !guard.is_clear() => Err((message, ())),
+                Route::Question(session, question, guard) => {
+                    let message = match guard {
+                        Some(guard) => guard.carry_out(message, None),
+                        None => message,
+                    };
+                    let pipe = |message| session.vat.lock().pipe(session.id, *question, message);
+                    session.ask(message, |message| pipe(message).map_err(|message| (message, ())))
                 }
-                let pipe = |message| session.vat.lock().pipe(session.id, *question, message);
-                session.ask(message, |message| pipe(message).map_err(|message| (message, ())))
+                // What stays parked is bounded, and slows its sender.
+                Route::Object(via) if !via.has_room() => Err((message, ())),
+                Route::Object(via) => {
+                    let _ = via.dispatch(message);
+                    Ok(())
+                }
+            };
+            if let Err((unsent, ())) = sent {
+                return parked.push_front(unsent);
             }
-            // What stays parked is bounded, and slows its sender.
-            Some(Route::Object(via)) if !via.has_room() => Err((message, ())),
-            Some(Route::Object(via)) => {
-                let _ = via.dispatch(message);
-                Ok(())
-            }
-        };
-        if let Err((unsent, ())) = sent {
-            self.parked.push_front(unsent);
-            return false;
+            (*parked_bytes, *has_piped) = (*parked_bytes - cost, true);
         }
-        (self.parked_bytes, self.has_piped) = (self.parked_bytes - cost, true);
-        true
     }
 }
 
@@ -322,7 +254,8 @@ impl Drop for Promise {
 
 impl Cap {
     fn has_room(&self) -> bool {
-        self.hosted().is_some_and(|(object, host)| host.vat.lock().host.mail(host.id).has_room(object))
+        self.hosted()
+            .is_some_and(|(object, host)| host.vat.lock().host.tenant(host.id).mailbox.has_room(object.id()))
     }
 }
 

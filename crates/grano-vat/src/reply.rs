@@ -1,8 +1,9 @@
 //! The two ends of a call's result.
 
-use std::mem::ManuallyDrop;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, Release};
+use std::task::{Context, Poll};
 
 use grano_proto::Declined;
 use grano_wire::{Error, Result};
@@ -11,14 +12,10 @@ use parking_lot::Mutex;
 use crate::flat;
 use crate::gate::Gates;
 use crate::model::{
-    Cap, Control, Membrane, Message, Payload, Promise, Recipient, Resolver, Responder, Route, Session, Stage,
-    Tables,
+    Cap, Control, Membrane, Message, Payload, Promise, Recipient, Resolver, Responder, Route, Slot, Stage,
+    Tables, Waiter,
 };
-use crate::slot::{self, Notice, unanswered};
 use crate::turn;
-
-/// The result of a call that is already on its way. Dropping this discards only the result.
-pub type Reply = slot::Reply<Payload>;
 
 impl Responder {
     /// For a one-way message.
@@ -36,8 +33,8 @@ impl Responder {
     /// A responder, and the future that it completes.
     #[inline]
     pub fn pair() -> (Responder, Reply) {
-        let (giver, reply) = slot::pair();
-        (Responder(Recipient::Future(giver)), reply)
+        let slot = Arc::new(Mutex::new(Slot::default()));
+        (Responder(Recipient::Future(slot.clone())), Reply(slot))
     }
 
     /// False for a one-way message, whose result need not be encoded.
@@ -47,26 +44,8 @@ impl Responder {
     }
 
     /// Answers the call.
-    pub fn reply(self, result: Result<Payload>) {
-        if turn::is_holding_output() || result.as_ref().is_ok_and(|payload| !payload.caps.is_empty()) {
-            return self.reply_in_full(result);
-        }
-        // With no references in the result, these layers have nothing to do to it.
-        let mut recipient = self.into_recipient();
-        loop {
-            recipient = match recipient {
-                Recipient::Outside(exit) if exit.judgement.is_none() && exit.is_open() => {
-                    exit.responder.into_recipient()
-                }
-                Recipient::Peer(peer) => peer.1.into_recipient(),
-                Recipient::Remote(session, question) => return session.answer(question, result),
-                other => return other.give(result),
-            };
-        }
-    }
-
-    #[inline(never)]
-    fn reply_in_full(mut self, mut result: Result<Payload>) {
+    #[inline]
+    pub fn reply(mut self, mut result: Result<Payload>) {
         if let Recipient::Outside(exit) = &mut self.0 {
             exit.judge(&mut result);
         }
@@ -76,13 +55,13 @@ impl Responder {
 
     /// For a result that whoever is running did not make.
     #[inline]
-    pub(crate) fn pass_on(self, mut result: Result<Payload>) {
+    pub(crate) fn pass_on(mut self, mut result: Result<Payload>) {
         if self.wants_reply() && turn::is_holding_output() {
             return turn::hold(turn::Held::Reply(self, result));
         } else if !matches!(self.0, Recipient::Outside(_)) {
             result.iter_mut().flat_map(|payload| &mut payload.caps).for_each(Cap::wait_for_stalled);
         }
-        self.into_recipient().give(result);
+        std::mem::take(&mut self.0).give(result);
     }
 
     /// A responder whose result, once it has crossed any membrane, goes to `relay` together with this one.
@@ -114,7 +93,6 @@ impl Responder {
     }
 
     /// Answers with `error` and returns it, for a message that could not be queued.
-    #[cold]
     pub(crate) fn refuse(self, error: Error) -> Result<()> {
         if self.wants_reply() {
             let error = error.clone();
@@ -130,7 +108,6 @@ impl Responder {
             Recipient::Controlled(control) => control.promise.as_ref(),
             Recipient::Peer(peer) => peer.1.promise(),
             Recipient::Serving(serving) => serving.1.promise(),
-            Recipient::Outside(exit) if !exit.gates.is_revocable() => exit.responder.promise(),
             Recipient::Inside(inside) if !matches!(inside.1.0, Recipient::Inside(_)) => inside.1.promise(),
             _ => None,
         }
@@ -142,7 +119,6 @@ impl Responder {
         match &self.0 {
             Recipient::Inside(inside) => Some(&inside.0),
             Recipient::Peer(peer) => peer.1.guard(),
-            Recipient::Outside(exit) if !exit.gates.is_revocable() => exit.responder.guard(),
             _ => None,
         }
     }
@@ -187,9 +163,7 @@ impl Responder {
                     .for_each(|control| control.state.lock().stage = Stage::Queued);
                 let (payload, trace, sender) =
                     (message.payload, message.options.trace.map(Box::new), sender.clone());
-                let (from, is_for_share) = (message.from, message.options.is_for_share);
-                let message =
-                    Message { payload, responder, sender, from, trace, is_for_share, accepted: true };
+                let message = Message { payload, responder, sender, trace, accepted: true };
                 piped[parent.map_or(0, |index| index + 1)].push(message);
             }
             self.take_back(piped.pop().expect("the first list is this call's"));
@@ -205,14 +179,6 @@ impl Responder {
     }
 }
 
-impl Responder {
-    /// Takes it apart, with nothing left to drop.
-    #[inline(always)]
-    pub(crate) fn into_recipient(self) -> Recipient {
-        std::mem::take(&mut ManuallyDrop::new(self).0)
-    }
-}
-
 impl From<Resolver> for Responder {
     /// Resolves the promise to the result, which must be exactly one reference.
     fn from(resolver: Resolver) -> Responder {
@@ -220,29 +186,39 @@ impl From<Resolver> for Responder {
     }
 }
 
-impl Session {
-    #[inline(always)]
-    fn answer(&self, question: u64, result: Result<Payload>) {
-        let mut state = self.vat.lock();
-        state.answer(self.id, question, result);
-        if state.accounts.is_short_of_reply_room() {
-            self.vat.is_short_of_reply_room.store(true, Relaxed);
-        }
-    }
-}
-
 impl Recipient {
+    #[inline]
     fn give(self, mut result: Result<Payload>) {
         match self {
             Recipient::Nobody => {}
-            Recipient::Future(giver) => giver.give(result).into_iter().for_each(Notice::run),
+            Recipient::Future(slot) => {
+                let mut slot = slot.lock();
+                match slot.waiter.take() {
+                    Some(Waiter::Callback(on_reply)) => {
+                        drop(slot);
+                        on_reply(result);
+                    }
+                    Some(Waiter::Task(waker)) => {
+                        slot.result = Some(result);
+                        drop(slot);
+                        waker.wake();
+                    }
+                    None => slot.result = Some(result),
+                }
+            }
             Recipient::Promise(resolver) => {
                 let target = result.and_then(Payload::into_cap);
                 resolver.promise().has_returned.store(target.is_ok(), Release);
                 let target = target.unwrap_or_else(|error| resolver.promise().after_failure(error));
                 resolver.resolve(target);
             }
-            Recipient::Remote(session, question) => session.answer(question, result),
+            Recipient::Remote(session, question) => {
+                let mut state = session.vat.lock();
+                state.answer(session.id, question, result);
+                if state.accounts.is_short_of_reply_room() {
+                    session.vat.is_short_of_reply_room.store(true, Relaxed);
+                }
+            }
             Recipient::Callback(on_reply) => on_reply(result),
             Recipient::Controlled(control) => control.finish(result),
             Recipient::Peer(peer) => {
@@ -262,13 +238,49 @@ impl Recipient {
 impl Drop for Responder {
     #[inline]
     fn drop(&mut self) {
-        #[cold]
-        fn abandon(recipient: Recipient) {
-            let why = unanswered();
-            flat::run(move || recipient.give(Err(why)));
-        }
         if self.wants_reply() {
-            abandon(std::mem::take(&mut self.0));
+            let is_panic = std::thread::panicking();
+            let why = if is_panic { "the method panicked" } else { "the method ended without a reply" };
+            let recipient = std::mem::take(&mut self.0);
+            flat::run(move || recipient.give(Err(Error::failed(why))));
+        }
+    }
+}
+
+/// The result of a call that is already on its way. Dropping this discards only the result.
+pub struct Reply(Arc<Mutex<Slot>>);
+
+impl Reply {
+    /// Gives the result to `callback`, here if it has come, and otherwise on the thread that brings it. A panic
+    /// in the callback harms nothing else.
+    #[inline]
+    pub fn on_reply(self, callback: impl FnOnce(Result<Payload>) + Send + 'static) {
+        let callback = |result| flat::contain_panic(|| callback(result));
+        let mut slot = self.0.lock();
+        let Some(result) = slot.result.take() else {
+            let earlier = slot.waiter.replace(Waiter::Callback(Box::new(callback)));
+            return drop((slot, earlier));
+        };
+        drop(slot);
+        callback(result);
+    }
+}
+
+impl Future for Reply {
+    type Output = Result<Payload>;
+
+    #[inline]
+    fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
+        let mut slot = self.0.lock();
+        match slot.result.take() {
+            Some(result) => Poll::Ready(result),
+            None => {
+                match &mut slot.waiter {
+                    Some(Waiter::Task(waker)) => waker.clone_from(cx.waker()),
+                    other => *other = Some(Waiter::Task(cx.waker().clone())),
+                }
+                Poll::Pending
+            }
         }
     }
 }

@@ -6,9 +6,9 @@ use grano_proto::{Change, Resource, absent, cancelled};
 use grano_wire::{CallOptions, Error, ErrorKind, Result};
 
 use crate::flat;
-use crate::gate::Gate;
+use crate::gate::{Gate, Gates};
 use crate::model::{
-    Cap, Delivery, Kind, Message, Payload, Peer, Recipient, Remote, Responder, Route, Session, Source, Stage,
+    Awaits, Cap, Delivery, Kind, Message, Payload, Peer, Recipient, Responder, Route, Session, Source, Stage,
     Tables,
 };
 use crate::reply::Reply;
@@ -32,7 +32,6 @@ impl Cap {
     /// Sends a call whose result is a reference, which can be used at once.
     pub fn call_for_cap(&self, payload: Payload) -> Cap {
         let (promise, resolver) = Cap::promise();
-        promise.set_may_become_guarded(!matches!(self.shortest().0, Kind::Remote(_)));
         self.deliver(payload, resolver.into());
         promise
     }
@@ -56,42 +55,17 @@ impl Cap {
         let _ = self.post(payload, responder);
     }
 
+    #[inline]
     fn post(&self, payload: Payload, responder: Responder) -> Result<()> {
         if let Err(error) = payload.check_size() {
-            return responder.refuse(error);
-        }
-        // Most messages have no reference to judge, no guard to pass, and nothing to record once they have left.
-        let target = self.shortest();
-        if let Kind::Remote(remote) = &target.0
-            && payload.caps.is_empty()
-            && matches!(responder.0, Recipient::Nobody | Recipient::Future(_))
-            && let Some(options) = turn::plain_message()
-        {
-            let caller = responder.wants_reply().then_some(responder);
-            let message =
-                Outgoing { payload, caller, pipelined: false, accepted: false, options, from: None };
-            return match remote.send(target, message) {
-                Ok(_) => Ok(()),
-                Err((message, error)) => {
-                    message.caller.unwrap_or_default().refuse(remote.session.blame(error))
-                }
-            };
-        }
-        self.post_in_full(payload, responder)
-    }
-
-    #[inline(never)]
-    fn post_in_full(&self, payload: Payload, responder: Responder) -> Result<()> {
-        if let Some(error) = self.overdue() {
             return responder.refuse(error);
         }
         let may_stay_here = !matches!(self.end().0, Kind::Remote(_));
         let message = turn::new_message(payload, responder, may_stay_here);
         if !turn::is_holding_output() {
             return self.dispatch_new(message);
-        } else if !message.responder.wants_reply() {
-            self.failure().map_or(Ok(()), |error| Err(error.for_unsent()))?;
-            self.check_arguments(&message.payload.caps)?;
+        } else if let Some(error) = self.failure().filter(|_| !message.responder.wants_reply()) {
+            return Err(error.for_unsent());
         }
         turn::hold(turn::Held::Message(self.clone(), message));
         Ok(())
@@ -106,16 +80,15 @@ impl Cap {
 
     /// A failure goes to the message's responder as well as being returned.
     #[inline]
-    pub(crate) fn dispatch(&self, mut message: Message) -> Result<()> {
+    pub(crate) fn dispatch(&self, message: Message) -> Result<()> {
         let target = self.shortest();
-        if let Err(error) = target.pass_arguments(&mut message) {
-            return message.responder.refuse(error);
-        }
         match &target.0 {
             Kind::Object(_) | Kind::Gated(_) => post_local(target, message),
             Kind::Remote(remote) => {
-                let sent = remote.session.ask(message, |message| remote.send(target, message));
-                sent.or_else(|(message, error)| message.responder.refuse(remote.session.blame(error)))
+                let send = |message| remote.session.vat.lock().send(remote.import(), target, message);
+                remote.session.ask(message, send).or_else(|(message, error)| {
+                    message.responder.refuse(remote.session.failure.get().cloned().unwrap_or(error))
+                })
             }
             Kind::Promise(promise) => promise.send(message),
             Kind::Wrapped(_) => match target.unwrap() {
@@ -130,21 +103,7 @@ impl Cap {
 
 type Outgoing = grano_proto::Message<Tables>;
 
-impl Remote {
-    /// `handle` is the reference that this is.
-    #[inline(always)]
-    fn send(&self, handle: &Cap, message: Outgoing) -> Result<u64, (Outgoing, Error)> {
-        self.session.vat.lock().send(self.import(), handle, message)
-    }
-}
-
 impl Session {
-    /// Why a message could not be sent. Once the session has broken, that is the reason.
-    #[cold]
-    fn blame(&self, error: Error) -> Error {
-        self.failure.get().cloned().unwrap_or(error)
-    }
-
     /// Gives a message to the endpoint through `send`, which returns its number or gives it back.
     #[inline]
     pub(crate) fn ask<E>(
@@ -152,7 +111,7 @@ impl Session {
         message: Message,
         send: impl FnOnce(Outgoing) -> Result<u64, (Outgoing, E)>,
     ) -> Result<(), (Message, E)> {
-        let Message { payload, responder, sender, from, trace, is_for_share, accepted } = message;
+        let Message { payload, responder, sender, trace, accepted } = message;
         let (control, promise) = (responder.control().cloned(), responder.promise().cloned());
         let guard = promise.as_ref().and_then(|_| responder.guard()).cloned().map(Box::new);
         // Held throughout, so that a cancellation finds the call either still here or already sent.
@@ -166,9 +125,9 @@ impl Session {
         let env = &self.vat.env;
         let deadline = control.as_ref().and_then(|control| control.deadline);
         let deadline = deadline.map(|deadline| env.now() + deadline.saturating_duration_since(env.instant()));
-        let options = CallOptions { deadline, trace: trace.as_deref().copied(), is_for_share };
+        let options = CallOptions { deadline, trace: trace.as_deref().copied() };
         let (caller, pipelined) = (responder.wants_reply().then_some(responder), promise.is_some());
-        match send(Outgoing { payload, caller, pipelined, accepted, options, from }) {
+        match send(Outgoing { payload, caller, pipelined, accepted, options }) {
             Ok(number) => {
                 if let Some(mut controlled) = controlled {
                     controlled.stage = Stage::Sent(self.clone(), number);
@@ -180,15 +139,7 @@ impl Session {
                 Ok(())
             }
             Err((Outgoing { payload, caller, .. }, why)) => Err((
-                Message {
-                    payload,
-                    responder: caller.unwrap_or_default(),
-                    sender,
-                    from,
-                    trace,
-                    is_for_share,
-                    accepted,
-                },
+                Message { payload, responder: caller.unwrap_or_default(), sender, trace, accepted },
                 why,
             )),
         }
@@ -197,19 +148,16 @@ impl Session {
 
 /// Queues a message from this node for a local object.
 fn post_local(target: &Cap, message: Message) -> Result<()> {
-    let Message { mut payload, mut responder, sender, trace, is_for_share, accepted, .. } = message;
+    let Message { mut payload, mut responder, sender, trace, accepted } = message;
     let object = target.object().expect("the target is local");
     let Some(host) = sender.as_ref().map(|sender| object.adopt(sender)).or_else(|| object.owner()) else {
         let why = "the object has no host yet: make it with `peer.host`, or pass it in a message first";
         return responder.refuse(Error::new(ErrorKind::Invalid, why));
     };
-    if !payload.caps.is_empty() {
-        // Nothing is handed over for a message that is bound to fail.
-        if let Some(error) = host.failure_through(target.gates()) {
-            return responder.refuse(error);
-        }
-        host.take_over(&mut payload, sender.as_ref());
+    if let Some(error) = host.failure_through(target.gates()) {
+        return responder.refuse(error);
     }
+    host.take_over(&mut payload, sender.as_ref());
     target.prefetch_servant();
     let id = sender.as_ref().map(|sender| sender.id);
     let is_neighbour = sender.as_ref().is_none_or(|sender| !Arc::ptr_eq(sender, host));
@@ -223,12 +171,7 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
         payload.caps.iter().any(Cap::is_gift),
     );
     let mut state = host.vat.lock();
-    // The clock was read when the sender's job began, which is exact enough for the age of a queue.
-    let arrived =
-        if id.is_some() && state.host.cores.running > 0 { state.host.awake } else { state.host.refresh() };
-    let admitted = if let Some(error) = target.gates().visible_failure(state.host.last_seen) {
-        Err(error)
-    } else if host.is_removed() {
+    let admitted = if host.is_removed() {
         Err(absent())
     } else {
         state
@@ -241,7 +184,8 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
         return responder.refuse(error);
     }
     state.accounts.add(host.id, Resource::InboxBytes, payload.cost());
-    let source = Source::Local { responder, sender: id, trace, is_for_share };
+    let source = Source::Local { responder, sender: id, trace };
+    let arrived = state.host.refresh();
     state.host.post(host.id, Delivery { target: target.clone(), payload, source, is_urgent, arrived });
     Ok(())
 }
@@ -265,7 +209,7 @@ impl Peer {
                 Kind::Remote(_) => Some(self.take_import(end, None)),
                 Kind::Promise(promise) if let Some(offer) = promise.offer() => Some(offer.hand_to(self)),
                 Kind::Promise(_) if sender.is_none_or(|sender| !Arc::ptr_eq(sender, self)) => {
-                    Some(self.take_over_promise(end, sender))
+                    Some(self.take_over_promise(end))
                 }
                 _ => {
                     end.object().map(|object| object.adopt(sender.unwrap_or(self)));
@@ -301,21 +245,20 @@ impl Peer {
     }
 
     /// A promise may settle on an import of its sender's, which is then handed off like any other.
-    fn take_over_promise(self: &Arc<Self>, theirs: &Cap, sender: Option<&Arc<Peer>>) -> Cap {
+    fn take_over_promise(self: &Arc<Self>, theirs: &Cap) -> Cap {
         let holder = self.clone();
-        let copy = self.copy_promise(
+        let is_arriving = matches!(&theirs.0, Kind::Promise(promise) if promise.is_arriving());
+        self.copy_promise(
             theirs,
-            theirs.awaits_of_copy(),
+            if is_arriving { Awaits::Arrival } else { Awaits::Original },
             |promise| promise.offer().is_some(),
+            Gates::NONE,
             move |settled| {
                 let mut settled = Payload::of_cap(settled);
                 holder.take_over(&mut settled, None);
                 settled.caps.remove(0)
             },
-        );
-        // Code that runs as no peer may have given this peer a reference that it guards.
-        copy.set_may_become_guarded(sender.is_none() && theirs.may_become_guarded());
-        copy
+        )
     }
 }
 

@@ -3,6 +3,7 @@
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use async_task::Task;
 use crossbeam_queue::SegQueue;
@@ -21,21 +22,7 @@ use crate::wait::notify_all;
 pub struct Links<'a> {
     state: MutexGuard<'a, State>,
     /// Ends after the lock is released, and runs the user code that was put off meanwhile.
-    section: Section,
-}
-
-impl Links<'_> {
-    /// Lets go of the lock for as long as `work` runs.
-    #[inline(always)]
-    pub(crate) fn unlocked<R>(&mut self, work: impl FnOnce() -> R) -> R {
-        let result = MutexGuard::unlocked(
-            &mut self.state,
-            #[inline(always)]
-            || self.section.outside(work),
-        );
-        effort::next_step();
-        result
-    }
+    _section: Section,
 }
 
 impl Deref for Links<'_> {
@@ -61,11 +48,11 @@ impl Vat {
             vat: vat.clone(),
             env: env.clone(),
             secret,
-            queue_delay: (Time(0) + config.quotas.queue_delay).0,
+            queue_delay: config.quotas.queue_delay,
             tenants: Vec::new(),
             runnable: Default::default(),
             visit_ends: [None; 2],
-            queues: Default::default(),
+            spare_queues: Vec::new(),
             effects: Default::default(),
             refused: Default::default(),
             sleepers: Default::default(),
@@ -73,8 +60,8 @@ impl Vat {
             step: 0,
             slow_due: None,
             did_chores_last: false,
-            cores: Default::default(),
-            awake: Time(0),
+            running: 0,
+            awake: Duration::ZERO,
             last_seen: env.now(),
             lenders: Vec::new(),
             is_closed: false,
@@ -90,7 +77,6 @@ impl Vat {
             ticked: Event::new(),
             timers: Default::default(),
             gate_names: Mutex::default(),
-            stopping: Default::default(),
             is_halted: false.into(),
             is_short_of_reply_room: false.into(),
             unsent: unsent.clone(),
@@ -121,7 +107,7 @@ impl Vat {
     #[inline]
     pub(crate) fn lock(&self) -> Links<'_> {
         effort::next_step();
-        Links { section: Section::locked(), state: self.state.lock() }
+        Links { _section: Section::locked(), state: self.state.lock() }
     }
 
     /// Takes the lock, for a transport.
@@ -232,7 +218,6 @@ impl Vat {
         state.host.wake_sleepers(true);
         self.is_short_of_reply_room.store(state.accounts.is_short_of_reply_room(), Relaxed);
         drop(state);
-        self.sweep();
         self.collect_cycles();
         self.timers.tick(self.now());
         notify_all(&self.ticked);
@@ -311,7 +296,6 @@ impl Vat {
         }
         self.is_halted.store(true, SeqCst);
         self.timers.halt();
-        self.stopping.cancel_tasks();
         self.discard_commands();
     }
 }

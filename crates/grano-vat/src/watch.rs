@@ -3,7 +3,6 @@
 use std::future::pending;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Release;
 
 use event_listener::EventListener;
 use grano_wire::{Error, Time};
@@ -26,11 +25,7 @@ impl Watch {
             Ok((end, None)) => Watch::of_end(end),
             Ok((end, Some(guard))) => {
                 let own = if cap.is_pending() { Watch::Promised(cap.clone()) } else { Watch::of_end(end) };
-                let own = match guard.borrowing.clone() {
-                    Some(borrowing) => Box::pin(either(borrowing.when_over(), own.boxed())),
-                    None => own.boxed(),
-                };
-                Watch::Waiting(Box::pin(either(guard.into_owned().when_ended(cap), own)))
+                Watch::Waiting(Box::pin(either(guard.into_owned().when_ended(cap), own.boxed())))
             }
             Err(error) => Watch::Broken(error),
         }
@@ -66,18 +61,15 @@ impl Watch {
 
 fn remote_failure(remote: &Remote) -> impl Future<Output = Error> + Send + use<> {
     let (vat, (watcher, outcome)) = (remote.session.vat.clone(), Responder::pair());
-    let (import, session) = (remote.import(), Arc::downgrade(&remote.session));
-    let watch = vat.lock().watch(import, watcher);
+    let watch = vat.lock().watch(remote.import(), watcher);
     let watch =
         watch.map(|watch| scopeguard::guard(watch, move |watch| vat.command(Command::Unwatch(watch))));
     async move {
         let _watch = watch;
-        let Err(error) = outcome.await else { return pending().await };
-        if let Some(session) = session.upgrade().filter(|session| session.failure.get().is_none()) {
-            session.vat.lock().note_import_failure(import, error.clone());
-            session.has_broken_import.store(true, Release);
+        match outcome.await {
+            Err(error) => error,
+            Ok(_) => pending().await,
         }
-        error
     }
 }
 
@@ -133,7 +125,7 @@ impl Cap {
             }
             match (&cap.0, cap.hosted()) {
                 (Kind::Promise(promise), _) if promise.is_congested() => {
-                    promise.until(|| promise.resolution().is_some() || !promise.is_congested()).await;
+                    promise.until(|| promise.resolution().is_some()).await;
                 }
                 (Kind::Remote(remote), _) => {
                     let has_room = || remote.session.vat.lock().has_room(remote.import());
@@ -142,10 +134,9 @@ impl Cap {
                 (_, Some((object, host))) => {
                     let has_room = || {
                         let mut state = host.vat.lock();
-                        let mail = state.host.mail(host.id);
-                        let has_room = mail.has_room(object);
-                        mail.mailbox.wants_room |= !has_room;
-                        has_room
+                        let mailbox = &mut state.host.tenant(host.id).mailbox;
+                        mailbox.wants_room |= !mailbox.has_room(object.id());
+                        mailbox.has_room(object.id())
                     };
                     return until(&host.room, has_room).await;
                 }

@@ -9,7 +9,7 @@ use serde_bytes::ByteArray;
 use crate::codec::Bytes;
 use crate::error::{Error, ErrorKind};
 use crate::gate::{Crossing, GateId, Note};
-use crate::keys::{Beacon, PublicKey};
+use crate::keys::PublicKey;
 use crate::time::Time;
 
 /// The most bytes in an explanation. Longer text is cut.
@@ -83,14 +83,6 @@ pub enum Frame<'a> {
     Unhold { hold: u64 },
     /// For one more tick, half a window of a session's messages has waited for its host.
     Full { session: Pair },
-    /// Proposes to end the link. The sender had taken in the batches up to this one. Ordered.
-    Idle { through: u64 },
-    /// Turns that down, as any other frame in a later batch does.
-    Stay,
-    /// This is the link's first batch, whatever its number.
-    Start,
-    /// The sender's newest beacon, to pass on with certificates for its objects.
-    Beacon { beacon: Beacon },
 }
 
 impl Frame<'_> {
@@ -111,9 +103,6 @@ impl Frame<'_> {
                 | Open { .. }
                 | Close { .. }
                 | Full { .. }
-                | Stay
-                | Start
-                | Beacon { .. }
         )
     }
 }
@@ -214,8 +203,6 @@ pub struct CallOptions {
     /// The call must not start after this. On the wire it is on the sender's clock.
     pub deadline: Option<Time>,
     pub trace: Option<TraceContext>,
-    /// It is made for a call that came through a share, whose revocation could not end a ticket minted for this one.
-    pub is_for_share: bool,
 }
 
 /// A payload on the wire.
@@ -261,8 +248,6 @@ pub enum Descriptor<'a> {
         host: PublicKey,
         /// The note that the giver expects it to come with.
         note: Option<Note>,
-        /// The latest of that node's that the giver has.
-        beacon: Option<Beacon>,
     },
     /// A promise, counted as an export until its Resolve.
     SenderPromise {

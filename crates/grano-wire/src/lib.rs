@@ -16,14 +16,12 @@ mod key_table;
 mod keys;
 mod payload;
 pub mod prefetch;
-mod record;
 #[cfg(feature = "ed25519")]
 mod signers;
 mod time;
-mod tree;
 
 pub use batch::{Acknowledgement, Batch, Hello, MAX_BATCH, MAX_WEIGHT, Packet, Run, VERSION};
-pub use certificate::{Certificate, Redemption};
+pub use certificate::{CERTIFICATE_DOMAIN, Certificate, Digest, Redemption, Tree};
 pub use codec::{Bytes, Malformed, decode, each, encode, put};
 #[cfg(feature = "ed25519")]
 pub use ed25519::SecretKey;
@@ -33,8 +31,6 @@ pub use frame::{
     MAX_TEXT, ObjectId, Pair, Target, TraceContext, UPLOADS, VOUCH_DOMAIN, clip,
 };
 pub use gate::{Crossing, GateId, GateName, MAX_MAKER_HINTS, MAX_NAMED_GATES, NamedGate, Note};
-pub use keys::{Beacon, Contact, PublicKey, Signature};
+pub use keys::{Contact, PublicKey, Signature};
 pub use payload::{MAX_MESSAGE, MAX_REFERENCES, Payload, buffer, cost};
-pub use record::Record;
 pub use time::Time;
-pub use tree::{CERTIFICATE_DOMAIN, Digest, Roots, Tree};

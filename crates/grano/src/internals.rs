@@ -1,7 +1,6 @@
 //! What grano's own tools need of the untyped runtime. Each way to it is a trait of [`grano_vat::untyped`].
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use grano_vat::untyped::{AsCap, Encode, IntoCap, Raw};
 use grano_vat::{Cap, Payload, Vat};
@@ -36,11 +35,6 @@ impl<T: ?Sized> IntoCap for Ref<T> {
     fn into_cap(self) -> Cap {
         Ref::into_cap(self)
     }
-}
-
-/// For benchmarks: from now on, each packet that `node` sends or receives holds it up for this long.
-pub fn set_packet_cost(node: &Node, cost: Duration) {
-    node.driver().inspect(|driver| driver.set_packet_cost(cost));
 }
 
 /// The encoding of values in messages.

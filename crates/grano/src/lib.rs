@@ -77,7 +77,7 @@ pub use grano_ledger::Provenance;
 pub use grano_macros::Trace;
 #[doc = include_str!("object.md")]
 pub use grano_macros::object;
-pub use grano_runtime::{DialPolicy, NetConfig, NetStats, PacketCause};
+pub use grano_runtime::{DialPolicy, NetConfig, NetStats};
 pub use grano_vat::turn::{Caller, caller, caller_gone};
 pub use grano_vat::wire::MAX_MESSAGE;
 pub use grano_vat::{

@@ -128,7 +128,7 @@ impl<R> Reply<R> {
 impl Future for Source {
     type Output = Result<Payload>;
 
-    #[inline(always)]
+    #[inline]
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         match &mut *self {
             Self::Call(reply) => Pin::new(reply).poll(context),
@@ -148,13 +148,9 @@ impl<R: DeserializeOwned> Future for Reply<R> {
 
 #[inline]
 fn read<R: DeserializeOwned>(answer: Result<Payload>) -> Result<R> {
-    codec::decode(answer?).map_err(unreadable)
-}
-
-/// The method ran, so this is not `Invalid`, which says that the call was turned away.
-#[cold]
-fn unreadable(error: Error) -> Error {
-    Error::failed(format!("the reply cannot be read: {}", error.message()))
+    // The method ran, so this is not `Invalid`, which says that the call was turned away.
+    codec::decode(answer?)
+        .map_err(|error| Error::failed(format!("the reply cannot be read: {}", error.message())))
 }
 
 impl<R> fmt::Debug for Reply<R> {

@@ -182,7 +182,7 @@ impl Run {
             let watch = tenant.holdings.lock().contacts[contact]
                 .desk
                 .as_ref()
-                .map(|(desk, era)| (Box::pin(desk.broken()), *era));
+                .map(|(desk, era)| (desk.broken(), *era));
             if let Some((broken, era)) = watch {
                 tokio::select! {
                     // The slots are searched beside the reopening, which must not wait for that.

@@ -11,7 +11,6 @@ use serde_json::json;
 
 use super::Run;
 use super::objects::{Desk, Thing};
-use super::places::Places;
 use super::tokens::Token;
 use crate::check::{Claim, ClaimKind, Count, FaultCount, ObjectId};
 use crate::clock::Nanos;
@@ -68,7 +67,7 @@ pub struct Contact {
 
 pub struct Holdings {
     /// The hot references, then the slots, then received references that have had their first reply.
-    places: Places<Held>,
+    places: Vec<Option<Held>>,
     slots: Range<usize>,
     filled_slots: usize,
     /// Empty places after the slots.
@@ -105,14 +104,16 @@ impl Tenant {
         holdings.contact_list =
             list.filter_map(|&peer| holdings.find_contact(peer)).map(|i| i as u32).collect();
         holdings.slots = first_slot..end;
-        holdings.places = Places::new(end);
+        // Room that is never used is never resident, and growing would copy every slot.
+        holdings.places.reserve(2 * end);
+        holdings.places.resize_with(end, || None);
         tenant
     }
 
     /// A peer that this node has taken over. It answers, but has no slots and no contacts.
     pub fn visitor(plan: &Plan, index: u32) -> Self {
         let holdings = Holdings {
-            places: Places::new(0),
+            places: Vec::new(),
             slots: 0..0,
             filled_slots: 0,
             vacant: Vec::new(),
@@ -148,7 +149,7 @@ impl Holdings {
     }
 
     pub fn get(&mut self, place: usize) -> Option<&mut Held> {
-        (place < self.places.len()).then(|| self.places[place].as_mut())?
+        self.places.get_mut(place)?.as_mut()
     }
 
     pub fn take(&mut self, place: usize) -> Option<Held> {
@@ -176,7 +177,10 @@ impl Holdings {
 
     /// Stores a received reference, and returns its place.
     pub fn keep(&mut self, held: Held) -> usize {
-        let place = self.vacant.pop().map_or_else(|| self.places.add(), |place| place as usize);
+        let place = self.vacant.pop().map_or(self.places.len(), |place| place as usize);
+        if place == self.places.len() {
+            self.places.push(None);
+        }
         self.put(place, held);
         place
     }

@@ -70,7 +70,6 @@ impl Report {
             peak_rss_bytes: nodes.iter().map(|node| node.peak_rss_bytes).sum(),
             reclaim_max_s: merged.max(|summary| summary.slowest_reclaim_ms) as f64 / 1e3,
             leaked_objects: count(Count::Leaked),
-            meetings: Meetings { fast: count(Count::FastMeetings), slow: count(Count::SlowMeetings) },
             releases: Releases {
                 drops: count(Count::Drops),
                 entries: count(Count::Decrements),
@@ -89,10 +88,6 @@ impl Report {
             nodes,
             network: None,
             sent_per_s: None,
-            packets_per_s: grano::PacketCause::ALL
-                .map(|(cause, name)| (name, merged.sum(|it| it.packets[cause as usize]) as f64 / seconds))
-                .into(),
-            sleeps_per_s: count(Count::Sleeps) as f64 / seconds,
             seconds: (0..plan.seconds()).map(|second| merged.second(second)).collect(),
         };
         merged.add_unanswered(&mut report);

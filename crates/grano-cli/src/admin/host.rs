@@ -54,18 +54,6 @@ impl Host {
         Err(Failure::new(Exit::NotDelivered, message))
     }
 
-    /// A new tenant with the name of one that was taken over would be taken for it.
-    pub(super) async fn check_not_taken_over(&self, name: &str) -> Outcome {
-        if self.node.find_peer(name).await?.is_some() {
-            return Ok(());
-        }
-        let is_namesake = |peer: &&Peer| peer.name() == Some(name) && peer.home() != Some(self.node.key());
-        let Some(home) = self.node.hosted_peers().iter().find(is_namesake).and_then(Peer::home) else {
-            return Ok(());
-        };
-        Err(bad_input(format!("`{name}` is here already: this node serves it while its home {home} is away")))
-    }
-
     /// The number of the object that an operator named by that number, or as KIND/NAME.
     pub(super) async fn object_id(&self, tenant: &Peer, object: &str) -> Outcome<u64> {
         match object.split_once('/') {

@@ -49,11 +49,7 @@ impl Document {
     /// Returns the text so far, then tells the subscriber of each new line for as long as this reference works.
     pub fn subscribe(&mut self, subscriber: Ref<dyn Subscriber>) -> Result<String> {
         let (access, next_line) = (grano::this::<Self>().cast(), self.lines.len() as u64 + 1);
-        self.feed.get_or_insert_with(Feed::new).subscribe(
-            Ref::while_shared(&subscriber),
-            access,
-            next_line,
-        )?;
+        self.feed.get_or_insert_with(Feed::new).subscribe(subscriber, access, next_line)?;
         Ok(self.read())
     }
 

@@ -26,12 +26,12 @@ async fn a_link_works_across_a_crash_until_its_grant_is_revoked() {
     let client = Ocapn::start(&node.transient_peer(), Config::default()).await.unwrap();
     let append = |line: &str| vec![Value::symbol("append"), line.into()];
     let doc = client.open::<Any>(&link).await.unwrap();
-    assert_eq!(grano_ocapn::call(&doc, append("before")).await.unwrap().equals(&Value::int(1)), Some(true));
+    assert_eq!(grano_ocapn::call(&doc, append("before")).await.unwrap(), Value::int(1));
     restart(&mut site);
     assert!(doc.broken().await.is_broken());
 
     let doc = client.open::<Any>(&link);
-    assert_eq!(grano_ocapn::call(&doc, append("after")).await.unwrap().equals(&Value::int(2)), Some(true));
+    assert_eq!(grano_ocapn::call(&doc, append("after")).await.unwrap(), Value::int(2));
     site.run(&format!("ticket revoke carol {}", minted["grant"].as_str().unwrap())).text();
     assert!(grano_ocapn::call(&doc, append("late")).await.unwrap_err().message().contains("revoked"));
     assert_eq!(site.run("call plan.ticket read --json").json(), "before\nafter\n");

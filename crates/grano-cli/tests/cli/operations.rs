@@ -112,18 +112,6 @@ fn a_ticket_can_be_revoked_at_the_keeper_while_its_home_is_down() {
 }
 
 #[test]
-fn a_keeper_does_not_add_a_second_tenant_beside_one_that_it_has_taken_over() {
-    let mut site = Site::running(3);
-    site.furnish("node0", "carol", "document", "plan");
-    site.stop(0, Signal::TERM);
-    site.run("call plan.ticket append elsewhere").text();
-    let list = |node: &str| site.run(&format!("-c {node} tenant list")).text();
-    let keeper = ["node1", "node2"].into_iter().find(|node| list(node).contains("carol")).unwrap();
-    site.run(&format!("-c {keeper} tenant add carol")).fails(65, "is here already");
-    assert_eq!(list(keeper).matches("carol").count(), 1);
-}
-
-#[test]
 fn a_new_keeper_stands_in_for_a_dead_one() {
     let mut site = Site::running(3);
     site.furnish("node0", "carol", "document", "plan");

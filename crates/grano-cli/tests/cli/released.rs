@@ -50,11 +50,6 @@ async fn a_cluster_and_a_backup_from_b168c65_open_whole() {
     open_whole("b168c65", check_sharing).await;
 }
 
-#[tokio::test]
-async fn a_cluster_and_a_backup_from_c7a24b3_open_whole() {
-    open_whole("c7a24b3", check_sharing).await;
-}
-
 async fn open_whole(commit: &str, check_more: fn(&Site)) {
     let archive = format!("{}/tests/cli/released/{commit}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     // Tickets carry the fixture's addresses, so runs of this test take turns at them.
@@ -78,7 +73,7 @@ async fn open_whole(commit: &str, check_more: fn(&Site)) {
     let node = Node::builder().threads(1).start().await.unwrap();
     let client = Ocapn::start(&node.transient_peer(), Config::default()).await.unwrap();
     let read = grano_ocapn::call(&client.open::<Any>(&link), vec![Value::symbol("read")]).await;
-    assert_eq!(read.unwrap().equals(&text.into()), Some(true));
+    assert_eq!(read.unwrap(), text.into());
     let review = site.run("call bot.ticket review plan.ticket").text();
     assert_eq!(review, "Reviewed: lines 2, words 4.\n");
 

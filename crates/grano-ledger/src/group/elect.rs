@@ -7,15 +7,11 @@ use std::{cmp::Reverse, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 
-use super::{
-    Group,
-    start::{self, Reports},
-};
+use super::{Group, start::Reports};
 use crate::{
     MemberId,
     raft::{self, Raft},
     rule::Rule,
-    tasks,
     time::{ELECTION, Time, ms},
     wire::Report,
 };
@@ -44,7 +40,7 @@ impl Candidacy {
         Self { term: Some(term), ..Self::default() }
     }
 
-    /// Returns whether the group has a leader, or this member has no part in finding one.
+    /// Returns whether the group has a leader.
     pub(super) async fn step(&mut self, group: &Group, raft: &Raft) -> bool {
         group.check_on_leader().await;
         let (now, term) = (group.host.now(), group.log.term());
@@ -72,7 +68,7 @@ impl Candidacy {
             self.next_try = now + BALLOT * self.attempts + ms(group.host.random() % 250);
             let _ = raft.trigger().elect(false).await;
         }
-        group.state.lock().standing.is_replaced
+        false
     }
 }
 
@@ -106,19 +102,18 @@ impl Group {
             others.map(|member| async { (member.id, self.ask(member, ANSWER_TIMEOUT).await) }).collect();
         let mut reports = Reports::new();
         while let Ok(Some((id, answer))) =
-            tasks::timeout(if reports.is_empty() { ANSWER_TIMEOUT } else { STRAGGLERS }, answers.next()).await
+            tokio::time::timeout(if reports.is_empty() { ANSWER_TIMEOUT } else { STRAGGLERS }, answers.next())
+                .await
         {
             reports.extend(answer.map(|report| (id, report)));
         }
         reports.insert(self.me(), self.report());
         // The best log at the start may itself have been lost since. Hearing everyone again is as
         // safe as starting again, and keeps the group from waiting for a log that nobody holds.
-        let newest = start::newest(&reports);
+        let newest = reports.values().map(|report| report.membership.log_id()).max();
         let mut state = self.state.lock();
-        state.standing.is_replaced |= newest.is_some_and(|newest| newest.get_node(&self.me()).is_none());
         let everyone = members.iter().chain(&state.introduced).all(|member| reports.contains_key(&member.id));
-        if everyone && newest.is_none_or(|newest| newest.log_id() == reports[&self.me()].membership.log_id())
-        {
+        if everyone && newest == Some(reports[&self.me()].membership.log_id()) {
             state.floor = state.floor.min(reports.values().map(|report| report.last_log).max().flatten());
         }
         reports

@@ -17,7 +17,6 @@ use super::Group;
 use crate::{
     MemberId,
     raft::{Command, Entry, LogId, Types, size_of_entry},
-    tasks,
     time::ms,
 };
 
@@ -66,7 +65,7 @@ impl<S: Stream<Item = Append> + Unpin> Feed<S> {
                 Some((oldest, newest)) => Some((oldest + BATCH_TIME).min(newest + self.patience())),
             };
             let next = match deadline {
-                Some(deadline) => tasks::timeout_at(deadline, self.input.next()).await,
+                Some(deadline) => tokio::time::timeout_at(deadline, self.input.next()).await,
                 None => Ok(self.input.next().await),
             };
             match next {

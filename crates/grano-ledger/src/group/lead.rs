@@ -14,7 +14,6 @@ use crate::{
     leadership::superseded,
     raft::{self, Command, Holder, Outcome, Raft},
     rule::Rule,
-    tasks,
     time::{GIVE_UP, HEARTBEAT, LEASE, LEASE_WAIT, Time, ms},
     wire::Stance,
 };
@@ -34,10 +33,10 @@ const HANDOVER_LAG: u64 = 8;
 /// A member's latest acknowledgement of this one as leader.
 #[derive(Clone, Copy)]
 pub(super) struct Ack {
-    pub term: u64,
+    term: u64,
     /// When the acknowledged message was sent.
-    pub sent: Time,
-    pub stance: Stance,
+    sent: Time,
+    stance: Stance,
 }
 
 #[derive(Default)]
@@ -107,14 +106,6 @@ impl Group {
         }
         drop(state);
         self.renew_lease();
-        if !self.means_to_stay() {
-            self.wake();
-        }
-    }
-
-    /// When the latest message that `follower` acknowledged in `term` was sent.
-    pub(super) fn last_answer(&self, follower: MemberId, term: u64) -> Option<Time> {
-        self.state.lock().acks.get(&follower).filter(|ack| ack.term == term).map(|ack| ack.sent)
     }
 
     pub(crate) fn is_favourite(&self, follower: MemberId) -> bool {
@@ -235,7 +226,7 @@ impl Group {
     async fn hand_over(&self, raft: &Raft, successor: MemberId) {
         if let Some(leadership) = self.leadership() {
             let error = Error::Ended(format!("it has handed over to {successor}"));
-            let _ = tasks::timeout(WIND_DOWN, leadership.wind_down(&error)).await;
+            let _ = tokio::time::timeout(WIND_DOWN, leadership.wind_down(&error)).await;
             self.resign(error);
             propose(raft, Command::Release { epoch: leadership.term() }).await;
         }
@@ -244,5 +235,5 @@ impl Group {
 }
 
 async fn propose(raft: &Raft, command: Command) -> Option<Outcome> {
-    Some(tasks::timeout(PROPOSAL_TIMEOUT, raft.client_write(command)).await.ok()?.ok()?.data)
+    Some(tokio::time::timeout(PROPOSAL_TIMEOUT, raft.client_write(command)).await.ok()?.ok()?.data)
 }

@@ -3,13 +3,12 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use openraft::{ChangeMembers, async_runtime::WatchReceiver};
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, task::JoinHandle};
 
 use super::Group;
 use crate::{
     Error, Member, MemberId, Phase, Result,
     raft::Raft,
-    tasks::{self, JoinHandle},
     time::{BUSY_TICK, ms},
 };
 
@@ -27,7 +26,7 @@ impl Growth {
         let can_grow = group.is_alone() && !group.host.config.keepers.is_empty();
         let is_unfinished = group.membership().get_joint_config().len() > 1;
         if (can_grow || is_unfinished) && self.0.as_ref().is_none_or(JoinHandle::is_finished) {
-            self.0 = Some(tasks::spawn(group.clone().grow(raft.clone())));
+            self.0 = Some(tokio::spawn(group.clone().grow(raft.clone())));
         }
     }
 }
@@ -53,7 +52,7 @@ impl Group {
                 let _ = raft.change_membership(ChangeMembers::AddVoters(keepers), false).await;
             }
         }
-        tasks::sleep(TRY_AGAIN).await;
+        tokio::time::sleep(TRY_AGAIN).await;
     }
 
     /// The new keeper joins as a voter at once. As a learner it could not start, because it would
@@ -76,7 +75,7 @@ impl Group {
         let deadline = self.host.now() + ANSWER_TIMEOUT;
         let mut answer = self.ask(&new, ANSWER_TIMEOUT).await;
         while answer.is_err() && self.host.now() < deadline {
-            tasks::sleep(TRY_AGAIN).await;
+            tokio::time::sleep(TRY_AGAIN).await;
             answer = self.ask(&new, ANSWER_TIMEOUT).await;
         }
         answer.map_err(|why| Error::Unavailable(format!("{} cannot become a keeper: {why}", new.id)))?;
@@ -92,12 +91,12 @@ impl Group {
                 return Err(Error::Unavailable("the group lost its leader; try again".into()));
             }
             while !self.is_fully_copied(&raft) {
-                tasks::sleep(BUSY_TICK).await;
+                tokio::time::sleep(BUSY_TICK).await;
             }
             Ok(())
         };
         let late = "the change has begun, but not every keeper has caught up yet";
-        tasks::timeout(COPY_TIMEOUT, copy).await.map_err(|_| Error::Unavailable(late.into()))?
+        tokio::time::timeout(COPY_TIMEOUT, copy).await.map_err(|_| Error::Unavailable(late.into()))?
     }
 
     fn is_fully_copied(&self, raft: &Raft) -> bool {

@@ -18,7 +18,6 @@ use super::{Group, feed::Feed};
 use crate::{
     Batch, Member, MemberId, keys,
     raft::{Image, Snapshot, Types, Vote},
-    tasks,
     time::ms,
     wire::{Appended, Request, Response, SnapshotPiece},
 };
@@ -33,7 +32,7 @@ pub(crate) struct Network(pub Arc<Group>);
 pub(crate) struct Client {
     group: Arc<Group>,
     to: Member,
-    is_for_heartbeats: bool,
+    timeout: Duration,
     /// Whether the last call failed.
     is_silent: bool,
 }
@@ -43,11 +42,11 @@ impl RaftNetworkFactory<Types> for Network {
 
     async fn new_client(&mut self, _: MemberId, to: &Member) -> Client {
         self.0.favour(None);
-        Client { group: self.0.clone(), to: to.clone(), is_for_heartbeats: false, is_silent: false }
+        Client { group: self.0.clone(), to: to.clone(), timeout: TIMEOUT, is_silent: false }
     }
 
     async fn new_heartbeat_client(&mut self, _: MemberId, to: &Member) -> Client {
-        Client { group: self.0.clone(), to: to.clone(), is_for_heartbeats: true, is_silent: false }
+        Client { group: self.0.clone(), to: to.clone(), timeout: HEARTBEAT_TIMEOUT, is_silent: false }
     }
 }
 
@@ -61,8 +60,7 @@ fn mismatch() -> Unreachable<Types> {
 
 impl Client {
     async fn call(&mut self, request: Request) -> Result<Response, Unreachable<Types>> {
-        let timeout = if self.is_for_heartbeats { HEARTBEAT_TIMEOUT } else { TIMEOUT };
-        let reply = self.group.call(&self.to, request, timeout).await;
+        let reply = self.group.call(&self.to, request, self.timeout).await;
         self.is_silent = reply.is_err();
         reply.map_err(unreachable)
     }
@@ -77,16 +75,14 @@ impl Client {
                 .await
                 .is_ok_and(|report| report.running.is_some())
             {
-                tasks::sleep(ASK_AGAIN).await;
+                tokio::time::sleep(ASK_AGAIN).await;
             }
         };
-        tasks::timeout(TIMEOUT, asking).await.map_err(unreachable)
+        tokio::time::timeout(TIMEOUT, asking).await.map_err(unreachable)
     }
 
     async fn send_snapshot(&mut self, vote: Vote, snapshot: Snapshot) -> Result<Vote, Unreachable<Types>> {
         self.await_running().await?;
-        let group = self.group.clone();
-        let _keeps_the_log = group.outgoing.read().await;
         let Image { tenure, generation, view } = snapshot.snapshot;
         let view = view.ok_or_else(|| unreachable("the snapshot has no records"))?;
         let prefix = keys::records(self.group.home, generation);
@@ -130,16 +126,7 @@ impl RaftNetworkV2<Types> for Client {
             self.await_running().await?;
         }
         let (term, sent) = (request.vote.leader_id.term, self.group.host.now());
-        if self.is_for_heartbeats {
-            self.group.wake();
-            // openraft cannot skip a follower, so it is given that one's last answer again. That can
-            // only prolong its own idea of a lease, which nothing here relies on.
-            if self.group.can_sit_out(self.to.id, term) {
-                return Ok(Ok(request.prev_log_id));
-            }
-        }
-        let goal = self.group.goal_for(self.to.id, term);
-        let Response::Append { result, stance } = self.call(Request::Append { request, goal }).await? else {
+        let Response::Append { result, stance } = self.call(Request::Append(request)).await? else {
             return Err(mismatch().into());
         };
         let result = match result {

@@ -2,10 +2,7 @@
 
 use std::sync::Arc;
 
-use openraft::{
-    LogIdOptionExt,
-    raft::{AppendEntriesRequest, AppendError},
-};
+use openraft::raft::{AppendEntriesRequest, AppendError};
 
 use super::{Group, Stage};
 use crate::{
@@ -33,7 +30,7 @@ impl Group {
                 Ok(Response::Report(Box::new(self.report())))
             }
             Request::Report => Err("it is starting".into()),
-            Request::Append { request, goal } => self.append(&raft?, request, goal).await,
+            Request::Append(request) => self.append(&raft?, request).await,
             Request::Vote(request) if request.last_log_id < self.floor() && Rule::VoteFloor.holds() => {
                 Err("the candidate's log is behind one that this member may have acknowledged".into())
             }
@@ -71,8 +68,8 @@ impl Group {
         }
     }
 
-    async fn append(&self, raft: &Raft, request: AppendEntriesRequest<Types>, goal: Option<u64>) -> Reply {
-        let (leader, is_heartbeat) = (request.vote.leader_id.voted_for, request.entries.is_empty());
+    async fn append(&self, raft: &Raft, request: AppendEntriesRequest<Types>) -> Reply {
+        let leader = request.vote.leader_id.voted_for;
         let result = match raft.append_entries(request).await.map_err(|error| error.to_string())? {
             Ok(matched) => Appended::Upto(matched),
             Err(AppendError::Conflict { log_id, hint }) => {
@@ -80,21 +77,10 @@ impl Group {
             }
             Err(AppendError::HigherVote(vote)) => Appended::HigherVote(vote),
         };
-        let (now, applied) = (self.host.now(), self.machine.applied().next_index());
-        let willing = self.is_willing();
-        let mut state = self.state.lock();
         if !matches!(result, Appended::HigherVote(_)) {
-            let held = if let Appended::Upto(matched) = result { matched.next_index() } else { 0 };
-            state.heard = Some((leader, now));
-            state.standing.hear(goal, held.max(applied), applied, now);
+            self.state.lock().heard = Some((leader, self.host.now()));
         }
-        let forced = self.host.replaced_store && state.doubted;
-        let stance = Stance { willing, forced, is_in_step: state.standing.is_in_step(now) };
-        drop(state);
-        if is_heartbeat {
-            // Putting off the election now saves waking up later, only to find that it is not due.
-            self.wake();
-        }
-        Ok(Response::Append { result, stance })
+        let forced = self.host.replaced_store && self.state.lock().doubted;
+        Ok(Response::Append { result, stance: Stance { willing: self.is_willing(), forced } })
     }
 }

@@ -10,7 +10,6 @@ use crate::{
     keys,
     raft::{Image, Log, Raft, Snapshot, Vote},
     store::Until,
-    tasks,
     wire::SnapshotPiece,
 };
 
@@ -19,9 +18,6 @@ const COMPACT_BYTES: u64 = 16 << 20;
 const SWEEP_RECORDS: usize = 2048;
 
 /// Each compaction drops the entries from before the previous one, so a short absence needs no snapshot.
-///
-/// None runs while a snapshot is being sent. It would drop the entries that follow that snapshot, so the
-/// member would need another, and under steady writes would never catch up.
 pub(super) struct Compaction {
     entries: u64,
     bytes: u64,
@@ -34,9 +30,7 @@ impl Compaction {
 
     pub(super) async fn step(&mut self, group: &Group, raft: &Raft) {
         let (entries, bytes) = (group.machine.applied().next_index(), group.log.bytes_appended());
-        let is_due =
-            entries >= self.entries + group.host.compact_entries || bytes >= self.bytes + COMPACT_BYTES;
-        if is_due && group.outgoing.try_write().is_ok() {
+        if entries >= self.entries + group.host.compact_entries || bytes >= self.bytes + COMPACT_BYTES {
             if let Some(upto) = self.entries.checked_sub(1) {
                 let _ = raft.trigger().purge_log(upto).await;
             }
@@ -67,7 +61,7 @@ impl Group {
         if piece.number == 0 && incoming.as_ref().is_none_or(|current| current.transfer != piece.transfer) {
             *incoming =
                 Some(Incoming { transfer: piece.transfer, next_piece: 0, generation: self.host.random() });
-            tasks::spawn(self.clone().sweep());
+            tokio::spawn(self.clone().sweep());
         }
         let expected =
             incoming.as_mut().filter(|it| (it.transfer, it.next_piece) == (piece.transfer, piece.number));
@@ -80,7 +74,7 @@ impl Group {
         let response =
             raft.install_full_snapshot(piece.vote, snapshot).await.map_err(|error| error.to_string())?;
         *incoming = None;
-        tasks::spawn(self.clone().sweep());
+        tokio::spawn(self.clone().sweep());
         Ok(response.vote)
     }
 

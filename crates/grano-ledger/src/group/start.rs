@@ -21,7 +21,6 @@ use crate::{
     raft::{self, Entry, LogId, Membership, Vote},
     rule::Rule,
     store::Until,
-    tasks,
     time::ms,
     wire::{Origin, Report, Request, Response},
 };
@@ -133,7 +132,7 @@ impl Group {
     }
 
     async fn ask_until_answered(&self, member: Member, delay: Duration) -> (MemberId, Report) {
-        tasks::sleep(delay).await;
+        tokio::time::sleep(delay).await;
         let (since, mut warned) = (self.host.now(), false);
         loop {
             match self.call(&member, Request::Report, ANSWER_TIMEOUT).await {
@@ -145,13 +144,13 @@ impl Group {
                 }
                 _ => {}
             }
-            tasks::sleep(ASK_AGAIN).await;
+            tokio::time::sleep(ASK_AGAIN).await;
         }
     }
 
     /// Who must be heard, going by the answers so far.
     fn roll(&self, reports: &Reports) -> Vec<Member> {
-        let own = Some(&*reports[&self.me()].membership).filter(|own| own.log_id().is_some());
+        let own = Some(&reports[&self.me()].membership).filter(|own| own.log_id().is_some());
         let known = if Rule::FollowMembership.holds() { newest(reports) } else { own.or(newest(reports)) };
         let mut members: Vec<Member> =
             known.iter().flat_map(|known| known.nodes()).map(|node| node.1.clone()).collect();
@@ -238,8 +237,8 @@ impl Group {
     }
 }
 
-pub(super) fn newest(reports: &Reports) -> Option<&Membership> {
-    let known = reports.values().map(|report| &*report.membership).filter(|known| known.log_id().is_some());
+fn newest(reports: &Reports) -> Option<&Membership> {
+    let known = reports.values().map(|report| &report.membership).filter(|known| known.log_id().is_some());
     known.max_by_key(|membership| *membership.log_id())
 }
 

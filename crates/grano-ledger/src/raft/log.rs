@@ -44,7 +44,7 @@ struct State {
     /// How many of the tail's entries are synced, and their size.
     synced: usize,
     synced_bytes: usize,
-    memberships: Vec<Arc<Membership>>,
+    memberships: Vec<Membership>,
     bytes_appended: u64,
 }
 
@@ -53,7 +53,7 @@ impl State {
         self.last = Some(entry.log_id);
         self.bytes_appended += size_of_entry(entry) as u64;
         if let EntryPayload::Membership(membership) = &entry.payload {
-            self.memberships.push(Membership::new(self.last, membership.clone()).into());
+            self.memberships.push(Membership::new(self.last, membership.clone()));
         }
     }
 
@@ -131,7 +131,7 @@ impl Log {
         self.state.lock().purged
     }
 
-    pub(crate) fn membership(&self) -> Option<Arc<Membership>> {
+    pub(crate) fn membership(&self) -> Option<Membership> {
         self.state.lock().memberships.last().cloned()
     }
 

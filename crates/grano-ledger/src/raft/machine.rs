@@ -22,9 +22,6 @@ use crate::{
 
 /// Entries are written out in steps of about this many records, to bound memory while catching up.
 const APPLY_RECORDS: usize = 4096;
-/// The group is told of plain writes after this many bytes or entries, since the log may need compacting.
-const NEWS_BYTES: usize = 1 << 20;
-const NEWS_ENTRIES: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Holder {
@@ -88,15 +85,9 @@ impl Tenure {
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct State {
     applied: Option<LogId>,
-    membership: Arc<Membership>,
+    membership: Membership,
     tenure: Tenure,
     generation: u64,
-}
-
-/// The last entry that `view` has applied to a group, and the generation of its records.
-pub(crate) fn position(view: &dyn Read, home: MemberId) -> io::Result<(Option<LogId>, u64)> {
-    let state: State = store::load(view, &keys::machine(home))?.unwrap_or_default();
-    Ok((state.applied, state.generation))
 }
 
 /// A snapshot is never built ahead of time: it is the store as it stands when a member needs it.
@@ -112,16 +103,14 @@ pub(crate) struct Machine {
     home: MemberId,
     store: Arc<dyn Store>,
     state: Arc<RwLock<State>>,
-    /// Told at once of everything but plain writes.
+    /// Told of everything but plain writes.
     changed: Arc<Notify>,
-    /// The weight of the entries that it has not been told of.
-    untold: usize,
 }
 
 impl Machine {
     pub(crate) fn load(home: MemberId, store: Arc<dyn Store>, changed: Arc<Notify>) -> io::Result<Self> {
         let state = store::load(&*store, &keys::machine(home))?.unwrap_or_default();
-        Ok(Self { home, store, state: Arc::new(RwLock::new(state)), changed, untold: 0 })
+        Ok(Self { home, store, state: Arc::new(RwLock::new(state)), changed })
     }
 
     pub(crate) fn applied(&self) -> Option<LogId> {
@@ -132,7 +121,7 @@ impl Machine {
         self.state.read().tenure
     }
 
-    pub(crate) fn membership(&self) -> Arc<Membership> {
+    pub(crate) fn membership(&self) -> Membership {
         self.state.read().membership.clone()
     }
 
@@ -166,7 +155,7 @@ impl Machine {
 impl State {
     fn into_snapshot(self, view: Option<Box<dyn Read>>) -> Snapshot {
         Snapshot {
-            meta: SnapshotMeta { last_log_id: self.applied, last_membership: (*self.membership).clone() },
+            meta: SnapshotMeta { last_log_id: self.applied, last_membership: self.membership },
             snapshot: Image { tenure: self.tenure, generation: self.generation, view },
         }
     }
@@ -185,7 +174,7 @@ impl RaftStateMachine<Types> for Machine {
     type SnapshotBuilder = Self;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Membership)> {
-        Ok((self.applied(), (*self.membership()).clone()))
+        Ok((self.applied(), self.membership()))
     }
 
     async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
@@ -195,25 +184,20 @@ impl RaftStateMachine<Types> for Machine {
         loop {
             let mut state = self.state.read().clone();
             let prefix = keys::records(self.home, state.generation);
-            let (mut puts, mut replies) = (Vec::new(), Vec::new());
+            let (mut puts, mut replies, mut only_writes) = (Vec::new(), Vec::new(), true);
             while puts.len() < APPLY_RECORDS
                 && let Some(next) = entries.next().await
             {
                 let (entry, responder) = next?;
                 state.applied = Some(entry.log_id);
-                self.untold += match &entry.payload {
-                    EntryPayload::Normal(Command::Write { changes, .. }) => {
-                        changes.len().max(NEWS_BYTES / NEWS_ENTRIES)
-                    }
-                    _ => NEWS_BYTES,
-                };
+                only_writes &= matches!(entry.payload, EntryPayload::Normal(Command::Write { .. }));
                 let outcome = match entry.payload {
                     EntryPayload::Blank => Outcome::Done,
                     EntryPayload::Normal(command) => {
                         state.tenure.execute(entry.log_id.leader_id.term, command, &prefix, &mut puts)?
                     }
                     EntryPayload::Membership(membership) => {
-                        state.membership = Membership::new(state.applied, membership).into();
+                        state.membership = Membership::new(state.applied, membership);
                         Outcome::Done
                     }
                 };
@@ -228,8 +212,7 @@ impl RaftStateMachine<Types> for Machine {
             for (responder, outcome) in replies {
                 responder.into_iter().for_each(|responder| responder.send(outcome));
             }
-            if self.untold >= NEWS_BYTES {
-                self.untold = 0;
+            if !only_writes {
                 self.changed.notify_one();
             }
             if finished {
@@ -244,12 +227,8 @@ impl RaftStateMachine<Types> for Machine {
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, image: Image) -> io::Result<()> {
         let Image { tenure, generation, .. } = image;
-        let state = State {
-            applied: meta.last_log_id,
-            membership: meta.last_membership.clone().into(),
-            tenure,
-            generation,
-        };
+        let state =
+            State { applied: meta.last_log_id, membership: meta.last_membership.clone(), tenure, generation };
         self.save(state, Vec::new(), Until::Synced).await?;
         self.changed.notify_one();
         Ok(())

@@ -2,7 +2,6 @@
 
 mod log;
 mod machine;
-mod runtime;
 
 use std::{fmt, sync::Arc};
 
@@ -11,7 +10,7 @@ use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use log::{Log, size_of_entry};
-pub(crate) use machine::{Holder, Image, Machine, Tenure, position};
+pub(crate) use machine::{Holder, Image, Machine, Tenure};
 
 use crate::{
     Member, MemberId,
@@ -24,7 +23,6 @@ openraft::declare_raft_types!(
         R = Outcome,
         NodeId = MemberId,
         Node = Member,
-        AsyncRuntime = runtime::Runtime,
         LeaderId = openraft::impls::leader_id_std::LeaderId<u64, MemberId>,
 );
 
@@ -77,8 +75,7 @@ pub(crate) fn config() -> Arc<openraft::Config> {
         snapshot_policy: openraft::SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: u64::MAX,
         max_payload_entries: 4096,
-        // With fewer than three, it doubles up to a second, and a member that is back waits for two of those.
-        backoff: Some("100ms 100ms 100ms".into()),
+        backoff: Some("100ms".into()),
         ..Default::default()
     })
 }

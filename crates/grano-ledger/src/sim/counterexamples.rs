@@ -84,7 +84,7 @@ fn election_inside_the_old_lease(seed: u64) -> Verdict {
     sim.net.block(|from, _, request| from == HOME && request.is_some());
     sim.run(50);
     sim.restart(1);
-    sim.expect_within(1000, "node 1 starts", |sim| sim.phase(1) == Some(Phase::CutOff));
+    sim.expect_within(1000, "node 1 starts", |sim| sim.phase(1) == Some(Phase::Following));
     sim.net.isolate(HOME);
     sim.checker.writing = true;
     sim.expect_write(8000, &[1, 2]);

@@ -49,8 +49,6 @@ pub(super) struct Net {
     inboxes: [BTreeMap<(Duration, u64, u64), Packet>; NODES],
     blocks: Vec<Filter>,
     sent: u64,
-    /// How much longer than other packets each piece of a snapshot takes.
-    pub snapshot_delay: Duration,
     pub longest_delay: u64,
     /// The share of packets that are lost, and likewise repeated and delayed by seconds.
     pub trouble_percent: u64,
@@ -61,17 +59,7 @@ pub(super) struct Net {
 impl Net {
     pub(super) fn new(seed: u64) -> Self {
         let (outbox, inboxes, blocks) = Default::default();
-        Self {
-            seed,
-            outbox,
-            inboxes,
-            blocks,
-            sent: 0,
-            snapshot_delay: Duration::ZERO,
-            longest_delay: 20,
-            trouble_percent: 0,
-            trace: 0,
-        }
+        Self { seed, outbox, inboxes, blocks, sent: 0, longest_delay: 20, trouble_percent: 0, trace: 0 }
     }
 
     pub(super) fn outbox(&self) -> Outbox {
@@ -135,8 +123,6 @@ impl Net {
                 self.inboxes[to].insert((now + ms(rng.u64(0..8000)), !hash, self.sent), copy);
             }
             let delay = ms(rng.u64(0..=if late { 4000 } else { self.longest_delay }));
-            let is_snapshot = matches!(request, Some(Request::Snapshot(_)));
-            let delay = if is_snapshot { delay + self.snapshot_delay } else { delay };
             self.inboxes[to].insert((now + delay, hash, self.sent), packet);
         }
     }
@@ -153,7 +139,7 @@ impl Net {
                 continue;
             }
             let (node, outbox) = (process.node.clone(), outbox.clone());
-            process.executor.spawn(async move {
+            process.runtime.spawn(async move {
                 let bytes = node.handle(id(from), bytes).await;
                 outbox.lock().push(Packet { from: to, to: from, is_reply: true, bytes, caller });
             });

@@ -1,11 +1,7 @@
 //! What each kind of outage costs, in virtual time, and the operator's ways out.
 
 use super::{HOME, Image, Sim, id, member};
-use crate::{
-    Error, Lease, Phase,
-    time::{Clock, ms},
-    wire::Request,
-};
+use crate::{Error, Lease, Phase};
 
 /// Each seed also starts its fault at a different point between two heartbeats.
 fn for_each_seed(takeover: bool, script: impl Fn(&mut Sim)) {
@@ -231,13 +227,13 @@ fn a_failed_disk_does_not_stall_another_members_restart() {
 }
 
 #[test]
-fn an_idle_group_sends_two_heartbeats_a_second() {
+fn an_idle_group_sends_two_heartbeats_a_second_to_each_keeper() {
     let mut sim = Sim::new(0, true);
     sim.checker.writing = false;
     sim.run(2000);
     let before = sim.net.sent();
     sim.run(10_000);
-    assert!((36..=42).contains(&(sim.net.sent() - before)), "{} packets", sim.net.sent() - before);
+    assert!((70..=84).contains(&(sim.net.sent() - before)), "{} packets", sim.net.sent() - before);
 }
 
 #[test]
@@ -290,113 +286,4 @@ fn both_keepers_hold_a_write_soon_after_it_is_acknowledged() {
             sim.expect_within(300, "both hold it", |sim| last(sim, 1).min(last(sim, 2)) >= written);
         }
     });
-}
-
-fn is_in_step(sim: &Sim, node: usize) -> bool {
-    matches!(sim.phase(node), Some(Phase::Following | Phase::Leading))
-}
-
-#[test]
-fn a_member_that_is_cut_off_in_either_direction_is_not_in_step() {
-    let cuts: [fn(&mut Sim, usize); 3] = [
-        |sim, node| sim.net.isolate(node),
-        |sim, node| sim.net.block(move |from, _, _| from == node),
-        |sim, node| sim.net.block(move |_, to, _| to == node),
-    ];
-    for (cut, node) in cuts.into_iter().flat_map(|cut| [(cut, HOME), (cut, 2)]) {
-        for_each_seed(false, |sim| {
-            let has_slipped = sim.run_until(5000, |sim| !(0..3).all(|node| is_in_step(sim, node)));
-            sim.expect(!has_slipped, "a healthy group stays in step");
-            cut(sim, node);
-            sim.expect_within(5500, "it admits it", |sim| !is_in_step(sim, node));
-            let has_relapsed = sim.run_until(8000, |sim| is_in_step(sim, node));
-            sim.expect(!has_relapsed, "it goes on admitting it");
-            sim.net.heal();
-            sim.expect_within(8000, "it is in step again", |sim| is_in_step(sim, node));
-        });
-    }
-}
-
-#[test]
-fn a_keeper_that_hears_its_leader_but_gets_no_entries_is_behind() {
-    for_each_seed(true, |sim| {
-        sim.net.block(|_, to, request| {
-            to == 2 && matches!(request, Some(Request::Append { request, .. }) if !request.entries.is_empty())
-        });
-        sim.checker.writing = true;
-        sim.expect_within(4500, "it is behind", |sim| sim.phase(2) == Some(Phase::Behind));
-    });
-}
-
-#[test]
-fn a_keeper_that_was_replaced_while_it_was_cut_off_finds_out() {
-    for_each_seed(true, |sim| {
-        sim.net.isolate(2);
-        let replace = sim.command(HOME, |node| async move { node.replace_keeper(id(2), member(3)).await });
-        assert_eq!(sim.outcome(replace), Ok(()));
-        sim.net.heal();
-        sim.expect_within(6000, "it is outside", |sim| sim.phase(2) == Some(Phase::Outside));
-    });
-}
-
-#[test]
-fn a_wiped_home_catches_up_though_a_copy_outlasts_many_compactions() {
-    for_each_seed(true, |sim| {
-        sim.compact_entries = 2;
-        [1, 2].into_iter().for_each(|keeper| sim.restart(keeper));
-        sim.settle();
-        sim.swap_disk(HOME, Image::default());
-        expect_write(sim, 9000, &[1, 2]);
-        sim.run(3000);
-        sim.net.snapshot_delay = ms(2800);
-        sim.start(HOME);
-        expect_write(sim, 10_000, &[HOME]);
-    });
-}
-
-#[test]
-fn an_idle_home_renews_its_lease_at_each_heartbeat_even_with_a_keeper_dead() {
-    for dead in [3, 1, 2] {
-        for_each_seed(true, |sim| {
-            sim.checker.writing = false;
-            sim.kill(dead);
-            sim.run(2000);
-            let is_short = |sim: &Sim| {
-                let needed = sim.computers[HOME].clock.now() + ms(1900);
-                !matches!(sim.checker.lease(HOME), Some(Lease::Until(end)) if u128::from(end) > needed.as_nanos())
-            };
-            let ran_short = sim.run_until(10_000, is_short);
-            sim.expect(!ran_short, "the lease always has 1.9 s left");
-        });
-    }
-}
-
-#[test]
-fn a_keeper_serves_between_five_and_six_and_a_half_seconds_after_a_silence() {
-    for_each_seed(true, |sim| {
-        sim.net.isolate(HOME);
-        let was_early = sim.run_until(5000, |sim| sim.checker.leaderships > 1);
-        sim.expect(!was_early, "the home has five seconds");
-        sim.expect_within(1500, "a keeper serves", |sim| sim.checker.leaderships > 1);
-    });
-}
-
-#[test]
-fn a_write_takes_the_place_of_a_heartbeat() {
-    let mut sim = Sim::new(0, true);
-    let mut write_and_rest = |count: u64| {
-        let (sent, proposed) = (sim.net.sent(), sim.checker.proposed());
-        for _ in 0..count {
-            let (began, before) = (sim.now(), sim.checker.proposed());
-            sim.checker.writing = true;
-            sim.expect_within(1000, "a write is proposed", |sim| sim.checker.proposed() > before);
-            sim.checker.writing = false;
-            sim.run_until(1100, |sim| sim.now() >= began + ms(1030));
-        }
-        (sim.net.sent() - sent, sim.checker.proposed() - proposed)
-    };
-    write_and_rest(2);
-    let (packets, writes) = write_and_rest(100);
-    // Four for each write, and two for each of the 206 rounds of heartbeats that no write stands in for.
-    assert!(packets < 4 * writes + 2 * (206 - 50), "{packets} packets for {writes} writes");
 }

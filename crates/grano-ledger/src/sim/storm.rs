@@ -70,10 +70,8 @@ impl Storm {
         let millis = self.sim.rng.u64(0..longest);
         self.sim.run(millis);
         self.amnesiac.take_if(|&mut node| {
-            matches!(
-                self.sim.phase(node),
-                Some(Phase::CutOff | Phase::Behind | Phase::Following | Phase::Leading)
-            ) && !self.sim.computers[node].disk.is_syncing()
+            matches!(self.sim.phase(node), Some(Phase::Following | Phase::Leading))
+                && !self.sim.computers[node].disk.is_syncing()
         });
     }
 }

@@ -3,10 +3,6 @@
 use std::{
     fs::{self, File},
     os::unix::fs::FileExt,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
 };
 
 use futures_util::FutureExt;
@@ -47,25 +43,6 @@ async fn keepers_repair_damage_that_a_read_finds_with_no_restart() {
     // The table takes over from memory a moment after its manifest is on the disk.
     until(|| read_all(&leadership).is_err()).await;
     expect_repair(&cluster, &leadership).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_assistant_goes_on_through_a_repair_and_ends_with_the_ledger() {
-    let (cluster, leadership) = Cluster::of_three().await;
-    let alarms = Arc::new(AtomicUsize::new(0));
-    let counted = alarms.clone();
-    let assistant = tokio::spawn(cluster.ledger(0).assist(move |deadline| {
-        counted.fetch_add(1, Relaxed);
-        tokio::time::sleep_until(deadline.into())
-    }));
-    fill(&cluster, &leadership).await;
-    damage_a_record(&cluster);
-    until(|| read_all(&leadership).is_err()).await;
-    expect_repair(&cluster, &leadership).await;
-    let before = alarms.load(Relaxed);
-    until(|| alarms.load(Relaxed) > before).await;
-    cluster.stop(0).await;
-    eventually(assistant).await.unwrap();
 }
 
 #[tokio::test]

@@ -3,7 +3,10 @@
 use std::cell::Cell;
 
 use grano_proto::{Exports, Hasher, Imports};
-use grano_vat::{Cap, wire::ExportId};
+use grano_vat::{
+    Cap,
+    wire::{ExportId, ObjectId},
+};
 
 use super::{Session, Violation};
 use crate::{
@@ -13,7 +16,7 @@ use crate::{
     op::{BOOTSTRAP, Position},
 };
 
-/// The tables can serve many sessions. Here each session has its own.
+/// The tables can serve many sessions and holders. Here each session has its own.
 const ONLY: u32 = 0;
 
 pub(super) enum Exported {
@@ -95,11 +98,12 @@ impl Session {
 
     /// Counts one more mention of one of their exports, which is kept until a matching [`Self::let_go`].
     pub(super) fn hold(&mut self, position: Position) {
-        self.imports.receive(ONLY, ExportId(position), 1);
+        // OCapN names an object only by its position.
+        self.imports.receive(ONLY, ONLY, (ExportId(position), ObjectId(position)), 1);
     }
 
     pub(super) fn let_go(&mut self, position: Position) {
-        let row = self.imports.find(ONLY, ExportId(position));
+        let row = self.imports.find(ONLY, ONLY, ExportId(position), ObjectId(position));
         self.imports.drop_handle(row.expect("it was held"));
         // `releases` decides how long it waits.
         self.imports.ripen();

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use grano_wire::{After, Malformed, Run};
+use grano_wire::{After, Run};
 
 use crate::link::lease::Heard;
 
@@ -10,8 +10,6 @@ use crate::link::lease::Heard;
 const MAX_RUNS: usize = 64;
 /// What the record of an early batch takes, besides its bytes.
 const EARLY_COST: usize = 64;
-/// So that a link's numbers cannot run out.
-const LATEST_START: u64 = 1 << 62;
 
 /// What is left to do for a batch that came before an earlier one, or that waits for its vouches to be checked.
 pub struct Early {
@@ -62,31 +60,9 @@ impl Arrivals {
         }
     }
 
-    /// Every batch up to this has arrived, though some may have yet to take effect.
-    pub fn accepted(&self) -> u64 {
-        self.beyond.first().filter(|run| run.first == self.through + 1).map_or(self.through, |run| run.last)
-    }
-
     pub fn has_room_for(&self, number: u64) -> bool {
         let adjoins = |run: &Run| run.last + 1 == number || run.first - 1 == number;
         number < u64::MAX && (self.beyond.len() < MAX_RUNS || self.beyond.iter().any(adjoins))
-    }
-
-    /// Takes batch `number` for the link's first.
-    pub fn start_at(&mut self, number: u64) -> Result<(), Malformed> {
-        if self.through > 0
-            || self.beyond.first().is_some_and(|run| run.first < number)
-            || number > LATEST_START
-        {
-            return Err(Malformed("a first batch that is not the first"));
-        }
-        self.through = number - 1;
-        Ok(())
-    }
-
-    /// What its early batches are charged.
-    pub fn cost(&self) -> usize {
-        self.early.values().map(Early::cost).sum()
     }
 
     /// Records a batch whose unordered frames have taken effect.

@@ -1,14 +1,11 @@
 //! Our messages that wait for credit, and how much of theirs waits at each object.
 
-use grano_wire::{CallOptions, ExportId, Payload, Time};
+use grano_wire::{CallOptions, ExportId, Payload};
 
 use crate::effort::Deque;
 use crate::gatekeeper::Change;
 use crate::host::Host;
 use crate::ids::{Import, LinkId, SessionId};
-
-/// A lane that keeps sending this much is a stream. Its object is in use, however long the last message waits.
-const STREAM_STEP: usize = 32 << 10;
 
 /// One of our messages that has its number. It is encoded only when it goes.
 pub struct Outgoing<H: Host> {
@@ -21,17 +18,9 @@ pub struct Outgoing<H: Host> {
     pub had_promise: bool,
 }
 
-/// When a message began to wait: by the clock, and by two counters of its session's.
-#[derive(Clone, Copy)]
-pub struct Since {
-    pub at: Time,
-    pub full_ticks: u32,
-    pub drained: u64,
-}
-
 pub enum Waiter<H: Host> {
-    /// It owns its target, so that no release overtakes it.
-    Message { message: Outgoing<H>, _target: H::Cap, since: Since },
+    /// It owns its target, so that no release overtakes it. `since` is on its session's `full_ticks`.
+    Message { message: Outgoing<H>, _target: H::Cap, since: u32 },
     /// The object was passed on as a promise, which is resolved once the messages before this have gone.
     Pass { link: LinkId, promise: ExportId },
     /// The same, for a peer on this node.
@@ -59,30 +48,17 @@ pub struct Queue<H: Host> {
     pub uploading: Option<u64>,
     /// It is in its session's rotation.
     pub has_turn: bool,
-    /// When it last finished sending a [`STREAM_STEP`], and how much it has sent since.
-    pub streamed_at: Time,
-    streamed: usize,
 }
 
 impl<H: Host> Default for Queue<H> {
     fn default() -> Self {
-        let (waiters, streamed_at) = Default::default();
-        Queue { waiters, backlog: 0, uploading: None, has_turn: false, streamed_at, streamed: 0 }
+        Queue { waiters: Deque::default(), backlog: 0, uploading: None, has_turn: false }
     }
 }
 
 impl<H: Host> Queue<H> {
     pub fn is_waiting(&self) -> bool {
         self.uploading.is_some() || !self.waiters.is_empty()
-    }
-
-    /// Notes that one of its messages has gone. Those with references make no stream, since what waits behind
-    /// them is likely to keep other objects alive.
-    pub fn note_sent(&mut self, payload: &Payload<H::Cap>, now: Time) {
-        self.streamed = if payload.caps.is_empty() { self.streamed + payload.bytes.len() } else { 0 };
-        if self.streamed >= STREAM_STEP {
-            (self.streamed_at, self.streamed) = (now, 0);
-        }
     }
 
     /// Whether anything with a lower number has yet to be written.

@@ -1,14 +1,9 @@
 //! A link's output: frames gather in batches, and each batch is kept until it is acknowledged.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
-use grano_wire::{
-    Acknowledgement, After, Batch, Bytes, ExportId, Frame, Malformed, Packet, Record, Run, Target, Time,
-    decode, each, encode,
-};
+use grano_wire::{Acknowledgement, After, Bytes, Frame, Malformed, Run, each, put};
 
-use crate::effort::Sorted;
 use crate::rules::Rule;
 
 /// A batch takes no further frame once it is this long.
@@ -17,40 +12,16 @@ const BATCH_BYTES: usize = 60 << 10;
 const BATCH_WEIGHT: usize = 4096;
 /// A prompt acknowledgement is asked for each time this much has been sealed.
 const PROMPT_BYTES: usize = 256 << 10;
-/// The most output that is kept before messages wait, sealed or not.
-const MOST_BYTES: usize = 16 << 20;
-/// What may wait to be sealed, besides what the path has lately taken in this many ticks.
-const SPARE_BYTES: usize = 512 << 10;
-const RECENT_TICKS: usize = 8;
-/// A path that takes nothing for this long is out, and not slow.
-const STALL_TICKS: usize = 15;
 
 /// How soon a link's output should leave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
-    /// It is only a heartbeat, or what can wait for one.
-    Upkeep,
     /// It may wait a moment for company.
     Normal,
     /// There is enough to fill a packet.
     Plenty,
     /// It holds a step of a hand-off, or the link has ended.
     Urgent,
-}
-
-/// What a batch is for. One that serves several has the last of them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Purpose {
-    /// A heartbeat, with any releases and credit. Nobody waits for it.
-    #[default]
-    Upkeep,
-    OneWay,
-    /// Any other step of the protocol, such as a cancellation.
-    Notice,
-    Reply,
-    Call,
-    /// A hand-off waits for it, so it is worth repeating.
-    HandOff,
 }
 
 /// How far one connection has got through a link's batches. The default starts at the first that is
@@ -68,9 +39,10 @@ pub struct Transmit {
     /// The batch's number, or zero for a goodbye.
     pub number: u64,
     pub bytes: bytes::Bytes,
-    pub purpose: Purpose,
-    /// The period of the link's heartbeats. The other side echoes a batch within half of it.
-    pub heartbeat: Duration,
+    /// A hand-off waits for it, so it is worth repeating.
+    pub is_hand_off: bool,
+    /// It has no message or reply, so nobody waits for it.
+    pub is_upkeep: bool,
 }
 
 /// A batch that has its number and frames, but no header yet.
@@ -81,16 +53,10 @@ pub struct Draft {
     pub certificates: Vec<u8>,
     pub certificate_count: u32,
     pub weight: usize,
-    pub purpose: Purpose,
-    /// The imports that it has put in [`Log::uses`].
-    uses: Vec<ExportId>,
+    pub is_hand_off: bool,
 }
 
 impl Draft {
-    fn buffers(&mut self) -> [&mut Vec<u8>; 3] {
-        [&mut self.frames, &mut self.ordered, &mut self.certificates]
-    }
-
     pub fn len(&self) -> usize {
         self.frames.len() + self.ordered.len() + self.certificates.len()
     }
@@ -106,20 +72,9 @@ pub struct Log {
     pub acknowledged: u64,
     acknowledged_digest: u64,
     pub sealed: u64,
-    /// The last sealed batch that has a frame.
-    pub last_frame: u64,
     /// The bytes in `full` and `unacknowledged`.
     pub backlog: usize,
-    /// The part of those that is in `full`.
-    unsealed: usize,
-    /// About what has been sealed in the last [`RECENT_TICKS`].
-    recent: usize,
-    /// Ticks since a batch was sealed, and since that last took as long as a stall.
-    idle_ticks: usize,
-    pub flowing_ticks: u32,
     unprompted: usize,
-    /// The last batch that names each import, where that was written behind a full one.
-    uses: Sorted<ExportId, u64>,
 }
 
 impl Log {
@@ -141,61 +96,10 @@ impl Log {
         !self.full.is_empty() || self.open.len() > 0
     }
 
-    /// Whether it holds `loads` times what the path should be asked to take. All that is written waits behind
-    /// that, so it is measured in the path's time.
-    #[inline]
-    pub fn holds(&self, loads: usize) -> bool {
-        self.unsealed >= loads * (SPARE_BYTES + self.recent) || self.backlog >= MOST_BYTES
-    }
-
-    pub fn tick(&mut self) {
-        self.recent -= self.recent.div_ceil(RECENT_TICKS);
-        if self.recent < BATCH_BYTES {
-            // A thousand quiet links must not each keep the room for a full batch.
-            self.open.buffers().into_iter().for_each(|buffer| buffer.shrink_to(8 << 10));
-        }
-        self.idle_ticks += 1;
-        self.flowing_ticks =
-            if self.idle_ticks < STALL_TICKS { self.flowing_ticks.saturating_add(1) } else { 0 };
-    }
-
-    /// Notes that the frame which is written next names an import.
-    #[inline]
-    pub fn note_use(&mut self, export: ExportId) {
-        if self.has_full() {
-            let number = self.open_number();
-            if self.uses.insert(export, number) != Some(number) {
-                self.open.uses.push(export);
-            }
-        }
-    }
-
-    /// A Release goes in the next batch to be sealed, unless a later one names its import.
-    pub fn write_release(&mut self, export: ExportId, count: u32) {
-        let frame = Frame::Release { export, count };
-        let is_used_later = Rule::ReleaseFollowsUse.holds()
-            && self.uses.get(&export).is_some_and(|&batch| batch > self.sealed + 1);
-        if !self.has_full() || is_used_later {
-            self.write(&frame, true);
-        } else {
-            self.write_first(&frame);
-        }
-    }
-
-    pub fn has_unsealed_hand_off(&self) -> bool {
-        self.full.iter().chain([&self.open]).any(|draft| draft.purpose == Purpose::HandOff)
-    }
-
-    /// All that is unsealed, if that is one batch with nothing but unordered frames.
-    pub fn plain_frames(&self) -> Option<&[u8]> {
-        let Draft { frames, .. } = &self.open;
-        (self.full.is_empty() && !frames.is_empty() && frames.len() == self.open.len()).then_some(frames)
-    }
-
     /// Writes a frame that the next one depends on, so that both are in one batch.
     #[inline]
     pub fn prepare(&mut self, frame: &Frame<'_>) {
-        frame.put(&mut self.open.frames);
+        put(frame, &mut self.open.frames);
         self.weigh(1);
     }
 
@@ -205,80 +109,42 @@ impl Log {
         self.open.weight += count;
     }
 
-    /// Writes a frame into the next batch to be sealed, and returns that batch's number.
+    /// Writes an unordered frame into the next batch to be sealed, and returns that batch's number.
     pub fn write_first(&mut self, frame: &Frame<'_>) -> u64 {
         let Some(first) = self.full.front_mut() else {
             self.prepare(frame);
             return self.sealed + 1;
         };
-        let before = first.len();
-        frame.put(if frame.is_ordered() { &mut first.ordered } else { &mut first.frames });
-        self.backlog += first.len() - before;
-        self.unsealed += first.len() - before;
+        self.backlog -= first.len();
+        put(frame, &mut first.frames);
+        self.backlog += first.len();
         self.sealed + 1
     }
 
     /// Returns its index in the open batch.
     pub fn add_certificate(&mut self, certificate: &[u8]) -> u32 {
-        Bytes::from(certificate).put(&mut self.open.certificates);
+        put(&Bytes::from(certificate), &mut self.open.certificates);
         self.open.certificate_count += 1;
         self.open.certificate_count - 1
     }
 
     /// Returns where the frame is.
-    #[inline(always)]
+    #[inline]
     pub fn write(&mut self, frame: &Frame<'_>, is_ordered: bool) -> After {
-        if let Frame::Call { target: Target::Export(export), .. } | Frame::Watch { export } = *frame {
-            self.note_use(export);
-        }
-        match frame {
-            Frame::Call { asked: Some(_), .. } => self.serve(Purpose::Call),
-            Frame::Return { .. } | Frame::Fail { .. } => self.serve(Purpose::Reply),
-            Frame::Call { .. } | Frame::Chunk { .. } => self.serve(Purpose::OneWay),
-            _ => {}
-        }
         let number = self.open_number();
-        frame.put(if is_ordered { &mut self.open.ordered } else { &mut self.open.frames });
+        put(frame, if is_ordered { &mut self.open.ordered } else { &mut self.open.frames });
         self.weigh(1);
         if self.open.len() >= BATCH_BYTES || self.open.weight >= BATCH_WEIGHT {
-            self.close_open();
+            self.backlog += self.open.len();
+            self.full.push_back(std::mem::take(&mut self.open));
         }
         if is_ordered { After::Through(number) } else { After::Batch(number) }
     }
 
-    /// The next batch is likely to be like this one, so it starts with that much room.
-    #[cold]
-    fn close_open(&mut self) {
-        let mut full = std::mem::take(&mut self.open);
-        for (next, last) in self.open.buffers().into_iter().zip(full.buffers()) {
-            next.reserve_exact(last.len().min(BATCH_BYTES) * 9 / 8);
-        }
-        self.backlog += full.len();
-        self.unsealed += full.len();
-        self.full.push_back(full);
-    }
-
-    /// Notes one thing that the open batch is for.
-    #[inline]
-    pub fn serve(&mut self, purpose: Purpose) {
-        self.open.purpose = self.open.purpose.max(purpose);
-    }
-
-    /// Notes that something waits for the open batch, if it has no message to say so.
-    pub fn serve_notice(&mut self) {
-        self.serve(if self.open.purpose == Purpose::Upkeep { Purpose::Notice } else { Purpose::Upkeep });
-    }
-
-    /// Notes that a hand-off waits for a batch. Returns whether that has yet to leave, or may need repeating.
+    /// Notes that a hand-off waits for a batch. Returns whether that has yet to be sealed.
     pub fn mark_hand_off(&mut self, number: u64) -> bool {
-        let Some(index) = number.checked_sub(self.sealed + 1) else {
-            let sent =
-                number.checked_sub(self.acknowledged + 1).map(|it| &mut self.unacknowledged[it as usize].0);
-            return sent.is_some_and(|sent| {
-                std::mem::replace(&mut sent.purpose, Purpose::HandOff) < Purpose::HandOff
-            });
-        };
-        self.full.get_mut(index as usize).unwrap_or(&mut self.open).purpose = Purpose::HandOff;
+        let Some(index) = number.checked_sub(self.sealed + 1) else { return false };
+        self.full.get_mut(index as usize).unwrap_or(&mut self.open).is_hand_off = true;
         true
     }
 
@@ -294,34 +160,30 @@ impl Log {
     }
 
     /// Seals the next batch. `header` is given its number, and whether it is time to ask for an acknowledgement.
-    pub fn seal(
-        &mut self,
-        heartbeat: Duration,
-        header: impl FnOnce(u64, &Draft, bool) -> Vec<u8>,
-    ) -> Transmit {
-        let mut full = self.full.pop_front();
-        for export in std::mem::take(&mut full.as_mut().unwrap_or(&mut self.open).uses) {
-            if self.uses.get(&export) == Some(&(self.sealed + 1)) {
-                self.uses.remove(&export);
-            }
-        }
-        let was_counted = full.as_ref().map_or(0, Draft::len);
-        (self.backlog, self.unsealed) = (self.backlog - was_counted, self.unsealed - was_counted);
+    pub fn seal(&mut self, last_message: u64, header: impl FnOnce(u64, &Draft, bool) -> Vec<u8>) -> Transmit {
+        let full = self.full.pop_front();
+        self.backlog -= full.as_ref().map_or(0, Draft::len);
         let draft = full.as_ref().unwrap_or(&self.open);
         self.sealed += 1;
-        self.last_frame = if draft.len() > 0 { self.sealed } else { self.last_frame };
         self.unprompted += draft.len();
-        (self.recent, self.idle_ticks) = (self.recent + draft.len(), 0);
         let prompt = self.unprompted >= PROMPT_BYTES;
         let bytes = header(self.sealed, draft, prompt);
         let digest = self.digest_through(self.sealed - 1) ^ hash(&bytes);
-        let batch = Transmit { number: self.sealed, bytes: bytes.into(), purpose: draft.purpose, heartbeat };
+        let (number, is_hand_off) = (self.sealed, draft.is_hand_off);
+        let is_upkeep = last_message < number && !is_hand_off;
+        let batch = Transmit { number, bytes: bytes.into(), is_hand_off, is_upkeep };
         if prompt {
             self.unprompted = 0;
         }
         if full.is_none() {
-            self.open.buffers().into_iter().for_each(Vec::clear);
-            (self.open.certificate_count, self.open.weight, self.open.purpose) = (0, 0, Purpose::Upkeep);
+            let Draft { frames, ordered, certificates, certificate_count, weight, is_hand_off } =
+                &mut self.open;
+            for buffer in [frames, ordered, certificates] {
+                buffer.clear();
+                // A thousand quiet links must not each keep the room for a full batch.
+                buffer.shrink_to(8 << 10);
+            }
+            (*certificate_count, *weight, *is_hand_off) = (0, 0, false);
         }
         self.backlog += batch.bytes.len();
         self.unacknowledged.push_back((batch.clone(), digest));
@@ -368,27 +230,6 @@ impl Log {
         }
         self.acknowledged = ack.through;
         Ok(())
-    }
-
-    /// Seals the batches of a first flight again, with an echo, for a link that has none of them.
-    pub fn add_echo(&mut self, echo: Time) {
-        let mut history = 0;
-        for (Transmit { bytes, .. }, digest) in &mut self.unacknowledged {
-            let Ok(Packet::Batch(batch)) = decode(bytes) else { unreachable!("it was sealed as a batch") };
-            let again = encode(&Packet::Batch(Batch { history, echo, ..batch }));
-            self.backlog = self.backlog - bytes.len() + again.len();
-            history ^= hash(&again);
-            (*bytes, *digest) = (again.into(), history);
-        }
-    }
-
-    /// Makes the unsealed batches the first of a new link. They keep their numbers, which other tables name.
-    pub fn begin_again(&mut self) {
-        self.unacknowledged.clear();
-        (self.acknowledged, self.acknowledged_digest) = (self.sealed, 0);
-        self.full.front_mut().unwrap_or(&mut self.open).frames.splice(..0, encode(&Frame::Start));
-        self.unsealed = self.full.iter().map(Draft::len).sum();
-        self.backlog = self.unsealed;
     }
 
     /// Frees the output of a link that has ended.

@@ -2,7 +2,6 @@
 //! not a lapse of its lease.
 
 pub mod arrivals;
-pub mod flight;
 pub mod gates;
 pub mod gifts;
 pub mod lanes;
@@ -11,7 +10,6 @@ pub mod lines;
 pub mod log;
 pub mod names;
 pub mod order;
-pub mod ring;
 pub mod rows;
 pub mod state;
 pub mod uploads;

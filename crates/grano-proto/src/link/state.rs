@@ -10,7 +10,6 @@ use crate::effort::{Deque, Sorted, SortedSet};
 use crate::host::Host;
 use crate::ids::{Lane, PeerId};
 use crate::link::arrivals::Arrivals;
-use crate::link::flight::{Flight, HeardBeacon};
 use crate::link::gates::Gates;
 use crate::link::gifts::{Spent, Verified};
 use crate::link::lanes::{Backlog, Lap, Queue};
@@ -19,7 +18,6 @@ use crate::link::lines::Lines;
 use crate::link::log::{Log, Urgency};
 use crate::link::names::Names;
 use crate::link::order::Order;
-use crate::link::ring::Ring;
 use crate::link::rows::Rows;
 use crate::link::uploads::Uploads;
 use crate::rules::Rule;
@@ -37,6 +35,8 @@ const FAREWELL: Duration = Duration::from_secs(1);
 const BREAK_BYTES: usize = 56;
 const MAX_HINTS: usize = 8;
 const MAX_HINT_BYTES: usize = 120;
+/// With this much output unacknowledged, new messages wait, and so do calls that would add replies.
+const CONGESTED_BYTES: usize = 16 << 20;
 
 /// The hints that are kept. They fit a hello into one datagram.
 pub fn usable_hints<'a>(hints: impl Iterator<Item = &'a str>) -> Vec<&'a str> {
@@ -44,19 +44,8 @@ pub fn usable_hints<'a>(hints: impl Iterator<Item = &'a str>) -> Vec<&'a str> {
     hints.filter(|hint| hint.len() <= MAX_HINT_BYTES && seen.insert(*hint)).take(MAX_HINTS).collect()
 }
 
-/// What a link that has ended still has to say.
-#[derive(Clone, Copy)]
-pub enum Farewell {
-    Reason,
-    /// That it agrees to the other side's proposal.
-    Agreement,
-    /// The other side has agreed to ours.
-    Nothing,
-}
-
 pub struct Ending {
     pub error: Error,
-    pub farewell: Farewell,
     /// When the other side can deliver no more.
     pub fence: Time,
     pub reported: Option<Time>,
@@ -96,11 +85,6 @@ pub struct Link<H: Host> {
     /// Known once the other side has answered.
     pub terms: Option<Terms>,
     pub ending: Option<Ending>,
-    /// We have proposed to end it, and seal nothing until we know whether it has.
-    pub is_parting: bool,
-    pub is_slow_to_make: bool,
-    /// How often this row has begun again as a new link.
-    pub life: u32,
     pub leaving: Option<Leaving>,
     /// The other side is leaving. This is when one of its messages was last delivered.
     pub draining: Option<Time>,
@@ -112,13 +96,6 @@ pub struct Link<H: Host> {
     pub sponsor: Option<Id>,
     /// Such links that this one has caused.
     pub dials: usize,
-    /// Our first flight, until nothing about it is in doubt.
-    pub flight: Option<Box<Flight>>,
-    /// Theirs made the link.
-    pub took_flight: bool,
-    pub beacon: Option<HeardBeacon>,
-    /// The birth of our last beacon that they were sent.
-    pub beacon_sent: Time,
 
     pub log: Log,
     pub arrivals: Arrivals,
@@ -157,8 +134,8 @@ pub struct Link<H: Host> {
     pub imports: Imports,
     /// What came with those imports that have gone out through a membrane on another node than their host's.
     pub notes: Sorted<ExportId, Note>,
-    pub(crate) questions: Ring<Question<H>>,
-    pub(crate) answers: Ring<Answer<H>>,
+    pub questions: Rows<u64, Question<H>>,
+    pub answers: Rows<u64, Answer<H>>,
     pub promises: Rows<ExportId, ImportedPromise<H>>,
     /// Where a search for those that nobody holds has got to.
     pub promise_search: Option<u32>,
@@ -173,11 +150,9 @@ pub struct Link<H: Host> {
     pub queues: Sorted<Lane, Queue<H>>,
     /// How many messages and passed references wait in those.
     pub waiters: usize,
-    /// Where a search for those that have waited too long has got to.
-    pub wait_search: Option<Lane>,
     /// For each session with waiting messages, the lanes that take turns at its credit.
     pub rotations: Sorted<u32, Deque<ObjectId>>,
-    /// Whose turn it is among those, after the link has been full.
+    /// Whose turn it is among those, after the link has been congested.
     pub lap: Lap,
     /// Lanes, or whole sessions, whose host has said that it is behind, and until when.
     pub behind: Map<(u32, Option<ObjectId>), Time>,
@@ -218,9 +193,6 @@ impl<H: Host> Link<H> {
             hints: String::new(),
             terms: None,
             ending: None,
-            is_parting: false,
-            is_slow_to_make: false,
-            life: 0,
             leaving: None,
             draining: None,
             empty_since: lease.last_heard,
@@ -229,10 +201,6 @@ impl<H: Host> Link<H> {
             charged: (0, 0),
             sponsor: None,
             dials: 0,
-            flight: None,
-            took_flight: false,
-            beacon: None,
-            beacon_sent: Time(0),
             log: Log::default(),
             arrivals: Arrivals::default(),
             urgency: None,
@@ -255,8 +223,8 @@ impl<H: Host> Link<H> {
             exports: Exports::new(hasher.clone()),
             imports: Imports::new(hasher.clone()),
             notes: Sorted::default(),
-            questions: Ring::new(hasher),
-            answers: Ring::new(hasher),
+            questions: Rows::new(hasher),
+            answers: Rows::new(hasher),
             promises: Rows::new(hasher),
             promise_search: None,
             sweep: None,
@@ -266,11 +234,10 @@ impl<H: Host> Link<H> {
             order: Order::new(hasher),
             queues: Sorted::default(),
             waiters: 0,
-            wait_search: None,
             rotations: Sorted::default(),
             lap: Lap::default(),
             behind: map(hasher),
-            parked: Lines::new(hasher),
+            parked: Lines::default(),
             backlogs: Sorted::default(),
             full: SortedSet::default(),
             undelivered: 0,
@@ -309,13 +276,6 @@ impl<H: Host> Link<H> {
         self.session_count() == 0 && self.gates.len() == 0
     }
 
-    /// Whether no batch is missing, and no frame is on its way to the other side.
-    pub fn is_at_rest(&self) -> bool {
-        self.arrivals.beyond.is_empty()
-            && !self.log.has_full()
-            && self.log.last_frame <= self.log.acknowledged
-    }
-
     /// Whether it has ended, and nothing is left to tell, linger or keep.
     pub fn is_over(&self, now: Time) -> bool {
         let is_told =
@@ -331,16 +291,9 @@ impl<H: Host> Link<H> {
         self.ending.as_ref().is_some_and(|ending| ending.reported.is_some())
     }
 
-    /// Whether new messages must wait for its output to leave.
-    #[inline]
-    pub fn is_full(&self) -> bool {
-        self.log.holds(1)
-    }
-
-    /// Whether calls that would add replies must wait too. It takes more, so that replies go first.
     #[inline]
     pub fn is_congested(&self) -> bool {
-        self.log.holds(2)
+        self.log.backlog >= CONGESTED_BYTES
     }
 
     #[inline]
@@ -361,9 +314,9 @@ impl<H: Host> Link<H> {
         Some((Lane { session, object: H::object_id(&cap)? }, cap))
     }
 
-    /// The longest silence that heartbeats explain, if one of them is lost and has to be missed.
+    /// The longest silence that heartbeats explain.
     pub fn patience(&self, our_lease: Duration) -> Duration {
-        self.heartbeat(our_lease) * 9 / 5
+        self.heartbeat(our_lease) * 7 / 5
     }
 
     #[inline]

@@ -12,7 +12,7 @@ use crate::slab::{Hasher, Pages};
 pub struct Export<T> {
     target: Option<T>,
     session: u32,
-    /// Sendings that have not been released. In a vacant row, the next vacant slot plus one, or zero.
+    /// Sendings that have not been released.
     count: u32,
     generation: u32,
     /// Kept so that the index can grow without visiting every object. Zero if it is not in the index.
@@ -38,8 +38,7 @@ impl<T> Export<T> {
 /// The exports of any number of sessions, which are told apart by a number. No identifier is issued twice.
 pub struct Exports<T> {
     rows: Pages<Export<T>>,
-    /// The slot that was vacated last.
-    free: Option<u32>,
+    free: Vec<u32>,
     len: usize,
     index: Index,
     hasher: Hasher,
@@ -47,7 +46,7 @@ pub struct Exports<T> {
 
 impl<T> Exports<T> {
     pub fn new(hasher: Hasher) -> Self {
-        Exports { rows: Pages::default(), free: None, len: 0, index: Index::default(), hasher }
+        Exports { rows: Pages::default(), free: Vec::new(), len: 0, index: Index::default(), hasher }
     }
 
     pub fn len(&self) -> usize {
@@ -121,9 +120,8 @@ impl<T> Exports<T> {
     pub(crate) fn insert(&mut self, session: u32, path: Option<u64>, target: T) -> (ExportId, u32) {
         let hash = path.map_or(0, |path| self.hash(session, path));
         let mut row = Export { target: Some(target), session, count: 1, generation: 0, hash };
-        let slot = match self.free {
+        let slot = match self.free.pop() {
             Some(slot) => {
-                self.free = self.rows[slot].count.checked_sub(1);
                 row.generation = self.rows[slot].generation;
                 self.rows[slot] = row;
                 slot
@@ -156,7 +154,7 @@ impl<T> Exports<T> {
         row.generation += u32::from(Rule::FreshIds.holds());
         // A slot whose generations are used up is retired.
         if row.generation < u32::MAX {
-            row.count = self.free.replace(slot).map_or(0, |next| next + 1);
+            self.free.push(slot);
         }
         row.target.take()
     }

@@ -69,8 +69,6 @@ pub struct Session<S> {
     pub backlog: usize,
     /// Our messages that wait here.
     pub waiting: usize,
-    /// All that has ever ended such a wait.
-    pub drained: u64,
     /// Our replies that wait here.
     pub unsent_replies: usize,
     /// Their messages that have arrived and not been delivered.
@@ -113,7 +111,6 @@ impl<S> Session<S> {
             outstanding: 0,
             backlog: 0,
             waiting: 0,
-            drained: 0,
             unsent_replies: 0,
             undelivered: 0,
             queued: 0,

@@ -1,16 +1,16 @@
 //! The host's side of a call once it has started: replying, and keeping unsent replies within bounds.
 
-use grano_wire::{Body, Content, Error, Frame, ObjectId, Payload, Result, Time};
+use grano_wire::{Body, Content, Error, Frame, ObjectId, Payload, Result};
 
 use crate::accounts::Resource;
 use crate::endpoint::Endpoint;
-use crate::errors::{absent, cancelled, timed_out, too_late, withdrawn};
-use crate::host::{Host, Receipt};
+use crate::errors::{cancelled, withdrawn};
+use crate::host::Host;
 use crate::ids::{Lane, SessionId};
 use crate::link::lines::Line;
 use crate::link::log::Urgency;
 use crate::link::uploads::{Large, Upload};
-use crate::rules::{Rule, mark};
+use crate::rules::mark;
 use crate::session::Session;
 use crate::session::answers::{Answer, Progress};
 use crate::steps::credit::INLINE_BYTES;
@@ -41,8 +41,7 @@ impl<H: Host> Endpoint<H> {
 
     #[inline]
     pub(crate) fn reply(&mut self, l: u32, question: u64, result: Result<Payload<H::Cap>>) {
-        let is_owed = |it: &Answer<H>| !matches!(it.progress, Progress::GivenUp);
-        let Some(answer) = self.close_answer(l, question, None).filter(is_owed) else { return };
+        let Some(answer) = self.close_answer(l, question, None) else { return };
         let s = answer.session;
         if !self.sessions[s].is_live() {
             return;
@@ -77,7 +76,7 @@ impl<H: Host> Endpoint<H> {
         }
     }
 
-    #[inline(always)]
+    #[inline]
     fn admit_reply(&mut self, s: u32, payload: &Payload<H::Cap>, inline: usize) -> Result<()> {
         payload.check_size()?;
         if payload.bytes.len() > inline {
@@ -106,7 +105,7 @@ impl<H: Host> Endpoint<H> {
         let adopted = adoption.is_some();
         if let Some((answer, (cap, object))) = adoption {
             let answer = Answer { progress: Progress::Adopted(cap, object), ..answer };
-            self.links[l].answers.insert(question, answer, &mut self.sessions);
+            self.links[l].answers.insert(&mut self.sessions[s].lists.answers, question, answer);
             self.add_row(s, Resource::Answers);
         }
         let link = &mut self.links[l];
@@ -116,23 +115,21 @@ impl<H: Host> Endpoint<H> {
         let body = upload.map_or(Body::Inline(payload.bytes[..].into()), Body::Uploaded);
         let content = Content { references: described.bytes[..].into(), body };
         let is_ordered = follows_break || described.is_ordered || upload.is_some();
-        self.write_in_line(l, &Frame::Return { question, adopted, content }, is_ordered, Some(urgency));
+        self.write(l, &Frame::Return { question, adopted, content }, is_ordered, Some(urgency));
     }
 
     /// Removes an answer's row. Whoever watches its caller hears `gone`, or else that it was answered.
-    #[inline(always)]
+    #[inline]
     pub(crate) fn close_answer(&mut self, l: u32, question: u64, gone: Option<&Error>) -> Option<Answer<H>> {
         let link = &mut self.links[l];
-        let mut answer = link.answers.remove(question, &mut self.sessions)?;
+        let mut answer = link.answers.remove(question, |it| &mut self.sessions[it.session].lists.answers)?;
         if answer.asked.pipelined && !link.parked.is_empty() {
             self.lines.push_back((self.link_id(l), Line::Answer { session: answer.session, question }));
         }
-        if matches!(answer.progress, Progress::Running(_) | Progress::Cancelled | Progress::GivenUp) {
+        if matches!(answer.progress, Progress::Running(_) | Progress::Cancelled) {
             self.sessions[answer.session].running.end();
         }
-        if let Progress::Running(watcher) = &mut answer.progress
-            && let Some(watcher) = watcher.take()
-        {
+        if let Progress::Running(Some(watcher)) = std::mem::replace(&mut answer.progress, Progress::Queued) {
             self.host.complete(watcher, gone.cloned().map_or(Ok(Payload::default()), Err), None);
         }
         self.remove_row(answer.session, Resource::Answers);
@@ -146,27 +143,12 @@ impl<H: Host> Endpoint<H> {
         let (watcher, result) =
             match answers.map(|answers| answers.get_mut(question).map(|it| &mut it.progress)) {
                 None => (Some(watcher), Err(Error::not_delivered("the caller's session has broken"))),
-                Some(Some(Progress::Cancelled | Progress::GivenUp)) => (Some(watcher), Err(withdrawn())),
+                Some(Some(Progress::Cancelled)) => (Some(watcher), Err(withdrawn())),
                 Some(Some(Progress::Running(slot))) => (slot.replace(watcher), Ok(Payload::default())),
                 Some(_) => (Some(watcher), Ok(Payload::default())),
             };
         if let Some(watcher) = watcher {
             self.host.complete(watcher, result, None);
-        }
-    }
-
-    /// Why a queued message can never start: its session has ended, or it is a call that is cancelled or late.
-    pub fn withdrawal(&self, receipt: &Receipt, now: Time) -> Option<Error> {
-        let Some(s) = self.live_session(receipt.session) else {
-            return Rule::PurgeQueues.holds().then(absent);
-        };
-        let is_late = receipt.options.as_ref().and_then(|it| it.deadline).is_some_and(|end| now >= end);
-        match self.links[self.sessions[s].link].answers.get(receipt.number) {
-            _ if !receipt.is_call || !Rule::CheckCancelled.holds() => None,
-            None | Some(Answer { progress: Progress::Cancelled | Progress::GivenUp, .. }) => {
-                Some(cancelled())
-            }
-            Some(_) => is_late.then(too_late),
         }
     }
 
@@ -182,23 +164,13 @@ impl<H: Host> Endpoint<H> {
                 answer.progress = Progress::Cancelled;
                 watcher.into_iter().for_each(|watcher| self.host.complete(watcher, Err(withdrawn()), None));
             }
-            Progress::Cancelled | Progress::GivenUp | Progress::Adopted(..) => {}
+            Progress::Cancelled | Progress::Adopted(..) => {}
         }
     }
 
     pub(crate) fn on_finish(&mut self, l: u32, question: u64) {
-        let Some(answer) = self.links[l].answers.get_mut(question) else { return };
-        match answer.progress {
-            Progress::Adopted(..) => _ = self.close_answer(l, question, None),
-            // The calls that were piped on it need not wait for a result that nobody wants.
-            Progress::Cancelled => {
-                mark("a call that was given up declined what was piped on it");
-                answer.progress = Progress::GivenUp;
-                let line = Line::Answer { session: answer.session, question };
-                self.lines.push_back((self.link_id(l), line));
-                self.tell(l, &Frame::Fail { question, fault: (&timed_out()).into() });
-            }
-            Progress::Queued | Progress::Running(_) | Progress::GivenUp => {}
+        if let Some(Answer { progress: Progress::Adopted(..), .. }) = self.links[l].answers.get(question) {
+            self.close_answer(l, question, None);
         }
     }
 

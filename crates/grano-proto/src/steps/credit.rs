@@ -9,17 +9,16 @@ use std::time::Duration;
 use grano_wire::{Error, Frame, ObjectId, Payload, Result};
 
 use crate::accounts::Resource;
-use crate::config::{JAM_DEPTH, WINDOW};
+use crate::config::{JAM_DEPTH, TICK, WINDOW};
 use crate::endpoint::{Chore, Endpoint};
 use crate::host::{Described, Host, Message, Receipt};
 use crate::ids::{Import, Lane, LinkId};
-use crate::link::lanes::{Lap, Outgoing, Queue, Since, Waiter};
+use crate::link::lanes::{Lap, Outgoing, Queue, Waiter};
 use crate::link::log::Urgency;
 use crate::link::uploads::{Large, Upload};
 use crate::rules::{Rule, mark};
 use crate::session::Parties;
 use crate::steps::chores::{Slice, Unfinished};
-use crate::steps::patience::path_is_too_slow;
 
 /// A longer body travels in chunks.
 pub(crate) const INLINE_BYTES: usize = 32 << 10;
@@ -31,8 +30,6 @@ const LARGE_WINDOW: usize = 8 << 20;
 const SESSION_BACKLOG: usize = 128 << 20;
 /// With this much of a session's messages waiting for it, a host says so.
 const FULL: usize = WINDOW / 2;
-/// What a lane may send in one turn. With one message each, a busy lane among many quiet ones would starve.
-const TURN: u64 = 32 << 10;
 /// How long a host's word that it is behind stands.
 const BEHIND: Duration = Duration::from_millis(200);
 
@@ -55,15 +52,15 @@ fn can_start<H: Host>(queue: &Queue<H>) -> bool {
 
 /// The sender's side.
 impl<H: Host> Endpoint<H> {
-    #[inline(always)]
+    #[inline]
     fn has_credit(&self, s: u32) -> bool {
         let session = &self.sessions[s];
         (session.outstanding as usize) < WINDOW
             && session.backlog < SESSION_BACKLOG
-            && !self.links[session.link].is_full()
+            && !self.links[session.link].is_congested()
     }
 
-    #[inline(always)]
+    #[inline]
     pub(crate) fn queue(&self, lane: Lane) -> Option<&Queue<H>> {
         let queues = &self.links[self.sessions[lane.session].link].queues;
         if queues.is_empty() { None } else { queues.get(&lane) }
@@ -105,22 +102,20 @@ impl<H: Host> Endpoint<H> {
             session.waiting,
         )?;
         let link = &self.links[session.link];
+        // Only time that the host has owned up to counts, so a slow path or an outage is no overload.
+        let is_old = |waiter: Option<&(u64, Waiter<H>)>| match waiter {
+            Some((_, Waiter::Message { since, .. })) => {
+                TICK * session.full_ticks.wrapping_sub(*since) > quotas.queue_delay
+            }
+            _ => false,
+        };
         // The wait may be for this object, or for a turn at the session's credit.
         let in_lane = self.queue(lane).and_then(|queue| queue.waiters.get(JAM_DEPTH));
         let in_rotation = link.rotations.get(&lane.session).and_then(|rotation| rotation.get(JAM_DEPTH));
         let in_rotation =
             in_rotation.and_then(|&object| self.queue(Lane { object, ..lane })?.waiters.front());
-        if session.waiting >= quotas.waiting_bytes_per_session {
+        if session.waiting >= quotas.waiting_bytes_per_session || is_old(in_lane) || is_old(in_rotation) {
             return Err(not_keeping_up());
-        }
-        let is_uploading = self.queue(lane).is_some_and(|queue| queue.uploading.is_some());
-        for (_, waiter) in in_lane.into_iter().chain(in_rotation) {
-            let Waiter::Message { since, .. } = *waiter else { continue };
-            if self.wait_for_host(lane.session, since) > quotas.queue_delay {
-                return Err(not_keeping_up());
-            } else if !is_uploading && self.wait_for_path(lane.session, since) > self.config.longest_wait() {
-                return Err(path_is_too_slow());
-            }
         }
         Ok(())
     }
@@ -140,8 +135,7 @@ impl<H: Host> Endpoint<H> {
         message.had_promise = message.payload.caps.iter().any(is_promise);
         session.waiting += message.payload.cost();
         self.accounts.add(session.peer, Resource::WaitingBytes, message.payload.cost());
-        let since = Since { at: self.last_tick, full_ticks: session.full_ticks, drained: session.drained };
-        let number = message.number;
+        let (number, since) = (message.number, session.full_ticks);
         self.links[session.link].waiters += 1;
         self.queue_mut(lane).waiters.push_back((number, Waiter::Message { message, _target: target, since }));
         self.review(lane);
@@ -159,7 +153,6 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn end_wait(&mut self, s: u32, payload: &Payload<H::Cap>) {
         let session = &mut self.sessions[s];
         session.waiting -= payload.cost();
-        session.drained += payload.cost() as u64;
         self.accounts.sub(session.peer, Resource::WaitingBytes, payload.cost());
     }
 
@@ -201,7 +194,7 @@ impl<H: Host> Endpoint<H> {
         }
     }
 
-    /// Sends waiting messages while the session has credit, from each lane in turn.
+    /// Sends waiting messages while the session has credit, one from each lane in turn.
     pub(crate) fn pump(&mut self, s: u32) {
         let l = self.sessions[s].link;
         while self.has_credit(s)
@@ -212,23 +205,19 @@ impl<H: Host> Endpoint<H> {
             if rotation.is_empty() {
                 self.links[l].rotations.remove(&s);
             }
-            let end = self.sessions[s].drained + TURN;
-            while self.sessions[s].drained < end
-                && self.has_credit(s)
-                && self.queue(lane).is_some_and(can_start)
-            {
-                self.start_first(l, lane);
+            let queue = self.queue_mut(lane);
+            queue.has_turn = false;
+            if can_start(queue) {
+                let waiter = queue.pop().expect("it can start");
+                self.links[l].waiters -= 1;
+                self.start(l, lane, waiter);
             }
-            self.queue_mut(lane).has_turn = false;
             self.review(lane);
         }
     }
 
-    /// Gives a turn to whatever waited for a link that was full, if it now has room for that.
-    pub(crate) fn use_room(&mut self, l: u32) {
-        if !self.links[l].is_congested() {
-            self.resume_choked(l);
-        }
+    /// Gives a turn to each session that waited for the link.
+    pub(crate) fn end_congestion(&mut self, l: u32) {
         let link = self.link_id(l);
         let has_chore = std::mem::replace(&mut self.links[l].lap.left, Lap::WHOLE) > 0;
         if !has_chore && self.pump_link(link, &mut Slice::new()).is_err() {
@@ -240,9 +229,9 @@ impl<H: Host> Endpoint<H> {
         let Some(l) = self.links.find(id.0) else { return Ok(()) };
         loop {
             let link = &mut self.links[l];
-            let (is_full, waiters) = (link.is_full(), link.waiters);
+            let (is_congested, waiters) = (link.is_congested(), link.waiters);
             let next = link.rotations.range(link.lap.next..).chain(link.rotations.iter()).next();
-            let Some(s) = link.lap.go_to(next.map(|(&s, _)| s).filter(|_| !is_full)) else {
+            let Some(s) = link.lap.go_to(next.map(|(&s, _)| s).filter(|_| !is_congested)) else {
                 return Ok(());
             };
             self.pump(s);
@@ -250,14 +239,7 @@ impl<H: Host> Endpoint<H> {
         }
     }
 
-    /// [`Self::review`] must follow.
-    pub(crate) fn start_first(&mut self, l: u32, lane: Lane) {
-        let (now, queue) = (self.last_tick, self.queue_mut(lane));
-        let waiter = queue.pop().expect("something waits");
-        if let Waiter::Message { message, .. } = &waiter {
-            queue.note_sent(&message.payload, now);
-        }
-        self.links[l].waiters -= 1;
+    fn start(&mut self, l: u32, lane: Lane, waiter: Waiter<H>) {
         match waiter {
             Waiter::Message { message, _target: target, .. } if is_large(&message.payload) => {
                 let cost = message.payload.cost();
@@ -351,7 +333,7 @@ impl<H: Host> Endpoint<H> {
         }
     }
 
-    #[inline(always)]
+    #[inline]
     pub(crate) fn owe(&mut self, s: u32, cost: u32) {
         self.sessions[s].owed += cost;
         if self.sessions[s].owed as usize >= LUMP {
@@ -368,7 +350,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// A message has been given to the host.
-    #[inline(always)]
+    #[inline]
     pub(crate) fn note_queued(&mut self, s: u32, cost: u32) {
         let session = &mut self.sessions[s];
         session.queued += cost as usize;

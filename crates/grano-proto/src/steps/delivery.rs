@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 
 use grano_wire::{
     After, Asked, Barrier, Body, CallOptions, Content, Crossing, Descriptor, Error, ErrorKind, ExportId,
-    Frame, Malformed, ObjectId, Pair, Record, Result, Target, Time, cost,
+    Frame, Malformed, ObjectId, Pair, Result, Target, Time, cost, each,
 };
 
 use crate::accounts::Resource;
@@ -23,7 +23,6 @@ use crate::session::Parties;
 use crate::session::answers::{Answer, Progress};
 use crate::steps::chores::{Slice, Unfinished};
 use crate::steps::crossing::MAX_REDEMPTION_BYTES;
-use crate::steps::patience::path_is_too_slow;
 use crate::steps::references::Context;
 
 /// Whether a queued message may start.
@@ -55,7 +54,7 @@ fn barrier_failed() -> Error {
 
 /// Whether reading these references could make this node dial another, now or when a promise resolves.
 pub(crate) fn may_lead_elsewhere(references: &[u8]) -> bool {
-    Descriptor::each(references).any(|it| {
+    each(references).any(|it| {
         !matches!(
             it,
             Ok(Descriptor::SenderHosted { .. }
@@ -138,8 +137,8 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// The session, and the object unless the target is an answer or the host itself.
+    #[inline]
     #[expect(clippy::type_complexity)]
-    #[inline(always)]
     fn admit_call(
         &mut self,
         l: u32,
@@ -218,7 +217,7 @@ impl<H: Host> Endpoint<H> {
         }
         mark("a stranger's piped references went unread");
         self.discard(l, content.references)?;
-        self.owe(s, cost(bytes, Descriptor::each(content.references).count()) as u32);
+        self.owe(s, cost(bytes, each::<Descriptor<'_>>(content.references).count()) as u32);
         self.list_if_idle(s);
         Ok(Some(ControlFlow::Continue(())))
     }
@@ -248,7 +247,7 @@ impl<H: Host> Endpoint<H> {
             (None, _) => {}
         }
         let (cost, urgency) =
-            (cost(bytes, Descriptor::each(content.references).count()), Some(Urgency::Normal));
+            (cost(bytes, each::<Descriptor<'_>>(content.references).count()), Some(Urgency::Normal));
         match (call.target, content.body) {
             (Target::Export(id), Body::Uploaded(_)) => {
                 let object = self.links[l].exported_object(id).map(|(lane, _)| lane.object);
@@ -266,7 +265,7 @@ impl<H: Host> Endpoint<H> {
         Ok(())
     }
 
-    #[inline(always)]
+    #[inline]
     fn open_answer(
         &mut self,
         s: u32,
@@ -277,9 +276,10 @@ impl<H: Host> Endpoint<H> {
     ) -> Result<(), Malformed> {
         let answer =
             Answer { session: s, asked, is_urgent, object, progress: Progress::Queued, declines: false };
-        let answers = &mut self.links[self.sessions[s].link].answers;
+        let session = &mut self.sessions[s];
+        let answers = &mut self.links[session.link].answers;
         if answers.get(number).is_none() {
-            answers.insert(number, answer, &mut self.sessions);
+            answers.insert(&mut session.lists.answers, number, answer);
             self.add_row(s, Resource::Answers);
         } else if Rule::DropDuplicateBatches.holds() {
             return Err(Malformed("a question asked twice"));
@@ -288,7 +288,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Charges a message until it is consumed.
-    #[inline(always)]
+    #[inline]
     fn receipt(&mut self, s: u32, call: &Call, object: ObjectId, cost: usize, is_large: bool) -> Receipt {
         let session = &mut self.sessions[s];
         let (link, peer) = (&mut self.links[session.link], session.peer);
@@ -296,10 +296,9 @@ impl<H: Host> Endpoint<H> {
         link.undelivered += 1;
         self.accounts.add(peer, Resource::InboxBytes, cost);
         let options = (call.options != CallOptions::default()).then(|| {
-            let deadline = call.options.deadline.filter(|_| call.asked.is_some()).map(|deadline| {
-                let now = self.host.now();
-                now + (deadline - link.lease.their_clock(now))
-            });
+            let now = self.host.now();
+            let deadline = call.options.deadline.filter(|_| call.asked.is_some());
+            let deadline = deadline.map(|deadline| now + (deadline - link.lease.their_clock(now)));
             Box::new(CallOptions { deadline, ..call.options })
         });
         if is_large {
@@ -314,7 +313,6 @@ impl<H: Host> Endpoint<H> {
             peer,
             object,
             cost: cost as u32,
-            arrived: self.last_tick,
             in_backlog: is_large,
             is_queued: false,
             was_parked: false,
@@ -327,7 +325,7 @@ impl<H: Host> Endpoint<H> {
 /// An object's line may go on later than it could, so a long one does so in slices. An answer's line may not,
 /// since a Finish or a message to the result may be next. A sender pipes at most half a window.
 impl<H: Host> Endpoint<H> {
-    #[inline(always)]
+    #[inline]
     pub(crate) fn line_up(&mut self, l: u32, line: Line, after: After, mut message: Arrived<H>) {
         let link = &self.links[l];
         if let Line::Object(lane) = line {
@@ -341,7 +339,7 @@ impl<H: Host> Endpoint<H> {
         self.park(l, line, message.receipt.number, after, Item::Message(message));
     }
 
-    #[inline(always)]
+    #[inline]
     fn deliver(&mut self, s: u32, Arrived { target, payload, mut receipt }: Arrived<H>) {
         receipt.is_queued = true;
         self.note_queued(s, receipt.cost);
@@ -381,14 +379,8 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Moves on every line that may be able to. It works from a list, since one line can set off a long chain.
-    #[inline(always)]
+    #[inline]
     pub(crate) fn settle(&mut self) {
-        if !self.lines.is_empty() {
-            self.advance_lines();
-        }
-    }
-
-    fn advance_lines(&mut self) {
         let slice = &mut Slice::new();
         while let Some((link, line)) = self.lines.pop_front() {
             if let Some(l) = self.links.find(link.0) {
@@ -469,8 +461,8 @@ impl<H: Host> Endpoint<H> {
         if let Line::Answer { question, .. } = line {
             adopted = match link.answers.get(question).filter(|answer| answer.session == s) {
                 Some(Answer { progress: Progress::Adopted(cap, object), .. }) => Some((cap.clone(), *object)),
-                None | Some(Answer { progress: Progress::GivenUp, .. }) => None,
                 Some(_) => return None,
+                None => None,
             };
         }
         match (line, link.parked.remove(spot), adopted) {
@@ -542,13 +534,11 @@ impl<H: Host> Endpoint<H> {
         let must_yield = !is_choked
             && !self.sessions[s].running.has_room(now, idles)
             && !self.is_exempt(lane, receipt.number);
-        let is_stranded = is_choked && self.is_stranded(l, now - receipt.arrived);
         let error = match self.links[l].answers.get_mut(receipt.number) {
             _ if !Rule::CheckCancelled.holds() => return Verdict::Run,
             None => return Verdict::Drop,
             Some(Answer { progress: Progress::Cancelled, .. }) => cancelled(),
             Some(_) if is_late => too_late(),
-            Some(_) if is_stranded => path_is_too_slow(),
             Some(_) if is_choked => {
                 mark("a call waited for its session's replies to leave");
                 self.links[l].choked.insert(receipt.peer);
@@ -578,12 +568,11 @@ impl<H: Host> Endpoint<H> {
         let Receipt { session, peer, object, cost, in_backlog, is_queued, .. } = receipt;
         self.accounts.sub(peer, Resource::InboxBytes, cost as usize);
         let Some(s) = self.sessions.find(session.0) else { return };
-        let session = &mut self.sessions[s];
-        let l = session.link;
-        session.undelivered -= cost as usize;
-        session.queued -= if is_queued { cost as usize } else { 0 };
+        let l = self.sessions[s].link;
+        self.sessions[s].undelivered -= cost as usize;
+        self.sessions[s].queued -= if is_queued { cost as usize } else { 0 };
         self.links[l].undelivered -= 1;
-        match (session.is_live(), in_backlog) {
+        match (self.sessions[s].is_live(), in_backlog) {
             (true, true) => self.change_backlog(Lane { session: s, object }, -(cost as isize), 0),
             (true, false) => self.owe(s, cost),
             (false, _) => {}

@@ -1,9 +1,8 @@
 //! Hand-offs in all three roles: the giver certifies, the recipient redeems, and the host honours.
 
 use grano_wire::{
-    After, Barrier, Beacon, CERTIFICATE_DOMAIN, Certificate, Crossing, Digest, Error, ExportId, Identity,
-    Malformed, Note, ObjectId, Payload, PublicKey, Record, Redemption, Result, Target, Time, Tree, decode,
-    encode,
+    After, Barrier, CERTIFICATE_DOMAIN, Certificate, Crossing, Digest, Error, ExportId, Identity, Malformed,
+    Note, ObjectId, Payload, PublicKey, Redemption, Result, Target, Time, Tree, decode, encode,
 };
 
 use crate::accounts::Resource;
@@ -146,9 +145,9 @@ impl<H: Host> Endpoint<H> {
                 None
             }
             Ok(certificate) => {
-                let (certificate, path) = (&certificate.encode()[..], Default::default());
+                let (certificate, path) = (&encode(&certificate)[..], Default::default());
                 let redemption = Redemption { certificate: certificate.into(), signature: None, path };
-                Some(self.redeem(s, s, redemption.encode(), resolver))
+                Some(self.redeem(s, s, encode(&redemption), resolver))
             }
         }
     }
@@ -162,7 +161,7 @@ impl<H: Host> Endpoint<H> {
         let certificate = encode(&self.certify(import, recipient, Crossing::None)?);
         let run = encode(&grano_wire::Bytes::from(&certificate[..]));
         let tree = Tree::new(&run)?;
-        let signature = tree.root().map(|root| self.host.sign(CERTIFICATE_DOMAIN, &root).into());
+        let signature = tree.root().map(|root| self.host.sign(CERTIFICATE_DOMAIN, root).into());
         let session = &self.sessions[self.lane_of(import)?.session];
         let link = &self.links[session.link];
         let place: Place<'_> = (link.remote, &link.hints, *link.names.key(session.parties.remote));
@@ -179,11 +178,10 @@ impl<H: Host> Endpoint<H> {
         s: u32,
         index: usize,
         place: Place<'_>,
-        beacon: Option<Beacon>,
         note: Option<Note>,
     ) -> Result<H::Cap, Malformed> {
         let certificate = context.certificates.certificate(index).ok_or(Malformed("no such certificate"))?;
-        let identity = Identity { node: place.0, object: Certificate::decode(certificate)?.object };
+        let identity = Identity { node: place.0, object: decode::<Certificate<'_>>(certificate)?.object };
         let redemption = context.certificates.redemption(index, context.signature.map(Into::into));
         if redemption.len() > MAX_REDEMPTION_BYTES {
             return Err(Malformed("a certificate that no host would read"));
@@ -191,28 +189,26 @@ impl<H: Host> Endpoint<H> {
         let gift = Promised::Gift(note.map(|note| (identity, note)));
         let received = self
             .admit_promise(s)
-            .and_then(|()| self.present(self.sessions[s].peer, place, beacon, Some(s), redemption, gift));
+            .and_then(|()| self.present(self.sessions[s].peer, place, Some(s), redemption, gift));
         Ok(received.inspect_err(|_| self.totals.shares_failed += 1).unwrap_or_else(H::broken))
     }
 
     /// Presents what [`Self::sign_certificate`] made, as `holder`, whoever it names.
     pub fn present_certificate(&mut self, holder: PeerId, bytes: &[u8]) -> Result<H::Cap> {
         let (place, redemption) = decode(bytes)?;
-        self.present(holder, place, None, None, redemption, Promised::Gift(None))
+        self.present(holder, place, None, redemption, Promised::Gift(None))
     }
 
     fn present(
         &mut self,
         holder: PeerId,
         (node, hints, host): Place<'_>,
-        beacon: Option<Beacon>,
         giver: Option<u32>,
         redemption: Vec<u8>,
         gift: Promised,
     ) -> Result<H::Cap> {
         let l = self.link_to(node, hints, giver.map(|giver| self.sessions[giver].link))?;
         let s = self.session_with(l, holder, host)?;
-        self.prepare_flight(l, beacon);
         let (cap, resolver) = self.host.promise(gift);
         let question = self.redeem(s, giver.unwrap_or(s), redemption, resolver);
         self.host.route(&cap, &self.sessions[s].shared, question);
@@ -257,13 +253,13 @@ impl<H: Host> Endpoint<H> {
 
     fn examine(&mut self, l: u32, question: u64, body: Vec<u8>) -> Result<Option<Check>> {
         let (redemption, certificate) = read_redemption(&body)?;
-        let checked @ (giver, _) = self.giver(l, question, &certificate)?;
-        let (root, is_shared) = (self.roots.of(&redemption)?, !redemption.path.is_empty());
+        let (giver, _) = self.giver(l, question, &certificate)?;
+        let (root, is_shared) = (redemption.root()?, !redemption.path.is_empty());
         if giver == l
             || is_shared && self.links[giver].verified.contains(&root)
             || !Rule::CheckSignature.holds()
         {
-            return self.honour(l, question, &certificate, checked).map(|()| None);
+            return self.honour(l, question, &certificate).map(|()| None);
         }
         let signature = redemption.signature.ok_or_else(unsigned)?.into_array();
         let key = self.links[giver].remote;
@@ -284,9 +280,8 @@ impl<H: Host> Endpoint<H> {
         if let Some((root, &giver)) = root.filter(|_| is_signed).zip(self.by_nonce.get(&certificate.link)) {
             self.links[giver].verified.insert(root);
         }
-        // Anything may have changed during the check.
-        let checked = if is_signed { self.giver(l, question, &certificate) } else { Err(unsigned()) };
-        if let Err(error) = checked.and_then(|checked| self.honour(l, question, &certificate, checked)) {
+        let honoured = if is_signed { self.honour(l, question, &certificate) } else { Err(unsigned()) };
+        if let Err(error) = honoured {
             self.reply(l, question, Err(error));
         }
     }
@@ -306,8 +301,7 @@ impl<H: Host> Endpoint<H> {
             .map(|lane| self.sessions[lane.session].peer);
         let is_by_recipient = certificate.recipient == *link.names.key(session.parties.remote);
         let request = GiftRequest { is_by_recipient, expiry: certificate.expiry };
-        // Spending reads the clock. This only saves checking the signature of what has long expired.
-        request.check(self.last_tick).map_err(keep_back)?;
+        request.check(self.host.now()).map_err(keep_back)?;
         if certificate.expiry > self.latest_expiry(giver) {
             Err(refuse("the certificate lasts too long"))
         } else if host.is_some_and(|host| !self.peer_keys.contains_key(&host)) {
@@ -326,13 +320,8 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Checks the expiry and spends in one step, by the clock that evicts.
-    fn honour(
-        &mut self,
-        l: u32,
-        question: u64,
-        certificate: &Certificate<'_>,
-        (giver, request): (u32, GiftRequest),
-    ) -> Result<()> {
+    fn honour(&mut self, l: u32, question: u64, certificate: &Certificate<'_>) -> Result<()> {
+        let (giver, request) = self.giver(l, question, certificate)?;
         let Certificate { export, barrier, gift, expiry, crossing, .. } = *certificate;
         self.accounts.admit(self.links[giver].account, Resource::LinkRows, 0)?;
         request.redeem(self.host.now(), || self.links[giver].spent.spend(gift, expiry)).map_err(keep_back)?;
@@ -407,8 +396,8 @@ impl<H: Host> Endpoint<H> {
 }
 
 fn read_redemption(body: &[u8]) -> Result<(Redemption<'_>, Certificate<'_>), Malformed> {
-    let redemption = Redemption::decode(body)?;
-    let certificate = Certificate::decode(redemption.certificate)?;
+    let redemption: Redemption<'_> = decode(body)?;
+    let certificate = decode(redemption.certificate)?;
     Ok((redemption, certificate))
 }
 

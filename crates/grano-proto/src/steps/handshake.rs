@@ -12,8 +12,9 @@ use crate::link::lease::{Heard, Lease, Terms};
 use crate::link::log::{Cursor, Urgency};
 use crate::link::state::{Leaving, Link};
 use crate::rules::mark;
+use crate::steps::chores::Slice;
 
-/// The most links, live or lingering.
+/// Links, live or lingering, beyond which an idle one must make room.
 const MAX_LINKS: usize = 16_384;
 /// One node's certificates may cause unanswered dials up to this part of the room that is left.
 const DIAL_SHARE: usize = 8;
@@ -28,7 +29,7 @@ pub struct Accepted {
     pub link: Option<(LinkId, Cursor)>,
 }
 
-pub(crate) fn parse(bytes: &[u8]) -> Result<Hello<'_>> {
+fn parse(bytes: &[u8]) -> Result<Hello<'_>> {
     let hello = Hello::parse(bytes)?;
     check_timing(hello.lease, hello.cert_ttl)?;
     Ok(hello)
@@ -51,13 +52,13 @@ impl<H: Host> Endpoint<H> {
             return Err(Error::not_delivered("this node has shut down"));
         } else if node == self.key {
             return Err(Error::refused("a node does not link to itself"));
-        } else if self.links.len() >= MAX_LINKS {
+        } else if self.links.len() >= MAX_LINKS && !self.evict_idle_link() {
             return Err(Error::overloaded(format_args!("this node has {MAX_LINKS} links")));
         } else if sponsor.is_some_and(|l| self.links[l].dials * DIAL_SHARE >= MAX_LINKS - self.links.len()) {
             mark("a giver named too many nodes that have not answered");
             return Err(Error::overloaded("the giver has named too many nodes that have not answered"));
         }
-        let nonce = self.nonce_for(node);
+        let nonce = self.offers.remove(&node).map_or_else(|| self.new_nonce(), |(nonce, _)| nonce);
         let lease = Lease::new(self.host.now(), self.config.lease);
         let mut link = Link::new(node, nonce, self.accounts.open(), lease, &self.hasher);
         link.learn_hints(hints);
@@ -77,9 +78,12 @@ impl<H: Host> Endpoint<H> {
         (u128::from(self.host.random()) << 64 | u128::from(self.host.random())).max(1)
     }
 
-    /// The nonce of a new link to `node`.
-    pub(crate) fn nonce_for(&mut self, node: PublicKey) -> u128 {
-        self.offers.remove(&node).map_or_else(|| self.new_nonce(), |(nonce, _)| nonce)
+    /// Drops the link that has been empty for longest. It has no rows, so nobody waits for its fence.
+    fn evict_idle_link(&mut self) -> bool {
+        let idle = self.links.iter().filter(|(_, link)| link.is_idle() && link.sponsor.is_none());
+        let Some((l, _)) = idle.min_by_key(|(_, link)| link.empty_since) else { return false };
+        self.sever(l, "the link was idle, and its room was needed");
+        self.remove_link(l, &mut Slice::new()).is_ok()
     }
 
     pub(crate) fn end_sponsorship(&mut self, l: u32) {
@@ -88,25 +92,20 @@ impl<H: Host> Endpoint<H> {
         }
     }
 
-    /// A hello for a link that has nothing yet.
-    fn fresh_hello(&self, nonce: u128, knows: u128, stamp: Time) -> Hello<'_> {
+    fn hello_with(&self, nonce: u128, knows: u128, received: u64, stamp: Time) -> Vec<u8> {
         let (lease, cert_ttl) = (self.config.lease, self.config.cert_ttl);
-        Hello { nonce, knows, received: 0, stamp, lease, cert_ttl, hints: &self.hints, took_flight: false }
-    }
-
-    fn hello_of(&self, l: u32, knows: u128) -> Vec<u8> {
-        let link = &self.links[l];
-        let hello = self.fresh_hello(link.nonce, knows, link.lease.last_stamp);
-        Hello { received: link.arrivals.accepted(), took_flight: link.took_flight, ..hello }.to_bytes()
+        Hello { nonce, knows, received, stamp, lease, cert_ttl, hints: &self.hints }.to_bytes()
     }
 
     /// What to send first on a connection that we dialled.
     pub fn hello(&mut self, link: LinkId) -> Option<Vec<u8>> {
-        let l = self.served(link)?;
+        let l = self.links.find(link.0)?;
         if self.links[l].is_open() {
             self.links[l].lease.last_stamp = self.host.now();
         }
-        Some(self.hello_of(l, self.links[l].terms.map_or(0, |terms| terms.nonce)))
+        let link = &self.links[l];
+        let knows = link.terms.map_or(0, |terms| terms.nonce);
+        Some(self.hello_with(link.nonce, knows, link.arrivals.through, link.lease.last_stamp))
     }
 
     /// Answers the hello of node `remote`, whose key the connection has proved.
@@ -123,7 +122,7 @@ impl<H: Host> Endpoint<H> {
 
     fn refusal(&self, remote: PublicKey, error: &Error) -> Vec<u8> {
         tracing::debug!(node = ?remote, %error, "refused a hello");
-        self.fresh_hello(0, 0, Time(0)).to_bytes()
+        self.hello_with(0, 0, 0, Time(0))
     }
 
     /// Answers a hello that may be a replay, and so changes no link. Once the dialler has shown that it has
@@ -131,24 +130,26 @@ impl<H: Host> Endpoint<H> {
     pub fn offer(&mut self, remote: PublicKey, hello: &[u8]) -> Vec<u8> {
         let now = self.host.now();
         let reply = parse(hello).and_then(|hello| {
-            self.beacons.note_answer(hello.nonce, now);
-            match self.link_meant(remote, &hello)? {
-                Some(l) if self.has_other_partner(l, &hello) => Err(Error::refused("that link is over")),
+            let (nonce, received) = match self.link_meant(remote, &hello)? {
+                Some(l) if self.has_other_partner(l, &hello) => {
+                    return Err(Error::refused("that link is over"));
+                }
                 Some(l) => {
                     // After crossed dials, the echo of this stamp can come by the other connection.
                     self.links[l].lease.last_stamp = now;
-                    Ok(self.hello_of(l, hello.nonce))
+                    (self.links[l].nonce, self.links[l].arrivals.through)
                 }
                 None if self.is_closing || self.offers.len() >= MAX_OFFERS => {
-                    Err(Error::overloaded("this node takes no link just now"))
+                    return Err(Error::overloaded("this node takes no link just now"));
                 }
                 None => {
                     let nonce = self.offers.get(&remote).copied();
                     let nonce = nonce.map_or_else(|| self.new_nonce(), |(nonce, _)| nonce);
                     self.offers.insert(remote, (nonce, now + self.config.lease));
-                    Ok(self.fresh_hello(nonce, hello.nonce, now).to_bytes())
+                    (nonce, 0)
                 }
-            }
+            };
+            Ok(self.hello_with(nonce, hello.nonce, received, now))
         });
         reply.unwrap_or_else(|error| self.refusal(remote, &error))
     }
@@ -192,10 +193,8 @@ impl<H: Host> Endpoint<H> {
         self.links[l].terms.is_some_and(|terms| terms.nonce != hello.nonce)
     }
 
-    pub(crate) fn attach(&mut self, remote: PublicKey, hello: &Hello<'_>) -> Result<(LinkId, Cursor)> {
-        if let (None, Some(&old)) = (self.link_meant(remote, hello)?, self.current.get(&remote))
-            && !self.carry_over(old)
-        {
+    fn attach(&mut self, remote: PublicKey, hello: &Hello<'_>) -> Result<(LinkId, Cursor)> {
+        if let (None, Some(&old)) = (self.link_meant(remote, hello)?, self.current.get(&remote)) {
             mark("a fresh hello replaced a link");
             self.sever(old, "the other node started afresh");
         }
@@ -205,7 +204,7 @@ impl<H: Host> Endpoint<H> {
 
     /// Takes the reply to our hello. After an error, drop the connection.
     pub fn confirm(&mut self, link: LinkId, reply: &[u8]) -> Result<Cursor> {
-        let l = self.served(link).ok_or_else(|| Error::not_delivered("the link is over"))?;
+        let l = self.links.find(link.0).ok_or_else(|| Error::not_delivered("the link is over"))?;
         let hello = parse(reply).inspect_err(|error| self.abandon(link, error.message()))?;
         if hello.nonce == 0 && self.links[l].terms.is_none() {
             return Err(Error::not_delivered("the other node takes no link just now"));
@@ -213,9 +212,7 @@ impl<H: Host> Endpoint<H> {
             // No proof that the old process is gone, so the fence still applies.
             mark("a redial found the link forgotten");
             let why = "the other node has restarted, or given this link up";
-            if !self.carry_over(l) {
-                self.abandon(link, why);
-            }
+            self.abandon(link, why);
             return Err(Error::not_delivered(why));
         }
         let cursor = self.bind(l, &hello);
@@ -233,8 +230,6 @@ impl<H: Host> Endpoint<H> {
             link.terms = Some(Terms { nonce, lease, cert_ttl });
             // Later stamps count only in batches, behind all that was sent before them.
             link.lease.count(Heard { stamp, at: now });
-            self.beacons.note_answer(nonce, now);
-            self.land_flight(l, hello.took_flight, now);
             self.end_sponsorship(l);
             self.renew_holds(l, now);
         } else if self.has_other_partner(l, hello) {

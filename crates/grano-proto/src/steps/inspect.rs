@@ -54,13 +54,13 @@ impl<H: Host> Endpoint<H> {
     }
 
     pub fn status(&self, link: LinkId) -> Option<LinkStatus> {
-        let (is_past, link) = (self.served(link).is_none(), &self.links[self.links.find(link.0)?]);
+        let link = &self.links[self.links.find(link.0)?];
         let silence = self.host.now() - link.lease.last_heard;
         Some(LinkStatus {
             remote: link.remote,
-            is_bound: is_past || link.terms.is_some(),
-            is_closed: is_past || !link.is_open(),
-            is_fenced: is_past || link.is_fenced(),
+            is_bound: link.terms.is_some(),
+            is_closed: !link.is_open(),
+            is_fenced: link.is_fenced(),
             urgency: link.urgency,
             silence,
             until_overdue: link.patience(self.config.lease).saturating_sub(silence),
@@ -75,13 +75,13 @@ impl<H: Host> Endpoint<H> {
 
     /// The last batch through which the other side has acknowledged everything, and the last that was sealed.
     pub fn progress(&self, link: LinkId) -> Option<(u64, u64)> {
-        let log = &self.links[self.served(link)?].log;
+        let log = &self.links[self.links.find(link.0)?].log;
         Some((log.acknowledged, log.sealed))
     }
 
     /// Whether a batch of the other side's is needed no more. One that came too early may have been ignored.
     pub fn has_batch(&self, link: LinkId, number: u64) -> bool {
-        let link = self.served(link).map(|l| &self.links[l]);
+        let link = self.links.find(link.0).map(|l| &self.links[l]);
         link.is_none_or(|link| !link.is_open() || link.arrivals.has(number))
     }
 

@@ -46,19 +46,6 @@ impl<H: Host> Endpoint<H> {
         self.current.is_empty()
     }
 
-    /// Frees the exports of a node that has closed, since no certificate can be redeemed there. Returns whether there
-    /// were any.
-    pub fn drop_exports(&mut self) -> bool {
-        let mut has_dropped = false;
-        for l in self.links.slots() {
-            let exports: Vec<_> =
-                self.links[l].exports.scan(0, u32::MAX).0.map(|(export, _)| export).collect();
-            has_dropped |= !exports.is_empty();
-            exports.into_iter().for_each(|export| self.remove_export(l, export));
-        }
-        has_dropped
-    }
-
     #[inline]
     pub(crate) fn go_on_leaving(&mut self, l: u32) {
         let link = &self.links[l];

@@ -1,9 +1,9 @@
 //! The protocol, one part to a module. In the order in which a share meets them:
 //!
 //! `send` numbers a message and `references` describes what it carries; `credit` holds it back if it must wait;
-//! `patience` bounds that wait; `transmit` seals it into a batch. On the other side `receive` reads the batch,
-//! `delivery` puts the message in order, and `answer` replies. `handoff` is all three roles of a hand-off,
-//! `crossing` changes a reference's gates on the way, and `gates` is both sides of a gate that another node holds.
+//! `transmit` seals it into a batch. On the other side `receive` reads the batch, `delivery` puts the message
+//! in order, and `answer` replies. `handoff` is all three roles of a hand-off, `crossing` changes a
+//! reference's gates on the way, and `gates` is both sides of a gate that another node holds.
 //! `checks` has signatures checked outside the endpoint, and `chores` does long work in slices.
 
 pub mod answer;
@@ -12,15 +12,12 @@ pub mod chores;
 pub mod credit;
 pub mod crossing;
 pub mod delivery;
-mod first_flight;
 pub mod gates;
 pub mod handoff;
 pub mod handshake;
 pub mod inspect;
 pub mod leave;
 mod look_ahead;
-mod parting;
-mod patience;
 pub mod promises;
 mod pulse;
 pub mod receive;

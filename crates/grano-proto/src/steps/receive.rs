@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use grano_wire::{
-    Batch, Body, Descriptor, Error, Frame, MAX_MESSAGE, MAX_WEIGHT, Malformed, Packet, Record, Result, Time,
-    Tree, buffer, clip, decode, each,
+    Batch, Body, Descriptor, Error, Frame, MAX_MESSAGE, MAX_WEIGHT, Malformed, Packet, Result, Time, Tree,
+    buffer, clip, decode, each,
 };
 use smallvec::SmallVec;
 
@@ -31,7 +31,7 @@ const CATCH_UP_BYTES: usize = 256 << 10;
 fn weight(frame: &Frame<'_>) -> usize {
     match frame {
         Frame::Call { content, .. } | Frame::Return { content, .. } if !content.references.is_empty() => {
-            1 + Descriptor::each(content.references).take(MAX_WEIGHT).count()
+            1 + each::<Descriptor<'_>>(content.references).take(MAX_WEIGHT).count()
         }
         _ => 1,
     }
@@ -55,8 +55,8 @@ fn check_weight(batch: &Batch<'_>) -> Result<(), Malformed> {
 impl<H: Host> Endpoint<H> {
     /// Takes a packet from the node at the other end of a link. An error means that it has ended the link.
     pub fn receive(&mut self, link: LinkId, packet: &[u8]) -> Result<()> {
-        let l = self.served(link).ok_or_else(|| Error::not_delivered("the link is over"))?;
-        let outcome = Packet::decode(packet).and_then(|decoded| match decoded {
+        let l = self.links.find(link.0).ok_or_else(|| Error::not_delivered("the link is over"))?;
+        let outcome = decode(packet).and_then(|decoded| match decoded {
             Packet::Batch(batch) => self.on_batch(l, &batch, packet),
             Packet::Goodbye { reason } => {
                 self.on_goodbye(l, clip(reason));
@@ -109,10 +109,7 @@ impl<H: Host> Endpoint<H> {
         }
 
         check_weight(batch)?;
-        let (was_full, had_chunk) = (link.is_full(), self.has_chunk(l));
-        if self.links[l].is_parting && batch.frames.len() + batch.ordered.len() > 0 {
-            self.stay(l);
-        }
+        let (was_congested, had_chunk) = (link.is_congested(), self.has_chunk(l));
         let link = &mut self.links[l];
         link.log.acknowledge(&batch.acknowledgement)?;
         link.lease.hear(batch.stamp, now);
@@ -131,8 +128,9 @@ impl<H: Host> Endpoint<H> {
         if !had_chunk && self.has_chunk(l) {
             self.want_flush(l, Urgency::Plenty);
         }
-        if was_full {
-            self.use_room(l);
+        if was_congested && !self.links[l].is_congested() {
+            self.resume_choked(l);
+            self.end_congestion(l);
         }
         self.go_on_leaving(l);
         self.charge_link(l);
@@ -259,21 +257,15 @@ impl<H: Host> Endpoint<H> {
         let (certificates, signature) =
             (Tree::new(batch.certificates)?, batch.signature.map(|it| it.into_array()));
         let context = Context { link: l, batch: batch.number, certificates, signature };
-        let (mut rest, mut index) = (frames, from);
-        for _ in 0..from {
-            Frame::next(&mut rest)?;
-        }
+        let (mut frames, mut index) = (each::<Frame<'_>>(frames).skip(from), from);
         let mut group = SmallVec::<[Frame<'_>; LOOK_AHEAD]>::new();
         loop {
-            group.clear();
-            while !rest.is_empty() && group.len() < LOOK_AHEAD {
-                group.push(Frame::next(&mut rest)?);
-            }
+            frames.by_ref().take(LOOK_AHEAD).try_for_each(|frame| frame.map(|frame| group.push(frame)))?;
             if group.is_empty() {
                 return Ok(None);
             }
             self.look_ahead(l, &group);
-            for frame in &group {
+            for frame in group.drain(..) {
                 let is_name = matches!(frame, Frame::Name { .. });
                 if !self.links[l].is_open() {
                     return Ok(None);
@@ -309,29 +301,21 @@ impl<H: Host> Endpoint<H> {
         Ok(())
     }
 
-    #[inline(always)]
-    fn on_frame(&mut self, context: &Context<'_>, frame: &Frame<'_>) -> Result<ControlFlow<()>, Malformed> {
-        match *frame {
-            Frame::Call { session, number, after, target, asked, options, content } => {
-                self.on_call(context, Call { session, number, after, target, asked, options }, content)
-            }
-            Frame::Return { question, adopted, content } => {
-                self.on_return(context, question, adopted, content).map(ControlFlow::Continue)
-            }
-            _ => self.on_other_frame(context, frame),
-        }
-    }
-
-    #[inline(never)]
-    fn on_other_frame(
-        &mut self,
-        context: &Context<'_>,
-        frame: &Frame<'_>,
-    ) -> Result<ControlFlow<()>, Malformed> {
+    #[inline]
+    fn on_frame(&mut self, context: &Context<'_>, frame: Frame<'_>) -> Result<ControlFlow<()>, Malformed> {
         let l = context.link;
         let parties = |pair| self.links[l].names.parties(pair);
-        match *frame {
-            Frame::Call { .. } | Frame::Return { .. } => unreachable!("they have been taken"),
+        match frame {
+            Frame::Call { session, number, after, target, asked, options, content } => {
+                return self.on_call(
+                    context,
+                    Call { session, number, after, target, asked, options },
+                    content,
+                );
+            }
+            Frame::Return { question, adopted, content } => {
+                self.on_return(context, question, adopted, content)?
+            }
             Frame::Fail { question, fault } => self.on_fail(l, question, fault),
             Frame::Cancel { question } => self.on_cancel(l, question),
             Frame::Finish { question } => self.on_finish(l, question),
@@ -362,10 +346,6 @@ impl<H: Host> Endpoint<H> {
             Frame::Close { hold, fault } => self.on_close(l, hold, fault.into()),
             Frame::Unhold { hold } => self.on_unhold(l, hold),
             Frame::Full { session } => self.on_full(l, parties(session)?),
-            Frame::Idle { through } => self.on_idle(l, through),
-            Frame::Stay => {}
-            Frame::Beacon { beacon } => self.on_beacon(l, context.batch, beacon),
-            Frame::Start => self.links[l].arrivals.start_at(context.batch)?,
         }
         Ok(ControlFlow::Continue(()))
     }
@@ -391,7 +371,7 @@ impl<H: Host> Endpoint<H> {
         Ok(())
     }
 
-    #[inline(always)]
+    #[inline]
     pub(crate) fn take_body(&mut self, l: u32, body: Body<'_>) -> Result<Download, Malformed> {
         match body {
             Body::Inline(bytes) if bytes.len() > INLINE_BYTES => {

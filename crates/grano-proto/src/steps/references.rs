@@ -2,7 +2,7 @@
 
 use grano_wire::{
     Barrier, Content, Descriptor, Error, ExportId, Frame, MAX_BATCH, MAX_REFERENCES, Malformed, Note,
-    ObjectId, Payload, Record, Result, Tree, buffer, put,
+    ObjectId, Payload, Result, Tree, buffer, each, encode, put,
 };
 
 use crate::accounts::Resource;
@@ -53,12 +53,8 @@ pub(crate) struct Context<'a> {
 /// Sending.
 impl<H: Host> Endpoint<H> {
     /// Checks the quotas that sending these references would use. Describing them later cannot fail.
-    #[inline(always)]
+    #[inline]
     pub(crate) fn admit_references(&mut self, s: u32, payload: &Payload<H::Cap>) -> Result<()> {
-        if payload.caps.is_empty() { Ok(()) } else { self.admit_each_reference(s, payload) }
-    }
-
-    fn admit_each_reference(&mut self, s: u32, payload: &Payload<H::Cap>) -> Result<()> {
         let session = &self.sessions[s];
         for cap in &payload.caps {
             let (cap, host, path) = match self.host.describe(cap, &session.shared) {
@@ -94,23 +90,19 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Describes the references of a frame.
-    #[inline(always)]
+    #[inline]
     pub(crate) fn describe(&mut self, s: u32, caps: &[H::Cap], behind: Behind) -> Written<H> {
         let mut out = Written { bytes: Vec::new(), certified: 0, is_ordered: false, own_export: None };
         if !caps.is_empty() {
-            self.describe_each(s, caps, behind, &mut out);
+            out.bytes = buffer(96 * caps.len());
+            self.links[self.sessions[s].link].log.weigh(caps.len());
         }
-        out
-    }
-
-    fn describe_each(&mut self, s: u32, caps: &[H::Cap], behind: Behind, out: &mut Written<H>) {
-        out.bytes = buffer(96 * caps.len());
-        self.links[self.sessions[s].link].log.weigh(caps.len());
         for cap in caps {
-            if let Err(error) = self.describe_one(s, cap, behind, out) {
+            if let Err(error) = self.describe_one(s, cap, behind, &mut out) {
                 put(&Descriptor::Broken((&error.for_unsent()).into()), &mut out.bytes);
             }
         }
+        out
     }
 
     fn describe_one(&mut self, s: u32, cap: &H::Cap, behind: Behind, out: &mut Written<H>) -> Result<()> {
@@ -129,7 +121,7 @@ impl<H: Host> Endpoint<H> {
                 let (export, _) = self.export(holder, path, cap);
                 let (session, follows_break) = self.pair(holder);
                 out.is_ordered |= follows_break;
-                Descriptor::SenderHosted { session, export, object, note }.put(&mut out.bytes);
+                put(&Descriptor::SenderHosted { session, export, object, note }, &mut out.bytes);
             }
             Described::Import(import, outward) => {
                 return self.describe_import(s, cap, import, outward.map(Change::Out), behind, out);
@@ -183,18 +175,19 @@ impl<H: Host> Endpoint<H> {
             let (after, is_ordered) = self.links[l].log.follow(barrier.after);
             out.is_ordered |= is_ordered;
             let barrier = Barrier { after, ..barrier };
-            self.links[l].log.note_use(import.export);
             put(&Descriptor::ReceiverHosted { export: import.export, barrier, crossing }, &mut out.bytes);
         } else {
             let recipient = *self.links[l].names.key(self.sessions[s].parties.remote);
             let certificate = self.certify(import, recipient, crossing)?;
-            let certificate = certificate.encode();
+            let certificate = encode(&certificate);
             out.certified += certificate.len();
             let certificate = self.links[l].log.add_certificate(&certificate);
             let link = &self.links[host_link];
             let (node, host) = (link.remote, *link.names.key(self.sessions[lane.session].parties.remote));
-            let (hints, beacon) = (&link.hints, self.beacon_of(host_link));
-            Descriptor::ThirdPartyHosted { certificate, node, hints, host, note, beacon }.put(&mut out.bytes);
+            put(
+                &Descriptor::ThirdPartyHosted { certificate, node, hints: &link.hints, host, note },
+                &mut out.bytes,
+            );
         }
         Ok(())
     }
@@ -263,7 +256,7 @@ impl<H: Host> Endpoint<H> {
 /// Receiving.
 impl<H: Host> Endpoint<H> {
     /// Whether the session's local peer has room for a message's references, and its body came whole.
-    #[inline(always)]
+    #[inline]
     pub(crate) fn admit_content(&self, s: u32, content: &Content<'_>, is_whole: bool) -> Result<()> {
         let session = &self.sessions[s];
         if !is_whole {
@@ -276,7 +269,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Resolves a message's references for the local peer of session `s`.
-    #[inline(always)]
+    #[inline]
     pub(crate) fn read(
         &mut self,
         context: &Context<'_>,
@@ -284,28 +277,14 @@ impl<H: Host> Endpoint<H> {
         content: Content<'_>,
         bytes: Vec<u8>,
     ) -> Result<Payload<H::Cap>, Malformed> {
-        let caps = if content.references.is_empty() {
-            Vec::new()
-        } else {
-            self.read_each(context, s, content.references)?
-        };
-        Ok(Payload { bytes, caps })
-    }
-
-    fn read_each(
-        &mut self,
-        context: &Context<'_>,
-        s: u32,
-        mut references: &[u8],
-    ) -> Result<Vec<H::Cap>, Malformed> {
-        let mut caps = Vec::with_capacity(1);
-        while !references.is_empty() {
-            if caps.len() == MAX_REFERENCES {
+        let mut payload = Payload::of_bytes(bytes);
+        for descriptor in each(content.references) {
+            if payload.caps.len() == MAX_REFERENCES {
                 return Err(Malformed("too many references"));
             }
-            caps.push(self.read_one(context, s, Descriptor::next(&mut references)?)?);
+            payload.caps.push(self.read_one(context, s, descriptor?)?);
         }
-        Ok(caps)
+        Ok(payload)
     }
 
     pub(crate) fn read_one(
@@ -349,8 +328,8 @@ impl<H: Host> Endpoint<H> {
             Descriptor::ReceiverHosted { export, barrier, crossing } => {
                 self.come_home(s, export, barrier, crossing).unwrap_or_else(H::broken)
             }
-            Descriptor::ThirdPartyHosted { certificate, node, hints, host, note, beacon } => {
-                self.receive_gift(context, s, certificate as usize, (node, hints, host), beacon, note)?
+            Descriptor::ThirdPartyHosted { certificate, node, hints, host, note } => {
+                self.receive_gift(context, s, certificate as usize, (node, hints, host), note)?
             }
             Descriptor::SenderPromise { promise } => self.import_promise(s, promise)?,
             Descriptor::Broken(fault) => H::broken(fault.into()),
@@ -359,7 +338,7 @@ impl<H: Host> Endpoint<H> {
 
     /// Gives back what was counted for a frame that goes unread. Nothing is redeemed.
     pub(crate) fn discard(&mut self, l: u32, references: &[u8]) -> Result<(), Malformed> {
-        for descriptor in Descriptor::each(references) {
+        for descriptor in each(references) {
             if let Descriptor::SenderHosted { export, .. }
             | Descriptor::SenderPromise { promise: export, .. } = descriptor?
             {
@@ -372,12 +351,9 @@ impl<H: Host> Endpoint<H> {
 
     /// A new handle, for an export that has just been sent or for a root.
     pub(crate) fn import(&mut self, s: u32, export: ExportId, object: ObjectId) -> H::Cap {
-        if object == Import::FORGED {
-            return H::broken(Error::refused("the host named an object that cannot exist"));
-        }
         let session = &self.sessions[s];
         let sendings = u32::from(export != ExportId::ROOT);
-        if self.links[session.link].imports.receive(s, export, sendings).1 {
+        if self.links[session.link].imports.receive(s, session.peer.0, (export, object), sendings).1 {
             self.add_row(s, Resource::Imports);
         }
         let import = Import { session: self.session_id(s), export, object };
@@ -386,7 +362,7 @@ impl<H: Host> Endpoint<H> {
 
     pub(crate) fn import_row(&self, s: u32, import: Import) -> Option<u32> {
         let session = &self.sessions[s];
-        self.links[session.link].imports.find(s, import.export).filter(|_| import.object != Import::FORGED)
+        self.links[session.link].imports.find(s, session.peer.0, import.export, import.object)
     }
 
     /// A new handle to an import, unless that has been released.

@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 
 use grano_wire::{
     After, Asked, Body, Contact, Content, Descriptor, Error, ExportId, Fault, Frame, Malformed, ObjectId,
-    Payload, PublicKey, Record, Result, Target,
+    Payload, PublicKey, Result, Target, each,
 };
 
 use crate::accounts::Resource;
 use crate::endpoint::Endpoint;
-use crate::errors::{cancelled, timed_out};
+use crate::errors::cancelled;
 use crate::host::{Declined, Described, Host, Message};
 use crate::ids::{Import, Lane, PeerId, SessionId};
 use crate::link::lanes::Outgoing;
@@ -78,20 +78,17 @@ impl<H: Host> Endpoint<H> {
             return Err(message);
         }
         let unknown = Import { session, export: ExportId::ROOT, object: ObjectId::ROOT };
-        let (from, message) = (message.from, self.number(s, unknown, message));
+        let message = self.number(s, unknown, message);
         let last = self.write_call(s, &message, Target::Answer(question), last, None, is_urgent);
         let Outgoing { number, payload, options, is_call, .. } = message;
-        if is_call && let Some(call) = self.links[l].questions.get_mut(number) {
-            call.parent = Some(question);
-        }
         let asked = self.links[l].questions.get_mut(question);
         let pipe = asked.and_then(|asked| asked.pipe.as_mut()).expect("just found");
         pipe.last = last;
-        pipe.messages.push(Piped { payload, options, from, question: is_call.then_some(number) });
+        pipe.messages.push(Piped { payload, options, question: is_call.then_some(number) });
         Ok(number)
     }
 
-    #[inline(always)]
+    #[inline]
     fn admit(&mut self, s: u32, message: &Message<H>) -> Result<()> {
         let session = &self.sessions[s];
         if let Some(error) = session.reported() {
@@ -107,7 +104,7 @@ impl<H: Host> Endpoint<H> {
         self.admit_references(s, &message.payload).or_else(|error| if must_go { Ok(()) } else { Err(error) })
     }
 
-    #[inline(always)]
+    #[inline]
     fn number(&mut self, s: u32, to: Import, message: Message<H>) -> Outgoing<H> {
         let Message { payload, caller, pipelined, options, .. } = message;
         let (number, is_call) = (self.links[self.sessions[s].link].take_number(), caller.is_some());
@@ -117,7 +114,7 @@ impl<H: Host> Endpoint<H> {
         Outgoing { number, export: to.export, payload, options, is_call, had_promise: false }
     }
 
-    #[inline(always)]
+    #[inline]
     pub(crate) fn ask(
         &mut self,
         s: u32,
@@ -126,15 +123,15 @@ impl<H: Host> Endpoint<H> {
         object: ObjectId,
         pipe: Option<Box<Pipe<H>>>,
     ) {
-        let question =
-            Question { session: s, caller, batch: 0, object, is_cancelled: false, parent: None, pipe };
-        self.links[self.sessions[s].link].questions.insert(number, question, &mut self.sessions);
+        let question = Question { session: s, caller, batch: 0, object, is_cancelled: false, pipe };
+        let session = &mut self.sessions[s];
+        self.links[session.link].questions.insert(&mut session.lists.questions, number, question);
         self.add_row(s, Resource::Questions);
     }
 
-    #[inline(always)]
     pub(crate) fn remove_question(&mut self, l: u32, number: u64) -> Option<Question<H>> {
-        let question = self.links[l].questions.remove(number, &mut self.sessions)?;
+        let question =
+            self.links[l].questions.remove(number, |it| &mut self.sessions[it.session].lists.questions)?;
         self.remove_row(question.session, Resource::Questions);
         Some(question)
     }
@@ -144,9 +141,7 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn write_to_lane(&mut self, l: u32, lane: Lane, message: &Outgoing<H>, upload: Option<u8>) {
         let (target, last) = (Target::Export(message.export), self.links[l].last_in(lane));
         let place = self.write_call(lane.session, message, target, last, upload, false);
-        if place != last {
-            self.links[l].set_last(lane, place);
-        }
+        self.links[l].set_last(lane, place);
     }
 
     #[inline]
@@ -186,7 +181,7 @@ impl<H: Host> Endpoint<H> {
         let content = Content { references: described.bytes[..].into(), body };
         let urgency = if is_urgent || described.is_hand_off() { Urgency::Urgent } else { Urgency::Normal };
         let call = Frame::Call { session, number, after, target, asked, options, content };
-        let place = self.write_in_line(l, &call, is_ordered, Some(urgency));
+        let place = self.write(l, &call, is_ordered, Some(urgency));
         if is_cancelled {
             self.tell(l, &Frame::Cancel { question: number });
         }
@@ -213,53 +208,25 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Forgets a call that has been cancelled and whose caller has stopped waiting, since its host may never answer.
-    ///
-    /// Only the host can say whether the calls piped on it ran, so it stays for as long as one of those waits.
+    /// What was piped on it comes back, to fail with its promise.
     pub fn give_up(&mut self, session: SessionId, number: u64) {
         let Some(l) = self.live_session(session).map(|s| self.sessions[s].link) else { return };
-        let Some(question) = self.links[l].questions.get_mut(number) else { return };
-        if let Some(pipe) = question.pipe.as_mut().filter(|pipe| !pipe.messages.is_empty()) {
-            pipe.is_given_up = true;
-            self.tell(l, &Frame::Finish { question: number });
+        if let Some(Question { caller, pipe, .. }) = self.answered(l, number) {
+            let declined = pipe.map(|pipe| self.take_back(l, pipe.messages));
+            self.host.complete(caller, Err(cancelled()), declined);
         }
-        let mut next = Some(number);
-        while let Some(number) = next.filter(|&number| !self.has_piped_calls(l, number)) {
-            let Some(Question { caller, parent, .. }) = self.answered(l, number) else { return };
-            self.host.complete(caller, Err(timed_out()), None);
-            let questions = &self.links[l].questions;
-            let is_given_up = |&it: &u64| {
-                questions.get(it).and_then(|it| it.pipe.as_ref()).is_some_and(|it| it.is_given_up)
-            };
-            next = parent.filter(is_given_up);
-        }
-    }
-
-    /// Whether a call that was piped on this one, which has been given up, has yet to be answered.
-    fn has_piped_calls(&mut self, l: u32, number: u64) -> bool {
-        let questions = &mut self.links[l].questions;
-        while let Some(last) = questions.get(number).and_then(|it| it.pipe.as_ref()?.messages.last()) {
-            if last.question.is_some_and(|call| questions.get(call).is_some()) {
-                return true;
-            }
-            questions.get_mut(number).and_then(|it| it.pipe.as_mut()).expect("just found").messages.pop();
-        }
-        false
     }
 
     /// The question that an answer is for, unless its session has broken or it was taken back.
-    #[inline(always)]
-    pub(crate) fn answered(&mut self, l: u32, number: u64) -> Option<Question<H>> {
+    fn answered(&mut self, l: u32, number: u64) -> Option<Question<H>> {
         let question = self.links[l].questions.get(number)?;
         (question.batch > 0 && self.sessions[question.session].is_live()).then_some(())?;
         self.remove_question(l, number)
     }
 
     pub(crate) fn on_fail(&mut self, l: u32, number: u64, fault: Fault<'_>) {
-        let error = fault.into();
-        if !self.doubt_failure(l, number, &error)
-            && let Some(question) = self.answered(l, number)
-        {
-            self.complete(l, number, question, Err(error), false);
+        if let Some(question) = self.answered(l, number) {
+            self.complete(l, number, question, Err(fault.into()), false);
         }
     }
 
@@ -283,13 +250,11 @@ impl<H: Host> Endpoint<H> {
         let is_redemption = question.and_then(|it| it.pipe.as_ref()).is_some_and(|pipe| pipe.gift.is_some());
         if is_redemption && may_lead_elsewhere(content.references) {
             return Err(Malformed("a redemption that was not answered with an object"));
-        } else if is_redemption {
-            self.end_doubt(l, number);
         }
         // What was piped on an adopted answer is being delivered, so its promise must not fail. Its one
         // import takes less than the question did.
         let is_one_export = adopted
-            && Descriptor::each(content.references).count() == 1
+            && each::<Descriptor<'_>>(content.references).count() == 1
             && matches!(content.body, Body::Inline(_));
         let admitted = if is_one_export {
             Ok(())
@@ -309,7 +274,7 @@ impl<H: Host> Endpoint<H> {
         Ok(())
     }
 
-    #[inline(always)]
+    #[inline]
     fn complete(
         &mut self,
         l: u32,
@@ -343,10 +308,10 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Messages that were piped on a call whose result was no export of its session, and all piped behind them.
-    pub(crate) fn take_back(&mut self, l: u32, messages: Vec<Piped<H>>) -> Vec<Declined<H>> {
+    fn take_back(&mut self, l: u32, messages: Vec<Piped<H>>) -> Vec<Declined<H>> {
         let (mut declined, mut pipes) = (Vec::new(), VecDeque::from([(None, messages)]));
         while let Some((parent, messages)) = pipes.pop_front() {
-            for Piped { payload, options, from, question } in messages {
+            for Piped { payload, options, question } in messages {
                 mark("a piped message was declined");
                 let (caller, pipe) = match question.map(|number| self.remove_question(l, number)) {
                     None => (None, None),
@@ -354,8 +319,7 @@ impl<H: Host> Endpoint<H> {
                     // The host refused it on arrival.
                     Some(None) => continue,
                 };
-                let message =
-                    Message { payload, caller, pipelined: pipe.is_some(), accepted: true, options, from };
+                let message = Message { payload, caller, pipelined: pipe.is_some(), accepted: true, options };
                 pipes.extend(pipe.map(|pipe| (Some(declined.len()), pipe.messages)));
                 declined.push(Declined { message, parent });
             }

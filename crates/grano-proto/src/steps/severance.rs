@@ -11,7 +11,7 @@ use crate::host::Host;
 use crate::ids::{Lane, LinkId, PeerId, SessionId};
 use crate::link::lanes::Waiter;
 use crate::link::log::Urgency;
-use crate::link::state::{Ending, Farewell};
+use crate::link::state::Ending;
 use crate::list::Listed;
 use crate::rules::{Rule, mark};
 use crate::session::{Parties, State};
@@ -46,7 +46,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Breaks a session that is about to be used, if its turn to be broken has yet to come. Returns whether it did.
-    #[inline(always)]
+    #[inline]
     pub(crate) fn break_if_removed(&mut self, s: u32) -> bool {
         let is_removed = !self.removing.is_empty() && self.sessions[s].is_live() && {
             let peer = self.sessions[s].peer;
@@ -143,12 +143,9 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Tells the holders of an ended session. The other side can deliver nothing more in it.
-    pub(crate) fn report(&mut self, s: u32) {
+    fn report(&mut self, s: u32) {
         let Some(session) = self.sessions.get(s) else { return };
         let (State::Breaking(error), l) = (&session.state, session.link) else { return };
-        if self.awaits_flight(l) {
-            return self.links[l].flight.as_mut().expect("just seen").unreported.push(s);
-        }
         let linger_until = if Rule::Linger.holds() { self.latest_expiry(l) } else { Time(0) };
         let (error, session) = (error.clone(), &mut self.sessions[s]);
         self.host.session_broke(&session.shared, &error);
@@ -180,7 +177,7 @@ impl<H: Host> Endpoint<H> {
 
     fn drop_incoming(&mut self, l: u32, s: u32, slice: &mut Slice) -> Result<(), Unfinished> {
         let gone = Error::not_delivered("the caller's session has broken");
-        while let Some(question) = self.links[l].answers.first(s, &mut self.sessions) {
+        while let Some(question) = self.links[l].answers.first(self.sessions[s].lists.answers) {
             slice.waiter()?;
             self.close_answer(l, question, Some(&gone));
         }
@@ -222,7 +219,7 @@ impl<H: Host> Endpoint<H> {
 
     fn fail_waiters(&mut self, l: u32, s: u32, error: &Error, slice: &mut Slice) -> Result<(), Unfinished> {
         let unknown = Error::new(ErrorKind::OutcomeUnknown, error.message());
-        while let Some(number) = self.links[l].questions.first(s, &mut self.sessions) {
+        while let Some(number) = self.links[l].questions.first(self.sessions[s].lists.questions) {
             slice.waiter()?;
             let question = self.remove_question(l, number).expect("just found");
             let was_sent = (1..=self.links[l].log.sealed).contains(&question.batch);
@@ -243,17 +240,10 @@ impl<H: Host> Endpoint<H> {
 /// Links.
 impl<H: Host> Endpoint<H> {
     /// A lapse is final.
-    #[inline(always)]
+    #[inline]
     pub(crate) fn check_lease(&mut self, l: u32, now: Time) {
-        if now >= self.links[l].lease.deliver_until {
-            self.lapse(l);
-        }
-    }
-
-    #[cold]
-    fn lapse(&mut self, l: u32) {
         let link = &self.links[l];
-        if link.is_open() {
+        if now >= link.lease.deliver_until && link.is_open() {
             mark("a lease lapsed");
             let why = match link.terms {
                 Some(_) => format!("node {:?} was silent for a whole lease", link.remote),
@@ -266,7 +256,7 @@ impl<H: Host> Endpoint<H> {
     /// Ends a link, as when the transport has given up on it.
     #[cold]
     pub fn abandon(&mut self, link: LinkId, why: &str) {
-        if let Some(l) = self.served(link) {
+        if let Some(l) = self.links.find(link.0) {
             self.sever(l, why);
             self.settle();
         }
@@ -277,22 +267,12 @@ impl<H: Host> Endpoint<H> {
         if !link.is_open() {
             return;
         }
-        match link.is_idle() {
-            true => tracing::debug!(node = ?link.remote, why, "an idle link has ended"),
-            false => tracing::info!(node = ?link.remote, why, "a link has ended"),
-        }
+        tracing::info!(node = ?link.remote, why, "a link has ended");
         let fence =
             link.terms.filter(|_| Rule::Fence.holds()).map_or(Time(0), |it| link.lease.fence(it.lease));
         let sessions = std::mem::replace(&mut link.sessions, Table::new(&self.hasher));
         let (error, unmarked) = (Error::not_delivered(why), Box::new(sessions.into_rows()));
-        link.ending = Some(Ending {
-            error,
-            farewell: Farewell::Reason,
-            fence,
-            reported: None,
-            unmarked,
-            unreported: None,
-        });
+        link.ending = Some(Ending { error, fence, reported: None, unmarked, unreported: None });
         link.log.discard();
         self.current.remove(&link.remote);
         self.totals.links_broken += 1;
@@ -306,11 +286,6 @@ impl<H: Host> Endpoint<H> {
     }
 
     pub(crate) fn on_goodbye(&mut self, l: u32, reason: &str) {
-        if self.carry_over(l) {
-            return;
-        } else if reason.is_empty() && self.links[l].is_parting {
-            return self.part(l, Farewell::Nothing);
-        }
         mark("a goodbye ended a link");
         self.sever(l, &format!("the other node ended the link: {reason}"));
         self.links[l].gates.loans.all_end = Time(0);
@@ -319,9 +294,6 @@ impl<H: Host> Endpoint<H> {
     }
 
     pub(crate) fn report_link(&mut self, l: u32) {
-        if self.awaits_flight(l) {
-            return;
-        }
         let link = &mut self.links[l];
         if let Some(Ending { reported: reported @ None, unreported, .. }) = &mut link.ending {
             (*reported, *unreported) = (Some(self.host.now()), Some(0));
@@ -388,10 +360,7 @@ impl<H: Host> Endpoint<H> {
     /// Fails whatever still waits, fenced or not, and frees every link.
     pub fn halt(&mut self) {
         self.close();
-        for l in self.links.slots() {
-            self.links[l].flight = None;
-            self.report_link(l);
-        }
+        self.links.slots().into_iter().for_each(|l| self.report_link(l));
         while self.has_chores() {
             self.do_chores();
         }

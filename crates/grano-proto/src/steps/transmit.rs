@@ -1,16 +1,14 @@
 //! Sealing batches for the transport, which pulls them when it has room.
 
 use grano_wire::{
-    Acknowledgement, Batch, CERTIFICATE_DOMAIN, ExportId, Frame, Packet, Record, Time, Tree, clip, encode,
-    put,
+    Acknowledgement, Batch, CERTIFICATE_DOMAIN, ExportId, Frame, Packet, Time, Tree, clip, encode, put,
 };
 
 use crate::accounts::Resource;
 use crate::endpoint::Endpoint;
 use crate::host::Host;
 use crate::ids::LinkId;
-use crate::link::log::{Cursor, Purpose, Transmit, Urgency};
-use crate::link::state::Farewell;
+use crate::link::log::{Cursor, Transmit, Urgency};
 use crate::link::uploads::{Large, Upload};
 
 const SMALLEST_CHUNK: usize = 2 << 10;
@@ -37,58 +35,45 @@ impl<H: Host> Endpoint<H> {
         cursor: &mut Cursor,
         chunk_bytes: usize,
     ) -> Option<Transmit> {
-        let l = self.served(link).filter(|&l| self.links[l].terms.is_some())?;
+        let l = self.links.find(link.0).filter(|&l| self.links[l].terms.is_some())?;
         let link = &self.links[l];
-        let is_due = !link.is_parting && (link.urgency.is_some() || self.has_chunk(l));
+        let is_due = link.urgency.is_some() || self.has_chunk(l);
         if link.is_open() && link.log.after(cursor.sent).is_none() && is_due {
             let now = self.host.now();
             // An echo after a lapse would revive the other side's lease.
             self.check_lease(l, now);
             if self.links[l].is_open() {
-                let was_full = self.links[l].is_full();
                 self.seal(l, now, chunk_bytes.clamp(SMALLEST_CHUNK, LARGEST_CHUNK));
-                if was_full {
-                    self.use_room(l);
-                }
             }
         }
         let link = &mut self.links[l];
         if let Some(ending) = &link.ending {
             link.urgency = None;
-            let heartbeat = link.heartbeat(self.config.lease);
-            let (reason, purpose) = match ending.farewell {
-                Farewell::Reason => (clip(ending.error.message()), Purpose::Notice),
-                Farewell::Agreement => ("", Purpose::Reply),
-                Farewell::Nothing => return None,
-            };
-            let goodbye = || encode(&Packet::Goodbye { reason }).into();
+            let goodbye = || encode(&Packet::Goodbye { reason: clip(ending.error.message()) }).into();
             let is_first = !std::mem::replace(&mut cursor.said_goodbye, true);
-            return is_first.then(|| Transmit { number: 0, bytes: goodbye(), purpose, heartbeat });
+            return is_first.then(|| Transmit {
+                number: 0,
+                bytes: goodbye(),
+                is_hand_off: false,
+                is_upkeep: false,
+            });
         }
         let batch = link.log.after(cursor.sent)?;
         cursor.sent = batch.number;
         Some(batch.clone())
     }
 
-    pub(crate) fn seal(&mut self, l: u32, now: Time, chunk_bytes: usize) {
+    fn seal(&mut self, l: u32, now: Time, chunk_bytes: usize) {
         let link = &mut self.links[l];
         let (is_lazy, was_empty) = (link.lazy_ticks > 1, !link.log.has_unsealed());
         // Chunks and other frames take turns, so that neither waits long for the other. A hand-off stays small.
         link.uploads.is_due = !link.uploads.is_due;
-        if link.uploads.is_due && link.log.has_full() {
-            // On a link that stays full, they fill every second batch.
-            let open = link.log.open_number();
-            while self.links[l].log.open_number() == open && self.has_chunk(l) {
-                self.write_chunk(l, LARGEST_CHUNK);
-            }
-        } else if (was_empty || link.uploads.is_due && link.urgency != Some(Urgency::Urgent))
-            && self.has_chunk(l)
-        {
+        let is_due = was_empty || link.uploads.is_due && link.urgency != Some(Urgency::Urgent);
+        if !link.log.has_full() && is_due && self.has_chunk(l) {
             self.write_chunk(l, chunk_bytes);
         }
         let released = self.write_releases(l);
         let renews_after = self.write_closes(l, now);
-        self.write_beacon(l, now);
 
         let (link, totals) = (&mut self.links[l], &mut self.totals);
         let (echo, wants_prompt) = (link.lease.echo(now), std::mem::take(&mut link.wants_prompt));
@@ -96,12 +81,9 @@ impl<H: Host> Endpoint<H> {
         link.arrivals.beyond.iter().for_each(|run| put(run, &mut beyond));
         let (through, digest) = (link.arrivals.through, link.arrivals.digest);
         let history = link.log.digest_through(link.log.sealed);
-        if link.urgency > Some(Urgency::Upkeep) {
-            link.log.serve_notice();
-        }
-        let batch = link.log.seal(link.heartbeat(self.config.lease), |number, draft, is_time| {
+        let batch = link.log.seal(link.last_message, |number, draft, is_time| {
             let tree = Tree::new(&draft.certificates).expect("a batch's own certificates parse");
-            let signature = tree.root().map(|root| self.host.sign(CERTIFICATE_DOMAIN, &root).into());
+            let signature = tree.root().map(|root| self.host.sign(CERTIFICATE_DOMAIN, root).into());
             totals.signatures_made += usize::from(signature.is_some());
             let batch = Batch {
                 number,
@@ -117,7 +99,7 @@ impl<H: Host> Endpoint<H> {
                 ordered: draft.ordered[..].into(),
             };
             let mut packet = Vec::with_capacity(draft.len() + beyond.len() + 128);
-            Packet::Batch(batch).put(&mut packet);
+            put(&Packet::Batch(batch), &mut packet);
             packet
         });
         totals.batches_sent += 1;
@@ -131,12 +113,12 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Returns how many dropped imports it dealt with.
-    fn write_releases(&mut self, l: u32) -> usize {
+    pub(crate) fn write_releases(&mut self, l: u32) -> usize {
         for done in 0..RELEASES_PER_BATCH {
             let link = &mut self.links[l];
             let Some((s, export, count, is_gone)) = link.imports.next_release() else { return done };
             if self.sessions[s].is_live() && export != ExportId::ROOT {
-                link.log.write_release(export, count);
+                link.log.write(&Frame::Release { export, count }, true);
                 self.totals.releases_sent += 1;
             }
             if is_gone {
@@ -183,8 +165,7 @@ impl<H: Host> Endpoint<H> {
         match &upload.large {
             Large::Message(message, _) => {
                 self.write_to_lane(l, lane, message, Some(index));
-                let (now, queue) = (self.last_tick, self.queue_mut(lane));
-                (queue.uploading, queue.streamed_at) = (None, now);
+                self.queue_mut(lane).uploading = None;
                 self.review(lane);
             }
             Large::Reply { question, payload } => {

@@ -12,9 +12,6 @@ use crate::steps::chores::{Slice, Unfinished};
 
 /// Ticks that a release and its like wait for a batch that is going anyway.
 const LAZY_TICKS: u8 = 3;
-/// With more links than this they wait for a heartbeat, unless they would fill a packet.
-const FEW_LINKS: usize = 16;
-const MANY_RELEASES: usize = 256;
 const SLOTS_PER_SWEEP: u32 = 2048;
 /// A link is never ended for holding less than this.
 const MODEST_ROWS: usize = 1 << 20;
@@ -28,12 +25,10 @@ impl<H: Host> Endpoint<H> {
         let is_new_second = now.0 >> 30 != last.0 >> 30;
         if is_new_second {
             self.offers.retain(|_, (_, until)| now < *until);
-            self.beacons.forget_older(now, self.config.lease / 2);
         }
         for l in self.links.slots() {
             self.check_lease(l, now);
             self.expire(l, now);
-            self.tick_flight(l);
             match &self.links[l].ending {
                 None => {
                     self.review_link(l, now, is_new_second);
@@ -66,7 +61,6 @@ impl<H: Host> Endpoint<H> {
     fn review_link(&mut self, l: u32, now: Time, is_new_second: bool) {
         let (link, sessions) = (&mut self.links[l], &self.sessions);
         link.imports.ripen();
-        link.log.tick();
         link.warned.clear();
         link.exempt.retain(|lane, _| sessions.get(lane.session).is_some_and(|it| it.undelivered > 0));
         for ((s, _), _) in link.behind.extract_if(|_, until| *until <= now) {
@@ -75,7 +69,6 @@ impl<H: Host> Endpoint<H> {
         if is_new_second {
             link.promise_search = link.promise_search.or((link.promises.len() > 0).then_some(0));
             link.trim();
-            self.begin_search_for_waits(l);
         }
         self.say_who_is_full(l);
         self.resume_choked(l);
@@ -109,7 +102,6 @@ impl<H: Host> Endpoint<H> {
         }
         self.end_holds(l, now, slice)?;
         self.expire_barriers(l, now, slice)?;
-        self.end_long_waits(l, now, slice)?;
         self.forget_breaks(l, now, slice)?;
         self.drop_empty_sessions(l, now, slice)?;
         self.release_forgotten_promises(l, slice)?;
@@ -165,14 +157,17 @@ impl<H: Host> Endpoint<H> {
     }
 
     fn keep_alive(&mut self, l: u32, now: Time) {
-        self.part_if_idle(l, now);
-        let (has_few_links, link) = (self.links.len() <= FEW_LINKS, &mut self.links[l]);
+        let link = &mut self.links[l];
+        if !link.is_idle() {
+            link.empty_since = now;
+        } else if now - link.empty_since > self.config.idle_link {
+            return self.sever(l, "the link was idle");
+        }
         link.lazy_ticks =
             link.lazy_ticks.saturating_add((link.log.has_unsealed() || link.imports.ripe() > 0).into());
         let heartbeat = link.lease.next_heartbeat(link.heartbeat(self.config.lease));
-        let is_worth_a_packet = has_few_links || link.imports.ripe() >= MANY_RELEASES;
-        if link.lazy_ticks >= LAZY_TICKS && is_worth_a_packet || now >= heartbeat {
-            self.want_flush(l, Urgency::Upkeep);
+        if link.lazy_ticks >= LAZY_TICKS || now >= heartbeat {
+            self.want_flush(l, Urgency::Normal);
         }
         self.tick_leaving(l, now);
     }

@@ -58,7 +58,8 @@ impl Stream {
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(0),
             Err(error) => return Err(error),
         };
-        counters.received(1, length);
+        counters.packets_received.add(1);
+        counters.bytes_received.add(length);
 
         let mut ciphertext = &scratch[..length];
         while !ciphertext.is_empty() {
@@ -107,7 +108,8 @@ impl Stream {
             match self.tls.write_tls(&mut NoSignal(&self.socket)) {
                 Ok(length) => {
                     self.has_written = true;
-                    counters.sent(1, length);
+                    counters.packets_sent.add(1);
+                    counters.bytes_sent.add(length);
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
                 Err(error) => return Err(error),

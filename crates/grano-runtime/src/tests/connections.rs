@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use grano_vat::{Config, ErrorKind};
+use grano_vat::ErrorKind;
 
 use super::relay::{Relay, intrude};
-use super::support::{Node, echo, eventually, new_key, relayed};
+use super::support::{Node, echo, eventually, relayed};
 use crate::{DialPolicy, NetConfig};
 
 #[tokio::test]
@@ -40,25 +40,6 @@ async fn a_caller_who_waits_for_each_reply_costs_one_packet_each_way() {
             assert!((calls - 1..calls + 100).contains(&packets), "{packets}");
         }
     }
-}
-
-#[tokio::test]
-async fn an_idle_link_ends_unless_it_has_needed_tcp() {
-    let start = || {
-        Node::keyed(
-            NetConfig::default(),
-            Config { idle_link: Duration::from_secs(1), ..Config::default() },
-            new_key(),
-        )
-    };
-    let (alice, bob, carol, relay) = (start(), start(), start(), Relay::bind().await);
-    relay.forward_to(carol.driver.local_addr());
-    echo(&alice.reach_at(&carol, &relay.hints), b"over TCP").await.unwrap();
-    for number in 0..2 {
-        assert_eq!(echo(&alice.reach(&bob), b"in datagrams").await.unwrap(), number);
-        eventually("the idle link ended", || bob.driver.stats().connections == 0).await;
-    }
-    assert_eq!(carol.driver.vat().stats().links_broken, 0);
 }
 
 #[tokio::test]

@@ -3,7 +3,6 @@
 mod connections;
 mod datagrams;
 mod driver;
-mod pool;
 mod relay;
 mod support;
 mod threads;

@@ -10,7 +10,6 @@ mod knocks;
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use grano_transport::Address;
 use grano_vat::Time;
@@ -29,8 +28,6 @@ use crate::stats::Counters;
 const TURN_BYTES: usize = 512 << 10;
 const READ_COST: usize = 16 << 10;
 const SHARED_READ_COST: usize = 64 << 10;
-/// Where packets are dear, the hand-offs that have been read must not wait for all that.
-const TURN_TIME: Duration = Duration::from_millis(2);
 /// A sender whose datagrams are this large has more behind them.
 const HEAVY_BYTES: usize = 1200;
 
@@ -103,14 +100,10 @@ impl UdpSockets {
     }
 
     fn read_shared(&mut self, now: Time, index: usize, inbox: &mut Inbox, take: &mut impl Take) {
-        let (mut cost, mut end) = (0, None);
+        let mut cost = 0;
         while cost < TURN_BYTES
             && let Some(bound) = self.shared[index].as_mut().filter(|bound| bound.may_have_input)
         {
-            let time = Instant::now();
-            if time > *end.get_or_insert(time + TURN_TIME) {
-                return;
-            }
             let bytes = bound.read(inbox);
             // Only a large read is worth the system call.
             if (bound.may_have_input || bytes >= SHARED_READ_COST) && bound.has_overflowed() {
@@ -125,8 +118,9 @@ impl UdpSockets {
     fn pass_on(&mut self, now: Time, index: usize, inbox: &mut Inbox, take: &mut impl Take) {
         for Train { from, to, bytes, size } in inbox.trains() {
             let (address, mut has_data) = (Address { remote: from, local: to.filter(|_| index == 0) }, false);
-            self.counters.received(bytes.len().div_ceil(size), bytes.len());
+            self.counters.bytes_received.add(bytes.len());
             for datagram in bytes.chunks_mut(size) {
+                self.counters.packets_received.add(1);
                 has_data |= take(self, address, datagram);
             }
             if has_data && bytes.len() >= HEAVY_BYTES && self.crowd.wants(now, from, index) {
@@ -191,7 +185,8 @@ impl grano_transport::Socket for UdpSockets {
             result = self.renew(index).and_then(|()| self.bound(index).send(remote, from, bytes, size));
         }
         if result.is_ok() {
-            self.counters.sent(bytes.len().div_ceil(size), bytes.len());
+            self.counters.packets_sent.add(bytes.len().div_ceil(size));
+            self.counters.bytes_sent.add(bytes.len());
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use grano_runtime::OutputRule;
-use grano_transport::{Socket, Transport};
+use grano_transport::{Protection, Socket, Transport};
 use grano_vat::{LinkId, TICK, Vat};
 
 use super::medium::{Climate, Medium, listener};
@@ -16,8 +16,6 @@ use crate::machine::{Machine, key};
 const REDIAL: Duration = Duration::from_millis(150);
 /// How long a new connection has to prove itself.
 const PROBATION: Duration = Duration::from_secs(1);
-/// The last is more than any honest node says for long.
-const LAGS_MS: [u64; 5] = [0, 4, 60, 300, 100_000];
 
 pub struct Datagrams {
     medium: Medium,
@@ -32,8 +30,6 @@ struct Station {
     routes: BTreeMap<LinkId, Route>,
     /// When the transport's timer is due.
     due: Duration,
-    /// It says that it is behind, by an amount that keeps changing.
-    is_strained: bool,
 }
 
 #[derive(Default)]
@@ -46,9 +42,11 @@ struct Route {
 impl Station {
     fn new(node: usize, machine: &Machine, rng: &mut Rng) -> Station {
         let random = std::array::from_fn(|_| rng.u8(..));
-        let transport = Transport::new(machine.vat.clone(), &key(node, None), random);
-        let (output, routes, is_strained) = (OutputRule::default(), BTreeMap::new(), rng.usize(..4) == 0);
-        Station { transport, output, routes, due: Duration::ZERO, is_strained }
+        let mut transport = Transport::new(machine.vat.clone(), &key(node, None), random);
+        // As on a machine that cannot keep up with its packets.
+        let reduced = [Protection::HandOffs, Protection::Nothing].get(rng.usize(..8)).copied();
+        transport.set_protection(reduced.unwrap_or_default());
+        Station { transport, output: OutputRule::default(), routes: BTreeMap::new(), due: Duration::ZERO }
     }
 
     /// Dials for a link that needs it, or closes one that has ended.
@@ -63,9 +61,6 @@ impl Station {
             self.routes.remove(&link);
             return self.transport.close(socket, vat.now(), link);
         };
-        if !status.is_bound {
-            self.transport.flush(socket, vat.now(), link, true);
-        }
         let route = self.routes.entry(link).or_default();
         route.machine = route.machine.or_else(|| machine_of(vat, link, machines));
         let is_sound = now < route.opened + PROBATION || !status.until_overdue.is_zero();
@@ -138,8 +133,7 @@ impl Network for Datagrams {
     fn flush(&mut self, node: usize, machines: &[Machine], now: Duration) {
         let Some(station) = &mut self.stations[node] else { return };
         let (vat, socket) = (&*machines[node].vat, &mut self.medium.socket(node, now));
-        let Ready { unconnected, urgent, ordinary } =
-            Ready::take(vat, &mut station.output, |link| station.transport.path(vat.now(), link));
+        let Ready { unconnected, urgent, ordinary } = Ready::take(vat, &mut station.output);
         urgent.into_iter().for_each(|link| station.transport.flush(socket, vat.now(), link, true));
         unconnected.into_iter().for_each(|link| station.look_after(link, (vat, machines), socket, now));
         ordinary.into_iter().for_each(|link| station.transport.flush(socket, vat.now(), link, false));
@@ -157,9 +151,7 @@ impl Network for Datagrams {
 
     fn maintain(&mut self, node: usize, machines: &[Machine], now: Duration) {
         let Some(station) = &mut self.stations[node] else { return };
-        if station.is_strained && self.rng.usize(..8) == 0 {
-            station.transport.set_lag(Duration::from_millis(LAGS_MS[self.rng.usize(..LAGS_MS.len())]));
-        }
+        station.output.review(Duration::ZERO);
         for link in station.routes.keys().copied().collect::<Vec<_>>() {
             station.look_after(
                 link,
@@ -172,10 +164,6 @@ impl Network for Datagrams {
 
     fn meddle(&mut self, node: usize, now: Duration) {
         self.medium.eavesdropper.meddle(node).into_iter().for_each(|packet| self.medium.inject(packet, now));
-    }
-
-    fn race(&mut self, node: usize, count: usize) {
-        self.medium.eavesdropper.races.insert(node, count);
     }
 
     fn violation(&self) -> Option<String> {

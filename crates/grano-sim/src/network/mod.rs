@@ -13,7 +13,6 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use grano_runtime::OutputRule;
-use grano_transport::Path;
 use grano_vat::{LinkId, Vat};
 
 pub use self::medium::Climate;
@@ -60,8 +59,6 @@ pub trait Network {
     fn maintain(&mut self, node: usize, machines: &[Machine], now: Duration);
     /// Someone on the path sends `node` what no honest node did.
     fn meddle(&mut self, _node: usize, _now: Duration) {}
-    /// She gets copies of its next datagrams there first.
-    fn race(&mut self, _node: usize, _count: usize) {}
     /// What the network itself has seen go wrong.
     fn violation(&self) -> Option<String> {
         None
@@ -78,13 +75,11 @@ struct Ready {
 }
 
 impl Ready {
-    fn take(vat: &Vat, output: &mut OutputRule<LinkId>, path: impl Fn(LinkId) -> Path) -> Ready {
+    fn take(vat: &Vat, output: &mut OutputRule<LinkId>) -> Ready {
         let mut ready = Ready::default();
         while let Some(link) = { vat.links().next_ready_link() } {
             match { vat.links().status(link) }.filter(|status| status.is_bound && !status.is_closed) {
-                Some(status) => {
-                    status.urgency.into_iter().for_each(|it| output.offer(vat.now(), link, it, path(link)))
-                }
+                Some(status) => status.urgency.into_iter().for_each(|it| output.offer(vat.now(), link, it)),
                 None => {
                     output.forget(link);
                     ready.unconnected.push(link);

@@ -176,33 +176,3 @@ fn a_broken_session_leaves_no_part_of_an_upload_behind() {
         assert!(s.stats(2).budget_bytes < SMALL, "{}", s.stats(2).budget_bytes);
     });
 }
-
-#[test]
-fn a_jam_at_one_object_neither_delays_nor_sheds_calls_to_another() {
-    stage(|s, jammed| {
-        let quiet = s.another();
-        s.throttle(CAROL, Some(100.0));
-        (0..1000).for_each(|_| _ = s.echo(jammed));
-        s.wait(2.5);
-        assert_eq!([jammed, quiet].map(|object| s.try_out(object)), [Err(ErrorKind::Overloaded), Ok(())]);
-        s.throttle(CAROL, None);
-    });
-}
-
-// No object has 64 messages, but a new one waits for those of all the others.
-#[test]
-fn a_jam_that_is_spread_over_objects_sheds_calls() {
-    for (objects, calls) in [(20, 30), (400, 1)] {
-        stage(|s, first| {
-            let others: Vec<_> = (1..objects).map(|_| s.open(ALICE, CAROL)).collect();
-            s.wait(1.0);
-            s.throttle(CAROL, Some(100.0));
-            for &object in [first].iter().chain(&others) {
-                (0..calls).for_each(|_| _ = s.echo(object));
-            }
-            s.wait(2.5);
-            assert_eq!(s.try_out(first), Err(ErrorKind::Overloaded));
-            s.throttle(CAROL, None);
-        });
-    }
-}

@@ -3,14 +3,11 @@
 mod cancelling;
 mod credit;
 mod datagrams;
-mod first_flights;
 mod gates;
 mod hand_offs;
 mod identity;
-mod idle_links;
 mod links;
 mod promises;
-mod slow_paths;
 mod tables;
 
 use std::time::Duration;
@@ -56,8 +53,8 @@ impl std::ops::DerefMut for Stage {
 }
 
 impl Stage {
-    fn new(setup: Setup) -> Stage {
-        let mut world = World::new(setup);
+    fn new() -> Stage {
+        let mut world = World::new(Setup::default());
         let (object, bob) = (world.open(ALICE, CAROL), world.open(ALICE, BOB));
         world.advance(secs(0.1));
         Stage { world, object, bob }
@@ -111,11 +108,7 @@ impl Stage {
 
 /// Runs `script`, then heals the world and demands that everything ends and is freed.
 fn stage(script: impl FnOnce(&mut Stage, HandleId)) {
-    stage_in(Setup::default(), script);
-}
-
-fn stage_in(setup: Setup, script: impl FnOnce(&mut Stage, HandleId)) {
-    let mut stage = Stage::new(setup);
+    let mut stage = Stage::new();
     let object = stage.object;
     script(&mut stage, object);
     assert_eq!(stage.finish(), Vec::<String>::new());

@@ -1,11 +1,9 @@
 //! Two connections on a modelled path, in virtual time. The simulator runs whole transports under real vats.
 
-mod changes;
 mod copies;
 mod lifetimes;
 mod nodes;
 mod path;
-mod quiet;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -13,7 +11,7 @@ use std::time::Duration;
 use grano_vat::{MAX_BATCH, Time};
 
 use self::path::{Conditions, Pair};
-use crate::PacketCause::Parity;
+use crate::Protection;
 use crate::datagram::{BASE_SIZE, Place};
 use crate::link::Link;
 use crate::reassembly::{Held, Reassembly};
@@ -48,9 +46,9 @@ fn every_batch_arrives_whole_on_any_path() {
 }
 
 /// The delays of 10,000 batches beyond the path's own, sorted. The window has opened before the first.
-fn excess(conditions: Conditions, lag: Duration, gap: Duration, is_hand_off: bool) -> Vec<Duration> {
+fn excess(conditions: Conditions, protection: Protection, gap: Duration, is_hand_off: bool) -> Vec<Duration> {
     let mut pair = Pair::new(1, conditions);
-    pair.ends[0].shared.lag = lag;
+    pair.ends[0].shared.protection = protection;
     for _ in 0..10_500 {
         pair.offer(0, 400, is_hand_off);
         pair.run(gap);
@@ -63,24 +61,24 @@ fn excess(conditions: Conditions, lag: Duration, gap: Duration, is_hand_off: boo
 
 #[test]
 fn parity_repairs_a_loss_without_a_round_trip() {
-    assert_eq!(excess(LOSSY, ms(0), ms(100), true)[9990], ms(0));
-    assert!(excess(LOSSY, ms(0), ms(1) / 2, true)[9990] <= ms(1));
-    assert!(excess(LOSSY, ms(0), ms(1), false)[9990] <= ms(4));
-    assert_eq!(excess(LOSSY, ms(2), ms(100), true)[9990], ms(0));
-    assert!(excess(LOSSY, ms(2), ms(100), false)[9990] >= ms(40));
+    assert_eq!(excess(LOSSY, Protection::Everything, ms(100), true)[9990], ms(0));
+    assert!(excess(LOSSY, Protection::Everything, ms(1) / 2, true)[9990] <= ms(1));
+    assert!(excess(LOSSY, Protection::Everything, ms(1), false)[9990] <= ms(4));
+    assert_eq!(excess(LOSSY, Protection::HandOffs, ms(100), true)[9990], ms(0));
+    assert!(excess(LOSSY, Protection::HandOffs, ms(100), false)[9990] >= ms(40));
 }
 
 #[test]
 fn a_path_that_has_proved_clean_gets_no_parity_until_it_loses_again() {
     let mut pair = Pair::new(1, CLEAN);
     let mut parities = |loss| {
-        let before = pair.ends[0].shared.sent[Parity as usize];
+        let before = pair.ends[0].shared.parities;
         pair.conditions.loss = loss;
         for _ in 0..3000 {
             pair.offer(0, 400, true);
             pair.run(ms(1));
         }
-        pair.ends[0].shared.sent[Parity as usize] - before
+        pair.ends[0].shared.parities - before
     };
     assert!(parities(0.0) > 1000);
     assert_eq!(parities(0.0), 0);
@@ -101,12 +99,12 @@ fn a_bottleneck_is_filled_without_parity_and_hand_offs_pass_the_backlog() {
     let mut pair = Pair::new(1, NARROW);
     (0..250).for_each(|_| pair.offer(0, 48_000, false));
     pair.run(ms(2000));
-    let parities = pair.ends[0].shared.sent[Parity as usize];
+    let parities = pair.ends[0].shared.parities;
     for _ in 0..50 {
         pair.offer_ahead(0, 400);
         pair.run(ms(100));
     }
-    assert_eq!(pair.ends[0].shared.sent[Parity as usize], parities);
+    assert_eq!(pair.ends[0].shared.parities, parities);
     let delays = pair.finish();
     // They wait in the path's own queue, which now and then drops one.
     assert!(delays[250..].iter().filter(|delay| **delay <= ms(62)).count() >= 47, "{:?}", &delays[250..]);
@@ -163,7 +161,7 @@ fn the_oldest_batch_gets_through_a_queue_that_drops_every_probe() {
     };
     for wait in [500, 750, 1000, 1250] {
         let mut pair = Pair::new(1, CLEAN);
-        pair.ends[0].shared.lag = ms(2);
+        pair.ends[0].shared.protection = Protection::Nothing;
         (0..2).for_each(|_| pair.offer(0, 100, false));
         let second = sent_within(&mut pair, wait).swap_remove(1);
         pair.deliver(1, second);

@@ -9,8 +9,6 @@ use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
 
 use grano_vat::{Cap, Config, Cursor, Env, Payload, Peer, SecretKey, TICK, Time, Vat};
-use rand::rngs::StdRng;
-use rand::{Rng, SeedableRng};
 
 use super::ms;
 use crate::{Address, Transport};
@@ -44,14 +42,11 @@ pub struct Node {
     busy_until: Time,
 }
 
-/// The first node dials the second, over a path with a queue of 100 ms.
+/// The first node dials the second, over a path of 40 ms with a queue of 100 ms.
 pub struct Nodes {
     pub ends: [Node; 2],
     /// Bytes a second each way.
     pub rate: u64,
-    /// The time that a datagram takes each way.
-    pub delay: Duration,
-    pub loss: f64,
     /// The largest datagram that passes.
     pub mtu: usize,
     /// A connection beside the datagrams, as over TCP, which carries the link at once.
@@ -60,7 +55,6 @@ pub struct Nodes {
     /// By arrival, each with the node that it is for.
     travelling: BTreeMap<(Time, u64), (usize, Vec<u8>)>,
     sent: u64,
-    random: StdRng,
     target: Cap,
 }
 
@@ -86,20 +80,7 @@ impl Nodes {
             Node { vat, transport, peer, busy_until: Time(0) }
         });
         let target = ends[0].peer.root_of(&ends[1].vat.contact(), ends[1].peer.key());
-        let (random, travelling) = (StdRng::seed_from_u64(1), BTreeMap::new());
-        Self {
-            ends,
-            rate,
-            delay: ms(20),
-            loss: 0.0,
-            mtu: 1472,
-            stream: None,
-            clock,
-            travelling,
-            sent: 0,
-            random,
-            target,
-        }
+        Self { ends, rate, mtu: 1472, stream: None, clock, travelling: BTreeMap::new(), sent: 0, target }
     }
 
     /// Makes a call with this many bytes. Its answer is that there is no such method.
@@ -165,11 +146,11 @@ impl Nodes {
         transport.send(socket, now);
         while transport.next_changed().is_some() {}
         for datagram in socket.drain(..).filter(|datagram| datagram.len() <= self.mtu) {
-            if *busy_until <= now + ms(100) && !self.random.random_bool(self.loss) {
+            if *busy_until <= now + ms(100) {
                 *busy_until = now.max(*busy_until)
                     + Duration::from_nanos(datagram.len() as u64 * 1_000_000_000 / self.rate);
                 self.sent += 1;
-                self.travelling.insert((*busy_until + self.delay, self.sent), (1 - end, datagram));
+                self.travelling.insert((*busy_until + ms(20), self.sent), (1 - end, datagram));
             }
         }
     }

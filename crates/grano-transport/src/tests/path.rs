@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use grano_vat::{Cursor, Purpose, Time, Transmit};
+use grano_vat::{Cursor, Time, Transmit};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -112,59 +112,28 @@ impl Pair {
         Self { ends, conditions, now, random, travelling, sent: 0, dropped: 0, last_sizes: Vec::new() }
     }
 
-    fn batch(&mut self, end: usize, length: usize, purpose: Purpose) -> Transmit {
+    fn batch(&mut self, end: usize, length: usize, is_hand_off: bool) -> Transmit {
         let offered = &mut self.ends[end].link.offered;
         offered.push((length, self.now));
         let number = offered.len() as u64;
-        Transmit {
-            number,
-            bytes: content(number, length).into(),
-            purpose,
-            heartbeat: Duration::from_millis(2500),
-        }
+        Transmit { number, bytes: content(number, length).into(), is_hand_off, is_upkeep: false }
     }
 
     pub fn offer(&mut self, end: usize, length: usize, is_hand_off: bool) {
-        self.offer_for(end, length, if is_hand_off { Purpose::HandOff } else { Purpose::Call });
-    }
-
-    /// Returns the batch's number.
-    pub fn offer_for(&mut self, end: usize, length: usize, purpose: Purpose) -> u64 {
-        let batch @ Transmit { number, .. } = self.batch(end, length, purpose);
+        let batch = self.batch(end, length, is_hand_off);
         self.ends[end].link.unsent.push_back(batch);
-        self.flush(end, purpose == Purpose::HandOff);
-        number
-    }
-
-    /// Loses one of the datagrams that are on their way.
-    pub fn lose(&mut self, nth: usize) {
-        let key = *self.travelling.keys().nth(nth).expect("so many are on their way");
-        self.travelling.remove(&key);
-    }
-
-    /// How long one of `end`'s batches took to arrive.
-    pub fn delay(&self, end: usize, number: u64) -> Duration {
-        self.ends[1 - end].link.arrived[&number].1 - self.ends[end].link.offered[number as usize - 1].1
-    }
-
-    /// Tells `end` that the other has moved to another host.
-    pub fn change_address(&mut self, end: usize) {
-        self.ends[end].connection.sender.change_address(self.now, true);
-    }
-
-    pub fn is_stalled(&self, end: usize) -> bool {
-        self.ends[end].connection.sender.is_stalled()
+        self.flush(end, is_hand_off);
     }
 
     pub fn offer_bytes(&mut self, end: usize, bytes: Vec<u8>) {
-        let batch = Transmit { bytes: bytes.into(), ..self.batch(end, 0, Purpose::Call) };
+        let batch = Transmit { bytes: bytes.into(), ..self.batch(end, 0, false) };
         self.ends[end].link.unsent.push_back(batch);
         self.flush(end, false);
     }
 
     /// Offers a hand-off as a link does, ahead of an upload's chunks.
     pub fn offer_ahead(&mut self, end: usize, length: usize) {
-        let batch = self.batch(end, length, Purpose::HandOff);
+        let batch = self.batch(end, length, true);
         self.ends[end].link.unsent.push_front(batch);
         self.flush(end, true);
     }

@@ -29,7 +29,6 @@ pub fn gift(stranger: &mut Stranger, node: u8, object: u64) -> Descriptor<'stati
         hints: "",
         host: key(31).public(),
         note: None,
-        beacon: None,
     }
 }
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use arbitrary::Arbitrary;
 use grano_vat::wire::{
-    After, Asked, Barrier, Beacon, Body, CallOptions, Certificate, Content, Crossing, Descriptor, ExportId,
-    Fault, Frame, GateName, Note, ObjectId, Packet, Pair, Target, encode,
+    After, Asked, Barrier, Body, CallOptions, Certificate, Content, Crossing, Descriptor, ExportId, Fault,
+    Frame, GateName, Note, ObjectId, Packet, Pair, Target, encode,
 };
 use grano_vat::{Config, ErrorKind, Payload, Quotas, Time};
 
@@ -181,11 +181,6 @@ pub enum Step<'a> {
     Broken,
     Leaving,
     Drained,
-    /// Proposes to end the link, perhaps having taken in all that the node has sent.
-    Part(bool),
-    Stay,
-    Start,
-    Beacon(u8),
     Hold(u8, Named),
     Open(Recent, Option<u16>),
     Close(Recent, bool),
@@ -221,7 +216,7 @@ pub enum Limits {
 
 impl Limits {
     fn config(&self) -> Config {
-        let config = Config { idle_link: Duration::from_secs(5), ..Config::default() };
+        let config = Config::default();
         match *self {
             Limits::Default => config,
             Limits::Budget(size) => Config { memory_budget: usize::from(size) << 3, ..config },
@@ -379,7 +374,6 @@ impl Play<'_> {
                     hints: "third:1",
                     host,
                     note: self.note(note),
-                    beacon: None,
                 }
             }
             Reference::Promise(own) => Descriptor::SenderPromise { promise: own.promise() },
@@ -425,8 +419,7 @@ impl Play<'_> {
             }
         };
         let (number, after) = (side.stranger.number, wait.after(side.stranger.batch));
-        let options =
-            CallOptions { deadline: ms.map(|ms| Time(u64::from(ms) * 1_000_000)), ..CallOptions::default() };
+        let options = CallOptions { deadline: ms.map(|ms| Time(u64::from(ms) * 1_000_000)), trace: None };
         self.carry(message, &bytes, session, |content| Frame::Call {
             session,
             number,
@@ -495,12 +488,6 @@ impl Play<'_> {
             },
             Step::Leaving => Frame::Leaving,
             Step::Drained => Frame::Drained,
-            Step::Part(is_current) => {
-                Frame::Idle { through: side.stranger.heard.through * u64::from(is_current) }
-            }
-            Step::Stay => Frame::Stay,
-            Step::Start => Frame::Start,
-            Step::Beacon(byte) => Frame::Beacon { beacon: Beacon([byte; 32]) },
             Step::Hold(hold, gate) => Frame::Hold { hold: hold.into(), gate: self.gate(gate).id },
             Step::Open(recent, ms) => {
                 let until = ms.map(|ms| side.stranger.echo + Duration::from_millis(ms.into()));

@@ -205,8 +205,8 @@ impl Run {
     fn shake_hands(&mut self) -> Option<()> {
         let Config { lease, cert_ttl, .. } = *self.node.vat.config();
         let hello =
-            Hello { nonce: 1, knows: 0, received: 0, stamp: Time(1), lease, cert_ttl, hints: "", took_flight: false }.to_bytes();
-        self.greet(&encode(&(key(STRANGER).public(), Bytes::from(&hello[..]), None::<()>)))
+            Hello { nonce: 1, knows: 0, received: 0, stamp: Time(1), lease, cert_ttl, hints: "" }.to_bytes();
+        self.greet(&encode(&(key(STRANGER).public(), Bytes::from(&hello[..]))))
     }
 
     fn take(&mut self, step: Step<'_>) {

@@ -137,22 +137,7 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
     }
 
     serde::forward_to_deserialize_any! {
-        bool f32 f64 char str string unit map struct identifier ignored_any
-    }
-
-    #[inline]
-    fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Fault> {
-        if self.marker() == Some(Marker::Bin8)
-            && let Head::Bytes(bytes) = Head::read(&mut self.input)?
-        {
-            return visitor.visit_borrowed_bytes(bytes);
-        }
-        self.any(visitor)
-    }
-
-    #[inline]
-    fn deserialize_byte_buf<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Fault> {
-        self.deserialize_bytes(visitor)
+        bool f32 f64 char str string bytes byte_buf unit map struct identifier ignored_any
     }
 
     integers! {

@@ -49,10 +49,6 @@ fn with_table<R>(work: impl FnOnce(&mut Vec<Cap>) -> R) -> Option<R> {
 
 pub fn serialize<S: Serializer>(cap: &Cap, serializer: S) -> Result<S::Ok, S::Error> {
     let index = with_table(|table| {
-        if table.capacity() == 0 {
-            // Growing from nothing takes twice as long.
-            *table = Vec::with_capacity(4);
-        }
         table.push(cap.clone());
         table.len() as u32 - 1
     });

@@ -4,18 +4,19 @@ use std::path::Path;
 
 use grano_vat::Result;
 
-use super::{Durable, ledger_error, records};
+use super::{Durable, ledger_error};
 
 impl Durable {
     pub async fn backup(&self, file: impl AsRef<Path>) -> Result<()> {
-        let (Backup(backup), file) = (self.begin_backup().await?, file.as_ref().to_owned());
-        self.services.blocking(move || backup.save(&file).map_err(ledger_error)).await
+        let services = &self.services;
+        let (ledger, file) = (services.ledger.clone(), file.as_ref().to_owned());
+        services.blocking(move || ledger.backup(&file).map_err(ledger_error)).await
     }
 
     pub async fn begin_backup(&self) -> Result<Backup> {
-        let ledger = self.services.ledger.clone();
-        let begin = move || ledger.begin_backup()?.without_trash(records::TRASH);
-        self.services.blocking(move || begin().map(Backup).map_err(ledger_error)).await
+        let services = &self.services;
+        let ledger = services.ledger.clone();
+        services.blocking(move || ledger.begin_backup().map(Backup).map_err(ledger_error)).await
     }
 }
 

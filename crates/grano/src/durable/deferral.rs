@@ -43,7 +43,7 @@ struct Waiting {
     pause: Option<Pause>,
 }
 
-/// Ties a call's reply to the deferral that it ends in, if there turns out to be one.
+/// Ties a call's reply to the deferral that its change is in, if it turns out to be in one.
 #[derive(Clone, Default)]
 pub(super) struct Stake(Arc<OnceLock<Arc<Deferral>>>);
 
@@ -63,7 +63,7 @@ impl Stake {
 }
 
 impl Deferral {
-    /// Adds the running method, which has ended, to the object's deferral or to a new one.
+    /// Adds the running method, which has changed the state and ended, to the object's deferral or to a new one.
     pub fn join(
         slot: &mut Option<Arc<Self>>,
         outbox: &Arc<Outbox>,
@@ -90,7 +90,7 @@ impl Deferral {
             Arc::new(Self { outbox: outbox.clone(), state: State::Waiting(Waiting::default()).into() });
         let object = turn::this().and_then(|this| this.downgrade()).unwrap_or_default();
         let hastened = scopeguard::guard(deferral.clone(), |deferral| deferral.abandon());
-        outbox.peer.spawn_own(async move { hastened.hasten(object).await });
+        outbox.peer.spawn(async move { hastened.hasten(object).await });
         deferral
     }
 
@@ -101,7 +101,7 @@ impl Deferral {
         }
     }
 
-    /// Keeps the messages of a waiting method that has changed nothing, if they would overtake others.
+    /// Keeps the messages of a method that changed nothing, if they would overtake others.
     pub fn hold_behind_messages(&self, mut output: Output) -> Output {
         self.while_waiting(|waiting| waiting.outputs.extend(waiting.has_messages.then(|| take(&mut output))));
         output
@@ -169,11 +169,10 @@ impl Deferral {
             let Some(next) = next else { return };
             sleep(next.min(left)).await;
         }
-        let why = format!(
-            "the method ran, but nothing is saved yet: another has been halfway through a change for {LIMIT:?}"
-        );
-        // The changes stand, so their messages go. And the reference works, which `OutcomeUnknown` would deny.
-        self.close(Ok(()), Err(Error::new(ErrorKind::TimedOut, why)));
+        let why =
+            format!("the change is not saved yet: another method has been halfway through one for {LIMIT:?}");
+        // The changes stand, so their messages go.
+        self.close(Ok(()), Err(Error::new(ErrorKind::OutcomeUnknown, why)));
     }
 }
 

@@ -1,7 +1,6 @@
 //! The gates of a ledger's grants that are in use.
 
 use std::collections::HashMap;
-use std::collections::hash_map::Entry;
 use std::sync::{Arc, Weak};
 
 use grano_vat::{Gate, PublicKey};
@@ -54,15 +53,6 @@ impl GrantGates {
     /// The gates of one peer's grants.
     pub fn of_host(&self, host: PublicKey) -> Vec<Arc<Gate>> {
         self.0.lock().values().filter(|row| row.host == host).filter_map(|row| row.gate.upgrade()).collect()
-    }
-
-    /// Forgets a gate if it has been freed. Until then its row keeps its memory.
-    pub fn sweep_one(&self, id: GrantId) {
-        if let Entry::Occupied(row) = self.0.lock().entry(id)
-            && row.get().gate.strong_count() == 0
-        {
-            row.remove();
-        }
     }
 
     /// Forgets the gates that have been freed.

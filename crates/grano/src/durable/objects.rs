@@ -13,7 +13,6 @@ use super::instances::Maker;
 use super::kinds::{Kind, Load, Restore};
 use super::outbox::Outbox;
 use super::records::ObjectName;
-use super::state::visitors::Visitors;
 use super::term::{LeaderTerm, moved};
 use super::turns::Resident;
 use super::warmth::Warmth;
@@ -35,7 +34,7 @@ pub(super) struct Loaded {
 }
 
 enum Origin {
-    Saved(Arc<Outbox>, Warmth, Option<Arc<Visitors>>),
+    Saved(Arc<Outbox>, Warmth),
     Restorable,
     /// Nothing can rebuild it, so its grants bear this number, which no later object of its name has.
     Unique(u128),
@@ -49,19 +48,10 @@ impl Loaded {
     /// A reference to it, if it is still alive and fit to use.
     pub fn reference(&mut self) -> Option<Cap> {
         let object = self.object.upgrade().filter(|_| self.is_fit())?;
-        if let Origin::Saved(_, warmth, _) = &self.origin {
+        if let Origin::Saved(_, warmth) = &self.origin {
             warmth.warm(object.clone());
         }
         self.gates.iter().try_fold(object, |object, gate| object.through(gate).ok())
-    }
-
-    /// The same, for someone who opens a ticket.
-    fn visitors_reference(&mut self) -> Option<Cap> {
-        let object = self.reference()?;
-        match &self.origin {
-            Origin::Saved(_, _, Some(visitors)) => visitors.admit(&object).ok(),
-            _ => Some(object),
-        }
     }
 
     fn is_fit(&self) -> bool {
@@ -79,7 +69,7 @@ impl Loaded {
     /// Counts one sweep, and says whether the slot is still needed.
     pub fn age(slot: &mut Option<Self>) -> bool {
         slot.as_ref().is_some_and(|loaded| {
-            let Origin::Saved(outbox, warmth, _) = &loaded.origin else { return loaded.object.is_alive() };
+            let Origin::Saved(outbox, warmth) = &loaded.origin else { return loaded.object.is_alive() };
             if !loaded.is_fit() {
                 warmth.let_go();
             } else if !outbox.owes_replies() {
@@ -110,7 +100,7 @@ impl Tenant {
     /// The object that a grant opens.
     pub async fn granted(self: &Arc<Self>, term: &Arc<LeaderTerm>, grant: &GrantRecord) -> Result<Cap> {
         if grant.instance.is_none() {
-            return self.find_object(term, &grant.object, Loaded::visitors_reference).await;
+            return self.object(term, &grant.object).await;
         }
         let mut slot = self.unrestorable.lock(grant.object.clone()).await;
         let loaded = slot.as_mut().filter(|loaded| loaded.instance() == grant.instance);
@@ -119,25 +109,16 @@ impl Tenant {
 
     /// The saved or restored object of this name. Callers who race share one.
     pub async fn object(self: &Arc<Self>, term: &Arc<LeaderTerm>, name: &ObjectName) -> Result<Cap> {
-        self.find_object(term, name, Loaded::reference).await
-    }
-
-    async fn find_object(
-        self: &Arc<Self>,
-        term: &Arc<LeaderTerm>,
-        name: &ObjectName,
-        reference: fn(&mut Loaded) -> Option<Cap>,
-    ) -> Result<Cap> {
         let (kind, asked) = (self.kind(name).ok_or_else(|| gone(name))?, Instant::now());
         let mut slot = self.slot(term, name).await;
-        if let Some(object) = slot.as_mut().and_then(reference) {
+        if let Some(object) = slot.as_mut().and_then(Loaded::reference) {
             return Ok(object);
         }
         match kind {
             Kind::Restored(restore) => self.restore(slot, term, name, restore.clone(), asked).await,
             &Kind::Saved { load, .. } => {
                 let (mut slot, _held) = self.load(slot, term, name, load).await?;
-                slot.as_mut().and_then(reference).ok_or_else(moved)
+                slot.as_mut().and_then(Loaded::reference).ok_or_else(moved)
             }
         }
     }
@@ -172,7 +153,7 @@ impl Tenant {
 
         let (peer, key) = (self.peer()?, name.key.clone());
         // In a task of its own, so that the limit holds even if it blocks its thread.
-        let restoring = peer.clone().spawn_own(FOUNDATIONS.scope(RefCell::default(), async move {
+        let restoring = peer.clone().spawn(FOUNDATIONS.scope(RefCell::default(), async move {
             let object = restore(peer, key).await?;
             Ok((object, FOUNDATIONS.with(RefCell::take)))
         }));
@@ -225,9 +206,9 @@ impl Tenant {
 
     /// Puts a saved object in its slot, and returns it without its gate.
     pub fn settle_in(&self, slot: &mut Slot, name: &ObjectName, resident: Resident) -> Cap {
-        let Resident { object, outbox, warmth, visitors } = resident;
+        let Resident { object, outbox, warmth } = resident;
         self.services().instances.enrol(self.space, name, &object, Maker::Node);
-        fill(slot, name, &object, vec![outbox.gate.clone()], Origin::Saved(outbox, warmth, visitors));
+        fill(slot, name, &object, vec![outbox.gate.clone()], Origin::Saved(outbox, warmth));
         object
     }
 
@@ -257,7 +238,7 @@ fn fill<'a>(
 
 /// Shuts out the saved object in this slot, if any, and waits until its last saves can be read.
 pub(super) async fn discard(slot: &mut Slot, term: &LeaderTerm, why: Error) -> Result<()> {
-    if let Some(Loaded { origin: Origin::Saved(outbox, ..), .. }) = &**slot {
+    if let Some(Loaded { origin: Origin::Saved(outbox, _), .. }) = &**slot {
         outbox.close(why);
         outbox.gate.drained().await;
         if !outbox.is_idle() {

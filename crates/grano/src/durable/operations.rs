@@ -21,10 +21,7 @@ pub struct LedgerStatus {
     pub served_by: Option<PublicKey>,
     /// Whether this node can open, mint and revoke the peers' tickets right now.
     pub is_serving: bool,
-    /// False once this node knows that another keeper has taken its place.
-    pub is_member: bool,
-    /// Whether this member counts towards a majority: it is in touch with one, and has every write
-    /// that is more than 2.5 s old.
+    /// Whether this member has caught up, so that it counts towards a majority.
     pub is_in_step: bool,
     /// Grows with each election.
     pub term: u64,
@@ -45,7 +42,6 @@ impl Durable {
                 leader: status.leader.map(key),
                 served_by: status.serving.map(key),
                 is_serving: group.is_some_and(|group| group.leased().is_some()),
-                is_member: status.phase != Phase::Outside,
                 is_in_step: matches!(status.phase, Phase::Following | Phase::Leading),
                 term: status.term,
                 applied: status.applied,

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use grano_ledger::Batch;
 use grano_vat::turn::{self, Output};
-use grano_vat::{Call, Errand, Error, ErrorKind, Gate, Pause, Payload, Responder, Result};
+use grano_vat::{Call, Error, ErrorKind, Gate, Pause, Payload, Responder, Result};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
@@ -178,7 +178,7 @@ impl Outbox {
         state.waiting.push_back((write, written));
         state.steps.push_back(Step::Admit(commit));
         if !std::mem::replace(&mut state.admitting, true) {
-            self.peer.spawn_own(self.clone().admit_waiting(pause_this()));
+            self.peer.spawn(self.clone().admit_waiting(pause_this()));
         }
     }
 
@@ -236,11 +236,11 @@ impl Outbox {
     fn flush(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
         if !state.steps.is_empty() && !std::mem::replace(&mut state.flushing, true) {
             drop(state);
-            self.peer.spawn_own(self.clone().take_steps(self.peer.raw().vat().errand()));
+            self.peer.spawn(self.clone().take_steps());
         }
     }
 
-    async fn take_steps(self: Arc<Self>, _errand: Errand) {
+    async fn take_steps(self: Arc<Self>) {
         while let Some((step, failure)) = self.next_step() {
             match (step, failure) {
                 (Step::Release(output), failure) => self.let_out(output, failure),

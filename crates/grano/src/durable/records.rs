@@ -11,7 +11,6 @@
 //! | `t` peer's public key | nothing: that peer was removed |
 //! | `u` | nothing: every removal has left a `t`, which in the first release none did |
 //! | `x` prefix | nothing: every key under that prefix is yet to be deleted |
-//! | `f` peer's public key, [`ObjectName`] | nothing: that object was deleted, and its facets' grants are yet to be revoked |
 //! | `i` | `None` once every grant is indexed, and until then the key of the last that is |
 //! | `l` | the lease of the links over which other nodes may hold this ledger's gates |
 //! | `k` | nothing: a keeper may still host the peers |
@@ -26,7 +25,6 @@ use crate::tickets::GrantId;
 pub(super) const PEERS: &[u8] = b"p";
 pub(super) const RECORDS_REMOVALS: &[u8] = b"u";
 pub(super) const TRASH: &[u8] = b"x";
-pub(super) const DELETIONS: &[u8] = b"f";
 pub(super) const INDEXED: &[u8] = b"i";
 pub(super) const LENT: &[u8] = b"l";
 pub(super) const KEPT: &[u8] = b"k";
@@ -56,10 +54,6 @@ pub(super) fn tombstone_key(peer: &PublicKey) -> Vec<u8> {
 
 pub(super) fn trash_key(prefix: &[u8]) -> Vec<u8> {
     [TRASH, prefix].concat()
-}
-
-pub(super) fn deletion_key(host: &PublicKey, object: &ObjectName) -> Vec<u8> {
-    [DELETIONS, &to_bytes(&(host, object))].concat()
 }
 
 /// The prefix of everything that one peer owns.
@@ -170,8 +164,7 @@ pub(super) struct Encoded {
 }
 
 pub(super) fn to_bytes(record: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(record, Vec::with_capacity(128))
-        .expect("records hold only numbers, strings and lists")
+    postcard::to_stdvec(record).expect("records hold only numbers, strings and lists")
 }
 
 pub(super) fn from_bytes<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {

@@ -78,15 +78,15 @@ impl Peer {
         let (tenant, name) = self.saved_name::<T>(key)?;
         let term = tenant.serving().await?;
         let is_own = |own: &str| own.strip_prefix(key).is_some_and(|it| it.is_empty() || it.starts_with('/'));
-        let why = super::grants::deleted();
         if super::serving::key().is_some_and(|own| is_own(&own)) {
             // An object that deletes itself still answers.
-            grano_vat::turn::close_own_gates(&why);
+            grano_vat::turn::close_own_gate();
         }
         let services = tenant.group.services.clone();
         let patience = term.patience_for_revoking(&services.core);
         let deleting = async move {
             let mut slot = tenant.slot(&term, &name).await;
+            let why = Error::new(ErrorKind::Revoked, "the object was deleted by its host");
             discard(&mut slot, &term, why.clone()).await?;
             let key = tenant.space.object(&name);
             let Some(ObjectRecord::Saved { tables, .. }) = term.read(&key)? else {
@@ -96,7 +96,6 @@ impl Peer {
             tenant.revoke_all(&term, &name, &why).await?;
             let mut batch = Batch::new();
             batch.put(&key, &records::to_bytes(&ObjectRecord::Deleted));
-            batch.put(&records::deletion_key(&tenant.key, &name), &[]);
             state::erase(tenant.space, &name, tables, &mut batch);
             term.write(batch)?.await?;
             term.note_load(&tenant, &name, None);

@@ -7,9 +7,10 @@ use grano_ledger::Batch;
 use grano_vat::Result;
 
 use super::group::{Group, Tenant};
+use super::load_check;
 use super::objects::Loaded;
+use super::records;
 use super::term::{LeaderTerm, PAGE};
-use super::{grants, load_check, records};
 
 const MEMORY_EVERY: Duration = Duration::from_secs(5);
 
@@ -18,9 +19,6 @@ const GRANTS_EVERY: Duration = Duration::from_secs(3600);
 
 /// How soon it is done again if listings find many.
 const GRANTS_AT_MOST_EVERY: Duration = Duration::from_secs(60);
-
-/// How soon a deletion is taken up again, if a facet's restore function failed.
-const DELETIONS_EVERY: Duration = Duration::from_secs(60);
 
 /// Never returns.
 pub(super) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) {
@@ -42,24 +40,15 @@ pub(super) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     };
-    let deletions = async {
-        let resume = || grants::resume_deletions(group, term);
-        tidy(resume()).await;
-        every(DELETIONS_EVERY, resume).await
-    };
-    tokio::join!(memory, trash, grants, loans, deletions, load_check::run(tenants(group), term));
+    tokio::join!(memory, trash, grants, loans, load_check::run(tenants(group), term));
 }
 
 async fn every<F: Future<Output = Result<()>>>(period: Duration, work: impl Fn() -> F) {
     loop {
         tokio::time::sleep(period).await;
-        tidy(work()).await;
-    }
-}
-
-async fn tidy(work: impl Future<Output = Result<()>>) {
-    if let Err(error) = work.await {
-        tracing::warn!(%error, "could not tidy the ledger");
+        if let Err(error) = work().await {
+            tracing::warn!(%error, "could not tidy the ledger");
+        }
     }
 }
 

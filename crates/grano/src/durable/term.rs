@@ -20,7 +20,6 @@ use super::load_check::Findings;
 use super::objects::Loaded;
 use super::records::{self, Space};
 use super::slots::Slots;
-use crate::tickets::GrantId;
 
 /// How many records a scan reads at a time.
 pub(super) const PAGE: usize = 1024;
@@ -52,8 +51,7 @@ pub(super) struct LeaderTerm {
 /// What one peer has in memory. Nothing here keeps an object alive for long.
 pub(super) struct Memory {
     /// Held from reading one of its grants until acting on that, so that no revocation passes in between.
-    /// It has the revocations under way.
-    pub grants: Mutex<HashMap<GrantId, (records::ObjectName, Arc<Gate>)>>,
+    pub grants: Mutex<()>,
     pub objects: Slots<records::ObjectName, Option<Loaded>>,
     budget: Budget,
 }
@@ -152,17 +150,8 @@ impl LeaderTerm {
 
     /// Queues a write behind all earlier ones. After an error here, nothing will be written.
     pub fn write(&self, batch: Batch) -> Result<Commit> {
-        self.write_holding((), batch)
-    }
-
-    fn write_holding(&self, held: impl Send + 'static, batch: Batch) -> Result<Commit> {
         // The locks that order writes live in the memories, so none may be made without them.
-        let commit = self
-            .memories
-            .read()
-            .as_ref()
-            .map(|_| self.leadership.write_holding(batch, held))
-            .ok_or_else(moved)?;
+        let commit = self.memories.read().as_ref().map(|_| self.leadership.write(batch)).ok_or_else(moved)?;
         let commit = commit.map(|outcome| outcome.map_err(ledger_error));
         // Unconstrained, or tokio could hide a refusal that is ready.
         let mut commit = tokio::task::unconstrained(commit).boxed();
@@ -178,11 +167,11 @@ impl LeaderTerm {
 
     /// Like [`Self::write`], for a write that has been admitted.
     pub fn write_in(&self, place: Place, batch: Batch) -> Result<Commit> {
-        self.write_holding(place, batch)
+        Ok(self.write(batch)?.inspect(move |_| drop(place)).boxed())
     }
 
     /// Waits for a tenant's turn, and then for its write to commit. Run it in a task of its own: a
-    /// future that its owner stopped polling would keep its place in line for ever.
+    /// future that its owner stopped polling would keep its place for ever.
     pub async fn write_in_turn(&self, space: Space, batch: Batch) -> Result<()> {
         let place = self.admission(space).admit(&batch).await;
         self.write_in(place, batch)?.await

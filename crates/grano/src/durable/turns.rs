@@ -19,7 +19,6 @@ use super::instances::evict;
 use super::objects::not_saved;
 use super::outbox::{Outbox, failed, pause_this};
 use super::records::ObjectName;
-use super::state::visitors::{Visitors, holds_unsaved};
 use super::state::{Image, References};
 use super::warmth::{Warmer, Warmth};
 use crate::{Hosted, Object};
@@ -34,7 +33,6 @@ pub(super) struct Resident {
     pub object: Cap,
     pub outbox: Arc<Outbox>,
     pub warmth: Warmth,
-    pub visitors: Option<Arc<Visitors>>,
 }
 
 /// Reads a saved object from the ledger and hosts it. This blocks.
@@ -45,9 +43,8 @@ pub(super) fn load<O: Savable>(outbox: Arc<Outbox>, name: ObjectName) -> Result<
 
 pub(super) fn host<O: Savable>(outbox: Arc<Outbox>, name: ObjectName, object: O, image: Image) -> Resident {
     let warmth = Warmth::default();
-    let visitors = O::holds_references().then(|| Visitors::new(&outbox));
-    let home = Home { name, outbox: outbox.clone(), warmer: warmth.warmer(), visitors: visitors.clone() };
-    Resident { object: outbox.peer.raw().host(Saved::boxed(object, image, home)), outbox, warmth, visitors }
+    let home = Home { name, outbox: outbox.clone(), warmer: warmth.warmer() };
+    Resident { object: outbox.peer.raw().host(Saved::boxed(object, image, home)), outbox, warmth }
 }
 
 fn read<O: Savable>(outbox: &Outbox, name: &ObjectName, references: References) -> Result<(O, Image)> {
@@ -103,20 +100,11 @@ struct Home {
     name: ObjectName,
     outbox: Arc<Outbox>,
     warmer: Warmer,
-    /// `None` if its type holds no references.
-    visitors: Option<Arc<Visitors>>,
 }
 
 impl<O: Savable> Saved<O> {
     fn boxed(object: O, image: Image, home: Home) -> Box<dyn Servant> {
         Box::new(Self { object: Hosted(object), image: image.into(), overlap: Mutex::default(), home })
-    }
-
-    fn receive(&self, call: Call) -> Call {
-        if let Some(visitors) = &self.home.visitors {
-            visitors.note(&call);
-        }
-        self.home.outbox.intercept(call)
     }
 
     fn end_exclusive(&self, outcome: Outcome, output: Output) {
@@ -149,10 +137,8 @@ impl<O: Savable> Saved<O> {
         match progress {
             _ if overlap.is_spoiled => outbox.end_turn(failed(output, &undone_by_a_panic())),
             Poll::Ready(Err(_)) if sharer.has_changed => {
-                let mut image = self.image.lock();
-                let references = image.references.clone();
-                let _ = contain("Serialize", || image.save_if_changed(&self.object.0, true));
-                self.undo(overlap, references, &image);
+                let references = self.image.lock().references.clone();
+                self.undo(overlap, references);
                 outbox.end_turn(failed(output, &panicked()));
             }
             Poll::Ready(outcome) if overlap.halfway == 0 => {
@@ -162,14 +148,13 @@ impl<O: Savable> Saved<O> {
                 });
             }
             Poll::Ready(Err(_)) => outbox.end_turn(failed(output, &panicked())),
-            // Even if it changed nothing, what it sent may show the other's half change.
-            Poll::Ready(Ok(())) => {
+            Poll::Ready(Ok(())) if sharer.has_changed => {
                 let stake = sharer.stake.as_ref().expect("another method is halfway");
                 Deferral::join(&mut overlap.deferral, outbox, stake, output, has_messages);
                 outbox.end_turn(Output::default());
             }
-            // What it sent cannot wait for a save: it may be waiting for those very messages.
-            Poll::Pending => outbox.end_turn(match &overlap.deferral {
+            // What it sent needs no new save, or cannot wait for one: it may be waiting for those very messages.
+            Poll::Ready(Ok(())) | Poll::Pending => outbox.end_turn(match &overlap.deferral {
                 Some(deferral) if has_messages && !sharer.has_changed => {
                     deferral.hold_behind_messages(output)
                 }
@@ -208,25 +193,16 @@ impl<O: Savable> Saved<O> {
         let is_unchanged = contain("Serialize", || save(&mut image)).is_ok_and(|it| it.is_empty())
             && are_exactly(&references, &image.references);
         if !is_unchanged {
-            self.undo(overlap, references, &image);
+            self.undo(overlap, references);
         }
         outbox.end_turn(failed(output, &panicked()));
     }
 
     /// Undoes every change since the last save. The others may have been built on the one that a panic cut short.
-    ///
-    /// `references` are those of the last save. `spoiled` has tried to save the present state, and so knows its own.
-    fn undo(&self, overlap: &mut Overlap, references: References, spoiled: &Image) {
-        let loses_references =
-            contain("Trace", || Ok(holds_unsaved(&self.object, &spoiled.references))).unwrap_or(true);
+    fn undo(&self, overlap: &mut Overlap, references: References) {
         overlap.is_spoiled = true;
         overlap.deferral.take().inspect(|deferral| deferral.end(Err(undone_by_a_panic())));
-        self.home.outbox.peer.spawn_own(roll_back::<O>(
-            self.home.clone(),
-            references,
-            loses_references,
-            pause_this(),
-        ));
+        self.home.outbox.peer.spawn(roll_back::<O>(self.home.clone(), references, pause_this()));
     }
 
     fn release(&self) {
@@ -251,10 +227,10 @@ fn are_exactly(one: &References, other: &References) -> bool {
         && one.iter().zip(other.iter()).all(|(one, other)| one.has_same_path(other))
 }
 
-/// Replaces the state with the last one saved. The references that were saved in it go on working.
-async fn roll_back<O: Savable>(home: Home, references: References, loses_references: bool, pause: Pause) {
+/// Replaces the state with the last one saved. References to the object, and those in it, go on working.
+async fn roll_back<O: Savable>(home: Home, references: References, pause: Pause) {
     let (outbox, pause) = (home.outbox.clone(), Arc::new(pause));
-    let (paused, dismissed) = (pause.clone(), home.visitors.clone().filter(|_| loses_references));
+    let paused = pause.clone();
     let reloading = move || {
         if !evict(&paused) {
             return Err(Error::failed("a method panicked, and another would not end"));
@@ -269,8 +245,6 @@ async fn roll_back<O: Savable>(home: Home, references: References, loses_referen
     };
     if let Err(error) = rolling_back.await {
         outbox.unload(&error);
-    } else if let Some(visitors) = dismissed {
-        visitors.dismiss(&outbox);
     }
 }
 
@@ -282,13 +256,13 @@ impl<O: Savable> Servant for Saved<O> {
     fn call(&self, mut call: Call) {
         let overlap = self.overlap.lock();
         let mut sharer = Sharer::new((overlap.halfway > 0).then(|| Stake::of(&mut call)));
-        let call = self.receive(call);
+        let call = self.home.outbox.intercept(call);
         let code = || Poll::Ready(catch_unwind(AssertUnwindSafe(|| self.object.call(call))));
         let _ = self.step(overlap, &mut sharer, code);
     }
 
     fn call_mut(&mut self, call: Call) {
-        let call = self.receive(call);
+        let call = self.home.outbox.intercept(call);
         let (outcome, output) =
             self.home.outbox.begin_turn(|| catch_unwind(AssertUnwindSafe(|| self.object.call_mut(call))));
         self.end_exclusive(outcome, output);
@@ -296,7 +270,7 @@ impl<O: Savable> Servant for Saved<O> {
 
     fn call_async(&self, mut call: Call) -> BoxFuture<'_> {
         let mut sharer = Sharer::new(Some(Stake::of(&mut call)));
-        let call = self.receive(call);
+        let call = self.home.outbox.intercept(call);
         Box::pin(async move {
             let mut turn =
                 pin!(AssertUnwindSafe(async { self.object.call_async(call).await }).catch_unwind());
@@ -305,7 +279,7 @@ impl<O: Savable> Servant for Saved<O> {
     }
 
     fn call_async_mut(&mut self, call: Call) -> BoxFuture<'_> {
-        let call = self.receive(call);
+        let call = self.home.outbox.intercept(call);
         Box::pin(async move {
             let (outbox, turn) = (&self.home.outbox, async { self.object.call_async_mut(call).await });
             let (outcome, output) = drive(outbox, turn).await;

@@ -54,7 +54,7 @@ impl Request {
     #[inline]
     pub fn read<'de, T>(&'de mut self, read: impl FnOnce(&mut Arguments<'_, 'de>) -> Result<T>) -> Result<T> {
         let mut caps = std::mem::take(&mut self.payload.caps);
-        let mut items = self.payload.arguments();
+        let mut items = self.payload.split_call().map_or(&[][..], |(_, array)| array);
         let arguments = match Head::read(&mut items) {
             Ok(Head::List(given)) => table::lend(&mut caps, || {
                 let decoder = &mut Decoder::new(items, Spelling::Readable, Nesting::ARGUMENT);
@@ -136,9 +136,13 @@ impl Answer {
 /// The error for a call whose method ran.
 ///
 /// Its kind is `Failed`. Passing on an inner call's "not delivered" would invite the caller to repeat a call
-/// that did take effect, and nothing shows that a method which met a revoked reference did nothing else.
+/// that did take effect. But a method whose one message was revoked has only forwarded, and so says `Revoked`.
 fn failed(error: &(dyn std::error::Error + 'static)) -> Error {
-    if let Some(error) = error.downcast_ref::<Error>().filter(|error| error.kind() == ErrorKind::Failed) {
+    let is_kept = |error: &&Error| match error.kind() {
+        ErrorKind::Revoked => turn::messages_sent() == 1,
+        kind => kind == ErrorKind::Failed,
+    };
+    if let Some(error) = error.downcast_ref::<Error>().filter(is_kept) {
         return error.clone();
     }
     let mut text = error.to_string();

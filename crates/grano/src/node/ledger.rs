@@ -1,9 +1,7 @@
 //! What a program can ask of a node's ledger: its named peers, its keepers and its backups.
 
 use std::path::Path;
-use std::sync::Arc;
 
-use futures_util::FutureExt;
 use grano_vat::{Contact, Error, PublicKey, Result};
 
 use super::Node;
@@ -11,15 +9,6 @@ use crate::Peer;
 use crate::durable::{Backup, LedgerStatus, LoadCheck, PeerEvents};
 
 impl Node {
-    /// Has the workers run the ledger's tasks. That must not keep the node alive.
-    pub(super) fn assist_ledger(&self) {
-        let running = Arc::downgrade(&self.0);
-        self.durable().assist(move |deadline| match running.upgrade() {
-            Some(running) => Self(running).sleep_until(deadline).left_future(),
-            None => std::future::pending().right_future(),
-        });
-    }
-
     /// The peer of this name, which is created on first use and has the same key ever after.
     ///
     /// A node with keepers can answer only once they are up. This waits up to 30 s for them.
@@ -111,12 +100,6 @@ impl Node {
     }
 
     /// Writes this running node's key and ledger to one file, which is as secret as they are.
-    ///
-    /// It holds all that was saved before the call, in this node's ledger and in those that it keeps.
-    ///
-    /// # Errors
-    ///
-    /// If the node cannot make sure of that within 5 s, because it is catching up or is cut off.
     pub async fn backup(&self, file: impl AsRef<Path>) -> Result<()> {
         self.durable().backup(file).await
     }

@@ -3,8 +3,6 @@
 #[cfg(feature = "ledger")]
 mod ledger;
 #[cfg(feature = "ledger")]
-mod port;
-#[cfg(feature = "ledger")]
 mod storage;
 #[cfg(feature = "ledger")]
 mod twin;
@@ -23,10 +21,6 @@ use tokio::net::ToSocketAddrs;
 use crate::durable::{Durable, Folder, Settings};
 use crate::memory::Port;
 use crate::{Peer, Result, tickets};
-
-/// How long a node that is stopping waits for a quiet moment, and how much longer once it takes no more messages.
-const STILL_SERVING: Duration = Duration::from_secs(4);
-const LAST_CALLS: Duration = Duration::from_secs(1);
 
 /// A process on the network: a key, a port, threads, and any number of [`Peer`]s.
 ///
@@ -139,8 +133,7 @@ impl NodeBuilder {
         self
     }
 
-    /// Starts the node on an address such as `"0.0.0.0:7400"`. Port 0 picks a free port, which a node
-    /// with a data folder then keeps.
+    /// Starts the node on an address such as `"0.0.0.0:7400"`. Port 0 picks a free port.
     ///
     /// Call this within a tokio runtime. Methods can then use that runtime's timers and sockets.
     pub async fn listen(mut self, address: impl ToSocketAddrs) -> Result<Node> {
@@ -159,23 +152,11 @@ impl NodeBuilder {
     pub async fn start(self) -> Result<Node> {
         #[cfg(feature = "ledger")]
         self.durable.refuse_twin(self.key.as_ref(), &self.net).await?;
-        #[cfg(feature = "ledger")]
-        let saved_port = port::SavedPort::of(&self.durable, &self.net);
-        let node = self.start_on(|net, config, key| {
-            #[cfg(feature = "ledger")]
-            let net = match &saved_port {
-                Some(port) => NetConfig { listen: port.address(net.listen)?, ..net },
-                None => net,
-            };
+        self.start_on(|net, config, key| {
             let driver = Driver::start(net, config, key).map_err(|error| Error::failed(error.to_string()))?;
             Ok(Transport::Sockets(driver))
-        });
-        let node = node.await?;
-        #[cfg(feature = "ledger")]
-        saved_port.map_or(Ok(()), |port| port.save(node.local_addr().port()))?;
-        #[cfg(feature = "ledger")]
-        node.assist_ledger();
-        Ok(node)
+        })
+        .await
     }
 
     pub(crate) async fn start_on(
@@ -271,40 +252,17 @@ impl Node {
         }
     }
 
-    /// Stops the node, and tells the nodes that it has links with.
+    /// Stops the node, and tells the nodes that it has links with. The port is free once this returns.
     ///
-    /// Methods that have started, the messages behind them and their saves first get up to 5 s to finish. If the
-    /// node has keepers, it then hands its peers to one of them. Once this returns the port is free, and the objects
-    /// that the program does not hold have been dropped.
+    /// If it has keepers, it first hands its peers to one of them.
     pub async fn shutdown(&self) {
-        self.finish_work().await;
         #[cfg(feature = "ledger")]
         self.durable().hand_over().await;
-        self.stop().await;
+        self.close().await;
     }
 
     /// Like [`shutdown`](Self::shutdown) with no hand-over, for when the keepers are stopping too.
     pub async fn close(&self) {
-        self.finish_work().await;
-        self.stop().await;
-    }
-
-    /// At first the node goes on serving: a method may need a call back, and a long poll should cause no outage.
-    async fn finish_work(&self) {
-        // The node's own peer carries the ledger's traffic, which the saves and the hand-over need.
-        let tenants =
-            || self.raw().peers().into_iter().filter(|peer| peer.key() != self.key()).collect::<Vec<_>>();
-        let until_quiet = async || {
-            while !self.raw().is_quiet(&tenants()) {
-                tokio::time::sleep(Duration::from_millis(2)).await;
-            }
-        };
-        let _ = tokio::time::timeout(STILL_SERVING, until_quiet()).await;
-        tenants().iter().for_each(|peer| peer.hold_remote_messages());
-        let _ = tokio::time::timeout(LAST_CALLS, until_quiet()).await;
-    }
-
-    async fn stop(&self) {
         #[cfg(feature = "ledger")]
         self.durable().shutdown().await;
         // A method that blocks its thread must not keep the node up for ever.

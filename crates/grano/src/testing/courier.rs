@@ -19,11 +19,10 @@ pub async fn give<T: ?Sized>(from: &Peer, reference: &Ref<T>, to: &Peer) -> Resu
     from.raw().set_root(from.host(Courier(Some(reference.clone().cast()))).into_cap());
     let courier = Ref::<Courier>::from_cap(to.raw().root_of(&from.raw().vat().contact(), from.key()));
     // As `to`, so that a neighbour gets a reference of its own.
-    // Awaiting the call would also wait for a promise that it returns.
-    let gift = to.spawn(async move { courier.collect().as_cap().resolved().await });
+    let gift = to.spawn(async move { courier.collect().await });
     // A peer with an entry point is never freed.
     let _entry_point = scopeguard::guard((), |()| from.raw().clear_root());
-    gift.await?.map(Ref::from_cap)
+    gift.await?.map(Ref::cast)
 }
 
 /// A peer has one entry point, so its gifts take turns.

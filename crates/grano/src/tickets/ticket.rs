@@ -11,8 +11,6 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 const SCHEME: &str = "grano";
 const VERSION: char = '1';
 const CHECKSUM_LEN: usize = 5;
-/// Room for a ticket that names three nodes.
-const USUAL_BYTES: usize = 256;
 
 /// Bounds the dialling that a stranger's ticket can cause.
 const MAX_NODES: usize = 8;
@@ -66,21 +64,11 @@ impl Ticket {
     }
 
     fn to_bytes(&self) -> Vec<u8> {
-        let nodes = self.nodes.iter().map(|node| (node.key.0, node.hints.as_slice())).collect();
+        let nodes = self.nodes.iter().map(|node| (node.key.0, node.hints.clone())).collect();
         let body = Body { host: self.host.0, secret: self.secret.0, nodes };
-        let mut bytes = postcard::to_extend(&body, Vec::with_capacity(USUAL_BYTES))
-            .expect("arrays and strings always encode");
+        let mut bytes = postcard::to_stdvec(&body).expect("arrays and strings always encode");
         bytes.extend(checksum(&bytes));
         bytes
-    }
-
-    fn to_text(&self) -> String {
-        let mut text = String::with_capacity(2 * USUAL_BYTES);
-        text.push_str(SCHEME);
-        text.push(VERSION);
-        BASE32_NOPAD_NOCASE.encode_append(&self.to_bytes(), &mut text);
-        text.make_ascii_lowercase();
-        text
     }
 
     fn from_bytes(bytes: &[u8]) -> Option<Self> {
@@ -100,10 +88,10 @@ impl Ticket {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Body<Hints> {
+struct Body {
     host: [u8; 32],
     secret: [u8; 32],
-    nodes: Vec<([u8; 32], Hints)>,
+    nodes: Vec<([u8; 32], Vec<String>)>,
 }
 
 fn checksum(body: &[u8]) -> [u8; CHECKSUM_LEN] {
@@ -113,7 +101,9 @@ fn checksum(body: &[u8]) -> [u8; CHECKSUM_LEN] {
 
 impl fmt::Display for Ticket {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.to_text())
+        let mut text = BASE32_NOPAD_NOCASE.encode(&self.to_bytes());
+        text.make_ascii_lowercase();
+        write!(f, "{SCHEME}{VERSION}{text}")
     }
 }
 
@@ -130,10 +120,7 @@ impl FromStr for Ticket {
     fn from_str(pasted: &str) -> Result<Self> {
         let invalid = |why: &str| Error::new(ErrorKind::Invalid, why.to_owned());
         // Terminals, mail and chat put all sorts of marks around a long word and inside it.
-        let mut text = pasted.to_owned();
-        if !text.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
-            text.retain(char::is_alphanumeric);
-        }
+        let mut text: String = pasted.chars().filter(|c| c.is_alphanumeric()).collect();
         text.make_ascii_lowercase();
         if text.is_empty() {
             return Err(invalid("the ticket is empty"));
@@ -168,7 +155,7 @@ impl FromStr for Ticket {
 
 impl Serialize for Ticket {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_str(&self.to_text())
+        serializer.collect_str(self)
     }
 }
 
@@ -184,9 +171,7 @@ pub(crate) struct Secret(pub [u8; 32]);
 
 impl Secret {
     pub fn random() -> Self {
-        let mut secret = [0; 32];
-        rand::fill(&mut secret);
-        Self(secret)
+        Self(rand::random())
     }
 
     /// The two halves of the secret's hash: a public name, and a proof that only the ledger holds.
@@ -227,7 +212,7 @@ impl FromStr for GrantId {
 
 impl Serialize for GrantId {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_str(&HEXLOWER_PERMISSIVE.encode(&self.0))
+        serializer.collect_str(self)
     }
 }
 

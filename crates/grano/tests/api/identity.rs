@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use grano::testing::{Network, give};
-use grano::{Config, ErrorKind, Identity, Node, Promise, Ref, Reply, Result, Trace, Value};
+use grano::{Config, ErrorKind, Identity, Node, Promise, Ref, Reply, Result, Trace};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::support::{Doc, identity, offer};
@@ -184,17 +184,4 @@ async fn a_promise_that_never_settles_holds_an_object_for_one_certificates_life(
     let start = Instant::now();
     assert_eq!(Ref::identity(&never).await.unwrap_err().kind(), ErrorKind::TimedOut);
     assert_eq!(start.elapsed(), Config::default().cert_ttl);
-}
-
-#[tokio::test(start_paused = true)]
-async fn values_that_hold_one_object_are_never_said_to_differ() -> Result<()> {
-    let peer = Network::new().peer().await;
-    let (doc, (promised, resolver)) = (peer.host(Doc::default()), Promise::<Doc>::pending());
-    let (known, unknown) = (Value::of(&(&doc, 1))?, Value::of(&(&promised, 1))?);
-    assert_eq!(known.equals(&unknown), None);
-    assert_eq!(Value::of(&(&doc, 2))?.equals(&unknown), Some(false));
-    resolver.resolve(Ok(doc));
-    assert_eq!(known.equals(&unknown), Some(true));
-    assert_eq!(Value::of(&(peer.host(Doc::default()), 1))?.equals(&unknown), Some(false));
-    Ok(())
 }

@@ -1,17 +1,13 @@
 //! Parents, labels, and the listings of what has been shared.
 
 use std::collections::BTreeSet;
-use std::future::pending;
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use grano::{ErrorKind, Grant, GrantId, GrantInfo, Node, Peer, Ref, Reply, Result, Ticket};
+use grano::{ErrorKind, Grant, GrantId, GrantInfo, Peer, Ref, Result, Ticket};
 
 use crate::objects::{Cabinet, Note, Reader, Shelf, eventually};
-use crate::sites::{Cluster, Site};
+use crate::sites::Cluster;
 use crate::tickets::{assert_refused, pair};
 
 async fn assert_revoked(note: &Ref<Note>) {
@@ -305,65 +301,6 @@ async fn the_grants_of_one_object_come_in_pages_with_their_labels() -> Result<()
 
     let error = carol.mint::<Note>("plan").label("x".repeat(1025)).await.unwrap_err();
     assert!(error.kind() == ErrorKind::Invalid && error.message().contains("label"), "{error}");
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_grant_is_listed_as_ending_with_the_first_of_its_ancestors_to_expire() -> Result<()> {
-    let (_site, _nodes, carol, alice) = pair().await?;
-    let [soon, late] = [10, 11].map(|count| UNIX_EPOCH + Duration::from_secs(count * 1_000_000_000));
-    for (first, last) in [(soon, late), (late, soon)] {
-        let root = carol.mint::<Cabinet>("cabinet").expires_at(first).await?;
-        let tickets = chain(&alice, root.ticket(), 2).await?;
-        let cabinet = carol.open::<Cabinet>(&tickets[1]).await?;
-        let leaf = carol.mint_for(&cabinet, "cabinet").expires_at(last).await?;
-        let expiry = async |id| Result::<_>::Ok(carol.grant(id).await?.unwrap().expires);
-        assert_eq!(expiry(tickets[1].grant_id()).await?, Some(first));
-        assert_eq!(expiry(leaf.id()).await?, Some(soon));
-    }
-    Ok(())
-}
-
-/// A facet of a shelf that can share a note.
-#[derive(grano::Trace)]
-struct Window(Ref<Shelf>);
-
-#[grano::object]
-impl Window {
-    pub fn share_note(&self) -> Reply<Ticket> {
-        self.0.share_note()
-    }
-}
-
-#[tokio::test]
-async fn a_restart_resumes_revoking_the_grants_of_a_deleted_objects_facets() -> Result<()> {
-    let (site, client) = (Site::new(), Node::builder().start().await?);
-    let is_stuck = Arc::new(AtomicBool::new(false));
-    let start = async || {
-        let is_stuck = is_stuck.clone();
-        let restore = move |peer: Peer, key: String| {
-            let is_stuck = is_stuck.load(SeqCst);
-            async move { if is_stuck { pending().await } else { peer.load(&key).await.map(Window) } }
-        };
-        site.builder().restore_with(restore).listen(&site.contact().hints[0]).await
-    };
-    let (host, alice) = (start().await?, client.transient_peer());
-    let carol = host.peer("carol").await?;
-    carol.create("shelf", Shelf::default()).await?;
-    let facets = carol.mint::<Window>("shelf").await?;
-    let child = alice.open::<Window>(facets.ticket()).share_note().await?;
-
-    is_stuck.store(true, SeqCst);
-    assert!(carol.delete::<Shelf>("shelf").await?);
-    assert_eq!(carol.grants().await?.len(), 2);
-    host.shutdown().await;
-    drop((carol, host));
-
-    is_stuck.store(false, SeqCst);
-    let host = start().await?;
-    let carol = host.peer("carol").await?;
-    eventually("the grants are revoked", async || carol.grants().await.is_ok_and(|it| it.is_empty())).await;
-    assert_refused(&alice, &child).await;
     Ok(())
 }
 

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use futures_util::future::{select, try_join_all};
+use futures_util::future::try_join_all;
 use grano::{CallOptions, ErrorKind, Node, Peer, Ref, Reply, Result, Table};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -36,9 +36,6 @@ struct Vault {
     rows: Table<u8, AtomicU32>,
     table: std::sync::Mutex<Table<u8, u32>>,
     visits: AtomicU32,
-    /// Shows the test how many visits have run, which no reply may.
-    #[serde(skip)]
-    attempts: Arc<AtomicU32>,
 }
 
 impl Vault {
@@ -49,7 +46,6 @@ impl Vault {
             rows: Table::from_iter([(0, 100.into())]),
             table: Table::from_iter([(0, 100)]).into(),
             visits: 0.into(),
-            attempts: Arc::default(),
         }
     }
 
@@ -89,9 +85,7 @@ impl Vault {
         let this = grano::this::<Self>();
         let outcome = if writes { this.visit().await } else { this.contents().await.map(drop) };
         self.add(Place::Atomic, 30);
-        outcome
-            .inspect_err(|error| assert!(error.kind() == ErrorKind::TimedOut && !error.is_broken()))
-            .is_ok()
+        outcome.inspect_err(|error| assert_eq!(error.kind(), ErrorKind::OutcomeUnknown)).is_ok()
     }
 
     pub async fn lend_and_tell(&self, door: Ref<Door>, log: Ref<Log>) -> Result<()> {
@@ -104,7 +98,6 @@ impl Vault {
 
     pub fn visit(&self) {
         self.visits.fetch_add(1, SeqCst);
-        self.attempts.fetch_add(1, SeqCst);
     }
 
     pub fn visit_and_answer_later(&self) -> Reply<()> {
@@ -191,7 +184,6 @@ struct Bank {
     node: Node,
     carol: Peer,
     vault: Ref<Vault>,
-    attempts: Arc<AtomicU32>,
 }
 
 impl Bank {
@@ -204,10 +196,8 @@ impl Bank {
     async fn new() -> Result<Self> {
         let site = Site::new();
         let (node, carol) = Self::start(&site).await?;
-        let vault = Vault::new();
-        let attempts = vault.attempts.clone();
-        let vault = carol.create("vault", vault).await?;
-        Ok(Self { site, node, carol, vault, attempts })
+        let vault = carol.create("vault", Vault::new()).await?;
+        Ok(Self { site, node, carol, vault })
     }
 
     async fn lend(&self, place: Place) -> Waiting<()> {
@@ -217,14 +207,10 @@ impl Bank {
     /// One visit of each kind. They have all run once this returns.
     async fn visits(&self) -> [Reply<()>; 3] {
         let vault = &self.vault;
-        let before = self.attempts.load(SeqCst);
+        let before = vault.contents().await.unwrap().1;
         let replies = [vault.visit(), vault.visit_and_answer_later(), vault.visit_slowly()];
-        self.until_visited(before + 3).await;
+        eventually("the visits run", async || vault.contents().await.unwrap().1 == before + 3).await;
         replies
-    }
-
-    async fn until_visited(&self, times: u32) {
-        eventually("the visits run", async || self.attempts.load(SeqCst) == times).await;
     }
 
     /// What is on the disk, whatever is still running.
@@ -238,13 +224,13 @@ impl Bank {
 }
 
 #[tokio::test]
-async fn readers_show_no_half_change_and_save_nothing() -> Result<()> {
+async fn readers_answer_at_once_and_save_nothing() -> Result<()> {
     for place in PLACES {
         let bank = Bank::new().await?;
         let earlier = Waiting::at_door(&bank.carol, |door| bank.vault.contents_after(door)).await;
         let _never_ends = bank.lend(place).await;
-        let readers = select(bank.vault.contents(), Box::pin(earlier.finish(true)));
-        assert!(timeout(Duration::from_millis(100), readers).await.is_err(), "{place:?}");
+        bank.vault.contents().await?;
+        earlier.finish(true).await?;
         assert!(bank.vault.panic(false).await.is_err());
         assert_eq!(bank.saved().await?, (WHOLE, 0), "{place:?}");
     }
@@ -272,7 +258,7 @@ async fn overlapping_changes_are_saved_together() -> Result<()> {
         let visits = bank.visits().await;
         tokio::try_join!(first.finish(true), second.finish(true), try_join_all(visits))?;
         let _never_ends = bank.lend(place).await;
-        let _reader = bank.vault.contents();
+        bank.vault.contents().await?;
         assert_eq!(bank.saved().await?, (WHOLE, 5), "{place:?}");
     }
     Ok(())
@@ -297,15 +283,13 @@ async fn a_panic_undoes_the_half_and_fails_the_writers_that_may_have_built_on_it
         bank.vault.visit().await?;
         let (panics, other) = (bank.lend(place).await, bank.lend(place).await);
         let told = bank.vault.visit_and_tell(bank.carol.host(log.clone()));
-        let reader = bank.vault.contents();
-        bank.until_visited(2).await;
+        eventually("it runs", async || bank.vault.contents().await.unwrap().1 == 2).await;
         let visits = bank.visits().await;
         assert!(panics.finish(false).await.unwrap_err().message().contains("panicked"));
         assert!(other.finish(true).await.unwrap_err().message().contains("undone"));
         for visit in visits.into_iter().chain([told]) {
             assert!(visit.await.unwrap_err().message().contains("undone"), "{place:?}");
         }
-        assert!(reader.await.unwrap_err().message().contains("undone"), "{place:?}");
         assert_eq!(bank.vault.contents().await?, (WHOLE, 1), "{place:?}");
         assert!(log.0.lock().is_empty());
         assert_eq!(bank.saved().await?, (WHOLE, 1), "{place:?}");
@@ -359,23 +343,12 @@ async fn a_half_change_outlasts_idling_unsaved() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_call_that_waits_too_long_for_a_half_change_times_out_and_its_reference_works() -> Result<()> {
+async fn a_method_that_is_halfway_can_call_its_own_object() -> Result<()> {
     let bank = Bank::new().await?;
-    // Each method waits for its own call, and that for the method, until the call's time is up.
-    let (reads, writes) = (bank.vault.lend_and_call_back(false), bank.vault.lend_and_call_back(true));
-    assert_eq!(tokio::try_join!(reads, writes)?, (false, false));
-    assert_eq!(bank.vault.contents().await?, (WHOLE, 1));
+    assert!(bank.vault.lend_and_call_back(false).await?);
+    // Each of the two waits for the other, until the visit's caller is told that it cannot know yet.
+    assert!(!bank.vault.lend_and_call_back(true).await?);
     assert_eq!(bank.saved().await?, (WHOLE, 1));
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_reader_answers_once_what_it_saw_is_saved() -> Result<()> {
-    let bank = Bank::new().await?;
-    let lending = bank.lend(Place::Atomic).await;
-    let (visits, reader) = (bank.visits().await, bank.vault.contents());
-    let (_, (_, seen), _) = tokio::try_join!(lending.finish(true), reader, try_join_all(visits))?;
-    assert!((3..=bank.saved().await?.1).contains(&seen));
     Ok(())
 }
 
@@ -385,7 +358,7 @@ async fn messages_wait_for_the_save_and_keep_their_order() -> Result<()> {
     let log = bank.carol.host(heard.clone());
     let lending = Waiting::at_door(&bank.carol, |door| bank.vault.lend_and_tell(door, &log)).await;
     let (visited, told) = (bank.vault.visit_and_tell(&log), bank.vault.tell(&log));
-    bank.until_visited(1).await;
+    assert_eq!(bank.vault.contents().await?.1, 1);
     log.note("nothing yet").await?;
     tokio::try_join!(lending.finish(true), visited, told)?;
     assert_eq!(*heard.0.lock(), ["nothing yet", "visited", "told", "lent"]);

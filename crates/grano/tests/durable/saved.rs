@@ -132,9 +132,10 @@ async fn an_unused_object_leaves_memory_and_a_cleared_table_leaves_the_ledger() 
     eventually("the shelf is unloaded", async || carol.raw().stats().objects == idle).await;
     assert_eq!(files_of(&carol.load("shelf").await?).await?.len(), 1);
 
+    // The log may still hold one copy of the big row. The records must not hold a second.
     let backup = site.scratch.path().join("backup");
     host.backup(&backup).await?;
-    assert!(std::fs::metadata(backup).unwrap().len() < 1 << 19);
+    assert!(std::fs::metadata(backup).unwrap().len() < 3 << 19);
     Ok(())
 }
 

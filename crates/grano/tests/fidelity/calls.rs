@@ -57,7 +57,7 @@ async fn every_shape_crosses_a_call_both_ways() -> Result<()> {
 async fn a_dynamic_value_keeps_what_a_typed_one_does() -> Result<()> {
     let (_nodes, desk) = desk().await?;
     for value in [Value::Null, Value::of(&Some(()))?, Value::Int(i128::MIN), Value::Int(i128::MAX)] {
-        assert_eq!(desk.forward(Some(value.clone())).await?.unwrap().equals(&value), Some(true));
+        assert_eq!(desk.forward(Some(value.clone())).await?, Some(value));
     }
     let typed = (Some(None::<u8>), Some(Some(())), -1i128 << 100, f32::from_bits(0x7fc0_0001));
     let back: (Option<Option<u8>>, Option<Option<()>>, i128, f32) = Value::of(&typed)?.to()?;
@@ -119,7 +119,7 @@ fn the_values_that_only_ocapn_makes_survive_the_native_wire() -> Result<()> {
         Value::Sturdy(grano::Sturdy("secret".into())),
         Value::Map(vec![(tagged("key", Value::Null), tagged("", tagged("inner", Value::Map(vec![]))))]),
     ]);
-    assert_eq!(Value::of(&values)?.equals(&values), Some(true));
+    assert_eq!(Value::of(&values)?, values);
     assert!(!format!("{values:?}").contains("secret"));
     assert_eq!(Value::int(u128::MAX).to::<u128>()?, u128::MAX);
     assert!(Value::int(grano::BigInt::from(1) << 128).to::<u128>().is_err());

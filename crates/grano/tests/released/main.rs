@@ -57,7 +57,6 @@ versions! {
     ]
     from_94158cd: Version { commit: "94158cd", has_sharing: false },
     from_b168c65: Version { commit: "b168c65", has_sharing: true },
-    from_c7a24b3: Version { commit: "c7a24b3", has_sharing: true },
 }
 
 /// An unpacked fixture, and a client that holds its tickets.

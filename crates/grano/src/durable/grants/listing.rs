@@ -31,7 +31,7 @@ pub struct GrantInfo {
     pub type_name: String,
     /// That object's key.
     pub key: String,
-    /// When it ends by itself, or with the first of its ancestors to expire.
+    /// When it ends by itself.
     pub expires: Option<SystemTime>,
     /// The grants that it was minted under, without their own ancestors. It ends with any of them.
     pub parents: Vec<GrantId>,
@@ -133,26 +133,11 @@ impl Tenant {
     }
 }
 
-/// How long a grant lasts. The shorter life is the lesser.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Life {
-    Over,
-    Until(SystemTime),
-    Unlimited,
-}
-
-impl Life {
-    /// Leaving its ancestors aside.
-    fn of(record: &GrantRecord) -> Self {
-        if record.is_expired() { Self::Over } else { record.expiry().map_or(Self::Unlimited, Self::Until) }
-    }
-}
-
 /// Finds out which grants stand. One does not once it has expired, or lost an ancestor or its object.
 pub(super) struct Standing {
     tenant: Arc<Tenant>,
     term: Arc<LeaderTerm>,
-    ancestors: HashMap<GrantKey, Life>,
+    ancestors: HashMap<GrantKey, bool>,
     /// By key. Many grants name one object, and reading it can mean reading megabytes: its whole
     /// state, and any file that shares its block on the disk.
     is_deleted: HashMap<Vec<u8>, bool>,
@@ -166,37 +151,30 @@ impl Standing {
 
     /// `None` unless it stands.
     pub fn describe(&mut self, grant: Stored) -> Result<Option<GrantInfo>> {
-        let expires = match self.life(&grant)? {
-            Life::Over => {
-                self.skipped += 1;
-                if self.skipped == CLUTTER {
-                    self.term.cluttered.notify_one();
-                }
-                return Ok(None);
+        if !self.stands(&grant)? {
+            self.skipped += 1;
+            if self.skipped == CLUTTER {
+                self.term.cluttered.notify_one();
             }
-            Life::Until(end) => Some(end),
-            Life::Unlimited => None,
-        };
+            return Ok(None);
+        }
         let (GrantKey { host, id }, record) = grant;
-        let parents = record.parents(host).map(|parent| parent.id).collect();
+        let (expires, parents) = (record.expiry(), record.parents(host).map(|parent| parent.id).collect());
         let GrantRecord { object: ObjectName { type_name, key }, generation, label, first_contact, .. } =
             record;
         let closed = generation != self.term.generation;
         Ok(Some(GrantInfo { id, type_name, key, expires, parents, closed, label, first_contact }))
     }
 
-    pub fn stands(&mut self, grant: &Stored) -> Result<bool> {
-        Ok(self.life(grant)? != Life::Over)
-    }
-
-    fn life(&mut self, (key, record): &Stored) -> Result<Life> {
-        let mut life = Life::of(record);
+    fn stands(&mut self, (key, record): &Stored) -> Result<bool> {
         for parent in record.parents(key.host) {
-            life = life.min(self.life_of_ancestor(parent)?);
+            if !self.ancestor_stands(parent)? {
+                return Ok(false);
+            }
         }
-        let is_over =
-            life == Life::Over || !self.is_hosted(*key)? || self.has_lost_its_object(*key, &record.object)?;
-        Ok(if is_over { Life::Over } else { life })
+        Ok(!record.is_expired()
+            && self.is_hosted(*key)?
+            && !self.has_lost_its_object(*key, &record.object)?)
     }
 
     /// A removed peer's records are deleted only later.
@@ -204,7 +182,7 @@ impl Standing {
         Ok(key.host == self.tenant.key || !self.term.has_removed(&key.host)?)
     }
 
-    fn life_of_ancestor(&mut self, key: GrantKey) -> Result<Life> {
+    fn ancestor_stands(&mut self, key: GrantKey) -> Result<bool> {
         if self.ancestors.len() >= REMEMBERED {
             self.ancestors.clear();
         }
@@ -218,12 +196,8 @@ impl Standing {
             match parents.iter().find(|parent| !self.ancestors.contains_key(parent)) {
                 Some(&unknown) => wanted.extend([next, unknown]),
                 None => {
-                    let own = match record {
-                        Some(record) if self.is_hosted(next)? => Life::of(&record),
-                        _ => Life::Over,
-                    };
-                    let life = parents.iter().map(|parent| self.ancestors[parent]).fold(own, Life::min);
-                    self.ancestors.insert(next, life);
+                    let has_parents = parents.iter().all(|parent| self.ancestors[parent]);
+                    self.ancestors.insert(next, record.is_some() && has_parents && self.is_hosted(next)?);
                 }
             }
         }

@@ -28,17 +28,14 @@ impl Peer {
     /// [`saved`](crate::NodeBuilder::saved).
     ///
     /// A ticket that a method mints ends with the grants that its call came through, unless it is
-    /// [`outright`](Mint::outright). Where it could not, the mint fails: under another node's share, in a task of such
-    /// a call, or in a method that such a call reached by a one-way message or on another peer.
+    /// [`outright`](Mint::outright). Where it could not, as when the call came through another node's share, the mint fails.
     pub fn mint<T: Interface + ?Sized>(&self, key: &str) -> Mint {
         let name = Tenant::of(self).and_then(|tenant| tenant.services().kinds.name::<T>(key));
-        let is_in_task = self.works_for_share() && !turn::is_in_call();
-        let call_gates = if is_in_task { Err(turn::out_of_reach()) } else { turn::membranes() };
         Mint {
             peer: self.clone(),
             name,
             live: None,
-            call_gates,
+            call_gates: turn::membranes(),
             expires: None,
             label: String::new(),
             first_contact: false,
@@ -151,10 +148,7 @@ impl Mint {
         record.put(tenant.grant_key(id), &mut batch);
         record.index(tenant.grant_key(id), &mut batch);
         let (writer, space) = (term.clone(), tenant.space);
-        match term.admission(space).try_admit(&batch) {
-            Some(place) => services.patiently(term.write_in(place, batch)?).await?,
-            None => services.finish(async move { writer.write_in_turn(space, batch).await }).await?,
-        }
+        services.finish(async move { writer.write_in_turn(space, batch).await }).await?;
 
         // The ledger's hints for this node may date from an earlier start.
         let mut nodes =

@@ -1,17 +1,22 @@
 //! Ending grants: one by its id, or all those of a deleted object or a removed peer.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use grano_ledger::Batch;
 use grano_vat::{Error, ErrorKind, Gate, PublicKey, Result, turn};
 
 use crate::durable::grant_record::GrantRecord;
 use crate::durable::group::Tenant;
+use crate::durable::objects::not_saved;
 use crate::durable::records::{self, ObjectName};
-use crate::durable::slots::shrink;
 use crate::durable::term::{LeaderTerm, PAGE};
+use crate::durable::within;
 use crate::peer::Peer;
 use crate::tickets::GrantId;
+
+/// How long a deletion waits for the grants of the object's facets to be revoked. The work goes on afterwards.
+const FACETS: Duration = Duration::from_secs(2);
 
 impl Peer {
     /// Revokes a grant for good. Returns whether there was one to revoke.
@@ -25,64 +30,43 @@ impl Peer {
         let term = tenant.serving().await?;
         let revoking = tenant.revoke(&term, &[id], Error::new(ErrorKind::Revoked, "revoked by its host"))?;
         let services = tenant.services();
-        Ok(services.finish_in_place(term.patience_for_revoking(&services.core), revoking).await? > 0)
+        Ok(services.finish_within(term.patience_for_revoking(&services.core), revoking).await? > 0)
     }
 }
 
 impl Tenant {
-    /// Queues the deletion of these grants and closes their gates, at once. The future waits for the rest, and says
-    /// how many there were.
+    /// Closes the gates of these grants at once. The future does the rest, and says how many there were.
     fn revoke(
         &self,
         term: &Arc<LeaderTerm>,
         ids: &[GrantId],
         why: Error,
     ) -> Result<impl Future<Output = Result<usize>> + use<>> {
-        let (memory, mut batch) = (term.memory(self.space), Batch::new());
-        let (mut found, mut awaited) = (Vec::new(), Vec::new());
-        // Held until the gates are closed, so that a repeat which finds no record finds them so.
-        let mut under_way = memory.grants.lock();
+        let (memory, mut batch, mut gates) = (term.memory(self.space), Batch::new(), Vec::new());
         for &id in ids {
             let key = self.grant_key(id);
-            let Some(record) = term.read::<GrantRecord>(&key.record())? else {
-                // Its revocation, or an ancestor's, may be waiting still. An id is public, so this closes nothing.
-                if let Some(gate) = term.gates.get(id).filter(|gate| term.gates.grant_of(gate) == Some(key)) {
-                    awaited.extend(gate.spec().parents.iter().chain([&gate]).cloned());
-                }
-                continue;
-            };
+            let Some(record) = term.read::<GrantRecord>(&key.record())? else { continue };
             record.delete(key, &mut batch);
-            found.push((key, record.object));
+            let _lock = memory.grants.lock();
+            let gate = term.gates.get(id).unwrap_or_else(|| term.gates.insert(key, term.gate(id.gate_tag())));
+            gates.push(gate);
         }
-        // Before any wait, or a restart would bring back a ticket that has been refused.
-        // Even if it is empty: only a commit shows that no other member has minted it since.
-        let commit = term.write(batch)?;
-        let mut closed = Vec::new();
-        for (key, object) in found {
-            let new = || term.gates.insert(key, term.gate(key.id.gate_tag()));
-            let gate = term.gates.get(key.id).unwrap_or_else(new);
-            turn::note_closing(&gate, &why);
+        for gate in &gates {
+            turn::note_closing(gate);
             gate.close(why.clone());
-            awaited.push(gate.clone());
-            // The closed gate is held until the record has gone. Otherwise an open would make a new one.
-            under_way.insert(key.id, (object, gate));
-            closed.push(key.id);
         }
-        drop(under_way);
-        let closed = scopeguard::guard(closed, move |closed| {
-            let mut under_way = memory.grants.lock();
-            closed.iter().for_each(|id| drop(under_way.remove(id)));
-            shrink(&mut under_way);
+        // The closed gates are held until the records have gone, and any open that read one has
+        // let go of the lock. Otherwise that open would make a new gate.
+        let gates = scopeguard::guard(gates, move |gates| {
+            let _no_open_under_way = memory.grants.lock();
+            drop(gates);
         });
         let term = term.clone();
         Ok(async move {
-            commit.await?;
-            drained(&awaited).await;
+            drained(&gates).await;
             term.outlast_old_loans().await;
-            let ids = closed.clone();
-            drop((closed, awaited));
-            ids.iter().for_each(|&id| term.gates.sweep_one(id));
-            Ok(ids.len())
+            // Even if it is empty: only a commit shows that no other member has minted it since.
+            term.write(batch)?.await.map(|()| gates.len())
         })
     }
 
@@ -93,17 +77,55 @@ impl Tenant {
             let page = entries.by_ref().take(PAGE).map(|entry| records::grant_id(&entry?.0));
             let ids = page.collect::<Result<Vec<_>>>()?;
             if ids.is_empty() {
-                break;
+                return Ok(());
             }
             self.revoke(term, &ids, why.clone())?.await?;
         }
-        // Others may have lost their records to revocations that have yet to end, or that a restart cut short.
-        let memory = term.memory(self.space);
-        let of_object = |(its, gate): &(ObjectName, Arc<Gate>)| (its == object).then(|| gate.clone());
-        let under_way: Vec<_> = memory.grants.lock().values().filter_map(of_object).collect();
-        drained(&under_way).await;
-        term.outlast_old_loans().await;
-        Ok(())
+    }
+
+    /// Revokes the grants of the facets of a saved object that has been deleted.
+    pub async fn revoke_facets(self: &Arc<Self>, term: &Arc<LeaderTerm>, deleted: ObjectName, why: Error) {
+        let (tenant, term, runtime) = (self.clone(), term.clone(), &self.services().runtime);
+        let revoking = async move {
+            let lacks_it = |error: Error| error.message().contains(not_saved(&deleted).message());
+            for facet in tenant.named_after(&term, &deleted.key)? {
+                // Only its restore function knows what it is a facet of.
+                if tenant.object(&term, &facet).await.is_err_and(lacks_it) {
+                    tenant.revoke_all(&term, &facet, &why).await?;
+                }
+            }
+            Ok::<_, Error>(())
+        };
+        let task = runtime.spawn(async move {
+            if let Err(error) = revoking.await {
+                tracing::warn!(%error, "could not revoke the grants of a deleted object's facets");
+            }
+        });
+        // A facet cannot be restored while one of its methods is running, and that may be the caller.
+        within(runtime, FACETS, task).await;
+    }
+
+    /// The restorable objects with grants whose key is `key`, or starts with `key/`.
+    fn named_after(&self, term: &LeaderTerm, key: &str) -> Result<Vec<ObjectName>> {
+        let mut names = Vec::<ObjectName>::new();
+        for type_name in self.services().kinds.restorable() {
+            let name = |key: String| ObjectName { type_name: type_name.to_owned(), key };
+            if term
+                .scan_after(self.space.grants_of(&name(key.to_owned())), None, 1)
+                .next()
+                .transpose()?
+                .is_some()
+            {
+                names.push(name(key.to_owned()));
+            }
+            for entry in term.scan(self.space.grants_of_keys_from(&name(format!("{key}/")))) {
+                let below = name(format!("{key}/{}", records::indexed_key(&entry?.0)?));
+                if names.last() != Some(&below) {
+                    names.push(below);
+                }
+            }
+        }
+        Ok(names)
     }
 }
 
@@ -125,8 +147,6 @@ async fn drained(gates: &[Arc<Gate>]) {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use futures_util::FutureExt;
 
     use super::*;

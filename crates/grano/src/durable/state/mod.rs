@@ -13,7 +13,6 @@ pub(super) mod sharing;
 mod stranded;
 mod tree;
 mod unknown;
-pub(super) mod visitors;
 
 use std::collections::BTreeMap;
 use std::mem::take;

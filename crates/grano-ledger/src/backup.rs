@@ -1,7 +1,5 @@
 //! A backup is one file: a header, then checksummed pieces, the last of which marks the end.
 
-mod contents;
-
 use std::{
     ffi::{OsStr, OsString},
     fs::{self, File},
@@ -18,7 +16,6 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::contents::Contents;
 use crate::{
     Error, Folder, MemberId, Result, codec, folder, keys,
     store::{FileStore, OnDamage, Put, Read, Store},
@@ -41,32 +38,18 @@ enum Piece {
 pub struct Backup {
     view: Box<dyn Read>,
     header: Vec<u8>,
-    /// The pieces that do not come from the view.
-    ready: Vec<Piece>,
-    contents: Contents,
-    has_ended: bool,
+    /// The folder's other files.
+    files: Vec<Piece>,
+    /// The key to go on from, or `None` after the end.
+    from: Option<Vec<u8>>,
     checksum: u64,
 }
 
 impl Backup {
-    /// A backup of the groups of `homes`.
-    pub(crate) fn begin(view: Box<dyn Read>, homes: &[MemberId], folder: Option<&Path>) -> Result<Self> {
-        let mut contents = Contents::of(&*view, homes).map_err(unreadable)?;
-        let mut ready = folder.map(other_files).transpose().map_err(unreadable)?.unwrap_or_default();
-        ready.push(Piece::Rows(
-            contents.rewritten.drain(..).map(|(key, value)| (key.into(), value.into())).collect(),
-        ));
+    pub(crate) fn begin(view: Box<dyn Read>, folder: Option<&Path>) -> Result<Self> {
+        let files = folder.map(other_files).transpose().map_err(unreadable)?.unwrap_or_default();
         let header = [&MAGIC[..], &folder::FORMAT_VERSION.to_be_bytes()].concat();
-        Ok(Self { view, header, ready, contents, has_ended: false, checksum: 0 })
-    }
-
-    /// Leaves out the values of records that are waiting to be deleted. A record whose key is `list`
-    /// and then a prefix says that every key with that prefix is.
-    ///
-    /// Their keys stay, so that a restored node still deletes them from its keepers.
-    pub fn without_trash(mut self, list: &[u8]) -> Result<Self> {
-        self.contents.find_trash(&*self.view, list).map_err(unreadable)?;
-        Ok(self)
+        Ok(Self { view, header, files, from: Some(keys::FIRST.to_vec()), checksum: 0 })
     }
 
     /// Writes it to a [`BackupFile`].
@@ -76,22 +59,15 @@ impl Backup {
         file.finish()
     }
 
-    fn next_rows(&mut self) -> io::Result<Piece> {
+    fn next_rows(&mut self, from: &[u8]) -> io::Result<Piece> {
         let (mut rows, mut size) = (Vec::<(ByteBuf, ByteBuf)>::new(), 0);
-        while size < PIECE_BYTES
-            && let Some(range) = self.contents.ranges.pop()
-        {
-            self.view.scan(&range.start, &range.end, &mut |key, value| {
-                let value = if self.contents.is_trash(key) { &[] } else { value };
-                rows.push((key.to_vec().into(), value.to_vec().into()));
-                size += key.len() + value.len();
-                size < PIECE_BYTES
-            })?;
-            let rest = rows.last().map(|(last, _)| keys::after(last)..range.end);
-            self.contents.ranges.extend(rest.filter(|rest| size >= PIECE_BYTES && !rest.is_empty()));
-        }
-        self.has_ended = rows.is_empty();
-        Ok(if self.has_ended { Piece::End } else { Piece::Rows(rows) })
+        self.view.scan(from, keys::END, &mut |key, value| {
+            rows.push((key.to_vec().into(), value.to_vec().into()));
+            size += key.len() + value.len();
+            size < PIECE_BYTES
+        })?;
+        self.from = rows.last().map(|(last, _)| keys::after(last));
+        Ok(if rows.is_empty() { Piece::End } else { Piece::Rows(rows) })
     }
 }
 
@@ -99,11 +75,9 @@ impl Iterator for Backup {
     type Item = Result<Vec<u8>>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let piece = match self.ready.pop() {
-            Some(piece) => Ok(piece),
-            None if self.has_ended => return None,
-            // No end follows a failure, so what was given so far can never be restored.
-            None => self.next_rows().inspect_err(|_| self.has_ended = true),
+        let piece = match self.files.pop() {
+            Some(file) => Ok(file),
+            None => self.from.clone().map(|from| self.next_rows(&from))?,
         };
         Some(piece.map_err(unreadable).map(|piece| {
             let bytes = codec::encode(&piece);
