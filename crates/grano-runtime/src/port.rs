@@ -36,14 +36,14 @@ impl Port {
             let address = socket::address_of(&listener)?;
             // A socket shares its port only if both allow it, so this displaces none but one that was freed.
             let datagrams = socket::for_datagrams(address)?;
-            datagrams.set_reuse_address(wanted.port() != 0)?;
+            datagrams.set_reuse_port(wanted.port() != 0)?;
             match datagrams.bind(&address.into()) {
                 Err(error) if error.kind() == ErrorKind::AddrInUse && picks.next().is_some() => continue,
                 result => {
                     result.map_err(|error| io::Error::new(error.kind(), format!("for UDP: {error}")))?
                 }
             }
-            datagrams.set_reuse_address(false)?;
+            datagrams.set_reuse_port(false)?;
             registry.register(&mut SourceFd(&listener.as_raw_fd()), LISTENER, Interest::READABLE)?;
             return Ok(Self { sockets: Mutex::new(Some((listener, datagrams))), address });
         }
@@ -70,12 +70,12 @@ impl Port {
         let (mut sockets, address) = (self.sockets.lock(), socket::address_of(old)?);
         let (_, datagrams) = sockets.as_mut().ok_or(ErrorKind::NotConnected)?;
         let new = socket::beside(old, address)?;
-        new.set_reuse_address(false)?;
+        new.set_reuse_port(false)?;
         let adopted = adopt(new.try_clone()?)?;
         if address == self.address {
             *datagrams = new;
         }
-        old.set_reuse_address(true).map(|()| adopted)
+        old.set_reuse_port(true).map(|()| adopted)
     }
 
     pub(crate) fn is_free(&self) -> bool {
@@ -88,6 +88,36 @@ impl Port {
 
     /// The UDP socket still has goodbyes to carry, so it only lets another take the port over.
     pub(crate) fn free(&self) {
-        self.sockets.lock().take().map(|(_, datagrams)| datagrams.set_reuse_address(true));
+        self.sockets.lock().take().map(|(_, datagrams)| datagrams.set_reuse_port(true));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_option_by_which_any_user_could_share_the_port_never_gets_it() -> io::Result<()> {
+        let port = Port::bind(([127, 0, 0, 1], 0).into(), mio::Poll::new()?.registry())?;
+        let is_taken = || {
+            let other = socket::for_datagrams(port.address).unwrap();
+            other.set_reuse_address(true).unwrap();
+            other.bind(&port.address.into()).is_ok()
+        };
+        let mut shared = port.datagrams()?;
+        std::thread::scope(|scope| {
+            let sharing = scope.spawn(|| {
+                for _ in 0..2000 {
+                    port.beside(&shared, port.address).unwrap();
+                    shared = port.succeed(&shared, Ok).unwrap();
+                }
+            });
+            while !sharing.is_finished() {
+                assert!(!is_taken());
+            }
+        });
+        port.free();
+        assert!(!is_taken(), "nor while it carries its goodbyes");
+        Ok(())
     }
 }

@@ -30,15 +30,17 @@ pub(crate) fn for_datagrams(address: SocketAddr) -> io::Result<Socket> {
 }
 
 /// Another UDP socket at the port of `first`, with buffers of the same size. Only `first` keeps others out.
+///
+/// UDP sockets share a port by `SO_REUSEPORT`, which admits only this user's. `SO_REUSEADDR` would admit anyone's.
 pub(crate) fn beside(first: &Socket, address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
     // Linux reports twice what was asked for.
     socket.set_recv_buffer_size(first.recv_buffer_size()? / 2)?;
     socket.set_send_buffer_size(first.send_buffer_size()? / 2)?;
-    socket.set_reuse_address(true)?;
-    first.set_reuse_address(true)?;
+    socket.set_reuse_port(true)?;
+    first.set_reuse_port(true)?;
     let bound = socket.bind(&address.into());
-    first.set_reuse_address(false).and(bound).map(|()| socket)
+    first.set_reuse_port(false).and(bound).map(|()| socket)
 }
 
 fn for_stream(address: SocketAddr) -> io::Result<Socket> {

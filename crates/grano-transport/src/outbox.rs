@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use grano_vat::{Time, Transmit};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::datagram::{Item, Place};
+use crate::secret::Secret;
 
 /// A hand-off's batch that is larger than this has mostly other things in it.
 const SMALL_BATCH: usize = 8 << 10;
@@ -38,9 +38,9 @@ impl Piece {
     }
 
     /// Cuts off its first bytes.
-    fn cut(&mut self, length: usize, seed: u64) -> Self {
+    fn cut(&mut self, length: usize, secret: &Secret) -> Self {
         if self.is_whole() {
-            self.place.version = xxh3_64_with_seed(&self.bytes, seed);
+            self.place.version = secret.fingerprint(&self.bytes);
         }
         let place = Place { is_last: false, ..self.place };
         self.place.offset += length as u32;
@@ -98,12 +98,26 @@ impl Outbox {
         self.first = (self.first + 1) % self.queues.len();
     }
 
-    /// Takes up to `room` bytes of the next piece. `seed` is for the versions of batches.
-    pub fn pop(&mut self, room: usize, only_urgent: bool, seed: u64) -> Option<Piece> {
+    /// Takes up to `room` bytes of the next piece. Without `secret`, nobody can write two batches with one version.
+    pub fn pop(&mut self, room: usize, only_urgent: bool, secret: &Secret) -> Option<Piece> {
         let order = if only_urgent { &[0][..] } else { &[self.first, 0, 1, 2] };
         let queue = &mut self.queues[*order.iter().find(|&&queue| !self.queues[queue].is_empty())?];
         let first = queue.front_mut()?;
         self.bytes -= first.bytes.len().min(room);
-        if first.bytes.len() <= room { queue.pop_front() } else { Some(first.cut(room, seed)) }
+        if first.bytes.len() <= room { queue.pop_front() } else { Some(first.cut(room, secret)) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// XXH3 has collisions that hold under every seed, so a seed does not make it a keyed hash.
+    #[test]
+    fn a_batchs_version_is_its_keyed_hash() {
+        let (mut outbox, bytes) = (Outbox::default(), Bytes::from(vec![7; 3000]));
+        outbox.push(Transmit { number: 1, bytes: bytes.clone(), is_hand_off: false, is_upkeep: false });
+        let piece = outbox.pop(1000, false, &Secret::new([1; 32])).unwrap();
+        assert_eq!(piece.place.version.to_le_bytes(), blake3::keyed_hash(&[1; 32], &bytes).as_bytes()[..8]);
     }
 }

@@ -18,9 +18,19 @@ impl Secret {
         *self.mac(&self.counter.to_le_bytes()).first_chunk().expect("at most 16 bytes are asked for")
     }
 
+    /// Another secret, whose values tell nothing of this one's.
+    pub fn fork(&self) -> Self {
+        Self::new(blake3::derive_key("grano transport fork", &self.key))
+    }
+
     /// The same value for the same `bytes`.
     pub fn mac(&self, bytes: &[u8]) -> Mac {
         mac(&self.key, bytes)
+    }
+
+    /// Half of that.
+    pub fn fingerprint(&self, bytes: &[u8]) -> u64 {
+        u64::from_le_bytes(*self.mac(bytes).first_chunk().expect("it has 16 bytes"))
     }
 }
 

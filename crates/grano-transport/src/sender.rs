@@ -42,8 +42,8 @@ const OUTAGE: u32 = 3;
 /// What all of a node's senders share.
 pub struct Shared {
     pub secret: Secret,
-    /// Secret, so that nobody can write two batches with one version.
-    version_seed: u64,
+    /// For the versions of batches, which the other node sees.
+    versions: Secret,
     pub protection: Protection,
     pub pool: Pool,
     pub held: Held,
@@ -54,9 +54,9 @@ pub struct Shared {
 impl Shared {
     pub fn new(random: [u8; 32]) -> Self {
         let (protection, pool, held) = Default::default();
-        let mut secret = Secret::new(random);
-        let version_seed = u64::from_le_bytes(secret.draw());
-        Self { secret, version_seed, protection, pool, held, lost: 0, parities: 0 }
+        let secret = Secret::new(random);
+        let versions = secret.fork();
+        Self { secret, versions, protection, pool, held, lost: 0, parities: 0 }
     }
 }
 
@@ -386,7 +386,7 @@ impl Sender {
             && let Some(piece) = self.outbox.pop(
                 full - turn.train.len() - PIECE_OVERHEAD,
                 kind == Kind::Express,
-                turn.shared.version_seed,
+                &turn.shared.versions,
             )
         {
             put(&piece.item(), turn.train.bytes);
