@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Acquire;
 
-use grano_proto::{Import, prefetch};
+use grano_proto::{Import, absent, prefetch};
 use grano_wire::{Error, ErrorKind, Identity, PublicKey, Result};
 
 use crate::gate::{Gate, Gates};
@@ -132,7 +132,10 @@ impl Cap {
             self.behind_ended(&guard, why).failure()
         });
         ended.or_else(|| match &cap.0 {
-            Kind::Object(_) | Kind::Gated(_) => cap.hosted()?.1.failure_through(cap.gates()),
+            Kind::Object(_) | Kind::Gated(_) => {
+                let is_cut_off = || turn::is_peer_removed() && self.guard_gates().is_empty();
+                cap.hosted()?.1.failure_through(cap.gates()).or_else(|| is_cut_off().then(absent))
+            }
             Kind::Remote(remote) => remote.session.failure.get().cloned(),
             Kind::Promise(_) | Kind::Wrapped(_) => None,
             Kind::Broken(error) => Some(error.clone()),

@@ -61,6 +61,10 @@ impl Cap {
             return responder.refuse(error);
         }
         let may_stay_here = !matches!(self.end().0, Kind::Remote(_));
+        // A guard sees to that itself, and lets the earlier messages start first.
+        if may_stay_here && turn::is_peer_removed() && self.guard_gates().is_empty() {
+            return responder.refuse(absent());
+        }
         let message = turn::new_message(payload, responder, may_stay_here);
         if !turn::is_holding_output() {
             return self.dispatch_new(message);

@@ -35,6 +35,7 @@ pub(crate) struct Late {
     object: ObjectId,
     gates: Gates,
     tally: Tally,
+    caller: Option<Caller>,
 }
 
 /// How a call came, and what it has done so far. One thread at a time changes it.
@@ -219,6 +220,12 @@ pub fn peer() -> Option<Arc<Peer>> {
     with_peer(|peer| peer.cloned())
 }
 
+/// Whether that peer has been removed. A reference within a node does not know its holder, so this breaks those.
+#[inline]
+pub(crate) fn is_peer_removed() -> bool {
+    with_peer(|peer| peer.is_some_and(|peer| peer.is_removed()))
+}
+
 /// The object whose method is running, with the gates that the message came through.
 pub fn this() -> Option<Cap> {
     with_turn(|turn| Some(turn.target.clone()))
@@ -285,6 +292,7 @@ pub fn spawn_late(future: impl Future<Output = ()> + Send + 'static) {
         object,
         gates: gates.clone(),
         tally: tally.for_later(),
+        caller: caller(),
     });
     let (mut brake, mut future) = (with(|context| context?.brake()), Box::pin(future));
     let braked = poll_fn(move |cx| {
@@ -317,9 +325,12 @@ pub struct Caller {
 
 /// The sender of the message being served, unless it is on this node.
 pub fn caller() -> Option<Caller> {
-    with_turn(|turn| match &turn.origin {
-        Origin::Remote(session, ..) => Some(Caller { node: session.node, peer: session.remote }),
-        Origin::Local(..) => None,
+    with(|context| match context? {
+        Context::Turn(Turn { origin: Origin::Remote(session, ..), .. }) => {
+            Some(Caller { node: session.node, peer: session.remote })
+        }
+        Context::Late(late) => late.caller,
+        _ => None,
     })
 }
 

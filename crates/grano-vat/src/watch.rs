@@ -5,10 +5,12 @@ use std::pin::Pin;
 use std::sync::Arc;
 
 use event_listener::EventListener;
+use grano_proto::absent;
 use grano_wire::{Error, Time};
 
 use crate::gate::Gates;
 use crate::model::{Cap, Command, Kind, Peer, Remote, Responder};
+use crate::turn;
 use crate::wait::{any, either, until};
 
 /// As much of a reference as shows when it breaks, which is less than would keep its object alive.
@@ -113,7 +115,15 @@ impl Peer {
 impl Cap {
     /// Completes when this reference breaks or is revoked. Watching does not keep the object alive.
     pub fn when_broken(&self) -> impl Future<Output = Error> + Send + use<> {
-        Watch::of(self).failure()
+        let watch = Watch::of(self);
+        let holder = matches!(watch, Watch::Local(..)).then(turn::peer).flatten();
+        either(watch.failure(), async move {
+            match holder {
+                Some(holder) => holder.removed().await,
+                None => pending().await,
+            }
+            absent()
+        })
     }
 
     /// Waits until a message sent now would not join a long queue, or the reference has broken.

@@ -5,6 +5,7 @@ mod awaited_key;
 mod big_blocks_small;
 mod duplicate_activation;
 mod foreign_document;
+mod late_caller;
 mod move_keeps_document;
 mod named_grants;
 mod one_export;

@@ -95,3 +95,22 @@ async fn a_removed_neighbours_watch_breaks_nobody_elses() -> grano::Result<()> {
     assert!(tokio::time::timeout(Duration::from_secs(60), watch).await.is_err());
     hers.hear().await
 }
+
+// Alice's task runs on after her removal, with a reference to her neighbour's listener.
+#[tokio::test(start_paused = true)]
+async fn a_removed_peer_reaches_no_neighbour() -> grano::Result<()> {
+    let (node, heard) = (Network::new().node(grano::Node::builder()).await?, Arc::<AtomicUsize>::default());
+    let (alice, carol) = (node.transient_peer(), node.transient_peer());
+    let listener = give(&carol, &carol.host(Listener(heard.clone())), &alice).await?;
+    let task = alice.spawn(async move {
+        listener.hear().await.unwrap();
+        assert!(listener.broken().await.is_broken() && Ref::failure(&listener).is_some());
+        [listener.hear().await, listener.oneway().hear()].map(|sent| sent.unwrap_err().kind())
+    });
+    sleep(Duration::from_secs(1)).await;
+
+    node.remove_transient_peer(&alice).await?;
+    let outcomes = tokio::time::timeout(Duration::from_secs(60), task).await.expect("it still waits")?;
+    assert_eq!((outcomes, heard.load(SeqCst)), ([grano::ErrorKind::NotDelivered; 2], 1));
+    Ok(())
+}

@@ -1,0 +1,11 @@
+# 6.8: a removed peer went on calling its neighbours
+
+**Found by** two models: one testing the core, and one that checked a record of clients' requests.
+
+**How it showed.** After a user's peer was removed, her task's writes to a document on the same node went on: from 50 to 145 lines in 2 s.
+
+**Cause.** A message within a node checked that its host was there, but not its sender, and a removed peer's tasks run on. Between nodes the broken session stops them.
+
+**Fix.** A reference within a node does not know its holder, so sending, `Ref::failure` and `broken()` ask whether the running peer has been removed. What it had sent before still arrives, as it may between nodes.
+
+**Test.** `a_removed_peer_reaches_no_neighbour`, in `crates/grano/tests/cases/removed_peers.rs`.
