@@ -44,6 +44,8 @@ pub struct GateSpec {
     pub expires: Option<Time>,
     /// The creator's name for it, such as a grant's identifier, or zero.
     pub tag: u128,
+    /// The peer whose grant it is. No other peer answers for it.
+    pub host: Option<PublicKey>,
     /// Whatever is behind it is behind these too.
     pub parents: Gates,
     /// References that cross it in a call or a result come to depend on it.
@@ -105,7 +107,7 @@ impl Gate {
         }
         let mut known = self.stand_in.lock();
         Ok(known.upgrade().unwrap_or_else(|| {
-            let spec = GateSpec { parents, is_membrane: true, ..GateSpec::default() };
+            let spec = GateSpec { parents, is_membrane: true, host: self.spec.host, ..GateSpec::default() };
             let mut gate = Gate::open(spec, None);
             (gate.is_stand_in, gate.maker) = (true, self.maker.clone());
             let gate = Arc::new(gate);
@@ -131,7 +133,7 @@ impl Gate {
 
     /// Whether it is known to be the gate of another peer of this node.
     pub fn is_of_another_than(&self, peer: &PublicKey) -> bool {
-        self.maker.get().is_some_and(|maker| maker != peer)
+        self.spec.host.as_ref().or(self.maker.get()).is_some_and(|maker| maker != peer)
     }
 
     fn terms(&self) -> impl Iterator<Item = &Arc<Term>> {

@@ -93,12 +93,16 @@ impl Vat {
 impl Peer {
     /// Makes its own of these gates close when it is removed, since other peers' objects are going behind them.
     pub(crate) fn answer_for(&self, gates: &Gates) {
-        let is_unclaimed = |gate: &Arc<Gate>| !gate.is_held() && gate.maker.get().is_none();
+        let is_unclaimed = |gate: &Arc<Gate>| {
+            !gate.is_held() && gate.maker.get().is_none() && !gate.is_of_another_than(&self.key)
+        };
         if !gates.iter().any(is_unclaimed) {
             return;
         }
-        for gate in
-            gates.innermost().into_iter().filter(|gate| !gate.is_held() && gate.maker.set(self.key).is_ok())
+        for gate in gates
+            .innermost()
+            .into_iter()
+            .filter(|gate| is_unclaimed(gate) && gate.maker.set(self.key).is_ok())
         {
             let mut own = self.gates.lock();
             if own.len() == own.capacity() {

@@ -65,7 +65,8 @@ impl Sharing {
         let parent = parent.map(|parent| self.gates[parent.0].kept.as_ref().expect("a gate that is kept"));
         let parents = parent.map_or(Ok(Gates::default()), |it| Gates::default().with(it)).expect("few gates");
         let tag = is_ticket.into();
-        let gate = Gate::new(GateSpec { tenure, tag, parents, is_membrane: !is_first_contact, expires });
+        let gate =
+            Gate::new(GateSpec { tenure, tag, host: None, parents, is_membrane: !is_first_contact, expires });
         let cap = cap.through(&gate).expect("an object of the holder's own");
         self.gates.push(Made { gate: Arc::downgrade(&gate), kept: Some(gate), peer: Some(peer.clone()) });
         (id, self.books.hold(holder, &peer, Origin::Gated(handle, id), cap))

@@ -20,6 +20,7 @@ use super::load_check::Findings;
 use super::objects::Loaded;
 use super::records::{self, Space};
 use super::slots::Slots;
+use crate::tickets::GrantId;
 
 /// How many records a scan reads at a time.
 pub(super) const PAGE: usize = 1024;
@@ -51,7 +52,8 @@ pub(super) struct LeaderTerm {
 /// What one peer has in memory. Nothing here keeps an object alive for long.
 pub(super) struct Memory {
     /// Held from reading one of its grants until acting on that, so that no revocation passes in between.
-    pub grants: Mutex<()>,
+    /// It has the revocations under way.
+    pub grants: Mutex<HashMap<GrantId, (records::ObjectName, Arc<Gate>)>>,
     pub objects: Slots<records::ObjectName, Option<Loaded>>,
     budget: Budget,
 }

@@ -14,6 +14,7 @@ mod passed_back;
 mod promise_cycle;
 mod removed_peers;
 mod restore_cycle;
+mod revived_ticket;
 mod revoked_polls;
 mod round_trips;
 mod saved_unreadable;

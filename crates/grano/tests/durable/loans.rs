@@ -12,7 +12,7 @@ use grano::{Config, ErrorKind, Grant, Peer, Ref, Reply, Result, Trace};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::objects::{Note, Tally, eventually};
+use crate::objects::{Cabinet, Note, Shelf, Tally, eventually};
 use crate::sites::{Cluster, Site};
 use crate::tickets::assert_refused;
 
@@ -118,6 +118,27 @@ impl Scene {
         assert_refused(&self.cluster.alice, self.grant.ticket()).await;
         Ok(())
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_deletion_waits_for_a_revocation_of_its_grant_that_is_under_way() -> Result<()> {
+    let it = Scene::new().await?;
+    let carol = it.cluster.carol().await;
+    carol.create("shelf", Shelf::default()).await?;
+    let grant = carol.mint::<Shelf>("shelf").await?;
+    let note = give(&it.dave, &it.dave.host(Cabinet), &carol).await?.note("plan").await?;
+    carol.load::<Shelf>("shelf").await?.hold(&note).await?;
+    let note = it.cluster.alice.open::<Shelf>(grant.ticket()).held().await?.remove(0);
+    note.key().await?;
+
+    it.cut_dave_off_from_the_home();
+    let deleting = async {
+        eventually("the grant is gone", async || carol.grant(grant.id()).await == Ok(None)).await;
+        assert!(carol.delete::<Shelf>("shelf").await?);
+        assert!(note.key().await.is_err());
+        Ok(())
+    };
+    tokio::try_join!(carol.revoke(grant.id()), deleting).map(drop)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,6 +1,7 @@
 //! Tickets, saved objects and keepers, on running nodes with real disks.
 
 mod bursts;
+mod endings;
 mod grants;
 mod halfway;
 mod idling;

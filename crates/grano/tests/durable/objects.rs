@@ -175,6 +175,14 @@ impl Shelf {
         &self.files
     }
 
+    pub fn hold(&mut self, note: Ref<Note>) {
+        self.held.push(note);
+    }
+
+    pub fn held(&self) -> &[Ref<Note>] {
+        &self.held
+    }
+
     pub fn count_broken(&self) -> (usize, usize) {
         (self.held.iter().filter(|note| Ref::failure(note).is_some()).count(), self.held.len())
     }

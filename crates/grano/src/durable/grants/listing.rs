@@ -166,7 +166,7 @@ impl Standing {
         Ok(Some(GrantInfo { id, type_name, key, expires, parents, closed, label, first_contact }))
     }
 
-    fn stands(&mut self, (key, record): &Stored) -> Result<bool> {
+    pub fn stands(&mut self, (key, record): &Stored) -> Result<bool> {
         for parent in record.parents(key.host) {
             if !self.ancestor_stands(parent)? {
                 return Ok(false);

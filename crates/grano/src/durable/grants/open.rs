@@ -6,6 +6,7 @@ use std::time::SystemTime;
 
 use grano_vat::{Cap, Error, ErrorKind, Gate, GateSpec, Gates, Result, Time};
 
+use super::listing::{self, Standing};
 use crate::durable::grant_record::{GrantKey, GrantRecord};
 use crate::durable::group::Tenant;
 use crate::durable::term::LeaderTerm;
@@ -25,11 +26,28 @@ fn unknown() -> Error {
 impl Tenant {
     /// The reference that a ticket's secret stands for.
     pub async fn open(self: &Arc<Self>, term: &Arc<LeaderTerm>, secret: &Secret) -> Result<Cap> {
-        let (record, gate) = self.check(term, secret)?;
+        let (key, record, gate) = self.check(term, secret)?;
+        if gate.is_closed() {
+            return Err(self.refusal(term, key).await?);
+        }
         self.granted(term, &record).await?.through(&gate)
     }
 
-    fn check(&self, term: &LeaderTerm, secret: &Secret) -> Result<(GrantRecord, Arc<Gate>)> {
+    /// For a grant whose gate has closed. A refusal is final, so it waits until the revocation is saved.
+    async fn refusal(self: &Arc<Self>, term: &Arc<LeaderTerm>, key: GrantKey) -> Result<Error> {
+        let stands = || {
+            let mut standing = Standing::new(self.clone(), term.clone());
+            listing::read(term, key)?.map_or(Ok(false), |grant| standing.stands(&grant))
+        };
+        let is_unsaved = stands()? && (term.settle().await.is_err() || stands()?);
+        Ok(if is_unsaved {
+            Error::not_delivered("the host has closed this ticket, and not yet saved that")
+        } else {
+            unknown()
+        })
+    }
+
+    fn check(&self, term: &LeaderTerm, secret: &Secret) -> Result<(GrantKey, GrantRecord, Arc<Gate>)> {
         let (id, proof) = secret.digest();
         let key = self.grant_key(id);
         // Both sides are hashes, so the time that this takes tells nothing of the secret.
@@ -38,10 +56,10 @@ impl Tenant {
         let gate = self.gate(term, key)?;
         let now = self.services().core.now();
         let has_expired = |gate: &Arc<Gate>| gate.spec().expires.is_some_and(|expiry| expiry <= now);
-        if gate.is_closed() || record.is_expired() || gate.spec().parents.iter().any(has_expired) {
+        if record.is_expired() || gate.spec().parents.iter().any(has_expired) {
             return Err(unknown());
         }
-        Ok((record, gate))
+        Ok((key, record, gate))
     }
 
     /// A grant's gate. Only the ancestors that have none in use are read.
@@ -94,6 +112,7 @@ impl Tenant {
             tenure: Some(term.tenure.clone()),
             expires: self.deadline(&record),
             tag: key.id.gate_tag(),
+            host: Some(key.host),
             parents: record.parents(key.host).try_fold(Gates::default(), |set, it| set.with(&made[&it]))?,
             is_membrane: !record.first_contact,
         });

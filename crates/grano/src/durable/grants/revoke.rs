@@ -10,6 +10,7 @@ use crate::durable::grant_record::GrantRecord;
 use crate::durable::group::Tenant;
 use crate::durable::objects::not_saved;
 use crate::durable::records::{self, ObjectName};
+use crate::durable::slots::shrink;
 use crate::durable::term::{LeaderTerm, PAGE};
 use crate::durable::within;
 use crate::peer::Peer;
@@ -35,38 +36,56 @@ impl Peer {
 }
 
 impl Tenant {
-    /// Closes the gates of these grants at once. The future does the rest, and says how many there were.
+    /// Queues the deletion of these grants and closes their gates, at once. The future waits for the rest, and says
+    /// how many there were.
     fn revoke(
         &self,
         term: &Arc<LeaderTerm>,
         ids: &[GrantId],
         why: Error,
     ) -> Result<impl Future<Output = Result<usize>> + use<>> {
-        let (memory, mut batch, mut gates) = (term.memory(self.space), Batch::new(), Vec::new());
+        let (memory, mut batch) = (term.memory(self.space), Batch::new());
+        let (mut found, mut awaited) = (Vec::new(), Vec::new());
+        // Held until the gates are closed, so that no open finds one that was made here still open.
+        let mut under_way = memory.grants.lock();
         for &id in ids {
             let key = self.grant_key(id);
-            let Some(record) = term.read::<GrantRecord>(&key.record())? else { continue };
+            let Some(record) = term.read::<GrantRecord>(&key.record())? else {
+                // Its revocation, or an ancestor's, may be waiting still. An id is public, so this closes nothing.
+                if let Some(gate) = term.gates.get(id).filter(|gate| term.gates.grant_of(gate) == Some(key)) {
+                    awaited.extend(gate.spec().parents.iter().chain([&gate]).cloned());
+                }
+                continue;
+            };
             record.delete(key, &mut batch);
-            let _lock = memory.grants.lock();
-            let gate = term.gates.get(id).unwrap_or_else(|| term.gates.insert(key, term.gate(id.gate_tag())));
-            gates.push(gate);
+            found.push((key, record.object));
         }
-        for gate in &gates {
-            turn::note_closing(gate);
+        // Before any wait, or a restart would bring back a ticket that has been refused.
+        // Even if it is empty: only a commit shows that no other member has minted it since.
+        let commit = term.write(batch)?;
+        let mut closed = Vec::new();
+        for (key, object) in found {
+            let new = || term.gates.insert(key, term.gate(key.id.gate_tag()));
+            let gate = term.gates.get(key.id).unwrap_or_else(new);
+            turn::note_closing(&gate);
             gate.close(why.clone());
+            awaited.push(gate.clone());
+            // The closed gate is held until the record has gone. Otherwise an open would make a new one.
+            under_way.insert(key.id, (object, gate));
+            closed.push(key.id);
         }
-        // The closed gates are held until the records have gone, and any open that read one has
-        // let go of the lock. Otherwise that open would make a new gate.
-        let gates = scopeguard::guard(gates, move |gates| {
-            let _no_open_under_way = memory.grants.lock();
-            drop(gates);
+        drop(under_way);
+        let closed = scopeguard::guard(closed, move |closed| {
+            let mut under_way = memory.grants.lock();
+            closed.iter().for_each(|id| drop(under_way.remove(id)));
+            shrink(&mut under_way);
         });
         let term = term.clone();
         Ok(async move {
-            drained(&gates).await;
+            commit.await?;
+            drained(&awaited).await;
             term.outlast_old_loans().await;
-            // Even if it is empty: only a commit shows that no other member has minted it since.
-            term.write(batch)?.await.map(|()| gates.len())
+            Ok(closed.len())
         })
     }
 
@@ -77,10 +96,17 @@ impl Tenant {
             let page = entries.by_ref().take(PAGE).map(|entry| records::grant_id(&entry?.0));
             let ids = page.collect::<Result<Vec<_>>>()?;
             if ids.is_empty() {
-                return Ok(());
+                break;
             }
             self.revoke(term, &ids, why.clone())?.await?;
         }
+        // Others may have lost their records to revocations that have yet to end, or that a restart cut short.
+        let memory = term.memory(self.space);
+        let of_object = |(its, gate): &(ObjectName, Arc<Gate>)| (its == object).then(|| gate.clone());
+        let under_way: Vec<_> = memory.grants.lock().values().filter_map(of_object).collect();
+        drained(&under_way).await;
+        term.outlast_old_loans().await;
+        Ok(())
     }
 
     /// Revokes the grants of the facets of a saved object that has been deleted.
