@@ -2,7 +2,6 @@
 
 use std::process::ExitCode;
 
-use clap::{CommandFactory, FromArgMatches};
 use grano::{Object, Peer};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -72,13 +71,12 @@ impl App {
                 return ExitCode::from(Exit::Config as u8);
             }
         };
-        let parsed =
-            Arguments::command().try_get_matches().and_then(|matches| Arguments::from_arg_matches(&matches));
+        let parsed = Arguments::read();
         let Arguments { command, target, json } = match parsed {
             Ok(arguments) => arguments,
             Err(help) if !help.use_stderr() => help.exit(),
             Err(mistake) => {
-                output::note(output::redact(mistake.to_string().trim_end()));
+                output::note(grano::internals::redact(mistake.to_string().trim_end()));
                 return ExitCode::from(Exit::Usage as u8);
             }
         };

@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use clap::{Args, Parser, Subcommand};
+use clap::parser::ValueSource;
+use clap::{Args, CommandFactory, FromArgMatches, Parser, Subcommand};
 use grano::Contact;
 
 use crate::config::{Address, parse_contact};
@@ -31,6 +32,22 @@ pub(crate) struct Arguments {
     /// Print results and errors as JSON
     #[arg(long, global = true, help_heading = "Common options")]
     pub json: bool,
+}
+
+impl Arguments {
+    /// Reads this process's arguments. Of `--config` and `--admin`, the command line's beats the environment's.
+    pub(crate) fn read() -> Result<Self, clap::Error> {
+        let matches = Self::command().try_get_matches()?;
+        let mut arguments = Self::from_arg_matches(&matches)?;
+        let (config, admin) = (matches.value_source("config"), matches.value_source("admin"));
+        if config == Some(ValueSource::CommandLine) && admin == Some(ValueSource::EnvVariable) {
+            arguments.target.admin = None;
+        } else if config == admin && matches!(arguments.command, Command::Admin(_)) {
+            let both = "--config (GRANO_CONFIG) and --admin (GRANO_ADMIN) each name a node; give only one";
+            return Err(Self::command().error(clap::error::ErrorKind::ArgumentConflict, both));
+        }
+        Ok(arguments)
+    }
 }
 
 /// Which node a command is about.

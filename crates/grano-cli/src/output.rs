@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use grano::internals::redact;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 
@@ -144,25 +145,6 @@ fn harmless(text: &str) -> String {
     safe
 }
 
-/// Blanks out tickets, which reach error messages when they are typed in the wrong place.
-pub(crate) fn redact(text: &str) -> String {
-    let prefix = crate::shell::TICKET_PREFIX;
-    let (mut safe, mut in_ticket) = (String::new(), false);
-    for piece in text.split_inclusive(|c: char| !c.is_ascii_alphanumeric()) {
-        let word = piece.trim_end_matches(|c: char| !c.is_ascii_alphanumeric());
-        let start = word.to_ascii_lowercase().find(prefix).filter(|at| word.len() - at >= prefix.len() + 16);
-        match start {
-            Some(at) => safe += &format!("{}<ticket>", &word[..at]),
-            // A ticket that was wrapped goes on in further long words.
-            None if in_ticket && word.len() >= 16 => {}
-            None => safe += word,
-        }
-        in_ticket = start.is_some() || (in_ticket && (word.is_empty() || word.len() >= 16));
-        safe += &piece[word.len()..];
-    }
-    safe
-}
-
 /// A path as one word of a shell command.
 pub(crate) fn shell_word(path: &Path) -> String {
     let text = path.to_string_lossy();
@@ -182,17 +164,6 @@ mod tests {
     fn a_name_cannot_command_the_terminal_or_leave_its_cell() {
         let shown = table(["NAME", "N"], [["a\x1b[2J\tb\nc".to_owned(), "1".to_owned()]]);
         assert_eq!(shown, "NAME              N\na\\u001b[2J\\tb\\nc  1\n");
-    }
-
-    #[test]
-    fn a_ticket_is_blanked_in_capitals_and_when_wrapped() {
-        let (line, key) = ("abcdefgh234567".repeat(5), "0f".repeat(32));
-        assert_eq!(redact(&format!("no `grano1{line}` here").to_uppercase()), "NO `<ticket>` HERE");
-        assert_eq!(
-            redact(&format!("`grano1{line}\r\n {line}` at {key}")),
-            format!("`<ticket>\r\n ` at {key}")
-        );
-        assert_eq!(redact("tickets start with `grano1`"), "tickets start with `grano1`");
     }
 
     #[test]

@@ -1,10 +1,11 @@
 //! `grano node`: one node, from its start to its hand-over.
 
-use std::io::IsTerminal;
+use std::io::{IsTerminal, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::OptionFuture;
+use grano::internals::redact;
 use grano::{Node, NodeBuilder, Peer, SecretKey};
 use grano_ocapn::Ocapn;
 use grano_vat::untyped::Raw;
@@ -52,6 +53,13 @@ impl Signals {
 
 pub(crate) async fn run(config: NodeConfig, kinds: Kinds, supervised: bool, output: Output) -> Outcome {
     let mut signals = Signals::listen()?;
+    // Its default is to end the process, which systemd takes for a clean exit and does not restart.
+    let mut hangups = signal(SignalKind::hangup())?;
+    tokio::spawn(async move {
+        while hangups.recv().await.is_some() {
+            tracing::info!("ignoring SIGHUP: the configuration is read only at a start");
+        }
+    });
     start_logging(&config, output);
     // Each link is a socket, and the usual soft limit is 1,024.
     let maximum = getrlimit(Resource::Nofile).maximum;
@@ -61,7 +69,9 @@ pub(crate) async fn run(config: NodeConfig, kinds: Kinds, supervised: bool, outp
     let key = node_key(&config)?;
     let listening = kinds.register(builder(&config, key.clone())).listen(config.listen.to_string()).await;
     let node = listening.map_err(|error| {
-        Failure::from(error).context(format_args!("cannot start {}", config.path.display()))
+        let is_port = error.message().starts_with("cannot listen on");
+        let failure = if is_port { Failure::new(Exit::Io, error) } else { error.into() };
+        failure.context(format_args!("cannot start {}", config.path.display()))
     })?;
     admin::remove_staged_copies(&config.data_dir);
     let monitor = Arc::new(Monitor::new(node.clone()));
@@ -192,11 +202,24 @@ fn start_logging(config: &NodeConfig, output: Output) {
     let filter = tracing_subscriber::EnvFilter::try_from_env("GRANO_LOG").unwrap_or_else(|_| {
         format!("{},openraft=off,grano={}", config.log.min(tracing::Level::WARN.into()), config.log).into()
     });
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| Redacted);
     // A program built on `App` may have installed its own subscriber, which then stays.
     let _ = if output.json || config.log_format == LogFormat::Json {
         logs.json().flatten_event(true).try_init()
     } else {
         logs.with_ansi(std::io::stderr().is_terminal()).try_init()
     };
+}
+
+/// Standard error, without the tickets that others may have put in names and reasons. It is given whole lines.
+struct Redacted;
+
+impl Write for Redacted {
+    fn write(&mut self, line: &[u8]) -> std::io::Result<usize> {
+        std::io::stderr().write_all(redact(&String::from_utf8_lossy(line)).as_bytes()).map(|()| line.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
 }

@@ -31,6 +31,7 @@ pub(crate) struct Shared {
 
 pub(crate) struct Driver {
     folder: Option<Folder>,
+    seals: Option<Seals>,
     site: u128,
     config: Config,
     transport: Arc<dyn Transport>,
@@ -54,8 +55,8 @@ impl Driver {
         let seals = folder.as_ref().map(|folder| Seals::inspect(folder.path(), &config)).transpose()?;
         let (sender, leaderships) = mpsc::unbounded_channel();
         let site = folder.as_ref().map_or(Ok(0), Folder::site)?;
-        let driver = Self { folder, site, config, transport, leaderships: sender };
-        let run = driver.start(seals.as_ref()).map_err(|fault| driver.refusal(fault))?;
+        let mut driver = Self { folder, seals, site, config, transport, leaderships: sender };
+        let run = driver.start().map_err(|fault| driver.refusal(fault))?;
         let current = RwLock::new((run.node.clone(), run.runtime.handle().clone()));
         let shared = Arc::new(Shared {
             current,
@@ -66,14 +67,13 @@ impl Driver {
         let theirs = shared.clone();
         thread::Builder::new().name("ledger".into()).spawn(move || {
             driver.drive(run, &theirs);
-            seals.iter().for_each(Seals::stop);
             drop(driver);
             let _ = theirs.stopped.set(());
         })?;
         Ok((shared, leaderships))
     }
 
-    fn start(&self, seals: Option<&Seals>) -> Result<Run, Fault> {
+    fn start(&mut self) -> Result<Run, Fault> {
         let (me, on_damage) = (self.config.me.id, self.on_damage());
         let open = |folder: &Folder| {
             FileStore::open_if(folder.path(), on_damage, |store| node::is_owned(store, me).map(drop))
@@ -85,7 +85,9 @@ impl Driver {
             None => Arc::new(MemoryStore::default()),
         };
         let run = || -> Result<Run, Fault> {
-            seals.zip(disk.as_deref()).map_or(Ok(()), |(seals, disk)| seals.start(disk, &self.config))?;
+            if let Some((seals, disk)) = self.seals.as_mut().zip(disk.as_deref()) {
+                seals.start(disk, &self.config)?;
+            }
             let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
             let world = World {
                 store: store.clone(),
@@ -124,8 +126,13 @@ impl Driver {
     }
 
     /// Returns once it has been told to stop, and the store is closed.
-    fn drive(&self, mut run: Run, shared: &Shared) {
-        while self.run_until_damaged(run, shared) {
+    fn drive(&mut self, mut run: Run, shared: &Shared) {
+        loop {
+            let disk = run.disk.clone();
+            if !self.run_until_damaged(run, shared) {
+                return self.seals.iter().zip(disk).for_each(|(seals, disk)| seals.stop(disk.count()));
+            }
+            drop(disk);
             let Some(repaired) = self.repair(shared) else { return };
             let mut current = shared.current.write();
             repaired.node.set_draining(current.0.host.is_draining());
@@ -173,14 +180,14 @@ impl Driver {
     }
 
     /// `None` once it has been told to stop.
-    fn repair(&self, shared: &Shared) -> Option<Run> {
+    fn repair(&mut self, shared: &Shared) -> Option<Run> {
         loop {
             thread::sleep(BEFORE_REPAIR);
             if shared.stop.initialized() {
                 return None;
             }
             if !shared.failed.initialized() {
-                match self.start(None) {
+                match self.start() {
                     Ok(run) => return Some(run),
                     Err(Fault::NoDescriptors(_)) => {}
                     Err(fault) => drop(shared.failed.set(self.refusal(fault))),

@@ -66,6 +66,7 @@ struct Stamp {
 struct Found {
     /// `None` if the file is damaged.
     stamp: Option<Stamp>,
+    born: u64,
     is_original: bool,
 }
 
@@ -74,9 +75,10 @@ impl Found {
         let read = || {
             let (mut file, mut bytes) = (File::open(path)?, Vec::new());
             file.read_to_end(&mut bytes)?;
-            let (stamp, born) =
+            let (stamp, recorded) =
                 codec::decode::<(Stamp, u64)>(bytes.get(Count::BYTES..).unwrap_or_default()).ok().unzip();
-            io::Result::Ok(Self { stamp, is_original: born == Some(birth(&file.metadata()?)) })
+            let born = birth(&file.metadata()?);
+            io::Result::Ok(Self { stamp, born, is_original: recorded == Some(born) })
         };
         match read() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
@@ -104,58 +106,67 @@ fn birth(file: &Metadata) -> u64 {
 
 /// The seal and the witness of a running node.
 pub(crate) struct Seals {
-    folder: PathBuf,
     seal: PathBuf,
     witness: Option<PathBuf>,
-    /// A store with keepers may be replaced by one that counts from the start.
-    counts: bool,
     provenance: Provenance,
+    /// The token and the time of birth of the seal that this run made.
+    made: Option<(u64, u64)>,
 }
 
 impl Seals {
     /// Call this before the store is opened, which creates one where there was none.
     pub(crate) fn inspect(folder: &Path, config: &Config) -> Result<Self> {
         let provenance = Provenance::of(folder, config.witness.as_deref())?;
-        let (witness, counts) = (config.witness.clone(), config.keepers.is_empty());
-        Ok(Self { folder: folder.to_owned(), seal: folder.join(SEAL), witness, counts, provenance })
+        Ok(Self { seal: folder.join(SEAL), witness: config.witness.clone(), provenance, made: None })
     }
 
     /// Casts doubt on records that may be old, and only then replaces the evidence.
-    pub(crate) fn start(&self, disk: &FileStore, config: &Config) -> Result<()> {
-        let is_behind = self.counts && self.paths().any(|path| disk.count().is_behind(path));
+    /// Call it again for a store that replaces a damaged one, since that counts from the start.
+    pub(crate) fn start(&mut self, disk: &FileStore, config: &Config) -> Result<()> {
+        let is_behind = self.paths().any(|path| disk.count().is_behind(path));
         let store: &dyn Store = disk;
         if self.provenance == Provenance::Lost {
             store.write_blocking(vec![(keys::doubt(config.me.id), Some(Vec::new()))])?;
         } else if self.provenance == Provenance::Copied || is_behind {
-            tracing::warn!("the data folder is a copy, so it may lack the latest writes");
-            store.write_blocking(backup::doubt_every_group(store)?)?;
+            let doubts = backup::doubt_every_group(store)?;
+            if !doubts.is_empty() {
+                tracing::warn!("the data folder is a copy, so it may lack the latest writes");
+            }
+            store.write_blocking(doubts)?;
         }
-        self.renew(false)?;
-        let counter = self.witness.as_deref().filter(|_| self.counts);
-        Ok(counter.map_or(Ok(()), |witness| disk.count().copy_to(witness))?)
+        self.renew(disk.count(), false)?;
+        (self.provenance, self.made) = (Provenance::Latest, self.identity()?);
+        Ok(self.witness.as_deref().map_or(Ok(()), |witness| disk.count().copy_to(witness))?)
     }
 
     /// Call this once the store is closed.
-    pub(crate) fn stop(&self) {
-        if let Err(error) = self.renew(true) {
+    pub(crate) fn stop(&self, count: &Count) {
+        let sealed = self.identity().and_then(|found| match found == self.made {
+            true => self.renew(count, true),
+            false => Err(Error::Folder("another has been put in its place".into())),
+        });
+        if let Err(error) = sealed {
             tracing::warn!(%error, "cannot seal the data folder");
         }
+    }
+
+    fn identity(&self) -> Result<Option<(u64, u64)>> {
+        Ok(Found::read(&self.seal)?.and_then(|found| Some((found.stamp?.token, found.born))))
     }
 
     fn paths(&self) -> impl Iterator<Item = &PathBuf> {
         [&self.seal].into_iter().chain(&self.witness)
     }
 
-    fn renew(&self, stopped: bool) -> Result<()> {
+    fn renew(&self, count: &Count, stopped: bool) -> Result<()> {
         let last = Found::read(self.witness.as_ref().unwrap_or(&self.seal))?;
         let previous = last.and_then(|last| last.stamp).map(|stamp| stamp.token);
         // A tool that opens the folder without its witness must not set the two apart.
         let token = previous.filter(|_| self.witness.is_none()).unwrap_or_else(|| fastrand::u64(..));
         let stamp = Stamp { token, previous, stopped };
-        let count = Count::copy_of(&self.folder).filter(|_| self.counts).unwrap_or_default();
         for path in self.paths() {
             folder::write_atomically(path, |file| {
-                file.write_all(&count)?;
+                file.write_all(&count.to_bytes())?;
                 file.write_all(&codec::encode(&(stamp, birth(&file.metadata()?))))
             })
             .map_err(|error| Error::Folder(format!("cannot write {}: {error}", path.display())))?;

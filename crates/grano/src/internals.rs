@@ -7,6 +7,7 @@ use grano_vat::{Cap, Payload, Vat};
 use serde::Serialize;
 
 pub use crate::codec::decode;
+pub use crate::tickets::redact::redact;
 use crate::{Node, Peer, Ref, Result, codec};
 
 impl Raw for Node {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use grano::{Node, Peer};
+use grano::{Node, Peer, PublicKey};
 
 use crate::config::NodeConfig;
 use crate::failure::{Exit, Failure, Outcome};
@@ -25,12 +25,11 @@ impl Host {
     /// A tenant that is served here, by its name or by the start of its key. That includes those taken over, whose
     /// tickets must be revocable while their home is down.
     pub(super) async fn tenant(&self, name: &str) -> Outcome<Peer> {
-        let own = self.node.contact().key;
         let has_key = |peer: &Peer| name.len() >= 12 && peer.key().to_string().starts_with(name);
         let mut found = self.node.hosted_peers();
         found.retain(|peer| peer.name() == Some(name) || has_key(peer));
         match &found[..] {
-            [peer] if peer.home() != Some(own) => Ok(peer.clone()),
+            [peer] if self.other_home(peer).is_some() => Ok(peer.clone()),
             [_, _, ..] => {
                 Err(bad_input(format!("several tenants here are called `{name}`; give the key of one")))
             }
@@ -38,7 +37,22 @@ impl Host {
         }
     }
 
-    pub(super) async fn own_tenant(&self, name: &str) -> Outcome<Peer> {
+    /// The home of a tenant that this node has taken over.
+    pub(super) fn other_home(&self, peer: &Peer) -> Option<PublicKey> {
+        peer.home().filter(|home| *home != self.node.key())
+    }
+
+    /// A new tenant with the name of one that was taken over would be taken for it.
+    pub(super) async fn check_not_taken_over(&self, name: &str) -> Outcome {
+        if self.node.find_peer(name).await?.is_some() {
+            return Ok(());
+        }
+        let mut namesakes = self.node.hosted_peers().into_iter().filter(|peer| peer.name() == Some(name));
+        let Some(home) = namesakes.find_map(|peer| self.other_home(&peer)) else { return Ok(()) };
+        Err(bad_input(format!("`{name}` is here already: this node serves it while its home {home} is away")))
+    }
+
+    async fn own_tenant(&self, name: &str) -> Outcome<Peer> {
         self.check_not_away()?;
         let missing =
             || bad_input(format!("no tenant `{name}`; see `grano tenant list`, or `grano tenant add`"));
@@ -49,7 +63,8 @@ impl Host {
     pub(super) fn check_not_away(&self) -> Outcome {
         let Some(keeper) = self.monitor.stand_in() else { return Ok(()) };
         let message = format!(
-            "keeper {keeper} serves this node's tenants just now; run the command there, or `grano undrain`"
+            "keeper {keeper} serves this node's tenants just now, as far as it knows. Their objects and tickets \
+             can be administered there, by a tenant's key. For anything else, wait for them, or `grano undrain`"
         );
         Err(Failure::new(Exit::NotDelivered, message))
     }

@@ -15,7 +15,8 @@ fn only_the_private_admin_file_administers_a_node() {
         assert_eq!(fs::metadata(site.path(secret)).unwrap().permissions().mode() & 0o777, 0o600);
     }
     fs::copy(site.path("node0/admin.cap"), site.path("copy.cap")).unwrap();
-    site.run("--admin copy.cap -c nowhere tenant add carol").text();
+    let mut elsewhere = site.command("--admin copy.cap tenant add carol");
+    assert!(elsewhere.env("GRANO_CONFIG", "nowhere").output().unwrap().status.success());
     fs::set_permissions(site.path("copy.cap"), Permissions::from_mode(0o644)).unwrap();
     let pasted = site.run(&format!("--admin '{}' status", site.read("copy.cap"))).fails(2, "not its content");
     assert!(!pasted.contains("secret"), "{pasted}");

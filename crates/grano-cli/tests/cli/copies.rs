@@ -222,3 +222,31 @@ fn copies_that_the_first_release_staged_are_removed() {
     site.await_ready(0);
     assert!(!site.path("node0/data/.tmpAb12Cd").exists() && site.path("node0/data/.tmpmine/notes").exists());
 }
+
+#[test]
+fn an_old_folder_that_is_put_back_under_a_running_node_revives_no_ticket() {
+    let mut site = Site::running(1);
+    site.furnish("node0", "carol", "document", "plan");
+    site.sh("cp -a node0/data old");
+    site.run("ticket revoke carol plan.ticket").text();
+    site.sh("mv node0/data bad && mv old node0/data");
+    site.stop(0, Signal::TERM);
+    site.start(0);
+    site.await_ready(0);
+    site.run("call plan.ticket read").fails(77, "closed");
+}
+
+#[test]
+fn snapshots_that_are_put_back_on_every_member_revive_no_ticket() {
+    let mut site = Site::running(3);
+    site.furnish("node0", "carol", "document", "plan");
+    site.sh("for n in 0 1 2; do cp -a node$n/data old$n; done");
+    site.run("ticket revoke carol plan.ticket").text();
+    // Each member then holds a write that its copy lacks.
+    (0..3).for_each(|node| drop(site.run(&format!("-c node{node} tenant add dave")).text()));
+    (0..3).for_each(|node| site.stop(node, Signal::KILL));
+    site.sh("for n in 0 1 2; do cp -a old$n/. node$n/data; done");
+    (0..3).for_each(|node| site.start(node));
+    site.await_ready(0);
+    site.run("call plan.ticket read").fails(77, "");
+}

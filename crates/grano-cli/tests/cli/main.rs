@@ -15,4 +15,5 @@ mod shell;
 mod shortages;
 mod site;
 mod stock;
+mod targets;
 mod upgrades;

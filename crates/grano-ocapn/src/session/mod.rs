@@ -138,6 +138,7 @@ impl Session {
             End::ByThem(why) => (why, None),
             End::ByUs(why) => (why.clone(), Some(why)),
         };
+        let why = grano::internals::redact(&why);
         tracing::info!(peer = %self.handle.locator, by_us = reason.is_some(), ?why, "an OCapN session has ended");
 
         // Unregister first: whoever hears of the break may dial again at once.

@@ -64,7 +64,9 @@ impl Durable {
 
     pub async fn drain(&self) -> Result<()> {
         let ledger = self.services.ledger.clone();
-        self.services.finish(async move { ledger.drain().await.map_err(ledger_error) }).await
+        // A drain that has failed must not take effect later.
+        let draining = async move { ledger.drain().await.inspect_err(|_| ledger.undrain()) };
+        self.services.finish(async { draining.await.map_err(ledger_error) }).await
     }
 
     pub fn undrain(&self) {

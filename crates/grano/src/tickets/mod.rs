@@ -1,6 +1,8 @@
 //! Tickets, and opening them. This is all that a client needs, so none of it uses the ledger.
 
 mod open;
+#[cfg(feature = "internals")]
+pub(crate) mod redact;
 pub(crate) mod requests;
 mod ticket;
 

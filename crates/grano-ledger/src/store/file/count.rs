@@ -8,13 +8,16 @@ use std::{
     io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::OnceLock,
+    sync::{
+        OnceLock,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
 };
 
 use parking_lot::Mutex;
 
-use super::fault::Fault;
-use crate::folder::{STORE, sync_parent};
+use super::{OnDamage, fault::Fault};
+use crate::folder::sync_parent;
 
 /// In place of a count: damage was found, so the next start must not trust the store.
 pub(super) const CONDEMNED: u64 = u64::MAX;
@@ -62,6 +65,9 @@ pub(crate) struct Count {
     /// A copy outside the data folder, which a rollback of the folder leaves ahead.
     witness: OnceLock<File>,
     at_open: u64,
+    latest: AtomicU64,
+    /// With no keepers, only a count that outlasts a power cut tells a damaged last write from an unfinished one.
+    is_synced: bool,
     is_condemned: Mutex<bool>,
 }
 
@@ -69,14 +75,22 @@ impl Count {
     /// How much of a file it takes.
     pub(crate) const BYTES: usize = 16;
 
-    pub(super) fn open(store: &Path, number: u64) -> io::Result<Self> {
+    pub(super) fn open(store: &Path, number: u64, on_damage: OnDamage) -> io::Result<Self> {
         let (inside, beside) = (write(&inside(store), number)?, write(&beside(store), number)?);
-        Ok(Self { inside, beside, witness: OnceLock::new(), at_open: number, is_condemned: false.into() })
+        Ok(Self {
+            inside,
+            beside,
+            witness: OnceLock::new(),
+            at_open: number,
+            latest: number.into(),
+            is_synced: on_damage == OnDamage::Fail,
+            is_condemned: false.into(),
+        })
     }
 
-    /// The count of the store in `folder`, for another file to start with.
-    pub(crate) fn copy_of(folder: &Path) -> Option<[u8; Self::BYTES]> {
-        fs::read(inside(&folder.join(STORE))).ok()?.first_chunk().copied()
+    /// The count, for another file to start with.
+    pub(crate) fn to_bytes(&self) -> Vec<u8> {
+        encode(self.latest.load(SeqCst)).concat()
     }
 
     /// Whether the copy at the start of the file `seal` has counted writes that the store lacked.
@@ -90,11 +104,13 @@ impl Count {
         Ok(())
     }
 
-    /// Not synced itself: after a power cut it may be low, but it is never high.
+    /// After a power cut a copy that is not synced may be low, but it is never high.
     pub(super) fn set(&self, number: u64) -> io::Result<()> {
         let is_condemned = self.is_condemned.lock();
         overwrite(&self.beside, if *is_condemned { CONDEMNED } else { number })?;
-        [&self.inside].into_iter().chain(self.witness.get()).try_for_each(|file| overwrite(file, number))
+        [&self.inside].into_iter().chain(self.witness.get()).try_for_each(|file| overwrite(file, number))?;
+        self.latest.store(number, SeqCst);
+        if self.is_synced { self.inside.sync_data() } else { Ok(()) }
     }
 
     pub(super) fn sync(&self) -> io::Result<()> {
@@ -105,5 +121,23 @@ impl Count {
     pub(super) fn condemn(&self) -> io::Result<()> {
         *self.is_condemned.lock() = true;
         overwrite(&self.beside, CONDEMNED).and_then(|()| self.beside.sync_data())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `/dev/null` takes a write and refuses a sync.
+    #[test]
+    fn with_no_keepers_a_write_counts_only_once_its_count_is_synced() {
+        for (on_damage, needs_sync) in [(OnDamage::Fail, true), (OnDamage::Replace, false)] {
+            let folder = tempfile::tempdir().unwrap();
+            let store = folder.path().join("ledger");
+            fs::create_dir(&store).unwrap();
+            let inside = File::options().write(true).open("/dev/null").unwrap();
+            let count = Count { inside, ..Count::open(&store, 1, on_damage).unwrap() };
+            assert_eq!(count.set(2).is_err(), needs_sync);
+        }
     }
 }

@@ -90,6 +90,14 @@ impl Fault {
             .unwrap_or_else(|_| Err(Self::Damaged("a table cannot be parsed".into())))
     }
 
+    /// For work that only writes, or reads what has just been checked. Its errors say nothing of what the files hold.
+    pub(super) fn of_writing(self) -> Self {
+        match self {
+            Self::Damaged(why) => Self::Io(io::Error::other(why)),
+            other => other,
+        }
+    }
+
     /// Names the file that is damaged.
     pub(super) fn at(self, file: &Path) -> Self {
         match self {

@@ -55,18 +55,22 @@ impl FileStore {
     pub(crate) fn open_if(
         folder: &Path,
         on_damage: OnDamage,
-        accept: impl FnOnce(&dyn Read) -> Result<()>,
+        accept: impl Fn(&dyn Read) -> Result<()>,
     ) -> Result<Self, Fault> {
         let path = folder.join(STORE);
-        let recovered = match recover::inspect(&path, on_damage, accept).and_then(|()| recover::open(&path)) {
+        // An inspection writes scratch files, and one error there or in a read is no reason to give up a store.
+        let inspect = || recover::inspect(&path, on_damage, &accept);
+        match inspect()
+            .or_else(|fault| if matches!(fault, Fault::Damaged(_)) { inspect() } else { Err(fault) })
+        {
             Err(Fault::Damaged(why)) if on_damage == OnDamage::Replace => {
                 let set_aside = recover::replace(&path)?;
                 tracing::error!(why, ?set_aside, "the ledger is damaged; copying it from the other members");
-                recover::open(&path)?
             }
-            recovered => recovered?,
-        };
-        let count = Count::open(&path, recovered.written)?;
+            inspected => inspected?,
+        }
+        let recovered = recover::open(&path).map_err(Fault::of_writing)?;
+        let count = Count::open(&path, recovered.written, on_damage).map_err(Fault::Io)?;
         let health = Arc::new(Health { path, on_damage, count, failure: SetOnce::new() });
         let writer = Arc::new(Writer::new(recovered, health.clone()));
         let (jobs, queue) = mpsc::channel();
@@ -205,6 +209,22 @@ mod tests {
             store.write_blocking(Vec::new()).unwrap();
             assert!(store.get(b"key").unwrap() == Some(vec![round]));
         }
+        store.close();
+    }
+
+    #[tokio::test]
+    async fn a_flush_that_cannot_write_stops_the_store_and_keeps_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = FileStore::open(folder.path(), OnDamage::Replace).unwrap();
+        let (tables, away) = (folder.path().join("ledger/keyspaces/1/tables"), folder.path().join("away"));
+        std::fs::rename(&tables, &away).unwrap();
+        (&store as &dyn Store).write_blocking(vec![(b"key".into(), Some(vec![1; 17 << 20]))]).ok();
+        assert!(!store.failed().await.repairable);
+        store.close();
+
+        std::fs::rename(&away, &tables).unwrap();
+        let store = FileStore::open(folder.path(), OnDamage::Replace).unwrap();
+        assert_eq!(store.get(b"key").unwrap().map(|value| value.len()), Some(17 << 20));
         store.close();
     }
 

@@ -38,7 +38,7 @@ struct Replayed {
 pub(super) fn inspect(
     store: &Path,
     on_damage: OnDamage,
-    accept: impl FnOnce(&dyn Read) -> crate::Result<()>,
+    accept: impl Fn(&dyn Read) -> crate::Result<()>,
 ) -> Result<(), Fault> {
     let beside = count::beside(store);
     let synced = count::read(&beside)?.max(count::read(&count::inside(store))?);
@@ -51,7 +51,7 @@ pub(super) fn inspect(
         Some(synced) => synced,
         None => return Err(Fault::Damaged("it does not say how many writes there were".into()).at(&beside)),
     };
-    let scratch = Scratch::beside(store)?;
+    let scratch = Scratch::beside(store).map_err(Fault::Io)?;
     Fault::catch(|| {
         let tables = Tables::open_untouched(&tree(store), &scratch.0)?;
         let Replayed { written, .. } = replay(store, &tables)?;
@@ -72,25 +72,19 @@ pub(super) fn inspect(
 /// With no keepers, the cure for a damaged record is a backup. Writes that were acknowledged between this start and
 /// the restore would be lost, so only an operator who has no backup may go on.
 fn check_records(store: &Path, tables: &Tables) -> Result<(), Fault> {
-    let (consent, mut next) = (store.with_added_extension("salvage"), 0);
+    let consent = store.with_added_extension("salvage");
     if consent.try_exists()? {
         return Ok(());
     }
-    loop {
-        match tables.verify(next) {
-            Ok(Some(id)) => next = id + 1,
-            Ok(None) => return Ok(()),
-            Err(Fault::Damaged(_)) => {
-                return Err(Fault::Refused(Error::Storage(format!(
-                    "{} is damaged (a table failed its checksum); it has no keepers to repair it from, so restore a \
-                     backup, or create the file {} to serve the records that can still be read",
-                    store.display(),
-                    consent.display()
-                ))));
-            }
-            Err(fault) => return Err(fault),
-        }
-    }
+    tables.verify_all().map_err(|fault| match fault {
+        Fault::Damaged(_) => Fault::Refused(Error::Storage(format!(
+            "{} is damaged (a table failed its checksum); it has no keepers to repair it from, so restore a \
+             backup, or create the file {} to serve the records that can still be read",
+            store.display(),
+            consent.display()
+        ))),
+        fault => fault,
+    })
 }
 
 /// Opens a store that has passed [`inspect`], and clears away what a crash left in it.

@@ -163,6 +163,14 @@ impl Tables {
         Ok(())
     }
 
+    pub(super) fn verify_all(&self) -> Result<(), Fault> {
+        let mut next = 0;
+        while let Some(id) = self.verify(next)? {
+            next = id + 1;
+        }
+        Ok(())
+    }
+
     /// Checks the whole of the first table whose id is `from` or more, and returns its id.
     pub(super) fn verify(&self, from: u64) -> Result<Option<u64>, Fault> {
         let version = self.tree.current_version();

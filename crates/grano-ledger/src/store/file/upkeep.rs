@@ -74,12 +74,12 @@ impl Upkeep {
 
     /// Does a little of each kind of work that is due, and returns when more will be.
     fn step(&mut self) -> Result<Instant, Fault> {
-        self.clear_away()?;
+        self.clear_away().map_err(Fault::of_writing)?;
         if self.writer.tables.unmerged() >= MAX_UNMERGED {
-            self.change(Tables::compact)?;
+            self.merge()?;
         }
         if self.flushing.is_some() || self.writer.needs_flush() {
-            self.flush()?;
+            Fault::catch(|| self.flush()).map_err(Fault::of_writing)?;
         }
         let now = Instant::now();
         let merged = now >= self.compact_at && self.compact()?;
@@ -105,8 +105,18 @@ impl Upkeep {
         Ok(())
     }
 
-    fn compact(&mut self) -> Result<bool, Fault> {
+    /// A compaction both reads and writes, so only a check of the tables shows which of the two failed.
+    fn merge(&mut self) -> Result<bool, Fault> {
         self.change(Tables::compact).or_else(|fault| {
+            if matches!(fault, Fault::Damaged(_)) {
+                self.writer.tables.verify_all()?;
+            }
+            Err(fault.of_writing())
+        })
+    }
+
+    fn compact(&mut self) -> Result<bool, Fault> {
+        self.merge().or_else(|fault| {
             self.bear(fault, "the ledger cannot compact its tables, and will stop if that goes on")?;
             self.compact_at = Instant::now() + RETRY_COMPACTION;
             Ok(false)

@@ -1,0 +1,96 @@
+//! A command acts on the node and the tenant that were named, and says what it did.
+
+use rustix::process::{Signal, kill_process};
+
+use crate::site::{Site, eventually};
+
+#[test]
+fn a_configuration_on_the_command_line_beats_the_admin_variable() {
+    let site = Site::running(1);
+    site.furnish("node0", "carol", "document", "plan");
+    site.run(&format!("init drill -a {}", site.address(1))).text();
+    let code = |line: &str| {
+        let mut command = site.command(line);
+        command.env("GRANO_ADMIN", "node0/admin.cap").output().unwrap().status.code()
+    };
+    assert_eq!(code("-c drill tenant remove carol --force"), Some(74));
+    assert_eq!(code("tenant remove carol --force -c drill"), Some(74));
+    assert_eq!(code("tenant remove carol --force"), Some(2));
+    assert_eq!(code("-c drill --admin node0/admin.cap tenant remove carol --force"), Some(2));
+    site.run("call plan.ticket read").text();
+}
+
+#[test]
+fn a_keeper_takes_none_of_its_own_tenants_for_one_that_it_has_taken_over() {
+    let site = Site::running(3);
+    (0..3)
+        .for_each(|node| site.furnish(&format!("node{node}"), "support", "document", &format!("log{node}")));
+    site.run("tenant add carol").text();
+    site.run("drain").text();
+    site.run("call log0.ticket append elsewhere").text();
+    site.run("tenant list").fails(69, "serves this node's tenants");
+
+    let list = |node: &str| site.run(&format!("-c {node} tenant list")).text();
+    let keeper = ["node1", "node2"].into_iter().find(|node| list(node).contains("carol")).unwrap();
+    site.run(&format!("-c {keeper} tenant remove support --force")).fails(65, "several tenants");
+    site.run(&format!("-c {keeper} tenant remove carol")).fails(65, "only served here");
+    site.run(&format!("-c {keeper} tenant add carol")).fails(65, "is here already");
+    site.run(&format!("-c {keeper} ticket reopen --all")).fails(65, "name a tenant");
+    (0..3).for_each(|node| drop(site.run(&format!("call log{node}.ticket read")).text()));
+}
+
+#[test]
+fn a_tenant_is_removed_by_its_key() {
+    let site = Site::running(1);
+    let added = site.run("tenant add carol --json").json();
+    site.run(&format!("tenant remove {}", &added["key"].as_str().unwrap()[..12])).text();
+    assert_eq!(site.run("tenant list --json").json(), serde_json::json!([]));
+}
+
+#[test]
+fn a_name_holds_no_ticket_and_no_byte_order_mark() {
+    let mut site = Site::running(1);
+    site.furnish("node0", "carol", "document", "plan");
+    let ticket = site.read("plan.ticket").trim().to_owned();
+    site.run("tenant add \u{feff}dave").fails(65, "byte-order mark");
+    site.run(&format!("tenant add for-{}", &ticket[..100])).fails(65, "not a ticket");
+
+    // The library takes any name.
+    let name = format!("for-{}", &ticket[..100]);
+    site.stop(0, Signal::TERM);
+    site.with_library(grano::Node::builder(), async |node| node.peer(&name).await.map(drop));
+    site.start(0);
+    site.await_ready(0);
+    site.run(&format!("object create {name} document notes")).text();
+    let log = site.read("node0.log");
+    assert!(log.contains("for-<ticket>") && !log.contains(&ticket[..100]), "{log}");
+}
+
+#[test]
+fn a_drain_that_fails_does_not_take_effect_later() {
+    let site = Site::running(3);
+    let signal_keepers = |signal| [1, 2].map(|node| kill_process(site.pid(node), signal).unwrap());
+    signal_keepers(Signal::STOP);
+    std::thread::sleep(std::time::Duration::from_millis(1200));
+    site.run("drain").fails(1, "no other member is ready");
+    signal_keepers(Signal::CONT);
+    (0..3).for_each(|node| site.await_ready(node));
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    site.await_ready(0);
+}
+
+#[test]
+fn a_hangup_leaves_a_node_running() {
+    let site = Site::running(1);
+    kill_process(site.pid(0), Signal::HUP).unwrap();
+    eventually("it says so", || site.read("node0.log").contains("ignoring SIGHUP"));
+    site.run("tenant add carol").text();
+}
+
+#[test]
+fn a_busy_port_is_an_error_of_a_port() {
+    let site = Site::empty();
+    site.run(&format!("init node0 -a {}", site.address(0))).text();
+    let _other = std::net::TcpListener::bind(site.address(0)).unwrap();
+    site.run("node").fails(74, "cannot listen on");
+}
