@@ -179,11 +179,12 @@ fn next_job(state: &mut State, now: Time) -> Option<Job> {
     state.host.step += 1;
     let step = state.host.step;
     let effects = |state: &mut State| {
-        if let Some((peer, delivery, error)) = state.host.refused.pop_front() {
+        let refusal = state.host.refused.pop_front().map(|(peer, delivery, error)| {
             state.refuse(peer, delivery, Some(error));
-            return Some(Job::Done);
-        }
-        (!state.host.effects.is_empty()).then_some(Job::Effects)
+            Job::Done
+        });
+        // Under overload the refusals never end, so the replies to this node's own calls must not wait for them.
+        (!state.host.effects.is_empty()).then_some(Job::Effects).or(refusal)
     };
     let tenants = |state: &mut State| next_tenant_job(state, ALL, now);
     let urgent = |state: &mut State| next_urgent_job(state, now);

@@ -8,6 +8,7 @@ mod floods;
 mod net;
 #[path = "../strangers/node.rs"]
 mod node;
+mod shedding;
 #[expect(dead_code)]
 #[path = "../strangers/stranger.rs"]
 mod stranger;
