@@ -226,7 +226,11 @@ impl Network {
 /// Tells a route that a dial over TCP has failed.
 fn fail(route: &mut Route, knocks: &mut Knocks, now: Time, address: SocketAddr, error: &io::Error) {
     let may_listen = match error.kind() {
-        ErrorKind::ConnectionRefused => route.may_give_up() && knocks.may_listen(now, address),
+        // A proxy with nothing behind it hangs up, and so does a node that is full.
+        ErrorKind::ConnectionRefused
+        | ErrorKind::ConnectionReset
+        | ErrorKind::BrokenPipe
+        | ErrorKind::UnexpectedEof => route.may_give_up() && knocks.may_listen(now, address),
         kind => kind == ErrorKind::TimedOut,
     };
     route.failed(format!("{address}: {error}"), may_listen);

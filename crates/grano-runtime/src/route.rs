@@ -23,7 +23,8 @@ const PROBATION: Duration = Duration::from_secs(1);
 /// How long a node that was never reached may refuse connections, as one does while it starts.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// When an address that has never answered gets datagrams. The fifth is well after a burst, and before giving up.
-const UNANSWERED_ROUNDS: [u32; 6] = [1, 2, 4, 5, 8, 16];
+/// Round 12 comes after 4.25 to 8.5 s, so it follows any outage of 4 s and is within the lease.
+const UNANSWERED_ROUNDS: [u32; 7] = [1, 2, 4, 5, 8, 12, 16];
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// How seldom a link that TCP carries tries datagrams again.
