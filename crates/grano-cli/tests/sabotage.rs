@@ -1,8 +1,12 @@
 //! Takes one protocol rule at a time out of real nodes, and expects `grano bench run` to notice.
 
 use std::process::Command;
+use std::sync::RwLock;
 
 use grano_bench::conditions::with_namespaces;
+
+/// A run is valid only if it issues its load on time, so the one that must be valid has the cores to itself.
+static CORES: RwLock<()> = RwLock::new(());
 
 /// Whether the run passed, and its line of verdicts.
 fn run_without(rule: Option<&str>) -> (bool, String) {
@@ -17,6 +21,7 @@ fn run_without(rule: Option<&str>) -> (bool, String) {
 
 #[test]
 fn with_every_rule_it_passes() {
+    let _alone = CORES.write();
     with_namespaces(|| assert!(run_without(None).0));
 }
 
@@ -24,6 +29,7 @@ macro_rules! caught {
     ($($test:ident: $rule:ident breaks $promise:ident,)*) => {$(
         #[test]
         fn $test() {
+            let _together = CORES.read();
             with_namespaces(|| {
                 let (passed, verdicts) = run_without(Some(stringify!($rule)));
                 assert!(!passed && verdicts.contains(concat!(stringify!($promise), " BROKEN")));
