@@ -1,0 +1,35 @@
+//! A holder whose access has been revoked does not keep the host's object alive.
+
+use std::sync::Arc;
+
+use grano::Fallible;
+use grano::testing::{Network, give};
+use tokio::time::sleep;
+
+use crate::stage::{check, secs};
+
+/// Stands for a large buffer, a lock or an open file.
+struct Session {
+    _resource: Arc<()>,
+}
+
+#[grano::object]
+impl Session {
+    pub fn ping(&self) {}
+}
+
+pub async fn run() -> Fallible<()> {
+    let network = Network::new();
+    let (alice, carol, resource) = (network.peer().await, network.peer().await, Arc::new(()));
+    let (share, revoker) = carol.host(Session { _resource: resource.clone() }).revocable()?;
+    let session = give(&carol, &share, &alice).await?;
+    session.ping().await?;
+
+    revoker.revoke().await;
+    drop((share, revoker));
+    session.broken().await;
+
+    sleep(secs(600)).await;
+    check!(Arc::strong_count(&resource) == 1, "10 minutes after the revocation, the object is still there");
+    Ok(())
+}

@@ -1,0 +1,95 @@
+//! What the cases share. Each has a network and a folder to itself, so ports and paths can be fixed.
+
+use std::process::Command;
+use std::time::Duration;
+
+use grano::{Contact, Node, NodeBuilder, Object, Peer, Ref, Result, SecretKey};
+use tokio::time::{Instant, sleep};
+
+/// Ends the case with `BUG:` and the message, unless the right behaviour holds.
+macro_rules! check {
+    ($holds:expr, $($message:tt)+) => {
+        if !$holds {
+            println!("BUG: {}", format!($($message)+));
+            std::process::exit(1);
+        }
+    };
+}
+pub(crate) use check;
+
+/// Whether to leave the trigger out.
+pub fn is_control() -> bool {
+    std::env::var("CONTROL").is_ok_and(|it| it == "1")
+}
+
+pub fn secs(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+pub async fn pause(millis: u64) {
+    sleep(Duration::from_millis(millis)).await;
+}
+
+/// Whether `holds` comes true within `limit`.
+pub async fn eventually(limit: Duration, mut holds: impl FnMut() -> bool) -> bool {
+    let deadline = Instant::now() + limit;
+    while !holds() {
+        if Instant::now() >= deadline {
+            return false;
+        }
+        pause(2).await;
+    }
+    true
+}
+
+pub fn shell(command: &str) {
+    assert!(Command::new("sh").args(["-ec", command]).status().unwrap().success(), "{command}");
+}
+
+/// Drops the packets that match an nftables expression, from now on.
+pub fn drop_packets(matching: &str) {
+    shell(&format!(
+        "nft 'table inet cut {{ chain in {{ type filter hook input priority 0; {matching} drop; }}; }}'"
+    ));
+}
+
+/// A node on loopback with the default settings, and a tenant on it.
+pub async fn site() -> Result<(Node, Peer)> {
+    site_with(Node::builder()).await
+}
+
+pub async fn site_with(builder: NodeBuilder) -> Result<(Node, Peer)> {
+    let node = builder.threads(2).listen("127.0.0.1:0").await?;
+    let peer = node.transient_peer();
+    Ok((node, peer))
+}
+
+/// A node with a ledger and no keepers, and its named peer.
+pub async fn home_with(builder: NodeBuilder) -> Result<(Node, Peer)> {
+    let (node, _) = site_with(builder.temporary()).await?;
+    let carol = node.peer("carol").await?;
+    Ok((node, carol))
+}
+
+/// Hosts an object at `host`, and returns the reference that `holder` gets to it.
+pub async fn offer<O: Object>(host: &Peer, object: O, holder: &Peer) -> Result<Ref<O::Interface>> {
+    grano::testing::give(host, &host.host(object), holder).await
+}
+
+/// Starts a member of one ledger, in the folder `memberN`: 0 is its home, and 1 and 2 its keepers.
+pub async fn member(index: u8, builder: NodeBuilder) -> Result<Node> {
+    let key = |index: u8| SecretKey::from_seed([index + 1; 32]);
+    let address = |index: u8| format!("127.0.0.1:2000{index}");
+    let contact = |index: u8| Contact { key: key(index).public(), hints: vec![address(index)] };
+    let builder = builder.key(key(index)).data_dir(format!("member{index}")).threads(2);
+    let builder = match index {
+        0 => builder.keepers([contact(1), contact(2)]),
+        _ => builder.keeps_for([contact(0)]),
+    };
+    builder.listen(address(index)).await
+}
+
+/// Starts a home and its two keepers.
+pub async fn members(builder: impl Fn() -> NodeBuilder) -> Result<(Node, [Node; 2])> {
+    Ok((member(0, builder()).await?, [member(1, builder()).await?, member(2, builder()).await?]))
+}

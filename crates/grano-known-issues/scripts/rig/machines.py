@@ -1,0 +1,32 @@
+"""Further machines, as network namespaces. The script's own is their router."""
+
+import os
+import subprocess
+
+from . import Node, must, run, shell, soon
+
+
+class Machine:
+    """It has the address 10.0.N.2."""
+
+    def __init__(self, number):
+        pid = subprocess.Popen(["unshare", "--net", "sleep", "infinity"]).pid
+        assert soon(lambda: os.readlink(f"/proc/{pid}/ns/net") != os.readlink("/proc/self/ns/net"))
+        self.enter, net = ["nsenter", "--target", str(pid), "--net"], f"10.0.{number}"
+        shell(f"""echo 1 >/proc/sys/net/ipv4/ip_forward
+            ip link add name to{number} type veth peer name eth0 netns {pid}
+            ip address add {net}.1/24 dev to{number}; ip link set to{number} up""")
+        self.shell(f"""ip link set lo up
+            ip address add {net}.2/24 dev eth0; ip link set eth0 up; ip route add default via {net}.1""")
+
+    def shell(self, command):
+        return must(run(*self.enter, "sh", "-ec", command))
+
+    def node(self, name, host):
+        """Starts a node here."""
+        node = Node(name, host=host)
+        node.set(listen=f"{host}:{node.port}")
+        node.prefix = self.enter
+        node.start()
+        assert soon(lambda: node.run("tenant", "add", "carol").returncode == 0)
+        return node

@@ -1,0 +1,122 @@
+//! `list.txt`, and its agreement with the project's README and with the tests on disk.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+
+use anyhow::{Context, Result, bail, ensure};
+
+/// An open bug.
+pub struct Issue {
+    /// As in the README.
+    pub id: String,
+    /// Its test, or why it has none.
+    pub test: Result<Test, String>,
+}
+
+/// A program that fails for as long as its bug is open.
+pub struct Test {
+    /// Whether it shows its bug every time, so that not showing it is an error.
+    pub is_strict: bool,
+    /// When it is killed.
+    pub seconds: u32,
+    /// A script's file, or a case's name and `.rs`.
+    pub file: String,
+    /// What it must say after `BUG: `.
+    pub reason: String,
+}
+
+impl FromStr for Issue {
+    type Err = anyhow::Error;
+
+    fn from_str(line: &str) -> Result<Self> {
+        let (id, test) = match *line.split('|').map(str::trim).collect::<Vec<_>>() {
+            [id, "untested", why] => (id, Err(why.to_owned())),
+            [id, kind @ ("strict" | "race"), seconds, file, reason] if !reason.is_empty() => {
+                let (file, reason) = (file.to_owned(), reason.to_owned());
+                (id, Ok(Test { is_strict: kind == "strict", seconds: seconds.parse()?, file, reason }))
+            }
+            _ => bail!("expected `ID | strict or race | SECONDS | FILE | REASON`, or `ID | untested | WHY`"),
+        };
+        Ok(Self { id: id.to_owned(), test })
+    }
+}
+
+/// The path of a file of this crate.
+pub fn source(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(path)
+}
+
+/// Reads the list. It fails if the README names other bugs, or if the list names other tests than there are.
+pub fn read() -> Result<Vec<Issue>> {
+    let issues = parse(&fs::read_to_string(source("list.txt"))?)?;
+    let readme = fs::read_to_string(source("../../README.md"))?;
+    agree(issues.iter().map(|issue| &*issue.id), "the README's known issues", ids_in(&readme))?;
+
+    let mut files = Vec::new();
+    for entry in fs::read_dir(source("scripts"))?.chain(fs::read_dir(source("examples/case/cases"))?) {
+        let entry = entry?;
+        if entry.file_type()?.is_file() {
+            files.push(entry.file_name().to_string_lossy().into_owned());
+        }
+    }
+    let tests = issues.iter().flat_map(|issue| &issue.test);
+    agree(tests.map(|test| &*test.file), "the scripts and cases", files.iter().map(String::as_str))?;
+    Ok(issues)
+}
+
+fn parse(list: &str) -> Result<Vec<Issue>> {
+    let lines = list.lines().filter(|line| !line.is_empty() && !line.starts_with('#'));
+    lines.map(|line| line.parse().with_context(|| format!("list.txt has `{line}`"))).collect()
+}
+
+/// The ids of the lines `- **ID** ...` in the section "Known issues".
+fn ids_in(readme: &str) -> impl Iterator<Item = &str> {
+    let rest = readme.lines().skip_while(|line| *line != "## Known issues").skip(1);
+    let section = rest.take_while(|line| !line.starts_with("## "));
+    section.filter_map(|line| line.strip_prefix("- ")).map(|item| item.split("**").nth(1).unwrap_or(item))
+}
+
+fn agree<'a>(
+    listed: impl Iterator<Item = &'a str>,
+    place: &str,
+    found: impl Iterator<Item = &'a str>,
+) -> Result<()> {
+    let (listed, found) = (distinct(listed, "list.txt")?, distinct(found, place)?);
+    let (extra, missing) = (&listed - &found, &found - &listed);
+    ensure!(extra.is_empty(), "list.txt has {extra:?}, and {place} do not");
+    ensure!(missing.is_empty(), "{place} have {missing:?}, and list.txt does not");
+    Ok(())
+}
+
+fn distinct<'a>(names: impl Iterator<Item = &'a str>, place: &str) -> Result<BTreeSet<&'a str>> {
+    let mut set = BTreeSet::new();
+    for name in names {
+        ensure!(set.insert(name), "{name} is twice in {place}");
+    }
+    Ok(set)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const README: &str =
+        "- **0.1** A\n## Known issues\n### Hangs\n- **1.1** B\n- **1.2** C\n## Next\n- **0.2** D";
+
+    #[test]
+    fn the_list_must_name_each_of_the_readmes_bugs_once() {
+        let check = |ids: &[&str]| agree(ids.iter().copied(), "the README", ids_in(README));
+        assert!(check(&["1.2", "1.1"]).is_ok());
+        for ids in [&["1.1"][..], &["1.1", "1.2", "1.3"], &["1.1", "1.2", "1.2"]] {
+            assert!(check(ids).is_err(), "{ids:?}");
+        }
+    }
+
+    #[test]
+    fn a_test_must_state_its_reason() {
+        assert!(parse("1.1 | strict | 30 | a.py | a line is lost").is_ok());
+        assert!(parse("1.1 | strict | 30 | a.py |").is_err());
+    }
+}
