@@ -79,6 +79,7 @@ impl Host for Tables {
             remote,
             failure: OnceLock::new(),
             room: Event::new(),
+            held: 0.into(),
         }))
     }
 

@@ -26,6 +26,7 @@ mod flat;
 mod follow;
 mod gate;
 mod guard;
+mod held;
 mod holding;
 mod host;
 mod inspect;

@@ -125,6 +125,8 @@ pub struct Session {
     pub(crate) remote: PublicKey,
     pub(crate) failure: OnceLock<Error>,
     pub(crate) room: Event,
+    /// The bytes of its messages that wait for a save.
+    pub(crate) held: AtomicUsize,
 }
 
 // Objects: see `object` and `cycles`.
@@ -308,6 +310,8 @@ pub(crate) enum Recipient {
     Controlled(Arc<Control>),
     /// A peer on this node, which takes over the references in the result.
     Peer(Box<(Arc<Peer>, Responder)>),
+    /// A waiting method of the very object that is called.
+    Own(Box<(Weak<()>, Responder)>),
     /// A caller whose access can be taken back.
     Outside(Box<Exit>),
     /// One on the inner side, who called a guarded reference.

@@ -14,6 +14,7 @@ use grano_wire::{Error, MAX_MESSAGE, Result};
 use parking_lot::Mutex;
 
 use crate::flat::{self, Section};
+use crate::held::{self, Held};
 use crate::model::{Awaits, Cap, Charge, Command, Kind, Message, Pending, Promise, Resolver, Route};
 use crate::wait::{notify_all, until};
 
@@ -190,11 +191,18 @@ impl Drop for Charge {
 }
 
 impl Pending {
+    pub(crate) fn check_room(&self) -> Result<()> {
+        match self.parked_bytes > MAX_PARKED_BYTES {
+            true => Err(Error::overloaded("too many messages wait on this promise")),
+            false => Ok(()),
+        }
+    }
+
     /// Charges a message to its sender until the promise resolves, which whoever made it can put off for ever.
     fn charge(&mut self, message: &Message) -> Result<()> {
         let (cost, must_go) = (message.payload.cost(), message.accepted && !message.responder.wants_reply());
-        if self.parked_bytes > MAX_PARKED_BYTES && !must_go {
-            return Err(Error::overloaded("too many messages wait on this promise"));
+        if !must_go {
+            self.check_room()?;
         }
         if let Some(sender) = message.sender.as_ref().filter(|_| self.sent_bytes + cost > FREE_BYTES) {
             let mut state = sender.vat.lock();
@@ -262,9 +270,16 @@ impl Cap {
 impl Resolver {
     /// Sends the promise's messages, past and future, to `target`.
     pub fn resolve(mut self, target: Cap) {
-        if let Some(promise) = self.0.take() {
+        if held::is_holding() {
+            held::hold(Held::Resolution(self, target));
+        } else if let Some(promise) = self.0.take() {
             flat::run(move || promise.resolve(target));
         }
+    }
+
+    /// Says that the running code will keep this for later. See [`Output::promises`](crate::turn::Output::promises).
+    pub fn note_kept(&self) {
+        held::note_promise(self.promise());
     }
 
     /// Completes once a message waits on the promise.

@@ -1,8 +1,8 @@
 //! The two ends of a call's result.
 
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, Release};
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 
 use grano_proto::Declined;
@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 
 use crate::flat;
 use crate::gate::Gates;
+use crate::held::{self, Held};
 use crate::model::{
     Cap, Control, Membrane, Message, Payload, Promise, Recipient, Resolver, Responder, Route, Slot, Stage,
     Tables, Waiter,
@@ -55,23 +56,29 @@ impl Responder {
 
     /// For a result that whoever is running did not make.
     #[inline]
-    pub(crate) fn pass_on(mut self, mut result: Result<Payload>) {
-        if self.wants_reply() && turn::is_holding_output() {
-            return turn::hold(turn::Held::Reply(self, result));
+    pub fn pass_on(mut self, mut result: Result<Payload>) {
+        if self.wants_reply() && held::is_holding() {
+            return held::hold(Held::Reply(self, result));
         } else if !matches!(self.0, Recipient::Outside(_)) {
             result.iter_mut().flat_map(|payload| &mut payload.caps).for_each(Cap::wait_for_stalled);
         }
         std::mem::take(&mut self.0).give(result);
     }
 
-    /// A responder whose result, once it has crossed any membrane, goes to `relay` together with this one.
-    pub fn intercept(mut self, relay: impl FnOnce(Responder, Result<Payload>) + Send + 'static) -> Responder {
-        if let Recipient::Outside(outside) = &mut self.0 {
-            let inner = std::mem::take(&mut outside.responder);
-            outside.responder = Responder::callback(move |result| relay(inner, result));
-            return self;
+    /// Has the result go to `relay`, once it has crossed any membrane. Returns where it would have gone.
+    pub fn intercept(&mut self, relay: impl FnOnce(Result<Payload>) + Send + 'static) -> Responder {
+        let inner = if let Recipient::Outside(outside) = &mut self.0 { &mut outside.responder } else { self };
+        std::mem::replace(inner, Responder::callback(relay))
+    }
+
+    /// For a call that an object has made to itself, what it was [marked](turn::Output::mark_own_calls) with.
+    pub fn waiter(&self) -> Option<&Weak<()>> {
+        match &self.0 {
+            Recipient::Own(own) => Some(&own.0),
+            Recipient::Outside(exit) => exit.responder.waiter(),
+            Recipient::Inside(inside) => inside.1.waiter(),
+            _ => None,
         }
-        Responder::callback(move |result| relay(self, result))
     }
 
     /// Whether the caller is on this node, and holds a promise for the result.
@@ -107,6 +114,7 @@ impl Responder {
             Recipient::Promise(resolver) => Some(resolver.promise()),
             Recipient::Controlled(control) => control.promise.as_ref(),
             Recipient::Peer(peer) => peer.1.promise(),
+            Recipient::Own(own) => own.1.promise(),
             Recipient::Serving(serving) => serving.1.promise(),
             Recipient::Inside(inside) if !matches!(inside.1.0, Recipient::Inside(_)) => inside.1.promise(),
             _ => None,
@@ -128,6 +136,7 @@ impl Responder {
         match &self.0 {
             Recipient::Controlled(control) => Some(control),
             Recipient::Peer(peer) => peer.1.control(),
+            Recipient::Own(own) => own.1.control(),
             Recipient::Serving(serving) => serving.1.control(),
             Recipient::Inside(inside) => inside.1.control(),
             _ => None,
@@ -140,6 +149,7 @@ impl Responder {
         match &self.0 {
             Recipient::Serving(serving) => Some(serving.0.clone()),
             Recipient::Inside(inside) => inside.1.served_through(),
+            Recipient::Own(own) => own.1.served_through(),
             _ => None,
         }
     }
@@ -226,6 +236,7 @@ impl Recipient {
                 peer.1.pass_on(result);
             }
             Recipient::Outside(exit) => exit.give(result),
+            Recipient::Own(mut own) => std::mem::take(&mut own.1.0).give(result),
             Recipient::Serving(mut serving) => std::mem::take(&mut serving.1.0).give(result),
             Recipient::Inside(mut inside) => {
                 result.iter_mut().for_each(|payload| inside.0.let_result_in(payload, &inside.1));

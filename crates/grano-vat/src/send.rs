@@ -7,6 +7,7 @@ use grano_wire::{CallOptions, Error, ErrorKind, Result};
 
 use crate::flat;
 use crate::gate::{Gate, Gates};
+use crate::held::{self, Held};
 use crate::model::{
     Awaits, Cap, Delivery, Kind, Message, Payload, Peer, Recipient, Responder, Route, Session, Source, Stage,
     Tables,
@@ -66,12 +67,13 @@ impl Cap {
             return responder.refuse(absent());
         }
         let message = turn::new_message(payload, responder, may_stay_here);
-        if !turn::is_holding_output() {
+        if !held::is_holding() {
             return self.dispatch_new(message);
-        } else if let Some(error) = self.failure().filter(|_| !message.responder.wants_reply()) {
-            return Err(error.for_unsent());
         }
-        turn::hold(turn::Held::Message(self.clone(), message));
+        match self.reserve(&message) {
+            Ok(room) => held::hold(Held::Message(self.clone(), message, room)),
+            Err(error) => return message.responder.refuse(error),
+        }
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! What running code can learn about its turn, and what that adds to the messages it sends.
 
 use std::any::Any;
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::future::{pending, poll_fn};
 use std::pin::Pin;
@@ -18,6 +18,8 @@ use grano_wire::{Error, ObjectId, PublicKey, Result, TraceContext};
 
 use crate::brake::Brake;
 use crate::gate::{Gate, Gates};
+use crate::held;
+pub use crate::held::{Lanes, LateAnswer, Output, WeakPromise, hold_output};
 use crate::model::{
     Cap, Control, Kind, Membrane, Message, Payload, Peer, Promise, Recipient, Responder, Session,
 };
@@ -285,7 +287,9 @@ pub fn keepsake<T: Any + Clone>() -> Option<T> {
 }
 
 /// Runs `future` as a task that goes on serving the present call. Outside a method it is an error.
-pub fn spawn_late(future: impl Future<Output = ()> + Send + 'static) {
+///
+/// Under [`hold_output`] it becomes part of the output instead, so that what it sends can be held too.
+pub fn spawn_late(future: impl Future<Output = ()> + Send + 'static, is_work: bool) {
     let peer = peer().expect("methods run as their peer");
     let late = with_call(|Serving { object, gates, tally }| Late {
         peer: peer.clone(),
@@ -295,13 +299,19 @@ pub fn spawn_late(future: impl Future<Output = ()> + Send + 'static) {
         caller: caller(),
     });
     let (mut brake, mut future) = (with(|context| context?.brake()), Box::pin(future));
-    let braked = poll_fn(move |cx| {
+    let context = Context::Late(late.expect("a method is running"));
+    let rest = poll_fn(move |cx| {
         if let Some(brake) = &mut brake {
             ready!(brake.poll(cx));
         }
-        future.as_mut().poll(cx)
+        context.enter(|| future.as_mut().poll(cx))
     });
-    peer.spawn_in(Context::Late(late.expect("a method is running")), braked).detach();
+    if held::is_holding() {
+        return held::hold_late(LateAnswer { future: Box::pin(rest), is_work });
+    }
+    let (runnable, task) = peer.task(rest);
+    task.detach();
+    runnable.schedule();
 }
 
 /// A number that only the call being served has. All code outside calls shares one.
@@ -472,74 +482,4 @@ pub(crate) fn new_message(mut payload: Payload, mut responder: Responder, needs_
         responder = Responder(Recipient::Serving(Box::new((membranes(), responder))));
     }
     Message { payload, responder, sender, trace, accepted: false }
-}
-
-pub(crate) enum Held {
-    Message(Cap, Message),
-    Reply(Responder, Result<Payload>),
-}
-
-thread_local! {
-    static HOLDING: Cell<bool> = const { Cell::new(false) };
-    static HELD: RefCell<Vec<Held>> = const { RefCell::new(Vec::new()) };
-}
-
-#[inline]
-pub(crate) fn is_holding_output() -> bool {
-    HOLDING.get()
-}
-
-pub(crate) fn hold(output: Held) {
-    HELD.with_borrow_mut(|held| held.push(output));
-}
-
-/// Runs `work`, keeping back every message and reply that it sends.
-pub fn hold_output<R>(work: impl FnOnce() -> R) -> (R, Output) {
-    /// Restores the outer state even if `work` panics.
-    struct Outer(bool, Vec<Held>);
-    impl Drop for Outer {
-        fn drop(&mut self) {
-            HOLDING.set(self.0);
-            drop(HELD.replace(std::mem::take(&mut self.1)));
-        }
-    }
-
-    let _outer = Outer(HOLDING.replace(true), HELD.take());
-    let result = work();
-    (result, Output(HELD.take()))
-}
-
-/// Messages and replies that wait for a save to commit.
-#[derive(Default)]
-#[must_use = "held output goes nowhere until it is released"]
-pub struct Output(Vec<Held>);
-
-impl Output {
-    /// Whether nothing was sent.
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// Sends everything, in the order in which it was made.
-    pub fn release(self) {
-        for held in self.0 {
-            match held {
-                held @ Held::Message(..) if is_holding_output() => hold(held),
-                Held::Message(target, message) => {
-                    _ = target.dispatch_new(Message { accepted: true, ..message })
-                }
-                Held::Reply(responder, result) => responder.pass_on(result),
-            }
-        }
-    }
-
-    /// Sends nothing, and gives `error` to everyone who waits.
-    pub fn fail(self, error: Error) {
-        for held in self.0 {
-            match held {
-                Held::Message(_, message) => message.responder.reply(Err(error.for_unsent())),
-                Held::Reply(responder, _) => responder.reply(Err(error.clone())),
-            }
-        }
-    }
 }

@@ -128,6 +128,9 @@ impl Cap {
 
     /// Waits until a message sent now would not join a long queue, or the reference has broken.
     pub async fn ready(&self) {
+        if crate::held::holds_much() {
+            futures_lite::future::yield_now().await;
+        }
         loop {
             let Ok((cap, guard)) = self.unwrap() else { return };
             if let Some(guard) = guard.filter(|guard| guard.gates.needs_lease()) {

@@ -36,6 +36,7 @@ impl<T: ?Sized> Promise<T> {
     /// A promise that this program will settle. Calls on it wait until then.
     pub fn pending() -> (Self, Resolver<T>) {
         let (cap, raw) = Cap::promise();
+        raw.note_kept();
         (Self::from_cap(cap), Resolver { raw, interface: PhantomData })
     }
 

@@ -11,7 +11,7 @@ use grano_wire::{Error, Frame, ObjectId, Payload, Result};
 use crate::accounts::Resource;
 use crate::config::{JAM_DEPTH, TICK, WINDOW};
 use crate::endpoint::{Chore, Endpoint};
-use crate::host::{Described, Host, Message, Receipt};
+use crate::host::{Described, Host, Receipt};
 use crate::ids::{Import, Lane, LinkId};
 use crate::link::lanes::{Lap, Outgoing, Queue, Waiter};
 use crate::link::log::Urgency;
@@ -85,22 +85,22 @@ impl<H: Host> Endpoint<H> {
         !behind.is_empty() && (behind.contains_key(&(s, None)) || behind.contains_key(&(s, Some(object))))
     }
 
+    /// `cost` is given if the message has to wait. `held` bytes wait for the session besides those in its lanes.
     #[inline]
-    pub(crate) fn admit_to_lane(&self, lane: Lane, message: &Message<H>, must_wait: bool) -> Result<()> {
-        if message.accepted {
-            return Ok(());
-        } else if message.caller.is_none() && self.is_behind(lane) {
+    pub(crate) fn admit_to_lane(
+        &self,
+        lane: Lane,
+        is_call: bool,
+        cost: Option<usize>,
+        held: usize,
+    ) -> Result<()> {
+        if !is_call && self.is_behind(lane) {
             return Err(not_keeping_up());
-        } else if !must_wait {
-            return Ok(());
         }
+        let Some(cost) = cost else { return Ok(()) };
         let (session, quotas) = (&self.sessions[lane.session], &self.config.quotas);
-        self.accounts.admit_many(
-            session.peer,
-            Resource::WaitingBytes,
-            message.payload.cost(),
-            session.waiting,
-        )?;
+        let waiting = session.waiting + held;
+        self.accounts.admit_many(session.peer, Resource::WaitingBytes, cost, waiting)?;
         let link = &self.links[session.link];
         // Only time that the host has owned up to counts, so a slow path or an outage is no overload.
         let is_old = |waiter: Option<&(u64, Waiter<H>)>| match waiter {
@@ -114,7 +114,7 @@ impl<H: Host> Endpoint<H> {
         let in_rotation = link.rotations.get(&lane.session).and_then(|rotation| rotation.get(JAM_DEPTH));
         let in_rotation =
             in_rotation.and_then(|&object| self.queue(Lane { object, ..lane })?.waiters.front());
-        if session.waiting >= quotas.waiting_bytes_per_session || is_old(in_lane) || is_old(in_rotation) {
+        if waiting >= quotas.waiting_bytes_per_session || is_old(in_lane) || is_old(in_rotation) {
             return Err(not_keeping_up());
         }
         Ok(())

@@ -41,9 +41,12 @@ impl<H: Host> Endpoint<H> {
         self.break_if_removed(s);
         let (l, lane) = (self.sessions[s].link, Lane { session: s, object: import.object });
         let must_wait = self.must_wait(lane, &message.payload);
-        if let Err(error) =
-            self.admit(s, &message).and_then(|()| self.admit_to_lane(lane, &message, must_wait))
-        {
+        let Message { payload, caller, accepted, .. } = &message;
+        let admitted = self.admit(s, payload, caller.is_some(), *accepted).and_then(|()| match accepted {
+            true => Ok(()),
+            false => self.admit_to_lane(lane, caller.is_some(), must_wait.then(|| payload.cost()), 0),
+        });
+        if let Err(error) = admitted {
             return Err((message, error));
         }
         let message = self.number(s, import, message);
@@ -57,6 +60,20 @@ impl<H: Host> Endpoint<H> {
             }
         }
         Ok(number)
+    }
+
+    /// Whether to accept a message that will be sent later, when `held` bytes of others wait for that too.
+    pub fn admit_held(
+        &mut self,
+        import: Import,
+        payload: &Payload<H::Cap>,
+        is_call: bool,
+        held: usize,
+    ) -> Result<()> {
+        // One for a broken session fails when it is sent, in its turn.
+        let Some(s) = self.live_session(import.session) else { return Ok(()) };
+        self.admit(s, payload, is_call, false)?;
+        self.admit_to_lane(Lane { session: s, object: import.object }, is_call, Some(payload.cost()), held)
     }
 
     /// Sends a message to the answer of a question. It is given back if it must wait for that answer instead.
@@ -74,7 +91,8 @@ impl<H: Host> Endpoint<H> {
         else {
             return Err(message);
         };
-        if !self.may_pipe(s, &message.payload) || self.admit(s, &message).is_err() {
+        let Message { payload, caller, accepted, .. } = &message;
+        if !self.may_pipe(s, payload) || self.admit(s, payload, caller.is_some(), *accepted).is_err() {
             return Err(message);
         }
         let unknown = Import { session, export: ExportId::ROOT, object: ObjectId::ROOT };
@@ -89,19 +107,19 @@ impl<H: Host> Endpoint<H> {
     }
 
     #[inline]
-    fn admit(&mut self, s: u32, message: &Message<H>) -> Result<()> {
+    fn admit(&mut self, s: u32, payload: &Payload<H::Cap>, is_call: bool, accepted: bool) -> Result<()> {
         let session = &self.sessions[s];
         if let Some(error) = session.reported() {
             return Err(error.clone());
-        } else if self.is_closing && !message.accepted {
+        } else if self.is_closing && !accepted {
             // Not a break, since the messages before it are still on their way.
             return Err(Error::overloaded("this node is shutting down"));
-        } else if message.caller.is_some() {
+        } else if is_call {
             self.accounts.admit(session.peer, Resource::Questions, 0)?;
         }
         // Nobody would hear that an accepted one-way message was refused.
-        let must_go = message.accepted && message.caller.is_none();
-        self.admit_references(s, &message.payload).or_else(|error| if must_go { Ok(()) } else { Err(error) })
+        let must_go = accepted && !is_call;
+        self.admit_references(s, payload).or_else(|error| if must_go { Ok(()) } else { Err(error) })
     }
 
     #[inline]

@@ -1,184 +1,177 @@
-//! A save that must wait, because memory also holds an async `&self` method's half change.
-//!
-//! The methods that have ended meanwhile wait with it: their replies, and the messages that they sent.
+//! Output that waits for a save which cannot be made yet, because memory holds a waiting method's half change.
 
+use std::collections::VecDeque;
 use std::future::pending;
 use std::mem::take;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Waker;
 use std::time::{Duration, Instant};
 
-use grano_vat::turn::{self, Output};
-use grano_vat::{Call, Error, ErrorKind, Pause, Result, WeakCap};
-use parking_lot::Mutex;
+use grano_vat::turn::{self, Lanes, Output};
+use grano_vat::{Pause, WeakCap};
 
-use super::outbox::{Outbox, failed};
+use super::outbox::stopped;
+use super::overlap::Overlap;
+use super::parcel::{Parcel, Stake};
 use super::within;
 
-/// The method that is halfway may be waiting for one of the replies, so they are not held for ever.
+/// The method that is halfway may be waiting for one of the answers, so after this they fail.
 const LIMIT: Duration = Duration::from_secs(10);
 /// How long the object takes messages between two pauses.
 const SLICE: Duration = Duration::from_millis(20);
-
-pub(super) struct Deferral {
-    outbox: Arc<Outbox>,
-    state: Mutex<State>,
-}
-
-enum State {
-    Waiting(Waiting),
-    /// With what the callers are told, unless the save has been queued.
-    Over(Result<()>),
-}
+/// With this much held, the object takes no more messages.
+const MAX_BYTES: usize = 16 << 20;
 
 #[derive(Default)]
-struct Waiting {
-    /// What the methods sent, in order.
-    outputs: Vec<Output>,
-    /// Whether that is more than replies, and so must not be overtaken by a message.
-    has_messages: bool,
-    /// Replies that came late, or whose output could not wait.
-    replies: Vec<Output>,
+pub(super) struct Deferral {
+    /// In order. Nobody is waiting for the first `overdue` of them any more.
+    held: Vec<Held>,
+    overdue: usize,
+    /// Of the rest.
+    bytes: usize,
+    lanes: Lanes,
+    parked: VecDeque<Parked>,
     /// Whether another method has got halfway since this was last looked at.
     is_prolonged: bool,
+    object: Option<WeakCap>,
+    /// How often the object has been paused to make a moment for the save, and when the present slice or pause ends.
+    pauses: u32,
+    next_change: Option<Instant>,
     pause: Option<Pause>,
+    while_full: Option<Pause>,
 }
 
-/// Ties a call's reply to the deferral that its change is in, if it turns out to be in one.
-#[derive(Clone, Default)]
-pub(super) struct Stake(Arc<OnceLock<Arc<Deferral>>>);
+struct Held {
+    parcel: Parcel,
+    since: Instant,
+    /// The code that made it has not ended, and may be waiting for its calls.
+    is_waiting: bool,
+}
 
-impl Stake {
-    pub fn of(call: &mut Call) -> Self {
-        let stake = Self::default();
-        if call.responder.wants_reply() {
-            let Self(deferral) = stake.clone();
-            call.responder =
-                take(&mut call.responder).intercept(move |responder, result| match deferral.get() {
-                    Some(deferral) => deferral.answer(turn::hold_output(|| responder.reply(result)).1),
-                    None => responder.reply(result),
-                });
-        }
-        stake
-    }
+/// A late answer that has been woken.
+struct Parked {
+    stake: Arc<Stake>,
+    task: Waker,
+    since: Instant,
 }
 
 impl Deferral {
-    /// Adds the running method, which has changed the state and ended, to the object's deferral or to a new one.
-    pub fn join(
-        slot: &mut Option<Arc<Self>>,
-        outbox: &Arc<Outbox>,
-        stake: &Stake,
-        mut output: Output,
-        has_messages: bool,
-    ) {
-        loop {
-            let deferral = slot.get_or_insert_with(|| Self::begin(outbox));
-            let joined = deferral.while_waiting(|waiting| {
-                stake.0.get_or_init(|| deferral.clone());
-                waiting.outputs.push(take(&mut output));
-                waiting.has_messages |= has_messages;
-            });
-            match joined {
-                Some(()) => return,
-                None => *slot = None,
-            }
+    pub fn hold(&mut self, parcel: Parcel, is_waiting: bool) {
+        self.lanes.add(&parcel.output);
+        self.bytes += parcel.output.bytes();
+        self.held.push(Held { parcel, since: Instant::now(), is_waiting });
+        if self.bytes > MAX_BYTES && self.while_full.is_none() {
+            self.while_full = self.pause_object();
         }
     }
 
-    fn begin(outbox: &Arc<Outbox>) -> Arc<Self> {
-        let deferral =
-            Arc::new(Self { outbox: outbox.clone(), state: State::Waiting(Waiting::default()).into() });
-        let object = turn::this().and_then(|this| this.downgrade()).unwrap_or_default();
-        let hastened = scopeguard::guard(deferral.clone(), |deferral| deferral.abandon());
-        outbox.peer.spawn(async move { hastened.hasten(object).await });
-        deferral
-    }
-
-    fn while_waiting<R>(&self, work: impl FnOnce(&mut Waiting) -> R) -> Option<R> {
-        match &mut *self.state.lock() {
-            State::Waiting(waiting) => Some(work(waiting)),
-            State::Over(_) => None,
+    /// Takes out and holds whatever would pass a held message.
+    pub fn hold_behind(&mut self, parcel: &mut Parcel) {
+        let behind = self.lanes.take_behind(&mut parcel.output);
+        if !behind.is_empty() {
+            self.hold(parcel.with(behind), true);
         }
     }
 
-    /// Keeps the messages of a method that changed nothing, if they would overtake others.
-    pub fn hold_behind_messages(&self, mut output: Output) -> Output {
-        self.while_waiting(|waiting| waiting.outputs.extend(waiting.has_messages.then(|| take(&mut output))));
-        output
-    }
-
-    /// Clears the way for a message that a method which is halfway may be waiting on.
-    pub fn let_messages_go(&self) {
-        self.while_waiting(|waiting| {
-            if take(&mut waiting.has_messages) {
-                self.outbox.queue(take(&mut waiting.outputs));
-            }
-        });
-    }
-
-    pub fn prolong(&self) {
-        self.while_waiting(|waiting| waiting.is_prolonged = true);
-    }
-
-    /// The save has been queued, or else the changes are being undone.
-    pub fn end(&self, outcome: Result<()>) {
-        self.close(outcome.clone(), outcome);
-    }
-
-    fn close(&self, for_messages: Result<()>, for_replies: Result<()>) {
-        let mut state = self.state.lock();
-        if let State::Waiting(Waiting { outputs, replies, .. }) = &mut *state {
-            self.outbox.queue(outputs.drain(..).map(|output| as_told(output, &for_messages)));
-            self.outbox.queue(replies.drain(..).map(|reply| as_told(reply, &for_replies)));
-            *state = State::Over(for_replies);
+    /// Wakes a late answer again when this ends.
+    pub fn park(&mut self, stake: &Arc<Stake>, task: &Waker) {
+        if !stake.is_parked.swap(true, Relaxed) {
+            self.parked.push_back(Parked { stake: stake.clone(), task: task.clone(), since: Instant::now() });
         }
     }
 
-    fn answer(&self, reply: Output) {
-        let error = match &mut *self.state.lock() {
-            State::Waiting(waiting) => return waiting.replies.push(reply),
-            State::Over(Ok(())) => return self.outbox.queue([reply]),
-            State::Over(Err(error)) => error.clone(),
-        };
-        reply.fail(error);
+    pub fn prolong(&mut self) {
+        self.is_prolonged = true;
+        self.find_object();
     }
 
-    /// For when the peer's tasks have stopped, and so no queue moves.
-    fn abandon(&self) {
-        let error = Error::new(ErrorKind::OutcomeUnknown, "the host stopped before the change was saved");
-        let mut state = self.state.lock();
-        let State::Waiting(waiting) = &mut *state else { return };
-        let Waiting { outputs, replies, .. } = take(waiting);
-        *state = State::Over(Err(error.clone()));
-        drop(state);
-        outputs.into_iter().chain(replies).for_each(|output| output.fail(error.clone()));
+    /// Only a method's own step knows the object.
+    fn find_object(&mut self) {
+        self.object = self.object.take().or_else(|| turn::this()?.downgrade());
+    }
+
+    fn pause_object(&mut self) -> Option<Pause> {
+        self.find_object();
+        self.object.as_ref()?.upgrade()?.pause()
+    }
+
+    /// Returns all that is held, in order.
+    pub fn end(mut self) -> impl Iterator<Item = Parcel> {
+        // Or a stream of methods could keep the late answers parked for ever.
+        let precedence = (!self.parked.is_empty()).then(|| self.pause_object()).flatten().map(Arc::new);
+        for Parked { stake, task, .. } in self.parked {
+            stake.precedence.lock().clone_from(&precedence);
+            stake.is_parked.store(false, Relaxed);
+            task.wake();
+        }
+        self.held.into_iter().map(|Held { parcel, .. }| {
+            parcel.stake.iter().for_each(|stake| stake.is_deferred.store(false, Relaxed));
+            parcel
+        })
     }
 
     /// While changes keep overlapping there is no moment to save at, so this pauses the object to make one.
     /// The methods that are halfway may need it to take a message, so each pause ends, and the next is longer.
-    async fn hasten(&self, object: WeakCap) {
-        let sleep = |time| within(&self.outbox.tenant.services().runtime, time, pending::<()>());
-        let (deadline, mut pause) = (Instant::now() + LIMIT, SLICE);
-        while let Some(left) = deadline.checked_duration_since(Instant::now()) {
-            let next = self.while_waiting(|waiting| {
-                let pauses = take(&mut waiting.is_prolonged) && waiting.pause.is_none();
-                waiting.pause = object.upgrade().filter(|_| pauses).and_then(|object| object.pause());
-                pause *= 1 + u32::from(pauses);
-                if pauses { pause } else { SLICE }
-            });
-            let Some(next) = next else { return };
-            sleep(next.min(left)).await;
+    fn hasten(&mut self, now: Instant) {
+        if self.next_change.is_none_or(|next| now >= next) {
+            let pauses = take(&mut self.is_prolonged) && self.pause.is_none();
+            self.pause = pauses.then(|| self.pause_object()).flatten();
+            self.pauses += u32::from(pauses);
+            self.next_change = pauses.then(|| now + (SLICE * 2u32.saturating_pow(self.pauses)).min(LIMIT));
         }
-        let why =
-            format!("the change is not saved yet: another method has been halfway through one for {LIMIT:?}");
-        // The changes stand, so their messages go.
-        self.close(Ok(()), Err(Error::new(ErrorKind::OutcomeUnknown, why)));
+    }
+
+    /// Fails what has been awaited for too long. The rest stays: its changes stand, and go with the next save.
+    fn take_overdue(&mut self, now: Instant, mut fail: impl FnMut(Parcel)) {
+        let why = "a method has been halfway through a change for 10 s";
+        while let Some(held) = self.held.get_mut(self.overdue).filter(|held| now >= held.since + LIMIT) {
+            self.bytes -= held.parcel.output.bytes();
+            self.overdue += 1;
+            fail(held.parcel.take_overdue(held.is_waiting, why));
+        }
+        while let Some(Parked { stake, task, .. }) = self.parked.pop_front_if(|it| now >= it.since + LIMIT) {
+            stake.is_overdue.store(true, Relaxed);
+            fail(Parcel::new(Output::default(), Some(stake)).take_overdue(false, why));
+            task.wake();
+        }
+        if self.overdue > self.held.len() / 2 {
+            let (rest, mut index) = (self.held.len() - self.overdue, 0..);
+            self.held.retain(|held| index.next() >= Some(self.overdue) || !held.parcel.output.is_empty());
+            self.overdue = self.held.len() - rest;
+        }
+        self.while_full.take_if(|_| self.bytes <= MAX_BYTES);
     }
 }
 
-fn as_told(output: Output, outcome: &Result<()>) -> Output {
-    match outcome {
-        Ok(()) => output,
-        Err(error) => failed(output, error),
+/// Starts the task that looks after the object's deferrals, for as long as it has one.
+pub(super) fn keep_time(overlap: &Arc<Overlap>) {
+    let peer = overlap.outbox.peer.clone();
+    let overlap = scopeguard::guard(overlap.clone(), abandon);
+    peer.spawn(async move {
+        while tick(&overlap) {
+            within(&overlap.outbox.tenant.services().runtime, SLICE, pending::<()>()).await;
+        }
+        scopeguard::ScopeGuard::into_inner(overlap);
+    });
+}
+
+fn tick(overlap: &Arc<Overlap>) -> bool {
+    let (mut turn, now) = (overlap.enter(), Instant::now());
+    if let Some(deferral) = &mut turn.deferral {
+        deferral.hasten(now);
+        deferral.take_overdue(now, |parcel| overlap.outbox.queue(parcel));
+    }
+    let goes_on = turn.deferral.is_some();
+    turn.is_timed = goes_on;
+    turn.leave();
+    goes_on
+}
+
+/// For when the peer's tasks have stopped, and so no save will come.
+fn abandon(overlap: Arc<Overlap>) {
+    let deferral = overlap.enter().deferral.take();
+    for parcel in deferral.into_iter().flat_map(|deferral| deferral.end()) {
+        parcel.let_out(&overlap.outbox.peer, Some(stopped()));
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use grano_vat::{Cap, Error, ErrorKind, Gate, Result, WeakCap};
-use tokio::sync::OwnedMutexGuard;
+use tokio::sync::{OwnedMutexGuard, oneshot};
 
 use super::grant_record::GrantRecord;
 use super::group::Tenant;
@@ -15,6 +15,7 @@ use super::outbox::Outbox;
 use super::records::ObjectName;
 use super::term::{LeaderTerm, moved};
 use super::turns::Resident;
+use super::visitors::Visitors;
 use super::warmth::Warmth;
 use super::{serving, task_error, within};
 use crate::{Any, Peer, Ref, Task};
@@ -34,7 +35,7 @@ pub(super) struct Loaded {
 }
 
 enum Origin {
-    Saved(Arc<Outbox>, Warmth),
+    Saved(Arc<Outbox>, Warmth, Option<Arc<Visitors>>),
     Restorable,
     /// Nothing can rebuild it, so its grants bear this number, which no later object of its name has.
     Unique(u128),
@@ -48,10 +49,24 @@ impl Loaded {
     /// A reference to it, if it is still alive and fit to use.
     pub fn reference(&mut self) -> Option<Cap> {
         let object = self.object.upgrade().filter(|_| self.is_fit())?;
-        if let Origin::Saved(_, warmth) = &self.origin {
+        if let Origin::Saved(_, warmth, _) = &self.origin {
             warmth.warm(object.clone());
         }
         self.gates.iter().try_fold(object, |object, gate| object.through(gate).ok())
+    }
+
+    /// The same, for someone who opens a ticket.
+    fn visitors_reference(&mut self) -> Option<Cap> {
+        let object = self.reference()?;
+        match &self.origin {
+            Origin::Saved(_, _, Some(visitors)) => visitors.admit(&object).ok(),
+            _ => Some(object),
+        }
+    }
+
+    /// See [`Outbox::begin_deletion`].
+    pub fn begin_deletion(&self) -> Option<oneshot::Sender<()>> {
+        if let Origin::Saved(outbox, ..) = &self.origin { outbox.begin_deletion() } else { None }
     }
 
     fn is_fit(&self) -> bool {
@@ -69,7 +84,7 @@ impl Loaded {
     /// Counts one sweep, and says whether the slot is still needed.
     pub fn age(slot: &mut Option<Self>) -> bool {
         slot.as_ref().is_some_and(|loaded| {
-            let Origin::Saved(outbox, warmth) = &loaded.origin else { return loaded.object.is_alive() };
+            let Origin::Saved(outbox, warmth, _) = &loaded.origin else { return loaded.object.is_alive() };
             if !loaded.is_fit() {
                 warmth.let_go();
             } else if !outbox.owes_replies() {
@@ -100,7 +115,7 @@ impl Tenant {
     /// The object that a grant opens.
     pub async fn granted(self: &Arc<Self>, term: &Arc<LeaderTerm>, grant: &GrantRecord) -> Result<Cap> {
         if grant.instance.is_none() {
-            return self.object(term, &grant.object).await;
+            return self.find_object(term, &grant.object, Loaded::visitors_reference).await;
         }
         let mut slot = self.unrestorable.lock(grant.object.clone()).await;
         let loaded = slot.as_mut().filter(|loaded| loaded.instance() == grant.instance);
@@ -109,16 +124,25 @@ impl Tenant {
 
     /// The saved or restored object of this name. Callers who race share one.
     pub async fn object(self: &Arc<Self>, term: &Arc<LeaderTerm>, name: &ObjectName) -> Result<Cap> {
+        self.find_object(term, name, Loaded::reference).await
+    }
+
+    async fn find_object(
+        self: &Arc<Self>,
+        term: &Arc<LeaderTerm>,
+        name: &ObjectName,
+        reference: fn(&mut Loaded) -> Option<Cap>,
+    ) -> Result<Cap> {
         let (kind, asked) = (self.kind(name).ok_or_else(|| gone(name))?, Instant::now());
         let mut slot = self.slot(term, name).await;
-        if let Some(object) = slot.as_mut().and_then(Loaded::reference) {
+        if let Some(object) = slot.as_mut().and_then(reference) {
             return Ok(object);
         }
         match kind {
             Kind::Restored(restore) => self.restore(slot, term, name, restore.clone(), asked).await,
             &Kind::Saved { load, .. } => {
                 let (mut slot, _held) = self.load(slot, term, name, load).await?;
-                slot.as_mut().and_then(Loaded::reference).ok_or_else(moved)
+                slot.as_mut().and_then(reference).ok_or_else(moved)
             }
         }
     }
@@ -206,9 +230,9 @@ impl Tenant {
 
     /// Puts a saved object in its slot, and returns it without its gate.
     pub fn settle_in(&self, slot: &mut Slot, name: &ObjectName, resident: Resident) -> Cap {
-        let Resident { object, outbox, warmth } = resident;
+        let Resident { object, outbox, warmth, visitors } = resident;
         self.services().instances.enrol(self.space, name, &object, Maker::Node);
-        fill(slot, name, &object, vec![outbox.gate.clone()], Origin::Saved(outbox, warmth));
+        fill(slot, name, &object, vec![outbox.gate.clone()], Origin::Saved(outbox, warmth, visitors));
         object
     }
 
@@ -238,7 +262,7 @@ fn fill<'a>(
 
 /// Shuts out the saved object in this slot, if any, and waits until its last saves can be read.
 pub(super) async fn discard(slot: &mut Slot, term: &LeaderTerm, why: Error) -> Result<()> {
-    if let Some(Loaded { origin: Origin::Saved(outbox, _), .. }) = &**slot {
+    if let Some(Loaded { origin: Origin::Saved(outbox, ..), .. }) = &**slot {
         outbox.close(why);
         outbox.gate.drained().await;
         if !outbox.is_idle() {

@@ -3,27 +3,22 @@
 //! All its output passes through one queue, so a turn that saves nothing cannot overtake one
 //! that did. While a save waits for room in the ledger the object is paused, which slows its senders.
 
-use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 
+use futures_util::FutureExt;
+use futures_util::future::Shared;
 use grano_ledger::Batch;
-use grano_vat::turn::{self, Output};
+use grano_vat::turn::{self, WeakPromise};
 use grano_vat::{Call, Error, ErrorKind, Gate, Pause, Payload, Responder, Result};
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
 use super::admission::{Admission, Place};
 use super::group::Tenant;
+use super::parcel::{Parcel, Stake};
 use super::term::{Commit, LeaderTerm};
 use crate::Peer;
-
-thread_local! {
-    /// The address of the outbox whose output this thread is releasing.
-    static RELEASING: Cell<usize> = const { Cell::new(0) };
-}
 
 pub(super) struct Outbox {
     /// Every reference to the object has this gate, which ties it to its term.
@@ -31,8 +26,11 @@ pub(super) struct Outbox {
     pub tenant: Arc<Tenant>,
     pub term: Arc<LeaderTerm>,
     pub peer: Peer,
+    /// Told whenever changes are lost, to a panic or to a failed save.
+    pub loss: Notify,
     admission: Admission,
-    unanswered: AtomicUsize,
+    /// Each call that has yet to be answered has a copy.
+    unanswered: Arc<()>,
     state: Mutex<State>,
 }
 
@@ -43,10 +41,9 @@ struct State {
     /// Writes that wait for room in the ledger, and where each one's commit is awaited.
     waiting: VecDeque<(Write, oneshot::Sender<Commit>)>,
     admitting: bool,
-    /// How many methods are running their code right now.
-    turns: usize,
-    /// Replies that other tasks gave meanwhile, which may show those methods' changes.
-    behind_turn: Vec<Output>,
+    promises: Vec<WeakPromise>,
+    /// Present once the object is being deleted. It succeeds when that has committed.
+    deletion: Option<Shared<oneshot::Receiver<()>>>,
     /// A save failed, so memory is ahead of the ledger and nothing more may leave.
     failure: Option<Error>,
 }
@@ -60,13 +57,7 @@ struct Write {
 enum Step {
     Admit(oneshot::Receiver<Commit>),
     Wait(Commit),
-    Release(Output),
-}
-
-impl State {
-    fn is_idle(&self) -> bool {
-        !self.flushing && self.steps.is_empty() && self.turns == 0 && self.failure.is_none()
-    }
+    Release(Parcel),
 }
 
 impl Outbox {
@@ -77,25 +68,40 @@ impl Outbox {
             admission: term.admission(tenant.space),
             tenant,
             term,
-            unanswered: 0.into(),
+            loss: Notify::new(),
+            unanswered: Arc::default(),
             state: Mutex::default(),
         }))
     }
 
     /// Whether the ledger is known to hold every save made so far.
     pub fn is_idle(&self) -> bool {
-        self.state.lock().is_idle()
+        let state = self.state.lock();
+        !state.flushing && state.steps.is_empty() && state.failure.is_none()
     }
 
-    /// Whether a caller is waiting for a late answer.
+    pub fn has_failed(&self) -> bool {
+        self.state.lock().failure.is_some()
+    }
+
+    /// Whether somebody is waiting for a late answer, or on a promise that the object has made.
     pub fn owes_replies(&self) -> bool {
-        self.unanswered.load(Relaxed) > 0
+        let mut state = self.state.lock();
+        state.promises.retain(WeakPromise::is_awaited);
+        Arc::strong_count(&self.unanswered) > 1 || !state.promises.is_empty()
+    }
+
+    pub fn owe(&self, promises: Vec<WeakPromise>) {
+        if !promises.is_empty() {
+            self.state.lock().promises.extend(promises);
+        }
     }
 
     /// Waits until the ledger holds every save made so far.
     pub async fn settled(self: &Arc<Self>) -> Result<()> {
         let (responder, reply) = Responder::pair();
-        self.queue([turn::hold_output(|| responder.reply(Ok(Payload::default()))).1]);
+        self.queue(Parcel::new(turn::hold_output(|| responder.reply(Ok(Payload::default()))).1, None));
+        self.release();
         reply.await.map(drop)
     }
 
@@ -111,26 +117,20 @@ impl Outbox {
         self.close(unloaded());
     }
 
-    /// Sends a call's reply through this outbox even if it is given after the turn.
-    pub fn intercept(self: &Arc<Self>, mut call: Call) -> Call {
-        if call.responder.wants_reply() {
-            let outbox = self.clone();
-            self.unanswered.fetch_add(1, Relaxed);
-            call.responder = call.responder.intercept(move |responder, result| {
-                outbox.unanswered.fetch_sub(1, Relaxed);
-                if RELEASING.get() == Arc::as_ptr(&outbox).addr() || outbox.is_idle() {
-                    return responder.reply(result);
-                }
-                outbox.send(turn::hold_output(|| responder.reply(result)).1);
-            });
-        }
-        call
+    /// Call this before closing an object to delete it, and signal the result once that has committed.
+    ///
+    /// A method that is still running then counts as having come before the deletion, so it needs no save.
+    pub fn begin_deletion(&self) -> Option<oneshot::Sender<()>> {
+        let ((committed, deletion), mut state) = (oneshot::channel(), self.state.lock());
+        // Memory that has been given up is not what is being deleted.
+        (!self.gate.is_closed()).then(|| {
+            state.deletion = Some(deletion.shared());
+            committed
+        })
     }
 
-    /// Runs a method's code. [`Self::end_turn`] must follow.
-    pub fn begin_turn<R>(&self, work: impl FnOnce() -> R) -> (R, Output) {
-        self.state.lock().turns += 1;
-        turn::hold_output(work)
+    pub fn stake_in(&self, call: &mut Call) -> Arc<Stake> {
+        Stake::of(call, &self.unanswered)
     }
 
     /// Queues a turn's changes. Whatever is queued later waits for them to commit.
@@ -150,29 +150,19 @@ impl Outbox {
         }
     }
 
-    /// Queues the turn's output. [`Self::release`] must follow.
-    pub fn end_turn(&self, output: Output) {
-        let mut state = self.state.lock();
-        state.turns -= 1;
-        let replies = std::mem::take(&mut state.behind_turn);
-        state
-            .steps
-            .extend(std::iter::once(output).chain(replies).filter(|it| !it.is_empty()).map(Step::Release));
-    }
-
-    /// Queues output that no running turn has a part in.
-    pub fn queue(self: &Arc<Self>, outputs: impl IntoIterator<Item = Output>) {
-        let steps: Vec<_> = outputs.into_iter().map(Step::Release).collect();
-        let mut state = self.state.lock();
-        state.steps.extend(steps);
-        self.flush(state);
+    /// Queues output behind every save so far. [`Self::release`] must follow.
+    pub fn queue(&self, parcel: Parcel) {
+        if !parcel.is_empty() {
+            self.state.lock().steps.push_back(Step::Release(parcel));
+        }
     }
 
     fn admit(self: &Arc<Self>, state: &mut State, write: Write) {
         if !state.admitting
             && let Some(place) = self.admission.try_admit(&write.batch)
         {
-            return state.steps.push_back(Step::Wait(self.write(place, write)));
+            let commit = self.write(state, place, write);
+            return state.steps.push_back(Step::Wait(commit));
         }
         let (written, commit) = oneshot::channel();
         state.waiting.push_back((write, written));
@@ -190,18 +180,22 @@ impl Outbox {
         };
         while let Some((write, written)) = next() {
             let place = self.admission.admit(&write.batch).await;
-            let _no_close_in_between = self.state.lock();
-            let _ = written.send(self.write(place, write));
+            let _ = written.send(self.write(&self.state.lock(), place, write));
         }
     }
 
-    /// The state must be locked.
-    fn write(&self, place: Place, Write { batch, is_first }: Write) -> Commit {
-        let writing = match self.gate.is_closed() {
-            true => Err(Error::failed("the object was deleted, or an earlier save failed")),
-            false => self.term.write_in(place, batch),
+    /// The state is locked, so that the object cannot be closed meanwhile.
+    fn write(&self, state: &State, place: Place, Write { batch, is_first }: Write) -> Commit {
+        let unsaved = move |error: Error| if is_first { undone(&error) } else { cut_short(&error) };
+        let closed = || Error::failed("the object was unloaded");
+        let writing = match &state.deletion {
+            Some(deletion) => {
+                return deletion.clone().map(move |it| it.map_err(|_| unsaved(closed()))).boxed();
+            }
+            None if self.gate.is_closed() => Err(closed()),
+            None => self.term.write_in(place, batch),
         };
-        writing.unwrap_or_else(|error| self.refuse(if is_first { undone(&error) } else { cut_short(&error) }))
+        writing.unwrap_or_else(|error| self.refuse(unsaved(error)))
     }
 
     fn refuse(&self, error: Error) -> Commit {
@@ -210,24 +204,15 @@ impl Outbox {
         Box::pin(std::future::ready(Err(error)))
     }
 
-    fn send(self: &Arc<Self>, output: Output) {
-        let mut state = self.state.lock();
-        match state.turns {
-            0 => state.steps.push_back(Step::Release(output)),
-            _ => state.behind_turn.push(output),
-        }
-        self.flush(state);
-    }
-
     /// Sends what has no save ahead of it from this thread, and leaves the rest to a task.
     pub fn release(self: &Arc<Self>) {
         let mut state = self.state.lock();
         if !state.flushing
-            && let Some(Step::Release(output)) = state.steps.pop_front_if(|it| matches!(it, Step::Release(_)))
+            && let Some(Step::Release(parcel)) = state.steps.pop_front_if(|it| matches!(it, Step::Release(_)))
         {
             state.flushing = true;
             let failure = state.failure.clone();
-            MutexGuard::unlocked(&mut state, || self.let_out(output, failure));
+            MutexGuard::unlocked(&mut state, || parcel.let_out(&self.peer, failure));
             state.flushing = false;
         }
         self.flush(state);
@@ -236,20 +221,23 @@ impl Outbox {
     fn flush(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
         if !state.steps.is_empty() && !std::mem::replace(&mut state.flushing, true) {
             drop(state);
-            self.peer.spawn(self.clone().take_steps());
+            let outbox = scopeguard::guard(self.clone(), |outbox| outbox.abandon());
+            self.peer.spawn(async move {
+                outbox.take_steps().await;
+                scopeguard::ScopeGuard::into_inner(outbox);
+            });
         }
     }
 
-    async fn take_steps(self: Arc<Self>) {
+    async fn take_steps(&self) {
         while let Some((step, failure)) = self.next_step() {
             match (step, failure) {
-                (Step::Release(output), failure) => self.let_out(output, failure),
+                (Step::Release(parcel), failure) => parcel.let_out(&self.peer, failure),
                 (Step::Admit(_) | Step::Wait(_), Some(_)) => {}
                 (Step::Wait(commit), None) => self.wait_for(commit).await,
                 // No time limit: the writes ahead of this one each have theirs.
                 (Step::Admit(written), None) => {
-                    let stopped = |_| self.refuse(cut_short(&Error::failed("the node has stopped")));
-                    self.wait_for(written.await.unwrap_or_else(stopped)).await;
+                    self.wait_for(written.await.unwrap_or_else(|_| self.refuse(stopped()))).await;
                 }
             }
         }
@@ -259,15 +247,17 @@ impl Outbox {
         if let Err(error) = self.tenant.services().patiently(commit).await {
             self.unload(&error);
             self.state.lock().failure = Some(error);
+            self.loss.notify_waiters();
         }
     }
 
-    fn let_out(&self, output: Output, failure: Option<Error>) {
-        let outer = RELEASING.replace(std::ptr::from_ref(self).addr());
-        scopeguard::defer!(RELEASING.set(outer));
-        match failure {
-            None => output.release(),
-            Some(failure) => output.fail(failure),
+    /// For when the peer's tasks have stopped, and so the queue no longer moves.
+    fn abandon(&self) {
+        self.state.lock().failure.get_or_insert_with(stopped);
+        while let Some((step, failure)) = self.next_step() {
+            if let Step::Release(parcel) = step {
+                parcel.let_out(&self.peer, failure);
+            }
         }
     }
 
@@ -277,11 +267,6 @@ impl Outbox {
         state.flushing = step.is_some();
         Some((step?, state.failure.clone()))
     }
-}
-
-/// The same output, but that it sends nothing and gives `error` to everyone who waits.
-pub(super) fn failed(output: Output, error: &Error) -> Output {
-    turn::hold_output(|| output.fail(error.clone())).1
 }
 
 /// Pauses the object whose method is running.
@@ -295,6 +280,10 @@ fn undone(why: &Error) -> Error {
 
 fn cut_short(why: &Error) -> Error {
     Error::new(ErrorKind::OutcomeUnknown, format!("the save was cut short: {why}"))
+}
+
+pub(super) fn stopped() -> Error {
+    Error::new(ErrorKind::OutcomeUnknown, "the host stopped before the change was saved")
 }
 
 fn unloaded() -> Error {

@@ -28,6 +28,7 @@ impl Peer {
     /// - A method that panics is undone. One that returns an error is saved.
     /// - References in the state come back broken after a restart. Tickets come back usable.
     /// - What an `async` method sends before its last `.await` waits only for earlier saves.
+    /// - Late answers, what they send, and the promises that a method resolves wait as replies do.
     pub async fn create<O>(&self, key: &str, object: O) -> Result<Ref<O::Interface>>
     where
         O: Object + Serialize + DeserializeOwned,
@@ -87,6 +88,7 @@ impl Peer {
         let deleting = async move {
             let mut slot = tenant.slot(&term, &name).await;
             let why = Error::new(ErrorKind::Revoked, "the object was deleted by its host");
+            let deletion = slot.as_ref().and_then(Loaded::begin_deletion);
             discard(&mut slot, &term, why.clone()).await?;
             let key = tenant.space.object(&name);
             let Some(ObjectRecord::Saved { tables, .. }) = term.read(&key)? else {
@@ -98,6 +100,7 @@ impl Peer {
             batch.put(&key, &records::to_bytes(&ObjectRecord::Deleted));
             state::erase(tenant.space, &name, tables, &mut batch);
             term.write(batch)?.await?;
+            let _ = deletion.map(|committed| committed.send(()));
             term.note_load(&tenant, &name, None);
             drop(slot);
             tenant.revoke_facets(&term, name, why).await;

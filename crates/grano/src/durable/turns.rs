@@ -8,18 +8,20 @@ use std::task::Poll;
 
 use futures_util::FutureExt;
 use grano_ledger::Batch;
-use grano_vat::turn::{self, Output};
+use grano_vat::turn::Output;
 use grano_vat::{BoxFuture, Call, Cap, Error, Method, Pause, Result, Servant};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::deferral::{Deferral, Stake};
 use super::instances::evict;
 use super::objects::not_saved;
-use super::outbox::{Outbox, failed, pause_this};
+use super::outbox::{Outbox, pause_this};
+use super::overlap::{Overlap, Turn};
+use super::parcel::{Parcel, Stake};
 use super::records::ObjectName;
 use super::state::{Image, References};
+use super::visitors::{Visitors, holds_unsaved};
 use super::warmth::{Warmer, Warmth};
 use crate::{Hosted, Object};
 
@@ -33,6 +35,7 @@ pub(super) struct Resident {
     pub object: Cap,
     pub outbox: Arc<Outbox>,
     pub warmth: Warmth,
+    pub visitors: Option<Arc<Visitors>>,
 }
 
 /// Reads a saved object from the ledger and hosts it. This blocks.
@@ -43,8 +46,9 @@ pub(super) fn load<O: Savable>(outbox: Arc<Outbox>, name: ObjectName) -> Result<
 
 pub(super) fn host<O: Savable>(outbox: Arc<Outbox>, name: ObjectName, object: O, image: Image) -> Resident {
     let warmth = Warmth::default();
-    let home = Home { name, outbox: outbox.clone(), warmer: warmth.warmer() };
-    Resident { object: outbox.peer.raw().host(Saved::boxed(object, image, home)), outbox, warmth }
+    let visitors = O::holds_references().then(|| Visitors::new(&outbox));
+    let home = Home { name, outbox: outbox.clone(), warmer: warmth.warmer(), visitors: visitors.clone() };
+    Resident { object: outbox.peer.raw().host(Saved::boxed(object, image, home)), outbox, warmth, visitors }
 }
 
 fn read<O: Savable>(outbox: &Outbox, name: &ObjectName, references: References) -> Result<(O, Image)> {
@@ -60,36 +64,17 @@ fn contain<T>(code: &str, work: impl FnOnce() -> Result<T>) -> Result<T> {
 struct Saved<O> {
     object: Hosted<O>,
     image: Mutex<Image>,
-    /// Held while a `&self` method's code runs, so that each change is known to be that method's. And held
-    /// until a save is queued, so that saves are queued in the order in which they were made.
-    overlap: Mutex<Overlap>,
+    overlap: Arc<Overlap>,
     home: Home,
-}
-
-/// The methods that are using the state at once.
-#[derive(Default)]
-struct Overlap {
-    /// Async `&self` methods that are waiting.
-    waiting: usize,
-    /// Those of them that have changed the state. Nothing is saved while there is one.
-    halfway: usize,
-    deferral: Option<Arc<Deferral>>,
-    /// A panic left a half change in memory, which is read again once the waiting methods have ended.
-    is_spoiled: bool,
 }
 
 /// One call of a `&self` method.
 struct Sharer {
-    /// `None` if the method is sure to end with no other halfway.
-    stake: Option<Stake>,
+    stake: Arc<Stake>,
+    is_async: bool,
     is_waiting: bool,
-    has_changed: bool,
-}
-
-impl Sharer {
-    fn new(stake: Option<Stake>) -> Self {
-        Self { stake, is_waiting: false, has_changed: false }
-    }
+    /// See [`Turn::wait`].
+    waiter: Option<Arc<()>>,
 }
 
 type Outcome = std::thread::Result<()>;
@@ -100,125 +85,129 @@ struct Home {
     name: ObjectName,
     outbox: Arc<Outbox>,
     warmer: Warmer,
+    /// `None` if its type holds no references.
+    visitors: Option<Arc<Visitors>>,
 }
 
 impl<O: Savable> Saved<O> {
     fn boxed(object: O, image: Image, home: Home) -> Box<dyn Servant> {
-        Box::new(Self { object: Hosted(object), image: image.into(), overlap: Mutex::default(), home })
+        let overlap = Overlap::new(home.outbox.clone());
+        Box::new(Self { object: Hosted(object), image: image.into(), overlap, home })
     }
 
-    fn end_exclusive(&self, outcome: Outcome, output: Output) {
-        self.end(&mut self.overlap.lock(), outcome, output, |image| image.save(&self.object.0));
-        self.release();
+    fn receive(&self, call: &mut Call) -> Arc<Stake> {
+        self.home.visitors.iter().for_each(|visitors| visitors.note(call));
+        self.home.outbox.stake_in(call)
+    }
+
+    fn share(&self, call: &mut Call, is_async: bool) -> Sharer {
+        Sharer { stake: self.receive(call), is_async, is_waiting: false, waiter: None }
+    }
+
+    fn end_exclusive(&self, mut turn: Turn<'_>, stake: Arc<Stake>, outcome: Outcome, output: Output) {
+        self.end(&mut turn, stake, outcome, output, |image| image.save(&self.object.0));
+        self.leave(turn);
     }
 
     /// Runs a `&self` method to its next wait or its end. It can change the state too, behind a lock or an atomic.
-    fn step(
-        &self,
-        mut guard: MutexGuard<'_, Overlap>,
-        sharer: &mut Sharer,
-        code: impl FnOnce() -> Poll<Outcome>,
-    ) -> Poll<()> {
-        let (overlap, outbox) = (&mut *guard, &self.home.outbox);
-        let was_halfway = sharer.has_changed;
-        overlap.waiting -= usize::from(sharer.is_waiting);
-        overlap.halfway -= usize::from(was_halfway);
+    fn step(&self, sharer: &mut Sharer, code: impl FnOnce() -> Poll<Outcome>) -> Poll<()> {
+        let (mut turn, stake) = (self.overlap.enter(), &sharer.stake);
+        let was_halfway = stake.has_changed();
+        turn.waiting -= usize::from(sharer.is_waiting);
+        turn.halfway -= usize::from(was_halfway);
 
         let print = || contain("Serialize", || Ok(self.image.lock().print(&self.object.0))).ok().flatten();
-        let before = (sharer.stake.is_some() && !was_halfway).then(print);
-        let sent = turn::messages_sent();
-        let (progress, output) = outbox.begin_turn(code);
-        let has_messages = turn::messages_sent() != sent;
+        let before = ((sharer.is_async || turn.halfway > 0) && !was_halfway).then(print);
+        let (progress, output) = turn.run(stake, code);
         sharer.is_waiting = progress.is_pending();
-        if let Some(before) = before.filter(|_| sharer.is_waiting || overlap.halfway > 0) {
-            sharer.has_changed = before.is_none() || before != print();
+        if let Some(before) = before.filter(|_| sharer.is_waiting || turn.halfway > 0 || turn.is_spoiled)
+            && (before.is_none() || before != print())
+        {
+            stake.note_change();
         }
+        let is_halfway = sharer.is_waiting && stake.has_changed();
+        turn.waiting += usize::from(sharer.is_waiting);
+        turn.halfway += usize::from(is_halfway);
 
+        let parcel = |output| Parcel::new(output, Some(stake.clone()));
         match progress {
-            _ if overlap.is_spoiled => outbox.end_turn(failed(output, &undone_by_a_panic())),
-            Poll::Ready(Err(_)) if sharer.has_changed => {
-                let references = self.image.lock().references.clone();
-                self.undo(overlap, references);
-                outbox.end_turn(failed(output, &panicked()));
+            Poll::Pending if turn.is_spoiled => turn.send(Parcel::new(output, None).undone_by_a_panic()),
+            Poll::Pending => turn.wait(output, sharer.waiter.get_or_insert_default()),
+            _ if turn.is_spoiled => turn.send(parcel(output).of_its_method().undone_by_a_panic()),
+            Poll::Ready(Err(_)) if stake.has_changed() => {
+                let mut image = self.image.lock();
+                let references = image.references.clone();
+                let _ = contain("Serialize", || image.save_if_changed(&self.object.0, true));
+                self.undo(&mut turn, references, &image);
+                turn.send(parcel(output).panicked());
             }
-            Poll::Ready(outcome) if overlap.halfway == 0 => {
-                let rows_are_out = overlap.waiting > 0;
-                self.end(overlap, outcome, output, |image| {
+            Poll::Ready(outcome) if turn.halfway == 0 => {
+                let rows_are_out = turn.waiting > 0;
+                self.end(&mut turn, stake.clone(), outcome, output, |image| {
                     image.save_if_changed(&self.object.0, rows_are_out)
                 });
             }
-            Poll::Ready(Err(_)) => outbox.end_turn(failed(output, &panicked())),
-            Poll::Ready(Ok(())) if sharer.has_changed => {
-                let stake = sharer.stake.as_ref().expect("another method is halfway");
-                Deferral::join(&mut overlap.deferral, outbox, stake, output, has_messages);
-                outbox.end_turn(Output::default());
-            }
-            // What it sent needs no new save, or cannot wait for one: it may be waiting for those very messages.
-            Poll::Ready(Ok(())) | Poll::Pending => outbox.end_turn(match &overlap.deferral {
-                Some(deferral) if has_messages && !sharer.has_changed => {
-                    deferral.hold_behind_messages(output)
-                }
-                Some(deferral) if has_messages => {
-                    deferral.let_messages_go();
-                    output
-                }
-                _ => output,
-            }),
+            Poll::Ready(Err(_)) => turn.send(parcel(output).panicked()),
+            // Even if it changed nothing, what it sent may show the other's half change.
+            Poll::Ready(Ok(())) => turn.send(parcel(output).of_its_method()),
         }
-
-        let is_halfway = sharer.is_waiting && sharer.has_changed;
-        overlap.waiting += usize::from(sharer.is_waiting);
-        overlap.halfway += usize::from(is_halfway);
-        overlap.deferral.iter().filter(|_| is_halfway && !was_halfway).for_each(|it| it.prolong());
-        drop(guard);
-        self.release();
+        if is_halfway && !was_halfway {
+            turn.prolong();
+        } else if !sharer.is_waiting {
+            sharer.waiter = None;
+        }
+        self.leave(turn);
         if sharer.is_waiting { Poll::Pending } else { Poll::Ready(()) }
     }
 
     /// Ends a method when no other is halfway.
     fn end(
         &self,
-        overlap: &mut Overlap,
+        turn: &mut Turn<'_>,
+        stake: Arc<Stake>,
         outcome: Outcome,
         output: Output,
         save: impl FnOnce(&mut Image) -> Result<Vec<Batch>>,
     ) {
-        let (outbox, mut image) = (&self.home.outbox, self.image.lock());
-        if outcome.is_ok() {
-            outbox.save(contain("Serialize", || save(&mut image)));
-            overlap.deferral.take().inspect(|deferral| deferral.end(Ok(())));
-            return outbox.end_turn(output);
+        let mut image = self.image.lock();
+        let references = outcome.is_err().then(|| image.references.clone());
+        let changes = contain("Serialize", || save(&mut image));
+        let is_unchanged = changes.as_ref().is_ok_and(Vec::is_empty);
+        let Some(references) = references else {
+            if !is_unchanged {
+                stake.note_change();
+            }
+            self.home.outbox.save(changes);
+            turn.all_saved();
+            return turn.send(Parcel::new(output, Some(stake)).of_its_method());
+        };
+        if is_unchanged && are_exactly(&references, &image.references) {
+            turn.all_saved();
+        } else {
+            self.undo(turn, references, &image);
         }
-        let references = image.references.clone();
-        let is_unchanged = contain("Serialize", || save(&mut image)).is_ok_and(|it| it.is_empty())
-            && are_exactly(&references, &image.references);
-        if !is_unchanged {
-            self.undo(overlap, references);
-        }
-        outbox.end_turn(failed(output, &panicked()));
+        turn.send(Parcel::new(output, Some(stake)).panicked());
     }
 
     /// Undoes every change since the last save. The others may have been built on the one that a panic cut short.
-    fn undo(&self, overlap: &mut Overlap, references: References) {
-        overlap.is_spoiled = true;
-        overlap.deferral.take().inspect(|deferral| deferral.end(Err(undone_by_a_panic())));
-        self.home.outbox.peer.spawn(roll_back::<O>(self.home.clone(), references, pause_this()));
+    ///
+    /// `references` are those of the last save. `spoiled` has tried to save the present state, and so knows its own.
+    fn undo(&self, turn: &mut Turn<'_>, references: References, spoiled: &Image) {
+        let loses_references =
+            contain("Trace", || Ok(holds_unsaved(&self.object, &spoiled.references))).unwrap_or(true);
+        turn.spoil();
+        self.home.outbox.peer.spawn(roll_back::<O>(
+            self.home.clone(),
+            references,
+            loses_references,
+            pause_this(),
+        ));
     }
 
-    fn release(&self) {
+    fn leave(&self, turn: Turn<'_>) {
         self.home.warmer.warm_this();
-        self.home.outbox.release();
+        turn.leave();
     }
-}
-
-fn panicked() -> Error {
-    Error::failed("the method panicked")
-}
-
-fn undone_by_a_panic() -> Error {
-    Error::failed(
-        "the call was undone, because a method that ran beside it panicked halfway through a change",
-    )
 }
 
 /// Unlike `==`, this tells apart references to one object that came through different gates.
@@ -227,10 +216,10 @@ fn are_exactly(one: &References, other: &References) -> bool {
         && one.iter().zip(other.iter()).all(|(one, other)| one.has_same_path(other))
 }
 
-/// Replaces the state with the last one saved. References to the object, and those in it, go on working.
-async fn roll_back<O: Savable>(home: Home, references: References, pause: Pause) {
+/// Replaces the state with the last one saved. The references that were saved in it go on working.
+async fn roll_back<O: Savable>(home: Home, references: References, loses_references: bool, pause: Pause) {
     let (outbox, pause) = (home.outbox.clone(), Arc::new(pause));
-    let paused = pause.clone();
+    let (paused, dismissed) = (pause.clone(), home.visitors.clone().filter(|_| loses_references));
     let reloading = move || {
         if !evict(&paused) {
             return Err(Error::failed("a method panicked, and another would not end"));
@@ -245,6 +234,8 @@ async fn roll_back<O: Savable>(home: Home, references: References, pause: Pause)
     };
     if let Err(error) = rolling_back.await {
         outbox.unload(&error);
+    } else if let Some(visitors) = dismissed {
+        visitors.dismiss(&outbox);
     }
 }
 
@@ -254,36 +245,35 @@ impl<O: Savable> Servant for Saved<O> {
     }
 
     fn call(&self, mut call: Call) {
-        let overlap = self.overlap.lock();
-        let mut sharer = Sharer::new((overlap.halfway > 0).then(|| Stake::of(&mut call)));
-        let call = self.home.outbox.intercept(call);
+        let mut sharer = self.share(&mut call, false);
         let code = || Poll::Ready(catch_unwind(AssertUnwindSafe(|| self.object.call(call))));
-        let _ = self.step(overlap, &mut sharer, code);
+        let _ = self.step(&mut sharer, code);
     }
 
-    fn call_mut(&mut self, call: Call) {
-        let call = self.home.outbox.intercept(call);
+    fn call_mut(&mut self, mut call: Call) {
+        let (stake, mut turn) = (self.receive(&mut call), self.overlap.enter());
         let (outcome, output) =
-            self.home.outbox.begin_turn(|| catch_unwind(AssertUnwindSafe(|| self.object.call_mut(call))));
-        self.end_exclusive(outcome, output);
+            turn.run(&stake, || catch_unwind(AssertUnwindSafe(|| self.object.call_mut(call))));
+        self.end_exclusive(turn, stake, outcome, output);
     }
 
     fn call_async(&self, mut call: Call) -> BoxFuture<'_> {
-        let mut sharer = Sharer::new(Some(Stake::of(&mut call)));
-        let call = self.home.outbox.intercept(call);
+        let mut sharer = self.share(&mut call, true);
         Box::pin(async move {
-            let mut turn =
+            let mut method =
                 pin!(AssertUnwindSafe(async { self.object.call_async(call).await }).catch_unwind());
-            poll_fn(|cx| self.step(self.overlap.lock(), &mut sharer, || turn.as_mut().poll(cx))).await;
+            poll_fn(|cx| self.step(&mut sharer, || method.as_mut().poll(cx))).await;
         })
     }
 
-    fn call_async_mut(&mut self, call: Call) -> BoxFuture<'_> {
-        let call = self.home.outbox.intercept(call);
+    fn call_async_mut(&mut self, mut call: Call) -> BoxFuture<'_> {
+        let stake = self.receive(&mut call);
         Box::pin(async move {
-            let (outbox, turn) = (&self.home.outbox, async { self.object.call_async_mut(call).await });
-            let (outcome, output) = drive(outbox, turn).await;
-            self.end_exclusive(outcome, output);
+            let method = async { self.object.call_async_mut(call).await };
+            let (outcome, output) = drive(&self.overlap, &stake, method).await;
+            let mut turn = self.overlap.enter();
+            turn.halfway = 0;
+            self.end_exclusive(turn, stake, outcome, output);
         })
     }
 
@@ -301,17 +291,22 @@ impl<O: Savable> Servant for Saved<O> {
     }
 }
 
-/// Runs an async `&mut self` method to its end. What it sends before a wait leaves without a save: it may be waiting
-/// for those very messages, and a panic must still be able to undo its changes.
-async fn drive(outbox: &Arc<Outbox>, turn: impl Future<Output = ()>) -> (Outcome, Output) {
-    let mut turn = pin!(AssertUnwindSafe(turn).catch_unwind());
+/// Runs an async `&mut self` method to its end. Its changes cannot be looked at meanwhile, so it counts as halfway.
+async fn drive(
+    overlap: &Arc<Overlap>,
+    stake: &Arc<Stake>,
+    method: impl Future<Output = ()>,
+) -> (Outcome, Output) {
+    let mut method = pin!(AssertUnwindSafe(method).catch_unwind());
     poll_fn(|cx| {
-        match outbox.begin_turn(|| turn.as_mut().poll(cx)) {
-            (Poll::Ready(outcome), output) => return Poll::Ready((outcome, output)),
-            (Poll::Pending, output) => outbox.end_turn(output),
+        let mut turn = overlap.enter();
+        turn.halfway = 1;
+        let (progress, mut output) = turn.run(stake, || method.as_mut().poll(cx));
+        if progress.is_pending() {
+            turn.send_unsaved(Parcel::new(std::mem::take(&mut output), None));
         }
-        outbox.release();
-        Poll::Pending
+        turn.leave();
+        progress.map(|outcome| (outcome, output))
     })
     .await
 }

@@ -104,7 +104,8 @@ impl Answer {
             Ok(counted) => counted,
             Err(error) => return self.refuse(failed(&error)),
         };
-        let caller_gone = reply.is_work().then(turn::caller_gone);
+        let is_work = reply.is_work();
+        let caller_gone = is_work.then(turn::caller_gone);
         let forward = async move {
             let answer = match caller_gone {
                 Some(gone) => {
@@ -118,7 +119,7 @@ impl Answer {
                 Err(error) => self.refuse(failed(&error)),
             }
         };
-        turn::spawn_late(options::in_this_trace(forward));
+        turn::spawn_late(options::in_this_trace(forward), is_work);
     }
 
     pub fn fail(self, error: impl Into<Box<dyn std::error::Error + Send + Sync>>) {

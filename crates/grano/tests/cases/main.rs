@@ -20,6 +20,7 @@ mod round_trips;
 mod saved_unreadable;
 mod shared_fan;
 mod shutdown_flush;
+mod silent_unsubscribe;
 mod state_versions;
 mod support;
 mod tagged_values;

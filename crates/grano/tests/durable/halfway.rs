@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
+use futures_util::future::{select, try_join_all};
 use grano::{CallOptions, ErrorKind, Node, Peer, Ref, Reply, Result, Table};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,9 @@ struct Vault {
     rows: Table<u8, AtomicU32>,
     table: std::sync::Mutex<Table<u8, u32>>,
     visits: AtomicU32,
+    /// Shows the test how many visits have run, which no reply may.
+    #[serde(skip)]
+    attempts: Arc<AtomicU32>,
 }
 
 impl Vault {
@@ -46,6 +49,7 @@ impl Vault {
             rows: Table::from_iter([(0, 100.into())]),
             table: Table::from_iter([(0, 100)]).into(),
             visits: 0.into(),
+            attempts: Arc::default(),
         }
     }
 
@@ -79,25 +83,33 @@ impl Vault {
         self.visit();
     }
 
-    /// Calls its own object while it is halfway, and returns whether it learned that call's outcome.
-    pub async fn lend_and_call_back(&self, writes: bool) -> bool {
+    /// Calls its own object while it is halfway.
+    pub async fn lend_and_call_back(&self) -> Result<(u32, u32)> {
         self.add(Place::Atomic, -30);
         let this = grano::this::<Self>();
-        let outcome = if writes { this.visit().await } else { this.contents().await.map(drop) };
+        tokio::try_join!(this.visit(), this.visit_and_answer_later(), this.visit_slowly())?;
+        let seen = this.contents().await;
         self.add(Place::Atomic, 30);
-        outcome.inspect_err(|error| assert_eq!(error.kind(), ErrorKind::OutcomeUnknown)).is_ok()
+        seen
     }
 
-    pub async fn lend_and_tell(&self, door: Ref<Door>, log: Ref<Log>) -> Result<()> {
+    /// Returns whether its own call to the log was made.
+    pub async fn lend_and_tell(&self, door: Ref<Door>, log: Ref<Log>, waits: bool) -> Result<bool> {
         self.add(Place::Atomic, -30);
         door.pass().await?;
-        log.note("lent").await?;
+        let told = if waits { log.note("lent").await } else { log.oneway().note("lent") };
+        door.pass().await?;
         self.add(Place::Atomic, 30);
-        Ok(())
+        Ok(told.inspect_err(|error| assert_eq!(error.kind(), ErrorKind::Cancelled)).is_ok())
+    }
+
+    pub fn hand_out(&self, log: Ref<Log>) -> Ref<Log> {
+        log
     }
 
     pub fn visit(&self) {
         self.visits.fetch_add(1, SeqCst);
+        self.attempts.fetch_add(1, SeqCst);
     }
 
     pub fn visit_and_answer_later(&self) -> Reply<()> {
@@ -153,14 +165,14 @@ impl Door {
 }
 
 /// A call that has reached its door.
-struct Waiting<R>(Reply<R>, mpsc::Sender<bool>);
+struct Waiting<R>(Reply<R>, mpsc::Sender<bool>, Arc<Semaphore>);
 
 impl<R: serde::de::DeserializeOwned> Waiting<R> {
     async fn at_door(host: &Peer, call: impl FnOnce(Ref<Door>) -> Reply<R>) -> Self {
         let (knocks, (opener, opened)) = (Arc::new(Semaphore::new(0)), mpsc::channel(1));
         let reply = call(host.host(Door(knocks.clone(), opened)));
         knocks.acquire().await.unwrap().forget();
-        Self(reply, opener)
+        Self(reply, opener, knocks)
     }
 
     async fn finish(self, goes_on: bool) -> Result<R> {
@@ -184,6 +196,7 @@ struct Bank {
     node: Node,
     carol: Peer,
     vault: Ref<Vault>,
+    attempts: Arc<AtomicU32>,
 }
 
 impl Bank {
@@ -196,8 +209,10 @@ impl Bank {
     async fn new() -> Result<Self> {
         let site = Site::new();
         let (node, carol) = Self::start(&site).await?;
-        let vault = carol.create("vault", Vault::new()).await?;
-        Ok(Self { site, node, carol, vault })
+        let vault = Vault::new();
+        let attempts = vault.attempts.clone();
+        let vault = carol.create("vault", vault).await?;
+        Ok(Self { site, node, carol, vault, attempts })
     }
 
     async fn lend(&self, place: Place) -> Waiting<()> {
@@ -207,10 +222,14 @@ impl Bank {
     /// One visit of each kind. They have all run once this returns.
     async fn visits(&self) -> [Reply<()>; 3] {
         let vault = &self.vault;
-        let before = vault.contents().await.unwrap().1;
+        let before = self.attempts.load(SeqCst);
         let replies = [vault.visit(), vault.visit_and_answer_later(), vault.visit_slowly()];
-        eventually("the visits run", async || vault.contents().await.unwrap().1 == before + 3).await;
+        self.until_visited(before + 3).await;
         replies
+    }
+
+    async fn until_visited(&self, times: u32) {
+        eventually("the visits run", async || self.attempts.load(SeqCst) == times).await;
     }
 
     /// What is on the disk, whatever is still running.
@@ -224,13 +243,13 @@ impl Bank {
 }
 
 #[tokio::test]
-async fn readers_answer_at_once_and_save_nothing() -> Result<()> {
+async fn readers_show_no_half_change_and_save_nothing() -> Result<()> {
     for place in PLACES {
         let bank = Bank::new().await?;
         let earlier = Waiting::at_door(&bank.carol, |door| bank.vault.contents_after(door)).await;
         let _never_ends = bank.lend(place).await;
-        bank.vault.contents().await?;
-        earlier.finish(true).await?;
+        let readers = select(bank.vault.contents(), Box::pin(earlier.finish(true)));
+        assert!(timeout(Duration::from_millis(100), readers).await.is_err(), "{place:?}");
         assert!(bank.vault.panic(false).await.is_err());
         assert_eq!(bank.saved().await?, (WHOLE, 0), "{place:?}");
     }
@@ -258,7 +277,7 @@ async fn overlapping_changes_are_saved_together() -> Result<()> {
         let visits = bank.visits().await;
         tokio::try_join!(first.finish(true), second.finish(true), try_join_all(visits))?;
         let _never_ends = bank.lend(place).await;
-        bank.vault.contents().await?;
+        let _reader = bank.vault.contents();
         assert_eq!(bank.saved().await?, (WHOLE, 5), "{place:?}");
     }
     Ok(())
@@ -283,13 +302,15 @@ async fn a_panic_undoes_the_half_and_fails_the_writers_that_may_have_built_on_it
         bank.vault.visit().await?;
         let (panics, other) = (bank.lend(place).await, bank.lend(place).await);
         let told = bank.vault.visit_and_tell(bank.carol.host(log.clone()));
-        eventually("it runs", async || bank.vault.contents().await.unwrap().1 == 2).await;
+        let reader = bank.vault.contents();
+        bank.until_visited(2).await;
         let visits = bank.visits().await;
         assert!(panics.finish(false).await.unwrap_err().message().contains("panicked"));
         assert!(other.finish(true).await.unwrap_err().message().contains("undone"));
         for visit in visits.into_iter().chain([told]) {
             assert!(visit.await.unwrap_err().message().contains("undone"), "{place:?}");
         }
+        assert!(reader.await.unwrap_err().message().contains("withheld"), "{place:?}");
         assert_eq!(bank.vault.contents().await?, (WHOLE, 1), "{place:?}");
         assert!(log.0.lock().is_empty());
         assert_eq!(bank.saved().await?, (WHOLE, 1), "{place:?}");
@@ -345,10 +366,50 @@ async fn a_half_change_outlasts_idling_unsaved() -> Result<()> {
 #[tokio::test]
 async fn a_method_that_is_halfway_can_call_its_own_object() -> Result<()> {
     let bank = Bank::new().await?;
-    assert!(bank.vault.lend_and_call_back(false).await?);
-    // Each of the two waits for the other, until the visit's caller is told that it cannot know yet.
-    assert!(!bank.vault.lend_and_call_back(true).await?);
+    assert_eq!(bank.vault.lend_and_call_back().await?, (WHOLE - 30, 3));
+    assert_eq!(bank.saved().await?, (WHOLE, 3));
+    Ok(())
+}
+
+#[tokio::test]
+async fn calls_that_wait_too_long_fail_with_no_data_and_messages_stay_until_the_save() -> Result<()> {
+    let (bank, heard) = (Bank::new().await?, Log::default());
+    let log = bank.carol.host(heard.clone());
+    let lending = Waiting::at_door(&bank.carol, |door| bank.vault.lend_and_tell(door, &log, true)).await;
+    let (reader, writer) = (bank.vault.contents(), bank.vault.visit_and_tell(&log));
+    bank.until_visited(1).await;
+    // Its call may not pass the writer's message, which waits for it to end.
+    lending.1.send(true).await.unwrap();
+    for error in [reader.await.unwrap_err(), writer.await.unwrap_err()] {
+        assert!(error.kind() == ErrorKind::TimedOut && !error.is_broken(), "{error}");
+    }
+    log.note("nothing yet").await?;
+    assert!(!lending.finish(true).await?);
+    log.note("saved").await?;
+    assert_eq!(*heard.0.lock(), ["nothing yet", "visited", "saved"]);
     assert_eq!(bank.saved().await?, (WHOLE, 1));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_reply_hands_no_reference_past_a_held_message() -> Result<()> {
+    let (bank, heard) = (Bank::new().await?, Log::default());
+    let (log, lending) = (bank.carol.host(heard.clone()), bank.lend(Place::Atomic).await);
+    let _visited = bank.vault.visit_and_tell(&log);
+    let mut noted = bank.vault.hand_out(&log).note("second");
+    assert!(timeout(Duration::from_millis(100), &mut noted).await.is_err());
+    tokio::try_join!(lending.finish(true), noted)?;
+    assert_eq!(*heard.0.lock(), ["visited", "second"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_reader_answers_once_what_it_saw_is_saved() -> Result<()> {
+    let bank = Bank::new().await?;
+    let lending = bank.lend(Place::Atomic).await;
+    let (visits, reader) = (bank.visits().await, bank.vault.contents());
+    let (_, (_, seen), _) = tokio::try_join!(lending.finish(true), reader, try_join_all(visits))?;
+    assert!((3..=bank.saved().await?.1).contains(&seen));
     Ok(())
 }
 
@@ -356,12 +417,16 @@ async fn a_method_that_is_halfway_can_call_its_own_object() -> Result<()> {
 async fn messages_wait_for_the_save_and_keep_their_order() -> Result<()> {
     let (bank, heard) = (Bank::new().await?, Log::default());
     let log = bank.carol.host(heard.clone());
-    let lending = Waiting::at_door(&bank.carol, |door| bank.vault.lend_and_tell(door, &log)).await;
+    let lending = Waiting::at_door(&bank.carol, |door| bank.vault.lend_and_tell(door, &log, false)).await;
     let (visited, told) = (bank.vault.visit_and_tell(&log), bank.vault.tell(&log));
-    assert_eq!(bank.vault.contents().await?.1, 1);
+    let _last = bank.vault.visit();
+    bank.until_visited(2).await;
+    lending.1.send(true).await.unwrap();
+    lending.2.acquire().await.unwrap().forget();
     log.note("nothing yet").await?;
     tokio::try_join!(lending.finish(true), visited, told)?;
-    assert_eq!(*heard.0.lock(), ["nothing yet", "visited", "told", "lent"]);
+    log.note("saved").await?;
+    assert_eq!(*heard.0.lock(), ["nothing yet", "visited", "told", "lent", "saved"]);
     Ok(())
 }
 

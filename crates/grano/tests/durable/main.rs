@@ -11,6 +11,7 @@ mod loans;
 mod membranes;
 mod names;
 mod objects;
+mod output;
 mod panics;
 mod peers;
 mod saved;

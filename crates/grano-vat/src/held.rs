@@ -1,0 +1,293 @@
+//! Output that is kept back until a save has committed: messages, replies and resolutions.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::mem::take;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+
+use grano_proto::{Resource, WINDOW};
+use grano_wire::{Error, Identity, Result};
+
+use crate::model::{
+    BoxFuture, Cap, Charge, Kind, Message, Payload, Peer, Promise, Recipient, Resolver, Responder, Session,
+};
+use crate::turn::{self, Context};
+
+pub(crate) enum Held {
+    Message(Cap, Message, Room),
+    Reply(Responder, Result<Payload>),
+    Resolution(Resolver, Cap),
+}
+
+/// What a held message is charged until it leaves.
+pub(crate) struct Room {
+    charge: Option<Charge>,
+    session: Option<Arc<Session>>,
+}
+
+/// What code has sent under [`hold_output`].
+#[derive(Default)]
+#[must_use = "held output goes nowhere until it is released"]
+pub struct Output {
+    held: Vec<Held>,
+    bytes: usize,
+    /// The rest of a method that answers later. It has not begun, and is the holder's to run.
+    pub late: Option<LateAnswer>,
+    /// The promises that the program has made, and is to resolve.
+    pub promises: Vec<WeakPromise>,
+}
+
+/// See [`turn::spawn_late`].
+pub struct LateAnswer {
+    /// It serves its call wherever it is polled.
+    pub future: BoxFuture<'static>,
+    /// False if it runs none of the program's code, and only passes on another call's answer.
+    pub is_work: bool,
+}
+
+/// See [`Output::promises`].
+pub struct WeakPromise(Weak<Promise>);
+
+thread_local! {
+    static HOLDING: Cell<bool> = const { Cell::new(false) };
+    static HELD: RefCell<Output> = RefCell::default();
+}
+
+#[inline]
+pub(crate) fn is_holding() -> bool {
+    HOLDING.get()
+}
+
+/// Whether a sender should give its output a chance to leave.
+pub(crate) fn holds_much() -> bool {
+    is_holding() && HELD.with_borrow(|output| output.bytes >= WINDOW)
+}
+
+pub(crate) fn hold(held: Held) {
+    HELD.with_borrow_mut(|output| output.push(held));
+}
+
+pub(crate) fn hold_late(late: LateAnswer) {
+    let _earlier = HELD.with_borrow_mut(|output| output.late.replace(late));
+}
+
+pub(crate) fn note_promise(promise: &Arc<Promise>) {
+    if is_holding() {
+        HELD.with_borrow_mut(|output| output.promises.push(WeakPromise(Arc::downgrade(promise))));
+    }
+}
+
+/// Runs `work`, keeping back all that it sends.
+pub fn hold_output<R>(work: impl FnOnce() -> R) -> (R, Output) {
+    let _outer = scopeguard::guard((HOLDING.replace(true), HELD.take()), |(was_holding, outer)| {
+        HOLDING.set(was_holding);
+        drop(HELD.replace(outer));
+    });
+    let result = work();
+    (result, HELD.take())
+}
+
+impl WeakPromise {
+    /// Whether it has yet to be resolved, and that matters to anyone but its resolver.
+    pub fn is_awaited(&self) -> bool {
+        let has_holder = self.0.strong_count() > 1;
+        let is_awaited = |it: Arc<Promise>| {
+            it.resolution().is_none() && (has_holder || !it.pending.lock().parked.is_empty())
+        };
+        self.0.upgrade().is_some_and(is_awaited)
+    }
+}
+
+impl Cap {
+    /// Admits a message that is to be held, as if it were being sent. Its sender could not hear of a later refusal.
+    pub(crate) fn reserve(&self, message: &Message) -> Result<Room> {
+        let (payload, is_call) = (&message.payload, message.responder.wants_reply());
+        if let Some(error) = self.failure().filter(|_| !is_call) {
+            return Err(error.for_unsent());
+        }
+        let (end, cost) = (self.end(), payload.cost());
+        if let Kind::Remote(remote) = &end.0 {
+            let (session, held) = (&remote.session, remote.session.held.load(Relaxed));
+            let mut state = session.vat.lock();
+            state.admit_held(remote.import(), payload, is_call, held)?;
+            state.accounts.add(session.local.id, Resource::WaitingBytes, cost);
+            session.held.fetch_add(cost, Relaxed);
+            return Ok(Room {
+                charge: Some(Charge(session.local.clone(), cost)),
+                session: Some(session.clone()),
+            });
+        } else if let Kind::Promise(promise) = &end.0 {
+            promise.pending.lock().check_room()?;
+        } else if let Some((_, host)) = end.hosted() {
+            host.vat.lock().accounts.admit_many(host.id, Resource::InboxBytes, cost, 0)?;
+        }
+        let Some(sender) = turn::peer() else { return Ok(Room { charge: None, session: None }) };
+        let mut state = sender.vat.lock();
+        state.accounts.admit_many(sender.id, Resource::WaitingBytes, cost, 0)?;
+        state.accounts.add(sender.id, Resource::WaitingBytes, cost);
+        Ok(Room { charge: Some(Charge(sender.clone(), cost)), session: None })
+    }
+}
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        if let (Some(Charge(_, cost)), Some(session)) = (&self.charge, &self.session) {
+            session.held.fetch_sub(*cost, Relaxed);
+        }
+    }
+}
+
+impl Held {
+    fn payload(&self) -> Option<&Payload> {
+        match self {
+            Held::Message(_, Message { payload, .. }, _) | Held::Reply(_, Ok(payload)) => Some(payload),
+            Held::Reply(_, Err(_)) | Held::Resolution(..) => None,
+        }
+    }
+
+    /// The references that it is sent on or hands out.
+    fn references(&self) -> impl Iterator<Item = &Cap> {
+        let own = match self {
+            Held::Message(cap, ..) | Held::Resolution(_, cap) => Some(cap),
+            Held::Reply(..) => None,
+        };
+        own.into_iter().chain(self.payload().into_iter().flat_map(|payload| &payload.caps))
+    }
+}
+
+impl Output {
+    /// Whether nothing was sent.
+    pub fn is_empty(&self) -> bool {
+        self.held.is_empty()
+    }
+
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    fn push(&mut self, held: Held) {
+        self.bytes += held.payload().map_or(0, Payload::cost);
+        self.held.push(held);
+    }
+
+    /// Puts `later` behind this.
+    pub fn append(&mut self, mut later: Output) {
+        later.held.into_iter().for_each(|held| self.push(held));
+        self.promises.append(&mut later.promises);
+    }
+
+    fn extract(&mut self, mut is_taken: impl FnMut(&Held) -> bool) -> Output {
+        let mut taken = Output::default();
+        self.bytes = 0;
+        for held in take(&mut self.held) {
+            if is_taken(&held) { taken.push(held) } else { self.push(held) }
+        }
+        taken
+    }
+
+    /// Takes out its replies.
+    pub fn take_replies(&mut self) -> Output {
+        self.extract(|held| matches!(held, Held::Reply(..)))
+    }
+
+    /// Takes out its replies and resolutions, and with `calls` those too: all that somebody may be waiting for.
+    pub fn take_awaited(&mut self, calls: bool) -> Output {
+        self.extract(|held| match held {
+            Held::Message(_, message, _) => calls && message.responder.wants_reply(),
+            Held::Reply(..) | Held::Resolution(..) => true,
+        })
+    }
+
+    /// Lets the running method's object tell which of these calls it has made to itself. See [`Responder::waiter`].
+    pub fn mark_own_calls(&mut self, waiter: &Arc<()>) {
+        let Some(this) = turn::this() else { return };
+        for held in &mut self.held {
+            if let Held::Message(target, Message { responder, .. }, _) = held
+                && responder.wants_reply()
+                && target.address() == this.address()
+            {
+                *responder = Responder(Recipient::Own(Box::new((Arc::downgrade(waiter), take(responder)))));
+            }
+        }
+    }
+
+    /// Sends everything, in the order in which it was made. It takes nothing from any call that is running.
+    pub fn release(self, peer: &Arc<Peer>) {
+        Context::Task(peer.clone()).enter(|| {
+            for held in self.held {
+                match held {
+                    Held::Message(target, message, room) => {
+                        drop(room);
+                        let _ = target.dispatch_new(Message { accepted: true, ..message });
+                    }
+                    Held::Reply(responder, result) => responder.pass_on(result),
+                    Held::Resolution(resolver, target) => resolver.resolve(target),
+                }
+            }
+        });
+    }
+
+    /// Sends nothing, and gives an error to everyone who waits: for a reply, for a promise, or on a call.
+    pub fn fail(self, for_replies: &Error, for_promises: &Error, for_calls: &Error) {
+        for held in self.held {
+            match held {
+                Held::Message(_, message, _) => message.responder.reply(Err(for_calls.for_unsent())),
+                Held::Reply(responder, _) => responder.reply(Err(for_replies.clone())),
+                Held::Resolution(resolver, _) => resolver.resolve(Cap::broken(for_promises.clone())),
+            }
+        }
+    }
+}
+
+/// The objects that held messages are for. Other output may pass those messages only if it has nothing to do with them.
+#[derive(Default)]
+pub struct Lanes {
+    known: BTreeSet<Identity>,
+    promised: Vec<Cap>,
+}
+
+impl Lanes {
+    /// Counts these messages as held.
+    pub fn add(&mut self, output: &Output) {
+        output.held.iter().for_each(|held| self.add_one(held));
+    }
+
+    fn add_one(&mut self, held: &Held) {
+        match held {
+            Held::Message(target, ..) if let Some(identity) = identity(target) => {
+                _ = self.known.insert(identity)
+            }
+            Held::Message(target, ..) if self.promised.last().map(Cap::address) != Some(target.address()) => {
+                self.promised.push(target.clone());
+            }
+            _ => {}
+        }
+    }
+
+    /// Takes out of `output` what must not pass the held messages.
+    pub fn take_behind(&mut self, output: &mut Output) -> Output {
+        output.extract(|held| {
+            let is_behind = held.references().any(|cap| self.has(cap));
+            if is_behind {
+                self.add_one(held);
+            }
+            is_behind
+        })
+    }
+
+    fn has(&mut self, cap: &Cap) -> bool {
+        if self.promised.iter().any(|it| it.address() == cap.address()) {
+            return true;
+        }
+        // Only now, so that no promise can settle unseen between the two looks.
+        self.promised.retain(|it| identity(it).map(|identity| self.known.insert(identity)).is_none());
+        identity(cap).is_some_and(|identity| self.known.contains(&identity))
+    }
+}
+
+/// Asking a promise would have it redeemed.
+fn identity(cap: &Cap) -> Option<Identity> {
+    if cap.is_pending() { None } else { cap.identity() }
+}
