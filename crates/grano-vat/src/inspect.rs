@@ -1,10 +1,11 @@
 //! What operators can see: counters, and who keeps objects alive.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use grano_proto::{LinkId, LinkStats, Resource, Stats};
 
-use crate::model::{Cap, Peer, Vat};
+use crate::model::{Cap, Kind, Peer, Vat};
 
 /// One reference that a peer on another node holds to an object here.
 pub type Holding = grano_proto::Holding<Cap>;
@@ -92,6 +93,19 @@ impl Peer {
 }
 
 impl Cap {
+    /// Tells this very reference and its clones from any other that exists, and never changes as promises settle.
+    pub fn handle(&self) -> impl std::hash::Hash + use<> {
+        let address: *const () = match &self.0 {
+            Kind::Object(object) => Arc::as_ptr(object).cast(),
+            Kind::Gated(gated) => Arc::as_ptr(gated).cast(),
+            Kind::Remote(remote) => remote.as_ptr().cast(),
+            Kind::Promise(promise) => Arc::as_ptr(promise).cast(),
+            Kind::Wrapped(wrapped) => Arc::as_ptr(wrapped).cast(),
+            Kind::Broken(error) => error.message().as_ptr().cast(),
+        };
+        (std::mem::discriminant(&self.0), address)
+    }
+
     /// The number by which reports name a local object. It grants nothing.
     pub fn object_id(&self) -> Option<u64> {
         self.object().map(|object| object.id().0)

@@ -241,13 +241,16 @@ impl Serialize for Extension<'_> {
 
 impl<'de> Deserialize<'de> for Value {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(ValueVisitor { tag: None })
+        deserializer.deserialize_any(ValueVisitor::default())
     }
 }
 
+#[derive(Default)]
 struct ValueVisitor<'a> {
     /// Where a tag goes, if this is the first key of a map.
     tag: Option<&'a mut Option<String>>,
+    /// Where an extension's type goes, if this is the first item of a list.
+    kind: Option<&'a mut Option<i8>>,
 }
 
 impl<'de> DeserializeSeed<'de> for ValueVisitor<'_> {
@@ -305,13 +308,29 @@ impl<'de> Visitor<'de> for ValueVisitor<'_> {
         Ok(Bytes::copy_from_slice(bytes).into())
     }
 
+    /// The decoder gives an `i8` only for an extension's type.
+    fn visit_i8<E>(self, number: i8) -> Result<Value, E> {
+        self.kind.into_iter().for_each(|kind| *kind = Some(number));
+        Ok(Value::Int(number.into()))
+    }
+
+    /// In a type that serde buffers, a newtype around this value takes an extension's wrapper for its own.
     fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Value, A::Error> {
-        std::iter::from_fn(|| items.next_element().transpose()).collect::<Result<_, _>>().map(Value::List)
+        let mut kind = None;
+        let Some(first) = items.next_element_seed(ValueVisitor { tag: None, kind: Some(&mut kind) })? else {
+            return Ok(Value::List(Vec::new()));
+        };
+        let others = std::iter::from_fn(|| items.next_element().transpose());
+        let items: Vec<_> = std::iter::once(Ok(first)).chain(others).collect::<Result<_, _>>()?;
+        match (kind, &items[..]) {
+            (Some(kind), [_, Value::Bytes(data)]) => self.extension(kind, data.to_vec()),
+            _ => Ok(Value::List(items)),
+        }
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut pairs: A) -> Result<Value, A::Error> {
         let mut tag = None;
-        let Some(key) = pairs.next_key_seed(ValueVisitor { tag: Some(&mut tag) })? else {
+        let Some(key) = pairs.next_key_seed(ValueVisitor { tag: Some(&mut tag), kind: None })? else {
             return Ok(Value::Map(Vec::new()));
         };
         let value = pairs.next_value()?;
@@ -326,7 +345,13 @@ impl<'de> Visitor<'de> for ValueVisitor<'_> {
     /// The decoder presents an extension this way.
     fn visit_newtype_struct<D: Deserializer<'de>>(self, parts: D) -> Result<Value, D::Error> {
         let (kind, data): (i8, ByteBuf) = Deserialize::deserialize(parts)?;
-        let text = |data: ByteBuf| String::from_utf8(data.into_vec()).map_err(de::Error::custom);
+        self.extension(kind, data.into_vec())
+    }
+}
+
+impl ValueVisitor<'_> {
+    fn extension<E: de::Error>(self, kind: i8, data: Vec<u8>) -> Result<Value, E> {
+        let text = |data| String::from_utf8(data).map_err(de::Error::custom);
         Ok(match (kind, self.tag) {
             (REFERENCE, _) => {
                 let index =
@@ -340,7 +365,7 @@ impl<'de> Visitor<'de> for ValueVisitor<'_> {
                 Value::Null
             }
             (ERROR, _) => Value::Error(text(data)?),
-            (STURDY, _) => Value::Sturdy(Sturdy(data.into_vec().into())),
+            (STURDY, _) => Value::Sturdy(Sturdy(data.into())),
             _ => return Err(de::Error::custom(format_args!("unknown extension type {kind}"))),
         })
     }

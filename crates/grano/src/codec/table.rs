@@ -47,6 +47,12 @@ fn with_table<R>(work: impl FnOnce(&mut Vec<Cap>) -> R) -> Option<R> {
     Some(result)
 }
 
+/// How many references have been written so far.
+#[cfg(feature = "ledger")]
+pub fn count() -> usize {
+    with_table(|table| table.len()).unwrap_or(0)
+}
+
 pub fn serialize<S: Serializer>(cap: &Cap, serializer: S) -> Result<S::Ok, S::Error> {
     let index = with_table(|table| {
         table.push(cap.clone());

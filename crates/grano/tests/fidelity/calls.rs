@@ -127,3 +127,23 @@ fn the_values_that_only_ocapn_makes_survive_the_native_wire() -> Result<()> {
     assert!(Value::of(&(0..200).fold(Value::Null, |inner, _| tagged("deep", inner))).is_err());
     Ok(())
 }
+
+#[tokio::test]
+async fn a_dynamic_value_survives_a_newtype_in_a_tagged_enum() -> Result<()> {
+    #[derive(Debug, PartialEq, Serialize, serde::Deserialize)]
+    struct Body(Value);
+
+    #[derive(Debug, PartialEq, Serialize, serde::Deserialize)]
+    #[serde(tag = "type")]
+    enum Event {
+        Posted { body: Body },
+    }
+
+    let (_nodes, desk) = desk().await?;
+    let look_alike = Value::List(vec![1.into(), Value::Bytes("done".into())]);
+    for body in [desk.into(), Value::symbol("done"), Value::Error("no".into()), look_alike] {
+        let event = Event::Posted { body: Body(body) };
+        assert_eq!(Value::of(&event)?.to::<Event>()?, event);
+    }
+    Ok(())
+}

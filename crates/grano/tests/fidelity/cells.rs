@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, RwLock};
 
-use grano::{Ref, Result, Table};
+use grano::{Ref, Result, Table, Value};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use crate::support::{Disk, accepted};
+use crate::support::{Disk, Holder, accepted};
 
 /// Nothing in its name or in what it writes shows the lock.
 #[derive(Default, Serialize, Deserialize)]
@@ -140,5 +140,87 @@ async fn a_lock_that_a_task_could_share_is_refused() -> Result<()> {
     assert_eq!(accepted([Arc::new(Mutex::new(0))]).await?, [false]);
     assert_eq!(accepted([Table::from_iter([(1, Arc::new(Inner::default()))])]).await?, [false]);
     assert_eq!(accepted([BTreeMap::from([(Arc::<str>::from("name"), Mutex::new(0))])]).await?, [true]);
+    Ok(())
+}
+
+#[derive(Serialize, Deserialize, grano::Trace)]
+struct Status {
+    field: Mutex<Value>,
+    rows: Table<u8, Mutex<Value>>,
+}
+
+#[grano::object]
+impl Status {
+    pub fn set(&self, value: Value) {
+        *self.field.lock().unwrap() = value.clone();
+        *self.rows[&0].lock().unwrap() = value;
+    }
+
+    pub fn get(&self) -> [Value; 2] {
+        [&self.field, &self.rows[&0]].map(|value| value.lock().unwrap().clone())
+    }
+
+    pub fn panic(&mut self) {
+        panic!("on purpose");
+    }
+}
+
+fn status(value: Value) -> Status {
+    Status { field: value.clone().into(), rows: Table::from_iter([(0, value.into())]) }
+}
+
+#[tokio::test]
+async fn a_change_within_one_kind_of_dynamic_value_is_saved() -> Result<()> {
+    let kinds: [fn(u8) -> Value; 5] = [
+        |n| Value::symbol(n.to_string()),
+        |n| Value::int(u128::MAX - u128::from(n)),
+        |n| Value::Tagged(n.to_string(), Value::Null.into()),
+        |n| Value::Error(n.to_string()),
+        |n| Value::Sturdy(grano::Sturdy(vec![n].into())),
+    ];
+    let mut disk = Disk::new();
+    let mut it = disk.create(status(Value::Null)).await?;
+    for kind in kinds {
+        it.set(kind(1)).await?;
+        it.set(kind(2)).await?;
+        it = disk.restart::<Status>().await?;
+        assert_eq!(it.get().await?, [kind(2), kind(2)]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_later_panic_does_not_bring_back_a_reference_that_was_replaced() -> Result<()> {
+    let mut disk = Disk::new();
+    let carol = disk.start::<Status>().await?;
+    let [alice, bob] = [1, 2].map(|value| Value::from(carol.host(Holder { value })));
+    let it = carol.create("it", status(alice)).await?;
+    it.set(&bob).await?;
+    it.panic().await.unwrap_err();
+    assert_eq!(it.get().await?, [bob.clone(), bob]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_change_that_came_through_a_hidden_arc_is_saved_before_it_is_shown() -> Result<()> {
+    #[derive(Clone, Default, Serialize, Deserialize)]
+    #[serde(transparent)]
+    struct Shared(Arc<Mutex<u64>>);
+
+    #[derive(Serialize, Deserialize)]
+    struct Meter(Shared, Table<u8, Shared>);
+
+    #[grano::object]
+    impl Meter {
+        pub fn read(&self) -> [u64; 2] {
+            [&self.0, &self.1[&0]].map(|shared| *shared.0.lock().unwrap())
+        }
+    }
+
+    let (mut disk, shared) = (Disk::new(), Shared::default());
+    let meter = disk.create(Meter(shared.clone(), Table::from_iter([(0, shared.clone())]))).await?;
+    *shared.0.lock().unwrap() = 7;
+    assert_eq!(meter.read().await?, [7, 7]);
+    assert_eq!(disk.restart::<Meter>().await?.read().await?, [7, 7]);
     Ok(())
 }

@@ -140,3 +140,59 @@ async fn a_number_is_not_taken_for_a_table() -> Result<()> {
     assert_eq!(outcomes, [true, true]);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_row_that_would_keep_its_object_from_loading_as_it_is_is_refused() -> Result<()> {
+    fn seats<'de, D: Deserializer<'de>>(input: D) -> Result<Table<u8, bool>, D::Error> {
+        let mut members = Table::<u8, bool>::deserialize(input)?;
+        members.retain(|_, is_active| *is_active);
+        if members.len() <= 2 { Ok(members) } else { Err(serde::de::Error::custom("a team has two seats")) }
+    }
+
+    #[derive(Default, Serialize, Deserialize)]
+    struct Team(#[serde(deserialize_with = "seats")] Table<u8, bool>);
+
+    #[grano::object]
+    impl Team {
+        pub fn join(&mut self, member: u8, is_active: bool) {
+            self.0.insert(member, is_active);
+        }
+
+        pub fn members(&self) -> Vec<u8> {
+            self.0.keys().copied().collect()
+        }
+    }
+
+    let mut disk = Disk::new();
+    disk.create(Team::default()).await?.join(1, true).await?;
+    let error = disk.restart::<Team>().await?.join(2, false).await.unwrap_err();
+    assert!(error.message().contains("another value"), "{error}");
+    let team = disk.restart::<Team>().await?;
+    team.join(3, true).await?;
+    let error = team.join(4, true).await.unwrap_err();
+    assert!(error.message().contains("two seats"), "{error}");
+    assert_eq!(disk.restart::<Team>().await?.members().await?, [1, 3]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_change_to_another_value_with_the_same_bytes_is_refused() -> Result<()> {
+    #[derive(Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Owner {
+        User(u32),
+        Team(u64),
+    }
+
+    #[grano::object]
+    impl Owner {
+        pub fn give_to_team(&mut self, team: u64) {
+            *self = Self::Team(team);
+        }
+    }
+
+    let mut disk = Disk::new();
+    let error = disk.create(Owner::User(7)).await?.give_to_team(7).await.unwrap_err();
+    assert!(error.message().contains("another value"), "{error}");
+    Ok(())
+}

@@ -22,7 +22,7 @@ pub fn hash(value: impl Hash) -> u64 {
     HASHER.hash_one(value)
 }
 
-/// For comparing a value with itself at another time.
+/// For comparing a value with itself at another time. It also sees which reference is which.
 pub fn exact<T: Serialize>(value: &T, nesting: Nesting) -> Hashed {
     Print { of: Of::Same, nesting }.start(value)
 }
@@ -52,7 +52,9 @@ struct Print {
 
 impl Print {
     fn start<T: Serialize>(self, value: &T) -> Hashed {
-        table::lend(&mut Vec::new(), || self.part(self.nesting, value))
+        let mut caps = Vec::new();
+        let print = table::lend(&mut caps, || self.part(self.nesting, value))?;
+        Ok(caps.iter().filter(|_| self.of == Of::Same).fold(print, |sum, cap| hash((sum, cap.handle()))))
     }
 
     #[inline]
@@ -131,9 +133,12 @@ impl ser::Serializer for Print {
     }
 
     fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: &'static str, value: &T) -> Hashed {
-        // One reference is saved like any other.
-        let inner = if name == EXTENSION { 0 } else { self.part(self.nesting.wrapped()?, value)? };
-        Ok(hash((name, inner)))
+        if name != EXTENSION {
+            return Ok(hash((name, self.part(self.nesting.wrapped()?, value)?)));
+        }
+        // A reference is written as its number among the others, which a copy may have in another order.
+        let (references, parts) = (table::count(), self.part(Nesting::up_to(1), value)?);
+        Ok(hash((name, (table::count() == references).then_some(parts))))
     }
 
     fn serialize_newtype_variant<T: Serialize + ?Sized>(

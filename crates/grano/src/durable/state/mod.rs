@@ -17,6 +17,8 @@ mod unknown;
 use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use grano_ledger::Batch;
 use grano_vat::{Error, Result};
@@ -53,6 +55,8 @@ pub(super) struct Image {
     fingerprint: Option<u64>,
     /// The state's unknown parts, if it or any of its rows has some.
     unknown: Option<Unknown>,
+    /// Whether the state's `Deserialize` may look at its rows, so that a change to them could keep it from loading.
+    reads_rows: bool,
 }
 
 impl Image {
@@ -67,6 +71,7 @@ impl Image {
             hash: None,
             fingerprint: None,
             unknown: None,
+            reads_rows: true,
         }
     }
 
@@ -172,9 +177,13 @@ impl Image {
             dropped.values().flat_map(|odd| odd.unknown.values()).for_each(|row| carrier.removed_row(row));
             carrier.finish()?;
         }
-        let mut head = Batch::new();
-        if hash != self.hash || !dropped.is_empty() {
+        let (mut head, fingerprint) = (Batch::new(), self.probe(state, rows_are_out));
+        let is_new = hash != self.hash || !dropped.is_empty();
+        // Two values can have the same bytes, and only one of them comes back.
+        if is_new || fingerprint != self.fingerprint || self.reads_rows && !changes.is_empty() {
             self.check(state, &record, &tables)?;
+        }
+        if is_new {
             let record =
                 ObjectRecord::Saved { state: record.for_ledger(), tables: tables.keys().copied().collect() };
             head.put(&self.key, &records::to_bytes(&record));
@@ -186,29 +195,41 @@ impl Image {
         dropped.keys().for_each(|&id| self.references.forget_under(&self.space.table(id)));
         references.into_iter().for_each(|(key, caps)| self.references.set(&key, caps));
         self.references.set(&self.key, caps);
-        (self.tables, self.hash, self.fingerprint) = (tables, hash, self.probe(state, rows_are_out));
+        (self.tables, self.hash, self.fingerprint) = (tables, hash, fingerprint);
         Ok(batches)
     }
 
     /// Refuses a state that would not come back from its record. Rows are checked as they are written, so the
-    /// copy gets them only if it fails without, as when its `Deserialize` counts them.
+    /// copy gets them only if it looks at them as it loads, or fails without.
     fn check<T: Serialize + DeserializeOwned>(
-        &self,
+        &mut self,
         state: &T,
         record: &Record,
         tables: &BTreeMap<TableId, Oddities>,
     ) -> Result<()> {
-        let mut outcome = Ok(());
-        for most_rows in [0, 1, usize::MAX] {
+        let depth = self.depth;
+        let check = |most_rows, reads_rows: &mut bool| {
             let rows = tables.keys().map(|&id| (id, Vec::new())).collect();
-            let trial = Trial { most_rows, depth: self.depth, rows, is_partial: false };
-            let (checked, trial) = during!(Trial(trial), || record.check::<T>(state));
-            outcome = checked.map(drop);
-            if outcome.is_ok() || !trial.is_partial {
+            let were_seen = Arc::new(AtomicBool::new(false));
+            let trial = Trial { most_rows, depth, rows, were_seen: were_seen.clone() };
+            let decode = || {
+                let copy = record.decode::<T>(&[]);
+                *reads_rows |= were_seen.load(Relaxed);
+                copy
+            };
+            during!(Trial(trial), || record.check(state, decode)).0.map(drop)
+        };
+        self.reads_rows = false;
+        // One row is enough for a field that is skipped if its table is empty.
+        for most_rows in [0, 1] {
+            let outcome = check(most_rows, &mut self.reads_rows);
+            if self.reads_rows {
                 break;
+            } else if outcome.is_ok() || tables.is_empty() {
+                return outcome;
             }
         }
-        outcome
+        check(usize::MAX, &mut self.reads_rows)
     }
 }
 

@@ -102,12 +102,11 @@ impl Record {
     }
 
     /// Loads a copy from this record, which is about to be saved, and refuses if that is not `value` again.
-    pub fn check<T: Serialize + DeserializeOwned>(&self, value: &impl Serialize) -> Result<T> {
+    pub fn check<T: Serialize>(&self, value: &impl Serialize, load: impl FnOnce() -> Result<T>) -> Result<T> {
         let (nesting, failed) = (self.depth.nesting(), |fault: Fault| Error::failed(fault.to_string()));
         let original = fingerprint::comparable_and_unshared(value, nesting).map_err(failed)?;
-        let copy: T = self
-            .decode(&[])
-            .map_err(|error| Error::failed(format!("it would not load again: {}", error.message())))?;
+        let copy =
+            load().map_err(|error| Error::failed(format!("it would not load again: {}", error.message())))?;
         // A value that is written differently each time, such as an age, cannot be held to any one copy.
         let is_steady = || fingerprint::comparable(value, nesting).is_ok_and(|again| again == original);
         if fingerprint::comparable(&copy, nesting).map_err(failed)? != original && is_steady() {

@@ -82,7 +82,7 @@ impl Saving {
                     (None, _) => {}
                 }
                 // Two keys that differ only in what is not saved would share one place.
-                if record.check::<(K, V)>(&row)?.0.cmp(row.0).is_ne() {
+                if record.check(&row, || record.decode::<(K, V)>(&[]))?.0.cmp(row.0).is_ne() {
                     return Err(Error::failed("a table's key would load as one that is not equal to it"));
                 }
                 change(&at, Some(&record), caps);

@@ -6,6 +6,8 @@
 
 use std::cell::Cell;
 use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use scopeguard::guard;
 
@@ -39,7 +41,8 @@ pub struct Trial {
     pub depth: Depth,
     /// It has an entry for each of the object's tables.
     pub rows: HashMap<TableId, Vec<Record>>,
-    pub is_partial: bool,
+    /// Set once anything looks at a table of the copy.
+    pub were_seen: Arc<AtomicBool>,
 }
 
 /// Runs `work` with one kind of session as this thread's, and gives it back with the result.

@@ -1,6 +1,7 @@
 //! A map inside a saved object whose rows are saved one by one.
 
 mod changes;
+mod looks;
 mod reading;
 mod storing;
 
@@ -13,6 +14,7 @@ use std::panic::{RefUnwindSafe, UnwindSafe};
 use parking_lot::Mutex;
 
 use self::changes::Changes;
+use self::looks::Observed;
 use crate::{Trace, Tracer};
 
 /// A sorted map for the large part of a saved object, such as a folder's files or a document's
@@ -28,9 +30,9 @@ use crate::{Trace, Tracer};
 /// assert_eq!(files.get("plan.txt"), Some(&120));
 /// ```
 pub struct Table<K, V> {
-    rows: BTreeMap<K, V>,
+    rows: Observed<BTreeMap<K, V>>,
     /// `None` until the table has been saved. Locked because serde saves through `&self`.
-    changes: Mutex<Option<Changes<K, V>>>,
+    changes: Mutex<Option<Changes<K>>>,
 }
 
 impl<K, V> Table<K, V> {
@@ -81,7 +83,7 @@ impl<K: Ord + Clone, V> Table<K, V> {
     pub fn retain(&mut self, mut keep: impl FnMut(&K, &V) -> bool) {
         let changes = RefCell::new(self.changes.get_mut());
         let rejected = self.rows.extract_if(.., |key, value| {
-            changes.borrow_mut().iter_mut().for_each(|changes| changes.lend(key, value));
+            changes.borrow_mut().iter_mut().for_each(|changes| changes.lend(key));
             !keep(key, value)
         });
         for (key, _) in rejected {
@@ -94,7 +96,7 @@ impl<K: Ord + Clone, V> Table<K, V> {
 
 impl<K, V> From<BTreeMap<K, V>> for Table<K, V> {
     fn from(rows: BTreeMap<K, V>) -> Self {
-        Self { rows, changes: Mutex::new(None) }
+        Self { rows: Observed::new(rows, None), changes: Mutex::new(None) }
     }
 }
 
@@ -118,7 +120,7 @@ impl<K: Clone, V: Clone> Clone for Table<K, V> {
 
 impl<K: PartialEq, V: PartialEq> PartialEq for Table<K, V> {
     fn eq(&self, other: &Self) -> bool {
-        self.rows == other.rows
+        *self.rows == *other.rows
     }
 }
 

@@ -37,7 +37,7 @@ impl<K, V> Table<K, V> {
     }
 
     fn lend<'a>(&self, (key, value): (&'a K, &'a V)) -> (&'a K, &'a V) {
-        self.changes.lock().iter_mut().for_each(|changes| changes.lend(key, value));
+        self.changes.lock().iter_mut().for_each(|changes| changes.lend(key));
         (key, value)
     }
 

@@ -9,17 +9,18 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
 use super::Table;
 use super::changes::Changes;
+use super::looks::Observed;
 use crate::codec::Spelling;
 use crate::durable::records::TableId;
 use crate::durable::state::session::{self, Session, Trial};
-use crate::durable::state::{Record, Saving};
+use crate::durable::state::{Record, Saving, fingerprint};
 
 /// What is written in a table's place.
 enum StandIn {
     Id(TableId),
     Rows,
-    /// Something that is the same for the table and for its copy.
-    Token,
+    /// Something that is the same for the table and for a faithful copy.
+    Token(u64),
 }
 
 impl<K: Ord + Clone + Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> Table<K, V> {
@@ -27,10 +28,8 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned, V: Serialize + DeserializeOw
         let Some(session) = session else { return Ok(StandIn::Rows) };
         Ok(match (session, &mut *self.changes.lock()) {
             (Session::Saving(saving), changes) => StandIn::Id(self.save(changes, saving)?),
-            (Session::Trial(_), None) => StandIn::Token,
-            (Session::Trial(trial), Some(changes)) => {
-                self.sample(changes.table, trial)?;
-                StandIn::Token
+            (Session::Trial(trial), changes) => {
+                StandIn::Token(self.sample(changes.as_ref().map(|changes| changes.table), trial)?)
             }
             (Session::Probing(probing), Some(changes)) => {
                 changes.probe(&self.rows, probing);
@@ -41,13 +40,13 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned, V: Serialize + DeserializeOw
         })
     }
 
-    fn save(&self, changes: &mut Option<Changes<K, V>>, saving: &mut Saving) -> Result<TableId> {
+    fn save(&self, changes: &mut Option<Changes<K>>, saving: &mut Saving) -> Result<TableId> {
         if let Some(changes) = changes
             && saving.keep_table(changes.table)
         {
             return changes.save(&self.rows, saving).map(|()| changes.table);
         }
-        let changes = changes.insert(Changes::none(saving.new_table()));
+        let changes = changes.insert(Changes::none(saving.new_table(), &self.rows));
         self.rows.iter().try_for_each(|row| saving.set_row(changes.table, None, Some(row)))?;
         if saving.rows_are_out {
             changes.lend_all(&self.rows);
@@ -55,14 +54,17 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned, V: Serialize + DeserializeOw
         Ok(changes.table)
     }
 
-    fn sample(&self, id: TableId, trial: &mut Trial) -> Result<()> {
-        trial.is_partial |= self.rows.len() > trial.most_rows;
-        if let Some(sample) = trial.rows.get_mut(&id).filter(|sample| sample.is_empty()) {
-            let rows = self.rows.iter().take(trial.most_rows);
-            let records = rows.map(|row| Ok(Record::encode(&row, Spelling::Readable, trial.depth)?.0));
-            *sample = records.collect::<Result<_>>()?;
+    /// Leaves rows for the copy to read, and gives the table's token.
+    fn sample(&self, id: Option<TableId>, trial: &mut Trial) -> Result<u64> {
+        if let Some(sample) = id.and_then(|id| trial.rows.get_mut(&id)).filter(|sample| sample.is_empty()) {
+            let encode = |row| Ok(Record::encode(&row, Spelling::Readable, trial.depth)?.0);
+            *sample = self.rows.iter().take(trial.most_rows).map(encode).collect::<Result<_>>()?;
         }
-        Ok(())
+        if trial.most_rows < usize::MAX {
+            return Ok(id.is_some().into());
+        }
+        let prints = self.rows.iter().map(|row| fingerprint::comparable(&row, trial.depth.nesting()).ok());
+        Ok(prints.fold(0, |sum, print| fingerprint::hash((sum, print))))
     }
 }
 
@@ -76,7 +78,7 @@ where
         match stand_in.map_err(|error| ser::Error::custom(error.message()))? {
             StandIn::Id(id) => id.serialize(serializer),
             StandIn::Rows => self.rows.serialize(serializer),
-            StandIn::Token => serializer.serialize_unit_struct("Table"),
+            StandIn::Token(token) => serializer.serialize_newtype_struct("Table", &token),
         }
     }
 }
@@ -88,20 +90,21 @@ where
 {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         session::with(|session| {
-            let (id, rows) = match session {
+            let (id, rows, was_seen) = match session {
                 Some(Session::Loading(loading)) => {
                     let id = TableId::deserialize(deserializer)?;
-                    (id, loading.rows(id))
+                    (id, loading.rows(id), None)
                 }
                 Some(Session::Trial(trial)) => {
                     let id = TableId::deserialize(deserializer)?;
-                    let sample = trial.rows.get(&id).ok_or_else(|| de::Error::custom("not a table"))?;
-                    (id, sample.iter().map(|row| row.decode(&[])).collect())
+                    let rows = trial.rows.get(&id).ok_or_else(|| de::Error::custom("not a table"))?;
+                    (id, rows.iter().map(|row| row.decode(&[])).collect(), Some(trial.were_seen.clone()))
                 }
                 _ => return BTreeMap::deserialize(deserializer).map(Self::from),
             };
             let rows = rows.map_err(|error| de::Error::custom(error.message()))?;
-            Ok(Self { rows, changes: Mutex::new(Some(Changes::none(id))) })
+            let changes = Mutex::new(Some(Changes::none(id, &rows)));
+            Ok(Self { rows: Observed::new(rows, was_seen), changes })
         })
     }
 }
