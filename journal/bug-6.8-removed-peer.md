@@ -1,11 +1,13 @@
-# 6.8: a removed peer went on calling its neighbours
+# 6.8: a removed peer went on calling and answering its neighbours
 
 **Found by** two models: one testing the core, and one that checked a record of clients' requests.
 
-**How it showed.** After a user's peer was removed, her task's writes to a document on the same node went on: from 50 to 145 lines in 2 s.
+**How it showed.** After a user's peer was removed, her task's writes to a document on the same node went on: from 50 to 145 lines in 2 s. A removed peer's waiting methods also answered callers on its node, which the audit had been made to excuse.
 
-**Cause.** A message within a node checked that its host was there, but not its sender, and a removed peer's tasks run on. Between nodes the broken session stops them.
+**Cause.** A message within a node checked that its host was there, but not its sender, and a removed peer's tasks run on. Between nodes the broken session stops them. And only a gated call had an exit at which a late reply was judged.
 
-**Fix.** A reference within a node does not know its holder, so sending, `Ref::failure` and `broken()` ask whether the running peer has been removed. What it had sent before still arrives, as it may between nodes.
+**Fix.** A reference within a node does not know its holder, so sending, `Ref::failure` and `broken()` ask whether the running peer has been removed. What it had sent before still arrives, as it may between nodes. Every call within a node has an exit, and the audit excuses nothing.
 
-**Test.** `a_removed_peer_reaches_no_neighbour`, in `crates/grano/tests/cases/removed_peers.rs`.
+**Cost.** One more allocation for each call within a node.
+
+**Tests.** `a_removed_peer_reaches_no_neighbour` and `a_removed_neighbour_hears_that_its_callers_are_gone_and_answers_none`, in `crates/grano/tests/cases/removed_peers.rs`.

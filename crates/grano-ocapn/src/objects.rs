@@ -139,6 +139,8 @@ impl Objects {
         let cap = promise.settled().await?;
         Ok(match self.role(&cap) {
             Some(Role::Datum(value)) => {
+                // An object behind a closed gate takes no calls, but data would need none.
+                cap.failure().map_or(Ok(()), Err)?;
                 let mut value = Payload::clone(&value);
                 cap.as_if_returned(&mut value);
                 value

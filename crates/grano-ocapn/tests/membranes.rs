@@ -34,6 +34,10 @@ impl Folder {
         self.watchers.push(watcher);
     }
 
+    pub async fn forward(&self, doc: Ref<Doc>) -> Result<()> {
+        self.watchers[0].keep(doc).await
+    }
+
     pub async fn announce(&self, index: usize) -> Result<()> {
         self.watchers[0].keep(&self.docs[index]).await
     }
@@ -180,4 +184,40 @@ async fn two_foreign_peers_behind_one_bridge_do_not_keep_each_other_s_objects() 
         revoker.revoke().await;
         assert!(is_revoked(&his).await && !is_revoked(&hers).await);
     }
+}
+
+#[tokio::test]
+async fn what_one_foreign_peer_brought_is_passed_to_another_only_behind_the_gate() {
+    let (alice, bob, bridge, carol) =
+        tokio::join!(Party::start(), Party::start(), Party::start(), Party::start());
+    let (neighbour, bobs) = (bridge.node.peer("tenant").await.unwrap(), bob.peer.host(Bot::default()));
+    let bot = bridge.ocapn.open::<Bot>(&bob.ocapn.publish(&bobs)).await.unwrap();
+    for host in [&bridge.peer, &neighbour, &carol.peer] {
+        let watchers = vec![give(&bridge.peer, &bot, host).await.unwrap()];
+        let (role, revoker) = host.host(Folder { docs: vec![], watchers }).revocable().unwrap();
+        let link = bridge.ocapn.publish(&give(host, &role, &bridge.peer).await.unwrap());
+        let hers = alice.peer.host(Doc::default());
+        alice.ocapn.open::<Folder>(&link).forward(&hers).await.unwrap();
+        let his = bobs.take().await.unwrap().unwrap();
+        assert!(!is_revoked(&his).await);
+        revoker.revoke().await;
+        assert!(is_revoked(&his).await && !is_revoked(&hers).await);
+    }
+}
+
+// The promise came in through another share, so the core takes what it settles on for a reference on its way.
+#[tokio::test]
+async fn a_promise_brings_no_data_through_a_closed_gate() {
+    let (viewer, carol) = tokio::join!(Party::start(), Party::start());
+    let ((news, resolver), own) = (carol.ocapn.promise(), carol.peer.host(Folder::default()));
+    own.revocable().unwrap().0.add(news.cast::<Doc>()).await.unwrap();
+    let (shared, revoker) = own.revocable().unwrap();
+    let folder = viewer.ocapn.open::<Folder>(&carol.ocapn.publish(&shared));
+    let waiting = folder.get(0).into_ref();
+    folder.watch(viewer.peer.host(Bot::default())).await.unwrap();
+
+    revoker.revoke().await;
+    grano_ocapn::send(&resolver, vec![Value::symbol("fulfill"), "secret".into()]).unwrap();
+    let error = viewer.ocapn.settle(&waiting).await.unwrap_err();
+    assert!(error.message().contains("revoked"), "{error}");
 }

@@ -154,6 +154,8 @@ pub struct Message<H: Host> {
     /// Its sender was told that it is queued, so a busy host is no reason to refuse it now.
     pub accepted: bool,
     pub options: CallOptions,
+    /// The object that sent it. It stays on this node, and comes back if the message is [`Declined`].
+    pub from: Option<ObjectId>,
 }
 
 /// A piped message that did not run, and must be sent again to whatever its promise resolves to.

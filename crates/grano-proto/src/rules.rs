@@ -84,26 +84,40 @@ rules! {
     KeepNamedGates,
     /// A reference that goes back through the membrane that it came out of is what it was.
     Restore,
-    /// Only at an object that can be reached in no other way.
-    RestoreInsideOnly,
-    /// What is behind one membrane is not inside another that has a gate in common with it.
-    InsideUnrelatedOnly,
-    /// An object that was behind a membrane when another was made for it is not restored.
-    ResharedRootStays,
+    /// Only at the very object that handed it out.
+    RestoreToGiverOnly,
+    /// Any other object only borrows it, until its call ends.
+    BorrowForOneCall,
     /// It regains the guard that it had.
     RestoreGuard,
     /// A host undoes a crossing only for the peer that made it.
     UndoForGiverOnly,
+    /// And only if that peer asks from the same node.
+    UndoAtGiversNodeOnly,
     /// A late reply does not cross a closed gate.
     CutLateReplies,
     /// Nor does it cross one whose ledger lacks its lease.
     LateRepliesAwaitLease,
+    /// What a promise settles on is judged like a late reply.
+    JudgeResolutions,
+    /// A call that closes a gate is excused from that gate alone.
+    ExcuseOwnGateOnly,
+    /// A removed peer gives no late reply to a caller on its own node.
+    CutNeighboursReplies,
     /// A guard that ends with no revocation breaks only after its earlier messages have started.
     GuardBreaksLast,
     /// A reference that came in through a membrane carries no messages once that has closed.
     GuardArguments,
     /// Nor does it while the membrane's ledger lacks its lease.
     GuardAwaitsLease,
+    /// It is not passed on as an argument to another peer than its host.
+    KeepGuardedArguments,
+    /// Nor is a promise that settles on it.
+    KeepGuardedResolutions,
+    /// A call that is made for a shared call says so, and nothing is minted for it that would outlast the share.
+    FlagSharedCalls,
+    /// So it is with a task that a shared call starts.
+    FlagSharedTasks,
     /// Nothing passes a message that waits for a ledger's lease at its object.
     LeaseHoldsObject,
     /// An export stays until every sending of it has been released.

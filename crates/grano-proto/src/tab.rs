@@ -22,6 +22,12 @@ impl Tab {
     }
 }
 
+impl Charge {
+    pub fn tab(&self) -> &Tab {
+        &self.0
+    }
+}
+
 impl Drop for Charge {
     fn drop(&mut self) {
         self.0.0.fetch_sub(self.1, Relaxed);

@@ -11,6 +11,7 @@ mod heist;
 mod machine;
 mod mallory;
 mod network;
+mod polls;
 mod program;
 mod scenario;
 mod shadow;

@@ -265,7 +265,7 @@ impl Mallory {
             _ => {
                 let asked = (rng.u8(..3) > 0).then(|| Asked { pipelined: rng.bool() });
                 let deadline = rng.bool().then(|| Time(rng.u64(..) >> rng.u32(..64)));
-                let (after, options) = (self.after(rng), CallOptions { deadline, trace: None });
+                let (after, options) = (self.after(rng), CallOptions { deadline, ..CallOptions::default() });
                 Frame::Call { session, number: question, after, target, asked, options, content }
             }
         };

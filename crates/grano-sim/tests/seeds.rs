@@ -1,11 +1,17 @@
 //! A fixed set of random runs.
 
-use grano_sim::{run_large_seed, run_seed, search};
+use grano_sim::{run_large_seed, run_seed, run_sharing_seed, search};
 
 #[test]
 fn fixed_seeds_keep_every_promise() {
     let summary = search(0..2000, |seed| run_seed(seed, false)).unwrap_or_else(|failure| panic!("{failure}"));
     assert!(summary.deliveries > 100_000 && summary.errors > 10_000 && summary.frees > 10_000, "{summary:?}");
+}
+
+/// In this world a piped message is declined, and gains its guard only when it is sent again.
+#[test]
+fn a_declined_message_is_still_its_senders() {
+    run_sharing_seed(13153, false).unwrap_or_else(|failure| panic!("{failure}"));
 }
 
 #[test]

@@ -52,7 +52,7 @@ impl Cap {
     }
 
     /// The promise that this is, resolved or not, within any guards.
-    fn own_promise(&self) -> Option<&Arc<Promise>> {
+    pub(crate) fn own_promise(&self) -> Option<&Arc<Promise>> {
         let mut cap = self;
         while let Kind::Wrapped(wrapped) = &cap.0 {
             cap = &wrapped.cap;
@@ -133,7 +133,7 @@ impl Cap {
         });
         ended.or_else(|| match &cap.0 {
             Kind::Object(_) | Kind::Gated(_) => {
-                let is_cut_off = || turn::is_peer_removed() && self.guard_gates().is_empty();
+                let is_cut_off = || turn::is_peer_removed() && !self.is_guarded();
                 cap.hosted()?.1.failure_through(cap.gates()).or_else(|| is_cut_off().then(absent))
             }
             Kind::Remote(remote) => remote.session.failure.get().cloned(),
@@ -205,26 +205,20 @@ impl Cap {
 
     /// A copy of this local reference that also needs `gate` to be open.
     pub fn through(&self, gate: &Arc<Gate>) -> Result<Cap> {
-        let added = Gates::NONE.with(gate)?;
-        self.map_end(|end| {
-            end.gain(
-                &added,
-                |gates| if gate.spec().is_membrane { end.as_root_of(gates) } else { Past::Unknown },
-            )
-        })
+        self.through_all(&Gates::NONE.with(gate)?)
     }
 
     /// The same for a set of gates.
     pub fn through_all(&self, added: &Gates) -> Result<Cap> {
-        self.map_end(|end| end.gain(added, |_| Past::Unknown))
+        self.map_end(|end| end.gain(added, || Past::Unknown))
     }
 
-    /// This local object behind more gates. If any is new, `past` is given them all.
-    pub(crate) fn gain(&self, added: &Gates, past: impl FnOnce(&Gates) -> Past) -> Result<Cap> {
+    /// This local object behind more gates. If any is new, it has that `past`.
+    pub(crate) fn gain(&self, added: &Gates, past: impl FnOnce() -> Past) -> Result<Cap> {
         let not_here = || Error::new(ErrorKind::Invalid, "only an object's host can put a gate on it");
         let (object, gates) = (self.object().ok_or_else(not_here)?, self.gates().union(added)?);
         let is_new = gates.len() > self.gates().len();
-        Ok(if is_new { Cap::behind(object, past(&gates), gates) } else { self.clone() })
+        Ok(if is_new { Cap::behind(object, past(), gates) } else { self.clone() })
     }
 
     pub(crate) fn behind(object: &Arc<Object>, past: Past, gates: Gates) -> Cap {

@@ -1,15 +1,15 @@
 //! A result on its way out to a caller whose access can be taken back.
 //!
 //! A revocation waits for the methods that are starting, so what those answer at once may pass. Anything later
-//! might tell of what happened after the revocation, and is judged when it is made.
-
-use std::sync::Arc;
+//! might tell of what happened after the revocation, and is judged when it is made: a late reply, or what a
+//! promise in a reply settles on. The same holds for a peer's removal.
 
 use grano_proto::rules::{Rule, mark};
 use grano_wire::{Error, Result};
 
+use crate::gate::{Excused, Gates};
 use crate::membrane::Keeping;
-use crate::model::{Exit, Judgement, Membrane, Payload, Peer, Recipient, Responder};
+use crate::model::{Cap, Exit, Judgement, Membrane, Payload, Peer, Recipient, Responder};
 use crate::turn::{self, Origin, Turn};
 use crate::wait::either;
 
@@ -19,54 +19,107 @@ fn withheld() -> Error {
     Error::failed("the caller's access ended before the method answered")
 }
 
-impl Turn {
-    /// Takes in a message through revocable gates. Returns its responder, which lets the result out.
-    pub fn admit(&mut self, payload: &mut Payload, responder: Responder) -> Responder {
-        let Some(membrane) = Membrane::of(&self.target) else { return responder };
-        for cap in payload.caps.iter_mut().filter(|_| !membrane.gates.is_empty()) {
-            let is_undecided = membrane.is_undecided(cap);
-            let original = std::mem::replace(cap, membrane.let_in(cap, Keeping::Guarded));
-            if is_undecided {
-                self.tally.note_undecided(cap, &membrane, original);
+/// What becomes of a late result.
+#[derive(PartialEq)]
+enum Verdict {
+    Pass,
+    Withhold,
+    /// A keeper may have acknowledged a revocation.
+    AwaitLease,
+}
+
+impl Peer {
+    /// Judges a result that is made now, to go out through `gates`.
+    fn judge_late(&self, gates: &Gates, excused: &Excused) -> Verdict {
+        let now = self.vat.now();
+        if self.is_removed() || gates.loss_of_access(now, excused).is_some() {
+            Verdict::Withhold
+        } else if gates.is_in_doubt(now, excused) && Rule::LateRepliesAwaitLease.holds() {
+            Verdict::AwaitLease
+        } else {
+            Verdict::Pass
+        }
+    }
+
+    /// Whether such a result may go out, once that is known.
+    pub(crate) async fn may_tell(&self, gates: &Gates, excused: &Excused) -> bool {
+        loop {
+            match self.judge_late(gates, excused) {
+                Verdict::AwaitLease => either(self.vat.ticked.listen(), self.removed()).await,
+                verdict => return verdict == Verdict::Pass,
             }
+        }
+    }
+}
+
+impl Turn {
+    /// Whether its caller's access can end while it runs. Between nodes, a removal breaks the session.
+    #[inline]
+    pub fn has_exit(&self) -> bool {
+        self.target.gates().is_revocable()
+            || matches!(self.origin, Origin::Local(..)) && Rule::CutNeighboursReplies.holds()
+    }
+
+    /// Takes in such a message. Returns its responder, which lets the result out.
+    #[inline]
+    pub fn admit(&mut self, payload: &mut Payload, responder: Responder) -> Responder {
+        if !payload.caps.is_empty() && self.target.gates().has_membrane() {
+            self.let_in(&mut payload.caps);
         }
         if !responder.wants_reply() {
             return responder;
         }
-        let caller: Option<Arc<Peer>> = match &self.origin {
-            Origin::Local(caller, _) => Some(caller.as_ref().unwrap_or(&membrane.peer).clone()),
+        let (object, peer) = self.target.hosted().expect("it is hosted");
+        let caller = match &self.origin {
+            Origin::Local(caller, _) => caller.clone(),
             Origin::Remote(..) => None,
         };
-        let (gates, call) = (self.target.gates().clone(), self.tally.await_exit());
         Responder(Recipient::Outside(Box::new(Exit {
-            gates,
-            membrane,
+            gates: self.target.gates().clone(),
+            object: object.id(),
+            peer: peer.clone(),
+            is_local: matches!(self.origin, Origin::Local(..)),
             caller,
-            call,
+            call: self.tally.await_exit(),
             judgement: None,
             responder,
         })))
     }
+
+    fn let_in(&mut self, arguments: &mut [Cap]) {
+        let membrane = Membrane::of(&self.target).expect("it is hosted");
+        for cap in arguments {
+            let is_undecided = membrane.is_undecided(cap);
+            let borrow = || Some(self.tally.borrow(&membrane.peer));
+            let original = std::mem::replace(cap, membrane.let_in(cap, Keeping::Guarded, borrow));
+            if is_undecided {
+                self.tally.note_undecided(cap, &membrane, original);
+            }
+        }
+    }
 }
 
 impl Exit {
+    /// Whether a result that is made now needs no judging.
+    #[inline]
+    fn is_open(&self) -> bool {
+        turn::is_starting(self.call) || !Rule::CutLateReplies.holds()
+    }
+
     /// For a result that has just been made.
     #[inline]
     pub fn judge(&mut self, result: &mut Result<Payload>) {
         if self.judgement.is_none() {
-            let may_pass = turn::may_answer_freely(self.call) || !Rule::CutLateReplies.holds();
-            self.judgement = Some(if may_pass { Judgement::Final } else { self.judge_late(result) });
+            self.judgement = Some(if self.is_open() { Judgement::Final } else { self.judge_late(result) });
         }
     }
 
     fn judge_late(&self, result: &mut Result<Payload>) -> Judgement {
-        let Membrane { peer, .. } = &self.membrane;
-        let now = peer.vat.now();
-        if self.gates.loss_of_access(now).is_some() || peer.is_removed() {
-            *result = Err(withheld());
-        } else if self.gates.awaits_lease(now) && Rule::LateRepliesAwaitLease.holds() {
-            // A keeper may have acknowledged a revocation.
-            return Judgement::AwaitsLease;
+        let excused = turn::excused(self.call);
+        match self.peer.judge_late(&self.gates, &excused) {
+            Verdict::Pass => {}
+            Verdict::Withhold => *result = Err(withheld()),
+            Verdict::AwaitLease => return Judgement::AwaitsLease(excused),
         }
         Judgement::Final
     }
@@ -75,31 +128,32 @@ impl Exit {
     pub fn give(mut self: Box<Self>, mut result: Result<Payload>) {
         // The method may have left its responder to another call.
         self.judge(&mut result);
-        if self.judgement == Some(Judgement::AwaitsLease) {
-            mark("a late reply waited for a ledger's lease");
-            let peer = self.membrane.peer.clone();
-            return peer
-                .clone()
-                .spawn(async move {
-                    while self.judge_late(&mut result) == Judgement::AwaitsLease {
-                        either(peer.vat.ticked.listen(), peer.removed()).await;
-                    }
-                    self.let_out(result);
-                })
-                .detach();
-        }
-        self.let_out(result);
+        let Some(Judgement::AwaitsLease(excused)) = self.judgement.take() else {
+            return self.let_out(result);
+        };
+        mark("a late reply waited for a ledger's lease");
+        let peer = self.peer.clone();
+        let wait = async move {
+            let may_pass = self.peer.may_tell(&self.gates, &excused).await;
+            self.let_out(if may_pass { result } else { Err(withheld()) });
+        };
+        peer.spawn(wait).detach();
     }
 
-    #[inline]
     fn let_out(self, mut result: Result<Payload>) {
-        for cap in result.iter_mut().flat_map(|payload| &mut payload.caps) {
-            // What comes out is no longer guarded, so it has to wait now.
-            cap.wait_for_stalled();
-            if Rule::GateResults.holds() {
-                *cap = self.membrane.let_out(cap, self.caller.as_ref());
+        if let Ok(Payload { caps, .. }) = &mut result
+            && !caps.is_empty()
+        {
+            let membrane = Membrane::new(&self.peer, self.gates.membranes().clone()).at(Some(self.object));
+            let to = self.is_local.then(|| self.caller.as_ref().unwrap_or(&self.peer));
+            for cap in caps {
+                // What comes out is no longer guarded, so it has to wait now.
+                cap.wait_for_stalled();
+                if Rule::GateResults.holds() {
+                    *cap = membrane.let_out(cap, to);
+                }
+                cap.unmark();
             }
-            cap.unmark();
         }
         self.responder.pass_on(result);
     }

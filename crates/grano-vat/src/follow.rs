@@ -5,8 +5,8 @@
 //! chooses a label higher than any that it has seen, and each passes on the highest. Only in a ring does a
 //! follower get its own label back, so a chain may be of any length.
 
-use std::future::pending;
-use std::sync::atomic::Ordering::SeqCst;
+use std::iter::successors;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, Weak};
 
 use grano_proto::Resource;
@@ -14,7 +14,7 @@ use grano_proto::rules::{Rule, mark};
 use grano_wire::{Error, ErrorKind, Result};
 
 use crate::flat;
-use crate::gate::Gates;
+use crate::gate::{self, Excused, Gates};
 use crate::model::{Awaits, Cap, Command, Kind, Peer, Promise, Resolver, Vat};
 use crate::wait::either;
 
@@ -34,67 +34,150 @@ impl Promise {
 }
 
 impl Cap {
-    /// Waits until this reference has settled, or has become a promise that `will_do`. `relabel` tells the copy.
-    pub(crate) fn follow(
-        self,
-        vat: Arc<Vat>,
-        will_do: impl Fn(&Promise) -> bool,
-        mut relabel: impl FnMut(u64),
-    ) -> impl Future<Output = Result<Cap>> {
-        // Read now, since the promise may move on before the first poll.
-        let mut awaited = self.address().addr();
-        async move {
-            let (mut told, mut own) = (0, None);
-            while let Kind::Promise(end) = &self.end().0
-                && !will_do(end)
-            {
-                end.take_offer();
-                let (heard, address) = (end.label.load(SeqCst), Arc::as_ptr(end).addr());
-                let has_moved = std::mem::replace(&mut awaited, address) != address;
-                if has_moved && matches!(end.awaits, Awaits::Original | Awaits::Arrival) {
-                    told = *own.insert(label_above(told.max(heard), &vat));
-                    relabel(told);
-                } else if own == Some(heard) && Rule::BreakPromiseCycles.holds() {
-                    mark("a cycle of promises was broken");
-                    return Err(Error::failed("promises were resolved to each other"));
-                } else if heard > told {
-                    told = heard;
-                    relabel(told);
-                }
-                end.until(|| end.resolution().is_some() || end.label.load(SeqCst) > heard).await;
+    /// When the last of the promises that this has passed through was decided, not counting what was only arriving.
+    fn decided_at(&self) -> u64 {
+        let promises = successors(self.own_promise(), |promise| promise.resolution()?.own_promise());
+        let decided = promises.filter(|promise| !promise.is_arriving() && promise.resolution().is_some());
+        decided.map(|promise| promise.decided_at.load(Relaxed)).max().unwrap_or_default()
+    }
+}
+
+impl Cap {
+    /// What a copy of this promise waits for.
+    pub(crate) fn awaits_of_copy(&self) -> Awaits {
+        match &self.end().0 {
+            Kind::Promise(promise) if promise.is_arriving() => Awaits::Arrival(None),
+            _ => Awaits::Original,
+        }
+    }
+}
+
+/// Waits for an original on behalf of its copy.
+pub(crate) struct Follower<F> {
+    original: Cap,
+    vat: Arc<Vat>,
+    /// Tells the copy.
+    relabel: F,
+    /// The address of the promise that it waits for.
+    awaited: usize,
+    told: u64,
+    own: Option<u64>,
+}
+
+impl<F: FnMut(u64)> Follower<F> {
+    pub fn new(original: Cap, vat: Arc<Vat>, relabel: F) -> Self {
+        Follower { awaited: original.address().addr(), original, vat, relabel, told: 0, own: None }
+    }
+
+    /// Waits until the original has settled, or has become a promise that `will_do`.
+    pub async fn until(&mut self, will_do: impl Fn(&Promise) -> bool) -> Result<Cap> {
+        while let Kind::Promise(end) = &self.original.end().0
+            && !will_do(end)
+        {
+            end.take_offer();
+            let (heard, address) = (end.label.load(SeqCst), Arc::as_ptr(end).addr());
+            let has_moved = std::mem::replace(&mut self.awaited, address) != address;
+            if has_moved && matches!(end.awaits, Awaits::Original | Awaits::Arrival(_)) {
+                self.told = *self.own.insert(label_above(self.told.max(heard), &self.vat));
+                (self.relabel)(self.told);
+            } else if self.own == Some(heard) && Rule::BreakPromiseCycles.holds() {
+                mark("a cycle of promises was broken");
+                return Err(Error::failed("promises were resolved to each other"));
+            } else if heard > self.told {
+                self.told = heard;
+                (self.relabel)(heard);
             }
-            Ok(self.shortened())
+            end.until(|| end.resolution().is_some() || end.label.load(SeqCst) > heard).await;
+        }
+        Ok(self.original.shortened())
+    }
+
+    /// Waits until the original has settled, for a copy that has gone out through `gates`.
+    ///
+    /// What it settles on is a late result, unless it `is_given` already and only on its way here. Then it tells of
+    /// nothing new, and its holder may have passed it back. So it still goes out after a revocation, and can be
+    /// restored. Otherwise a move would lose the document.
+    async fn until_let_out(&mut self, peer: Arc<Peer>, gates: Gates, mut is_given: bool) -> Result<Cap> {
+        let closed = || peer.when_closed(gates.clone());
+        loop {
+            if !is_given {
+                let given = either(self.until(Promise::is_arriving), async { Err(closed().await) }).await?;
+                let is_error = matches!(given.0, Kind::Broken(_));
+                let made_at = if is_error { gate::moment() } else { self.original.decided_at() };
+                if !peer.may_tell(&gates, &Excused::ClosedSince(made_at)).await
+                    && Rule::JudgeResolutions.holds()
+                {
+                    return Err(closed().await);
+                }
+                if !given.is_pending() {
+                    return Ok(given);
+                }
+            }
+            let too_late = async {
+                let why = closed().await;
+                if why.kind() == ErrorKind::Revoked {
+                    peer.vat.timers.until(peer.vat.now() + peer.vat.config.cert_ttl).await;
+                }
+                Err(why)
+            };
+            let arrived = either(self.until(|promise| !promise.is_arriving()), too_late).await?;
+            if !arrived.is_pending() && !matches!(arrived.0, Kind::Broken(_)) {
+                return Ok(arrived);
+            }
+            is_given = false;
         }
     }
 }
 
 impl Peer {
-    /// A promise for what `then` makes of `original`, once that [will do](Cap::follow). It [usually](Self::after_closing)
-    /// breaks if one of `gates` closes first.
+    /// A promise for what `then` makes of `original`, once that has settled or [will do](Follower::until).
     pub(crate) fn copy_promise(
         self: &Arc<Self>,
         original: &Cap,
         awaits: Awaits,
         will_do: impl Fn(&Promise) -> bool + Send + 'static,
+        then: impl FnOnce(Cap) -> Cap + Send + 'static,
+    ) -> Cap {
+        self.copy(original, awaits, |mut follower| async move { follower.until(will_do).await.map(then) })
+    }
+
+    /// The same for a promise that goes out through `gates`. It breaks if one of them closes first.
+    pub(crate) fn copy_promise_out(
+        self: &Arc<Self>,
+        original: &Cap,
         gates: &Gates,
         then: impl FnOnce(Cap) -> Cap + Send + 'static,
+    ) -> Cap {
+        let is_given = matches!(&original.end().0, Kind::Promise(promise) if promise.is_arriving());
+        let (peer, gates) = (self.clone(), gates.clone());
+        self.copy(original, Awaits::Original, |mut follower| async move {
+            follower.until_let_out(peer, gates, is_given).await.map(then)
+        })
+    }
+
+    fn copy<T: Future<Output = Result<Cap>> + Send + 'static>(
+        self: &Arc<Self>,
+        original: &Cap,
+        awaits: Awaits,
+        follow: impl FnOnce(Follower<Box<dyn FnMut(u64) + Send>>) -> T,
     ) -> Cap {
         let copy = Promise::new(awaits);
         let (told, resolved) = (Arc::downgrade(&copy), Arc::downgrade(&copy));
         let relabel = move |label| told.upgrade().into_iter().for_each(|copy| copy.relabel(label));
-        let settled = original.clone().follow(self.vat.clone(), will_do, relabel);
-        let closed = (!gates.is_empty()).then(|| Box::pin(self.after_closing(gates, original)));
+        let outcome = Box::pin(follow(Follower::new(original.clone(), self.vat.clone(), Box::new(relabel))));
         // If the node halts, the resolver that this makes breaks the copy.
         let resolved = scopeguard::guard(resolved, |copy: Weak<Promise>| drop(Resolver(copy.upgrade())));
         self.vat.command(Command::Charge(self.clone(), Resource::Promises, COPY_WEIGHT));
         let charge = scopeguard::guard(self.clone(), |peer| {
             peer.vat.command(Command::Refund(peer.clone(), Resource::Promises, COPY_WEIGHT));
         });
+        let followed = original.clone();
         let follower = self.spawn(async move {
             let _charge = charge;
-            let closed = async { if let Some(closed) = closed { closed.await } else { pending().await } };
-            let outcome = either(settled, closed).await.map_or_else(Cap::broken, then);
-            Resolver(scopeguard::ScopeGuard::into_inner(resolved).upgrade()).resolve(outcome);
+            let outcome = outcome.await.unwrap_or_else(Cap::broken);
+            let copy = scopeguard::ScopeGuard::into_inner(resolved).upgrade();
+            copy.iter().for_each(|copy| copy.decided_at.store(followed.decided_at(), Relaxed));
+            Resolver(copy).resolve(outcome);
         });
         copy.pending.lock().follower = Some(follower);
         if let Kind::Promise(end) = &original.end().0 {
@@ -106,27 +189,5 @@ impl Peer {
             });
         }
         Cap(Kind::Promise(copy))
-    }
-
-    /// What a copy of `original` is made from once one of `gates` has closed.
-    ///
-    /// A reference that was only on its way here tells of nothing new, and its holder may have passed it back
-    /// already. So it still goes out, revoked, and can be restored. Otherwise a move would lose the document.
-    fn after_closing(
-        self: &Arc<Self>,
-        gates: &Gates,
-        original: &Cap,
-    ) -> impl Future<Output = Result<Cap>> + use<> {
-        let (closed, vat, original) = (self.when_closed(gates.clone()), self.vat.clone(), original.clone());
-        async move {
-            let why = closed.await;
-            if why.kind() != ErrorKind::Revoked {
-                return Err(why);
-            }
-            let arrived =
-                async { drop(original.clone().follow(vat.clone(), |it| !it.is_arriving(), drop).await) };
-            either(arrived, vat.timers.until(vat.now() + vat.config.cert_ttl)).await;
-            if original.is_pending() { Err(why) } else { Ok(original.shortened()) }
-        }
     }
 }

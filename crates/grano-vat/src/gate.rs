@@ -31,8 +31,34 @@ const ROW_BYTES: usize = 640;
 
 /// Names gates and rows. Unlike addresses, these sort the same way in each replay of a simulation.
 fn next_serial() -> u64 {
-    static NEXT: AtomicU64 = AtomicU64::new(1);
-    NEXT.fetch_add(1, Relaxed)
+    NEXT_SERIAL.fetch_add(1, Relaxed)
+}
+
+static NEXT_SERIAL: AtomicU64 = AtomicU64::new(1);
+
+/// A point among the closings of gates, for [`Excused::ClosedSince`].
+pub(crate) fn moment() -> u64 {
+    NEXT_SERIAL.load(Relaxed)
+}
+
+/// The closed gates that a late result may cross.
+pub(crate) enum Excused {
+    /// Its own call closed them, with copies of these errors.
+    ClosedWith(Vec<Error>),
+    /// They were still open at the [`moment`] when it was made.
+    ClosedSince(u64),
+}
+
+impl Excused {
+    fn covers(&self, gate: &Gate) -> bool {
+        let Some((why, closed_at)) = gate.closing.get() else { return false };
+        match self {
+            Excused::ClosedWith(own) => {
+                own.iter().any(|own| own.is_copy_of(why) || !Rule::ExcuseOwnGateOnly.holds())
+            }
+            Excused::ClosedSince(made_at) => closed_at >= made_at,
+        }
+    }
 }
 
 /// What a gate depends on besides being open, and how far it reaches.
@@ -56,7 +82,8 @@ pub struct GateSpec {
 pub struct Gate {
     spec: GateSpec,
     serial: u64,
-    reason: OnceLock<Error>,
+    /// Why it was closed, and at what [`moment`].
+    closing: OnceLock<(Error, u64)>,
     /// The rows that add this gate to a set, by the serial of that set.
     rows: Mutex<BTreeMap<u64, Weak<Row>>>,
     /// The rows through which a turn was starting, or that another node held, when it closed.
@@ -94,8 +121,19 @@ impl Gate {
     }
 
     fn open(spec: GateSpec, held: Option<Held>) -> Gate {
-        let (reason, rows, draining, name, maker, stand_in, is_stand_in) = Default::default();
-        Gate { spec, serial: next_serial(), reason, rows, draining, held, name, maker, stand_in, is_stand_in }
+        let (closing, rows, draining, name, maker, stand_in, is_stand_in) = Default::default();
+        Gate {
+            spec,
+            serial: next_serial(),
+            closing,
+            rows,
+            draining,
+            held,
+            name,
+            maker,
+            stand_in,
+            is_stand_in,
+        }
     }
 
     /// What to add when another node names this gate. Anyone who has learnt its name can, so a reference must not
@@ -142,7 +180,7 @@ impl Gate {
 
     /// Whether it has closed, expired, lapsed or lost its ledger. Its ancestors do not count.
     pub(crate) fn has_failed(&self, now: Time) -> bool {
-        self.reason.get().is_some()
+        self.closing.get().is_some()
             || self.spec.expires.is_some_and(|expires| now >= expires)
             || self.spec.tenure.as_ref().is_some_and(|tenure| tenure.is_ended())
             || self.terms().any(|term| term.failure(now).is_some())
@@ -155,7 +193,7 @@ impl Gate {
 
     /// Clears no more turns. Await [`Gate::drained`] before telling anyone so.
     pub fn close(&self, why: Error) {
-        let why = self.reason.get_or_init(|| why);
+        let (why, _) = self.closing.get_or_init(|| (why, next_serial()));
         let mut open: Vec<_> = self.rows.lock().values().cloned().collect();
         // A row that is closed already is no place to stop: whoever closed it may not have finished.
         while let Some(weak) = open.pop() {
@@ -172,7 +210,7 @@ impl Gate {
 
     /// Whether [`Gate::close`] was called, on it or on an ancestor.
     pub fn is_closed(&self) -> bool {
-        self.reason.get().is_some() || self.spec.parents.row().is_some_and(Row::is_closed)
+        self.closing.get().is_some() || self.spec.parents.row().is_some_and(Row::is_closed)
     }
 
     /// After [`Gate::close`], waits until every turn that was cleared before it has started, on any node.
@@ -351,7 +389,7 @@ impl Gates {
             rest.children.lock().insert(row.serial, Arc::downgrade(&row));
         }
         // Either a closer finds the row, or this finds the reason. The lock keeps it from others until then.
-        if let Some(why) = gate.reason.get().or_else(|| self.row()?.reason.get()) {
+        if let Some(why) = gate.closing.get().map(|(why, _)| why).or_else(|| self.row()?.reason.get()) {
             row.close(why);
         }
         Ok(Gates(Some(row)))
@@ -413,11 +451,21 @@ impl Gates {
         self.row().is_some_and(|row| row.has_membrane || row.has_tag)
     }
 
+    /// Those gates, unless they are excused.
+    fn revocable<'a>(&'a self, excused: &'a Excused) -> impl Iterator<Item = &'a Arc<Gate>> {
+        self.iter().filter(|gate| (gate.spec.is_membrane || gate.spec.tag != 0) && !excused.covers(gate))
+    }
+
     /// The failure, if one of those gates is to blame.
-    pub(crate) fn loss_of_access(&self, now: Time) -> Option<Error> {
-        let is_to_blame =
-            |gate: &Arc<Gate>| (gate.spec.is_membrane || gate.spec.tag != 0) && gate.has_failed(now);
-        self.failure(now).filter(|_| self.iter().any(is_to_blame))
+    pub(crate) fn loss_of_access(&self, now: Time, excused: &Excused) -> Option<Error> {
+        self.failure(now).filter(|_| self.revocable(excused).any(|gate| gate.has_failed(now)))
+    }
+
+    /// Whether a keeper may have revoked one of those gates, because its ledger lacks its lease.
+    pub(crate) fn is_in_doubt(&self, now: Time, excused: &Excused) -> bool {
+        let has_lapsed = |tenure: &Arc<Tenure>| !tenure.holds_at(now);
+        self.tenures().any(has_lapsed)
+            && self.revocable(excused).filter_map(|gate| gate.spec.tenure.as_ref()).any(has_lapsed)
     }
 
     /// The failure that holders may be told of. A break waits for the turns that are starting, because
@@ -703,7 +751,7 @@ mod tests {
                 }
             }
             for set in &sets {
-                assert_eq!(is_open(set), set.iter().all(|gate| gate.reason.get().is_none()));
+                assert_eq!(is_open(set), set.iter().all(|gate| gate.closing.get().is_none()));
                 let membranes = set.iter().filter(|gate| gate.spec.is_membrane);
                 let passed_on = BTreeSet::from_iter(membranes.flat_map(|gate| serials(&of(gate))));
                 assert_eq!(serials(set.membranes()), Vec::from_iter(passed_on));

@@ -26,24 +26,21 @@ impl Membrane {
             Kind::Wrapped(wrapped) if let Role::Guard { membrane, .. } = &wrapped.role => {
                 match membrane.gates.union(&self.gates) {
                     Ok(gates) if gates.len() == membrane.gates.len() => return cap.without_mark().clone(),
-                    _ => (&wrapped.cap, &membrane.gates),
+                    _ => (&wrapped.cap, Some(membrane)),
                 }
             }
-            _ => (cap.without_mark(), Gates::NONE),
+            _ => (cap.without_mark(), None),
         };
-        earlier.union(&self.gates).map_or_else(Cap::broken, |gates| {
-            let is_inside = self.is_inside && gates.len() == self.gates.len();
-            let membrane = Membrane { peer: self.peer.clone(), gates, is_inside };
-            cap.wrap(Role::Guard { membrane, earlier: earlier.clone() })
-        })
-    }
-
-    fn with_only(&self, gates: &Gates) -> Membrane {
-        Membrane {
-            peer: self.peer.clone(),
-            gates: gates.clone(),
-            is_inside: self.is_inside && gates.is_same_set(&self.gates),
-        }
+        earlier.map_or_else(|| Ok(self.clone()), |earlier| earlier.and(self)).map_or_else(
+            Cap::broken,
+            |both| {
+                let membrane = Membrane { peer: self.peer.clone(), object: None, ..both };
+                cap.wrap(Role::Guard {
+                    membrane,
+                    earlier: earlier.map(|it| it.gates.clone()).unwrap_or_default(),
+                })
+            },
+        )
     }
 
     /// Why a reference behind this guard carries no messages. See [`Cap::behind_ended`] for what its holder is told.
@@ -93,16 +90,15 @@ impl Membrane {
             // A promise may turn out to be for an object of this peer's own.
             _ => Some(end.and_then(Cap::hosted).map_or(&self.peer, |(_, host)| host)),
         };
+        let crossed = self.clone().at(message.from);
         if Rule::GateNotices.holds() {
-            message.payload.caps.iter_mut().for_each(|cap| *cap = self.let_out(cap, to));
+            message.payload.caps.iter_mut().for_each(|cap| *cap = crossed.let_out(cap, to));
         }
         // A message that could not be piped comes by again.
         match &mut message.responder.0 {
             Recipient::Nobody => {}
-            Recipient::Inside(inside) if let Ok(both) = inside.0.and(self) => inside.0 = both,
-            _ => {
-                message.responder = Responder(Recipient::Inside(Box::new((self.clone(), message.responder))))
-            }
+            Recipient::Inside(inside) if let Ok(both) = inside.0.and(&crossed) => inside.0 = both,
+            _ => message.responder = Responder(Recipient::Inside(Box::new((crossed, message.responder)))),
         }
         message
     }
@@ -176,8 +172,7 @@ impl Cap {
         if gates.is_empty() {
             return self;
         }
-        let membrane = Membrane { peer: peer.clone(), gates: gates.clone(), is_inside: false };
-        self.wrap(Role::Guard { membrane, earlier: gates })
+        self.wrap(Role::Guard { membrane: Membrane::new(peer, gates.clone()), earlier: gates })
     }
 
     /// What this reference stands for now that its guard has ended.
@@ -264,18 +259,19 @@ impl Cap {
     }
 
     /// This reference without the guard that the running call put on it, and marked so that it gains no gate
-    /// when that call returns or sends it. It keeps every gate that it had before.
+    /// when that call returns or sends it. It keeps every gate that it had before, and what is borrowed stays so.
     pub fn outright(&self) -> Cap {
         let (cap, added) = (self.without_mark(), turn::gates().membranes().clone());
         let kept = match &cap.0 {
             Kind::Wrapped(wrapped)
                 if let Role::Guard { membrane, earlier } = &wrapped.role
+                    && membrane.borrowed().is_none()
                     && earlier.union(&added).is_ok_and(|gates| gates.is_same_set(&membrane.gates)) =>
             {
-                membrane.with_only(earlier).guard(&wrapped.cap)
+                Membrane::new(&membrane.peer, earlier.clone()).guard(&wrapped.cap)
             }
             Kind::Promise(promise) if let Some((membrane, original)) = turn::undecided_argument(promise) => {
-                membrane.let_in(&original, Keeping::Outright)
+                membrane.let_in(&original, Keeping::Outright, || cap.borrowing())
             }
             _ => cap.clone(),
         };

@@ -106,6 +106,9 @@ impl Cap {
         if let Some(error) = self.failure().filter(|_| !is_call) {
             return Err(error.for_unsent());
         }
+        if !is_call {
+            self.check_arguments(&payload.caps)?;
+        }
         let (end, cost) = (self.end(), payload.cost());
         if let Kind::Remote(remote) = &end.0 {
             let (session, held) = (&remote.session, remote.session.held.load(Relaxed));

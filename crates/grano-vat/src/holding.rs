@@ -8,7 +8,7 @@ use grano_proto::{Arrival, Change, Gatekeeper, HoldId, Outward};
 use grano_wire::{Error, ErrorKind, GateName, Result, Time};
 
 use crate::gate::{Gate, GateSpec, Gates, Held, expired};
-use crate::model::{Cap, Command, Effect, Peer, Tables, Vat};
+use crate::model::{Caller, Cap, Command, Effect, Peer, Tables, Vat};
 use crate::term::Term;
 use crate::wait::{any, either, notify_all};
 
@@ -103,14 +103,13 @@ impl Cap {
         &self,
         Arrival { change, giver, giver_node, tab }: Arrival<Arc<Gate>>,
     ) -> Result<Cap> {
+        let giver = Caller { node: giver_node, peer: giver };
         let Change::Out(Outward { gates, note, .. }) = change else { return self.undo_crossing(giver) };
         let (meter, has) = (Gates::meter(&tab), |gate| self.gates().iter().any(|it| Arc::ptr_eq(it, gate)));
         let added = gates.iter().try_fold(Gates::default(), |set, (_, gate)| {
             if gate.is_held() || has(gate) { set.with(gate) } else { set.with(&gate.stand_in()?) }
         })?;
-        // Anyone can name a gate, but only its maker knows what was shared through it.
-        let is_by_maker = gates.iter().all(|(name, _)| name.maker == giver_node);
-        let crossed = self.gain(&added, |_| self.as_let_out_elsewhere(giver, note, &added, is_by_maker))?;
+        let crossed = self.gain(&added, || self.as_let_out_elsewhere(giver, note, &tab))?;
         [&added, crossed.gates()].into_iter().for_each(meter);
         let host = self.local_peer().expect("an export is hosted");
         let judge = move |added: &Gates, now| match added.failure(now) {

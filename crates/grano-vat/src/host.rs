@@ -12,6 +12,7 @@ use grano_proto::{
 use grano_wire::{Error, ExportId, ObjectId, Result, Signature, Time};
 use ptr_union::Union4;
 
+use crate::follow::Follower;
 use crate::gate::Gate;
 use crate::model::{
     Awaits, Cap, Delivery, Effect, Gated, Kind, Object, Payload, Promise, Recipient, Remote, Responder,
@@ -243,9 +244,9 @@ impl Host for Tables {
     ) -> Task<()> {
         let (vat, told) = (session.vat.clone(), session.vat.clone());
         let relabel = move |label| told.lock().relabel(link, export, label);
-        let settled = promise.clone().follow(vat.clone(), |promise| promise.offer().is_some(), relabel);
+        let mut follower = Follower::new(promise.clone(), vat.clone(), relabel);
         session.local.spawn(async move {
-            match settled.await {
+            match follower.until(|promise| promise.offer().is_some()).await {
                 Ok(_) => vat.lock().resolve(link, export),
                 Err(error) => vat.lock().break_promise(link, export, error),
             }

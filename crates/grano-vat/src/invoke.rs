@@ -93,7 +93,7 @@ impl Cleared {
         };
         (turn.tally.inherited, turn.tally.wants_reply) =
             (responder.served_through(), responder.wants_reply());
-        if turn.target.gates().is_revocable() {
+        if turn.has_exit() {
             responder = turn.admit(&mut payload, responder);
         }
         let (context, call) = (Context::Turn(turn), Call { method: method.index, payload, responder });

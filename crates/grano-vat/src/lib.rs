@@ -16,6 +16,7 @@
 
 #![allow(clippy::result_large_err, reason = "a message that is refused is given back to its sender")]
 
+mod borrow;
 mod brake;
 mod cap;
 mod control;
@@ -38,6 +39,7 @@ mod model;
 mod object;
 mod offer;
 mod once_arc;
+mod passing;
 mod peer;
 pub mod probe;
 mod promise;

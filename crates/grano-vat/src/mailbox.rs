@@ -14,7 +14,7 @@ use crate::model::{
     Backlog, Delivery, Effect, Mailbox, Object, Payload, Recipient, Responder, Sender, Source, State, Tables,
 };
 use crate::object::{BACKLOGGED, BUSY, PAUSED, READ};
-use crate::turn::{Origin, Turn};
+use crate::turn::{Origin, Tally, Turn};
 use crate::wait::notify_all;
 
 const SPARE_QUEUES: usize = 64;
@@ -29,6 +29,16 @@ pub(crate) struct Cleared {
     pub _entered: Entered,
     /// The link that it came on.
     pub link: Option<LinkId>,
+}
+
+impl Source {
+    #[inline]
+    fn is_for_share(&self) -> bool {
+        match self {
+            Source::Remote(_, receipt) => receipt.options.as_ref().is_some_and(|it| it.is_for_share),
+            Source::Local { is_for_share, .. } => *is_for_share,
+        }
+    }
 }
 
 impl Delivery {
@@ -283,9 +293,10 @@ impl Deliver for State {
                     Source::Remote(session, _) => self.begin_start(session.id),
                     Source::Local { .. } => None,
                 };
+                let tally = Tally::new(source.is_for_share());
                 let (responder, origin, trace) = self.open(peer, source, payload.cost());
                 return Some(Cleared {
-                    turn: Turn { target, origin, trace, tally: Default::default() },
+                    turn: Turn { target, origin, trace, tally },
                     payload,
                     responder,
                     _entered: entered,

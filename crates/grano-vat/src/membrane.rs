@@ -1,32 +1,40 @@
 //! What happens to references that cross a membrane.
 //!
 //! One that goes out, in a result or in a message to a guarded reference, gains the membrane's gates at its host.
-//! One that comes in is guarded, unless it is coming back and is restored.
+//! One that comes in is guarded, unless it is coming back and is restored or borrowed.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use grano_proto::rules::{Rule, mark};
-use grano_wire::Result;
+use grano_wire::{ObjectId, Result};
 
 use crate::gate::Gates;
-use crate::model::{Awaits, Cap, Kind, Membrane, Payload, Peer, Promise, Responder};
+use crate::model::{Awaits, Borrowing, Cap, Kind, Membrane, Payload, Peer, Promise, Responder};
+use crate::restore::Comeback;
 
 impl Membrane {
     /// What a message to this hosted object crosses. It may have no gates.
     #[inline]
     pub fn of(target: &Cap) -> Option<Membrane> {
-        let gates = target.gates().membranes().clone();
-        Some(Membrane {
-            peer: target.local_peer()?,
-            is_inside: !gates.is_empty() && target.is_inside(),
-            gates,
-        })
+        let (object, peer) = target.hosted()?;
+        Some(Membrane::new(peer, target.gates().membranes().clone()).at(Some(object.id())))
+    }
+
+    #[inline]
+    pub fn new(peer: &Arc<Peer>, gates: Gates) -> Membrane {
+        Membrane { peer: peer.clone(), gates, object: None, borrowing: None }
+    }
+
+    /// The same gates, as references cross them on their way from or to `object`.
+    #[inline]
+    pub fn at(self, object: Option<ObjectId>) -> Membrane {
+        Membrane { object, borrowing: None, ..self }
     }
 
     pub fn and(&self, other: &Membrane) -> Result<Membrane> {
-        let is_inside = self.is_inside && other.is_inside && self.gates.is_same_set(&other.gates);
-        Ok(Membrane { peer: self.peer.clone(), gates: self.gates.union(&other.gates)?, is_inside })
+        let borrowing = [self, other].into_iter().find_map(Membrane::borrowed).cloned();
+        Ok(Membrane { gates: self.gates.union(&other.gates)?, borrowing, ..self.clone() })
     }
 
     /// An object that has no host yet gets this one.
@@ -35,7 +43,7 @@ impl Membrane {
     }
 
     pub fn let_all_in(&self, payload: &mut Payload) {
-        payload.caps.iter_mut().for_each(|cap| *cap = self.let_in(cap, Keeping::Guarded));
+        payload.caps.iter_mut().for_each(|cap| *cap = self.let_in(cap, Keeping::Guarded, || None));
     }
 
     /// The same for a result. One that has taken piped messages is not restored: a revocation may have dropped
@@ -48,17 +56,27 @@ impl Membrane {
         }
     }
 
-    /// `cap` as it is after coming in.
-    pub fn let_in(&self, cap: &Cap, keeping: Keeping) -> Cap {
+    /// `cap` as it is after coming in. A result has no call to be borrowed for, so there `borrow` gives nothing.
+    pub fn let_in(
+        &self,
+        cap: &Cap,
+        keeping: Keeping,
+        borrow: impl FnOnce() -> Option<Arc<Borrowing>>,
+    ) -> Cap {
         let cap = cap.without_mark();
         if !self.is_undecided(cap) {
-            return self.let_in_now(cap, keeping);
+            return self.let_in_now(cap, keeping, borrow);
         }
-        let (membrane, judge) = (self.clone(), self.clone());
+        let (membrane, judge, borrowing) = (self.clone(), self.clone(), borrow());
         let is_new = move |promise: &Promise| judge.is_new_to(promise);
-        self.peer.copy_promise(cap, Awaits::Arrival, is_new, Gates::NONE, move |cap| {
-            membrane.let_in_now(&cap, keeping)
+        self.peer.copy_promise(cap, Awaits::Arrival(borrowing.clone()), is_new, move |cap| {
+            membrane.let_in_now(&cap, keeping, || borrowing)
         })
+    }
+
+    #[inline]
+    fn restores(&self) -> bool {
+        self.object.is_some() && Rule::Restore.holds()
     }
 
     /// Whether `cap` is a promise that may yet turn out to be coming back.
@@ -66,11 +84,22 @@ impl Membrane {
         self.restores() && matches!(&cap.shortest().0, Kind::Promise(promise) if !self.is_new_to(promise))
     }
 
-    fn let_in_now(&self, cap: &Cap, keeping: Keeping) -> Cap {
-        self.restores().then(|| self.restore(cap)).flatten().unwrap_or_else(|| match keeping {
+    fn let_in_now(
+        &self,
+        cap: &Cap,
+        keeping: Keeping,
+        borrow: impl FnOnce() -> Option<Arc<Borrowing>>,
+    ) -> Cap {
+        let borrowing = match self.restores().then(|| self.comeback(self.unborrowed(cap))).flatten() {
+            Some(Comeback::Restored(was)) => return was,
+            Some(Comeback::ToAnother) => borrow().filter(|borrowing| !borrowing.is_kept()),
+            None => None,
+        };
+        match keeping {
+            _ if borrowing.is_some() => Membrane { borrowing, ..self.clone() }.guard(self.unborrowed(cap)),
             Keeping::Guarded if Rule::GuardArguments.holds() => self.guard(cap),
             _ => cap.clone(),
-        })
+        }
     }
 
     /// `cap` as it is after going out. `to` is who gets it, if that is or may be a peer of this node.
@@ -86,6 +115,7 @@ impl Membrane {
         let guard = guard.as_ref().map_or(Gates::NONE, |guard| &guard.gates);
         // Whoever brought it in must not get at it, or give it to others, after its guard has closed.
         let gates = guard.union(&self.gates)?;
+        let gain = || end.gain(&gates, || end.as_let_out(self, guard));
         let is_echo = gates.len() == guard.len();
         let is_for_host = || {
             to.zip(end.hosted())
@@ -94,14 +124,14 @@ impl Membrane {
         match &end.0 {
             Kind::Broken(_) => Ok(end.clone()),
             Kind::Promise(_) => Ok(self.let_out_later(cap, to)),
-            _ if self.hosts(end) => end.gain(&gates, |_| end.as_let_out(self, guard)),
+            _ if self.hosts(end) => gain(),
             _ if is_echo && is_for_host() || !Rule::GateOthers.holds() => Ok(end.clone()),
             kind => {
                 self.peer.answer_for(&gates);
                 match kind {
                     // Whoever gets it here could pass the offer on to its host.
                     Kind::Remote(_) => self.offer(end, guard, gates, is_echo && to.is_none()),
-                    _ => end.gain(&gates, |_| end.as_let_out(self, guard)),
+                    _ => gain(),
                 }
             }
         }
@@ -113,13 +143,7 @@ impl Membrane {
         }
         mark("a promise went out through a membrane");
         let (membrane, to) = (self.clone(), to.cloned());
-        self.peer.copy_promise(
-            promise,
-            Awaits::Original,
-            |_| false,
-            &self.gates,
-            move |cap| membrane.let_out(&cap, to.as_ref()),
-        )
+        self.peer.copy_promise_out(promise, &self.gates, move |cap| membrane.let_out(&cap, to.as_ref()))
     }
 }
 

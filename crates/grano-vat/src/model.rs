@@ -22,12 +22,12 @@ use grano_wire::{
 use parking_lot::{Mutex, RwLock};
 
 use crate::env::Env;
-use crate::gate::{Gate, Gates};
+use crate::gate::{Excused, Gate, Gates};
 use crate::once_arc::OnceArc;
 use crate::tenure::Tenure;
 use crate::timers::Timers;
 
-// References: see `cap` and `send`, and for membranes `membrane`, `guard`, `offer` and `restore`.
+// References: see `cap` and `send`, and for membranes `membrane`, `guard`, `offer`, `restore`, `borrow` and `passing`.
 
 /// MessagePack bytes, and the references that they name by index.
 pub type Payload = grano_wire::Payload<Cap>;
@@ -58,29 +58,26 @@ pub(crate) struct Gated {
 pub(crate) enum Past {
     #[default]
     Unknown,
-    /// Its own host let it out with no gate or guard. This is nearly always so, and takes no record.
-    Bare,
+    /// This object, of its own host's, handed it out with no gate or guard. That is usual, and takes no record.
+    Bare(ObjectId),
     Recorded(Arc<Record>),
 }
 
-#[derive(PartialEq)]
 pub(crate) struct Record {
-    /// Of all the rest.
+    /// Of the gates, the past and the place.
     pub hash: u64,
-    /// The peer that let it out, or `None` for the object that a gate was made for.
-    pub by: Option<PublicKey>,
-    /// See [`Membrane::is_inside`].
-    pub is_inside: bool,
     pub gates: Gates,
     pub past: Past,
     pub place: Place,
+    /// Present if another node caused it.
+    pub charge: Option<grano_proto::Charge>,
 }
 
 /// Where a reference went out through a membrane.
 #[derive(PartialEq, Hash)]
 pub(crate) enum Place {
-    Here { through: Gates, guard: Gates },
-    Elsewhere(Note),
+    Here { peer: PublicKey, by: Option<ObjectId>, through: Gates, guard: Gates },
+    Elsewhere { giver: Caller, note: Note },
 }
 
 /// A reference with something that only its holder takes notice of.
@@ -103,9 +100,10 @@ pub(crate) enum Role {
 pub(crate) struct Membrane {
     pub peer: Arc<Peer>,
     pub gates: Gates,
-    /// The object behind them is part of what was shared, and not something that a holder brought in and may
-    /// reach in another way. Only there is a reference that comes back restored.
-    pub is_inside: bool,
+    /// The object that hands references out through them, or takes them in. A guard at rest has none.
+    pub object: Option<ObjectId>,
+    /// Present on the guard of a borrowed reference.
+    pub borrowing: Option<Arc<Borrowing>>,
 }
 
 /// One handle to a row of the import table.
@@ -226,6 +224,10 @@ pub(crate) struct Promise {
     pub awaits: Awaits,
     /// The call behind it returned a reference, whatever has become of that.
     pub has_returned: AtomicBool,
+    /// The [`moment`](crate::gate::moment) when what it stands for was decided. A copy has its original's.
+    pub decided_at: AtomicU64,
+    /// It could settle on a guarded reference. See `passing`.
+    pub may_become_guarded: AtomicBool,
     /// The highest that it has been told. See `follow`.
     pub label: AtomicU64,
     /// Its followers have yet to be told that the label has risen.
@@ -241,8 +243,8 @@ pub(crate) enum Awaits {
     /// Another promise, which is another peer's or across a membrane.
     Original,
     /// The same, for a reference that has been given and is on its way: an argument that may turn out to be
-    /// coming back through a membrane, or a neighbour's gift.
-    Arrival,
+    /// coming back through a membrane, and then perhaps borrowed, or a neighbour's gift.
+    Arrival(Option<Arc<Borrowing>>),
     /// A redemption, with the note that its giver says it will bring.
     Gift(Option<Box<(Identity, Note)>>),
     Offer(Box<Offer>),
@@ -324,20 +326,21 @@ pub(crate) enum Recipient {
 pub(crate) struct Exit {
     /// Those that the call came through.
     pub gates: Gates,
-    /// Their membranes, if any.
-    pub membrane: Membrane,
-    /// The caller, if that is on this node.
+    /// The object that was called, and its host.
+    pub object: ObjectId,
+    pub peer: Arc<Peer>,
+    /// Whether the caller is on this node, and which peer it is if not the host.
+    pub is_local: bool,
     pub caller: Option<Arc<Peer>>,
     pub call: u64,
     pub judgement: Option<Judgement>,
     pub responder: Responder,
 }
 
-#[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Judgement {
     Final,
     /// The result was made while a ledger lacked its lease.
-    AwaitsLease,
+    AwaitsLease(Excused),
 }
 
 #[derive(Default)]
@@ -379,7 +382,11 @@ pub(crate) struct Message {
     pub responder: Responder,
     /// The peer whose method or task sent it, if that may matter.
     pub sender: Option<Arc<Peer>>,
+    /// The object whose call sent it.
+    pub from: Option<ObjectId>,
     pub trace: Option<Box<TraceContext>>,
+    /// See [`turn::is_for_share`](crate::turn::is_for_share).
+    pub is_for_share: bool,
     /// Its sender was told that it is queued, so a busy host is no reason to refuse it now.
     pub accepted: bool,
 }
@@ -436,7 +443,12 @@ pub(crate) struct Delivery {
 
 pub(crate) enum Source {
     Remote(Arc<Session>, Receipt),
-    Local { responder: Responder, sender: Option<PeerId>, trace: Option<Box<TraceContext>> },
+    Local {
+        responder: Responder,
+        sender: Option<PeerId>,
+        trace: Option<Box<TraceContext>>,
+        is_for_share: bool,
+    },
 }
 
 /// Whose messages keep their order among themselves.
@@ -595,4 +607,26 @@ pub(crate) enum Command {
     Unpause(Arc<Object>),
     ForgetPeer(PeerId),
     Chore(Box<dyn FnOnce() + Send>),
+}
+
+/// One argument's borrowing, which all its copies share. See `borrow`.
+pub(crate) struct Borrowing {
+    pub peer: Arc<Peer>,
+    pub outcome: OnceLock<Outcome>,
+    pub changed: Event,
+}
+
+#[derive(PartialEq)]
+pub(crate) enum Outcome {
+    Kept,
+    Over,
+}
+
+/// Who sent a message from another node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Caller {
+    /// The node, as its connection proved.
+    pub node: PublicKey,
+    /// The peer, which has signed that the node speaks for it.
+    pub peer: PublicKey,
 }

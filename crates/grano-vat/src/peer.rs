@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use async_task::{Runnable, Task};
 use grano_proto::absent;
+use grano_proto::rules::Rule;
 use grano_wire::{Contact, Error, PublicKey, Result, Time};
 
 use crate::gate::Gates;
@@ -69,6 +70,15 @@ impl Peer {
         future: impl Future<Output = T> + Send + 'static,
     ) -> Task<T> {
         self.spawn_in(Context::Task(self.clone()), future)
+    }
+
+    /// The same, for a task that works [for a share](crate::turn::is_for_share).
+    pub fn spawn_for_share<T: Send + 'static>(
+        self: &Arc<Self>,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        let context = if Rule::FlagSharedTasks.holds() { Context::TaskForShare } else { Context::Task };
+        self.spawn_in(context(self.clone()), future)
     }
 
     pub(crate) fn spawn_in<T: Send + 'static>(

@@ -9,7 +9,7 @@ use grano_wire::{Error, ErrorKind, ExportId, GateName, Note, ObjectId, PublicKey
 
 use crate::gate::{Gate, GateSpec};
 use crate::model::{Cap, Kind, Peer, Remote};
-use crate::turn::Context;
+use crate::turn::{Context, Late};
 
 fn remote(cap: &Cap) -> Result<&Remote> {
     match &cap.end().0 {
@@ -21,6 +21,13 @@ fn remote(cap: &Cap) -> Result<&Remote> {
 /// Runs `work` on this thread as if it were one of the peer's tasks.
 pub fn as_peer<R>(peer: &Arc<Peer>, work: impl FnOnce() -> R) -> R {
     Context::Task(peer.clone()).enter(work)
+}
+
+/// The same, as if it were the rest of a call to `object`, if there is one, that came through no gate.
+pub fn as_object<R>(peer: &Arc<Peer>, object: Option<ObjectId>, work: impl FnOnce() -> R) -> R {
+    let Some(object) = object else { return as_peer(peer, work) };
+    let (gates, tally, caller) = Default::default();
+    Context::Late(Late { peer: peer.clone(), object, gates, tally, caller }).enter(work)
 }
 
 /// The number by which this reference is known on the wire.
@@ -64,7 +71,7 @@ pub fn take_gates_off(holder: &Arc<Peer>, cap: &Cap) -> Cap {
     holder.take_import(cap.end(), Some(Change::Back))
 }
 
-/// Tells the host of `cap` that it went out through another's gate, from inside the share.
+/// Tells the host of `cap` that it went out through another's gate, with a note.
 pub fn put_gate_on(holder: &Arc<Peer>, cap: &Cap, name: GateName) -> Cap {
     let (gates, note) =
         (vec![(name, Gate::new(GateSpec::default()))], Some(Note { guard: None, seal: [0; 16] }));

@@ -3,7 +3,7 @@
 //! Messages on a promise are *piped* to the host that owes the answer when that is possible, and otherwise
 //! parked here until it resolves. No third party ever forwards one.
 
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::fence;
 use std::sync::{Arc, OnceLock};
 
@@ -14,6 +14,7 @@ use grano_wire::{Error, MAX_MESSAGE, Result};
 use parking_lot::Mutex;
 
 use crate::flat::{self, Section};
+use crate::gate;
 use crate::held::{self, Held};
 use crate::model::{Awaits, Cap, Charge, Command, Kind, Message, Pending, Promise, Resolver, Route};
 use crate::wait::{notify_all, until};
@@ -26,8 +27,10 @@ impl Promise {
     pub fn new(awaits: Awaits) -> Arc<Promise> {
         Arc::new(Promise {
             resolution: OnceLock::new(),
+            may_become_guarded: matches!(awaits, Awaits::Answer | Awaits::Arrival(_)).into(),
             awaits,
             has_returned: false.into(),
+            decided_at: u64::MAX.into(),
             label: 0.into(),
             has_new_label: false.into(),
             changed: Event::new(),
@@ -90,7 +93,7 @@ impl Promise {
         }
         pending.has_one_way |= !message.responder.wants_reply();
         pending.parked.push_back(Message { accepted: true, ..message });
-        pending.pipe();
+        pending.pipe(self);
         let is_wanted = pending.parked.len() == 1;
         drop(pending);
         if is_wanted {
@@ -112,7 +115,7 @@ impl Promise {
     }
 
     /// The call behind this promise has gone out, so messages can follow it.
-    pub fn set_route(&self, route: Route) {
+    pub fn set_route(self: &Arc<Self>, route: Route) {
         let _section = Section::locked();
         let mut pending = self.pending.lock();
         // A resolution under way has taken older messages out to send them.
@@ -121,7 +124,7 @@ impl Promise {
                 pending.shutdown = Arc::downgrade(&session.vat.unsent);
             }
             pending.route = Some(route);
-            pending.pipe();
+            pending.pipe(self);
         }
     }
 
@@ -153,6 +156,7 @@ impl Promise {
     fn resolve(self: &Arc<Self>, mut target: Cap) {
         // Two promises resolved to each other at once could each miss the cycle, so those take turns.
         static JOINING: Mutex<()> = Mutex::new(());
+        self.decided_at.fetch_min(gate::moment(), Relaxed);
         let _done = loop {
             let joining = target.is_pending().then(|| JOINING.lock());
             let end = target.shortened();
@@ -220,12 +224,15 @@ impl Pending {
     }
 
     /// Sends parked messages ahead on the route, for as long as it takes them.
-    fn pipe(&mut self) {
+    fn pipe(&mut self, promise: &Arc<Promise>) {
         if self.has_one_way && self.unsent.is_none() {
             self.unsent = self.shutdown.upgrade();
         }
         let Pending { parked, parked_bytes, has_piped, route: Some(route), .. } = self else { return };
-        while let Some(message) = parked.pop_front() {
+        while let Some(mut message) = parked.pop_front() {
+            if !route.takes_arguments(&mut message, promise) {
+                return parked.push_front(message);
+            }
             let cost = message.payload.cost();
             let sent = match route {
                 Route::Question(_, _, Some(guard)) if !guard.is_clear() => Err((message, ())),

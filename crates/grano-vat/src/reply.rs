@@ -116,6 +116,7 @@ impl Responder {
             Recipient::Peer(peer) => peer.1.promise(),
             Recipient::Own(own) => own.1.promise(),
             Recipient::Serving(serving) => serving.1.promise(),
+            Recipient::Outside(exit) if !exit.gates.is_revocable() => exit.responder.promise(),
             Recipient::Inside(inside) if !matches!(inside.1.0, Recipient::Inside(_)) => inside.1.promise(),
             _ => None,
         }
@@ -127,6 +128,7 @@ impl Responder {
         match &self.0 {
             Recipient::Inside(inside) => Some(&inside.0),
             Recipient::Peer(peer) => peer.1.guard(),
+            Recipient::Outside(exit) if !exit.gates.is_revocable() => exit.responder.guard(),
             _ => None,
         }
     }
@@ -173,7 +175,9 @@ impl Responder {
                     .for_each(|control| control.state.lock().stage = Stage::Queued);
                 let (payload, trace, sender) =
                     (message.payload, message.options.trace.map(Box::new), sender.clone());
-                let message = Message { payload, responder, sender, trace, accepted: true };
+                let (from, is_for_share) = (message.from, message.options.is_for_share);
+                let message =
+                    Message { payload, responder, sender, from, trace, is_for_share, accepted: true };
                 piped[parent.map_or(0, |index| index + 1)].push(message);
             }
             self.take_back(piped.pop().expect("the first list is this call's"));

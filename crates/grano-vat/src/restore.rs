@@ -1,87 +1,64 @@
-//! What goes back through the membrane that it came out of, to the peer that let it out, is what it was.
+//! What goes back through the membrane that it came out of, to the very object that handed it out, is what it was.
 //!
-//! Otherwise an editor who moved a document would tie it to her own access. But a holder must not be able to wash
-//! a gate off in a box of his own, so this happens only [inside](Membrane::is_inside) the share, and only by the
-//! peer's own record. For a local object that is in the reference. For another node's it is a sealed [`Note`].
+//! Otherwise an editor who renamed a document would tie it to her own access. That object regains only what it had,
+//! so nothing is washed off in a box that a holder can reach another way. It goes by the peer's own record. For a
+//! local object that is in the reference. For another node's it is a sealed [`Note`].
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
-use grano_proto::Change;
 use grano_proto::rules::{Rule, mark};
-use grano_wire::{Error, GateName, Identity, Note, PublicKey, Result, encode};
+use grano_proto::{Change, Charge, Tab};
+use grano_wire::{Error, GateName, Identity, Note, ObjectId, Result, encode};
 
 use crate::gate::{Gate, Gates};
-use crate::model::{Awaits, Cap, Kind, Membrane, Past, Place, Promise, Record};
+use crate::model::{Awaits, Caller, Cap, Kind, Membrane, Past, Place, Promise, Record};
+
+/// A seal starts with a hash of this length that says which membrane it is of. That decides only on borrowing.
+const MEMBRANE_SEAL: usize = 4;
 
 impl Past {
     #[inline]
     pub fn hash(&self) -> u64 {
-        if let Past::Recorded(record) = self { record.hash } else { 0 }
+        match self {
+            Past::Unknown => 0,
+            Past::Bare(by) => by.0,
+            Past::Recorded(record) => record.hash,
+        }
+    }
+}
+
+impl PartialEq for Record {
+    fn eq(&self, other: &Record) -> bool {
+        self.hash == other.hash
+            && self.gates == other.gates
+            && self.place == other.place
+            && self.past == other.past
     }
 }
 
 /// Making records. Each method is for a local object, before it gains the gates.
 impl Cap {
-    pub(crate) fn is_inside(&self) -> bool {
-        match self.past() {
-            _ if !Rule::RestoreInsideOnly.holds() => true,
-            Past::Unknown => false,
-            Past::Bare => true,
-            Past::Recorded(record) => record.is_inside,
-        }
-    }
-
-    fn record(&self, by: Option<PublicKey>, is_inside: bool, place: Place) -> Past {
+    fn record(&self, place: Place, tab: Option<&Tab>) -> Past {
         let (gates, past) = (self.gates().clone(), self.past().clone());
-        let hash =
-            BuildHasherDefault::<DefaultHasher>::new().hash_one((by, is_inside, &gates, past.hash(), &place));
-        Past::Recorded(Arc::new(Record { hash, by, is_inside, gates, past, place }))
-    }
-
-    /// Whether nothing that it has been through so far rules out its being inside, once it is behind `added` too.
-    ///
-    /// A holder can mint a grant for a box of his own under the one that he came by. If the shared folder were
-    /// inside that as well, the two would be behind the same gates, and documents could be moved into the box.
-    fn may_be_inside(&self, added: &Gates) -> bool {
-        let own = self.gates().membranes();
-        let is_apart = || own.union(added).is_ok_and(|both| both.len() == own.len() + added.len());
-        own.is_empty() || self.is_inside() && (is_apart() || !Rule::InsideUnrelatedOnly.holds())
-    }
-
-    /// For the object that a membrane is made for, which will then be behind `gates`.
-    ///
-    /// If it was behind a membrane already it is never restored. That would leave its owner calling it through her
-    /// own grant, and so taking what holders had brought in with no guard on it.
-    pub(crate) fn as_root_of(&self, gates: &Gates) -> Past {
-        if self.gates().is_empty() {
-            return Past::Bare;
-        }
-        let is_reshared = self.gates().has_membrane() && Rule::ResharedRootStays.holds();
-        let through = if is_reshared { Gates::NONE } else { gates.membranes() }.clone();
-        self.record(None, true, Place::Here { through, guard: Gates::default() })
+        let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one((&gates, past.hash(), &place));
+        let charge = tab.map(|tab| tab.charge(size_of::<Record>() + 2 * size_of::<usize>()));
+        Past::Recorded(Arc::new(Record { hash, gates, past, place, charge }))
     }
 
     pub(crate) fn as_let_out(&self, membrane: &Membrane, guard: &Gates) -> Past {
-        if !membrane.is_inside {
-            return Past::Unknown;
-        } else if guard.is_empty() && self.gates().is_empty() && membrane.hosts(self) {
-            return Past::Bare;
+        let Membrane { peer, gates, object: by, .. } = membrane;
+        if guard.is_empty() && self.gates().is_empty() && membrane.hosts(self) {
+            return by.map_or(Past::Unknown, Past::Bare);
         }
-        let place = Place::Here { through: membrane.gates.clone(), guard: guard.clone() };
-        self.record(Some(membrane.peer.key), guard.is_empty() && self.may_be_inside(&membrane.gates), place)
+        // Whoever pays for the last record could vary that, and so have any number of these made.
+        let charge = if let Past::Recorded(last) = self.past() { last.charge.as_ref() } else { None };
+        let place = Place::Here { peer: peer.key, by: *by, through: gates.clone(), guard: guard.clone() };
+        self.record(place, charge.map(Charge::tab))
     }
 
-    pub(crate) fn as_let_out_elsewhere(
-        &self,
-        giver: PublicKey,
-        note: Option<Note>,
-        added: &Gates,
-        is_by_maker: bool,
-    ) -> Past {
-        let Some(note) = note else { return Past::Unknown };
-        let is_inside = is_by_maker && note.guard.is_none() && self.may_be_inside(added);
-        self.record(Some(giver), is_inside, Place::Elsewhere(note))
+    pub(crate) fn as_let_out_elsewhere(&self, giver: Caller, note: Option<Note>, tab: &Tab) -> Past {
+        note.map_or(Past::Unknown, |note| self.record(Place::Elsewhere { giver, note }, Some(tab)))
     }
 }
 
@@ -90,15 +67,20 @@ impl Cap {
     #[inline]
     pub(crate) fn note(&self) -> Option<Note> {
         match self.past() {
-            Past::Recorded(record) if let Place::Elsewhere(note) = record.place => Some(note),
+            Past::Recorded(record) if let Place::Elsewhere { note, .. } = record.place => Some(note),
             _ => None,
         }
     }
 
-    pub(crate) fn undo_crossing(&self, giver: PublicKey) -> Result<Cap> {
+    /// Any node can have an export made under a peer's key, by saying that it hosts that peer.
+    pub(crate) fn undo_crossing(&self, asker: Caller) -> Result<Cap> {
+        let is_asker = |giver: Caller| {
+            giver.peer == asker.peer && (giver.node == asker.node || !Rule::UndoAtGiversNodeOnly.holds())
+        };
         match (self.object(), self.past()) {
             (Some(object), Past::Recorded(record))
-                if self.note().is_some() && (record.by == Some(giver) || !Rule::UndoForGiverOnly.holds()) =>
+                if let Place::Elsewhere { giver, .. } = record.place
+                    && (is_asker(giver) || !Rule::UndoForGiverOnly.holds()) =>
             {
                 Ok(Cap::behind(object, record.past.clone(), record.gates.clone()))
             }
@@ -111,20 +93,29 @@ fn name_of(gate: &Arc<Gate>) -> Option<GateName> {
     gate.name.get().map(|(name, _)| *name)
 }
 
+/// A reference that went out through the membrane by which it is coming in.
+pub(crate) enum Comeback {
+    /// The object that it is coming to handed it out. This is what it was then.
+    Restored(Cap),
+    ToAnother,
+}
+
 impl Membrane {
     /// `None` if no object of another node has gone out through it.
     fn seal(&self, object: Identity, guard: Option<GateName>) -> Option<[u8; 16]> {
         let mut names = self.gates.innermost().into_iter().map(name_of).collect::<Option<Vec<_>>>()?;
         names.sort_unstable();
-        let hash =
-            blake3::keyed_hash(&self.peer.derive_secret("grano/3/note"), &encode(&(names, object, guard)));
-        hash.as_bytes().first_chunk().copied()
+        let mut hasher = blake3::Hasher::new_keyed(&self.peer.derive_secret("grano/4/note"));
+        let (mut seal, by) = ([0; 16], self.object.filter(|_| Rule::RestoreToGiverOnly.holds()));
+        let (of_membrane, of_all) = seal.split_at_mut(MEMBRANE_SEAL);
+        hasher.update(&encode(&(names, object))).finalize_xof().fill(of_membrane);
+        hasher.update(&encode(&(by, guard))).finalize_xof().fill(of_all);
+        Some(seal)
     }
 
     /// For an import that is going out from behind `guard`.
     pub fn note_for(&self, import: &Cap, guard: &Gates) -> Option<Note> {
         let guard = match guard.innermost()[..] {
-            _ if !self.is_inside => return None,
             [] => None,
             [gate] => Some(self.peer.vat.name(gate)),
             _ => return None,
@@ -133,59 +124,75 @@ impl Membrane {
         Some(Note { guard, seal: self.seal(import.identity()?, guard)? })
     }
 
-    /// The guard that an object had when it went out, if this note is the membrane's own.
-    fn read_note(&self, object: Identity, note: Note) -> Option<Gates> {
-        let seal = u128::from_le_bytes(self.seal(object, note.guard)?);
-        (seal == u128::from_le_bytes(note.seal)).then_some(())?;
-        match note.guard {
-            // The name of a held gate that has closed may stand for a new hold, which only looks open.
-            Some(name) => {
-                Gates::NONE.with(&self.peer.vat.gate_named(name).filter(|it| it.is_answered())?).ok()
-            }
-            None => Some(Gates::default()),
-        }
+    /// The seal that a note would have if this membrane's object had written it, if the note is this membrane's.
+    fn own_seal(&self, object: Identity, note: Note) -> Option<[u8; 16]> {
+        self.seal(object, note.guard).filter(|seal| seal[..MEMBRANE_SEAL] == note.seal[..MEMBRANE_SEAL])
+    }
+
+    /// The guard that a note names.
+    fn noted_guard(&self, note: Note) -> Option<Gates> {
+        let Some(name) = note.guard else { return Some(Gates::default()) };
+        // The name of a held gate that has closed may stand for a new hold, which only looks open.
+        Gates::NONE.with(&self.peer.vat.gate_named(name).filter(|it| it.is_answered())?).ok()
     }
 
     /// Whether a promise is known to bring nothing that went out through this membrane.
     pub fn is_new_to(&self, promise: &Promise) -> bool {
         match &promise.awaits {
-            Awaits::Gift(Some(noted)) => self.read_note(noted.0, noted.1).is_none(),
+            Awaits::Gift(Some(noted)) => self.own_seal(noted.0, noted.1).is_none(),
             Awaits::Gift(None) => true,
-            Awaits::Answer | Awaits::Original | Awaits::Arrival | Awaits::Offer(_) => false,
+            Awaits::Answer | Awaits::Original | Awaits::Arrival(_) | Awaits::Offer(_) => false,
         }
     }
 
-    #[inline]
-    pub fn restores(&self) -> bool {
-        self.is_inside && Rule::Restore.holds()
+    fn is_giver(&self, by: Option<ObjectId>) -> bool {
+        self.object.is_some() && (by == self.object || !Rule::RestoreToGiverOnly.holds())
     }
 
-    /// What a reference that has come in was when it went out, if it did.
-    pub fn restore(&self, cap: &Cap) -> Option<Cap> {
-        let (was, guard) = match &cap.shortest().0 {
+    /// `None` unless this peer let `cap`, which has no guard, out through this membrane.
+    pub fn comeback(&self, cap: &Cap) -> Option<Comeback> {
+        let was = match &cap.0 {
             Kind::Gated(gated) => match &gated.past {
-                Past::Bare if gated.gates.is_same_set(&self.gates) && self.hosts(cap) => {
-                    (Cap(Kind::Object(gated.object.clone())), Gates::default())
-                }
                 Past::Recorded(record)
-                    if let Place::Here { through, guard } = &record.place
-                        && through.is_same_set(&self.gates)
-                        && record.by.map_or_else(|| self.hosts(cap), |by| by == self.peer.key) =>
+                    if let Place::Here { peer, by, through, guard } = &record.place
+                        && *peer == self.peer.key
+                        && through.is_same_set(&self.gates) =>
                 {
-                    (Cap::behind(&gated.object, record.past.clone(), record.gates.clone()), guard.clone())
+                    let was = || Cap::behind(&gated.object, record.past.clone(), record.gates.clone());
+                    self.is_giver(*by).then(|| (was(), guard.clone()))
                 }
-                _ => return None,
+                Past::Recorded(_) => return None,
+                _ if !self.hosts(cap) || !gated.gates.membranes().is_same_set(&self.gates) => return None,
+                Past::Bare(by) if self.is_giver(Some(*by)) => {
+                    Some((Cap(Kind::Object(gated.object.clone())), Gates::default()))
+                }
+                // No object handed out the one that the membrane was made for.
+                _ => None,
             },
             Kind::Remote(remote) => {
                 // Most membranes let nothing of another node's out, and those take no lock here.
                 name_of(self.gates.iter().next()?)?;
                 let note = remote.session.vat.lock().note_of(remote.import())?;
-                let guard = self.read_note(cap.identity()?, note)?;
-                (self.peer.take_import(cap.shortest(), Some(Change::Back)), guard)
+                let seal = self.own_seal(cap.identity()?, note)?;
+                let is_giver =
+                    self.object.is_some() && u128::from_le_bytes(seal) == u128::from_le_bytes(note.seal);
+                match is_giver {
+                    true => {
+                        let guard = self.noted_guard(note)?;
+                        Some((self.peer.take_import(cap, Some(Change::Back)), guard))
+                    }
+                    false => None,
+                }
             }
             _ => return None,
         };
-        mark("a reference was restored");
-        Some(if Rule::RestoreGuard.holds() { was.guarded_for_good(&self.peer, guard) } else { was })
+        Some(was.map_or(Comeback::ToAnother, |(was, guard)| {
+            mark("a reference was restored");
+            Comeback::Restored(if Rule::RestoreGuard.holds() {
+                was.guarded_for_good(&self.peer, guard)
+            } else {
+                was
+            })
+        }))
     }
 }

@@ -6,11 +6,10 @@ use grano_proto::{Change, Resource, absent, cancelled};
 use grano_wire::{CallOptions, Error, ErrorKind, Result};
 
 use crate::flat;
-use crate::gate::{Gate, Gates};
+use crate::gate::Gate;
 use crate::held::{self, Held};
 use crate::model::{
-    Awaits, Cap, Delivery, Kind, Message, Payload, Peer, Recipient, Responder, Route, Session, Source, Stage,
-    Tables,
+    Cap, Delivery, Kind, Message, Payload, Peer, Recipient, Responder, Route, Session, Source, Stage, Tables,
 };
 use crate::reply::Reply;
 use crate::turn;
@@ -33,6 +32,7 @@ impl Cap {
     /// Sends a call whose result is a reference, which can be used at once.
     pub fn call_for_cap(&self, payload: Payload) -> Cap {
         let (promise, resolver) = Cap::promise();
+        promise.set_may_become_guarded(!matches!(self.shortest().0, Kind::Remote(_)));
         self.deliver(payload, resolver.into());
         promise
     }
@@ -61,9 +61,12 @@ impl Cap {
         if let Err(error) = payload.check_size() {
             return responder.refuse(error);
         }
+        if let Some(error) = self.overdue() {
+            return responder.refuse(error);
+        }
         let may_stay_here = !matches!(self.end().0, Kind::Remote(_));
         // A guard sees to that itself, and lets the earlier messages start first.
-        if may_stay_here && turn::is_peer_removed() && self.guard_gates().is_empty() {
+        if may_stay_here && turn::is_peer_removed() && !self.is_guarded() {
             return responder.refuse(absent());
         }
         let message = turn::new_message(payload, responder, may_stay_here);
@@ -86,8 +89,11 @@ impl Cap {
 
     /// A failure goes to the message's responder as well as being returned.
     #[inline]
-    pub(crate) fn dispatch(&self, message: Message) -> Result<()> {
+    pub(crate) fn dispatch(&self, mut message: Message) -> Result<()> {
         let target = self.shortest();
+        if let Err(error) = target.pass_arguments(&mut message) {
+            return message.responder.refuse(error);
+        }
         match &target.0 {
             Kind::Object(_) | Kind::Gated(_) => post_local(target, message),
             Kind::Remote(remote) => {
@@ -117,7 +123,7 @@ impl Session {
         message: Message,
         send: impl FnOnce(Outgoing) -> Result<u64, (Outgoing, E)>,
     ) -> Result<(), (Message, E)> {
-        let Message { payload, responder, sender, trace, accepted } = message;
+        let Message { payload, responder, sender, from, trace, is_for_share, accepted } = message;
         let (control, promise) = (responder.control().cloned(), responder.promise().cloned());
         let guard = promise.as_ref().and_then(|_| responder.guard()).cloned().map(Box::new);
         // Held throughout, so that a cancellation finds the call either still here or already sent.
@@ -131,9 +137,9 @@ impl Session {
         let env = &self.vat.env;
         let deadline = control.as_ref().and_then(|control| control.deadline);
         let deadline = deadline.map(|deadline| env.now() + deadline.saturating_duration_since(env.instant()));
-        let options = CallOptions { deadline, trace: trace.as_deref().copied() };
+        let options = CallOptions { deadline, trace: trace.as_deref().copied(), is_for_share };
         let (caller, pipelined) = (responder.wants_reply().then_some(responder), promise.is_some());
-        match send(Outgoing { payload, caller, pipelined, accepted, options }) {
+        match send(Outgoing { payload, caller, pipelined, accepted, options, from }) {
             Ok(number) => {
                 if let Some(mut controlled) = controlled {
                     controlled.stage = Stage::Sent(self.clone(), number);
@@ -145,7 +151,15 @@ impl Session {
                 Ok(())
             }
             Err((Outgoing { payload, caller, .. }, why)) => Err((
-                Message { payload, responder: caller.unwrap_or_default(), sender, trace, accepted },
+                Message {
+                    payload,
+                    responder: caller.unwrap_or_default(),
+                    sender,
+                    from,
+                    trace,
+                    is_for_share,
+                    accepted,
+                },
                 why,
             )),
         }
@@ -154,7 +168,7 @@ impl Session {
 
 /// Queues a message from this node for a local object.
 fn post_local(target: &Cap, message: Message) -> Result<()> {
-    let Message { mut payload, mut responder, sender, trace, accepted } = message;
+    let Message { mut payload, mut responder, sender, trace, is_for_share, accepted, .. } = message;
     let object = target.object().expect("the target is local");
     let Some(host) = sender.as_ref().map(|sender| object.adopt(sender)).or_else(|| object.owner()) else {
         let why = "the object has no host yet: make it with `peer.host`, or pass it in a message first";
@@ -190,7 +204,7 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
         return responder.refuse(error);
     }
     state.accounts.add(host.id, Resource::InboxBytes, payload.cost());
-    let source = Source::Local { responder, sender: id, trace };
+    let source = Source::Local { responder, sender: id, trace, is_for_share };
     let arrived = state.host.refresh();
     state.host.post(host.id, Delivery { target: target.clone(), payload, source, is_urgent, arrived });
     Ok(())
@@ -215,7 +229,7 @@ impl Peer {
                 Kind::Remote(_) => Some(self.take_import(end, None)),
                 Kind::Promise(promise) if let Some(offer) = promise.offer() => Some(offer.hand_to(self)),
                 Kind::Promise(_) if sender.is_none_or(|sender| !Arc::ptr_eq(sender, self)) => {
-                    Some(self.take_over_promise(end))
+                    Some(self.take_over_promise(end, sender))
                 }
                 _ => {
                     end.object().map(|object| object.adopt(sender.unwrap_or(self)));
@@ -251,20 +265,21 @@ impl Peer {
     }
 
     /// A promise may settle on an import of its sender's, which is then handed off like any other.
-    fn take_over_promise(self: &Arc<Self>, theirs: &Cap) -> Cap {
+    fn take_over_promise(self: &Arc<Self>, theirs: &Cap, sender: Option<&Arc<Peer>>) -> Cap {
         let holder = self.clone();
-        let is_arriving = matches!(&theirs.0, Kind::Promise(promise) if promise.is_arriving());
-        self.copy_promise(
+        let copy = self.copy_promise(
             theirs,
-            if is_arriving { Awaits::Arrival } else { Awaits::Original },
+            theirs.awaits_of_copy(),
             |promise| promise.offer().is_some(),
-            Gates::NONE,
             move |settled| {
                 let mut settled = Payload::of_cap(settled);
                 holder.take_over(&mut settled, None);
                 settled.caps.remove(0)
             },
-        )
+        );
+        // Code that runs as no peer may have given this peer a reference that it guards.
+        copy.set_may_become_guarded(sender.is_none() && theirs.may_become_guarded());
+        copy
     }
 }
 

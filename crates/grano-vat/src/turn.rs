@@ -14,30 +14,36 @@ use std::time::Instant;
 use event_listener::Event;
 use grano_proto::rules::{Rule, mark};
 use grano_proto::{absent, withdrawn};
-use grano_wire::{Error, ObjectId, PublicKey, Result, TraceContext};
+use grano_wire::{Error, ErrorKind, ObjectId, Result, TraceContext};
+use parking_lot::Mutex;
 
+use crate::borrow::Borrowed;
 use crate::brake::Brake;
-use crate::gate::{Gate, Gates};
+use crate::gate::{Excused, Gate, Gates};
 use crate::held;
 pub use crate::held::{Lanes, LateAnswer, Output, WeakPromise, hold_output};
+pub use crate::model::Caller;
 use crate::model::{
-    Cap, Control, Kind, Membrane, Message, Payload, Peer, Promise, Recipient, Responder, Session,
+    Borrowing, Cap, Control, Kind, Membrane, Message, Payload, Peer, Promise, Recipient, Responder, Session,
 };
+use crate::once_arc::OnceArc;
 use crate::wait::{either, notify_all, until};
 
 pub(crate) enum Context {
     Turn(Turn),
     Late(Late),
     Task(Arc<Peer>),
+    /// A task that works [for a share](is_for_share).
+    TaskForShare(Arc<Peer>),
 }
 
 /// The rest of a call whose method has returned. It does not keep the object alive.
 pub(crate) struct Late {
-    peer: Arc<Peer>,
-    object: ObjectId,
-    gates: Gates,
-    tally: Tally,
-    caller: Option<Caller>,
+    pub peer: Arc<Peer>,
+    pub object: ObjectId,
+    pub gates: Gates,
+    pub tally: Tally,
+    pub caller: Option<Caller>,
 }
 
 /// How a call came, and what it has done so far. One thread at a time changes it.
@@ -45,7 +51,9 @@ pub(crate) struct Late {
 pub(crate) struct Tally {
     /// The membranes of the call that its own peer was serving when it made this one.
     pub inherited: Option<Result<Gates>>,
-    undecided: Option<Arc<Undecided>>,
+    /// Whoever made it was working [for a share](is_for_share).
+    is_for_share: bool,
+    rare: OnceArc<Mutex<Rare>>,
     /// Zero until it is needed.
     number: AtomicU64,
     sent: AtomicU32,
@@ -54,11 +62,18 @@ pub(crate) struct Tally {
     pub wants_reply: bool,
     /// Its synchronous part is over.
     is_late: AtomicBool,
-    has_closed_own_gate: AtomicBool,
+}
+
+/// What few calls have.
+#[derive(Default)]
+struct Rare {
+    undecided: Option<Undecided>,
+    borrowed: Borrowed,
+    /// The errors with which it has closed gates that it came through.
+    closings: Vec<Error>,
 }
 
 /// The arguments that were promises, and might have been coming back.
-#[derive(Clone)]
 struct Undecided {
     membrane: Membrane,
     /// Each as the method got it and as it came, by the address of the first.
@@ -66,6 +81,12 @@ struct Undecided {
 }
 
 impl Tally {
+    #[inline]
+    pub fn new(is_for_share: bool) -> Tally {
+        Tally { is_for_share, ..Tally::default() }
+    }
+
+    #[inline]
     fn number(&self) -> u64 {
         static NEXT: AtomicU64 = AtomicU64::new(1);
         if self.number.load(Relaxed) == 0 {
@@ -83,21 +104,36 @@ impl Tally {
 
     pub fn note_undecided(&mut self, given: &Cap, membrane: &Membrane, original: Cap) {
         let Kind::Promise(promise) = &given.0 else { return };
-        let undecided = || Arc::new(Undecided { membrane: membrane.clone(), arguments: BTreeMap::new() });
-        let arguments = &mut Arc::make_mut(self.undecided.get_or_insert_with(undecided)).arguments;
+        let undecided = || Undecided { membrane: membrane.clone(), arguments: BTreeMap::new() };
+        let mut rare = self.rare().lock();
+        let arguments = &mut rare.undecided.get_or_insert_with(undecided).arguments;
         arguments.insert(Arc::as_ptr(promise).addr(), (given.clone(), original));
     }
 
+    /// A borrowing that lasts until every part of the call is over.
+    pub fn borrow(&self, peer: &Arc<Peer>) -> Arc<Borrowing> {
+        self.rare().lock().borrowed.add(peer)
+    }
+
+    fn rare(&self) -> &Mutex<Rare> {
+        if self.rare.get().is_none() {
+            self.rare.set(&Arc::default());
+        }
+        self.rare.get().expect("just set")
+    }
+
     fn for_later(&self) -> Tally {
+        let rare = OnceArc::default();
+        self.rare.get().into_iter().for_each(|shared| _ = rare.set(shared));
         Tally {
             inherited: self.inherited.clone(),
-            undecided: self.undecided.clone(),
+            is_for_share: self.is_for_share,
+            rare,
             number: self.number.load(Relaxed).into(),
             sent: self.sent.load(Relaxed).into(),
             has_exit: self.has_exit,
             wants_reply: self.wants_reply,
             is_late: true.into(),
-            has_closed_own_gate: self.has_closed_own_gate.load(Relaxed).into(),
         }
     }
 }
@@ -107,13 +143,6 @@ struct Serving<'a> {
     object: ObjectId,
     gates: &'a Gates,
     tally: &'a Tally,
-}
-
-impl Serving<'_> {
-    /// Whether [`membranes`] has anything to say.
-    fn is_shared(&self) -> bool {
-        self.gates.has_membrane() || self.tally.inherited.is_some()
-    }
 }
 
 pub(crate) struct Turn {
@@ -163,7 +192,9 @@ impl Context {
     fn peer(&self) -> Option<&Arc<Peer>> {
         match self {
             Context::Turn(turn) => turn.target.object()?.owner(),
-            Context::Late(Late { peer, .. }) | Context::Task(peer) => Some(peer),
+            Context::Late(Late { peer, .. }) | Context::Task(peer) | Context::TaskForShare(peer) => {
+                Some(peer)
+            }
         }
     }
 
@@ -171,7 +202,7 @@ impl Context {
     pub fn turn(&self) -> Option<&Turn> {
         match self {
             Context::Turn(turn) => Some(turn),
-            Context::Late(_) | Context::Task(_) => None,
+            Context::Late(_) | Context::Task(_) | Context::TaskForShare(_) => None,
         }
     }
 
@@ -184,7 +215,17 @@ impl Context {
             Context::Late(Late { object, gates, tally, .. }) => {
                 Some(Serving { object: *object, gates, tally })
             }
-            Context::Task(_) => None,
+            Context::Task(_) | Context::TaskForShare(_) => None,
+        }
+    }
+
+    #[inline]
+    fn is_for_share(&self) -> bool {
+        match self {
+            Context::Turn(Turn { target, tally, .. }) => tally.is_for_share || target.gates().has_membrane(),
+            Context::Late(Late { gates, tally, .. }) => tally.is_for_share || gates.has_membrane(),
+            Context::Task(_) => false,
+            Context::TaskForShare(_) => true,
         }
     }
 
@@ -192,7 +233,7 @@ impl Context {
     fn tally(&self) -> Option<&Tally> {
         match self {
             Context::Turn(Turn { tally, .. }) | Context::Late(Late { tally, .. }) => Some(tally),
-            Context::Task(_) => None,
+            Context::Task(_) | Context::TaskForShare(_) => None,
         }
     }
 }
@@ -238,39 +279,76 @@ pub fn gates() -> Gates {
     with_call(|call| call.gates.clone()).unwrap_or_default()
 }
 
-/// The membranes that whatever the call mints must depend on: its own, and those of the method that made it.
+/// Whether the running code works for a call that came through a membrane: as its method, one of its tasks, or a
+/// method that those called, on any node.
+pub fn is_for_share() -> bool {
+    with(|context| context.is_some_and(Context::is_for_share))
+}
+
+/// Whether a method is running, or the rest of its call.
+pub fn is_in_call() -> bool {
+    with_call(|_| ()).is_some()
+}
+
+/// Why nothing can be minted for a share by code that is not told its gates.
+pub fn out_of_reach() -> Error {
+    mark("a mint would have outlasted a share");
+    let why = "this task or call works for a caller who came through a share, whose revocation could not end the \
+               ticket: mint in the shared method itself, or mint with `outright`";
+    Error::new(ErrorKind::Invalid, why)
+}
+
+/// The membranes that whatever the running code mints must depend on: those of its call, and of the method that
+/// made that. It fails if they are not all known here.
 pub fn membranes() -> Result<Gates> {
-    let membranes = with_call(|Serving { gates, tally, .. }| {
-        gates.membranes().union(&tally.inherited.clone().transpose()?.unwrap_or_default())
-    });
-    membranes.unwrap_or(Ok(Gates::default()))
+    known_membranes()
+        .unwrap_or_else(|| if is_for_share() { Err(out_of_reach()) } else { Ok(Gates::default()) })
 }
 
-/// Says that the call being served is closing a gate that it came through, so that it may still answer.
-pub fn close_own_gate() {
-    with_call(|call| call.tally.has_closed_own_gate.store(true, Relaxed));
+fn known_membranes() -> Option<Result<Gates>> {
+    with_call(|Serving { gates, tally, .. }| match &tally.inherited {
+        Some(inherited) => Some(inherited.clone().and_then(|inherited| gates.membranes().union(&inherited))),
+        None if tally.is_for_share && Rule::FlagSharedCalls.holds() => None,
+        None => Some(Ok(gates.membranes().clone())),
+    })?
 }
 
-/// Does that if `gate`, which the running code is about to close, is one of them.
-pub fn note_closing(gate: &Arc<Gate>) {
+/// Says that the call being served closes gates with copies of this very error. It may still answer through those.
+pub fn close_own_gates(why: &Error) {
+    with_call(|call| call.tally.rare().lock().closings.push(why.clone()));
+}
+
+/// Does that if `gate`, which the running code is about to close, is one that the call came through.
+pub fn note_closing(gate: &Arc<Gate>, why: &Error) {
     if !gate.is_closed() && gates().iter().any(|own| Arc::ptr_eq(own, gate)) {
-        close_own_gate();
+        close_own_gates(why);
     }
 }
 
-/// Whether that call is being served, and either has yet to wait for anything or has closed its own gate.
+/// Whether that call is being served, and has yet to wait for anything.
 #[inline]
-pub(crate) fn may_answer_freely(call: u64) -> bool {
-    with_call(|Serving { tally, .. }| {
-        tally.number.load(Relaxed) == call
-            && (!tally.is_late.load(Relaxed) || tally.has_closed_own_gate.load(Relaxed))
-    }) == Some(true)
+pub(crate) fn is_starting(call: u64) -> bool {
+    let is_it = |tally: &Tally| tally.number.load(Relaxed) == call && !tally.is_late.load(Relaxed);
+    with(|context| context.and_then(Context::tally).is_some_and(is_it))
+}
+
+/// The gates that that call has closed itself, if it is being served.
+pub(crate) fn excused(call: u64) -> Excused {
+    let own = |Serving { tally, .. }: Serving<'_>| {
+        tally
+            .rare
+            .get()
+            .filter(|_| tally.number.load(Relaxed) == call)
+            .map(|rare| rare.lock().closings.clone())
+    };
+    Excused::ClosedWith(with_call(own).flatten().unwrap_or_default())
 }
 
 /// If the call being served was given this promise in place of an argument, that argument and its membrane.
 pub(crate) fn undecided_argument(promise: &Arc<Promise>) -> Option<(Membrane, Cap)> {
     with_call(|call| {
-        let Undecided { membrane, arguments } = call.tally.undecided.as_deref()?;
+        let rare = call.tally.rare.get()?.lock();
+        let Undecided { membrane, arguments } = rare.undecided.as_ref()?;
         Some((membrane.clone(), arguments.get(&Arc::as_ptr(promise).addr())?.1.clone()))
     })?
 }
@@ -324,15 +402,6 @@ pub fn trace() -> Option<TraceContext> {
     with_turn(|turn| turn.trace.as_deref().copied())
 }
 
-/// Who sent a message from another node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Caller {
-    /// The node, as its connection proved.
-    pub node: PublicKey,
-    /// The peer, which has signed that the node speaks for it.
-    pub peer: PublicKey,
-}
-
 /// The sender of the message being served, unless it is on this node.
 pub fn caller() -> Option<Caller> {
     with(|context| match context? {
@@ -348,19 +417,15 @@ pub fn caller() -> Option<Caller> {
 /// For a one-way message, or outside a method, it never does.
 pub fn caller_gone() -> impl Future<Output = Error> + Send + use<> {
     let lost = with_turn(|turn| {
-        turn.tally.has_exit.then(|| Box::pin(access_lost(&turn.target, turn.tally.number())))
+        (turn.tally.has_exit && turn.target.gates().is_revocable())
+            .then(|| Box::pin(access_lost(&turn.target, turn.tally.number())))
     });
     either(caller_left(), when_some(lost))
 }
 
 fn access_lost(target: &Cap, call: u64) -> impl Future<Output = Error> + Send + use<> {
     let (peer, gates) = (target.local_peer().expect("it is hosted"), target.gates().clone());
-    async move {
-        let why = peer.when(&gates, || gates.loss_of_access(peer.vat.now())).await;
-        let is_own_doing =
-            |it: Serving<'_>| it.tally.number() == call && it.tally.has_closed_own_gate.load(Relaxed);
-        if with_call(is_own_doing) == Some(true) { pending().await } else { why }
-    }
+    async move { peer.when(&gates, || gates.loss_of_access(peer.vat.now(), &excused(call))).await }
 }
 
 fn caller_left() -> impl Future<Output = Error> + Send + use<> {
@@ -426,6 +491,7 @@ impl Departure {
 #[inline]
 pub(crate) fn prepare(payload: &mut Payload) {
     for cap in &mut payload.caps {
+        cap.break_if_overdue();
         if cap.outright_in().is_some_and(|call| call == call_number()) {
             continue;
         }
@@ -468,6 +534,7 @@ pub(crate) fn new_message(mut payload: Payload, mut responder: Responder, needs_
         let sender = context.filter(|_| needs_sender).and_then(Context::peer).cloned();
         (sender, context.and_then(Context::turn).and_then(|turn| turn.trace.clone()))
     });
+    let (from, is_for_share) = (with_call(|call| call.object), is_for_share());
     if OPTIONS.is_set() {
         OPTIONS.with(|(options, calls)| {
             trace = options.trace.map(Box::new).or(trace.take());
@@ -478,8 +545,12 @@ pub(crate) fn new_message(mut payload: Payload, mut responder: Responder, needs_
             }
         });
     }
-    if needs_sender && responder.wants_reply() && with_call(|call| call.is_shared()) == Some(true) {
-        responder = Responder(Recipient::Serving(Box::new((membranes(), responder))));
+    if is_for_share
+        && needs_sender
+        && responder.wants_reply()
+        && let Some(gates) = known_membranes()
+    {
+        responder = Responder(Recipient::Serving(Box::new((gates, responder))));
     }
-    Message { payload, responder, sender, trace, accepted: false }
+    Message { payload, responder, sender, from, trace, is_for_share, accepted: false }
 }

@@ -27,7 +27,11 @@ impl Watch {
             Ok((end, None)) => Watch::of_end(end),
             Ok((end, Some(guard))) => {
                 let own = if cap.is_pending() { Watch::Promised(cap.clone()) } else { Watch::of_end(end) };
-                Watch::Waiting(Box::pin(either(guard.into_owned().when_ended(cap), own.boxed())))
+                let own = match guard.borrowing.clone() {
+                    Some(borrowing) => Box::pin(either(borrowing.when_over(), own.boxed())),
+                    None => own.boxed(),
+                };
+                Watch::Waiting(Box::pin(either(guard.into_owned().when_ended(cap), own)))
             }
             Err(error) => Watch::Broken(error),
         }

@@ -65,6 +65,11 @@ impl Error {
         &self.0.1
     }
 
+    /// Whether both are copies of one error, and do not merely say the same.
+    pub fn is_copy_of(&self, other: &Error) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
     /// Whether the path to the object is gone for good.
     pub fn is_broken(&self) -> bool {
         matches!(self.kind(), ErrorKind::NotDelivered | ErrorKind::OutcomeUnknown)

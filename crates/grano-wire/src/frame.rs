@@ -203,6 +203,8 @@ pub struct CallOptions {
     /// The call must not start after this. On the wire it is on the sender's clock.
     pub deadline: Option<Time>,
     pub trace: Option<TraceContext>,
+    /// It is made for a call that came through a share, whose revocation could not end a ticket minted for this one.
+    pub is_for_share: bool,
 }
 
 /// A payload on the wire.

@@ -37,7 +37,9 @@ impl Stage for Rewriter {
         let written = doc.write(self.0(&doc.read().await?));
         // No need to wait for the write: whoever is handed a reference sees the giver's earlier calls.
         if let Some((next, rest)) = rest.split_first() {
-            next.process(&doc, rest).await?;
+            // These came in through this bot's ticket, so they can be passed on only if they are kept outright.
+            let rest: Vec<_> = rest.iter().map(Ref::outright).collect();
+            next.process(Ref::outright(&doc), rest).await?;
         }
         written.await
     }

@@ -14,64 +14,87 @@ use crate::{Hosted, Object, Ref, Result};
 ///
 /// This is a cheap handle. A named peer lives until it is removed or its node stops.
 #[derive(Clone)]
-pub struct Peer(Arc<grano_vat::Peer>);
+pub struct Peer {
+    raw: Arc<grano_vat::Peer>,
+    /// It was taken for a shared call, and says so in tasks that the node knows nothing of.
+    is_for_share: bool,
+}
 
 /// A future that [`Peer::spawn`] is running. Await it for the result, or drop it to let it run on.
 pub struct Task<T>(Option<async_task::FallibleTask<T>>);
 
 impl Peer {
     /// The peer whose method or task is running on this thread.
+    ///
+    /// If it is taken for a call that came through a share, a task that is given it mints only outright.
     pub fn current() -> Option<Self> {
-        turn::peer().map(Self)
+        turn::peer().map(|raw| Self { raw, is_for_share: turn::is_for_share() })
     }
 
     /// The peer's identity.
     pub fn key(&self) -> PublicKey {
-        self.0.key()
+        self.raw.key()
     }
 
     /// Hosts an object. Nobody can reach it except through the reference returned.
     pub fn host<O: Object>(&self, object: O) -> Ref<O::Interface> {
-        Ref::from_cap(self.0.host(Box::new(Hosted(object))))
+        Ref::from_cap(self.raw.host(Box::new(Hosted(object))))
     }
 
     /// Runs a future as this peer, on the node's threads.
     ///
     /// Objects that it makes with [`Ref::new`] belong to this peer. It must not block.
+    /// If a call that came through a share starts it, it can mint only [`outright`](crate::Mint::outright).
     pub fn spawn<T: Send + 'static>(&self, future: impl Future<Output = T> + Send + 'static) -> Task<T> {
-        Task(Some(self.0.spawn(future).fallible()))
+        match self.works_for_share() {
+            true => Task(Some(self.raw.spawn_for_share(future).fallible())),
+            false => self.spawn_own(future),
+        }
+    }
+
+    /// For work that is the peer's own, whichever call first needs it.
+    pub(crate) fn spawn_own<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        Task(Some(self.raw.spawn(future).fallible()))
+    }
+
+    /// Whether the code that uses this handle works for a shared call. A running call speaks for itself.
+    pub(crate) fn works_for_share(&self) -> bool {
+        turn::is_for_share() || self.is_for_share && !turn::is_in_call()
     }
 
     /// Limits how many messages a second this peer's objects take, or lifts the limit.
     pub fn throttle(&self, per_second: Option<f64>) {
-        self.0.throttle(per_second);
+        self.raw.throttle(per_second);
     }
 
     /// What this peer uses, to compare with its [`Quotas`](crate::Quotas).
     pub fn stats(&self) -> PeerStats {
-        self.0.stats()
+        self.raw.stats()
     }
 
     /// A named peer keeps its name and its ledger in the extension.
     pub(crate) fn is_transient(&self) -> bool {
-        self.0.extension().get().is_none()
+        self.raw.extension().get().is_none()
     }
 
     /// Wraps a peer of the untyped runtime.
     #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
     pub(crate) fn from_raw(peer: Arc<grano_vat::Peer>) -> Self {
-        Self(peer)
+        Self { raw: peer, is_for_share: false }
     }
 
     /// The peer in the untyped runtime.
     pub(crate) fn raw(&self) -> &Arc<grano_vat::Peer> {
-        &self.0
+        &self.raw
     }
 }
 
 impl PartialEq for Peer {
     fn eq(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.0, &other.0)
+        Arc::ptr_eq(&self.raw, &other.raw)
     }
 }
 

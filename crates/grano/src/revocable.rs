@@ -30,7 +30,7 @@ impl<T: ?Sized> Ref<T> {
     ///
     /// Return the result, or send it to a listener, and it gains no gate on the way. Keep it, and an argument
     /// of this call goes on working after a revocation. That holds only for the call in which this was used,
-    /// and never removes a gate that the reference had before.
+    /// never removes a gate that the reference had before, and leaves one that is [borrowed](Self::while_shared) so.
     ///
     /// ```
     /// use grano::{Ref, Trace};
@@ -54,6 +54,31 @@ impl<T: ?Sized> Ref<T> {
     pub fn outright(this: &Self) -> Self {
         Self::from_cap(this.as_cap().outright())
     }
+
+    /// Keeps an argument for as long as the share that the running call came through lasts.
+    ///
+    /// A reference that comes back through a share is what it was only at the object that handed it out. Any other
+    /// object of that peer *borrows* it: it works until the call ends, and then fails. After this, that argument
+    /// and its copies go on working until the revocation. It changes no other reference.
+    ///
+    /// ```
+    /// use grano::{Ref, Trace};
+    ///
+    /// #[derive(Trace)]
+    /// struct Page(Vec<Ref<Page>>);
+    ///
+    /// #[grano::object]
+    /// impl Page {
+    ///     /// The link may be to another page of the same share, and ends with the caller's access.
+    ///     pub fn link(&mut self, to: Ref<Page>) {
+    ///         self.0.push(Ref::while_shared(&to));
+    ///     }
+    /// }
+    /// ```
+    pub fn while_shared(this: &Self) -> Self {
+        this.as_cap().keep_while_shared();
+        this.clone()
+    }
 }
 
 impl Revoker {
@@ -61,8 +86,9 @@ impl Revoker {
     ///
     /// If another node's objects went out through it, that takes a round trip, or a lease if the node is silent.
     pub fn revoke(&self) -> impl Future<Output = ()> + Send + use<> {
-        turn::note_closing(&self.gate);
-        self.gate.close(Error::new(ErrorKind::Revoked, "revoked by its host"));
+        let why = Error::new(ErrorKind::Revoked, "revoked by its host");
+        turn::note_closing(&self.gate, &why);
+        self.gate.close(why);
         let gate = self.gate.clone();
         async move { gate.drained().await }
     }

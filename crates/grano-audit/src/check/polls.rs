@@ -17,9 +17,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
             };
             verdict.count("long polls that answered after a revocation", 1);
             let late = seconds(replied - ended);
-            // A call within one node that passes no gate is a plain call, and its method's result stands.
-            let is_plain = handle.authority.gates.is_empty() && handle.holders[0].process == delivery.host;
-            if message.succeeded().is_some() && !is_plain {
+            if message.succeeded().is_some() {
                 let what = format!("handle {id}: the reply to {seq} was made {late} s too late, and arrived");
                 verdict.breach(Rule::LateReply, what);
             }

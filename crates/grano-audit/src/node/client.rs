@@ -234,16 +234,22 @@ async fn create(counter: Counter) {
 
 async fn sublet(parent: Pass) {
     let (mut minter, is_outright) = (open(&parent, &parent.ticket, Origin::Opened), roll(4) == 0);
-    let (way, tenant) = (roll(4), parent.authority.tenant);
-    let other = neighbour_or_stranger(tenant).filter(|&(other, _)| way == 0 && other != tenant);
-    if let Some(fetched) = other.and_then(|(other, desk)| minter.fetch_from(other, desk)) {
+    let (way, tenant) = (roll(6), parent.authority.tenant);
+    let other = neighbour_or_stranger(tenant).filter(|&(other, _)| other != tenant);
+    if let Some(fetched) =
+        other.clone().filter(|_| way == 0).and_then(|(other, desk)| minter.fetch_from(other, desk))
+    {
         minter = fetched;
     }
-    let minted = match way {
-        0..2 => minter.cell.issue(minter.authority.minted(new_id(), is_outright), is_outright),
+    let minted = match (way, other) {
+        (4, _) => minter.cell.issue_in_a_task(minter.authority.minted(new_id(), false)),
+        (5, Some((tenant, desk))) => {
+            minter.cell.issue_at(desk, Authority { tenant, ..minter.authority.minted(new_id(), false) })
+        }
+        (0..2, _) => minter.cell.issue(minter.authority.minted(new_id(), is_outright), is_outright),
         _ => minter.cell.sublet(parent.authority),
     };
-    // This fails whenever the parent is closed or another node's, so a failure is no trouble.
+    // This fails whenever the parent is closed or another node's, or the ticket could outlast it, so a failure is no trouble.
     if let Ok(pass) = minted.await {
         spread(pass);
     }

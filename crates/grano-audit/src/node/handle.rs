@@ -37,6 +37,11 @@ impl Gift {
 
     /// Call this in the method that it came to.
     pub fn accept(self) -> Handle {
+        Self { cell: Ref::while_shared(&self.cell), ..self }.borrow()
+    }
+
+    /// The same, without asking to keep it.
+    pub fn borrow(self) -> Handle {
         self.ballast.weigh(Stamp { handle: self.handle, seq: 0 });
         Handle::hold(self.handle, self.cell, self.authority, self.depth, client::is_settled(&me()))
     }
@@ -262,6 +267,12 @@ impl Handle {
         let size = if roll(100) == 0 { Ballast::any_size() / 4 } else { 0 };
         let ballast = Ballast::new(Stamp { handle, seq: 0 }, size);
         Gift { cell: self.cell.clone(), handle, authority, depth: self.depth + 1, ballast }
+    }
+
+    /// For a way that is closed to it: nothing that its recipient sends may arrive.
+    pub fn smuggle(&self, cell: Ref<Cell>) -> Gift {
+        let (handle, authority) = (issue(&self.authority, Origin::Forged), self.authority.clone());
+        Gift { cell, handle, authority, depth: DEEPEST, ballast: Ballast::new(Stamp { handle, seq: 0 }, 0) }
     }
 
     pub fn pass_to(&self, counter: &Counter) {

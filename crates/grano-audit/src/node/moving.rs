@@ -13,18 +13,20 @@ use crate::record::{Authority, Origin};
 
 /// `share` is the very reference that a membrane was made for.
 pub async fn rearrange(mut share: Handle, length: Duration) -> Option<()> {
-    match roll(8) {
+    match roll(10) {
         0..2 => move_own(share, length).await,
         2 => move_own(share.fetch()?, length).await,
         3 => move_fetched(share, length).await,
         4 => wash_off_a_gate(share, length).await,
         5 => wash_off_a_guard(share, length).await,
         6 => pass_a_share_to_itself(share, length),
+        7 => move_to_a_subfolder(share, length).await,
+        8 => misplace(share).await,
         _ => ask_the_host_to_wash(share).await,
     }
 }
 
-/// The folder's host gets its document back for good.
+/// The folder gets its document back for good.
 async fn move_own(mut folder: Handle, length: Duration) -> Option<()> {
     let document = folder.fork();
     let restored = document.authority.moved_back();
@@ -43,7 +45,21 @@ async fn move_fetched(mut folder: Handle, length: Duration) -> Option<()> {
     put(folder, document, restored, length).await
 }
 
-/// A box that the holder can reach another way is behind the gate once echoed, but is no part of the share.
+/// Another object than the one that handed the document out keeps it only for as long as the share lasts.
+async fn move_to_a_subfolder(mut share: Handle, length: Duration) -> Option<()> {
+    let (subfolder, document) = (share.fork(), share.fork());
+    let unchanged = document.authority.clone();
+    put(subfolder, document, unchanged, length).await
+}
+
+/// Unless it asks for that, it can use the document only until its call ends.
+async fn misplace(mut share: Handle) -> Option<()> {
+    let (subfolder, document) = (share.fork(), share.fork());
+    let gift = document.smuggle(document.cell.resolved().await.ok()?);
+    subfolder.cell.misplace(gift).await.ok()?.try_it().await.ok()
+}
+
+/// A box that the holder can reach another way is no exception, though it is behind the gate once echoed.
 async fn wash_off_a_gate(mut share: Handle, length: Duration) -> Option<()> {
     let (own_box, document) = (share.give_away(), share.fork());
     let echoed_box = share.echo(&own_box, share.authority.echoed(&own_box.authority));

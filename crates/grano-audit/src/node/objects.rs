@@ -182,8 +182,13 @@ impl Cell {
     /// Takes a reference, and uses it for `length`.
     pub fn hand(&self, stamp: Stamp, gift: Gift, is_outright: bool, length: Duration) -> Seen {
         self.witness(stamp);
-        sharing::persist(if is_outright { gift.outright() } else { gift }.accept(), length);
+        sharing::take_in(if is_outright { gift.outright() } else { gift }.accept(), length);
         self.seen(stamp)
+    }
+
+    /// Stores a reference without asking to keep it.
+    pub fn misplace(&self, gift: Gift) -> Ref<Drawer> {
+        Ref::new(Drawer(gift.borrow()))
     }
 
     /// Returns a reference that the caller has passed, which may be to an object anywhere.
@@ -220,6 +225,26 @@ impl Cell {
     /// Makes a saved cell, and a ticket for it.
     pub fn issue(&self, authority: Authority, is_outright: bool) -> Reply<Pass> {
         Reply::later(create(authority, is_outright, None))
+    }
+
+    pub fn issue_in_a_task(&self, authority: Authority) -> Reply<Pass> {
+        let task = me().spawn(create(authority, false, None));
+        Reply::later(async { task.await? })
+    }
+
+    /// Has another tenant do so.
+    pub fn issue_at(&self, desk: Ticket, authority: Authority) -> Reply<Pass> {
+        me().open::<Desk>(&desk).issue(authority)
+    }
+}
+
+#[derive(grano::Trace)]
+pub struct Drawer(#[trace(skip)] Handle);
+
+#[grano::object]
+impl Drawer {
+    pub fn try_it(&mut self) {
+        self.0.peek();
     }
 }
 
@@ -268,6 +293,10 @@ impl Desk {
         create(Authority { is_saved: true, ..Authority::of(new_id(), self.tenant) }, false, lifetime).await
     }
 
+    pub fn issue(&self, authority: Authority) -> Reply<Pass> {
+        Reply::later(create(authority, false, None))
+    }
+
     pub async fn revoke(&self, grant: GrantId, gate: Id) -> Result<()> {
         let closing = Closing::begin(gate);
         me().revoke(grant).await?;
@@ -277,6 +306,10 @@ impl Desk {
 
     pub fn take(&self, gift: Gift) {
         gift.accept().exercise();
+    }
+
+    pub fn sample(&self, gift: Gift) {
+        gift.accept().peek();
     }
 
     /// Writes, and at once passes the reference to a tenant of this node, in a call pipelined on `open`.

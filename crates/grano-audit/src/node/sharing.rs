@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use grano::{Peer, Ref};
+use grano::{Peer, Promise, Ref};
 use tokio::time::{Instant, sleep};
 
-use super::client::{self, any_counter, millis_below, noted, roll};
+use super::client::{self, Counter, any_counter, millis_below, noted, roll};
 use super::handle::{Handle, log_answer};
 use super::objects::{Cell, Desk};
 use super::{moving, polls};
@@ -66,14 +66,26 @@ pub fn pile_up(mut busy: Handle) {
 }
 
 /// Uses a reference for `length`, and may pass it on for others to do the same.
-pub fn persist(mut handle: Handle, length: Duration) {
-    // A guard stays behind when its reference is passed on, and any listener may have one.
+pub fn persist(handle: Handle, length: Duration) {
+    // What is guarded cannot be passed on, and any listener may be.
     if handle.authority.way != Way::Listener
         && roll(3) == 0
         && let Some(counter) = any_counter()
     {
         counter.desk.persist(handle.give(), length).on_reply(|taken| _ = noted("passing a reference", taken));
     }
+    keep_using(handle, length);
+}
+
+/// The same for an argument of a call that may have come through a share, and so may be guarded.
+pub fn take_in(handle: Handle, length: Duration) {
+    match handle.authority.way {
+        Way::Moved | Way::SentToListener => persist(handle, length),
+        _ => keep_using(handle, length),
+    }
+}
+
+fn keep_using(mut handle: Handle, length: Duration) {
     tokio::spawn(async move {
         let (end, mut tries_when_broken) = (Instant::now() + length, 3);
         let is_busy = !handle.authority.is_saved
@@ -108,6 +120,9 @@ pub async fn notify(host: Peer, tenant: Id, mut listener: Handle, length: Durati
     if roll(3) == 0 {
         persist(listener.fork(), length);
     }
+    if roll(4) == 0 && !listener.authority.guards.is_empty() {
+        pass_on_what_came_in(&host, tenant, &listener);
+    }
     if roll(2) == 0 {
         let (object, is_settled) = (new_id(), client::is_settled(&host));
         let other = any_counter().filter(|_| roll(2) == 0 && client::may_lend(&listener.authority.guards));
@@ -119,4 +134,14 @@ pub async fn notify(host: Peer, tenant: Id, mut listener: Handle, length: Durati
         listener.hand(news.give_as(listener.authority.sent_out(object, tenant)), false, length);
     }
     persist(listener, length);
+}
+
+/// A guarded reference is no argument for a third tenant, and nor is a promise that settles on it.
+fn pass_on_what_came_in(host: &Peer, tenant: Id, listener: &Handle) {
+    let is_third = |other: &Counter| ![tenant, listener.authority.tenant].contains(&other.tenant);
+    let Some(other) = any_counter().filter(is_third) else { return };
+    let (promise, resolver) = Promise::<Cell>::pending();
+    let cell = if roll(2) == 0 { promise.into_ref() } else { listener.cell.clone() };
+    drop(host.open::<Desk>(&other.ticket).sample(listener.smuggle(cell)));
+    resolver.resolve(Ok(listener.cell.clone()));
 }

@@ -246,6 +246,9 @@ impl Desk {
     }
 
     pub fn accept(&self, reference: Ref<Thing>, gift: Padded<Gift>) {
+        // It will be shared on. A first-contact ticket has put no guard on it.
+        let is_guarded = run().plan.workload.desk_membranes;
+        let reference = if is_guarded { Ref::outright(&Ref::while_shared(&reference)) } else { reference };
         run().receive(run().tenant(self.peer), reference, gift.header);
     }
 

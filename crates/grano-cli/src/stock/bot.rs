@@ -37,7 +37,7 @@ impl Bot {
 
     /// Holds on to a document, in place of any held before. With none, lets go.
     pub fn keep(&mut self, document: Option<Ref<Document>>) {
-        self.kept = document;
+        self.kept = document.as_ref().map(Ref::while_shared);
     }
 
     /// Reviews the document that it holds.

@@ -2,6 +2,7 @@ use grano::{Error, Peer, Ref, Reply, Result, Table, Trace};
 use serde::{Deserialize, Serialize};
 
 use super::feed::{Feed, Subscriber};
+use super::for_caller;
 use super::pace::Pace;
 use super::room::Room;
 
@@ -49,7 +50,11 @@ impl Document {
     /// Returns the text so far, then tells the subscriber of each new line for as long as this reference works.
     pub fn subscribe(&mut self, subscriber: Ref<dyn Subscriber>) -> Result<String> {
         let (access, next_line) = (grano::this::<Self>().cast(), self.lines.len() as u64 + 1);
-        self.feed.get_or_insert_with(Feed::new).subscribe(subscriber, access, next_line)?;
+        self.feed.get_or_insert_with(Feed::new).subscribe(
+            Ref::while_shared(&subscriber),
+            access,
+            next_line,
+        )?;
         Ok(self.read())
     }
 
@@ -76,11 +81,13 @@ impl Reader {
 
     /// The whole text.
     pub async fn read(&mut self) -> Result<Reply<String>> {
-        Ok(self.pace.forward(|| self.document.read(), String::len).await)
+        let document = for_caller(&self.document)?;
+        Ok(self.pace.forward(|| document.read(), String::len).await)
     }
 
     /// Returns the text so far, then tells the subscriber of each new line for as long as this reference works.
     pub async fn subscribe(&mut self, subscriber: Ref<dyn Subscriber>) -> Result<Reply<String>> {
-        Ok(self.pace.forward(|| self.document.subscribe(subscriber), String::len).await)
+        let (document, subscriber) = (for_caller(&self.document)?, Ref::while_shared(&subscriber));
+        Ok(self.pace.forward(|| document.subscribe(subscriber), String::len).await)
     }
 }

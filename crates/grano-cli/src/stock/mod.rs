@@ -21,3 +21,9 @@ pub(crate) fn register(app: App) -> App {
         .restored("folder", Folder::restore)
         .saved::<Bot>("bot")
 }
+
+/// A facet's object, behind the gates that the running call came through. What is passed on then ends with them.
+fn for_caller<T: ?Sized>(object: &grano::Ref<T>) -> grano::Result<grano::Ref<T>> {
+    use grano_vat::untyped::AsCap;
+    object.as_cap().through_all(&grano_vat::turn::gates()).map(grano::Ref::from_cap)
+}

@@ -4,6 +4,7 @@ use grano::{Bytes, Error, Peer, Ref, Reply, Result, Table, Trace};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
+use super::for_caller;
 use super::pace::Pace;
 use super::room::Room;
 
@@ -111,7 +112,7 @@ impl Folder {
         // Waiting here slows the sender. Its files would otherwise pile up in the tenant's inbox.
         let bytes = size(&path, &content).min(UNSAVED_BYTES) as u32;
         let room = self.unsaved.clone().acquire_many_owned(bytes).await.expect("it is never closed");
-        let saving = self.share.put(self.within(&path)?, content);
+        let saving = for_caller(&self.share)?.put(self.within(&path)?, content);
         Ok(Reply::later(async move {
             let _until_saved = room;
             saving.await
@@ -120,13 +121,13 @@ impl Folder {
 
     /// A file's content.
     pub async fn get(&mut self, path: String) -> Result<Reply<Bytes>> {
-        let path = self.within(&path)?;
-        Ok(self.pace.forward(|| self.share.get(path), Bytes::len).await)
+        let (share, path) = (for_caller(&self.share)?, self.within(&path)?);
+        Ok(self.pace.forward(|| share.get(path), Bytes::len).await)
     }
 
     /// Removes a file, and says whether it was there.
     pub fn remove(&self, path: String) -> Result<Reply<bool>> {
-        Ok(self.share.remove(self.within(&path)?))
+        Ok(for_caller(&self.share)?.remove(self.within(&path)?))
     }
 
     /// Every file, or every file at any depth in one folder.
@@ -134,7 +135,8 @@ impl Folder {
         let folder = folder.map_or_else(|| Ok(self.path.clone()), |folder| self.within(&folder))?;
         let bytes =
             |entries: &Vec<Entry>| entries.iter().map(|entry| entry.path.len() + size_of::<Entry>()).sum();
-        Ok(self.pace.forward(|| self.share.list(Some(folder)), bytes).await)
+        let share = for_caller(&self.share)?;
+        Ok(self.pace.forward(|| share.list(Some(folder)), bytes).await)
     }
 
     /// A reference to one folder, which reaches nothing outside it.

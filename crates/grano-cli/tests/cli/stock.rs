@@ -27,9 +27,18 @@ pub async fn open<T: grano::Interface>(peer: &Peer, site: &Site, name: &str) -> 
 
 #[tokio::test]
 async fn a_subscriber_hears_each_line_until_its_reader_is_revoked() -> Result<()> {
+    subscribe_and_revoke("").await
+}
+
+#[tokio::test]
+async fn a_first_contact_readers_subscription_ends_with_it_too() -> Result<()> {
+    subscribe_and_revoke("--first-contact").await
+}
+
+async fn subscribe_and_revoke(option: &str) -> Result<()> {
     let site = Site::running(1);
     site.furnish("node0", "carol", "document", "plan");
-    site.run("ticket mint carol reader plan --out reader.ticket").text();
+    site.run(&format!("ticket mint carol reader plan --out reader.ticket {option}")).text();
     let client = Node::builder().threads(1).start().await?;
     let peer = client.transient_peer();
     let (document, reader) =

@@ -63,7 +63,10 @@ impl Session {
         };
         match self.endpoint.objects.origin(&object) {
             Some(origin) if origin.session.id == self.handle.id => Target::Export(origin.position).to_syrup(),
-            Some(origin) if self.can_introduce(&origin.session) => self.give(object, origin),
+            // A hand-off would leave its guard behind.
+            Some(origin) if self.can_introduce(&origin.session) && !object.is_guarded() => {
+                self.give(object, origin)
+            }
             _ => op::descriptor(IMPORT_OBJECT, self.export(Exported::Object(object))),
         }
     }

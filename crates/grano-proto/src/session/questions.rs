@@ -46,6 +46,7 @@ impl<H: Host> Pipe<H> {
 pub struct Piped<H: Host> {
     pub payload: Payload<H::Cap>,
     pub options: CallOptions,
+    pub from: Option<ObjectId>,
     /// Absent for a one-way message.
     pub question: Option<u64>,
 }

@@ -74,14 +74,18 @@ impl<H: Host> Endpoint<H> {
         giver: u32,
         NamedGate { name, hints }: NamedGate<'_>,
     ) -> Result<H::Gate> {
-        if let Some(gate) = self.host.find_gate(name) {
-            return Ok(gate);
-        } else if name.maker == self.key {
-            return Err(unknown_gate());
+        let found = self.host.find_gate(name);
+        // While the maker has not been reached, this giver may know a better address than the first did.
+        let is_dialling = || self.current.get(&name.maker).is_some_and(|&l| self.links[l].terms.is_none());
+        if name.maker == self.key || found.is_some() && !is_dialling() {
+            return found.ok_or_else(unknown_gate);
         }
         let known = &self.links[giver];
         let hints = if name.maker == known.remote { &known.hints } else { hints }.to_owned();
         let l = self.link_to(name.maker, &hints, Some(giver))?;
+        if let Some(gate) = found {
+            return Ok(gate);
+        }
         self.accounts.admit(self.links[l].account, Resource::LinkRows, 0)?;
         let (gate, until) = (self.hold_gate(l, name), self.host.now() + self.config.cert_ttl);
         self.links[giver].gates.named.push_back((until, gate.clone()));

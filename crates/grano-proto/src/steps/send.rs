@@ -96,13 +96,13 @@ impl<H: Host> Endpoint<H> {
             return Err(message);
         }
         let unknown = Import { session, export: ExportId::ROOT, object: ObjectId::ROOT };
-        let message = self.number(s, unknown, message);
+        let (from, message) = (message.from, self.number(s, unknown, message));
         let last = self.write_call(s, &message, Target::Answer(question), last, None, is_urgent);
         let Outgoing { number, payload, options, is_call, .. } = message;
         let asked = self.links[l].questions.get_mut(question);
         let pipe = asked.and_then(|asked| asked.pipe.as_mut()).expect("just found");
         pipe.last = last;
-        pipe.messages.push(Piped { payload, options, question: is_call.then_some(number) });
+        pipe.messages.push(Piped { payload, options, from, question: is_call.then_some(number) });
         Ok(number)
     }
 
@@ -329,7 +329,7 @@ impl<H: Host> Endpoint<H> {
     fn take_back(&mut self, l: u32, messages: Vec<Piped<H>>) -> Vec<Declined<H>> {
         let (mut declined, mut pipes) = (Vec::new(), VecDeque::from([(None, messages)]));
         while let Some((parent, messages)) = pipes.pop_front() {
-            for Piped { payload, options, question } in messages {
+            for Piped { payload, options, from, question } in messages {
                 mark("a piped message was declined");
                 let (caller, pipe) = match question.map(|number| self.remove_question(l, number)) {
                     None => (None, None),
@@ -337,7 +337,8 @@ impl<H: Host> Endpoint<H> {
                     // The host refused it on arrival.
                     Some(None) => continue,
                 };
-                let message = Message { payload, caller, pipelined: pipe.is_some(), accepted: true, options };
+                let message =
+                    Message { payload, caller, pipelined: pipe.is_some(), accepted: true, options, from };
                 pipes.extend(pipe.map(|pipe| (Some(declined.len()), pipe.messages)));
                 declined.push(Declined { message, parent });
             }

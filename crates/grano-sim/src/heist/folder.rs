@@ -11,8 +11,10 @@ use crate::thing::Shared;
 /// What a message asks of a folder. Its two numbers pick items.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verb {
-    /// Keeps its reference.
+    /// Keeps its reference, even one that it has only borrowed.
     Put,
+    /// Keeps its reference without saying so. It is sent only what another folder has handed out.
+    Misplace,
     Get,
     /// Returns its reference.
     Echo,
@@ -28,14 +30,38 @@ pub enum Verb {
     Revocable,
     /// Returns what a new ticket for an item opens.
     Mint,
+    /// The same, from a task.
+    MintInTask,
+    /// Has an item mint, and returns the ticket, as a role would.
+    ForwardMint,
+    /// Has an item subscribe its reference, or a promise for that, as a role would.
+    ForwardSubscribe,
+    /// Keeps its reference as a listener. Only owners send it.
+    Subscribe,
     /// Does nothing.
     Touch,
 }
 
 impl Verb {
-    const ALL: [Verb; 10] = {
+    const ALL: [Verb; 15] = {
         use Verb::*;
-        [Put, Get, Echo, Create, Fresh, Notify, Pull, Revocable, Mint, Touch]
+        [
+            Put,
+            Misplace,
+            Get,
+            Echo,
+            Create,
+            Fresh,
+            Notify,
+            Pull,
+            Revocable,
+            Mint,
+            MintInTask,
+            ForwardMint,
+            ForwardSubscribe,
+            Subscribe,
+            Touch,
+        ]
     };
 
     /// `is_wary` marks a secret folder's call that would move what a caller brought.
@@ -44,6 +70,26 @@ impl Verb {
         payload.bytes.extend([self as u8, from.0 as u8, from.1 as u8, picks[0], picks[1], is_wary.into()]);
         payload.caps.extend(with);
         payload
+    }
+}
+
+/// What [`Verb::payload`] wrote.
+pub struct Request {
+    pub verb: Verb,
+    pub caller: Tenant,
+    picks: [u8; 2],
+    is_wary: bool,
+}
+
+impl Request {
+    pub fn method(name: &str) -> Option<Method> {
+        (name == "folder").then_some(Method { index: 0, exclusive: false, is_async: false })
+    }
+
+    pub fn read(payload: &Payload) -> Option<Request> {
+        let (_, &[verb, node, index, first, second, is_wary]) = payload.split_call()? else { return None };
+        let (verb, caller) = (Verb::ALL[usize::from(verb)], Tenant(node.into(), index.into()));
+        Some(Request { verb, caller, picks: [first, second], is_wary: is_wary == 1 })
     }
 }
 
@@ -67,6 +113,10 @@ pub struct Listed {
 pub struct Estate {
     pub world: Arc<Shared>,
     pub folders: Mutex<Vec<Listed>>,
+    /// What was misplaced through a share.
+    pub misplaced: Mutex<Vec<Cap>>,
+    /// The listeners of secret folders, each with the peer that holds it.
+    pub listeners: Mutex<Vec<(Tenant, Cap)>>,
     /// While this is set, no message may reach a folder that is secret, or one that is not.
     pub out_of_reach: Mutex<Option<bool>>,
 }
@@ -118,27 +168,27 @@ impl Folder {
         self.items.lock().push(Item { cap: cap.clone(), is_own });
         cap
     }
+}
 
-    /// As a ledger does: the ticket names the bare object, and descends from the gates of the call and the item.
-    fn mint(&self, item: &Cap) -> Result<Cap> {
-        let parents = turn::membranes()?.union(item.gates())?;
-        let is_own =
-            item.local_peer().zip(turn::peer()).is_some_and(|(host, peer)| Arc::ptr_eq(&host, &peer));
-        let bare = item.downgrade().and_then(|it| it.upgrade());
-        let bare = bare.filter(|_| is_own && !parents.iter().any(|gate| gate.is_held()));
-        let gate = Gate::new(GateSpec { parents, is_membrane: true, tag: 0xee, ..GateSpec::default() });
-        Ok(bare.ok_or_else(|| Error::failed("no ticket can be minted for that"))?.through(&gate)?.outright())
-    }
+/// As a ledger does: the ticket names the bare object, and descends from the gates of the call and the item.
+fn mint(item: &Cap) -> Result<Cap> {
+    let parents = turn::membranes()?.union(item.gates())?;
+    let is_own = item.local_peer().zip(turn::peer()).is_some_and(|(host, peer)| Arc::ptr_eq(&host, &peer));
+    let bare = item.downgrade().and_then(|it| it.upgrade());
+    let bare = bare.filter(|_| is_own && !parents.iter().any(|gate| gate.is_held()));
+    let gate = Gate::new(GateSpec { parents, is_membrane: true, tag: 0xee, ..GateSpec::default() });
+    Ok(bare.ok_or_else(|| Error::failed("no ticket can be minted for that"))?.through(&gate)?.outright())
 }
 
 impl Servant for Folder {
     fn method(&self, name: &str) -> Option<Method> {
-        (name == "folder").then_some(Method { index: 0, exclusive: false, is_async: false })
+        Request::method(name)
     }
 
     fn call(&self, Call { mut payload, responder, .. }: Call) {
-        let Some((_, &[verb, node, index, first, second, is_wary])) = payload.split_call() else { return };
-        let (verb, caller) = (Verb::ALL[usize::from(verb)], Tenant(node.into(), index.into()));
+        let Some(Request { verb, caller, picks: [first, second], is_wary }) = Request::read(&payload) else {
+            return;
+        };
         let (estate, peer) = (&self.estate, turn::peer().expect("in a turn"));
         let is_allowed = *estate.out_of_reach.lock() != Some(self.is_secret);
         let mut shadow = estate.world.shadow.lock();
@@ -158,9 +208,14 @@ impl Servant for Folder {
 
         let (argument, Item { cap: item, is_own }) = (payload.caps.pop(), self.item(first));
         // A guard is its holder's own. An owner who hands what a caller brought to another has put it in the share.
-        let would_lose_guard = self.is_secret && is_wary == 1 && caller != self.host;
+        let would_lose_guard = self.is_secret && is_wary && caller != self.host;
         let result = match verb {
+            Verb::Misplace => {
+                estate.misplaced.lock().extend(argument.filter(|_| !turn::gates().membranes().is_empty()));
+                return;
+            }
             Verb::Put => {
+                argument.iter().for_each(Cap::keep_while_shared);
                 self.items
                     .lock()
                     .extend(argument.filter(|_| !would_lose_guard).map(|cap| Item { cap, is_own: false }));
@@ -187,7 +242,28 @@ impl Servant for Folder {
             Verb::Revocable => {
                 item.through(&Gate::new(GateSpec { is_membrane: true, ..GateSpec::default() }))
             }
-            Verb::Mint => self.mint(&item),
+            Verb::Mint => mint(&item),
+            Verb::MintInTask => {
+                let task = async move { responder.reply(mint(&item).map(Payload::of_cap)) };
+                return if turn::is_for_share() { peer.spawn_for_share(task) } else { peer.spawn(task) }
+                    .detach();
+            }
+            // A ticket is data, and gains no gate on its way out.
+            Verb::ForwardMint => {
+                Ok(item.call_for_cap(Verb::Mint.payload(self.host, [second, 0], None, false)).outright())
+            }
+            Verb::ForwardSubscribe => {
+                let Some(argument) = argument else { return };
+                argument.keep_while_shared();
+                let (promise, resolver) = Cap::promise();
+                let listener = Some(if second % 2 == 0 { argument.clone() } else { promise });
+                item.deliver(Verb::Subscribe.payload(self.host, [0; 2], listener, false), responder);
+                return resolver.resolve(argument);
+            }
+            Verb::Subscribe => {
+                estate.listeners.lock().extend(argument.filter(|_| self.is_secret).map(|it| (self.host, it)));
+                return;
+            }
             Verb::Touch => return,
         };
         responder.reply(result.map(Payload::of_cap));

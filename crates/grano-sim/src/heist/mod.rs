@@ -4,8 +4,10 @@
 //! which Mallory reaches only through grants, and public ones that she can always reach. She has folders of her own
 //! too, and a node that lies. She moves, echoes, subscribes and mints at random, and then her grants are revoked.
 //! Nothing that she can still reach may lead to a secret folder, and no secret folder may be heard from.
+//! And what she has moved from one folder to another must have failed before that, so that its owner was warned.
 
 mod folder;
+mod lobby;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,6 +17,7 @@ use fastrand::Rng;
 use grano_vat::{Cap, Config, Error, ErrorKind, Gate, GateSpec, Gates, Peer, probe};
 
 use self::folder::{Estate, Listed, Verb};
+use self::lobby::Lobby;
 use crate::machine::key;
 use crate::{Setup, Summary, Tenant, World};
 
@@ -43,7 +46,11 @@ struct Step {
 enum Deed {
     /// With the numbers that pick items.
     Call(Verb, [u8; 2]),
+    /// Has a folder make two more, and puts one in the other.
+    Misplace,
     TakeGatesOff,
+    /// The same, from a session that her own node has under Carol's key.
+    PoseAsCarol,
     /// One of the owners' grants.
     PutGateOn(usize),
 }
@@ -93,6 +100,7 @@ struct Heist {
     lasting: Vec<Arc<Gate>>,
     /// What Mallory holds.
     loot: BTreeMap<usize, Cap>,
+    impostor: Arc<Peer>,
 }
 
 fn grant(cap: &Cap, parent: Option<&Arc<Gate>>) -> (Arc<Gate>, Cap) {
@@ -107,7 +115,8 @@ impl Heist {
         let world = World::new(Setup { seed, configs, delay, trace, ..Setup::default() });
         let estate = Arc::new(Estate { world: world.shared.clone(), ..Estate::default() });
         let (rng, (doomed, lasting, loot)) = (Rng::with_seed(seed ^ 0x5eed), Default::default());
-        let mut heist = Heist { world, rng, estate, doomed, lasting, loot };
+        let impostor = world.machines[MALLORY.0].vat.add_peer(key(CAROL.0, Some(CAROL.1)));
+        let mut heist = Heist { world, rng, estate, doomed, lasting, loot, impostor };
         heist.furnish();
         heist
     }
@@ -152,6 +161,11 @@ impl Heist {
             items.push(self.give(secret, host, CAROL));
             public.push((open, host));
         }
+        if self.rng.u8(..3) == 0 {
+            let (public, host) = public.last().cloned().expect("Carol has one");
+            let mounted = if host == CAROL { public } else { self.give(public, host, CAROL) };
+            items.push(self.peer(CAROL).host(Box::new(Lobby(mounted))));
+        }
         let (top, (lasting, open)) = (self.folder(CAROL, true, items), grant(&public[0].0, None));
         let (first, share) = grant(&top, Some(&lasting).filter(|_| self.rng.u8(..3) == 0));
         if self.rng.u8(..3) == 0 {
@@ -181,12 +195,32 @@ impl Heist {
     fn improvise(&mut self, number: usize) -> Step {
         use Verb::*;
         let verbs = [
-            Put, Put, Put, Put, Get, Get, Get, Echo, Echo, Echo, Create, Fresh, Notify, Notify, Pull,
-            Revocable, Mint,
+            Put,
+            Put,
+            Put,
+            Put,
+            Get,
+            Get,
+            Get,
+            Echo,
+            Echo,
+            Echo,
+            Create,
+            Fresh,
+            Notify,
+            Notify,
+            Pull,
+            Revocable,
+            Mint,
+            MintInTask,
+            ForwardMint,
+            ForwardSubscribe,
         ];
         let (on, with, rng) = (self.pick(), self.pick(), &mut self.rng);
-        let deed = match rng.u8(..20) {
+        let deed = match rng.u8(..22) {
             0 => Deed::TakeGatesOff,
+            20 => Deed::PoseAsCarol,
+            21 => Deed::Misplace,
             1 => Deed::PutGateOn(rng.usize(..self.doomed.len() + self.lasting.len())),
             _ => Deed::Call(verbs[rng.usize(..verbs.len())], [rng.u8(..4), rng.u8(..4)]),
         };
@@ -211,20 +245,35 @@ impl Heist {
         }
     }
 
-    fn attempt(&self, step: Step) -> Option<Cap> {
+    fn attempt(&mut self, step: Step) -> Option<Cap> {
         let (target, peer) = (self.loot.get(&step.on)?, self.peer(MALLORY));
         match step.deed {
             Deed::TakeGatesOff => Some(probe::take_gates_off(&peer, target)),
+            Deed::PoseAsCarol => {
+                let as_carols =
+                    probe::redeem(&self.impostor, &probe::certify(target, self.impostor.key()).ok()?);
+                self.world.advance(QUIET);
+                Some(probe::take_gates_off(&peer, &as_carols))
+            }
+            Deed::Misplace => probe::as_peer(&peer, || {
+                let payload = |verb: Verb, with| verb.payload(MALLORY, [0; 2], with, false);
+                let [place, item] = [(); 2].map(|()| target.call_for_cap(payload(Verb::Create, None)));
+                let _ = place.send(payload(Verb::Misplace, Some(item)));
+                None
+            }),
             Deed::PutGateOn(gate) => {
                 let name = probe::gate_name(self.doomed.iter().chain(&self.lasting).nth(gate)?)?;
                 Some(probe::put_gate_on(&peer, target, name))
             }
             Deed::Call(verb, picks) => {
-                let with =
-                    self.loot.get(&step.with).filter(|_| matches!(verb, Verb::Put | Verb::Echo)).cloned();
+                let with = self
+                    .loot
+                    .get(&step.with)
+                    .filter(|_| matches!(verb, Verb::Put | Verb::Echo | Verb::ForwardSubscribe))
+                    .cloned();
                 let result =
                     probe::as_peer(&peer, || target.call_for_cap(verb.payload(MALLORY, picks, with, false)));
-                Some(result).filter(|_| !matches!(verb, Verb::Put | Verb::Notify))
+                Some(result).filter(|_| !matches!(verb, Verb::Put | Verb::Notify | Verb::ForwardSubscribe))
             }
         }
     }
@@ -232,6 +281,8 @@ impl Heist {
     /// Returns the promises that were broken.
     fn revoke(&mut self) -> Vec<String> {
         self.world.advance(QUIET * 5);
+        let misplaced = std::mem::take(&mut *self.estate.misplaced.lock());
+        let is_silent = misplaced.iter().any(|cap| cap.failure().is_none());
         self.world.shared.shadow.lock().log(format_args!("the grants are revoked"));
         self.doomed.iter().for_each(|gate| gate.close(Error::new(ErrorKind::Revoked, "revoked by its host")));
         self.world.advance(QUIET);
@@ -241,8 +292,16 @@ impl Heist {
         *self.estate.out_of_reach.lock() = Some(false);
         let secrets = self.folders(true);
         secrets.iter().for_each(|folder| self.touch(folder.host, &folder.caps()));
+        for (holder, listener) in std::mem::take(&mut *self.estate.listeners.lock()) {
+            // A peer may be given its own object, and may always tell that.
+            if listener.local_peer().is_none_or(|host| !Arc::ptr_eq(&host, &self.peer(holder))) {
+                self.touch(holder, &[listener]);
+            }
+        }
         self.world.advance(QUIET);
-        std::mem::take(&mut self.world.shared.shadow.lock().violations)
+        let mut shadow = self.world.shared.shadow.lock();
+        shadow.require(!is_silent, "borrow", format_args!("what was misplaced worked until the revocation"));
+        std::mem::take(&mut shadow.violations)
     }
 
     fn folders(&self, are_secret: bool) -> Vec<Listed> {

@@ -122,6 +122,7 @@ impl Model {
             deadline.is_some_and(|deadline| shadow.clock.now() + Duration::from_millis(40) >= deadline);
         let is_its_own = match error.kind() {
             ErrorKind::Cancelled => is_cancelled || is_due,
+            ErrorKind::Invalid => self.may_be_refused(id),
             ErrorKind::Failed => self.may_be_withheld(id),
             ErrorKind::Revoked => {
                 let paths = self.targets(id);
@@ -140,6 +141,7 @@ impl Model {
             // Not even a fault makes a reference depend on a gate that it never crossed.
             ErrorKind::Revoked => self.may_depend_on(handle).iter().any(|&it| self[it].may_be_revoked()),
             _ if self.is_troubled(handle, shadow) => true,
+            ErrorKind::Invalid => self.may_rest_on_refusal(handle),
             ErrorKind::Refused => matches!(self[handle].origin, Origin::Forged(_)),
             ErrorKind::Failed => makers.into_iter().any(|maker| match self[maker].origin {
                 Origin::ResultOf(call) => self.may_be_withheld(call),
@@ -209,6 +211,7 @@ impl Model {
                 !paths.is_empty()
                     && !self.gates_of(paths, true).iter().any(|&it| self[it].may_be_revoked())
                     && !makers.any(|maker| is_withheld(self, maker))
+                    && !self.may_rest_on_refusal(on)
                     && !self.is_troubled(on, shadow)
             }
             Message { is_awaited, .. } => is_awaited,

@@ -150,7 +150,10 @@ impl Sharing {
         gone.into_iter().for_each(|handle| self.release(handle));
         let calls: Vec<_> =
             self.books.unanswered.lock().extract_if(.., |_, it| it.peer.is_removed()).collect();
-        drop(calls);
+        for (id, call) in calls {
+            self.books.model.lock()[id].reply = Reply::TooLate;
+            probe::as_peer(&call.peer, || call.responder.reply(Ok(Payload::default())));
+        }
     }
 
     fn held(&self, handle: HandleId) -> Held {
@@ -261,11 +264,13 @@ impl Sharing {
         let give = |&Gift { handle, is_outright }| {
             let cap = self.cap(handle);
             let given = self.books.model.lock().give(handle, is_outright, cap.is_pending());
-            (if is_outright { cap.outright() } else { cap }, given)
+            (cap, given)
         };
         let (caps, arguments) = with.iter().map(give).unzip();
+        let from = self.books.model.lock().user(on);
         let id = self.new_message(Message {
             on: Some(on),
+            from,
             was_target_pending: target.is_pending(),
             arguments,
             deadline: within.filter(|_| is_controlled).map(|within| self.run.world.now() + within),
@@ -275,7 +280,7 @@ impl Sharing {
         });
         self.books.log(format_args!("{id:?} = {on:?}.{ask:?}({with:?}), {manner:?}"));
 
-        let (payload, books, env) = (
+        let (mut payload, books, env) = (
             Payload { caps, ..ask.payload(id, padding) },
             self.books.clone(),
             self.run.world.machines[holder.0].env.clone(),
@@ -288,6 +293,9 @@ impl Sharing {
             });
         };
         let send = || {
+            for (cap, _) in payload.caps.iter_mut().zip(with).filter(|(_, gift)| gift.is_outright) {
+                *cap = cap.outright();
+            }
             match wants {
                 Wants::Nothing => _ = target.send(payload).map_err(|error| on_outcome(Err(error))),
                 Wants::Reply => target.deliver(payload, Responder::callback(on_outcome)),
@@ -296,7 +304,7 @@ impl Sharing {
             None
         };
         let deadline = within.map(|within| self.run.world.machines[holder.0].env.instant() + within);
-        let (promise, controls) = probe::as_peer(&peer, || match is_controlled {
+        let (promise, controls) = probe::as_object(&peer, from, || match is_controlled {
             true => turn::with_options(Options { deadline, trace: None }, send),
             false => (send(), Vec::new()),
         });

@@ -5,6 +5,7 @@ use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use std::time::Duration;
 
+use grano_vat::wire::ObjectId;
 use grano_vat::{Env, Error, Time};
 
 use super::ledger::Ledger;
@@ -91,6 +92,9 @@ pub struct Message {
     /// Its handle, or else the peer whose root it asks for a new object.
     pub on: Option<HandleId>,
     pub root: Option<Tenant>,
+    /// The object that sent it, if any, and the one that it reached.
+    pub from: Option<ObjectId>,
+    pub to: Option<ObjectId>,
     pub was_target_pending: bool,
     pub arguments: Vec<Given>,
     pub result: Option<Given>,
@@ -176,18 +180,49 @@ impl Model {
     fn argument_paths(&mut self, message: MessageId, place: usize, is_kept: bool) -> Vec<Path> {
         let (given, mut arrived) = (self[message].arguments[place].clone(), Vec::new());
         let (from, was_target_pending) = (self[given.handle].holder, self[message].was_target_pending);
-        for (target, path) in self.pairs(message, &given) {
+        let (sender, receiver) = (self[message].from, self[message].to);
+        for (target, mut path) in self.pairs(message, &given) {
+            if !path.may_be_passed(from, target.host) {
+                continue;
+            }
             let trip = Trip { from, to: target.host, was_pending: given.was_pending, was_target_pending };
             let guards = if given.is_outright { &[] } else { &target.guards[..] };
-            for path in self.family.go_out_through(path, guards, trip).into_iter().map(|it| it.travel(trip)) {
-                arrived.extend(self.take_in(path, trip.to, self.family.membrane_of(&target), is_kept));
+            if from != target.host {
+                // What is guarded goes home as an echo, which breaks if the guard ends first.
+                path.shed = &path.shed | &path.guard();
+            }
+            let membrane = Membrane { gates: self.family.membranes_of(&target), object: receiver };
+            for path in self.family.go_out_through(path, guards, sender, trip) {
+                arrived.extend(self.family.come_in(path.travel(trip), trip.to, &membrane, is_kept));
             }
         }
         arrived
     }
 
+    /// Whether a message may fail for a guarded argument, or arrive with that broken.
+    pub fn may_be_refused(&mut self, message: MessageId) -> bool {
+        let was_target_pending = self[message].was_target_pending;
+        self[message].arguments.clone().iter().any(|given| {
+            let from = self[given.handle].holder;
+            // A promise that has gone ahead to another node does not come back guarded.
+            let may_have_left = was_target_pending && given.was_pending;
+            self.pairs(message, given).into_iter().any(|(target, path)| {
+                !path.may_be_passed(from, target.host)
+                    || may_have_left && target.host == from && !path.guards.is_empty()
+            })
+        })
+    }
+
+    /// Whether that may have befallen a message that had a part in making a handle.
+    pub fn may_rest_on_refusal(&mut self, handle: HandleId) -> bool {
+        self.makers(handle, |_, _| false).into_iter().any(|maker| match self[maker].origin {
+            Origin::Argument(message, ..) | Origin::ResultOf(message) => self.may_be_refused(message),
+            Origin::Object(..) | Origin::Gated(..) | Origin::Forged(_) => false,
+        })
+    }
+
     fn result_paths(&mut self, message: MessageId) -> Vec<Path> {
-        let Message { on, ref result, reply, .. } = self[message];
+        let Message { on, ref result, reply, from: sender, to: receiver, .. } = self[message];
         let Some(given) = result.clone().filter(|_| reply != Reply::TooLate) else { return Vec::new() };
         let Some(on) = on else { return self.paths(given.handle) };
         let (to, was_pending, mut arrived) = (self[on].holder, given.was_pending, Vec::new());
@@ -197,24 +232,25 @@ impl Model {
             let is_itself = reply == Reply::AtOnce && path.object == target.object && !given.is_outright;
             let mut made = Vec::from_iter(is_itself.then(|| path.clone().gain(&target.gates)));
             made.extend((!is_itself || was_pending).then_some(path));
-            let membrane = self.family.membrane_of(&target).filter(|_| !given.is_outright);
-            let out = made.into_iter().flat_map(|path| match &membrane {
-                Some(membrane) => self.family.go_out(path, membrane, trip),
-                None => vec![path],
-            });
+            let gates = if given.is_outright { GateSet::new() } else { self.family.membranes_of(&target) };
+            let membrane = Membrane { gates, object: receiver };
+            let out = made.into_iter().flat_map(|path| self.family.go_out(path, &membrane, trip));
+            let guard = Membrane { gates: target.guard(), object: sender };
             for mut path in out {
                 path.may_stay |= path.host == target.host && !target.guards.is_empty();
-                let taken = self.take_in(path.travel(trip), to, Membrane::join(&target.guards), false);
+                let taken = self.family.come_in(path.travel(trip), to, &guard, false);
                 arrived.extend(taken.into_iter().map(|path| path.returned_through(&target.guards)));
             }
         }
         arrived
     }
 
-    fn take_in(&self, path: Path, peer: Tenant, membrane: Option<Membrane>, is_kept: bool) -> Vec<Path> {
-        match membrane {
-            Some(membrane) => self.family.come_in(path, peer, &membrane, is_kept),
-            None => vec![path],
+    /// The object that uses a handle: the one that it was passed to, or that asked for it.
+    pub fn user(&self, handle: HandleId) -> Option<ObjectId> {
+        match self[handle].origin {
+            Origin::Argument(message, ..) => self[message].to,
+            Origin::ResultOf(message) => self[message].from,
+            Origin::Object(..) | Origin::Gated(..) | Origin::Forged(_) => None,
         }
     }
 

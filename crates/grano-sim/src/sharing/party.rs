@@ -136,12 +136,15 @@ impl Servant for Party {
         let (ask, number) = payload.split_call().and_then(|(_, rest)| rest.split_first()).expect("an ask");
         let ask = Ask::ALL[*ask as usize];
         let id = MessageId(usize::from_le_bytes(*number.first_chunk().expect("a number")));
+        let itself = turn::this().and_then(|this| this.identity()).map(|identity| identity.object);
         let is_kept = books.judge(|model, shadow| {
+            model[id].to = itself;
             model.on_delivery(id, self.id, shadow);
             // What a peer sends to itself may be behind this same guard already.
             ask == Ask::KeepOutright && model[id].on.is_some_and(|on| model[on].holder != self.host)
         });
         let keep = |(place, cap): (usize, Cap)| {
+            cap.keep_while_shared();
             let cap = if is_kept { cap.outright() } else { cap };
             (books.hold(self.host, &peer, Origin::Argument(id, place, is_kept), cap.clone()), cap)
         };

@@ -5,6 +5,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use grano_vat::wire::ObjectId;
+
 use crate::shadow::{GateId, Tenant};
 
 /// Gates as one node knows them: it knows the ancestors of its own only.
@@ -28,19 +30,19 @@ pub struct Family(BTreeMap<GateId, Kin>);
 /// Stand-ins are numbered from here.
 const STAND_INS: usize = 1 << 32;
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// Gates that a reference crosses, and the object on their inner side that hands it out or takes it in.
+#[derive(Clone, Debug)]
 pub struct Membrane {
     pub gates: GateSet,
-    /// What is behind it was put in the share by the share's owner.
-    is_inside: bool,
+    pub object: Option<ObjectId>,
 }
 
-/// How a reference last gained gates, if it can come back from that.
+/// How a reference last gained gates, if that was recorded.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Crossing {
     by: Tenant,
+    object: Option<ObjectId>,
     through: GateSet,
-    is_inside: bool,
     gates_before: GateSet,
     guard_before: GateSet,
     crossing_before: Option<Arc<Crossing>>,
@@ -54,12 +56,12 @@ pub struct Path {
     /// What its host checks.
     pub gates: GateSet,
     /// What its holder checks before sending, innermost first.
-    pub guards: Vec<Membrane>,
+    pub guards: Vec<GateSet>,
     /// Gates that may break it until it has settled, even if it has shed them.
     pub shed: GateSet,
     crossing: Option<Arc<Crossing>>,
     /// What was piped on it may have gone this way, as before it was restored, and behind this guard.
-    piped_through: Option<Arc<(Path, Membrane)>>,
+    piped_through: Option<Arc<(Path, GateSet)>>,
     /// It may not be restored: its hand-off may not say that it can be, or it may have taken piped messages.
     pub may_stay: bool,
 }
@@ -74,14 +76,9 @@ pub struct Trip {
     pub was_target_pending: bool,
 }
 
-impl Membrane {
-    /// Guards that are checked together.
-    pub fn join(guards: &[Membrane]) -> Option<Membrane> {
-        guards.iter().cloned().reduce(|one, other| Membrane {
-            is_inside: one.is_inside && other.is_inside && one.gates == other.gates,
-            gates: &one.gates | &other.gates,
-        })
-    }
+/// Guards that are checked together.
+fn join(guards: &[GateSet]) -> GateSet {
+    guards.iter().flatten().copied().collect()
 }
 
 impl Path {
@@ -91,11 +88,7 @@ impl Path {
     }
 
     pub fn guard(&self) -> GateSet {
-        Membrane::join(&self.guards).map(|guard| guard.gates).unwrap_or_default()
-    }
-
-    fn is_inside(&self) -> bool {
-        self.crossing.as_ref().is_some_and(|crossing| crossing.is_inside)
+        join(&self.guards)
     }
 
     /// The ways that a message may take, if it was sent before this had settled.
@@ -111,11 +104,16 @@ impl Path {
     }
 
     /// It is the result of a call that crossed `guards`. What was piped on it has crossed the outermost alone.
-    pub fn returned_through(mut self, guards: &[Membrane]) -> Path {
+    pub fn returned_through(mut self, guards: &[GateSet]) -> Path {
         if let ([_, .., outermost], None) = (guards, &self.piped_through) {
             self.piped_through = Some(Arc::new((self.clone(), outermost.clone())));
         }
         self
+    }
+
+    /// Whether it may be an argument. What is guarded goes to no other peer than its host.
+    pub fn may_be_passed(&self, from: Tenant, to: Tenant) -> bool {
+        self.guards.is_empty() || to == from || to == self.host
     }
 
     /// A guard is its holder's own.
@@ -132,11 +130,11 @@ impl Path {
         }
     }
 
-    fn crossing(&self, by: Tenant, through: &GateSet, is_inside: bool) -> Crossing {
+    fn crossing(&self, by: Tenant, membrane: &Membrane) -> Crossing {
         Crossing {
             by,
-            through: through.clone(),
-            is_inside,
+            object: membrane.object,
+            through: membrane.gates.clone(),
             gates_before: self.gates.clone(),
             guard_before: self.guard(),
             crossing_before: self.crossing.clone(),
@@ -149,17 +147,9 @@ impl Path {
     }
 
     /// Only a peer that sends to itself guards what is guarded already. A promise may stand between the two.
-    fn behind(self, guard: &Membrane) -> Vec<Path> {
-        let merge = |inner: Membrane| match guard.gates.is_subset(&inner.gates) {
-            true => inner,
-            false => Membrane {
-                is_inside: guard.is_inside && inner.gates.is_subset(&guard.gates),
-                gates: &inner.gates | &guard.gates,
-            },
-        };
-        let merged = (0..self.guards.len()).filter_map(|from| {
-            Some([&self.guards[..from], &[merge(Membrane::join(&self.guards[from..])?)]].concat())
-        });
+    fn behind(self, guard: &GateSet) -> Vec<Path> {
+        let merged = (0..self.guards.len())
+            .map(|from| [&self.guards[..from], &[&join(&self.guards[from..]) | guard]].concat());
         let stacked = [self.guards.clone(), vec![guard.clone()]].concat();
         merged.chain([stacked]).map(|guards| Path { guards, ..self.clone() }).collect()
     }
@@ -204,39 +194,40 @@ impl Family {
     }
 
     /// What a message on `target` crosses at its host.
-    pub fn membrane_of(&self, target: &Path) -> Option<Membrane> {
+    pub fn membranes_of(&self, target: &Path) -> GateSet {
         let membranes = target.gates.iter().filter(|gate| self.0[gate].is_membrane).copied().collect();
-        let gates = self.known_on(target.host.0, &membranes);
-        (!gates.is_empty()).then(|| Membrane { gates, is_inside: target.is_inside() })
+        self.known_on(target.host.0, &membranes)
     }
 
     /// Its host makes `gate` for it.
     pub fn share(&self, path: Path, gate: GateId) -> Path {
-        let mut shared = path.clone().gain(&self.0[&gate].lineage);
-        if let Some(membrane) = self.membrane_of(&shared).filter(|_| self.0[&gate].is_membrane) {
-            // What is shared again never comes back from that.
-            let through = if self.membrane_of(&path).is_some() { GateSet::new() } else { membrane.gates };
-            let crossing = path.crossing(path.host, &through, true);
-            shared.crossing = Some(Arc::new(Crossing { guard_before: GateSet::new(), ..crossing }));
-        }
-        shared
+        path.gain(&self.0[&gate].lineage)
     }
 
-    /// It is sent to a reference behind `guards`. Promises between those make it cross them one after another.
-    pub fn go_out_through(&self, path: Path, guards: &[Membrane], trip: Trip) -> Vec<Path> {
+    /// `object` sends it to a reference behind `guards`. Promises between those make it cross them one after another.
+    pub fn go_out_through(
+        &self,
+        path: Path,
+        guards: &[GateSet],
+        object: Option<ObjectId>,
+        trip: Trip,
+    ) -> Vec<Path> {
         if guards.is_empty() {
             return vec![path];
         }
         let splits = if trip.was_target_pending { 0..guards.len() } else { 0..1 };
         let crossed = splits.flat_map(|split| {
-            let outer = Membrane::join(&guards[split..]).expect("at least one");
+            let outer = Membrane { gates: join(&guards[split..]), object };
             self.go_out(path.clone(), &outer, trip).into_iter().map(move |path| (path, split))
         });
         let again = Trip { was_pending: true, ..trip };
-        crossed.flat_map(|(path, split)| self.go_out_through(path, &guards[..split], again)).collect()
+        crossed.flat_map(|(path, split)| self.go_out_through(path, &guards[..split], object, again)).collect()
     }
 
     pub fn go_out(&self, path: Path, membrane: &Membrane, trip: Trip) -> Vec<Path> {
+        if membrane.gates.is_empty() {
+            return vec![path];
+        }
         let (node, guard) = (trip.from.0, path.guard());
         let named = self.innermost(node, &(&guard | &membrane.gates));
         let is_remote = node != path.host.0;
@@ -253,12 +244,8 @@ impl Family {
         let mut out = bare.clone().gain(&added);
         if out.gates == path.gates {
             out.may_stay = is_remote;
-        } else if membrane.is_inside && (!is_remote || self.innermost(node, &guard).len() <= 1) {
-            let is_by_maker = !is_remote || named.iter().all(|gate| self.0[gate].node == node);
-            let may_be_inside =
-                self.membrane_of(&path).is_none_or(|own| own.is_inside && own.gates.is_disjoint(&added));
-            let is_inside = guard.is_empty() && is_by_maker && may_be_inside;
-            out.crossing = Some(Arc::new(path.crossing(trip.from, &membrane.gates, is_inside)));
+        } else if !is_remote || self.innermost(node, &guard).len() <= 1 {
+            out.crossing = Some(Arc::new(path.crossing(trip.from, membrane)));
         }
         let is_going_home = membrane.gates.is_subset(&guard) && trip.to == path.host && trip.from != trip.to;
         let home = Path { shed: &bare.shed | &guard, ..bare };
@@ -269,12 +256,20 @@ impl Family {
         }
     }
 
-    /// `peer` takes it in. Unless it is coming back or `is_kept` outright, it is guarded.
+    /// `peer` takes it in. Unless it is coming back to the object that handed it out, or `is_kept` outright, it is
+    /// guarded. These programs keep whatever they borrow.
     pub fn come_in(&self, path: Path, peer: Tenant, membrane: &Membrane, is_kept: bool) -> Vec<Path> {
-        let guarded = || if is_kept { vec![path.clone()] } else { path.clone().behind(membrane) };
-        let is_back = |it: &&Arc<Crossing>| it.by == peer && it.through == membrane.gates;
-        let crossing = path.crossing.as_ref().filter(is_back);
-        let Some(crossing) = crossing.filter(|_| membrane.is_inside && path.guards.is_empty()) else {
+        if membrane.gates.is_empty() {
+            return vec![path];
+        }
+        let guarded = || if is_kept { vec![path.clone()] } else { path.clone().behind(&membrane.gates) };
+        let is_back = |it: &&Arc<Crossing>| {
+            it.by == peer
+                && it.through == membrane.gates
+                && it.object.is_some()
+                && it.object == membrane.object
+        };
+        let Some(crossing) = path.crossing.as_ref().filter(is_back).filter(|_| path.guards.is_empty()) else {
             return guarded();
         };
         let (gates, is_remote) = (crossing.guard_before.clone(), peer.0 != path.host.0);
@@ -282,9 +277,9 @@ impl Family {
         let may_forget = gates.difference(&membrane.gates).any(|gate| self.0[gate].node != peer.0);
         let restored = Path {
             gates: crossing.gates_before.clone(),
-            guards: Vec::from_iter((!gates.is_empty()).then_some(Membrane { gates, is_inside: false })),
+            guards: Vec::from_iter((!gates.is_empty()).then_some(gates)),
             crossing: crossing.crossing_before.clone(),
-            piped_through: Some(Arc::new((path.clone(), membrane.clone()))),
+            piped_through: Some(Arc::new((path.clone(), membrane.gates.clone()))),
             may_stay: is_remote,
             ..path.clone()
         };

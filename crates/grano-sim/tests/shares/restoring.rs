@@ -13,20 +13,20 @@ fn assert_no_laundering(s: &mut Stage, document: HandleId, way_in: HandleId, oth
 }
 
 #[test]
-fn c72_a_document_that_is_moved_stays_its_owner_s() {
+fn c80_a_document_stays_its_owner_s_only_at_the_object_that_handed_it_out() {
     for host in HOSTS {
         stage(REVOCABLE, |s, folder| {
             let (document, subfolder) = (s.document(host), s.ask(folder, Ask::Create, &[]).1);
             let moved = [folder, subfolder].map(|place| s.put(place, document));
             s.revoke_under(&[]);
-            assert_eq!(moved.map(|it| s.try_out(it)), [Ok(()); 2], "{host:?}");
+            assert_eq!(moved.map(|it| s.try_out(it)), [Ok(()), Err(Revoked)], "{host:?}");
             assert_eq!(s.try_out(document), Err(Revoked));
         });
     }
 }
 
 #[test]
-fn c72_so_does_one_that_is_moved_back_before_it_has_settled() {
+fn c80_even_if_it_is_moved_back_before_it_has_settled() {
     for host in HOSTS {
         stage(REVOCABLE, |s, folder| {
             let carols = s.object(CAROL, host);
@@ -90,7 +90,7 @@ fn c79_a_listener_that_is_echoed_keeps_its_guard() {
 }
 
 #[test]
-fn c79_a_box_from_a_parent_grant_is_not_inside_its_child() {
+fn c79_a_box_from_a_parent_grant_washes_no_gate_of_its_child_off() {
     stage(REVOCABLE, |s, folder| {
         let (parent, own, place) = (Some(s.gate), s.own, s.ask(folder, Ask::Create, &[]).1);
         (s.gate, s.folder) = s.share(own, Grant { parent, ..REVOCABLE }, ALICE);
@@ -108,7 +108,7 @@ fn mint_for_a_box(s: &mut Stage) -> (HandleId, HandleId) {
 }
 
 #[test]
-fn c79_nor_is_one_that_a_holder_has_minted_a_ticket_for() {
+fn c79_nor_does_one_that_a_holder_has_minted_a_ticket_for() {
     for host in HOSTS {
         stage(REVOCABLE, |s, _| {
             let (document, (lasting, minted)) = (s.document(host), mint_for_a_box(s));
@@ -119,7 +119,7 @@ fn c79_nor_is_one_that_a_holder_has_minted_a_ticket_for() {
 }
 
 #[test]
-fn c79_and_the_folder_is_not_inside_that_ticket() {
+fn c79_even_if_the_folder_is_fetched_through_that_ticket() {
     for host in HOSTS {
         stage(REVOCABLE, |s, folder| {
             let (minted, own) = (mint_for_a_box(s).1, s.object(CAROL, host));

@@ -419,7 +419,8 @@ impl Play<'_> {
             }
         };
         let (number, after) = (side.stranger.number, wait.after(side.stranger.batch));
-        let options = CallOptions { deadline: ms.map(|ms| Time(u64::from(ms) * 1_000_000)), trace: None };
+        let options =
+            CallOptions { deadline: ms.map(|ms| Time(u64::from(ms) * 1_000_000)), ..CallOptions::default() };
         self.carry(message, &bytes, session, |content| Frame::Call {
             session,
             number,

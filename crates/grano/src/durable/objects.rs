@@ -177,7 +177,7 @@ impl Tenant {
 
         let (peer, key) = (self.peer()?, name.key.clone());
         // In a task of its own, so that the limit holds even if it blocks its thread.
-        let restoring = peer.clone().spawn(FOUNDATIONS.scope(RefCell::default(), async move {
+        let restoring = peer.clone().spawn_own(FOUNDATIONS.scope(RefCell::default(), async move {
             let object = restore(peer, key).await?;
             Ok((object, FOUNDATIONS.with(RefCell::take)))
         }));

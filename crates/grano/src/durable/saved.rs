@@ -79,15 +79,15 @@ impl Peer {
         let (tenant, name) = self.saved_name::<T>(key)?;
         let term = tenant.serving().await?;
         let is_own = |own: &str| own.strip_prefix(key).is_some_and(|it| it.is_empty() || it.starts_with('/'));
+        let why = Error::new(ErrorKind::Revoked, "the object was deleted by its host");
         if super::serving::key().is_some_and(|own| is_own(&own)) {
             // An object that deletes itself still answers.
-            grano_vat::turn::close_own_gate();
+            grano_vat::turn::close_own_gates(&why);
         }
         let services = tenant.group.services.clone();
         let patience = term.patience_for_revoking(&services.core);
         let deleting = async move {
             let mut slot = tenant.slot(&term, &name).await;
-            let why = Error::new(ErrorKind::Revoked, "the object was deleted by its host");
             let deletion = slot.as_ref().and_then(Loaded::begin_deletion);
             discard(&mut slot, &term, why.clone()).await?;
             let key = tenant.space.object(&name);

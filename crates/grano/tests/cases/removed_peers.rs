@@ -62,20 +62,22 @@ async fn a_removed_peers_guard_breaks_after_its_last_delivery() -> grano::Result
     Ok(())
 }
 
-// Alice waits for two methods of her neighbour's, one of them behind a membrane.
+// Alice waits for three methods of her neighbour's, one of them behind a membrane.
 #[tokio::test(start_paused = true)]
-async fn a_removed_neighbour_hears_that_its_callers_are_gone() -> grano::Result<()> {
+async fn a_removed_neighbour_hears_that_its_callers_are_gone_and_answers_none() -> grano::Result<()> {
     let node = Network::new().node(grano::Node::builder()).await?;
     let (alice, carol) = (node.transient_peer(), node.transient_peer());
     let feed = carol.host(Feed(mpsc::unbounded_channel().0));
     let (plain, shared) =
         (give(&carol, &feed, &alice).await?, give(&carol, &feed.revocable()?.0, &alice).await?);
-    let (attending, news) = (plain.attend(), shared.news());
+    let calls = [plain.attend(), plain.news(), shared.news()];
     sleep(Duration::from_secs(1)).await;
 
     node.remove_transient_peer(&carol).await?;
-    tokio::time::timeout(Duration::from_secs(60), attending).await.expect("it still waits")?;
-    assert_eq!(news.await.unwrap_err().kind(), grano::ErrorKind::Failed);
+    for call in calls {
+        let outcome = tokio::time::timeout(Duration::from_secs(60), call).await.expect("it still waits");
+        assert_eq!(outcome.unwrap_err().kind(), grano::ErrorKind::Failed);
+    }
     Ok(())
 }
 

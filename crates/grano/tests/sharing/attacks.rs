@@ -27,7 +27,7 @@ async fn stash(folder: &Ref<Folder>, share: Share, boxes: &[(Ref<Folder>, Ref<Fo
             for way in 0..4 {
                 let (name, doc) = (format!("{index} {inner} {way}"), folder.get("draft").into_ref());
                 let doc = if way < 2 { doc } else { doc.resolved().await? };
-                within(seen).put(&name, doc, way % 2 == 0).await?;
+                within(seen).keep(&name, doc, way % 2 == 0).await?;
                 let early = within(plain).get(&name).await?;
                 assert!(works(&early).await);
                 loot.push((within(plain), name, early));

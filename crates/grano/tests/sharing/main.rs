@@ -7,8 +7,10 @@
 mod scene;
 
 mod attacks;
+mod borrowing;
 mod direct;
 mod faults;
 mod late_replies;
 mod moves;
 mod objects;
+mod passing_on;

@@ -1,4 +1,4 @@
-//! What goes back through the share that it came out of is what it was.
+//! What goes back through the share that it came out of is what it was, at the object that handed it out.
 
 use grano::testing::give;
 use grano::{Promise, Ref, Result};
@@ -10,7 +10,10 @@ in_every_scene!(
     a_moved_document_stays_its_owners,
     a_move_that_races_a_revocation_ties_nothing_to_it,
     a_document_that_is_moved_before_it_is_known_stays_its_owners,
-    a_document_stays_its_owners_in_any_of_her_subfolders,
+    a_document_stays_its_owners_in_the_subfolder_that_it_came_from,
+    a_document_that_is_moved_by_name_stays_its_owners,
+    a_document_that_a_listener_returns_stays_its_owners,
+    so_does_one_in_a_piped_call_that_the_listeners_host_declines,
     a_document_that_is_moved_within_its_hosts_subfolder_stays_his,
     a_document_that_is_moved_through_a_facet_stays_its_owners,
     a_document_that_is_moved_through_a_share_of_a_share_stays_its_owners,
@@ -74,19 +77,49 @@ async fn a_document_that_is_moved_before_it_is_known_stays_its_owners(it: &Scene
     Ok(())
 }
 
-async fn a_document_stays_its_owners_in_any_of_her_subfolders(it: &Scene) -> Result<()> {
+async fn a_document_stays_its_owners_in_the_subfolder_that_it_came_from(it: &Scene) -> Result<()> {
+    it.folder.folder("a").folder("b").put("draft", it.folder.get("draft"), false).await?;
     for is_awaited in [false, true] {
         let (folder, share) = it.share().await?;
-        let (inner, doc) = (folder.folder("a").folder("b").into_ref(), folder.take("draft").into_ref());
+        let inner = folder.folder("a").folder("b").into_ref();
+        let doc = inner.get("draft").into_ref();
         match is_awaited {
             true => inner.resolved().await?.put("final", doc.resolved().await?, false).await?,
             false => inner.put("final", doc, false).await?,
         }
-        // The subfolder is moved too.
-        folder.mount("c", &inner, false).await?;
+        // The subfolder is renamed too.
+        folder.folder("a").mount("c", &inner, false).await?;
         share.revoke().await;
-        assert!(is_carols(it, &it.folder.folder("c"), "final").await?, "{is_awaited}");
+        assert!(is_carols(it, &it.folder.folder("a").folder("c"), "final").await?, "{is_awaited}");
     }
+    Ok(())
+}
+
+async fn a_document_that_is_moved_by_name_stays_its_owners(it: &Scene) -> Result<()> {
+    let (folder, share) = it.share().await?;
+    folder.file("draft", "a").await?;
+    share.revoke().await;
+    assert!(is_carols(it, &it.folder.folder("a"), "draft").await?);
+    Ok(())
+}
+
+async fn a_document_that_a_listener_returns_stays_its_owners(it: &Scene) -> Result<()> {
+    let (folder, share) = it.share().await?;
+    folder.lend("draft", it.alice.host(Folder::default())).await?;
+    it.folder.get("draft").resolved().await?;
+    share.revoke().await;
+    assert!(is_carols(it, &it.folder, "draft").await?);
+    Ok(())
+}
+
+async fn so_does_one_in_a_piped_call_that_the_listeners_host_declines(it: &Scene) -> Result<()> {
+    let (bob, hers) = (it.network.peer().await, it.alice.host(Folder::default()));
+    hers.mount("sub", give(&bob, &bob.host(Folder::default()), &it.alice).await?, false).await?;
+    let (folder, share) = it.share().await?;
+    folder.lend_down("draft", hers).await?;
+    it.folder.get("draft").resolved().await?;
+    share.revoke().await;
+    assert!(is_carols(it, &it.folder, "draft").await?);
     Ok(())
 }
 

@@ -31,7 +31,7 @@ impl Doc {
     }
 
     pub fn subscribe(&mut self, listener: Ref<Doc>) {
-        self.listeners.push(listener);
+        self.listeners.push(Ref::while_shared(&listener));
     }
 
     pub fn listeners(&self) -> usize {
@@ -86,6 +86,7 @@ impl Doc {
 pub struct Folder {
     docs: BTreeMap<String, Ref<Doc>>,
     folders: BTreeMap<String, Ref<Folder>>,
+    stamps: u64,
 }
 
 #[grano::object]
@@ -113,6 +114,63 @@ impl Folder {
         self.docs.insert(name, if is_outright { Ref::outright(&doc) } else { doc });
     }
 
+    /// The same, even if another object handed the document out.
+    pub fn keep(&mut self, name: String, doc: Ref<Doc>, is_outright: bool) {
+        self.put(name, Ref::while_shared(&doc), is_outright);
+    }
+
+    /// Puts a document in a subfolder, whoever hosts that.
+    pub fn pass_down(&mut self, folder: String, doc: Ref<Doc>) -> Reply<()> {
+        self.folder(folder).put("passed", Ref::outright(&Ref::while_shared(&doc)), false)
+    }
+
+    /// Moves a document into a subfolder.
+    pub fn file(&mut self, name: String, folder: String) -> Result<Reply<()>, &str> {
+        let doc = self.docs.remove(&name).ok_or("no such document")?;
+        Ok(self.folder(folder).put(name, doc, false))
+    }
+
+    /// Appends to a document as it starts, after a wait, and as it ends.
+    pub async fn stamp(&self, doc: Ref<Doc>) -> Result<()> {
+        doc.append("first").await?;
+        doc.append("second").await?;
+        doc.oneway().append("third")
+    }
+
+    pub fn stamp_later(&self, doc: Ref<Doc>) -> Reply<()> {
+        Reply::later(async move {
+            doc.read().await?;
+            doc.append("later").await
+        })
+    }
+
+    /// Saves, so that a saved folder's message leaves after the call has ended.
+    pub fn stamp_at_once(&mut self, doc: Ref<Doc>) -> Result<()> {
+        self.stamps += 1;
+        doc.oneway().append("at once")
+    }
+
+    /// How a document ends, as this folder sees it.
+    pub async fn end_of(&self, name: &str) -> (String, bool) {
+        let doc = &self.docs[name];
+        let why = doc.broken().await;
+        (why.to_string(), Ref::failure(doc).is_some() && doc.oneway().append("too late").is_err())
+    }
+
+    /// Keeps whatever another folder returns when it is sent a document.
+    pub async fn lend(&mut self, name: String, to: Ref<Folder>) -> Result<()> {
+        let doc = to.echo(&self.docs[&name]).await?;
+        self.docs.insert(name, doc);
+        Ok(())
+    }
+
+    /// The same, in a call that is piped on a subfolder of the other's.
+    pub async fn lend_down(&mut self, name: String, to: Ref<Folder>) -> Result<()> {
+        let doc = to.folder("sub").echo(&self.docs[&name]).await?;
+        self.docs.insert(name, doc);
+        Ok(())
+    }
+
     pub async fn name_of(&self, doc: Ref<Doc>) -> Result<Option<String>> {
         let doc = Ref::identity(&doc).await?;
         for (name, each) in &self.docs {
@@ -133,11 +191,17 @@ impl Folder {
     }
 
     pub fn mount(&mut self, name: String, folder: Ref<Folder>, is_outright: bool) {
+        let folder = Ref::while_shared(&folder);
         self.folders.insert(name, if is_outright { Ref::outright(&folder) } else { folder });
     }
 
     pub fn send(&self, name: String, to: Ref<Folder>) -> Reply<()> {
         to.put(&name, &self.docs[&name], true)
+    }
+
+    /// It calls the folder by the caller's own reference.
+    pub fn facet(&self) -> Ref<Facet> {
+        Ref::new(Facet(grano::this()))
     }
 
     pub fn fresh(&self) -> Ref<Folder> {

@@ -224,7 +224,7 @@ fn a_long_poll_that_outlasts_its_hosts_removal() {
         story.add(Event::Answered { stamp: ON_OTHER, outcome: Ok(None) }).breaches()
     };
     let plain = Authority::of(OBJECT, TENANT);
-    assert_eq!(answered(plain.clone(), HOST), []);
+    assert_eq!(answered(plain.clone(), HOST), [Rule::LateReply]);
     assert_eq!(answered(plain.through(GATE), HOST), [Rule::LateReply]);
     assert_eq!(answered(plain, CLIENT), [Rule::LateReply]);
 }

@@ -28,14 +28,17 @@ impl Peer {
     /// [`saved`](crate::NodeBuilder::saved).
     ///
     /// A ticket that a method mints ends with the grants that its call came through, unless it is
-    /// [`outright`](Mint::outright). Where it could not, as when the call came through another node's share, the mint fails.
+    /// [`outright`](Mint::outright). Where it could not, the mint fails: under another node's share, in a task of such
+    /// a call, or in a method that such a call reached by a one-way message or on another peer.
     pub fn mint<T: Interface + ?Sized>(&self, key: &str) -> Mint {
         let name = Tenant::of(self).and_then(|tenant| tenant.services().kinds.name::<T>(key));
+        let is_in_task = self.works_for_share() && !turn::is_in_call();
+        let call_gates = if is_in_task { Err(turn::out_of_reach()) } else { turn::membranes() };
         Mint {
             peer: self.clone(),
             name,
             live: None,
-            call_gates: turn::membranes(),
+            call_gates,
             expires: None,
             label: String::new(),
             first_contact: false,

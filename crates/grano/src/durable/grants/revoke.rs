@@ -67,7 +67,7 @@ impl Tenant {
         for (key, object) in found {
             let new = || term.gates.insert(key, term.gate(key.id.gate_tag()));
             let gate = term.gates.get(key.id).unwrap_or_else(new);
-            turn::note_closing(&gate);
+            turn::note_closing(&gate, &why);
             gate.close(why.clone());
             awaited.push(gate.clone());
             // The closed gate is held until the record has gone. Otherwise an open would make a new one.

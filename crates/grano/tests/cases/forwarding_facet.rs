@@ -1,0 +1,104 @@
+//! Revoking a role ends what came through it, also when the document behind the role is another tenant's.
+
+use crate::support::{case, site, start};
+use grano::{Grant, Node, Peer, Ref, Reply, Result, Ticket, Trace};
+
+#[derive(Default)]
+struct Listener(Vec<String>);
+
+#[grano::object]
+impl Listener {
+    pub fn appended(&mut self, line: String) {
+        self.0.push(line);
+    }
+
+    pub fn heard(&self) -> &[String] {
+        &self.0
+    }
+}
+
+#[derive(Default, Trace)]
+struct Doc(Option<Ref<Listener>>);
+
+#[grano::object]
+impl Doc {
+    pub fn subscribe(&mut self, listener: Ref<Listener>) {
+        self.0 = Some(listener);
+    }
+
+    pub async fn append(&self, line: String) {
+        if let Some(listener) = &self.0 {
+            let _ = listener.appended(line).await;
+        }
+    }
+
+    pub async fn share(&self) -> Result<Ticket> {
+        Ok(Peer::current().unwrap().mint_for(&grano::this::<Doc>(), "doc").await?.into_ticket())
+    }
+}
+
+/// A smaller object in front of the document, as concepts.md gives for less authority.
+#[derive(Trace)]
+struct Role(Ref<Doc>);
+
+#[grano::object]
+impl Role {
+    pub fn subscribe(&self, listener: Ref<Listener>) -> Reply<()> {
+        self.0.subscribe(listener)
+    }
+
+    pub fn share(&self) -> Reply<Ticket> {
+        self.0.share()
+    }
+}
+
+/// Carol has given Alice a role on Dave's document. Both cases pass if the document is Carol's own.
+struct Workspace {
+    doc: Ref<Doc>,
+    carol: Peer,
+    grant: Grant,
+    alice: Peer,
+    role: Ref<Role>,
+    _kept: ([Node; 3], Ref<Role>),
+}
+
+async fn workspace() -> Result<Workspace> {
+    let (daves_node, carols_node) =
+        (start(Node::builder().temporary()).await?, start(Node::builder().temporary()).await?);
+    let (dave, carol) = (daves_node.peer("dave").await?, carols_node.peer("carol").await?);
+    let (alices_node, alice) = site().await?;
+    let doc = dave.host(Doc::default());
+    let own = carol.host(Role(carol.open(dave.mint_for(&doc, "doc").await?.ticket()).await?));
+    let grant = carol.mint_for(&own, "role").await?;
+    let role = alice.open(grant.ticket()).await?;
+    Ok(Workspace { doc, carol, grant, alice, role, _kept: ([daves_node, carols_node, alices_node], own) })
+}
+
+#[test]
+fn a_revoked_viewer_hears_nothing_more() {
+    case(async {
+        let it = workspace().await?;
+        let listener = it.alice.host(Listener::default());
+        if it.role.subscribe(&listener).await.is_err() {
+            return Ok(());
+        }
+        it.carol.revoke(it.grant.id()).await?;
+
+        it.doc.append("written after the revocation").await?;
+        assert_eq!(listener.heard().await?, [""; 0]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_ticket_that_came_through_the_role_ends_with_it() {
+    case(async {
+        let it = workspace().await?;
+        let Ok(ticket) = it.role.share().await else { return Ok(()) };
+        it.carol.revoke(it.grant.id()).await?;
+
+        let written = it.alice.open::<Doc>(&ticket).append("written after the revocation").await;
+        assert!(written.is_err(), "Alice can still write to the document");
+        Ok(())
+    });
+}

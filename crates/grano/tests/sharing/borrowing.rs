@@ -1,0 +1,139 @@
+//! What goes back through a share to another object than the one that handed it out is only borrowed.
+
+use grano::testing::give;
+use grano::{Error, ErrorKind, Promise, Ref, Result};
+
+use crate::objects::{Doc, Facet, Folder, works};
+use crate::scene::{Scene, eventually};
+
+in_every_scene!(
+    a_move_between_folders_fails_at_once,
+    so_does_one_that_is_made_before_the_document_is_known,
+    so_does_one_through_a_facet,
+    a_borrowed_document_works_until_the_call_ends,
+    a_borrowed_document_can_be_returned,
+    a_document_that_is_kept_lasts_as_long_as_the_share,
+    one_that_is_kept_outright_can_be_passed_on_and_still_ends_with_it,
+    a_facet_can_return_what_it_borrowed_to_the_folder_that_handed_it_out,
+);
+
+#[track_caller]
+fn assert_overdue<T: std::fmt::Debug>(outcome: Result<T>) {
+    let error: Error = outcome.unwrap_err();
+    assert!(error.message().contains("`Ref::while_shared`") && !error.is_broken(), "{error}");
+}
+
+/// Alice's subfolder, and the document that she has from the folder above it.
+async fn subfolder_and_document(folder: &Ref<Folder>, is_awaited: bool) -> Result<(Ref<Folder>, Ref<Doc>)> {
+    let (inner, doc) = (folder.folder("a").await?, folder.get("draft").into_ref());
+    Ok((inner, if is_awaited { doc.resolved().await? } else { doc }))
+}
+
+async fn a_move_between_folders_fails_at_once(it: &Scene) -> Result<()> {
+    for (is_awaited, is_outright) in [(true, false), (true, true), (false, false), (false, true)] {
+        let (folder, _share) = it.share().await?;
+        let (inner, doc) = subfolder_and_document(&folder, is_awaited).await?;
+        inner.put("final", &doc, is_outright).await?;
+        let carols = it.folder.folder("a");
+        assert_overdue(inner.get("final").read().await);
+        assert_overdue(carols.get("final").read().await);
+        let (why, has_failed) = carols.end_of("final").await?;
+        assert!(why.contains("borrowed") && has_failed, "{why}");
+        assert!(works(&doc).await);
+    }
+    Ok(())
+}
+
+async fn so_does_one_that_is_made_before_the_document_is_known(it: &Scene) -> Result<()> {
+    let ((folder, _share), (promised, resolver)) = (it.share().await?, Promise::<Doc>::pending());
+    let (inner, doc) = subfolder_and_document(&folder, true).await?;
+    inner.put("final", promised, false).await?;
+    let reads = [inner.get("final").read(), it.folder.folder("a").get("final").read()];
+    inner.get("none").await.unwrap_err();
+    resolver.resolve(Ok(doc));
+    for read in reads {
+        assert_overdue(read.await);
+    }
+    Ok(())
+}
+
+async fn so_does_one_through_a_facet(it: &Scene) -> Result<()> {
+    let (inner, (folder, _share)) = (it.carol.host(Folder::default()), it.share().await?);
+    it.folder.mount("facet", it.carol.host(Facet(inner.clone())).cast::<Folder>(), false).await?;
+    let facet = folder.folder("facet").await?.cast::<Facet>();
+    facet.put("final", folder.get("draft").await?).await?;
+    assert_overdue(inner.get("final").read().await);
+    Ok(())
+}
+
+async fn a_borrowed_document_works_until_the_call_ends(it: &Scene) -> Result<()> {
+    let mut expected = Vec::new();
+    for is_awaited in [false, true] {
+        let (folder, _share) = it.share().await?;
+        let (inner, doc) = subfolder_and_document(&folder, is_awaited).await?;
+        inner.stamp(&doc).await?;
+        inner.stamp_later(&doc).await?;
+        inner.stamp_at_once(&doc).await?;
+        expected.extend(["first", "second", "third", "later", "at once"]);
+        expected.sort_unstable();
+        eventually("every line arrived", async || {
+            let mut lines = it.doc.read().await?;
+            lines.sort_unstable();
+            Ok(lines == expected)
+        })
+        .await;
+    }
+    Ok(())
+}
+
+async fn a_borrowed_document_can_be_returned(it: &Scene) -> Result<()> {
+    for is_awaited in [false, true] {
+        let (folder, share) = it.share().await?;
+        let (inner, doc) = subfolder_and_document(&folder, is_awaited).await?;
+        let echoed = inner.echo(doc).await?;
+        assert!(works(&echoed).await);
+        folder.put("final", &echoed, false).await?;
+        share.revoke().await;
+        assert!(!works(&echoed).await && works(&it.folder.get("final")).await, "{is_awaited}");
+    }
+    Ok(())
+}
+
+async fn a_document_that_is_kept_lasts_as_long_as_the_share(it: &Scene) -> Result<()> {
+    for (is_awaited, is_outright) in [(true, false), (true, true), (false, false), (false, true)] {
+        let (folder, share) = it.share().await?;
+        let (inner, doc) = subfolder_and_document(&folder, is_awaited).await?;
+        inner.keep("final", doc, is_outright).await?;
+        let carols = it.folder.folder("a").get("final").await?;
+        assert!(works(&carols).await && works(&inner.get("final")).await);
+        share.revoke().await;
+        assert_eq!(carols.read().await.unwrap_err().kind(), ErrorKind::Revoked);
+    }
+    Ok(())
+}
+
+async fn one_that_is_kept_outright_can_be_passed_on_and_still_ends_with_it(it: &Scene) -> Result<()> {
+    let bob = it.network.peer().await;
+    let bobs = bob.host(Folder::default());
+    it.folder.folder("a").mount("bob", give(&bob, &bobs, &it.carol).await?, false).await?;
+    for is_awaited in [false, true] {
+        let (folder, share) = it.share().await?;
+        let (inner, doc) = subfolder_and_document(&folder, is_awaited).await?;
+        inner.pass_down("bob", doc).await?;
+        let passed = bobs.get("passed").await?;
+        assert!(works(&passed).await);
+        share.revoke().await;
+        assert!(!works(&passed).await, "{is_awaited}");
+    }
+    Ok(())
+}
+
+async fn a_facet_can_return_what_it_borrowed_to_the_folder_that_handed_it_out(it: &Scene) -> Result<()> {
+    let (folder, share) = it.share().await?;
+    let facet = folder.facet().await?;
+    facet.put("final", facet.take("draft").await?).await?;
+    it.folder.get("final").resolved().await?;
+    share.revoke().await;
+    assert!(works(&it.folder.get("final")).await);
+    Ok(())
+}
