@@ -6,7 +6,11 @@
 
 **Cause.** A message within a node checked that its host was there, but not its sender, and a removed peer's tasks run on. Between nodes the broken session stops them. And only a gated call had an exit at which a late reply was judged.
 
-**Fix.** A reference within a node does not know its holder, so sending, `Ref::failure` and `broken()` ask whether the running peer has been removed. What it had sent before still arrives, as it may between nodes. Every call within a node has an exit, and the audit excuses nothing.
+**Fix.** A removed peer's methods and tasks can send nothing more within the node: that fails with `Invalid`. What it had sent before still arrives. Every call within a node has an exit, and the audit excuses nothing.
+
+**What failed.** Two fixes made it a break, with `broken()` to match, and the second also dropped what was queued. The audit refused both, with 112 and 63 messages that came after a break. A reference within a node does not know its holder, so one that had "broken" for a peer's method went on working in a tokio task.
+
+**What is left.** For that reason a plain tokio task, which runs as no peer, can still use such a reference, and `broken()` does not complete. A fix must put the holder into the reference, and take it out again wherever that is passed on.
 
 **Cost.** One more allocation for each call within a node.
 

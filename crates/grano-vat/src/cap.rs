@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Acquire;
 
-use grano_proto::{Import, absent, prefetch};
+use grano_proto::{Import, prefetch};
 use grano_wire::{Error, ErrorKind, Identity, PublicKey, Result};
 
 use crate::gate::{Gate, Gates};
@@ -128,14 +128,14 @@ impl Cap {
             Err(error) => return Some(error),
         };
         let ended = guard.and_then(|guard| {
+            if let Some(error) = guard.overdue() {
+                return Some(error);
+            }
             let why = guard.refusal(guard.peer.vat.now())?;
             self.behind_ended(&guard, why).failure()
         });
         ended.or_else(|| match &cap.0 {
-            Kind::Object(_) | Kind::Gated(_) => {
-                let is_cut_off = || turn::is_peer_removed() && !self.is_guarded();
-                cap.hosted()?.1.failure_through(cap.gates()).or_else(|| is_cut_off().then(absent))
-            }
+            Kind::Object(_) | Kind::Gated(_) => cap.hosted()?.1.failure_through(cap.gates()),
             Kind::Remote(remote) => remote.session.failure.get().cloned(),
             Kind::Promise(_) | Kind::Wrapped(_) => None,
             Kind::Broken(error) => Some(error.clone()),

@@ -65,9 +65,9 @@ impl Cap {
             return responder.refuse(error);
         }
         let may_stay_here = !matches!(self.end().0, Kind::Remote(_));
-        // A guard sees to that itself, and lets the earlier messages start first.
-        if may_stay_here && turn::is_peer_removed() && !self.is_guarded() {
-            return responder.refuse(absent());
+        // No break, since the reference does not know its holder, and goes on working for other code that has it.
+        if may_stay_here && turn::is_peer_removed() && !self.is_guarded() && self.failure().is_none() {
+            return responder.refuse(Error::new(ErrorKind::Invalid, "the sending peer has been removed"));
         }
         let message = turn::new_message(payload, responder, may_stay_here);
         if !held::is_holding() {

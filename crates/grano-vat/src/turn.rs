@@ -263,7 +263,7 @@ pub fn peer() -> Option<Arc<Peer>> {
     with_peer(|peer| peer.cloned())
 }
 
-/// Whether that peer has been removed. A reference within a node does not know its holder, so this breaks those.
+/// Whether that peer has been removed.
 #[inline]
 pub(crate) fn is_peer_removed() -> bool {
     with_peer(|peer| peer.is_some_and(|peer| peer.is_removed()))

@@ -5,12 +5,10 @@ use std::pin::Pin;
 use std::sync::Arc;
 
 use event_listener::EventListener;
-use grano_proto::absent;
 use grano_wire::{Error, Time};
 
 use crate::gate::Gates;
 use crate::model::{Cap, Command, Kind, Peer, Remote, Responder};
-use crate::turn;
 use crate::wait::{any, either, until};
 
 /// As much of a reference as shows when it breaks, which is less than would keep its object alive.
@@ -119,15 +117,7 @@ impl Peer {
 impl Cap {
     /// Completes when this reference breaks or is revoked. Watching does not keep the object alive.
     pub fn when_broken(&self) -> impl Future<Output = Error> + Send + use<> {
-        let watch = Watch::of(self);
-        let holder = matches!(watch, Watch::Local(..)).then(turn::peer).flatten();
-        either(watch.failure(), async move {
-            match holder {
-                Some(holder) => holder.removed().await,
-                None => pending().await,
-            }
-            absent()
-        })
+        Watch::of(self).failure()
     }
 
     /// Waits until a message sent now would not join a long queue, or the reference has broken.
