@@ -94,11 +94,14 @@ impl Servant for Source {
                     (self.0.lock().gates[usize::from(gate)].clone(), revoked(), self.0.clone());
                 turn::note_closing(&gate, &why);
                 gate.close(why);
-                turn::spawn_late(async move {
-                    let _ = promise.settled().await;
-                    let news = books.lock().news(call, &turn::peer().expect("in a call"), true);
-                    responder.reply(news.map(Payload::of_cap));
-                });
+                turn::spawn_late(
+                    async move {
+                        let _ = promise.settled().await;
+                        let news = books.lock().news(call, &turn::peer().expect("in a call"), true);
+                        responder.reply(news.map(Payload::of_cap));
+                    },
+                    true,
+                );
                 Waiting::Method(resolver)
             }
         };
