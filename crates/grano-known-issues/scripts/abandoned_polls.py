@@ -10,7 +10,8 @@ async def main():
     node = lone(program=PROBE, ocapn=True)
     ticket, client = node.mint("probe", "0"), await Client.dial(node)
     # It keeps the probe in memory, and with it the count.
-    await (await Client.dial(node)).fetch(ticket)
+    other = await Client.dial(node)
+    await other.fetch(ticket)
     probe = await client.fetch(ticket)
     for _ in range(20):
         client.call(probe, "poll").add_done_callback(asyncio.Future.exception)

@@ -18,8 +18,10 @@ mod cases {
     pub mod late_answer_quota;
     pub mod late_answers_pass_budget;
     pub mod late_free;
+    pub mod longer_path_crawls;
     pub mod mass_revocation;
     pub mod move_looks_revoked;
+    pub mod ocapn_call_after_deadline;
     pub mod piped_on_dead_home;
     pub mod piped_on_late_call;
     pub mod plain_hand_offs;
@@ -53,10 +55,12 @@ fn main() -> Fallible<()> {
         "goodbye_crosses_share" => finish(virtual_time()?, goodbye_crosses_share::run()),
         "hidden_gap" => finish(real_time()?, hidden_gap::run()),
         "late_answer_quota" => finish(real_time()?, late_answer_quota::run()),
-        "late_answers_pass_budget" => finish(real_time()?, late_answers_pass_budget::run()),
+        "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
+        "longer_path_crawls" => finish(real_time()?, longer_path_crawls::run()),
         "mass_revocation" => finish(real_time()?, mass_revocation::run()),
         "move_looks_revoked" => finish(real_time()?, move_looks_revoked::run()),
+        "ocapn_call_after_deadline" => finish(real_time()?, ocapn_call_after_deadline::run()),
         "piped_on_dead_home" => finish(real_time()?, piped_on_dead_home::run()),
         "piped_on_late_call" => finish(real_time()?, piped_on_late_call::run()),
         "plain_hand_offs" => finish(real_time()?, plain_hand_offs::run()),

@@ -1,15 +1,19 @@
-//! Large replies that a facet passes on only wait for a slow reader, as its host's own replies do.
+//! A node stays within its memory budget, also with large replies that a facet passes on from another node.
 
 use futures_util::future::join_all;
+use grano::testing::Network;
 use grano::{Bytes, Fallible, Node, Ref, Reply, Trace};
 
-use crate::stage::{check, is_control, offer, shell, site, site_with};
+use crate::stage::{check, offer, pause};
+
+const BUDGET: usize = 64 << 20;
 
 struct File;
 
 #[grano::object]
 impl File {
-    pub fn read(&self) -> Bytes {
+    pub async fn read(&self) -> Bytes {
+        pause(2000).await;
         vec![7; 1 << 20].into()
     }
 }
@@ -25,14 +29,20 @@ impl Reader {
 }
 
 pub async fn run() -> Fallible<()> {
-    shell("tc qdisc add dev lo root tbf rate 200mbit burst 200k latency 20ms");
-    let ((_a, alice), (c, carol)) =
-        (site().await?, site_with(Node::builder().memory_budget(64 << 20)).await?);
-    let owner = if is_control() { carol.clone() } else { c.transient_peer() };
-    let reader = offer(&carol, Reader(owner.host(File)), &alice).await?;
-    for answer in join_all((0..200).map(|_| reader.read())).await {
-        let answer = answer.map(drop);
-        check!(answer.is_ok(), "a read ran, and its answer was dropped: {answer:?}");
-    }
+    let network = Network::new();
+    let c = network.node(Node::builder().memory_budget(BUDGET)).await?;
+    let (alice, carol, dave) = (network.peer().await, c.transient_peer(), network.peer().await);
+    let reader = offer(&carol, Reader(offer(&dave, File, &carol).await?), &alice).await?;
+
+    let reads: Vec<_> = (0..200).map(|_| reader.read()).collect();
+    pause(1900).await;
+    network.mute(&carol, &alice);
+    pause(3000).await;
+    let taken_in = c.stats().bytes_received.saturating_sub(c.stats().bytes_sent);
+    network.heal();
+    // What had come in and not left, and was delivered in the end, was in the node's memory.
+    let delivered: usize = join_all(reads).await.iter().flatten().map(Bytes::len).sum();
+    let held = taken_in.min(delivered);
+    check!(held <= BUDGET, "the node held {} MiB of replies, with a budget of 64", held >> 20);
     Ok(())
 }
