@@ -51,6 +51,12 @@ impl Probe {
     }
 }
 
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+struct Pad;
+
+#[grano::object]
+impl Pad {}
+
 fn main() -> std::process::ExitCode {
-    grano_cli::App::new().restored("probe", Probe::restore).run()
+    grano_cli::App::new().restored("probe", Probe::restore).saved::<Pad>("pad").run()
 }

@@ -1,5 +1,6 @@
 //! The expected failures that use the library: `case NAME`. Each exits with 0 if the right behaviour holds.
 
+mod ocapn;
 mod stage;
 
 mod cases {
@@ -12,9 +13,11 @@ mod cases {
     pub mod endless_catch_up;
     pub mod expired_on_promise;
     pub mod expiry_ignores_virtual_time;
+    pub mod facet_sheds_in_short_outage;
     pub mod frozen_thread;
     pub mod goodbye_crosses_share;
     pub mod hidden_gap;
+    pub mod idle_close_drops_sends;
     pub mod late_answer_quota;
     pub mod late_answers_pass_budget;
     pub mod late_free;
@@ -22,6 +25,11 @@ mod cases {
     pub mod mass_revocation;
     pub mod move_looks_revoked;
     pub mod ocapn_call_after_deadline;
+    pub mod ocapn_caller_is_the_sharer;
+    pub mod ocapn_caller_looks_local;
+    pub mod ocapn_listener_escapes_share;
+    pub mod ocapn_ready_refused;
+    pub mod passed_back_overtakes;
     pub mod piped_on_dead_home;
     pub mod piped_on_late_call;
     pub mod plain_hand_offs;
@@ -29,6 +37,7 @@ mod cases {
     pub mod ran_but_refused;
     pub mod ready_many_objects;
     pub mod revoked_holders;
+    pub mod shutdown_drops_ocapn_sends;
     pub mod skipped_field_resets;
     pub mod slow_destructor;
     pub mod slow_link_lapses_gates;
@@ -51,9 +60,11 @@ fn main() -> Fallible<()> {
         "endless_catch_up" => finish(real_time()?, endless_catch_up::run()),
         "expired_on_promise" => finish(real_time()?, expired_on_promise::run()),
         "expiry_ignores_virtual_time" => finish(virtual_time()?, expiry_ignores_virtual_time::run()),
+        "facet_sheds_in_short_outage" => finish(real_time()?, facet_sheds_in_short_outage::run()),
         "frozen_thread" => finish(real_time()?, frozen_thread::run()),
         "goodbye_crosses_share" => finish(virtual_time()?, goodbye_crosses_share::run()),
         "hidden_gap" => finish(real_time()?, hidden_gap::run()),
+        "idle_close_drops_sends" => finish(real_time()?, idle_close_drops_sends::run()),
         "late_answer_quota" => finish(real_time()?, late_answer_quota::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
@@ -61,6 +72,11 @@ fn main() -> Fallible<()> {
         "mass_revocation" => finish(real_time()?, mass_revocation::run()),
         "move_looks_revoked" => finish(real_time()?, move_looks_revoked::run()),
         "ocapn_call_after_deadline" => finish(real_time()?, ocapn_call_after_deadline::run()),
+        "ocapn_caller_is_the_sharer" => finish(real_time()?, ocapn_caller_is_the_sharer::run()),
+        "ocapn_caller_looks_local" => finish(real_time()?, ocapn_caller_looks_local::run()),
+        "ocapn_listener_escapes_share" => finish(real_time()?, ocapn_listener_escapes_share::run()),
+        "ocapn_ready_refused" => finish(real_time()?, ocapn_ready_refused::run()),
+        "passed_back_overtakes" => finish(real_time()?, passed_back_overtakes::run()),
         "piped_on_dead_home" => finish(real_time()?, piped_on_dead_home::run()),
         "piped_on_late_call" => finish(real_time()?, piped_on_late_call::run()),
         "plain_hand_offs" => finish(real_time()?, plain_hand_offs::run()),
@@ -68,6 +84,7 @@ fn main() -> Fallible<()> {
         "ran_but_refused" => finish(real_time()?, ran_but_refused::run()),
         "ready_many_objects" => finish(real_time()?, ready_many_objects::run()),
         "revoked_holders" => finish(virtual_time()?, revoked_holders::run()),
+        "shutdown_drops_ocapn_sends" => finish(real_time()?, shutdown_drops_ocapn_sends::run()),
         "skipped_field_resets" => finish(real_time()?, skipped_field_resets::run()),
         "slow_destructor" => finish(real_time()?, slow_destructor::run()),
         "slow_link_lapses_gates" => finish(real_time()?, slow_link_lapses_gates::run()),

@@ -3,8 +3,7 @@
 use std::process::Command;
 use std::time::Duration;
 
-use grano::{Contact, Fallible, Node, NodeBuilder, Object, Peer, Ref, Result, SecretKey};
-use grano_ocapn::{Config, Ocapn};
+use grano::{Contact, Node, NodeBuilder, Object, Peer, Ref, Result, SecretKey};
 use tokio::time::{Instant, sleep};
 
 /// Ends the case with `BUG:` and the message, unless the right behaviour holds.
@@ -75,17 +74,6 @@ pub async fn home_with(builder: NodeBuilder) -> Result<(Node, Peer)> {
 /// Hosts an object at `host`, and returns the reference that `holder` gets to it.
 pub async fn offer<O: Object>(host: &Peer, object: O, holder: &Peer) -> Result<Ref<O::Interface>> {
     grano::testing::give(host, &host.host(object), holder).await
-}
-
-/// Hosts an object on one node, and opens it over OCapN from another. The client's end is the first.
-pub async fn over_ocapn<O: Object>(object: O) -> Fallible<([(Node, Ocapn); 2], Ref<O::Interface>)> {
-    let ((a, alice), (c, carol)) = (site().await?, home_with(Node::builder()).await?);
-    let listen = Some("127.0.0.1:0".parse()?);
-    let host = Ocapn::start(&c.peer("ocapn").await?, Config { listen, ..Config::default() }).await?;
-    let (client, object) = (Ocapn::start(&alice, Config::default()).await?, carol.host(object));
-    let link = host.sturdy_ref(carol.mint_for(&object, "it").await?.ticket());
-    let opened = client.open::<O::Interface>(&link).await?;
-    Ok(([(a, client), (c, host)], opened))
 }
 
 /// Starts a member of one ledger, in the folder `memberN`: 0 is its home, and 1 and 2 its keepers.

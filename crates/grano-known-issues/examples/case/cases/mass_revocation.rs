@@ -2,6 +2,7 @@
 
 use futures_util::future::{join_all, try_join_all};
 use grano::{Fallible, Node, Ref};
+use tokio::task::JoinSet;
 
 use crate::stage::{check, is_control, member, members, offer, pause, site};
 
@@ -42,9 +43,10 @@ pub async fn run() -> Fallible<()> {
     let home = member(0, builder()).await?;
     let (carol, dave) = (home.peer("carol").await?, home.peer("dave").await?);
     let plan = dave.create("plan", Doc::default()).await?;
+    let mut users = JoinSet::new();
     for user in 1..=20 {
         let plan = plan.clone();
-        tokio::spawn(async move {
+        users.spawn(async move {
             for round in 0.. {
                 let written = plan.replace(format!("{user:500}{round:500}")).await;
                 check!(written.is_ok(), "a neighbour's write failed: {written:?}");
@@ -56,5 +58,6 @@ pub async fn run() -> Fallible<()> {
         join_all(some.iter().map(|grant| carol.revoke(*grant))).await;
     }
     pause(1000).await;
+    users.shutdown().await;
     Ok(())
 }

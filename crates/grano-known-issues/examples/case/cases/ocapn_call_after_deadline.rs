@@ -4,7 +4,8 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use grano::{CallOptions, ErrorKind, Fallible};
 
-use crate::stage::{check, drop_packets, eventually, over_ocapn, secs, shell};
+use crate::ocapn::Party;
+use crate::stage::{check, drop_packets, eventually, secs, shell};
 
 static HAS_RUN: AtomicBool = AtomicBool::new(false);
 
@@ -18,7 +19,8 @@ impl Desk {
 }
 
 pub async fn run() -> Fallible<()> {
-    let (_ends, desk) = over_ocapn(Desk).await?;
+    let (alice, carol) = (Party::start().await?, Party::start().await?);
+    let desk = carol.offer(Desk, &alice).await?;
     drop_packets("");
     let noted = CallOptions::new().timeout(secs(1)).apply(|| desk.note()).await;
     assert_eq!(noted.unwrap_err().kind(), ErrorKind::TimedOut);

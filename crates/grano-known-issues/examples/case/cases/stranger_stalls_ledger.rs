@@ -40,7 +40,8 @@ pub async fn run() -> Fallible<()> {
     let carol = home.peer("carol").await?;
     carol.create("visits", Counter(0)).await?;
     let counter = alice.open::<Counter>(carol.mint::<Counter>("visits").await?.ticket()).await?;
-    tokio::spawn(async move {
+    let mut user = tokio::task::JoinSet::<()>::new();
+    user.spawn(async move {
         loop {
             if let Err(error) = counter.add().await {
                 check!(!error.is_broken(), "a stranger broke a user's reference: {error}");
@@ -63,5 +64,6 @@ pub async fn run() -> Fallible<()> {
     }
     futures_util::future::join_all(replies).await;
     pause(3000).await;
+    user.shutdown().await;
     Ok(())
 }
