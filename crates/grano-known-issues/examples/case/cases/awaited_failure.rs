@@ -35,6 +35,8 @@ pub async fn run() -> Fallible<()> {
     let store = offer(&carol, Store, &bob).await?;
     assert!(store.create().await.is_err());
     let desk = offer(&bob, Desk(store), &alice).await?;
-    check!(desk.create().await.is_err(), "`create().await` gave `Ok`, though the store refused");
+    for _ in 0..20 {
+        check!(desk.create().await.is_err(), "`create().await` gave `Ok`, though the store refused");
+    }
     Ok(())
 }

@@ -42,7 +42,7 @@ async fn relay(host: SocketAddr) -> Fallible<()> {
             continue;
         }
         (client, count) = (from, count + 1);
-        if count % 50 > 0 {
+        if !count.is_multiple_of(50) {
             let due = tokio::time::Instant::now() + std::time::Duration::from_millis(DELAY_MS.load(Relaxed));
             queue.send((due, buffer[..length].to_vec()))?;
         }
