@@ -13,6 +13,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
 use crate::admin::{self, Admin, Host};
 use crate::config::{LogFormat, NodeConfig, format_contact};
@@ -24,6 +25,8 @@ use crate::secrets;
 
 /// A node that does not serve after this long says why.
 const SLOW_START: Duration = Duration::from_secs(5);
+/// How many lines may wait for standard error.
+const LOG_BACKLOG: usize = 10_000;
 
 /// How a node was asked to stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,7 +63,7 @@ pub(crate) async fn run(config: NodeConfig, kinds: Kinds, supervised: bool, outp
             tracing::info!("ignoring SIGHUP: the configuration is read only at a start");
         }
     });
-    start_logging(&config, output);
+    let _flushes_the_log = start_logging(&config, output);
     // Each link is a socket, and the usual soft limit is 1,024.
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).map_err(std::io::Error::from)?;
@@ -197,18 +200,22 @@ async fn supervisor_gone() {
     let _ = tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await;
 }
 
-fn start_logging(config: &NodeConfig, output: Output) {
+fn start_logging(config: &NodeConfig, output: Output) -> WorkerGuard {
     // Libraries report each retry of what grano reports once, so only grano's own events are on by default.
     let filter = tracing_subscriber::EnvFilter::try_from_env("GRANO_LOG").unwrap_or_else(|_| {
         format!("{},openraft=off,grano={}", config.log.min(tracing::Level::WARN.into()), config.log).into()
     });
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| Redacted);
+    // Events are logged under the node's locks, so a log that blocks or fails must lose lines instead.
+    let (writer, guard) =
+        NonBlockingBuilder::default().buffered_lines_limit(LOG_BACKLOG).lossy(true).finish(Redacted);
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
     // A program built on `App` may have installed its own subscriber, which then stays.
     let _ = if output.json || config.log_format == LogFormat::Json {
         logs.json().flatten_event(true).try_init()
     } else {
         logs.with_ansi(std::io::stderr().is_terminal()).try_init()
     };
+    guard
 }
 
 /// Standard error, without the tickets that others may have put in names and reasons. It is given whole lines.

@@ -66,6 +66,8 @@ impl Driver {
         });
         let theirs = shared.clone();
         thread::Builder::new().name("ledger".into()).spawn(move || {
+            // Nothing else would notice, and the node would go on looking healthy.
+            scopeguard::defer_on_unwind!(std::process::abort());
             driver.drive(run, &theirs);
             drop(driver);
             let _ = theirs.stopped.set(());

@@ -3,16 +3,16 @@ use std::{
     pin::Pin,
     sync::{Arc, OnceLock},
     task::{Context, Poll},
-    time::Duration,
 };
 
+use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce, oneshot};
 
 use crate::{
     Batch, Error, MAX_KEY, Member, MemberId, Result, keys,
     raft::{Command, Machine, Outcome, Raft},
-    time::{BUSY_TICK, Time, ms},
+    time::{BUSY_TICK, Time},
 };
 
 /// The most that may wait to be written. Each batch counts for its size and its bookkeeping.
@@ -20,8 +20,6 @@ const QUEUE_BYTES: usize = 64 << 20;
 const BATCH_OVERHEAD: usize = 128;
 /// Batches share a log entry up to this size.
 const ENTRY_BYTES: usize = 1 << 20;
-/// A write with no outcome after this long is proposed again.
-const PROPOSAL_TIMEOUT: Duration = ms(5000);
 
 /// Until when a leadership may act on what it reads.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -278,14 +276,21 @@ impl Leadership {
     }
 
     /// Proposes until the write is applied or fenced. If Raft itself fails, the group ends us.
+    ///
+    /// Only an election can lose a proposal. Short of one, a second copy would just queue behind the first.
     async fn commit(&self, raft: &Raft, command: Command) {
+        let mut elections = raft.server_metrics();
         loop {
-            match tokio::time::timeout(PROPOSAL_TIMEOUT, raft.client_write(command.clone())).await {
-                Ok(Ok(response)) if matches!(response.data, Outcome::Fenced) => {
-                    return self.end(superseded());
-                }
-                Ok(Ok(_)) => return,
-                Ok(Err(_)) | Err(_) => tokio::time::sleep(BUSY_TICK).await,
+            drop(elections.borrow_and_update());
+            let outcome = tokio::select! {
+                biased;
+                response = raft.client_write(command.clone()) => response.ok().map(|response| response.data),
+                _ = elections.changed() => None,
+            };
+            match outcome {
+                Some(Outcome::Fenced) => return self.end(superseded()),
+                Some(_) => return,
+                None => tokio::time::sleep(BUSY_TICK).await,
             }
         }
     }

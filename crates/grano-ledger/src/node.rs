@@ -17,7 +17,7 @@ use crate::{
     keys,
     store::{self, Read, Until},
     time::{BUSY_TICK, ms},
-    wire::{Envelope, Reply},
+    wire::{Envelope, MAX_FROM_STRANGER, Reply, Request, Response},
 };
 
 const DRAIN_TIMEOUT: Duration = ms(2000);
@@ -71,6 +71,11 @@ impl Node {
         }
     }
 
+    #[cfg(test)]
+    pub(crate) fn own_leadership(&self) -> Option<Leadership> {
+        self.group(self.host.config.me.id).ok()?.leadership()
+    }
+
     fn groups(&self) -> Vec<Arc<Group>> {
         self.groups.lock().values().cloned().collect()
     }
@@ -80,10 +85,28 @@ impl Node {
     }
 
     async fn serve(&self, from: MemberId, bytes: Vec<u8>) -> Reply {
+        // Decoding can take many times a request's size, on the thread that renews every lease.
+        if bytes.len() > MAX_FROM_STRANGER && !self.knows(from) {
+            return Err(format!("{from} is not a member of any group here"));
+        }
+        let (group, request) = match self.unseal(bytes)? {
+            (group, Request::Part(part)) => match group.assemble(from, part)? {
+                Some(whole) => self.unseal(whole)?,
+                None => return Ok(Response::Part),
+            },
+            whole => whole,
+        };
+        group.serve(from, request).await
+    }
+
+    fn knows(&self, id: MemberId) -> bool {
+        self.host.config.find(id).is_some() || self.groups().iter().any(|group| group.has_member(id))
+    }
+
+    fn unseal(&self, bytes: Vec<u8>) -> Result<(Arc<Group>, Request), String> {
         let Envelope { home, request } =
             codec::decode(&bytes).map_err(|error| format!("bad request: {error}"))?;
-        drop(bytes);
-        self.group(home).map_err(|error| error.to_string())?.serve(from, request).await
+        Ok((self.group(home).map_err(|error| error.to_string())?, request))
     }
 
     pub(crate) fn status(&self) -> Vec<GroupStatus> {

@@ -7,12 +7,15 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    MAX_BATCH, Member, MemberId,
+    Member, MemberId,
     raft::{LogId, Membership, SnapshotMeta, Tenure, Types, Vote},
 };
 
 /// The largest request that a [`Transport`](crate::Transport) is asked to carry, in bytes.
-pub const MAX_MESSAGE: usize = MAX_BATCH + (1 << 20);
+pub const MAX_MESSAGE: usize = MAX_PART + 1024;
+pub(crate) const MAX_PART: usize = 1 << 20;
+/// The most that is read from a node that is no member. That is enough to ask for a report.
+pub(crate) const MAX_FROM_STRANGER: usize = 4096;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Envelope {
@@ -27,6 +30,16 @@ pub(crate) enum Request {
     Vote(VoteRequest<Types>),
     Transfer(TransferLeaderRequest<Types>),
     Snapshot(Box<SnapshotPiece>),
+    Part(Part),
+}
+
+/// Some bytes of a large [`Envelope`]. The reply to the last part is the reply to that.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Part {
+    pub transfer: u64,
+    pub offset: usize,
+    pub bytes: Bytes,
+    pub is_last: bool,
 }
 
 /// Piece `number` of the snapshot `transfer`. The last carries `end`.
@@ -55,6 +68,8 @@ pub(crate) enum Response {
     Snapshot(Vote),
     /// The report of a member whose disk has failed. It takes no part in elections.
     LastReport(Box<Report>),
+    /// It waits for the next part.
+    Part,
 }
 
 /// What a follower tells its leader about itself.

@@ -48,8 +48,7 @@ impl Runtime {
         let (shard, tokio) = (Mutex::new(Some(shard)), Handle::try_current().ok());
         let runtime = Arc::new(Self { vat, env, shard, tokio });
         let supervised = runtime.clone();
-        let supervise = move || supervised.env.pool.supervise(|| supervised.spawn_worker());
-        Builder::new().name("grano-watchdog".into()).spawn(supervise)?;
+        spawn_vital("grano-watchdog", move || supervised.env.pool.supervise(|| supervised.spawn_worker()))?;
         runtime.env.pool.add_thread(|| runtime.spawn_worker()).inspect_err(|_| runtime.stop())?;
         Ok(runtime)
     }
@@ -61,7 +60,7 @@ impl Runtime {
             let _context = runtime.tokio.as_ref().map(Handle::enter);
             runtime.env.pool.work(&mut Worker { runtime: &runtime, backlog: None });
         };
-        Builder::new().name("grano-worker".into()).spawn(work).map(drop)
+        spawn_vital("grano-worker", work)
     }
 
     pub(crate) fn is_on_worker(&self) -> bool {
@@ -84,6 +83,15 @@ impl Runtime {
             }
         }
     }
+}
+
+/// A method's panic is caught in its job. Any other would leave a node that looks healthy and answers nobody.
+fn spawn_vital(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    let guarded = || {
+        scopeguard::defer_on_unwind!(std::process::abort());
+        work();
+    };
+    Builder::new().name(name.into()).spawn(guarded).map(drop)
 }
 
 struct Worker<'a> {

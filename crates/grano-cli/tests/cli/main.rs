@@ -5,6 +5,7 @@ mod cluster;
 mod copies;
 mod deadlines;
 mod listings;
+mod logs;
 mod memory;
 mod ocapn;
 mod operations;

@@ -1,4 +1,4 @@
-//! A node that is short of a port, of descriptors or of disk.
+//! A node that is short of a port, of descriptors, of memory or of disk.
 
 use std::io::Read;
 use std::net::{TcpListener, TcpStream};
@@ -105,4 +105,17 @@ fn a_health_check_does_not_wait_behind_idle_connections() {
     assert!(site.run("status --json").json()["uptime_s"].as_f64().unwrap() < 30.0);
     idle[0].set_read_timeout(Some(Duration::from_secs(5))).unwrap();
     assert_eq!(idle[0].read(&mut [0]).unwrap(), 0);
+}
+
+#[test]
+fn a_large_file_reaches_keepers_with_the_smallest_memory_budget() {
+    let mut site = Site::running(3);
+    site.furnish("node0", "carol", "share", "files");
+    for keeper in [1, 2] {
+        site.stop(keeper, Signal::TERM);
+        site.set(keeper, "memory_budget", "16000000");
+        site.start(keeper);
+        site.await_ready(keeper);
+    }
+    site.pipe(&vec![b'x'; 7_000_000], "call files.ticket put large @-").text();
 }

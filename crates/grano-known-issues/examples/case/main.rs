@@ -41,7 +41,6 @@ mod cases {
     pub mod skipped_field_resets;
     pub mod slow_destructor;
     pub mod slow_link_lapses_gates;
-    pub mod stranger_stalls_ledger;
     pub mod thread_limit;
 }
 
@@ -88,7 +87,6 @@ fn main() -> Fallible<()> {
         "skipped_field_resets" => finish(real_time()?, skipped_field_resets::run()),
         "slow_destructor" => finish(real_time()?, slow_destructor::run()),
         "slow_link_lapses_gates" => finish(real_time()?, slow_link_lapses_gates::run()),
-        "stranger_stalls_ledger" => finish(real_time()?, stranger_stalls_ledger::run()),
         "thread_limit" => finish(real_time()?, thread_limit::run()),
         other => Err(format!("no case is called {other}").into()),
     }

@@ -46,18 +46,23 @@ impl Group {
                 .map(Response::Transfer)
                 .map_err(|error| error.to_string()),
             Request::Snapshot(piece) => self.receive_snapshot(&raft?, *piece).await.map(Response::Snapshot),
+            Request::Part(_) => Err("a part is not a request".into()),
         }
     }
 
-    fn admit(&self, from: MemberId) -> Result<Raft, String> {
+    pub(crate) fn has_member(&self, id: MemberId) -> bool {
         let membership = self.membership();
-        let is_member = from == self.home || membership.get_node(&from).is_some();
         let state = self.state.lock();
         // Once the log has caught up it knows the members better than the start did.
         let is_behind = state.floor.is_some() || membership.log_id().is_none();
-        let is_introduced = is_behind && state.introduced.iter().any(|member| member.id == from);
-        match &state.stage {
-            Stage::Running(raft) if is_member || is_introduced => Ok(raft.clone()),
+        let is_introduced = is_behind && state.introduced.iter().any(|member| member.id == id);
+        id == self.home || membership.get_node(&id).is_some() || is_introduced
+    }
+
+    pub(super) fn admit(&self, from: MemberId) -> Result<Raft, String> {
+        let is_member = self.has_member(from);
+        match &self.state.lock().stage {
+            Stage::Running(raft) if is_member => Ok(raft.clone()),
             Stage::Running(_) => Err(format!("{from} is not a member of the group")),
             Stage::Stopped(phase) => {
                 if *phase == Phase::Outside {

@@ -54,12 +54,26 @@ pub(super) struct Net {
     pub trouble_percent: u64,
     /// A hash of every packet so far and when it was sent.
     pub trace: u64,
+    /// How fast each node's packets leave, one after another.
+    pub uplink_bytes_per_ms: Option<u64>,
+    uplinks_free_at: [Duration; NODES],
 }
 
 impl Net {
     pub(super) fn new(seed: u64) -> Self {
-        let (outbox, inboxes, blocks) = Default::default();
-        Self { seed, outbox, inboxes, blocks, sent: 0, longest_delay: 20, trouble_percent: 0, trace: 0 }
+        let (outbox, inboxes, blocks, uplinks_free_at) = Default::default();
+        Self {
+            seed,
+            outbox,
+            inboxes,
+            blocks,
+            sent: 0,
+            longest_delay: 20,
+            trouble_percent: 0,
+            trace: 0,
+            uplink_bytes_per_ms: None,
+            uplinks_free_at,
+        }
     }
 
     pub(super) fn outbox(&self) -> Outbox {
@@ -123,7 +137,12 @@ impl Net {
                 self.inboxes[to].insert((now + ms(rng.u64(0..8000)), !hash, self.sent), copy);
             }
             let delay = ms(rng.u64(0..=if late { 4000 } else { self.longest_delay }));
-            self.inboxes[to].insert((now + delay, hash, self.sent), packet);
+            let left = self.uplink_bytes_per_ms.map_or(now, |rate| {
+                let free_at = &mut self.uplinks_free_at[from];
+                *free_at = now.max(*free_at) + Duration::from_micros(bytes.len() as u64 * 1000 / rate);
+                *free_at
+            });
+            self.inboxes[to].insert((left + delay, hash, self.sent), packet);
         }
     }
 

@@ -5,6 +5,7 @@ mod damage;
 mod files;
 mod folder;
 mod group;
+mod panics;
 mod records;
 mod repair;
 mod rows;

@@ -126,3 +126,31 @@ async fn tasks_can_use_tokio() {
         node.peer.spawn(async { tokio::time::timeout(Duration::ZERO, std::future::pending::<()>()).await });
     assert!(task.await.is_err());
 }
+
+/// A timer's waker runs on the worker, outside any job.
+#[test]
+fn a_worker_that_dies_ends_its_process() {
+    use std::os::unix::process::ExitStatusExt;
+    use std::task::{Context, Wake, Waker};
+
+    struct Fatal;
+    impl Wake for Fatal {
+        fn wake(self: Arc<Self>) {
+            panic!("as the test asked");
+        }
+    }
+
+    if std::env::var_os("IS_DOOMED").is_some() {
+        let node = Node::start();
+        let deadline = Instant::now() + Duration::from_millis(10);
+        let mut timer =
+            std::pin::pin!(crate::timers::Sleep::new(node.driver.runtime.env.timers.clone(), deadline));
+        if timer.as_mut().poll(&mut Context::from_waker(&Waker::from(Arc::new(Fatal)))).is_ready() {
+            return a_worker_that_dies_ends_its_process();
+        }
+        return std::thread::sleep(Duration::from_secs(20));
+    }
+    let mut copy = std::process::Command::new(std::env::current_exe().unwrap());
+    let copy = copy.args(["--exact", std::thread::current().name().unwrap()]).env("IS_DOOMED", "");
+    assert_eq!(copy.output().unwrap().status.signal(), Some(rustix::process::Signal::ABORT.as_raw()));
+}

@@ -35,6 +35,9 @@ impl NodeBootstrap {
         let from =
             from.ok_or_else(|| Error::new(ErrorKind::Refused, "only another node may call the ledger"))?;
         let [message] = arguments(&call)?;
+        if message.len() > grano_ledger::MAX_MESSAGE {
+            return Err(Error::new(ErrorKind::Invalid, "the ledger takes no message that long"));
+        }
         let reply = self.ledger.handle(MemberId(from.0), message.to_vec()).await;
         codec::encode(&bytes::Bytes::from(reply))
     }
@@ -105,9 +108,11 @@ impl Transport for Links {
 }
 
 /// Reads back what [`request`] wrote.
-pub(super) fn arguments<const N: usize>(call: &Payload) -> Result<[&[u8]; N]> {
-    let arguments = call.split_call().and_then(|(_, bytes)| rmp_serde::from_slice::<Vec<&[u8]>>(bytes).ok());
-    arguments.and_then(|arguments| arguments.try_into().ok()).ok_or_else(malformed)
+pub(super) fn arguments<'a, const N: usize>(call: &'a Payload) -> Result<[&'a [u8]; N]>
+where
+    [&'a [u8]; N]: serde::Deserialize<'a>,
+{
+    call.split_call().and_then(|(_, bytes)| rmp_serde::from_slice(bytes).ok()).ok_or_else(malformed)
 }
 
 pub(super) fn fixed(argument: &[u8]) -> Result<[u8; 32]> {

@@ -78,10 +78,16 @@ impl FileStore {
         let store = Self { open, threads: Mutex::default(), views: Mutex::default(), health };
 
         let upkeep = Upkeep::new(writer.clone());
-        let upkeep = thread::Builder::new().name("ledger-upkeep".into()).spawn(|| upkeep.run())?;
+        let upkeep = thread::Builder::new().name("ledger-upkeep".into()).spawn(|| {
+            scopeguard::defer_on_unwind!(std::process::abort());
+            upkeep.run();
+        })?;
         writer.upkeep.get_or_init(|| upkeep.thread().clone());
         store.threads.lock().push(upkeep);
-        let writing = thread::Builder::new().name("ledger-disk".into()).spawn(move || writer.run(&queue))?;
+        let writing = thread::Builder::new().name("ledger-disk".into()).spawn(move || {
+            scopeguard::defer_on_unwind!(std::process::abort());
+            writer.run(&queue);
+        })?;
         store.threads.lock().push(writing);
         Ok(store)
     }
