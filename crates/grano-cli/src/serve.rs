@@ -79,7 +79,7 @@ pub(crate) async fn run(config: NodeConfig, kinds: Kinds, supervised: bool, outp
     admin::remove_staged_copies(&config.data_dir);
     let monitor = Arc::new(Monitor::new(node.clone()));
     let ocapn = start_ocapn(&node, &key, &config).await?;
-    let host = Arc::new(Host { node, config, kinds, monitor, ocapn });
+    let host = Arc::new(Host { node, config, kinds, monitor, ocapn, replacing: Default::default() });
 
     let stop = tokio::select! {
         failure = serve(&host, &key, output) => Err(failure),

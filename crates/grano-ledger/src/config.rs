@@ -49,7 +49,7 @@ pub struct Config {
     /// Once the group has three members, only `replace_keeper` changes who they are, and the node
     /// calls them only if at least one is named here.
     pub keepers: Vec<Member>,
-    /// The homes whose groups this node may keep. A group costs nothing until it is first used.
+    /// The homes whose groups this node may keep. With a new or restored store, it asks them whether it does.
     pub keeps_for: Vec<Member>,
     /// Whether a keeper serves this node's group when this node falls silent.
     pub takeover: bool,
@@ -73,10 +73,5 @@ impl Config {
             keepers => format!("a node needs two keepers or none, not {}", keepers.len()),
         };
         Err(Error::Config(problem))
-    }
-
-    /// The address that the operator gives for `id` today, which beats one recorded earlier.
-    pub(crate) fn find(&self, id: MemberId) -> Option<&Member> {
-        [&self.me].into_iter().chain(&self.keepers).chain(&self.keeps_for).find(|member| member.id == id)
     }
 }

@@ -96,6 +96,7 @@ impl Driver {
                 transport: self.transport.clone(),
                 clock: Arc::new(BootClock),
                 seed: fastrand::u64(..),
+                folder: self.folder.as_ref().map(|folder| folder.path().to_owned()),
                 site: self.site,
                 compact_entries: COMPACT_ENTRIES,
             };
@@ -135,6 +136,7 @@ impl Driver {
                 return self.seals.iter().zip(disk).for_each(|(seals, disk)| seals.stop(disk.count()));
             }
             drop(disk);
+            self.config.keepers = shared.current.read().0.host.keepers();
             let Some(repaired) = self.repair(shared) else { return };
             let mut current = shared.current.write();
             repaired.node.set_draining(current.0.host.is_draining());

@@ -10,8 +10,9 @@ use crate::{Error, Result};
 
 /// The layout of the folder and of every record in it. Backups carry it too.
 ///
-/// Format 1 reads as it is. Its programs must not read format 2, whose grants do not name all their ancestors.
-pub(crate) const FORMAT_VERSION: u32 = 2;
+/// Earlier formats read as they are. The programs of format 1 must not read format 2, whose grants do not name
+/// all their ancestors, nor those of format 2 read format 3, whose records name their history.
+pub(crate) const FORMAT_VERSION: u32 = 3;
 const FORMAT: &str = "FORMAT";
 const FORMAT_PREFIX: &str = "grano data folder, format ";
 const LOCK: &str = "LOCK";

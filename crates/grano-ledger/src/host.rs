@@ -1,15 +1,18 @@
 //! What the groups of one node share, and all that they know of the world.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
+use std::{
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, mpsc};
 
 use crate::{
-    Config, Error, Leadership, Result, Transport, keys,
+    Config, Error, Leadership, Member, MemberId, Transport,
     store::Store,
     time::{Clock, Time},
 };
@@ -19,6 +22,8 @@ pub(crate) struct World {
     pub transport: Arc<dyn Transport>,
     pub clock: Arc<dyn Clock>,
     pub seed: u64,
+    /// Where records are set aside.
+    pub folder: Option<PathBuf>,
     /// See [`Folder::site`](crate::Folder::site).
     pub site: u128,
     /// How many entries a log grows by between compactions.
@@ -31,9 +36,11 @@ pub(crate) struct Host {
     pub transport: Arc<dyn Transport>,
     pub site: u128,
     pub compact_entries: u64,
-    pub replaced_store: bool,
+    pub folder: Option<PathBuf>,
     /// Why the first group to stop for good did so.
     pub failed: SetOnce<Error>,
+    /// Those of the configuration, until one is replaced.
+    keepers: Mutex<Vec<Member>>,
     clock: Arc<dyn Clock>,
     rng: Mutex<fastrand::Rng>,
     draining: AtomicBool,
@@ -41,14 +48,11 @@ pub(crate) struct Host {
 }
 
 impl Host {
-    pub(crate) fn new(
-        config: Config,
-        world: World,
-        leaderships: mpsc::UnboundedSender<Leadership>,
-    ) -> Result<Self> {
-        let World { store, transport, clock, seed, site, compact_entries } = world;
-        Ok(Self {
-            replaced_store: store.get(keys::REPLACED)?.is_some(),
+    pub(crate) fn new(config: Config, world: World, leaderships: mpsc::UnboundedSender<Leadership>) -> Self {
+        let World { store, transport, clock, seed, folder, site, compact_entries } = world;
+        Self {
+            folder,
+            keepers: Mutex::new(config.keepers.clone()),
             failed: SetOnce::new(),
             config,
             store,
@@ -59,7 +63,21 @@ impl Host {
             rng: Mutex::new(fastrand::Rng::with_seed(seed)),
             draining: AtomicBool::new(false),
             leaderships: Mutex::new(Some(leaderships)),
-        })
+        }
+    }
+
+    pub(crate) fn keepers(&self) -> Vec<Member> {
+        self.keepers.lock().clone()
+    }
+
+    pub(crate) fn set_keepers(&self, keepers: Vec<Member>) {
+        *self.keepers.lock() = keepers;
+    }
+
+    /// The address that the operator gives for `id` today, which beats one recorded earlier.
+    pub(crate) fn find(&self, id: MemberId) -> Option<Member> {
+        let (config, keepers) = (&self.config, self.keepers.lock());
+        [&config.me].into_iter().chain(&*keepers).chain(&config.keeps_for).find(|it| it.id == id).cloned()
     }
 
     pub(crate) fn now(&self) -> Time {

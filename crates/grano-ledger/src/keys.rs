@@ -8,7 +8,7 @@ pub(crate) const END: &[u8] = &[0xff];
 
 /// The id of the node that the store belongs to.
 pub(crate) const OWNER: &[u8] = b"o";
-/// Present if this store replaced a damaged one.
+/// Present if this store replaced a damaged one, until each group has its [`doubt`].
 pub(crate) const REPLACED: &[u8] = b"x";
 /// The prefix of [`vote`] keys. Every group that has ever started has one.
 pub(crate) const VOTES: &[u8] = b"v";
@@ -19,7 +19,11 @@ pub(crate) fn vote(home: MemberId) -> Vec<u8> {
     [VOTES, &home.0].concat()
 }
 
-/// Present while a group's records come from a backup or a force, and nobody has vouched for them.
+pub(crate) fn history(home: MemberId) -> Vec<u8> {
+    [b"h", &home.0[..]].concat()
+}
+
+/// Present while a member cannot vouch for its records of a group.
 pub(crate) fn doubt(home: MemberId) -> Vec<u8> {
     [b"d", &home.0[..]].concat()
 }

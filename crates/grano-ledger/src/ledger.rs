@@ -1,7 +1,4 @@
-use std::{
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{path::Path, sync::Arc};
 
 use tokio::{
     sync::{Mutex, mpsc},
@@ -24,7 +21,6 @@ pub struct Ledger(Arc<Inner>);
 
 struct Inner {
     shared: Arc<Shared>,
-    folder: Option<PathBuf>,
     leaderships: Mutex<mpsc::UnboundedReceiver<Leadership>>,
 }
 
@@ -44,9 +40,8 @@ impl Ledger {
         if folder.is_none() && !(config.keepers.is_empty() && config.keeps_for.is_empty()) {
             return Err(Error::Config("a node needs a data folder to have keepers or to be one".into()));
         }
-        let path = folder.as_ref().map(|folder| folder.path().to_owned());
         let (shared, leaderships) = Driver::spawn(folder, config, transport)?;
-        Ok(Self(Arc::new(Inner { shared, folder: path, leaderships: Mutex::new(leaderships) })))
+        Ok(Self(Arc::new(Inner { shared, leaderships: Mutex::new(leaderships) })))
     }
 
     /// Waits until a group has stopped and only a restart can help, as after a failed write.
@@ -86,7 +81,7 @@ impl Ledger {
     }
 
     /// Replaces a keeper of this node's group, and returns once the new one holds a full copy.
-    /// With the same id, it records a new address.
+    /// With the same id, it records a new address. It can be repeated.
     pub async fn replace_keeper(&self, old: MemberId, new: Member) -> Result<()> {
         self.run(move |node| async move { node.replace_keeper(old, new).await }).await
     }
@@ -94,19 +89,27 @@ impl Ledger {
     /// Goes on without the members of `home`'s group that do not answer. The caller vouches that
     /// they are down. If they are a majority, the home carries on alone and its records
     /// [may be stale](Leadership::may_be_stale).
+    ///
+    /// A member in a [clash](crate::Phase::Clash) sets its records aside instead, and takes the others'.
     pub async fn force(&self, home: MemberId) -> Result<()> {
         self.run(move |node| async move { node.force(home).await }).await
     }
 
     /// Writes one file that holds the ledger as of one instant, and the folder's other files.
     /// It blocks the caller, but not the ledger.
+    ///
+    /// It holds every write that was acknowledged before the call, in every group that this node is
+    /// a member of. If the node cannot make sure of that within 5 s, it fails.
     pub fn backup(&self, destination: &Path) -> Result<()> {
         self.begin_backup()?.save(destination)
     }
 
     /// The same bytes a part at a time, with no copy on this disk.
     pub fn begin_backup(&self) -> Result<Backup> {
-        Backup::begin(self.node().host.store.view()?, self.0.folder.as_deref())
+        let node = self.node();
+        let homes = node.await_current_groups()?;
+        let backup = Backup::begin(node.host.store.view()?, &homes, node.host.folder.as_deref())?;
+        Ok(node.host.config.witness.iter().fold(backup, |backup, witness| backup.without_file(witness)))
     }
 
     /// Ends every leadership, syncs, and unlocks the folder.

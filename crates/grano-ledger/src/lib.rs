@@ -32,6 +32,7 @@ mod driver;
 mod error;
 mod folder;
 mod group;
+mod history;
 mod host;
 mod keys;
 mod leadership;

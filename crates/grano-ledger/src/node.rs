@@ -2,17 +2,17 @@
 //! reaches the world only through [`World`], so the simulation runs the same code.
 
 use std::{
-    collections::{BTreeMap, btree_map},
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
 };
 
-use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use crate::{
     Config, Error, GroupStatus, Leadership, Member, MemberId, Phase, Result, codec,
     group::Group,
+    history::Doubt,
     host::{Host, World},
     keys,
     store::{self, Read, Until},
@@ -21,6 +21,7 @@ use crate::{
 };
 
 const DRAIN_TIMEOUT: Duration = ms(2000);
+const BACKUP_TIMEOUT: Duration = ms(5000);
 
 /// Whether the store belongs to `me` yet. It is an error if it belongs to another node.
 pub(crate) fn is_owned(store: &dyn Read, me: MemberId) -> Result<bool> {
@@ -34,41 +35,41 @@ pub(crate) fn is_owned(store: &dyn Read, me: MemberId) -> Result<bool> {
 
 pub(crate) struct Node {
     pub host: Arc<Host>,
-    groups: Mutex<BTreeMap<MemberId, Arc<Group>>>,
+    groups: BTreeMap<MemberId, Arc<Group>>,
 }
 
 impl Node {
     pub(crate) fn start(config: Config, world: World) -> Result<(Self, mpsc::UnboundedReceiver<Leadership>)> {
         let (me, store) = (config.me.id, &world.store);
-        if !is_owned(&**store, me)? {
-            drop(store.write(vec![(keys::OWNER.to_vec(), Some(codec::encode(&me)))], Until::Visible));
+        let homes: BTreeSet<_> = config.keeps_for.iter().map(|home| home.id).chain([me]).collect();
+        let (is_new, is_replaced) = (!is_owned(&**store, me)?, store.get(keys::REPLACED)?.is_some());
+        let is_copy = Doubt::load(&**store, me)? == Some(Doubt::Copied);
+        // A store that is new or old cannot show that this node is no member of a group that it lacks.
+        let doubt = if is_new && is_replaced { Doubt::Refilling(None) } else { Doubt::Unasked };
+        let mut doubts = BTreeMap::new();
+        for &home in homes.iter().filter(|_| is_new || is_copy) {
+            if store.get(&keys::vote(home))?.is_none() && Doubt::load(&**store, home)?.is_none() {
+                doubts.insert(home, doubt);
+            }
+        }
+        if is_new || is_replaced || !doubts.is_empty() {
+            let marks = [(keys::OWNER.to_vec(), Some(codec::encode(&me))), (keys::REPLACED.to_vec(), None)];
+            let puts = doubts.iter().map(|(&home, &doubt)| Doubt::record(home, Some(doubt)));
+            drop(store.write(puts.chain(marks).collect(), Until::Visible));
         }
         let (sender, leaderships) = mpsc::unbounded_channel();
-        let host = Arc::new(Host::new(config, world, sender)?);
-        let node = Self { host, groups: Mutex::default() };
-        node.group(me)?;
-        for home in &node.host.config.keeps_for {
-            if node.host.store.get(&keys::vote(home.id))?.is_some() {
-                node.group(home.id)?;
-            }
+        let host = Arc::new(Host::new(config, world, sender));
+        let mut groups = BTreeMap::new();
+        for home in homes {
+            groups.insert(home, Group::spawn(home, host.clone(), doubts.get(&home).copied())?);
         }
-        Ok((node, leaderships))
+        Ok((Self { host, groups }, leaderships))
     }
 
-    fn group(&self, home: MemberId) -> Result<Arc<Group>> {
-        let config = &self.host.config;
-        match self.groups.lock().entry(home) {
-            btree_map::Entry::Occupied(group) => Ok(group.get().clone()),
-            btree_map::Entry::Vacant(slot)
-                if home == config.me.id || config.keeps_for.iter().any(|it| it.id == home) =>
-            {
-                Ok(slot.insert(Group::spawn(home, self.host.clone())?).clone())
-            }
-            btree_map::Entry::Vacant(_) => Err(Error::Config(format!(
-                "node {} is not configured to keep the ledger of {home}",
-                config.me.id
-            ))),
-        }
+    pub(crate) fn group(&self, home: MemberId) -> Result<Arc<Group>> {
+        let me = self.host.config.me.id;
+        let refusal = || Error::Config(format!("node {me} is not configured to keep the ledger of {home}"));
+        self.groups.get(&home).cloned().ok_or_else(refusal)
     }
 
     #[cfg(test)]
@@ -77,7 +78,7 @@ impl Node {
     }
 
     fn groups(&self) -> Vec<Arc<Group>> {
-        self.groups.lock().values().cloned().collect()
+        self.groups.values().cloned().collect()
     }
 
     pub(crate) async fn handle(&self, from: MemberId, request: Vec<u8>) -> Vec<u8> {
@@ -89,30 +90,49 @@ impl Node {
         if bytes.len() > MAX_FROM_STRANGER && !self.knows(from) {
             return Err(format!("{from} is not a member of any group here"));
         }
-        let (group, request) = match self.unseal(bytes)? {
-            (group, Request::Part(part)) => match group.assemble(from, part)? {
+        let (group, envelope) = match self.unseal(bytes)? {
+            (group, Envelope { request: Request::Part(part), .. }) => match group.assemble(from, part)? {
                 Some(whole) => self.unseal(whole)?,
                 None => return Ok(Response::Part),
             },
             whole => whole,
         };
-        group.serve(from, request).await
+        group.serve(from, envelope).await
     }
 
     fn knows(&self, id: MemberId) -> bool {
-        self.host.config.find(id).is_some() || self.groups().iter().any(|group| group.has_member(id))
+        self.host.find(id).is_some() || self.groups().iter().any(|group| group.has_member(id))
     }
 
-    fn unseal(&self, bytes: Vec<u8>) -> Result<(Arc<Group>, Request), String> {
-        let Envelope { home, request } =
-            codec::decode(&bytes).map_err(|error| format!("bad request: {error}"))?;
-        Ok((self.group(home).map_err(|error| error.to_string())?, request))
+    fn unseal(&self, bytes: Vec<u8>) -> Result<(Arc<Group>, Envelope), String> {
+        let envelope: Envelope = codec::decode(&bytes).map_err(|error| format!("bad request: {error}"))?;
+        Ok((self.group(envelope.home).map_err(|error| error.to_string())?, envelope))
     }
 
     pub(crate) fn status(&self) -> Vec<GroupStatus> {
         let mut groups: Vec<_> = self.groups().iter().map(|group| group.status()).collect();
         groups.sort_by_key(|group| group.home != self.host.config.me.id);
         groups
+    }
+
+    /// Blocks another thread than the node's until each group that it is a member of has every write
+    /// that has been acknowledged so far. Returns their homes.
+    pub(crate) fn await_current_groups(&self) -> Result<Vec<MemberId>> {
+        let asked = self.host.now();
+        loop {
+            let mut groups = self.groups();
+            groups.retain(|group| group.phase() != Phase::Outside);
+            let Some(late) = groups.iter().find(|group| !group.is_current_as_of(asked)) else {
+                return Ok(groups.iter().map(|group| group.home).collect());
+            };
+            if self.host.now() > asked + BACKUP_TIMEOUT {
+                let (home, phase) = (late.home, late.phase());
+                return Err(Error::Unavailable(format!(
+                    "cannot take a backup: this node may lack writes to the ledger of {home} ({phase})"
+                )));
+            }
+            std::thread::sleep(BUSY_TICK);
+        }
     }
 
     pub(crate) fn set_draining(&self, draining: bool) {

@@ -22,6 +22,8 @@ pub(crate) enum Rule {
     FenceLeadership,
     /// Records from a backup are marked stale unless another member vouches for them.
     MarkStale,
+    /// Members that are silent, empty or doubted vouch for nothing.
+    CountVouchers,
     /// Log entries are synced before they are acknowledged.
     SyncLog,
 }

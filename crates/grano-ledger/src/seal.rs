@@ -17,7 +17,8 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Config, Error, Result, backup, codec, folder, keys,
+    Config, Error, Result, backup, codec, folder,
+    history::Doubt,
     store::{Count, FileStore, Store},
 };
 
@@ -126,7 +127,7 @@ impl Seals {
         let is_behind = self.paths().any(|path| disk.count().is_behind(path));
         let store: &dyn Store = disk;
         if self.provenance == Provenance::Lost {
-            store.write_blocking(vec![(keys::doubt(config.me.id), Some(Vec::new()))])?;
+            store.write_blocking(vec![Doubt::record(config.me.id, Some(Doubt::Refilling(None)))])?;
         } else if self.provenance == Provenance::Copied || is_behind {
             let doubts = backup::doubt_every_group(store)?;
             if !doubts.is_empty() {

@@ -9,6 +9,9 @@ pub struct GroupStatus {
     pub home: MemberId,
     /// Every member, the home first.
     pub members: Vec<Member>,
+    /// Those that this node knows to hold no current copy: members that do not keep up with it as
+    /// their leader, and configured keepers that have yet to join.
+    pub absent: Vec<MemberId>,
     /// What this node is doing in the group.
     pub phase: Phase,
     /// The member that orders writes, if this node has heard from one lately.
@@ -32,13 +35,20 @@ pub enum Phase {
     /// Its records name keepers, but its configuration names none of them. It may be a copy made
     /// for a drill, so it leaves them alone.
     Estranged(Vec<Member>),
+    /// Its records are of another history than other members', and only the operator can choose.
+    /// A force sets its own aside, and takes theirs.
+    Clash,
     /// It is not, or is no longer, a member.
     Outside,
     /// Its log is behind the best one that it heard of when it started.
     CatchingUp,
-    /// It holds a replica.
+    /// It is not in touch with a majority, so it cannot tell what it lacks.
+    CutOff,
+    /// It hears from a leader, but is more than a lease behind it or is not heard by it.
+    Behind,
+    /// It holds a replica that is less than a lease old.
     Following,
-    /// It serves the group.
+    /// It serves the group, and is in touch with a majority.
     Leading,
     /// It has stopped until the node restarts.
     Failed(Error),
@@ -58,6 +68,12 @@ impl fmt::Display for Phase {
                 let keepers = keepers.collect::<Vec<_>>().join(" and ");
                 write!(f, "kept by {keepers}, which are not configured: name them as keepers, or force")
             }
+            Self::Clash => f.write_str(
+                "its records and another member's are of different histories: \
+                 force the ledger on each member whose records should be set aside",
+            ),
+            Self::CutOff => f.write_str("waiting for a majority of its members"),
+            Self::Behind => f.write_str("behind its leader"),
             Self::Outside => f.write_str("not a member"),
             Self::CatchingUp => f.write_str("catching up"),
             Self::Following => f.write_str("following"),

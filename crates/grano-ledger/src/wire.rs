@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Member, MemberId,
+    history::{Doubt, History},
     raft::{LogId, Membership, SnapshotMeta, Tenure, Types, Vote},
 };
 
@@ -20,13 +21,20 @@ pub(crate) const MAX_FROM_STRANGER: usize = 4096;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Envelope {
     pub home: MemberId,
+    /// The id of the sender's history. Only a report may be asked of a member of another.
+    pub history: Option<u64>,
+    pub is_running: bool,
     pub request: Request,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
     Report,
-    Append(AppendEntriesRequest<Types>),
+    Append {
+        request: AppendEntriesRequest<Types>,
+        /// How many entries the follower must have to be in step.
+        goal: Option<u64>,
+    },
     Vote(VoteRequest<Types>),
     Transfer(TransferLeaderRequest<Types>),
     Snapshot(Box<SnapshotPiece>),
@@ -70,6 +78,7 @@ pub(crate) enum Response {
     LastReport(Box<Report>),
     /// It waits for the next part.
     Part,
+    OtherHistory,
 }
 
 /// What a follower tells its leader about itself.
@@ -77,8 +86,7 @@ pub(crate) enum Response {
 pub(crate) struct Stance {
     /// It would serve if it were handed the group.
     pub willing: bool,
-    /// It was forced to go on after losing its disk, so the leader's log may lack committed writes.
-    pub forced: bool,
+    pub is_in_step: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -91,24 +99,21 @@ pub(crate) enum Appended {
 /// A member's account of itself, given to members that are starting or looking for a leader.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Report {
+    pub history: Option<History>,
+    pub doubt: Option<Doubt>,
+    /// The operator has told it to go on, whatever is lost.
+    pub is_forced: bool,
     pub term: u64,
     pub last_log: Option<LogId>,
     pub membership: Membership,
     /// From the home: itself and the keepers in its configuration.
     pub founders: Vec<Member>,
-    pub origin: Origin,
+    /// The members that it is asking, while it is starting.
+    pub awaited: Vec<Member>,
+    /// The keeper that it is about to add.
+    pub invited: Option<MemberId>,
     /// `None` while it is starting.
     pub running: Option<Running>,
-}
-
-/// Where a member's records came from, as far as it can tell.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Origin {
-    Own,
-    /// A backup or a force.
-    Doubted,
-    /// It has none, because it found its store damaged.
-    Lost,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

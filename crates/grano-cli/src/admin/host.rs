@@ -19,6 +19,8 @@ pub(crate) struct Host {
     pub kinds: Kinds,
     pub monitor: Arc<Monitor>,
     pub ocapn: Option<grano_ocapn::Ocapn>,
+    /// Held from the start of a change of keepers until the file says so.
+    pub replacing: tokio::sync::Mutex<()>,
 }
 
 impl Host {

@@ -1,5 +1,6 @@
 //! Keeps the file's `keepers` in step with the ledger, since a node that loses its disk has only the file.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use grano::{Contact, PublicKey};
@@ -11,37 +12,36 @@ use crate::secrets::PrivateFile;
 pub(crate) struct KeeperChange {
     path: PathBuf,
     pub old: PublicKey,
-    staying: Contact,
-    new: Contact,
 }
 
 impl KeeperChange {
-    /// `old` is the start of a keeper's key, or its whole id.
-    pub(crate) fn plan(path: &Path, old: &str, new: Contact) -> Outcome<Self> {
+    /// `old` is the start of a keeper's key, or its whole id. After an interrupted change it may be only
+    /// in the file, or only among the ledger's `keepers`.
+    pub(crate) fn plan(path: &Path, old: &str, keepers: Vec<Contact>) -> Outcome<Self> {
         let start = old.split('@').next().unwrap_or_default().trim().to_lowercase();
-        let keepers = NodeConfig::load(path)?.keepers;
-        let (leaving, staying): (Vec<_>, Vec<_>) =
-            keepers.into_iter().partition(|keeper| keeper.key.to_string().starts_with(&start));
-        let ([leaving], [staying]) = (&leaving[..], &staying[..]) else {
+        let keys = NodeConfig::load(path)?.keepers.into_iter().chain(keepers).map(|keeper| keeper.key);
+        let leaving: BTreeSet<_> = keys.filter(|key| key.to_string().starts_with(&start)).collect();
+        let (Some(&old), 1) = (leaving.first(), leaving.len()) else {
             let message = format!("`{start}` is not the start of one keeper's key in {}", path.display());
             return Err(Failure::new(Exit::BadInput, message));
         };
-        if staying.key == new.key {
-            return Err(Failure::new(Exit::BadInput, "the new node is a keeper already"));
-        }
         // Renaming over a symbolic link would leave the real file with the old keeper.
         let path = path.canonicalize().map_err(Failure::io("read", path))?;
         // Find out now whether the file can be rewritten.
         PrivateFile::stage(&path)?;
-        Ok(Self { path, old: leaving.key, staying: staying.clone(), new })
+        Ok(Self { path, old })
     }
 
     /// Returns the key of the keeper that left.
-    pub(crate) fn save(self) -> Outcome<String> {
+    pub(crate) fn save(self, keepers: &[Contact]) -> Outcome<String> {
         let text = std::fs::read_to_string(&self.path).map_err(Failure::io("read", &self.path))?;
         let mut document: toml_edit::DocumentMut =
             text.parse().map_err(|error| Failure::new(Exit::Config, error))?;
-        let keepers: toml_edit::Array = [&self.staying, &self.new].map(format_contact).into_iter().collect();
+        // The keeper that stays keeps its place.
+        let (mut keepers, earlier) =
+            (keepers.to_vec(), document.get("keepers").map(ToString::to_string).unwrap_or_default());
+        keepers.sort_by_key(|keeper| !earlier.contains(&keeper.key.to_string()));
+        let keepers: toml_edit::Array = keepers.iter().map(format_contact).collect();
         document["keepers"] = toml_edit::value(keepers);
         PrivateFile::stage(&self.path)?.replace(document.to_string().as_bytes())?;
         Ok(self.old.to_string())

@@ -55,9 +55,13 @@ const LEDGER: &[Measure<LedgerStatus>] = &[
     ("ledger_serving", "1 if this node serves the ledger's tenants.", |ledger| ledger.serving_here.into()),
     ("ledger_term", "Grows with each election.", |ledger| ledger.term),
     ("ledger_applied", "Log entries applied.", |ledger| ledger.applied),
-    ("ledger_members_unreachable", "Other members with no working link.", |ledger| {
-        ledger.members.iter().filter(|member| !member.reachable).count() as u64
-    }),
+    (
+        "ledger_members_unreachable",
+        "Other members or configured keepers that are out of reach or hold no current copy.",
+        |ledger| {
+            (ledger.members.iter().filter(|member| !member.reachable).count() + ledger.unjoined.len()) as u64
+        },
+    ),
 ];
 
 pub(super) fn render(status: Status) -> String {

@@ -94,6 +94,8 @@ pub(crate) struct LedgerStatus {
     pub term: u64,
     pub applied: u64,
     pub members: Vec<MemberStatus>,
+    /// The keys of configured keepers that have yet to become members.
+    pub unjoined: Vec<String>,
 }
 
 /// A member of a ledger other than this node.

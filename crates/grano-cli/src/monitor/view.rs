@@ -93,6 +93,7 @@ fn ledgers(ledgers: &[LedgerStatus]) -> String {
             .members
             .iter()
             .map(|member| format!("{} {}", short(&member.key), state(member.reachable)))
+            .chain(ledger.unjoined.iter().map(|key| format!("{} NOT JOINED", short(key))))
             .collect();
         [
             if ledger.own { "this node".to_owned() } else { short(&ledger.home) },

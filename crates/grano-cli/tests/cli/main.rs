@@ -4,6 +4,7 @@ mod admin;
 mod cluster;
 mod copies;
 mod deadlines;
+mod keepers;
 mod listings;
 mod logs;
 mod memory;

@@ -7,9 +7,9 @@ use std::{cmp::Reverse, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 
-use super::{Group, start::Reports};
+use super::{Group, verdict::Reports};
 use crate::{
-    MemberId,
+    Member, MemberId,
     raft::{self, Raft},
     rule::Rule,
     time::{ELECTION, Time, ms},
@@ -95,8 +95,10 @@ impl Group {
         }
     }
 
-    async fn canvass(&self) -> Reports {
-        let members = self.members();
+    /// This member's report, and those of the others that answer promptly.
+    pub(super) async fn survey(&self, mut members: Vec<Member>) -> Reports {
+        members.sort_by_key(|member| member.id);
+        members.dedup_by_key(|member| member.id);
         let others = members.iter().filter(|member| member.id != self.me());
         let mut answers: FuturesUnordered<_> =
             others.map(|member| async { (member.id, self.ask(member, ANSWER_TIMEOUT).await) }).collect();
@@ -108,12 +110,22 @@ impl Group {
             reports.extend(answer.map(|report| (id, report)));
         }
         reports.insert(self.me(), self.report());
+        reports
+    }
+
+    async fn canvass(&self) -> Reports {
+        let members = self.members();
+        let mut reports = self.survey(members.clone()).await;
+        let history = self.state.lock().history.clone().unwrap_or_default();
         // The best log at the start may itself have been lost since. Hearing everyone again is as
         // safe as starting again, and keeps the group from waiting for a log that nobody holds.
+        let is_whole = self.hearing(&reports).is_whole(&history);
+        let heard: Vec<_> = reports.keys().copied().collect();
+        reports.retain(|_, report| report.history.as_ref() == Some(&history));
         let newest = reports.values().map(|report| report.membership.log_id()).max();
         let mut state = self.state.lock();
-        let everyone = members.iter().chain(&state.introduced).all(|member| reports.contains_key(&member.id));
-        if everyone && newest == Some(reports[&self.me()].membership.log_id()) {
+        let everyone = members.iter().chain(&state.introduced).all(|member| heard.contains(&member.id));
+        if everyone && is_whole && newest == Some(reports[&self.me()].membership.log_id()) {
             state.floor = state.floor.min(reports.values().map(|report| report.last_log).max().flatten());
         }
         reports
@@ -129,8 +141,7 @@ impl Group {
             let is_free = running.leader.is_none_or(|leader| leader == self.me());
             is_free && *last_log <= mine && (running.floor <= mine || !rule.holds())
         };
-        let has_leader =
-            reports.iter().any(|(&id, report)| report.running.is_some_and(|it| it.leader == Some(id)));
+        let has_leader = reports.iter().any(|(&id, report)| report.leads(id));
         !has_leader && supports(self.me()) && raft::is_quorum(&self.membership(), supports)
     }
 

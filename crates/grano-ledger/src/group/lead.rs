@@ -108,6 +108,12 @@ impl Group {
         self.renew_lease();
     }
 
+    /// What `follower` has said of itself within the last lease, as a follower of `term`.
+    pub(super) fn recent_stance(&self, follower: MemberId, term: u64) -> Option<Stance> {
+        let ack = *self.state.lock().acks.get(&follower)?;
+        (ack.term == term && self.host.now() < ack.sent + LEASE).then_some(ack.stance)
+    }
+
     pub(crate) fn is_favourite(&self, follower: MemberId) -> bool {
         self.state.lock().favourite.is_none_or(|favourite| favourite == follower)
     }
@@ -179,14 +185,11 @@ impl Group {
 
     async fn begin(&self, raft: &Raft, term: u64) {
         let config = &self.host.config;
-        let has_keepers = !self.is_alone() || !config.keepers.is_empty();
+        let has_keepers = !self.is_alone() || !self.host.keepers().is_empty();
         let leased = !self.is_home() || (config.takeover && has_keepers);
         let holder = Holder { id: self.me(), site: self.host.site, leased };
-        let stale = {
-            let state = self.state.lock();
-            state.doubted || state.acks.values().any(|ack| ack.term == term && ack.stance.forced)
-        };
-        let Some(Outcome::Begun { epoch }) = propose(raft, Command::Begin { term, holder, stale }).await
+        let Some(Outcome::Begun { epoch }) =
+            propose(raft, Command::Begin { term, holder, stale: false }).await
         else {
             return;
         };
@@ -201,8 +204,8 @@ impl Group {
     }
 
     async fn home_still_serves(&self, epoch: u64) -> bool {
-        let Some(home) = self.host.config.find(self.home).filter(|_| !self.is_home()) else { return false };
-        let report = self.ask(home, LAST_CALL).await;
+        let Some(home) = self.host.find(self.home).filter(|_| !self.is_home()) else { return false };
+        let report = self.ask(&home, LAST_CALL).await;
         report.is_ok_and(|report| report.running.is_some_and(|running| running.serving == Some(epoch)))
     }
 

@@ -1,6 +1,10 @@
 //! Changing who is in a group.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use openraft::{ChangeMembers, async_runtime::WatchReceiver};
 use tokio::{sync::oneshot, task::JoinHandle};
@@ -14,8 +18,17 @@ use crate::{
 
 const ANSWER_TIMEOUT: Duration = ms(3000);
 const TRY_AGAIN: Duration = ms(500);
+/// How long `replace_keeper` waits for the keepers to be ready for the change.
+const READY_TIMEOUT: Duration = ms(6000);
 /// How long `replace_keeper` waits for the new keeper to hold everything.
 const COPY_TIMEOUT: Duration = ms(120_000);
+
+/// An operator's force.
+pub(super) struct Force {
+    /// The member's records clashed with the others', so this says to take theirs.
+    pub gives_way: bool,
+    pub done: oneshot::Sender<Result<()>>,
+}
 
 /// The leader's own changes: adding keepers to a group of one, and finishing an interrupted change.
 #[derive(Default)]
@@ -23,7 +36,7 @@ pub(super) struct Growth(Option<JoinHandle<()>>);
 
 impl Growth {
     pub(super) fn step(&mut self, group: &Arc<Group>, raft: &Raft) {
-        let can_grow = group.is_alone() && !group.host.config.keepers.is_empty();
+        let can_grow = group.is_alone() && !group.host.keepers().is_empty();
         let is_unfinished = group.membership().get_joint_config().len() > 1;
         if (can_grow || is_unfinished) && self.0.as_ref().is_none_or(JoinHandle::is_finished) {
             self.0 = Some(tokio::spawn(group.clone().grow(raft.clone())));
@@ -42,10 +55,9 @@ impl Group {
             let _ = raft.change_membership(ChangeMembers::ReplaceAllVoters(goal.clone()), false).await;
         } else {
             let mut keepers = BTreeMap::new();
-            for keeper in &self.host.config.keepers {
-                // Keepers that were forced out hold a history of their own until they are emptied.
-                if self.ask(keeper, ANSWER_TIMEOUT).await.is_ok_and(|report| report.last_log.is_none()) {
-                    keepers.insert(keeper.id, keeper.clone());
+            for keeper in self.host.keepers() {
+                if self.check_ready(&keeper, true).await.is_ok() {
+                    keepers.insert(keeper.id, keeper);
                 }
             }
             if keepers.len() == 2 && self.is_alone() {
@@ -55,47 +67,90 @@ impl Group {
         tokio::time::sleep(TRY_AGAIN).await;
     }
 
+    /// A keeper can be added once it has let go of any other history, and knows that it is new to this one.
+    async fn check_ready(&self, keeper: &Member, must_run: bool) -> Result<(), String> {
+        let report = self.ask(keeper, ANSWER_TIMEOUT).await?;
+        let history = self.state.lock().history.clone().unwrap_or_default();
+        if report.vouches_for(&history) && (report.running.is_some() || !must_run) {
+            return Ok(());
+        }
+        Err("it is not ready, and its status says why".into())
+    }
+
+    /// A keeper that was started a moment ago listens before its ledger is open.
+    async fn await_ready(&self, keeper: &Member, must_run: bool) -> Result<(), String> {
+        let deadline = self.host.now() + READY_TIMEOUT;
+        loop {
+            match self.check_ready(keeper, must_run).await {
+                Err(_) if self.host.now() < deadline => tokio::time::sleep(5 * BUSY_TICK).await,
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// It can be repeated, and then only waits for the copy.
+    pub(crate) async fn replace_keeper(&self, old: MemberId, new: Member) -> Result<()> {
+        let _one_at_a_time = self.replacing.lock().await;
+        self.state.lock().invited = Some(new.clone());
+        let outcome = self.change_keepers(old, new).await;
+        // The file is the operator's to change, but this node's own idea of its keepers must not lag.
+        let keepers: Vec<_> = self.members().into_iter().filter(|member| member.id != self.me()).collect();
+        if outcome.is_ok() {
+            self.host.set_keepers(keepers);
+        }
+        self.state.lock().invited = None;
+        outcome
+    }
+
     /// The new keeper joins as a voter at once. As a learner it could not start, because it would
     /// have to hear from the dead keeper first.
-    pub(crate) async fn replace_keeper(&self, old: MemberId, new: Member) -> Result<()> {
+    async fn change_keepers(&self, old: MemberId, new: Member) -> Result<()> {
         let membership = self.membership();
-        if old == self.home || membership.get_node(&old).is_none() {
+        let goal = membership.get_joint_config().last().cloned().unwrap_or_default();
+        let has_begun = !goal.contains(&old) && goal.contains(&new.id) && new.id != self.home;
+        if !has_begun && (old == self.home || !goal.contains(&old)) {
             return Err(Error::Config(format!("{old} is not a keeper of this node")));
         }
-        if new.id != old && membership.get_node(&new.id).is_some() {
+        if !has_begun && new.id != old && goal.contains(&new.id) {
             return Err(Error::Config(format!("{} is already a member of this node's group", new.id)));
         }
         let Some(raft) = self.raft().filter(|_| self.live_leader() == Some(self.me())) else {
             return Err(Error::Unavailable(format!(
                 "this node does not lead its group; it is {}",
-                self.status().phase
+                self.phase()
             )));
         };
-        // A keeper that was started a moment ago listens before its ledger is open.
-        let deadline = self.host.now() + ANSWER_TIMEOUT;
-        let mut answer = self.ask(&new, ANSWER_TIMEOUT).await;
-        while answer.is_err() && self.host.now() < deadline {
-            tokio::time::sleep(TRY_AGAIN).await;
-            answer = self.ask(&new, ANSWER_TIMEOUT).await;
+        let voters: BTreeSet<_> = goal.iter().copied().filter(|&id| id != old).chain([new.id]).collect();
+        if !has_begun {
+            let refusal = |why| Error::Unavailable(format!("{} cannot become a keeper: {why}", new.id));
+            self.await_ready(&new, false).await.map_err(refusal)?;
+            // The new one cannot start without it, and meanwhile no write would have a majority.
+            for staying in self.members().iter().filter(|it| ![self.me(), old, new.id].contains(&it.id)) {
+                let refusal =
+                    |why| Error::Unavailable(format!("first mend or replace keeper {}: {why}", staying.id));
+                self.await_ready(staying, true).await.map_err(refusal)?;
+            }
         }
-        answer.map_err(|why| Error::Unavailable(format!("{} cannot become a keeper: {why}", new.id)))?;
-        let voters = membership.voter_ids().filter(|&id| id != old).chain([new.id]).collect();
         let change = ChangeMembers::Batch(vec![
             ChangeMembers::SetNodes([(new.id, new)].into()),
-            ChangeMembers::ReplaceAllVoters(voters),
+            ChangeMembers::ReplaceAllVoters(voters.clone()),
         ]);
         let copy = async {
-            let changed = raft.change_membership(change, false).await;
-            // Once the change is in the log, whoever leads finishes it.
-            if changed.is_err() && self.membership().log_id() == membership.log_id() {
-                return Err(Error::Unavailable("the group lost its leader; try again".into()));
+            if !has_begun {
+                let _ = raft.change_membership(change, false).await;
             }
-            while !self.is_fully_copied(&raft) {
+            // Once the change is in the log, whoever leads finishes it.
+            while self.membership().get_joint_config().last() == Some(&voters)
+                && (has_begun || self.membership().log_id() != membership.log_id())
+            {
+                if self.raft().is_some_and(|raft| self.is_fully_copied(&raft)) {
+                    return Ok(());
+                }
                 tokio::time::sleep(BUSY_TICK).await;
             }
-            Ok(())
+            Err(Error::Unavailable("the group lost its leader, or is in another change; try again".into()))
         };
-        let late = "the change has begun, but not every keeper has caught up yet";
+        let late = "the change has begun, but not every keeper has caught up yet; repeat the command";
         tokio::time::timeout(COPY_TIMEOUT, copy).await.map_err(|_| Error::Unavailable(late.into()))?
     }
 
@@ -107,7 +162,8 @@ impl Group {
     }
 
     pub(crate) async fn force(&self) -> Result<()> {
-        if let Phase::Failed(error) = self.status().phase {
+        let phase = self.phase();
+        if let Phase::Failed(error) = phase {
             return Err(error);
         }
         // A force ends the leadership and may mark the records stale, so a working group refuses it.
@@ -115,7 +171,7 @@ impl Group {
             return Err(Error::Config("the group has a leader, so it needs no force".into()));
         }
         let (done, outcome) = oneshot::channel();
-        self.state.lock().force = Some(done);
+        self.state.lock().force = Some(Force { gives_way: phase == Phase::Clash, done });
         self.wake();
         outcome
             .await

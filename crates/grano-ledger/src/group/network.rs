@@ -27,10 +27,12 @@ const TIMEOUT: Duration = ms(3000);
 const ASK_AGAIN: Duration = ms(200);
 const PIECE_BYTES: usize = 2 << 20;
 
-pub(crate) struct Network(pub Arc<Group>);
+/// With the history that this Raft belongs to, since its last messages may leave after the group has gone on.
+pub(crate) struct Network(pub Arc<Group>, pub Option<u64>);
 
 pub(crate) struct Client {
     group: Arc<Group>,
+    history: Option<u64>,
     to: Member,
     timeout: Duration,
     /// Whether the last call failed.
@@ -42,11 +44,17 @@ impl RaftNetworkFactory<Types> for Network {
 
     async fn new_client(&mut self, _: MemberId, to: &Member) -> Client {
         self.0.favour(None);
-        Client { group: self.0.clone(), to: to.clone(), timeout: TIMEOUT, is_silent: false }
+        Client { group: self.0.clone(), history: self.1, to: to.clone(), timeout: TIMEOUT, is_silent: false }
     }
 
     async fn new_heartbeat_client(&mut self, _: MemberId, to: &Member) -> Client {
-        Client { group: self.0.clone(), to: to.clone(), timeout: HEARTBEAT_TIMEOUT, is_silent: false }
+        Client {
+            group: self.0.clone(),
+            history: self.1,
+            to: to.clone(),
+            timeout: HEARTBEAT_TIMEOUT,
+            is_silent: false,
+        }
     }
 }
 
@@ -60,21 +68,33 @@ fn mismatch() -> Unreachable<Types> {
 
 impl Client {
     async fn call(&mut self, request: Request) -> Result<Response, Unreachable<Types>> {
-        let reply = self.group.call(&self.to, request, self.timeout).await;
+        let is_heartbeat = matches!(request, Request::Append { .. }) && self.timeout == HEARTBEAT_TIMEOUT;
+        let call = self.group.call_within(self.history, &self.to, request, self.timeout);
+        let reply = if self.is_silent { self.unless_it_returns(call).await } else { call.await };
+        if let (Err(why), true, false) = (&reply, is_heartbeat, self.is_silent) {
+            let (home, member) = (self.group.home, self.to.id);
+            tracing::warn!(%home, %member, ?why, "a member of a ledger group has stopped taking its writes");
+        }
         self.is_silent = reply.is_err();
         reply.map_err(unreachable)
+    }
+
+    /// What was sent to a member while it was down is never answered, so waiting for that only delays its return.
+    async fn unless_it_returns<T>(&self, call: impl Future<Output = Result<T, String>>) -> Result<T, String> {
+        let mut returning = self.group.returning.subscribe();
+        tokio::select! {
+            biased;
+            reply = call => reply,
+            () = async { while returning.recv().await != Ok(self.to.id) {} } => Err("it has started again".into()),
+        }
     }
 
     /// Asks small questions for a while, so that megabytes are not read and sent, again and
     /// again, for a member that is down.
     async fn await_running(&self) -> Result<(), Unreachable<Types>> {
         let asking = async {
-            while !self
-                .group
-                .ask(&self.to, HEARTBEAT_TIMEOUT)
-                .await
-                .is_ok_and(|report| report.running.is_some())
-            {
+            let ask = || self.unless_it_returns(self.group.ask(&self.to, HEARTBEAT_TIMEOUT));
+            while !ask().await.is_ok_and(|report| report.running.is_some()) {
                 tokio::time::sleep(ASK_AGAIN).await;
             }
         };
@@ -126,7 +146,8 @@ impl RaftNetworkV2<Types> for Client {
             self.await_running().await?;
         }
         let (term, sent) = (request.vote.leader_id.term, self.group.host.now());
-        let Response::Append { result, stance } = self.call(Request::Append(request)).await? else {
+        let goal = self.group.goal_for(self.to.id, term);
+        let Response::Append { result, stance } = self.call(Request::Append { request, goal }).await? else {
             return Err(mismatch().into());
         };
         let result = match result {

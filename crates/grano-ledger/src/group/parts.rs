@@ -50,8 +50,8 @@ impl Pace {
 }
 
 impl Group {
-    pub(crate) async fn call(&self, to: &Member, request: Request, timeout: Duration) -> Reply {
-        let whole = Bytes::from(self.seal(request));
+    pub(super) async fn send(&self, to: &Member, request: Vec<u8>, timeout: Duration) -> Reply {
+        let whole = Bytes::from(request);
         if whole.len() <= self.part_size(to) {
             return self.exchange(to, whole.into(), timeout).await?;
         }
@@ -60,7 +60,7 @@ impl Group {
             let (end, sent) = (whole.len().min(offset + self.part_size(to)), self.host.now());
             let part =
                 Part { transfer, offset, bytes: whole.slice(offset..end), is_last: end == whole.len() };
-            match self.exchange(to, self.seal(Request::Part(part)), timeout).await {
+            match self.exchange(to, self.seal(None, Request::Part(part)), timeout).await {
                 Ok(Ok(Response::Part)) if end < whole.len() => {
                     self.parts.paces.lock().entry(to.id).or_default().after_full_part(self.host.now() - sent);
                     offset = end;
@@ -79,7 +79,7 @@ impl Group {
     /// A message gets a second more for every 256 KiB. The outer error is the transport's.
     async fn exchange(&self, to: &Member, bytes: Vec<u8>, timeout: Duration) -> Result<Reply, String> {
         let (timeout, sent) = (timeout + ms(bytes.len() as u64 / 256), self.host.now());
-        let reply = tokio::time::timeout(timeout, self.host.transport.call(self.locate(to), bytes)).await;
+        let reply = tokio::time::timeout(timeout, self.host.transport.call(&self.locate(to), bytes)).await;
         let reply = reply.unwrap_or_else(|_| Err("it did not answer".into()));
         let mut paces = self.parts.paces.lock();
         let pace = paces.entry(to.id).or_default();

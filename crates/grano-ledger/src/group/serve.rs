@@ -2,18 +2,22 @@
 
 use std::sync::Arc;
 
-use openraft::raft::{AppendEntriesRequest, AppendError};
+use openraft::{
+    LogIdOptionExt,
+    raft::{AppendEntriesRequest, AppendError},
+};
 
 use super::{Group, Stage};
 use crate::{
     MemberId, Phase,
     raft::{Raft, Types},
     rule::Rule,
-    wire::{Appended, Reply, Request, Response, Stance},
+    wire::{Appended, Envelope, Reply, Request, Response, Stance},
 };
 
 impl Group {
-    pub(crate) async fn serve(self: Arc<Self>, from: MemberId, request: Request) -> Reply {
+    pub(crate) async fn serve(self: Arc<Self>, from: MemberId, envelope: Envelope) -> Reply {
+        let Envelope { history, is_running, request, .. } = envelope;
         if let Some(why) = self.host.store.failure() {
             // A report comes from memory, and the others cannot start without it.
             let is_final = self.raft().is_none() && self.log.is_synced();
@@ -23,6 +27,11 @@ impl Group {
             };
         }
         let raft = self.admit(from);
+        let is_foreign = history != self.history_id();
+        self.state.lock().needs_review |= is_foreign || !is_running;
+        if !is_running {
+            let _ = self.returning.send(from);
+        }
         match request {
             // Anyone may ask, since a member that lags does not know all the others.
             Request::Report if raft.is_ok() || Rule::AnswerWhileStarting.holds() => {
@@ -30,7 +39,8 @@ impl Group {
                 Ok(Response::Report(Box::new(self.report())))
             }
             Request::Report => Err("it is starting".into()),
-            Request::Append(request) => self.append(&raft?, request).await,
+            _ if is_foreign && self.history_id().is_some() => Ok(Response::OtherHistory),
+            Request::Append { request, goal } => self.append(&raft?, request, goal).await,
             Request::Vote(request) if request.last_log_id < self.floor() && Rule::VoteFloor.holds() => {
                 Err("the candidate's log is behind one that this member may have acknowledged".into())
             }
@@ -61,7 +71,12 @@ impl Group {
 
     pub(super) fn admit(&self, from: MemberId) -> Result<Raft, String> {
         let is_member = self.has_member(from);
-        match &self.state.lock().stage {
+        let is_keeper = self.host.keepers().iter().any(|keeper| keeper.id == from);
+        let mut state = self.state.lock();
+        if is_member || is_keeper {
+            state.called = Some((from, self.host.now()));
+        }
+        match &state.stage {
             Stage::Running(raft) if is_member => Ok(raft.clone()),
             Stage::Running(_) => Err(format!("{from} is not a member of the group")),
             Stage::Stopped(phase) => {
@@ -73,7 +88,7 @@ impl Group {
         }
     }
 
-    async fn append(&self, raft: &Raft, request: AppendEntriesRequest<Types>) -> Reply {
+    async fn append(&self, raft: &Raft, request: AppendEntriesRequest<Types>, goal: Option<u64>) -> Reply {
         let leader = request.vote.leader_id.voted_for;
         let result = match raft.append_entries(request).await.map_err(|error| error.to_string())? {
             Ok(matched) => Appended::Upto(matched),
@@ -82,10 +97,17 @@ impl Group {
             }
             Err(AppendError::HigherVote(vote)) => Appended::HigherVote(vote),
         };
+        let (now, applied) = (self.host.now(), self.machine.applied().next_index());
+        let willing = self.is_willing();
+        let mut state = self.state.lock();
         if !matches!(result, Appended::HigherVote(_)) {
-            self.state.lock().heard = Some((leader, self.host.now()));
+            let held = if let Appended::Upto(matched) = result { matched.next_index() } else { 0 };
+            state.heard = Some((leader, now));
+            state.standing.hear(goal, held.max(applied), applied, now);
         }
-        let forced = self.host.replaced_store && self.state.lock().doubted;
-        Ok(Response::Append { result, stance: Stance { willing: self.is_willing(), forced } })
+        Ok(Response::Append {
+            result,
+            stance: Stance { willing, is_in_step: state.standing.is_in_step(now) },
+        })
     }
 }

@@ -10,34 +10,47 @@ use std::{
 };
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use openraft::{
-    EntryPayload, LogIdOptionExt,
-    storage::{RaftLogStorage, RaftLogStorageExt},
-};
+use openraft::storage::RaftLogStorage;
 
-use super::{Group, Stage, raft_failed};
+use super::{
+    Group, Stage,
+    members::Force,
+    origin::NOBODY,
+    verdict::{Hearing, Reports, Verdict},
+};
 use crate::{
-    Error, Member, MemberId, Phase, Result, keys,
-    raft::{self, Entry, LogId, Membership, Vote},
+    Error, Member, MemberId, Phase, Result,
+    history::{Doubt, History},
+    raft::Vote,
     rule::Rule,
-    store::Until,
-    time::ms,
-    wire::{Origin, Report, Request, Response},
+    time::{ELECTION, LEASE, Time, ms},
+    wire::{Report, Request, Response},
 };
 
 const ANSWER_TIMEOUT: Duration = ms(2000);
 const ASK_AGAIN: Duration = ms(200);
-/// Members that have answered are asked again, since the silent one may be replaced meanwhile.
+/// How soon members that have answered are asked again, while another is silent.
 const REFRESH: Duration = ms(1000);
-/// How long a force waits for members that are merely slow.
-const FORCE_PATIENCE: Duration = ms(3000);
-/// A forced group skips terms that the silent members may have used.
-const FORCED_TERMS: u64 = 1000;
-/// Holds the vote of a term in which this member may already have voted. No candidate has this id.
-const NOBODY: MemberId = MemberId([0; 32]);
+/// How long a force waits for members that are merely slow. By then one that has lost its leader has called.
+const FORCE_PATIENCE: Duration = ELECTION.saturating_add(ms(1000));
+/// How often a running member looks for a reason to stop, while there may be one.
+const REVIEW: Duration = ms(1000);
 
-/// This member's report and the others' answers.
-pub(super) type Reports = BTreeMap<MemberId, Report>;
+/// What a start has learnt so far.
+#[derive(Default)]
+pub(super) struct Start {
+    reports: Reports,
+    /// It has been running, so it has forgotten nothing and need not hear everyone.
+    has_run: bool,
+    /// A force that has yet to be answered, and when it came.
+    force: Option<(Force, Time)>,
+}
+
+impl Start {
+    fn answer(&mut self, outcome: Result<()>) {
+        self.force.take().into_iter().for_each(|(force, _)| drop(force.done.send(outcome.clone())));
+    }
+}
 
 impl Group {
     pub(crate) async fn ask(&self, member: &Member, timeout: Duration) -> Result<Report, String> {
@@ -47,78 +60,189 @@ impl Group {
         }
     }
 
+    pub(super) fn hearing<'a>(&self, reports: &'a Reports) -> Hearing<'a> {
+        Hearing { me: self.me(), home: self.home, reports }
+    }
+
     /// Returns once this member may safely run Raft.
-    pub(super) async fn start(&self) -> Result<()> {
-        loop {
-            let (reports, forced) = self.gather().await;
-            let members = self.roll(&reports);
-            let verdict = if !members.iter().any(|member| member.id == self.me()) {
-                Err(Phase::Outside)
-            } else if too_much_is_lost(&reports, members.len()) && !forced {
-                Err(Phase::Lost)
-            } else {
-                Ok(())
-            };
-            let force = if forced { self.state.lock().force.take() } else { None };
-            let outcome = match verdict {
-                Ok(()) => self.adopt(&reports, members).await,
-                Err(phase) => {
-                    let refusal =
-                        Error::Config(format!("this node is not a member of the group of {}", self.home));
-                    self.set_phase(phase);
-                    Err(refusal)
-                }
-            };
-            if let Some(force) = force {
-                let _ = force.send(outcome.clone());
-            }
-            match outcome {
-                Ok(()) | Err(Error::Storage(_)) => return outcome,
-                // A message from a leader is the sign that this node has been made a member.
-                Err(_) if self.status().phase == Phase::Outside => self.wake.notified().await,
-                Err(_) => self.pause(ANSWER_TIMEOUT).await,
-            }
+    pub(super) async fn start(&self, mut start: Start) -> Result<()> {
+        let mut is_outside = self.is_unused();
+        while is_outside || !self.gather(&mut start).await? {
+            self.note_outside().await?;
+            // A call from the home is the sign that this node may be made a member.
+            self.wake.notified().await;
+            (start, is_outside) = (Start::default(), false);
         }
+        start.answer(Ok(()));
+        let mut state = self.state.lock();
+        (state.is_forced, state.heard, state.standing) = (false, None, Default::default());
+        state.acks.clear();
+        Ok(())
     }
 
-    fn set_phase(&self, phase: Phase) {
-        self.state.lock().stage = Stage::Stopped(phase);
-    }
-
-    /// Asks until every member has answered, or a force has run out of patience, and says whether
-    /// there was a force.
-    async fn gather(&self) -> (Reports, bool) {
-        let mut reports = Reports::from([(self.me(), self.report())]);
-        let (mut asking, mut answers, mut forced_at) = (BTreeSet::new(), FuturesUnordered::new(), None);
+    /// Asks, and acts on the answers, until this member may run or turns out to be none.
+    async fn gather(&self, start: &mut Start) -> Result<bool> {
+        let (mut asking, mut answers) = (BTreeSet::new(), FuturesUnordered::new());
+        let mut known = BTreeMap::new();
         loop {
-            let members = self.roll(&reports);
-            let silent: Vec<_> =
-                members.iter().map(|member| member.id).filter(|id| !reports.contains_key(id)).collect();
-            if self.state.lock().force.is_some() {
-                forced_at.get_or_insert(self.host.now());
+            if let Some(force) = self.state.lock().force.take() {
+                // Members that answered long ago may be among those that are gone.
+                start.reports.retain(|_, _| force.gives_way);
+                start.force = Some((force, self.host.now()));
             }
-            let out_of_patience = forced_at.is_some_and(|time| self.host.now() > time + FORCE_PATIENCE);
-            let excused = !Rule::HearEveryone.holds() && reports.len() > 1 && silent.len() == 1;
-
-            if silent.is_empty() || out_of_patience || excused {
-                return (reports, forced_at.is_some());
+            start.reports.insert(self.me(), self.report());
+            let members = self.roll(&start.reports);
+            let silent: Vec<_> =
+                members.iter().map(|member| member.id).filter(|id| !start.reports.contains_key(id)).collect();
+            self.state.lock().introduced = members.clone();
+            start.reports.insert(self.me(), self.report());
+            let unheard = self.hearing(&start.reports).unheard();
+            if let Some((force, since)) = &start.force {
+                let is_due = unheard.is_empty() || self.host.now() > *since + FORCE_PATIENCE;
+                self.state.lock().is_forced = is_due && !force.gives_way;
+                start.reports.insert(self.me(), self.report());
             }
             let estranged = self.estranged_keepers(&members);
-            for member in if estranged.is_some() { &self.host.config.keepers } else { &members } {
+            let phase = match self.act(start, &members, &silent).await? {
+                Step::Run => return Ok(true),
+                Step::Again => continue,
+                Step::Stop(Phase::Starting(_)) if let Some(keepers) = &estranged => {
+                    Phase::Estranged(keepers.clone())
+                }
+                Step::Stop(phase) => phase,
+            };
+            // Anyone may call a node that is no member, and that alone changes nothing.
+            if start.reports.len() > 1 || !matches!(self.state.lock().stage, Stage::Stopped(Phase::Outside)) {
+                self.state.lock().stage = Stage::Stopped(phase.clone());
+            }
+            if phase == Phase::Outside {
+                return Ok(false);
+            }
+            let named = start.reports.values().flat_map(|it| it.awaited.iter().chain(&it.founders)).cloned();
+            known.extend(named.chain(members).map(|member| (member.id, member)));
+            // Whoever has been heard is asked again, or an old report could stand in the way for ever.
+            for member in
+                if estranged.is_some() { self.host.keepers() } else { known.values().cloned().collect() }
+            {
                 if member.id != self.me() && asking.insert(member.id) {
-                    let delay = if reports.contains_key(&member.id) { REFRESH } else { Duration::ZERO };
-                    answers.push(self.ask_until_answered(member.clone(), delay));
+                    let delay = match start.reports.contains_key(&member.id) {
+                        false => Duration::ZERO,
+                        true if silent.is_empty() => ASK_AGAIN,
+                        true => REFRESH,
+                    };
+                    answers.push(self.ask_until_answered(member, delay));
                 }
             }
-            self.state.lock().introduced = members;
-            self.set_phase(estranged.map_or(Phase::Starting(silent), Phase::Estranged));
             tokio::select! {
                 biased;
                 Some((id, report)) = answers.next() => {
                     asking.remove(&id);
-                    reports.insert(id, report);
+                    start.reports.insert(id, report);
                 }
                 () = self.pause(ASK_AGAIN) => {}
+            }
+        }
+    }
+
+    async fn act(&self, start: &mut Start, members: &[Member], silent: &[MemberId]) -> Result<Step> {
+        let is_forced = self.state.lock().is_forced;
+        let reports = start.reports.clone();
+        let hearing = self.hearing(&reports);
+        let gives_way = start.force.as_ref().is_some_and(|(force, _)| force.gives_way);
+        let refusal = |why: &str| Err(Error::Config(why.to_owned()));
+        let (phase, answer) = match hearing.verdict(members, is_forced || start.has_run) {
+            Verdict::Clash if gives_way => {
+                let outcome = self.set_aside().await;
+                start.answer(outcome);
+                return Ok(Step::Again);
+            }
+            _ if gives_way => {
+                start.answer(refusal("its records no longer clash with the others', so it needs no force"));
+                return Ok(Step::Again);
+            }
+            Verdict::Join { history, is_new } => {
+                return self.join(&hearing, history, is_new).await.map(|()| Step::Run);
+            }
+            Verdict::Begin { is_first } => {
+                let is_listed = self.membership().get_node(&self.me()).is_some();
+                let members = (!is_listed).then(|| members.to_vec());
+                return self.begin_history(&reports, members, is_first).await.map(|()| Step::Run);
+            }
+            Verdict::Stranded if is_forced => match self.check_may_go_alone(&hearing, members) {
+                Ok(()) => {
+                    let alone = vec![self.host.config.me.clone()];
+                    return self.begin_history(&reports, Some(alone), false).await.map(|()| Step::Run);
+                }
+                Err(error) => (Phase::Starting(silent.to_vec()), Err(error)),
+            },
+            Verdict::Enlist(history) => return self.relabel(history, None).await.map(|()| Step::Again),
+            Verdict::Follow(history) => {
+                return self.relabel(history, Some(Doubt::Refilling(None))).await.map(|()| Step::Again);
+            }
+            Verdict::SetAside => match self.set_aside().await {
+                Err(Error::Folder(why)) => {
+                    tracing::error!(home = %self.home, why, "cannot set a ledger's old records aside");
+                    tokio::time::sleep(10 * REFRESH).await;
+                    (Phase::Clash, Err(Error::Folder(why)))
+                }
+                outcome => return outcome.map(|()| Step::Again),
+            },
+            Verdict::Outside => {
+                (Phase::Outside, refusal(&format!("this node is not a member of the group of {}", self.home)))
+            }
+            Verdict::Clash => (Phase::Clash, refusal(&Phase::Clash.to_string())),
+            Verdict::Lost => (Phase::Lost, Ok(())),
+            Verdict::Stranded => (Phase::Starting(silent.to_vec()), Ok(())),
+            Verdict::Wait(others) => (Phase::Starting(others), Ok(())),
+        };
+        if phase == Phase::Clash && self.phase() != Phase::Clash {
+            tracing::error!(home = %self.home, "this node has stopped taking part in a ledger group: {phase}");
+        }
+        // A force that is accepted stands, though another member may have to act on it.
+        if is_forced || answer.is_err() {
+            self.state.lock().is_forced = answer.is_ok();
+            start.answer(answer);
+        }
+        Ok(Step::Stop(phase))
+    }
+
+    fn check_may_go_alone(&self, hearing: &Hearing, members: &[Member]) -> Result<()> {
+        if !self.is_home() || hearing.best(members) != self.me() {
+            let advice = "start its home node, on an empty folder if need be, and force both";
+            return Err(Error::Unavailable(format!("a majority of the group did not answer; {advice}")));
+        }
+        let called = self.state.lock().called;
+        match called
+            .filter(|&(id, time)| self.host.now() < time + LEASE && !hearing.reports.contains_key(&id))
+        {
+            Some((keeper, _)) => Err(Error::Config(format!(
+                "keeper {keeper} is running, and would go on serving this ledger too; name it in `keepers`, or stop it"
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns once a running member must stop, because of what the others hold or have been told.
+    pub(super) async fn review(&self) -> Start {
+        loop {
+            tokio::time::sleep(REVIEW).await;
+            if !std::mem::take(&mut self.state.lock().needs_review) && self.live_leader().is_some() {
+                continue;
+            }
+            let mut members = self.members();
+            members.extend(self.state.lock().introduced.clone());
+            let mut reports = self.survey(members.clone()).await;
+            let unheard = self.hearing(&reports).unheard();
+            if unheard.iter().any(|other| members.iter().all(|member| member.id != other.id)) {
+                reports.extend(self.survey(unheard).await);
+            }
+            let must_stop = match self.hearing(&reports).verdict(&self.roll(&reports), true) {
+                Verdict::Join { history, .. } => Some(history.id()) != self.history_id(),
+                Verdict::Wait(_) | Verdict::Lost | Verdict::Stranded => false,
+                _ => true,
+            };
+            if must_stop {
+                return Start { reports, has_run: true, force: None };
             }
         }
     }
@@ -127,7 +251,7 @@ impl Group {
     /// Calling them could take the group from the node that these records were copied from.
     fn estranged_keepers(&self, members: &[Member]) -> Option<Vec<Member>> {
         let keepers: Vec<_> = members.iter().filter(|member| member.id != self.me()).cloned().collect();
-        let is_configured = |keeper: &Member| self.host.config.keepers.iter().any(|it| it.id == keeper.id);
+        let is_configured = |keeper: &Member| self.host.keepers().iter().any(|it| it.id == keeper.id);
         (self.is_home() && !keepers.iter().any(is_configured)).then_some(keepers)
     }
 
@@ -150,44 +274,31 @@ impl Group {
 
     /// Who must be heard, going by the answers so far.
     fn roll(&self, reports: &Reports) -> Vec<Member> {
-        let own = Some(&reports[&self.me()].membership).filter(|own| own.log_id().is_some());
-        let known = if Rule::FollowMembership.holds() { newest(reports) } else { own.or(newest(reports)) };
-        let mut members: Vec<Member> =
+        let known = self.hearing(reports).roll();
+        let members: Vec<Member> =
             known.iter().flat_map(|known| known.nodes()).map(|node| node.1.clone()).collect();
         // A group of one may since have grown, by the keepers that its home is configured with.
-        if members.len() <= 1 {
-            members = match reports.get(&self.home) {
-                Some(home) => home.founders.clone(),
-                None => self
-                    .host
-                    .config
-                    .find(self.home)
-                    .into_iter()
-                    .chain([&self.host.config.me])
-                    .cloned()
-                    .collect(),
-            };
+        match reports.get(&self.home) {
+            _ if members.len() > 1 => members,
+            Some(home) => home.founders.clone(),
+            None => self.host.find(self.home).into_iter().chain([self.host.config.me.clone()]).collect(),
         }
-        members
     }
 
-    async fn adopt(&self, reports: &Reports, members: Vec<Member>) -> Result<()> {
-        let best_log = reports.values().map(|report| report.last_log).max().flatten();
-        let highest_term = reports.values().map(|report| report.term).max().unwrap_or(0);
-        let heard = members.iter().filter(|member| reports.contains_key(&member.id)).count();
-        let stranded = match newest(reports) {
-            Some(membership) => !raft::is_quorum(membership, |id| reports.contains_key(&id)),
-            None => heard <= members.len() / 2,
+    async fn join(&self, hearing: &Hearing<'_>, history: History, is_new: bool) -> Result<()> {
+        let best_log = hearing.best_log(&history);
+        let terms = hearing.reports.values().filter(|it| it.history.as_ref() == Some(&history));
+        let highest_term = terms.map(|report| report.term).max().unwrap_or(0);
+        let own = &hearing.reports[&self.me()];
+        let doubt = match own.doubt {
+            _ if is_new || own.vouches_for(&history) => None,
+            // It has acknowledged nothing since that could have been forgotten.
+            Some(Doubt::Refilling(Some(until))) if own.history.as_ref() == Some(&history) => {
+                Some(Doubt::Refilling(best_log.min(Some(until))))
+            }
+            _ => Some(Doubt::Refilling(best_log)),
         };
-        if stranded && (!self.is_home() || self.last_log() < best_log) {
-            let advice = "start its home node, on an empty folder if need be, and force both";
-            return Err(Error::Unavailable(format!("a majority of the group did not answer; {advice}")));
-        }
-
-        let suspect = reports.values().any(|report| report.origin != Origin::Own);
-        let doubted =
-            stranded || too_much_is_lost(reports, members.len()) || (suspect && !is_vouched_for(reports));
-        self.set_doubted(doubted && Rule::MarkStale.holds()).await?;
+        self.relabel(history, doubt).await?;
 
         // An uncommitted vote, so that Raft owes no loyalty to a leader from before the restart.
         let vote = match self.log.vote().map(|vote| vote.leader_id) {
@@ -199,58 +310,15 @@ impl Group {
             _ => Vote::new(highest_term, NOBODY),
         };
         self.log.clone().save_vote(&vote).await?;
-        if stranded {
-            self.found(highest_term + FORCED_TERMS, vec![self.host.config.me.clone()]).await?;
-        } else if best_log.is_none() && self.is_home() {
-            // Nobody holds anything, which is the only way to tell a first start from a wipe.
-            self.found(highest_term + 1, members.clone()).await?;
-        }
         let mut state = self.state.lock();
-        (state.floor, state.introduced, state.heard) = (best_log, members, None);
-        Ok(())
-    }
-
-    /// Writes a membership straight into the log, with no leader's leave.
-    async fn found(&self, term: u64, members: Vec<Member>) -> Result<()> {
-        let mut log = self.log.clone();
-        log.save_vote(&Vote::new(term, NOBODY)).await?;
-        if let Some(applied) = self.machine.applied().filter(|&applied| Some(applied) > log.last()) {
-            log.purge(applied).await?;
-        }
-        let nodes: BTreeMap<_, _> = members.into_iter().map(|member| (member.id, member)).collect();
-        let entry = Entry {
-            log_id: LogId::new(term.into(), log.last().next_index()),
-            payload: EntryPayload::Membership(nodes.into()),
-        };
-        log.blocking_append([entry]).await.map_err(raft_failed)
-    }
-
-    pub(super) async fn set_doubted(&self, doubted: bool) -> Result<()> {
-        if self.state.lock().doubted != doubted {
-            self.host
-                .store
-                .write(vec![(keys::doubt(self.home), doubted.then(Vec::new))], Until::Synced)
-                .await?;
-            self.state.lock().doubted = doubted;
-        }
+        state.floor = state.floor.max(best_log);
         Ok(())
     }
 }
 
-fn newest(reports: &Reports) -> Option<&Membership> {
-    let known = reports.values().map(|report| &report.membership).filter(|known| known.log_id().is_some());
-    known.max_by_key(|membership| *membership.log_id())
-}
-
-fn is_vouched_for(reports: &Reports) -> bool {
-    reports.values().any(|report| report.origin == Origin::Own && report.last_log.is_some())
-}
-
-/// Whether the members that lost their disks may have held the only copies of a committed write.
-/// Going on from a backup needs no force, since its records are marked stale anyway.
-fn too_much_is_lost(reports: &Reports, members: usize) -> bool {
-    let lost = reports.values().filter(|report| report.origin == Origin::Lost).count();
-    let suspect = reports.values().any(|report| report.origin != Origin::Own);
-    (lost > members / 2 && is_vouched_for(reports))
-        || (suspect && reports.values().all(|report| report.last_log.is_none()))
+enum Step {
+    Run,
+    /// Its records have changed, so the verdict may have too.
+    Again,
+    Stop(Phase),
 }

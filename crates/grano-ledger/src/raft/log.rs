@@ -127,6 +127,18 @@ impl Log {
         state.truncate_after(last_synced);
     }
 
+    /// What removes the log and the vote from the store.
+    pub(crate) fn erasure(&self) -> Vec<Put> {
+        let mut puts = self.removals(self.purged().next_index()..self.last().next_index());
+        puts.extend([(keys::purged(self.home), None), (keys::vote(self.home), None)]);
+        puts
+    }
+
+    /// Call this once the erasure is synced.
+    pub(crate) fn forget_all(&self) {
+        *self.state.lock() = State::default();
+    }
+
     pub(crate) fn purged(&self) -> Option<LogId> {
         self.state.lock().purged
     }

@@ -9,7 +9,7 @@ use openraft::{
 };
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::sync::{Mutex, Notify, OwnedMutexGuard};
 
 use super::{Command, LogId, Membership, Outcome, Snapshot, SnapshotMeta, Types};
 use crate::{
@@ -43,10 +43,6 @@ pub(crate) struct Tenure {
 }
 
 impl Tenure {
-    pub(crate) fn began_after_term(&self, term: u64) -> bool {
-        self.epoch >> 20 > term
-    }
-
     fn execute(
         &mut self,
         term: u64,
@@ -66,6 +62,7 @@ impl Tenure {
             {
                 return Ok(Outcome::Fenced);
             }
+            Command::MarkStale => self.stale = true,
             Command::Release { .. } => self.holder = None,
             Command::Write { changes, .. } => {
                 for change in batch::changes(&changes)? {
@@ -90,6 +87,12 @@ struct State {
     generation: u64,
 }
 
+/// The last entry that a group has applied, and the generation of its records.
+pub(crate) fn position(view: &dyn Read, home: MemberId) -> io::Result<(Option<LogId>, u64)> {
+    let state: State = store::load(view, &keys::machine(home))?.unwrap_or_default();
+    Ok((state.applied, state.generation))
+}
+
 /// A snapshot is never built ahead of time: it is the store as it stands when a member needs it.
 pub(crate) struct Image {
     pub tenure: Tenure,
@@ -105,12 +108,34 @@ pub(crate) struct Machine {
     state: Arc<RwLock<State>>,
     /// Told of everything but plain writes.
     changed: Arc<Notify>,
+    lender: Arc<Mutex<()>>,
+    /// In the clones that Raft holds.
+    loan: Option<Arc<OwnedMutexGuard<()>>>,
 }
 
 impl Machine {
     pub(crate) fn load(home: MemberId, store: Arc<dyn Store>, changed: Arc<Notify>) -> io::Result<Self> {
         let state = store::load(&*store, &keys::machine(home))?.unwrap_or_default();
-        Ok(Self { home, store, state: Arc::new(RwLock::new(state)), changed })
+        Ok(Self {
+            home,
+            store,
+            state: Arc::new(RwLock::new(state)),
+            changed,
+            lender: Arc::default(),
+            loan: None,
+        })
+    }
+
+    /// A clone for Raft, once an earlier Raft has dropped its own. That one's worker outlives its shutdown.
+    pub(crate) async fn lend(&self) -> Self {
+        let mut lent = self.clone();
+        lent.loan.replace(Arc::new(self.lender.clone().lock_owned().await));
+        lent
+    }
+
+    /// Goes on in an empty generation, in one write with `puts`.
+    pub(crate) async fn start_afresh(&self, generation: u64, puts: Vec<Put>) -> io::Result<()> {
+        self.save(State { generation, ..State::default() }, puts, Until::Synced).await
     }
 
     pub(crate) fn applied(&self) -> Option<LogId> {
@@ -237,6 +262,6 @@ impl RaftStateMachine<Types> for Machine {
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
         let view = self.store.view()?;
         let state: Option<State> = store::load(&*view, &keys::machine(self.home))?;
-        Ok(state.map(|state| state.into_snapshot(Some(view))))
+        Ok(state.filter(|state| state.applied.is_some()).map(|state| state.into_snapshot(Some(view))))
     }
 }

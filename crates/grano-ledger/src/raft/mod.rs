@@ -10,7 +10,7 @@ use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use log::{Log, size_of_entry};
-pub(crate) use machine::{Holder, Image, Machine, Tenure};
+pub(crate) use machine::{Holder, Image, Machine, Tenure, position};
 
 use crate::{
     Member, MemberId,
@@ -37,11 +37,14 @@ pub(crate) type Snapshot = alias::SnapshotOf<Types, Image>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
     /// Starts a leadership, if the entry has the term in which the old lease was waited out.
+    /// Only entries of earlier formats set `stale`.
     Begin { term: u64, holder: Holder, stale: bool },
     /// The batches of one group commit. A retry lands before the next write, so a repeat does no harm.
     Write { epoch: u64, changes: Bytes },
     /// The holder has stopped serving, so the next need not wait.
     Release { epoch: u64 },
+    /// Begins a history that may lack acknowledged writes.
+    MarkStale,
 }
 
 impl fmt::Display for Command {
@@ -51,6 +54,7 @@ impl fmt::Display for Command {
             Self::Begin { holder, .. } => write!(f, "begin at {}", holder.id),
             Self::Write { epoch, .. } => write!(f, "write in {epoch}"),
             Self::Release { epoch } => write!(f, "release {epoch}"),
+            Self::MarkStale => f.write_str("mark stale"),
         }
     }
 }
@@ -75,7 +79,7 @@ pub(crate) fn config() -> Arc<openraft::Config> {
         snapshot_policy: openraft::SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: u64::MAX,
         max_payload_entries: 4096,
-        backoff: Some("100ms".into()),
+        backoff: Some("100ms 100ms 100ms".into()),
         ..Default::default()
     })
 }

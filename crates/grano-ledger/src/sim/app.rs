@@ -32,7 +32,7 @@ pub(super) struct Checker {
     violation: Option<String>,
     tenants: Vec<Tenant>,
     /// The tag of every acknowledged record, by number. Tags count all proposed writes.
-    acknowledged: BTreeMap<u64, u64>,
+    pub acknowledged: BTreeMap<u64, u64>,
     latest_tags: [u64; NODES],
     proposed: u64,
     latest_term: u64,
@@ -124,7 +124,9 @@ impl Checker {
             if self.stale_starts > self.stale_starts_allowed {
                 self.violate(format!("node {node} called good records stale"));
             }
-            self.acknowledged.split_off(&(counter + 1));
+            // What it does hold must stay from now on, even if it is from an abandoned history.
+            let tag = |number| Some((number, read(&leadership, &record(number))?));
+            self.acknowledged = (1..=counter).filter_map(tag).collect();
             let mut batch = Batch::new();
             batch.clear_stale();
             drop(leadership.write(batch));

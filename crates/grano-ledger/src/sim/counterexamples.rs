@@ -57,11 +57,15 @@ fn second_vote_after_a_wipe(seed: u64) -> Verdict {
     sim.net.block(|from, _, request| from == HOME && request.is_some());
     sim.run(100);
     sim.start(1);
+    let history = sim.history(HOME);
     let rival = Port { from: 2, outbox: sim.net.outbox() };
     for _ in 0..10 {
         let request =
             Request::Vote(VoteRequest::new(Vote::new(term, id(2)), Some(LogId::new(term.into(), 1000))));
-        drop(rival.call(&member(1), codec::encode(&Envelope { home: id(HOME), request })));
+        drop(rival.call(
+            &member(1),
+            codec::encode(&Envelope { home: id(HOME), history, is_running: true, request }),
+        ));
         sim.run(200);
     }
     sim.finish()
@@ -84,7 +88,7 @@ fn election_inside_the_old_lease(seed: u64) -> Verdict {
     sim.net.block(|from, _, request| from == HOME && request.is_some());
     sim.run(50);
     sim.restart(1);
-    sim.expect_within(1000, "node 1 starts", |sim| sim.phase(1) == Some(Phase::Following));
+    sim.expect_within(1000, "node 1 starts", |sim| sim.phase(1) == Some(Phase::CutOff));
     sim.net.isolate(HOME);
     sim.checker.writing = true;
     sim.expect_write(8000, &[1, 2]);
@@ -106,6 +110,17 @@ fn restore_with_no_witness(seed: u64) -> Verdict {
         (0..3).for_each(|node| sim.kill(node));
         sim.finish()
     })
+}
+
+/// Two members are restored from before a write that the third never got.
+fn restore_beside_a_member_that_lagged(seed: u64) -> Verdict {
+    let mut sim = Sim::new(seed, true);
+    let home = sim.copy_disk(HOME);
+    let keeper = commit_without_node_2(&mut sim);
+    sim.swap_disk(HOME, home.restored());
+    sim.swap_disk(1, keeper.restored());
+    sim.checker.stale_starts_allowed = 1;
+    sim.finish()
 }
 
 /// C22: the home is cut off with writes pending, a keeper serves, and the home leads again.
@@ -182,6 +197,7 @@ counterexamples! {
     power_cut_to_all: AnswerWhileStarting => "acknowledges a write", SyncLog => "is lost";
     election_inside_the_old_lease: WaitOutLease => "holds a lease after";
     restore_with_no_witness: MarkStale => "is lost";
+    restore_beside_a_member_that_lagged: CountVouchers => "is lost";
     leading_again_after_a_takeover: FenceLeadership => "node 0";
     rollback_across_a_change_of_keepers: FollowMembership => "is lost";
     rollback_under_a_deposed_leader: AdoptTerm => "holds a lease after";

@@ -19,6 +19,12 @@ impl Image {
         image
     }
 
+    /// The same contents, as a release from before histories had names would have left them.
+    pub(super) fn unnamed(self, home: MemberId) -> Self {
+        self.0.apply(vec![(keys::history(home), None)]);
+        self
+    }
+
     /// The same contents, put back by the restore command and not by hand.
     pub(super) fn restored(self) -> Self {
         self.0.apply(backup::doubt_every_group(&self.0).unwrap());

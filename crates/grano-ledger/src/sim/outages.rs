@@ -1,10 +1,10 @@
 //! What each kind of outage costs, in virtual time, and the operator's ways out.
 
 use super::{HOME, Image, Sim, id, member};
-use crate::{Error, Lease, Phase};
+use crate::{Error, Lease, Phase, wire::Request};
 
 /// Each seed also starts its fault at a different point between two heartbeats.
-fn for_each_seed(takeover: bool, script: impl Fn(&mut Sim)) {
+pub(super) fn for_each_seed(takeover: bool, script: impl Fn(&mut Sim)) {
     for seed in 0..8 {
         let mut sim = Sim::new(seed, takeover);
         sim.checker.writing = seed % 2 == 0;
@@ -285,5 +285,60 @@ fn both_keepers_hold_a_write_soon_after_it_is_acknowledged() {
             let written = last(sim, HOME);
             sim.expect_within(300, "both hold it", |sim| last(sim, 1).min(last(sim, 2)) >= written);
         }
+    });
+}
+
+#[test]
+fn a_member_that_is_cut_off_in_either_direction_is_not_in_step() {
+    let cuts: [fn(&mut Sim, usize); 3] = [
+        |sim, node| sim.net.isolate(node),
+        |sim, node| sim.net.block(move |from, _, _| from == node),
+        |sim, node| sim.net.block(move |_, to, _| to == node),
+    ];
+    for (cut, node) in cuts.into_iter().flat_map(|cut| [(cut, HOME), (cut, 2)]) {
+        for_each_seed(false, |sim| {
+            let has_slipped = sim.run_until(5000, |sim| !(0..3).all(|node| sim.is_in_step(node)));
+            sim.expect(!has_slipped, "a healthy group stays in step");
+            cut(sim, node);
+            sim.expect_within(5500, "it admits it", |sim| !sim.is_in_step(node));
+            let has_relapsed = sim.run_until(8000, |sim| sim.is_in_step(node));
+            sim.expect(!has_relapsed, "it goes on admitting it");
+            sim.net.heal();
+            sim.expect_within(8000, "it is in step again", |sim| sim.is_in_step(node));
+        });
+    }
+}
+
+#[test]
+fn a_keeper_that_hears_its_leader_but_gets_no_entries_is_behind() {
+    for_each_seed(true, |sim| {
+        sim.net.block(|_, to, request| {
+            to == 2 && matches!(request, Some(Request::Append { request, .. }) if !request.entries.is_empty())
+        });
+        sim.checker.writing = true;
+        sim.expect_within(4500, "it is behind", |sim| sim.phase(2) == Some(Phase::Behind));
+    });
+}
+
+#[test]
+fn a_keeper_that_was_replaced_while_it_was_cut_off_finds_out() {
+    for_each_seed(true, |sim| {
+        sim.net.isolate(2);
+        let replace = sim.command(HOME, |node| async move { node.replace_keeper(id(2), member(3)).await });
+        assert_eq!(sim.outcome(replace), Ok(()));
+        sim.net.heal();
+        sim.expect_within(6000, "it is outside", |sim| sim.phase(2) == Some(Phase::Outside));
+    });
+}
+
+#[test]
+fn an_emptied_keeper_is_not_in_step_before_it_has_heard_from_anybody() {
+    for_each_seed(true, |sim| {
+        sim.net.isolate(2);
+        sim.swap_disk(2, Image::default());
+        sim.start(2);
+        sim.run(3000);
+        sim.expect(sim.phase(2) == Some(Phase::Starting(vec![id(HOME)])), "it asks the home");
+        sim.expect(sim.status(HOME).is_some_and(|home| home.absent == [id(2)]), "the home misses it");
     });
 }

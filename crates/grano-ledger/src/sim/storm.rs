@@ -89,7 +89,7 @@ fn storm(seed: u64) -> (Verdict, u64) {
 }
 
 /// `LEDGER_SEEDS=100..5000` picks other seeds.
-fn seeds() -> std::ops::Range<u64> {
+pub(super) fn seeds() -> std::ops::Range<u64> {
     let Ok(text) = std::env::var("LEDGER_SEEDS") else { return 0..60 };
     let bounds = text.split_once("..").and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
     bounds.expect("LEDGER_SEEDS should look like 100..5000")

@@ -4,25 +4,31 @@ use std::path::Path;
 
 use grano_vat::Result;
 
-use super::{Durable, ledger_error};
+use super::{Durable, ledger_error, records};
 
 impl Durable {
     pub async fn backup(&self, file: impl AsRef<Path>) -> Result<()> {
-        let services = &self.services;
-        let (ledger, file) = (services.ledger.clone(), file.as_ref().to_owned());
-        services.blocking(move || ledger.backup(&file).map_err(ledger_error)).await
+        let (Backup(backup), file) = (self.begin_backup().await?, file.as_ref().to_owned());
+        self.services.blocking(move || backup.save(&file).map_err(ledger_error)).await
     }
 
     pub async fn begin_backup(&self) -> Result<Backup> {
-        let services = &self.services;
-        let ledger = services.ledger.clone();
-        services.blocking(move || ledger.begin_backup().map(Backup).map_err(ledger_error)).await
+        let ledger = self.services.ledger.clone();
+        let begin = move || ledger.begin_backup()?.without_trash(records::TRASH);
+        self.services.blocking(move || begin().map(Backup).map_err(ledger_error)).await
     }
 }
 
 /// The parts of a backup, all as of the instant that it [began](crate::Node::begin_backup). Each blocks
 /// while it is read.
 pub struct Backup(grano_ledger::Backup);
+
+impl Backup {
+    /// Leaves out a file that is in the data folder, such as a secret that must not travel with the data.
+    pub fn without_file(self, path: impl AsRef<Path>) -> Self {
+        Self(self.0.without_file(path.as_ref()))
+    }
+}
 
 impl Iterator for Backup {
     type Item = Result<Vec<u8>>;

@@ -13,6 +13,9 @@ pub struct LedgerStatus {
     pub home: PublicKey,
     /// The home node, then its keepers.
     pub members: Vec<Contact>,
+    /// Those that this node knows to hold no current copy: members that do not keep up with it as
+    /// their leader, and configured keepers that have yet to join.
+    pub absent: Vec<PublicKey>,
     /// What this member is doing, or waiting for, in words.
     pub phase: String,
     /// The member that orders writes, if one is known.
@@ -21,7 +24,10 @@ pub struct LedgerStatus {
     pub served_by: Option<PublicKey>,
     /// Whether this node can open, mint and revoke the peers' tickets right now.
     pub is_serving: bool,
-    /// Whether this member has caught up, so that it counts towards a majority.
+    /// False once this node knows that it is not, or is no longer, one of the keepers.
+    pub is_member: bool,
+    /// Whether this member counts towards a majority: it is in touch with one, and has every write
+    /// that is more than 2.5 s old.
     pub is_in_step: bool,
     /// Grows with each election.
     pub term: u64,
@@ -42,6 +48,8 @@ impl Durable {
                 leader: status.leader.map(key),
                 served_by: status.serving.map(key),
                 is_serving: group.is_some_and(|group| group.leased().is_some()),
+                absent: status.absent.into_iter().map(key).collect(),
+                is_member: status.phase != Phase::Outside,
                 is_in_step: matches!(status.phase, Phase::Following | Phase::Leading),
                 term: status.term,
                 applied: status.applied,

@@ -80,6 +80,9 @@ impl Node {
     ///
     /// They may have held revocations that this node lacks, in which case every grant is closed
     /// until [`reopen_grants`](Self::reopen_grants). Use it only if they are gone for good.
+    ///
+    /// If this node's status says that its records and another member's are of different histories, this
+    /// sets its own aside, as a backup in the data folder, and takes the others'.
     pub async fn force_ledger(&self, home: PublicKey) -> Result<()> {
         self.durable().force_ledger(home).await
     }
@@ -100,6 +103,12 @@ impl Node {
     }
 
     /// Writes this running node's key and ledger to one file, which is as secret as they are.
+    ///
+    /// It holds all that was saved before the call, in this node's ledger and in those that it keeps.
+    ///
+    /// # Errors
+    ///
+    /// If the node cannot make sure of that within 5 s, because it is catching up or is cut off.
     pub async fn backup(&self, file: impl AsRef<Path>) -> Result<()> {
         self.durable().backup(file).await
     }

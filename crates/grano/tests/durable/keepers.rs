@@ -3,7 +3,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use grano::{ErrorKind, Grant, PeerEvent, Result};
 
-use crate::objects::{Note, Shelf, Tally};
+use crate::objects::{Note, Shelf, Tally, eventually};
 use crate::sites::Cluster;
 use crate::tickets::assert_refused;
 
@@ -208,4 +208,62 @@ async fn a_shutdown_hands_over_first() -> Result<()> {
     cluster.node(0).shutdown().await;
     assert_eq!(carol.mint::<Note>("plan").await.unwrap_err().kind(), ErrorKind::NotDelivered);
     facts.check(&cluster, 1).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_that_may_lack_writes_is_not_in_step_and_gives_no_backup() -> Result<()> {
+    let mut cluster = Cluster::in_memory(true).await;
+    let facts = Facts::establish(&cluster).await?;
+    let backup = cluster.sites[0].scratch.path().join("backup");
+    let is_refused = async |node: &grano::Node| {
+        let refusal = node.backup(&backup).await.unwrap_err().to_string();
+        let is_in_step = node.ledger_status().iter().any(|it| it.members.len() != 1 && it.is_in_step);
+        refusal.contains("may lack writes") && !backup.exists() && !is_in_step
+    };
+    cluster.network().isolate(cluster.node(2));
+    assert!(is_refused(cluster.node(2)).await, "a keeper that is cut off");
+    cluster.close(2).await;
+    cluster.network().heal();
+    cluster.close(0).await;
+    cluster.sites[0].wipe();
+    cluster.start(0).await;
+    assert!(is_refused(cluster.node(0)).await, "an empty home that waits for a keeper");
+
+    // The first backup that it does give is all that is left of the site.
+    cluster.start(2).await;
+    eventually("it gives a backup", async || cluster.node(0).backup(&backup).await.is_ok()).await;
+    for index in 0..3 {
+        cluster.close(index).await;
+        cluster.sites[index].wipe();
+    }
+    grano::restore_backup(&backup, cluster.sites[0].data())?;
+    for index in 0..3 {
+        cluster.start(index).await;
+    }
+    cluster.await_home().await;
+    cluster.node(0).reopen_grants().await?;
+    facts.check(&cluster, 1).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_member_backs_up_what_has_been_removed() -> Result<()> {
+    let cluster = Cluster::in_memory(true).await;
+    let backup = cluster.sites[0].scratch.path().join("backup");
+    let holds = async |index: usize, text: &str| {
+        cluster.node(index).backup(&backup).await.unwrap();
+        std::fs::read(&backup).unwrap().windows(text.len()).any(|bytes| bytes == text.as_bytes())
+    };
+    let (carol, dave) = (cluster.carol().await, cluster.node(0).peer("dave").await?);
+    carol.create("the payroll", Shelf::default()).await?.put("pay", "Carol's salaries").await?;
+    dave.create("old", Shelf::default()).await?.put("plan", "Dave's old plan").await?;
+    dave.create("new", Shelf::default()).await?.put("plan", "Dave's new plan").await?;
+    assert!(holds(2, "Dave's new plan").await && holds(1, "Carol's salaries").await);
+
+    assert!(cluster.node(0).remove_peer("carol").await? && dave.delete::<Shelf>("old").await?);
+    for index in 0..3 {
+        assert!(!holds(index, "Carol's salaries").await && !holds(index, "Dave's old plan").await);
+        assert!(holds(index, "Dave's new plan").await);
+    }
+    eventually("the names of her objects are gone too", async || !holds(1, "the payroll").await).await;
+    Ok(())
 }

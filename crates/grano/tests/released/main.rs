@@ -57,6 +57,7 @@ versions! {
     ]
     from_94158cd: Version { commit: "94158cd", has_sharing: false },
     from_b168c65: Version { commit: "b168c65", has_sharing: true },
+    from_c7a24b3: Version { commit: "c7a24b3", has_sharing: true },
 }
 
 /// An unpacked fixture, and a client that holds its tickets.
@@ -252,7 +253,7 @@ async fn a_killed_nodes_folder_opens_whole_and_takes_changes(version: Version) -
     node.peers().await?;
     assert_eq!(
         fs::read_to_string(release.path().join("data/FORMAT")).unwrap(),
-        "grano data folder, format 2\n"
+        "grano data folder, format 3\n"
     );
     release.check_tickets().await?;
     release.check_that_revoking_reaches_descendants(&node).await?;

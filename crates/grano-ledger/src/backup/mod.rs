@@ -1,13 +1,13 @@
 //! A backup is one file: a header, then checksummed pieces, the last of which marks the end.
 
+mod contents;
+mod files;
+
 use std::{
     ffi::{OsStr, OsString},
     fs::{self, File},
     io::{self, BufReader, Read as _, Write},
-    os::unix::{
-        ffi::{OsStrExt, OsStringExt},
-        fs::OpenOptionsExt as _,
-    },
+    os::unix::{ffi::OsStrExt, fs::OpenOptionsExt as _},
     path::{Path, PathBuf},
 };
 
@@ -16,8 +16,11 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use self::{contents::Contents, files::Files};
 use crate::{
-    Error, Folder, MemberId, Result, codec, folder, keys,
+    Error, Folder, MemberId, Result, codec, folder,
+    history::Doubt,
+    keys,
     store::{FileStore, OnDamage, Put, Read, Store},
 };
 
@@ -28,9 +31,17 @@ const SPARE_BYTES: u64 = 256 << 20;
 
 #[derive(Serialize, Deserialize)]
 enum Piece {
-    File { name: ByteBuf, contents: ByteBuf },
+    File {
+        name: ByteBuf,
+        contents: ByteBuf,
+    },
     Rows(Vec<(ByteBuf, ByteBuf)>),
     End,
+    /// The next part of a file.
+    More {
+        name: ByteBuf,
+        contents: ByteBuf,
+    },
 }
 
 /// The parts of a backup, which make up its file when joined. Each is read from the disk when it
@@ -38,18 +49,34 @@ enum Piece {
 pub struct Backup {
     view: Box<dyn Read>,
     header: Vec<u8>,
-    /// The folder's other files.
-    files: Vec<Piece>,
-    /// The key to go on from, or `None` after the end.
-    from: Option<Vec<u8>>,
+    files: Files,
+    contents: Contents,
+    has_ended: bool,
     checksum: u64,
 }
 
 impl Backup {
-    pub(crate) fn begin(view: Box<dyn Read>, folder: Option<&Path>) -> Result<Self> {
-        let files = folder.map(other_files).transpose().map_err(unreadable)?.unwrap_or_default();
+    /// A backup of the groups of `homes`.
+    pub(crate) fn begin(view: Box<dyn Read>, homes: &[MemberId], folder: Option<&Path>) -> Result<Self> {
+        let contents = Contents::of(&*view, homes).map_err(unreadable)?;
+        let files = folder.map(Files::of).transpose().map_err(unreadable)?.unwrap_or_default();
         let header = [&MAGIC[..], &folder::FORMAT_VERSION.to_be_bytes()].concat();
-        Ok(Self { view, header, files, from: Some(keys::FIRST.to_vec()), checksum: 0 })
+        Ok(Self { view, header, files, contents, has_ended: false, checksum: 0 })
+    }
+
+    /// Leaves out the values of records that are waiting to be deleted. A record whose key is `list`
+    /// and then a prefix says that every key with that prefix is.
+    ///
+    /// Their keys stay, so that a restored node still deletes them from its keepers.
+    pub fn without_trash(mut self, list: &[u8]) -> Result<Self> {
+        self.contents.find_trash(&*self.view, list).map_err(unreadable)?;
+        Ok(self)
+    }
+
+    /// Leaves out a file, if it is one of the folder's.
+    pub fn without_file(mut self, path: &Path) -> Self {
+        self.files.remove(path);
+        self
     }
 
     /// Writes it to a [`BackupFile`].
@@ -59,15 +86,23 @@ impl Backup {
         file.finish()
     }
 
-    fn next_rows(&mut self, from: &[u8]) -> io::Result<Piece> {
-        let (mut rows, mut size) = (Vec::<(ByteBuf, ByteBuf)>::new(), 0);
-        self.view.scan(from, keys::END, &mut |key, value| {
-            rows.push((key.to_vec().into(), value.to_vec().into()));
-            size += key.len() + value.len();
-            size < PIECE_BYTES
-        })?;
-        self.from = rows.last().map(|(last, _)| keys::after(last));
-        Ok(if rows.is_empty() { Piece::End } else { Piece::Rows(rows) })
+    fn next_rows(&mut self) -> io::Result<Piece> {
+        let rewritten = self.contents.rewritten.drain(..).map(|(key, value)| (key.into(), value.into()));
+        let (mut rows, mut size) = (rewritten.collect::<Vec<(ByteBuf, ByteBuf)>>(), 0);
+        while size < PIECE_BYTES
+            && let Some(range) = self.contents.ranges.pop()
+        {
+            self.view.scan(&range.start, &range.end, &mut |key, value| {
+                let value = if self.contents.is_trash(key) { &[] } else { value };
+                rows.push((key.to_vec().into(), value.to_vec().into()));
+                size += key.len() + value.len();
+                size < PIECE_BYTES
+            })?;
+            let rest = rows.last().map(|(last, _)| keys::after(last)..range.end);
+            self.contents.ranges.extend(rest.filter(|rest| size >= PIECE_BYTES && !rest.is_empty()));
+        }
+        self.has_ended = rows.is_empty();
+        Ok(if self.has_ended { Piece::End } else { Piece::Rows(rows) })
     }
 }
 
@@ -75,10 +110,12 @@ impl Iterator for Backup {
     type Item = Result<Vec<u8>>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let piece = match self.files.pop() {
-            Some(file) => Ok(file),
-            None => self.from.clone().map(|from| self.next_rows(&from))?,
-        };
+        if self.has_ended {
+            return None;
+        }
+        let piece = self.files.next_piece().transpose().unwrap_or_else(|| self.next_rows());
+        // No end follows a failure, so what was given so far can never be restored.
+        self.has_ended |= piece.is_err();
         Some(piece.map_err(unreadable).map(|piece| {
             let bytes = codec::encode(&piece);
             self.checksum = xxh3_64_with_seed(&bytes, self.checksum);
@@ -86,27 +123,6 @@ impl Iterator for Backup {
             [&std::mem::take(&mut self.header), prefix.as_flattened(), &bytes].concat()
         }))
     }
-}
-
-fn other_files(folder: &Path) -> io::Result<Vec<Piece>> {
-    let mut files = Vec::new();
-    for entry in fs::read_dir(folder)? {
-        let entry = entry?;
-        let is_partial = entry.path().extension().is_some_and(|extension| extension == "partial");
-        let is_callers = entry.file_type()?.is_file() && !folder::is_ledgers_own(&entry.file_name());
-        if is_callers && !is_partial && !is_backup(&entry.path())? {
-            let (name, contents) = (entry.file_name().into_vec().into(), fs::read(entry.path())?.into());
-            files.push(Piece::File { name, contents });
-        }
-    }
-    Ok(files)
-}
-
-/// Backups that are kept in the folder would otherwise each hold all the earlier ones.
-fn is_backup(path: &Path) -> io::Result<bool> {
-    let mut start = Vec::new();
-    File::open(path)?.take(MAGIC.len() as u64).read_to_end(&mut start)?;
-    Ok(start == MAGIC)
 }
 
 fn unreadable(error: io::Error) -> Error {
@@ -176,10 +192,19 @@ pub fn restore(backup: &Path, folder: &Path) -> Result<()> {
     let unfinished = folder.path().join(folder::RESTORING);
     folder::write_atomically(&unfinished, |_| Ok(())).map_err(failed)?;
     let store: &dyn Store = &FileStore::open(folder.path(), OnDamage::Fail)?;
+    let path_of = |name: &[u8]| {
+        Path::new(OsStr::from_bytes(name))
+            .file_name()
+            .map(|name| folder.path().join(name))
+            .ok_or_else(damaged)
+    };
     let filled = read_pieces(backup, |piece| match piece {
         Piece::File { name, contents } => {
-            let name = Path::new(OsStr::from_bytes(&name)).file_name().ok_or_else(damaged)?;
-            folder::write_atomically(&folder.path().join(name), |file| file.write_all(&contents))
+            folder::write_atomically(&path_of(&name)?, |file| file.write_all(&contents))
+        }
+        Piece::More { name, contents } => {
+            let mut file = File::options().append(true).open(path_of(&name)?)?;
+            file.write_all(&contents).and_then(|()| file.sync_data())
         }
         Piece::Rows(rows) => store.write_blocking(
             rows.into_iter().map(|(key, value)| (key.into_vec(), Some(value.into_vec()))).collect(),
@@ -197,7 +222,7 @@ pub(crate) fn doubt_every_group(store: &dyn Read) -> io::Result<Vec<Put>> {
     let mut puts = Vec::new();
     store.scan(keys::VOTES, &keys::end_of(keys::VOTES), &mut |key, _| {
         let home = key[keys::VOTES.len()..].try_into().map(MemberId);
-        puts.extend(home.map(|home| (keys::doubt(home), Some(Vec::new()))));
+        puts.extend(home.map(|home| Doubt::record(home, Some(Doubt::Copied))));
         true
     })?;
     Ok(puts)

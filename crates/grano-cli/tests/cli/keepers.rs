@@ -1,0 +1,91 @@
+//! What a node says of its keepers, and recoveries that involve them.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::site::{Site, eventually, get};
+
+fn id(site: &Site, node: usize) -> String {
+    site.run(&format!("id -c node{node}")).text().trim().to_owned()
+}
+
+#[test]
+fn a_keeper_that_refuses_the_ledger_is_counted_as_unreachable() {
+    let mut site = Site::running(3);
+    site.stop(1, Signal::TERM);
+    site.set(1, "keeps_for", &format!("[\"{}\"]", id(&site, 2)));
+    site.start(1);
+    site.await_ready(1);
+    site.await_ready(0);
+    let refuser = id(&site, 1);
+    eventually("the home counts it out", || {
+        let status = site.run("status --json").json();
+        let is_refuser = |member: &serde_json::Value| refuser.starts_with(member["key"].as_str().unwrap());
+        let members = status["ledgers"][0]["members"].as_array().unwrap();
+        members.iter().all(|member| member["reachable"] == !is_refuser(member))
+    });
+}
+
+#[test]
+fn a_replacement_that_did_not_reach_the_file_is_finished_by_repeating_it() {
+    let mut site = Site::running(3);
+    site.run(&format!("init node3 -a {}", site.address(3))).text();
+    site.set(3, "metrics", "false");
+    site.set(3, "keeps_for", &format!("[\"{}\"]", id(&site, 0)));
+    site.start(3);
+    let replace = format!("keeper replace {} {}", &id(&site, 2)[..12], id(&site, 3));
+    let earlier = site.read("node0/grano.toml");
+    site.run(&replace).text();
+    fs::write(site.path("node0/grano.toml"), earlier).unwrap();
+
+    site.run(&replace).text();
+    let config: toml::Table = site.read("node0/grano.toml").parse().unwrap();
+    assert_eq!(config["keepers"], vec![id(&site, 1), id(&site, 3)].into());
+    site.stop(2, Signal::TERM);
+    site.start(2);
+    site.await_ready(2);
+}
+
+#[test]
+fn a_backup_beside_members_that_started_empty_is_kept_when_it_gives_way() {
+    let mut site = Site::running(3);
+    site.furnish("node0", "carol", "document", "plan");
+    site.run("backup old.backup").text();
+    (0..3).for_each(|node| site.stop(node, Signal::KILL));
+    site.sh("rm -r node?/data node?/admin.*");
+    (0..3).for_each(|node| site.start(node));
+    (0..3).for_each(|node| site.await_ready(node));
+    site.run("tenant add dave").text();
+    site.stop(0, Signal::KILL);
+    site.sh("rm -r node0/data");
+    site.run("restore old.backup").text();
+    site.start(0);
+    eventually("it says what is wrong", || {
+        get(&site.metrics_address(0), "/readyz").is_some_and(|page| page.1.contains("different histories"))
+    });
+    site.run("keeper force --accept-loss").text();
+    eventually("it serves", || site.run("tenant list").stdout.windows(4).any(|word| word == b"dave"));
+
+    site.sh("mkdir node3 && cp -p node0/node.key node3");
+    fs::write(site.path("node3/grano.toml"), format!("listen = \"{}\"\nmetrics = false", site.address(3)))
+        .unwrap();
+    site.run("-c node3 restore node0/data/ledger.superseded.1").text();
+    site.start(3);
+    eventually("it may be forced", || site.run("-c node3 keeper force --accept-loss").code == 0);
+    assert_eq!(site.run("-c node3 object list carol --json").json()[0]["name"], "plan");
+}
+
+#[test]
+fn a_backup_holds_large_files_of_the_data_folder_and_no_secret_of_the_node() {
+    let mut site = Site::running(1);
+    site.stop(0, Signal::TERM);
+    site.sh("mv node0/node.key node0/admin.* node0/data && head -c 70000001 /dev/urandom > node0/data/large");
+    site.set(0, "key_file", "\"data/node.key\"");
+    site.set(0, "admin_file", "\"data/admin.cap\"");
+    site.start(0);
+    site.await_ready(0);
+    site.run("backup all.backup").text();
+    grano::restore_backup(site.path("all.backup"), site.path("restored")).unwrap();
+    site.sh("cmp node0/data/large restored/large && [ -z \"$(ls restored | grep -e node.key -e admin)\" ]");
+}

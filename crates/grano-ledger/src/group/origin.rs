@@ -1,0 +1,142 @@
+//! Changing which history a member's records belong to. Raft is not running meanwhile.
+
+use openraft::{
+    EntryPayload, LogIdOptionExt,
+    storage::{RaftLogStorage, RaftLogStorageExt},
+};
+
+use super::{Group, raft_failed, verdict::Reports};
+use crate::{
+    Backup, Error, Member, MemberId, Result, codec,
+    history::{Doubt, History},
+    keys,
+    raft::{Command, Entry, LogId, Vote},
+    rule::Rule,
+    store::Until,
+};
+
+/// Holds the vote of a term in which this member may already have voted. No candidate has this id.
+pub(super) const NOBODY: MemberId = MemberId([0; 32]);
+/// A new history skips terms that the silent members may have used, so that its leaderships come after theirs.
+const SKIPPED_TERMS: u64 = 1000;
+
+impl Group {
+    pub(crate) fn history_id(&self) -> Option<u64> {
+        self.state.lock().history.as_ref().map(History::id)
+    }
+
+    pub(crate) fn doubt(&self) -> Option<Doubt> {
+        let doubt = self.state.lock().doubt?;
+        match (doubt, self.last_log()) {
+            (Doubt::Refilling(Some(until)), last) if last >= Some(until) => None,
+            (Doubt::Unasked, _) => None,
+            (Doubt::Copied, None) => Some(Doubt::Refilling(None)),
+            _ => Some(doubt),
+        }
+    }
+
+    /// Whether it knows that it has never been a member, or has not been since it was emptied.
+    pub(super) fn is_unused(&self) -> bool {
+        let state = self.state.lock();
+        !self.is_home() && state.history.is_none() && state.doubt.is_none()
+    }
+
+    /// An empty node that is no member has lost nothing.
+    pub(super) async fn note_outside(&self) -> Result<()> {
+        if self.history_id().is_none() && self.state.lock().doubt.take().is_some() {
+            self.host.store.write(vec![Doubt::record(self.home, None)], Until::Visible).await?;
+        }
+        Ok(())
+    }
+
+    /// Ends the doubt of a running member that has caught up.
+    pub(super) async fn check_doubt(&self) -> Result<()> {
+        if self.state.lock().doubt.is_some() && self.floor().is_none() {
+            self.host.store.write(vec![Doubt::record(self.home, None)], Until::Synced).await?;
+            self.state.lock().doubt = None;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn relabel(&self, history: History, doubt: Option<Doubt>) -> Result<()> {
+        let (is_same, old_doubt) = {
+            let state = self.state.lock();
+            (state.history.as_ref() == Some(&history), state.doubt)
+        };
+        if is_same && doubt == old_doubt {
+            return Ok(());
+        }
+        let puts =
+            vec![(keys::history(self.home), Some(codec::encode(&history))), Doubt::record(self.home, doubt)];
+        self.host.store.write(puts, Until::Synced).await?;
+        let mut state = self.state.lock();
+        (state.history, state.doubt, state.floor) = (Some(history), doubt, state.floor.filter(|_| is_same));
+        Ok(())
+    }
+
+    /// Writes the first entries of a new history straight into the log, with no leader's leave.
+    /// Whoever serves it has them, and so knows that the records may be stale.
+    pub(super) async fn begin_history(
+        &self,
+        reports: &Reports,
+        members: Option<Vec<Member>>,
+        is_first: bool,
+    ) -> Result<()> {
+        let highest_term = reports.values().map(|report| report.term).max().unwrap_or(0);
+        let term = highest_term + if is_first { 1 } else { SKIPPED_TERMS };
+        let mark = if Rule::MarkStale.holds() {
+            EntryPayload::Normal(Command::MarkStale)
+        } else {
+            EntryPayload::Blank
+        };
+        let membership = members.map(|members| {
+            let nodes: std::collections::BTreeMap<_, _> = members.into_iter().map(|it| (it.id, it)).collect();
+            EntryPayload::Membership(nodes.into())
+        });
+        let base = self.last_log();
+        let entries: Vec<_> = (membership.into_iter().chain((!is_first).then_some(mark)))
+            .zip(base.next_index()..)
+            .map(|(payload, index)| Entry { log_id: LogId::new(term.into(), index), payload })
+            .collect();
+        let start = entries.last().expect("a first start has members").log_id;
+
+        // The name comes first. After a crash, a log that ends before the start shows the history to be unfinished.
+        let (parent, doubt) = {
+            let state = self.state.lock();
+            (state.history.clone(), state.doubt)
+        };
+        let history = History::begin(parent.as_ref().zip(base), self.host.random(), (self.me(), start));
+        self.relabel(history.clone(), doubt).await?;
+        let mut log = self.log.clone();
+        log.save_vote(&Vote::new(term, NOBODY)).await?;
+        if let Some(applied) = self.machine.applied().filter(|&applied| Some(applied) > log.last()) {
+            log.purge(applied).await?;
+        }
+        log.blocking_append(entries).await.map_err(raft_failed)?;
+        self.relabel(history, None).await
+    }
+
+    /// Moves this group's records to a backup in the data folder, and leaves the member empty.
+    pub(super) async fn set_aside(&self) -> Result<()> {
+        let mut incoming = self.incoming.lock().await;
+        if let Some(folder) = &self.host.folder {
+            let name = |number| folder.join(format!("ledger.superseded.{number}"));
+            let file = (1..).map(name).find(|file| !file.exists()).expect("the numbers never run out");
+            let backup = Backup::begin(self.host.store.view()?, &[self.home], None)?;
+            let path = file.clone();
+            tokio::task::spawn_blocking(move || backup.save(&path))
+                .await
+                .map_err(|_| Error::shut_down())??;
+            tracing::warn!(home = %self.home, ?file, "set aside records that the ledger's other members have not");
+        }
+        let doubt = Some(Doubt::Refilling(None));
+        let mut puts = vec![(keys::history(self.home), None), Doubt::record(self.home, doubt)];
+        puts.extend(self.log.erasure());
+        self.machine.start_afresh(self.host.random(), puts).await?;
+        self.log.forget_all();
+        *incoming = None;
+        let mut state = self.state.lock();
+        (state.history, state.doubt, state.floor) = (None, doubt, None);
+        Ok(())
+    }
+}

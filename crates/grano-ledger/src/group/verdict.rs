@@ -1,0 +1,266 @@
+//! What the members' reports mean for one of them. This only reads the reports, so members that have
+//! heard the same agree on who gives way, and on who begins a new history.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use crate::{
+    Member, MemberId,
+    history::{Doubt, History},
+    raft::{self, LogId, Membership},
+    rule::Rule,
+    wire::Report,
+};
+
+/// A member's own report, and the others' answers.
+pub(super) type Reports = BTreeMap<MemberId, Report>;
+
+#[derive(Debug, PartialEq)]
+pub(super) enum Verdict {
+    /// It is no member.
+    Outside,
+    /// It is about to be made one, so it has promised nothing yet and needs no doubt.
+    Enlist(History),
+    /// All its records are part of this later history.
+    Follow(History),
+    /// Its records are of a history that the group has left.
+    SetAside,
+    /// Its records are of one history and others' of another, and only the operator can choose.
+    Clash,
+    /// It must hear from these members, or they must act first.
+    Wait(Vec<MemberId>),
+    /// Acknowledged writes may be gone, and nobody has said to go on without them.
+    Lost,
+    /// A majority is silent.
+    Stranded,
+    /// It begins a new history from its own records.
+    Begin { is_first: bool },
+    /// It takes part in this history. `is_new` if nothing has been written in that yet.
+    Join { history: History, is_new: bool },
+}
+
+pub(super) struct Hearing<'a> {
+    pub me: MemberId,
+    pub home: MemberId,
+    pub reports: &'a Reports,
+}
+
+impl<'a> Hearing<'a> {
+    /// `members` are those that must be heard, unless the silent ones are `excused`.
+    pub(super) fn verdict(&self, members: &[Member], excused: bool) -> Verdict {
+        if let Some(verdict) = self.leaders_word().or_else(|| self.dispute(self.me)) {
+            return verdict;
+        }
+        let ids = || members.iter().map(|member| member.id);
+        let silent: Vec<_> = ids().filter(|id| !self.reports.contains_key(id)).collect();
+        let skips_one = !Rule::HearEveryone.holds() && self.reports.len() > 1 && silent.len() == 1;
+        if !(silent.is_empty() || excused || skips_one) {
+            return Verdict::Wait(silent);
+        }
+        if !ids().any(|id| id == self.me) {
+            return Verdict::Outside;
+        }
+        let history = self.prevailing();
+        if history.is_none() && self.holders().next().is_some() {
+            return Verdict::Wait(self.holders().map(|(id, _)| id).collect());
+        }
+        let has_quorum = match history.and_then(|history| self.membership(history)) {
+            Some(membership) => raft::is_quorum(membership, |id| self.reports.contains_key(&id)),
+            None => silent.len() * 2 < members.len(),
+        };
+        if !has_quorum {
+            return Verdict::Stranded;
+        }
+        if let Some(history) = history.filter(|history| self.is_whole(history)) {
+            return Verdict::Join { history: history.clone(), is_new: self.is_new(history) };
+        }
+        // Old records may name old keepers, and two sets of members must not each go on from their own.
+        let unheard: Vec<_> = self.unheard().iter().map(|member| member.id).collect();
+        if !(unheard.is_empty() || excused) {
+            return Verdict::Wait(unheard);
+        }
+        let is_first = silent.is_empty() && self.is_first_start();
+        let is_restored = |history| self.within(history).any(|(_, it)| it.doubt == Some(Doubt::Copied));
+        let is_meant = self.reports.values().any(|report| report.is_forced)
+            || (silent.is_empty() && history.is_some_and(is_restored));
+        // While there is a leader, the members that are catching up may yet make the group whole.
+        let leader = history.and_then(|history| self.within(history).find(|(id, it)| it.leads(*id)));
+        if !(is_first || is_meant) || leader.is_some() {
+            return Verdict::Lost;
+        }
+        match self.best(members) {
+            best if best == self.me => Verdict::Begin { is_first },
+            best => Verdict::Wait(vec![best]),
+        }
+    }
+
+    /// Those that any report names, and that have given none.
+    pub(super) fn unheard(&self) -> Vec<Member> {
+        let named = self.reports.values().flat_map(|report| report.awaited.iter().chain(&report.founders));
+        let unheard = named.filter(|member| !self.reports.contains_key(&member.id));
+        unheard.map(|member| (member.id, member.clone())).collect::<BTreeMap<_, _>>().into_values().collect()
+    }
+
+    /// A leader knows the latest membership, so one that is not in it need hear nobody else.
+    fn leaders_word(&self) -> Option<Verdict> {
+        let own = &self.reports[&self.me];
+        self.holders().filter(|(id, report)| report.leads(*id)).find_map(|(id, leader)| {
+            let history = leader.history.as_ref()?;
+            let is_kin = own.held().is_none_or(|own| own == history || history.inherits_from(own).is_some());
+            if !is_kin || self.dispute(id).is_some() || leader.membership.get_node(&self.me).is_some() {
+                return None;
+            }
+            let is_founder = leader.is_alone() && leader.founders.iter().any(|it| it.id == self.me);
+            if !is_founder && leader.invited != Some(self.me) {
+                return Some(Verdict::Outside);
+            }
+            let enlisting = (!own.vouches_for(history)).then(|| Verdict::Enlist(history.clone()));
+            self.dispute(self.me).or(enlisting).or((!is_founder).then_some(Verdict::Outside))
+        })
+    }
+
+    /// What stands in the way of the records of `id`, if anything.
+    fn dispute(&self, id: MemberId) -> Option<Verdict> {
+        let report = &self.reports[&id];
+        let (own, is_doubted) = (report.held()?, report.doubt.is_some());
+        if !own.is_named() && report.doubt == Some(Doubt::Copied) && self.has_majority(own) {
+            return Some(Verdict::SetAside);
+        }
+        let rivals = || self.holders().filter_map(|(_, it)| it.held()).filter(|&other| other != own);
+        // A descendant that exists only as a backup may be a drill's.
+        let outranks = |later, earlier| self.vouchers(later) > 0 || self.vouchers(earlier) == 0;
+        let heirs = rivals().filter_map(|heir| Some((heir, heir.inherits_from(own)?)));
+        if let Some((heir, base)) = heirs.max_by_key(|(heir, _)| self.vouchers(heir)) {
+            let is_inherited = report.last_log <= Some(base);
+            return Some(match () {
+                () if !outranks(heir, own) => Verdict::Clash,
+                () if is_inherited && own.is_named() => Verdict::Follow(heir.clone()),
+                () if is_inherited || is_doubted || self.vouchers(heir) >= 2 => Verdict::SetAside,
+                () => Verdict::Clash,
+            });
+        }
+        rivals().find_map(|rival| match (self.is_going_on(own), self.may_go_on(rival)) {
+            _ if own.inherits_from(rival).is_some() => (!outranks(own, rival)).then_some(Verdict::Clash),
+            (true, false) => None,
+            // Members that began afresh hold nothing of what a backup was restored for.
+            (false, _) if is_doubted && own.is_related_to(rival) && self.is_going_on(rival) => {
+                Some(Verdict::SetAside)
+            }
+            _ => Some(Verdict::Clash),
+        })
+    }
+
+    /// The history of the members whose records stand. There is at most one.
+    pub(super) fn prevailing(&self) -> Option<&'a History> {
+        self.holders().find(|(id, _)| self.dispute(*id).is_none()).and_then(|(_, report)| report.held())
+    }
+
+    /// The newest membership that concerns this member.
+    pub(super) fn roll(&self) -> Option<&'a Membership> {
+        let own = &self.reports[&self.me];
+        if own.membership.log_id().is_some() && !Rule::FollowMembership.holds() {
+            return Some(&own.membership);
+        }
+        let any = || self.holders().find_map(|(_, report)| report.held());
+        let history = own.held().or_else(|| self.prevailing()).or_else(any)?;
+        newest(self.reports.values().filter(|report| report.held() == Some(history)))
+    }
+
+    /// Whether the best log of `history` has every write that was acknowledged in it.
+    pub(super) fn is_whole(&self, history: &History) -> bool {
+        let has_start = self.best_log(history) >= history.start.map(|(_, start)| start);
+        has_start && (self.has_majority(history) || !Rule::CountVouchers.holds())
+    }
+
+    fn has_majority(&self, history: &History) -> bool {
+        self.is_new(history) || self.would_have_majority(history, false)
+    }
+
+    fn is_going_on(&self, history: &History) -> bool {
+        let is_led = |report: &Report| report.running.is_some_and(|running| running.leader.is_some());
+        self.has_majority(history) || self.reports.values().any(|it| it.vouches_for(history) && is_led(it))
+    }
+
+    /// Another history may have other keepers, whom this member does not ask.
+    fn may_go_on(&self, history: &History) -> bool {
+        self.is_going_on(history) || self.would_have_majority(history, true)
+    }
+
+    /// Every commit is on a majority of each side of a change, so one side is enough.
+    fn would_have_majority(&self, history: &History, silent_vouch: bool) -> bool {
+        let vouches =
+            |id: &&MemberId| self.reports.get(id).map_or(silent_vouch, |it| it.vouches_for(history));
+        let membership = newest(self.reports.values().filter(|it| it.vouches_for(history)));
+        let mut sides = membership.iter().flat_map(|membership| membership.get_joint_config());
+        sides.any(|side| side.iter().filter(vouches).count() > side.len() / 2)
+    }
+
+    fn is_new(&self, history: &History) -> bool {
+        history.start.is_some_and(|(author, start)| {
+            let is_last = |report: &Report| report.last_log <= Some(start);
+            self.reports.get(&author).is_some_and(|it| it.vouches_for(history) && it.last_log == Some(start))
+                && self.reports.values().filter(|it| it.held() == Some(history)).all(is_last)
+        })
+    }
+
+    /// A keeper that has replaced its store cannot tell whether it had this group, but it is not alone in that.
+    fn is_first_start(&self) -> bool {
+        let lost = || self.reports.iter().filter(|(_, report)| report.doubt.is_some());
+        self.reports.values().all(|report| report.history.is_none())
+            && lost().count() < 2
+            && lost().all(|(&id, _)| id != self.home)
+    }
+
+    /// The one of `members` whose log is best to go on from.
+    pub(super) fn best(&self, members: &[Member]) -> MemberId {
+        let logs: BTreeMap<_, _> = self.prevailing().iter().flat_map(|it| self.within(it)).collect();
+        let heard = members.iter().map(|member| member.id).filter(|id| self.reports.contains_key(id));
+        let rank = |&id: &MemberId| (logs.get(&id).map(|it| it.last_log), id == self.home, Reverse(id));
+        heard.max_by_key(rank).unwrap_or(self.me)
+    }
+
+    pub(super) fn best_log(&self, history: &History) -> Option<LogId> {
+        self.within(history).filter_map(|(_, report)| report.last_log).max()
+    }
+
+    fn membership(&self, history: &History) -> Option<&'a Membership> {
+        newest(self.within(history).map(|(_, report)| report))
+    }
+
+    fn vouchers(&self, history: &History) -> usize {
+        self.reports.values().filter(|report| report.vouches_for(history)).count()
+    }
+
+    /// The members that hold records of `history`, and keep them.
+    fn within(&self, history: &History) -> impl Iterator<Item = (MemberId, &'a Report)> {
+        self.holders().filter(move |(id, it)| it.held() == Some(history) && self.dispute(*id).is_none())
+    }
+
+    fn holders(&self) -> impl Iterator<Item = (MemberId, &'a Report)> + use<'a> {
+        self.reports.iter().map(|(&id, report)| (id, report)).filter(|(_, report)| report.held().is_some())
+    }
+}
+
+fn newest<'a>(reports: impl Iterator<Item = &'a Report>) -> Option<&'a Membership> {
+    let known = reports.map(|report| &report.membership).filter(|known| known.log_id().is_some());
+    known.max_by_key(|membership| *membership.log_id())
+}
+
+impl Report {
+    /// The history of its records, if it has any.
+    fn held(&self) -> Option<&History> {
+        self.history.as_ref().filter(|_| self.last_log.is_some())
+    }
+
+    /// Whether it still has all that it ever acknowledged in `history`, as far as it can tell.
+    pub(super) fn vouches_for(&self, history: &History) -> bool {
+        self.doubt.is_none() && self.history.as_ref() == Some(history)
+    }
+
+    pub(super) fn leads(&self, id: MemberId) -> bool {
+        self.running.is_some_and(|running| running.leader == Some(id))
+    }
+
+    fn is_alone(&self) -> bool {
+        self.membership.voter_ids().count() == 1
+    }
+}

@@ -1,0 +1,242 @@
+//! Restores, forces and repairs, each of which could mix two histories.
+
+use super::{HOME, Image, Sim, id, member, outages::for_each_seed};
+use crate::{Error, Phase};
+
+fn write_for(sim: &mut Sim, millis: u64) {
+    sim.checker.writing = true;
+    sim.run(millis);
+}
+
+fn put(sim: &mut Sim, disks: impl IntoIterator<Item = (usize, Image)>) {
+    for (node, disk) in disks {
+        sim.swap_disk(node, disk);
+        sim.start(node);
+    }
+}
+
+/// Every disk is lost, and the site goes on from the home's `backup`.
+fn restore_the_site(sim: &mut Sim, backup: Image) {
+    sim.checker.forget_terms();
+    sim.checker.stale_starts_allowed += 1;
+    put(sim, [(HOME, backup.restored()), (1, Image::default()), (2, Image::default())]);
+    sim.settle();
+}
+
+fn expect_whole(sim: &mut Sim) {
+    sim.expect_within(20_000, "the group is whole", Sim::is_whole);
+}
+
+fn expect_phase(sim: &mut Sim, node: usize, phase: Phase) {
+    sim.expect_within(8000, &format!("node {node} is {phase:?}"), |sim| {
+        sim.phase(node).as_ref() == Some(&phase)
+    });
+}
+
+#[test]
+fn records_of_an_abandoned_history_give_way_whether_or_not_they_are_doubted() {
+    for (node, is_told) in [(HOME, true), (HOME, false), (1, true), (1, false)] {
+        for_each_seed(true, |sim| {
+            let monday = sim.copy_disk(HOME);
+            write_for(sim, 3000);
+            let tuesday = sim.copy_disk(node);
+            restore_the_site(sim, monday);
+            write_for(sim, 5000);
+            put(sim, [(node, if is_told { tuesday.restored() } else { tuesday })]);
+            expect_whole(sim);
+        });
+    }
+}
+
+#[test]
+fn a_backup_from_before_histories_had_names_is_not_trusted_to_be_of_this_one() {
+    for_each_seed(true, |sim| {
+        let upgrade = |sim: &mut Sim, disks: [Image; 3]| {
+            put(sim, disks.map(|disk| disk.unnamed(id(HOME))).into_iter().enumerate());
+            sim.settle();
+        };
+        sim.checker.writing = false;
+        sim.run(1500);
+        let monday = [0, 1, 2].map(|node| sim.copy_disk(node));
+        let acknowledged = sim.checker.acknowledged.clone();
+        write_for(sim, 3000);
+        let tuesday = sim.copy_disk(HOME).unnamed(id(HOME));
+        sim.checker.forget_terms();
+        sim.checker.acknowledged = acknowledged;
+        upgrade(sim, monday);
+        write_for(sim, 5000);
+        put(sim, [(HOME, tuesday.restored())]);
+        expect_whole(sim);
+    });
+}
+
+#[test]
+fn a_backup_beside_members_that_began_afresh_waits_for_the_operator() {
+    for_each_seed(true, |sim| {
+        let backup = sim.copy_disk(HOME);
+        sim.checker.forget_terms();
+        sim.checker.acknowledged.clear();
+        put(sim, (0..3).map(|node| (node, Image::default())));
+        sim.settle();
+        expect_whole(sim);
+        put(sim, [(HOME, backup.clone().restored())]);
+        expect_phase(sim, HOME, Phase::Clash);
+        sim.expect_write(9000, &[1, 2]);
+        assert_eq!(sim.force(HOME), Ok(()));
+        expect_whole(sim);
+    });
+}
+
+#[test]
+fn a_member_that_lagged_does_not_vouch_for_an_empty_one_and_a_silent_one() {
+    for_each_seed(true, |sim| {
+        sim.kill(2);
+        write_for(sim, 2000);
+        sim.kill(1);
+        put(sim, [(HOME, Image::default())]);
+        sim.start(2);
+        sim.checker.stale_starts_allowed = 1;
+        assert_eq!([HOME, 2].map(|node| sim.force(node)), [Ok(()), Ok(())]);
+        sim.expect_write(9000, &[HOME]);
+        sim.expect(sim.checker.stale_starts == 1, "the records are marked stale");
+    });
+}
+
+#[test]
+fn a_member_that_is_half_repaired_vouches_for_nothing() {
+    for_each_seed(true, |sim| {
+        sim.net.isolate(2);
+        write_for(sim, 2000);
+        sim.net.heal();
+        [1, 2].into_iter().for_each(|node| sim.net.allow_only_reports_to(node));
+        put(sim, [(1, Image::replacing_damage())]);
+        expect_phase(sim, 1, Phase::CatchingUp);
+        sim.restart(1);
+        put(sim, [(HOME, Image::replacing_damage())]);
+        sim.net.heal();
+        sim.run(15_000);
+        expect_phase(sim, HOME, Phase::Lost);
+        sim.checker.stale_starts_allowed = 1;
+        assert_eq!(sim.force(HOME), Ok(()));
+    });
+}
+
+#[test]
+fn keepers_that_were_forced_out_join_again_with_their_backups_or_their_own_disks() {
+    for is_restored in [true, false] {
+        for_each_seed(true, |sim| {
+            let backups = [1, 2].map(|node| (node, sim.copy_disk(node).restored()));
+            [1, 2].into_iter().for_each(|node| sim.kill(node));
+            sim.run(4000);
+            sim.checker.stale_starts_allowed = 1;
+            assert_eq!(sim.force(HOME), Ok(()));
+            write_for(sim, 2000);
+            sim.expect(sim.status(HOME).is_some_and(|it| it.absent.len() == 2), "it misses its keepers");
+            put(sim, backups.into_iter().filter(|_| is_restored));
+            [1, 2].into_iter().for_each(|node| sim.start(node));
+            expect_whole(sim);
+            put(sim, [(HOME, Image::default())]);
+        });
+    }
+}
+
+#[test]
+fn keepers_that_went_on_beside_a_forced_home_stop_once_they_hear_of_it() {
+    for_each_seed(true, |sim| {
+        sim.net.isolate(HOME);
+        sim.checker.writing = true;
+        sim.expect_write(9000, &[1, 2]);
+        // The checker follows one leadership at a time, so the keepers' is paused meanwhile.
+        [1, 2].into_iter().for_each(|node| sim.pause(node));
+        sim.checker.writing = false;
+        [1, 2].into_iter().for_each(|node| sim.checker.forget_process(node));
+        sim.checker.stale_starts_allowed = 1;
+        assert_eq!(sim.force(HOME), Ok(()));
+        sim.net.heal();
+        [1, 2].into_iter().for_each(|node| sim.resume(node, false));
+        for node in [1, 2] {
+            expect_phase(sim, node, Phase::Clash);
+            assert_eq!(sim.force(node), Ok(()));
+            sim.run(100);
+            if sim.run_until(5000, Sim::is_whole) {
+                break;
+            }
+        }
+        expect_whole(sim);
+    });
+}
+
+#[test]
+fn a_home_is_not_forced_on_alone_while_a_keeper_calls_it() {
+    for_each_seed(true, |sim| {
+        let keepers = std::mem::take(&mut sim.keepers);
+        sim.restart(HOME);
+        assert!(matches!(sim.force(HOME), Err(Error::Config(why)) if why.contains("is running")));
+        sim.keepers = keepers;
+        sim.kill(HOME);
+    });
+}
+
+#[test]
+fn a_forced_home_takes_back_the_keeper_that_replaced_another() {
+    for_each_seed(true, |sim| {
+        let replace = sim.command(HOME, |node| async move { node.replace_keeper(id(2), member(3)).await });
+        assert_eq!(sim.outcome(replace), Ok(()));
+        (1..4).for_each(|node| sim.swap_disk(node, Image::default()));
+        sim.run(4000);
+        sim.checker.stale_starts_allowed = 1;
+        assert_eq!(sim.force(HOME), Ok(()));
+        [1, 3].into_iter().for_each(|node| sim.start(node));
+        expect_whole(sim);
+    });
+}
+
+#[test]
+fn a_restore_closes_the_grants_once_though_a_keeper_restarts_meanwhile() {
+    for_each_seed(true, |sim| {
+        sim.checker.forget_terms();
+        sim.checker.stale_starts_allowed = 1;
+        put(sim, [0, 1, 2].map(|node| (node, sim.copy_disk(node).restored())));
+        sim.run(1500);
+        [1, 2].into_iter().for_each(|node| sim.restart(node));
+        sim.settle();
+        sim.command(HOME, |node| async move { node.drain().await });
+        sim.expect_write(5000, &[1, 2]);
+    });
+}
+
+#[test]
+fn a_keeper_that_has_repaired_itself_does_not_keep_a_group_from_being_founded() {
+    let mut sim = Sim::cold(0, true, &[1, 2]);
+    sim.swap_disk(1, Image::replacing_damage());
+    assert_eq!(sim.finish(), Ok(()));
+}
+
+#[test]
+fn a_live_keeper_is_not_replaced_while_the_other_is_down() {
+    for_each_seed(true, |sim| {
+        sim.kill(1);
+        let replace = sim.command(HOME, |node| async move { node.replace_keeper(id(2), member(3)).await });
+        assert!(matches!(sim.outcome(replace), Err(Error::Unavailable(why)) if why.contains("first mend")));
+        sim.checker.writing = true;
+        sim.expect_write(2000, &[HOME]);
+    });
+}
+
+#[test]
+fn a_replacement_can_be_repeated_and_two_at_once_do_not_both_succeed() {
+    for_each_seed(true, |sim| {
+        let replace = |sim: &Sim, old| {
+            sim.command(HOME, |node| async move { node.replace_keeper(id(old), member(3)).await })
+        };
+        let (first, second) = (replace(sim, 2), replace(sim, 1));
+        assert_eq!(sim.outcome(first), Ok(()));
+        assert!(sim.outcome(second).is_err());
+        sim.restart(HOME);
+        expect_whole(sim);
+        assert_eq!(sim.outcome(replace(sim, 2)), Ok(()));
+        expect_phase(sim, 2, Phase::Outside);
+        sim.restart(2);
+        expect_phase(sim, 2, Phase::Outside);
+    });
+}
