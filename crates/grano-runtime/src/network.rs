@@ -231,7 +231,12 @@ fn fail(route: &mut Route, knocks: &mut Knocks, now: Time, address: SocketAddr, 
         | ErrorKind::ConnectionReset
         | ErrorKind::BrokenPipe
         | ErrorKind::UnexpectedEof => route.may_give_up() && knocks.may_listen(now, address),
-        kind => kind == ErrorKind::TimedOut,
+        // These say nothing of the node. A pulled cable gives the last three.
+        ErrorKind::TimedOut
+        | ErrorKind::HostUnreachable
+        | ErrorKind::NetworkUnreachable
+        | ErrorKind::NetworkDown => true,
+        _ => false,
     };
     route.failed(format!("{address}: {error}"), may_listen);
 }

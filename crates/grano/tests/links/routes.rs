@@ -45,6 +45,24 @@ fn a_node_that_refuses_tcp_is_waited_for_unless_it_refuses_datagrams_too() {
 }
 
 #[test]
+fn a_first_dial_outlasts_a_short_time_with_no_route() {
+    on_own_machine(async {
+        let site = |port| async move {
+            Site::at(&format!("0.0.0.0:{port}"), Node::builder().advertise(format!("127.0.0.1:{port}"))).await
+        };
+        let (alice, carol) = (site(7000).await?, site(7001).await?);
+        // One address has no route, as when a cable is pulled. The other's says what a failed ARP look-up does.
+        run("ip route add unreachable 10.7.0.3/32");
+        let bob = site(7002).await?;
+        let dials =
+            [alice.dial(&carol.contact_at(&["10.7.0.2"])), bob.dial(&carol.contact_at(&["10.7.0.3"]))];
+        tokio::time::sleep(Duration::from_millis(3700)).await;
+        run("ip route del 10.7.0.3/32; ip address add 10.7.0.2/32 dev lo; ip address add 10.7.0.3/32 dev lo");
+        futures_util::future::try_join_all(dials).await.map(drop)
+    });
+}
+
+#[test]
 fn a_route_that_refuses_a_write_does_not_end_segmentation_offload() {
     on_own_machine(async {
         run("ip link set lo mtu 1500; ip route add blackhole 10.7.0.2/32");
