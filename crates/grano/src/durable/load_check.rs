@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use grano_vat::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use super::group::Tenant;
 use super::kinds::Kind;
@@ -28,6 +29,7 @@ const FAILURES_PER_TYPE: usize = 10;
 #[derive(Clone, Debug, Default)]
 pub struct LoadCheck {
     /// The node has only just begun to serve a ledger, and is taking a first look. That lasts about 2 s at most.
+    /// Or else the ten failures of a type have been dealt with, and it is checking the rest of that type.
     pub is_pending: bool,
     /// Up to ten objects of each type for each peer. One leaves the list once it loads or is deleted.
     pub failures: Vec<LoadFailure>,
@@ -48,8 +50,11 @@ impl Durable {
     pub fn load_check(&self) -> LoadCheck {
         let mut check = LoadCheck::default();
         for term in self.groups.values().filter_map(|group| group.leased()) {
-            check.is_pending |= !term.findings.had_first_look.load(SeqCst);
-            check.failures.extend(term.findings.failures.lock().values().flatten().cloned());
+            let Findings { had_first_look, failures, suspicion, .. } = &term.findings;
+            let failures = failures.lock();
+            let expects_more = Arc::strong_count(suspicion) > 1 && failures.values().all(Vec::is_empty);
+            check.is_pending |= expects_more || !had_first_look.load(SeqCst);
+            check.failures.extend(failures.values().flatten().cloned());
         }
         check.failures.sort_by_cached_key(|failure| (failure.peer.clone(), failure.object.to_string()));
         check
@@ -60,11 +65,15 @@ impl Durable {
 pub(super) struct Findings {
     had_first_look: AtomicBool,
     failures: Mutex<HashMap<Space, Vec<LoadFailure>>>,
+    shrunk: Notify,
+    /// Shared by each unfinished walk that has had to stop for its failures.
+    suspicion: Arc<()>,
 }
 
 impl Findings {
     pub fn forget(&self, space: Space) {
         self.failures.lock().remove(&space);
+        self.shrunk.notify_one();
     }
 
     fn has_enough(&self, space: Space, type_name: &str) -> bool {
@@ -83,10 +92,11 @@ impl LeaderTerm {
         let has_enough = self.findings.has_enough(tenant.space, &name.type_name);
         let mut failures = self.findings.failures.lock();
         let Some(error) = error.filter(is_the_objects_fault) else {
-            failures
-                .get_mut(&tenant.space)
-                .into_iter()
-                .for_each(|known| known.retain(|it| it.object != *name));
+            if let Some(known) = failures.get_mut(&tenant.space)
+                && known.extract_if(.., |it| it.object == *name).count() > 0
+            {
+                self.findings.shrunk.notify_one();
+            }
             return;
         };
         let known = failures.entry(tenant.space).or_default();
@@ -103,15 +113,28 @@ struct Walk {
     /// `None` until the first object has been found.
     type_name: Option<String>,
     after: Option<Vec<u8>>,
+    suspicion: Option<Arc<()>>,
 }
 
+/// Never returns.
 pub(super) async fn run(tenants: impl Iterator<Item = Arc<Tenant>>, term: &Arc<LeaderTerm>) {
     let had_first_look = &term.findings.had_first_look;
     let checking = async {
         let mut walks: VecDeque<_> =
-            tenants.map(|tenant| Walk { tenant, type_name: None, after: None }).collect();
+            tenants.map(|tenant| Walk { tenant, type_name: None, after: None, suspicion: None }).collect();
         let mut rest = Duration::ZERO;
-        while let Some(walk) = walks.pop_front() {
+        let mut stopped = VecDeque::new();
+        loop {
+            let Some(walk) = walks.pop_front() else {
+                had_first_look.store(true, SeqCst);
+                term.findings.shrunk.notified().await;
+                walks.append(&mut stopped);
+                continue;
+            };
+            if walk.type_name.as_ref().is_some_and(|name| term.findings.has_enough(walk.tenant.space, name)) {
+                stopped.push_back(walk);
+                continue;
+            }
             let began = Instant::now();
             if let Err(error) = walk.step(term, &mut walks).await {
                 tracing::warn!(%error, "could not check a peer's saved objects");
@@ -124,7 +147,6 @@ pub(super) async fn run(tenants: impl Iterator<Item = Arc<Tenant>>, term: &Arc<L
                 tokio::time::sleep(std::mem::take(&mut rest)).await;
             }
         }
-        had_first_look.store(true, SeqCst);
     };
     tokio::join!(checking, async {
         tokio::time::sleep(FIRST_LOOK).await;
@@ -135,7 +157,7 @@ pub(super) async fn run(tenants: impl Iterator<Item = Arc<Tenant>>, term: &Arc<L
 impl Walk {
     /// Checks one object, and queues what is left to do.
     async fn step(self, term: &Arc<LeaderTerm>, walks: &mut VecDeque<Self>) -> Result<()> {
-        let Self { tenant, type_name, after } = self;
+        let Self { tenant, type_name, after, mut suspicion } = self;
         let (prefix, leadership) = (tenant.space.objects(), term.leadership.clone());
         let finding = move || {
             let Some((key, value)) =
@@ -153,7 +175,7 @@ impl Walk {
             None => {
                 // In a key the type's name is followed by 0.
                 let after = Some([&tenant.space.objects(), name.type_name.as_bytes(), &[1]].concat());
-                walks.push_front(Self { tenant: tenant.clone(), type_name: None, after });
+                walks.push_front(Self { tenant: tenant.clone(), type_name: None, after, suspicion: None });
             }
         }
         match tenant.kind(&name) {
@@ -164,10 +186,11 @@ impl Walk {
                 term.note_load(&tenant, &name, Some(&error));
             }
         }
-        if !term.findings.has_enough(tenant.space, &name.type_name) {
-            let after = Some(tenant.space.object(&name));
-            walks.push_back(Self { tenant, type_name: Some(name.type_name), after });
+        if term.findings.has_enough(tenant.space, &name.type_name) {
+            suspicion = Some(term.findings.suspicion.clone());
         }
+        let after = Some(tenant.space.object(&name));
+        walks.push_back(Self { tenant, type_name: Some(name.type_name), after, suspicion });
         Ok(())
     }
 }

@@ -67,3 +67,25 @@ async fn objects_that_do_not_load_are_found_without_an_open() -> Result<()> {
     assert!(failures_of(&node).await?.is_empty());
     Ok(())
 }
+
+#[tokio::test]
+async fn the_check_does_not_pass_while_more_than_it_listed_cannot_load() -> Result<()> {
+    let site = Site::new();
+    let start = async |builder: NodeBuilder| builder.threads(2).data_dir(site.data()).start().await;
+    let node = start(site.builder().saved::<wide::Counter>()).await?;
+    for count in 300..325 {
+        node.peer("carol").await?.create(&count.to_string(), wide::Counter { count }).await?;
+    }
+    node.close().await;
+
+    let node = start(site.builder().saved::<narrow::Counter>()).await?;
+    let carol = node.peer("carol").await?;
+    await_failures(&node, 10).await;
+    for count in 300..325 {
+        let check = node.load_check();
+        assert!(check.is_pending || !check.failures.is_empty(), "it passed before {count} was deleted");
+        carol.delete::<narrow::Counter>(&count.to_string()).await?;
+    }
+    eventually("the check passes", async || failures_of(&node).await.unwrap().is_empty()).await;
+    Ok(())
+}
