@@ -63,7 +63,7 @@ impl<R> Reply<R> {
     where
         R: Serialize,
     {
-        Self::from_future(async move { codec::encode(&future.await?) })
+        Self::from_future(async move { write(&future.await?) })
     }
 
     /// An answer that is known already, for a method that only sometimes has to wait.
@@ -71,7 +71,7 @@ impl<R> Reply<R> {
     where
         R: Serialize,
     {
-        Self::from_future(std::future::ready(codec::encode(&value)))
+        Self::from_future(std::future::ready(write(&value)))
     }
 
     /// A reply that has failed.
@@ -144,6 +144,15 @@ impl<R: DeserializeOwned> Future for Reply<R> {
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Result<R>> {
         Pin::new(&mut self.source).poll(context).map(read)
     }
+}
+
+/// A `Vec<u8>` is one byte string, as it is when a method returns it at once.
+fn write<R: Serialize>(result: &R) -> Result<Payload> {
+    let payload = codec::encode(result)?;
+    if std::any::type_name::<R>() != std::any::type_name::<Vec<u8>>() {
+        return Ok(payload);
+    }
+    codec::encode(&codec::decode::<serde_bytes::ByteBuf>(payload)?)
 }
 
 #[inline]

@@ -1,22 +1,46 @@
 //! Reads a serde value from MessagePack.
 
+use std::cell::RefCell;
+
+use bumpalo::Bump;
 use rmp::Marker;
 use serde::de::value::{BorrowedBytesDeserializer, SeqAccessDeserializer, SeqDeserializer};
 use serde::de::{self, Deserialize, DeserializeSeed, Deserializer, IntoDeserializer, Visitor};
 
 use super::head::{BIG_INTEGER, EXTENSION, Head, SOME};
+use super::survey::Survey;
 use super::{Fault, Nesting, Spelling};
 
 pub struct Decoder<'de> {
     input: &'de [u8],
     spelling: Spelling,
     nesting: Nesting,
+    survey: Option<&'de RefCell<Survey>>,
+    /// Where a list of numbers is put for a type that can only borrow bytes.
+    spare: Option<&'de Bump>,
 }
 
 impl<'de> Decoder<'de> {
     #[inline]
     pub(crate) fn new(input: &'de [u8], spelling: Spelling, nesting: Nesting) -> Self {
-        Self { input, spelling, nesting }
+        Self { input, spelling, nesting, survey: None, spare: None }
+    }
+
+    #[inline]
+    pub(crate) fn with_spare(self, spare: &'de Bump) -> Self {
+        Self { spare: Some(spare), ..self }
+    }
+
+    #[cfg(feature = "ledger")]
+    pub(crate) fn surveyed(self, survey: &'de RefCell<Survey>) -> Self {
+        Self { survey: Some(survey), ..self }
+    }
+
+    #[inline(always)]
+    fn note(&self, note: impl FnOnce(&mut Survey, &[u8])) {
+        if let Some(survey) = self.survey {
+            note(&mut survey.borrow_mut(), self.input);
+        }
     }
 
     #[inline(always)]
@@ -106,6 +130,15 @@ fn big_integer<'de, V: Visitor<'de>>(digits: &'de [u8], visitor: V) -> Result<V:
     }
 }
 
+macro_rules! as_they_come {
+    ($($method:ident)*) => {$(
+        #[inline]
+        fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Fault> {
+            self.any(visitor)
+        }
+    )*};
+}
+
 macro_rules! integers {
     ($($method:ident => $visit:ident;)*) => {$(
         #[inline]
@@ -133,11 +166,29 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
 
     #[inline]
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Fault> {
+        self.note(|survey, input| survey.buffered.push(input.as_ptr().addr()));
         self.any(visitor)
     }
 
-    serde::forward_to_deserialize_any! {
-        bool f32 f64 char str string bytes byte_buf unit map struct identifier ignored_any
+    fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Fault> {
+        self.note(|survey, input| survey.ignored.push(input.as_ptr().addr()));
+        self.any(visitor)
+    }
+
+    #[inline]
+    fn deserialize_struct<V: Visitor<'de>>(
+        self,
+        _: &str,
+        fields: &'static [&'static str],
+        visitor: V,
+    ) -> Result<V::Value, Fault> {
+        self.note(|survey, input| survey.fields(input, fields));
+        self.any(visitor)
+    }
+
+    as_they_come! {
+        deserialize_bool deserialize_f32 deserialize_f64 deserialize_char deserialize_str deserialize_string
+        deserialize_byte_buf deserialize_unit deserialize_map deserialize_identifier
     }
 
     integers! {
@@ -196,6 +247,17 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
         self.nested(self.nesting.wrapped()?, |decoder| visitor.visit_newtype_struct(decoder))
     }
 
+    /// A list of numbers will do for a byte string. It is what a caller sends for a `&[u8]` inside another type.
+    #[inline]
+    fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Fault> {
+        match (self.spare, self.marker()) {
+            (Some(spare), Some(Marker::FixArray(_) | Marker::Array16 | Marker::Array32)) => {
+                visitor.visit_borrowed_bytes(spare.alloc_slice_copy(&Vec::<u8>::deserialize(self)?))
+            }
+            _ => self.any(visitor),
+        }
+    }
+
     /// A byte string will do for a list of numbers.
     #[inline]
     fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Fault> {
@@ -223,8 +285,14 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
     }
 
     #[inline]
-    fn deserialize_enum<V: Visitor<'de>>(self, _: &str, _: &[&str], visitor: V) -> Result<V::Value, Fault> {
+    fn deserialize_enum<V: Visitor<'de>>(
+        self,
+        _: &str,
+        variants: &[&str],
+        visitor: V,
+    ) -> Result<V::Value, Fault> {
         let has_content = self.take(|head| (head == Head::Map(1)).then_some(()))?.is_some();
+        self.note(|survey, input| survey.variant(input, variants));
         self.nested(self.nesting.within(!has_content)?, |decoder| {
             visitor.visit_enum(Variant { decoder, has_content })
         })
@@ -319,8 +387,12 @@ impl<'de> de::VariantAccess<'de> for Variant<'_, 'de> {
     }
 
     #[inline]
-    fn struct_variant<V: Visitor<'de>>(self, _: &[&str], visitor: V) -> Result<V::Value, Fault> {
-        self.content()?.any(visitor)
+    fn struct_variant<V: Visitor<'de>>(
+        self,
+        fields: &'static [&'static str],
+        visitor: V,
+    ) -> Result<V::Value, Fault> {
+        self.content()?.deserialize_struct("", fields, visitor)
     }
 }
 

@@ -1,9 +1,12 @@
 //! Writes a serde value as MessagePack.
 
+use std::any::type_name;
+
 use rmp::Marker;
 use serde::ser::{self, Serialize};
 
 use super::head::{BIG_INTEGER, EXTENSION, Head, REFERENCE, SOME};
+use super::outline::{Form, Outline};
 use super::{Fault, Nesting, Spelling};
 
 type Done = Result<(), Fault>;
@@ -12,12 +15,23 @@ pub struct Encoder<'a> {
     out: &'a mut Vec<u8>,
     spelling: Spelling,
     nesting: Nesting,
+    outline: Option<&'a mut Outline>,
 }
 
 impl<'a> Encoder<'a> {
     #[inline]
     pub(crate) fn new(out: &'a mut Vec<u8>, spelling: Spelling, nesting: Nesting) -> Self {
-        Self { out, spelling, nesting }
+        Self { out, spelling, nesting, outline: None }
+    }
+
+    #[cfg(feature = "ledger")]
+    pub(crate) fn outlined(self, outline: &'a mut Outline) -> Self {
+        Self { outline: Some(outline), ..self }
+    }
+
+    #[inline(always)]
+    fn within(&mut self, nesting: Nesting) -> Encoder<'_> {
+        Encoder { out: self.out, spelling: self.spelling, nesting, outline: self.outline.as_deref_mut() }
     }
 
     #[inline(always)]
@@ -28,12 +42,13 @@ impl<'a> Encoder<'a> {
 
     #[inline]
     fn nested<T: Serialize + ?Sized>(&mut self, nesting: Nesting, value: &T) -> Done {
-        value.serialize(&mut Encoder::new(self.out, self.spelling, nesting))
+        value.serialize(&mut self.within(nesting))
     }
 
     /// Starts the map of one entry that names an enum's variant.
     #[inline]
     fn variant(&mut self, name: &str) -> Result<Nesting, Fault> {
+        self.outline.as_mut().map(|outline| outline.open(Form::Map));
         Head::Map(1).write(self.out);
         Head::Text(name.as_bytes()).write(self.out);
         self.nesting.within(false)
@@ -44,10 +59,12 @@ impl<'a> Encoder<'a> {
         &mut self,
         nesting: Nesting,
         length: Option<usize>,
+        form: impl FnOnce() -> Form,
     ) -> Result<Items<'_, IS_MAP>, Fault> {
         let (start, promised) = (self.out.len(), length.unwrap_or(0));
         Items::<IS_MAP>::head(promised).write(self.out);
-        Ok(Items { encoder: Encoder::new(self.out, self.spelling, nesting), start, promised, count: 0 })
+        let container = self.outline.as_mut().map_or(0, |outline| outline.open(form()));
+        Ok(Items { encoder: self.within(nesting), container, start, promised, count: 0 })
     }
 
     fn big_integer(&mut self, sign: u8, digits: [u8; 16]) -> Done {
@@ -67,7 +84,7 @@ impl<'a> Encoder<'a> {
     #[inline]
     fn extension<T: Serialize + ?Sized>(&mut self, parts: &T) -> Done {
         let start = self.out.len();
-        self.nested(Nesting::up_to(1), parts)?;
+        parts.serialize(&mut Encoder::new(self.out, self.spelling, Nesting::up_to(1)))?;
         // A reference: an array of 0 and a byte string of four.
         if let [0x92, 0, 0xc4, 4, a, b, c, d] = self.out[start..] {
             self.out.truncate(start);
@@ -154,8 +171,12 @@ impl<'a> ser::Serializer for &'a mut Encoder<'_> {
 
     #[inline]
     fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Done {
-        let start = self.out.len();
+        let (start, next) =
+            (self.out.len(), self.outline.as_ref().map_or(0, |outline| outline.containers.len()));
         self.nested(self.nesting.wrapped()?, value)?;
+        if let Some(container) = self.outline.as_mut().and_then(|outline| outline.containers.get_mut(next)) {
+            container.is_optional = true;
+        }
         // A wrapper has one of these heads: its length is 1, or else a multiple of 3, or over 255.
         let first = self.out.get(start).copied().map(Marker::from_u8);
         if let Some(Marker::Null | Marker::FixExt1 | Marker::Ext8 | Marker::Ext16) = first {
@@ -198,17 +219,34 @@ impl<'a> ser::Serializer for &'a mut Encoder<'_> {
 
     #[inline]
     fn serialize_seq(self, length: Option<usize>) -> Result<Items<'a, false>, Fault> {
-        self.open(self.nesting, length)
+        self.open(self.nesting, length, || Form::Set)
+    }
+
+    #[inline]
+    fn collect_seq<I: IntoIterator<Item: Serialize>>(self, items: I) -> Done {
+        let mut items = items.into_iter();
+        let mut list =
+            self.open::<false>(self.nesting, Some(items.size_hint().0), Form::of_collection::<I>)?;
+        items.try_for_each(|item| list.item(&item))?;
+        list.close()
+    }
+
+    #[inline]
+    fn collect_map<K: Serialize, V: Serialize, I: IntoIterator<Item = (K, V)>>(self, entries: I) -> Done {
+        let mut entries = entries.into_iter();
+        let mut map = self.open::<true>(self.nesting, Some(entries.size_hint().0), || Form::Map)?;
+        entries.try_for_each(|(key, value)| map.inner(&key).and_then(|()| map.item(&value)))?;
+        map.close()
     }
 
     #[inline]
     fn serialize_tuple(self, length: usize) -> Result<Items<'a, false>, Fault> {
-        self.open(self.nesting, Some(length))
+        self.open(self.nesting, Some(length), || Form::Tuple)
     }
 
     #[inline]
     fn serialize_tuple_struct(self, _: &'static str, length: usize) -> Result<Items<'a, false>, Fault> {
-        self.open(self.nesting, Some(length))
+        self.open(self.nesting, Some(length), || Form::Tuple)
     }
 
     #[inline]
@@ -220,17 +258,19 @@ impl<'a> ser::Serializer for &'a mut Encoder<'_> {
         length: usize,
     ) -> Result<Items<'a, false>, Fault> {
         let nesting = self.variant(name)?;
-        self.open(nesting, Some(length))
+        self.open(nesting, Some(length), || Form::Tuple)
     }
 
     #[inline]
     fn serialize_map(self, length: Option<usize>) -> Result<Items<'a, true>, Fault> {
-        self.open(self.nesting, length)
+        self.open(self.nesting, length, || Form::OpenStruct)
     }
 
     #[inline]
-    fn serialize_struct(self, _: &'static str, length: usize) -> Result<Items<'a, true>, Fault> {
-        self.open(self.nesting, Some(length))
+    fn serialize_struct(self, name: &'static str, length: usize) -> Result<Items<'a, true>, Fault> {
+        let mut fields = self.open(self.nesting, Some(length), || Form::Struct)?;
+        fields.name(name);
+        Ok(fields)
     }
 
     #[inline]
@@ -242,13 +282,17 @@ impl<'a> ser::Serializer for &'a mut Encoder<'_> {
         length: usize,
     ) -> Result<Items<'a, true>, Fault> {
         let nesting = self.variant(name)?;
-        self.open(nesting, Some(length))
+        let mut fields = self.open(nesting, Some(length), || Form::Struct)?;
+        fields.name(name);
+        Ok(fields)
     }
 }
 
 /// An array or a map that is being written.
 pub struct Items<'a, const IS_MAP: bool> {
     encoder: Encoder<'a>,
+    /// Its index in the outline, if there is one.
+    container: usize,
     start: usize,
     promised: usize,
     count: usize,
@@ -268,7 +312,17 @@ impl<const IS_MAP: bool> Items<'_, IS_MAP> {
     #[inline(always)]
     fn item<T: Serialize + ?Sized>(&mut self, value: &T) -> Done {
         self.count += 1;
-        self.inner(value)
+        let start = self.encoder.out.len();
+        self.inner(value)?;
+        if IS_MAP && let Some(outline) = &mut self.encoder.outline {
+            outline.value(self.container, self.count == 1, type_name::<T>(), &self.encoder.out[start..]);
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn name(&mut self, name: &str) {
+        self.encoder.outline.iter_mut().for_each(|outline| outline.name(self.container, name));
     }
 
     #[inline(always)]
@@ -299,9 +353,17 @@ macro_rules! items {
 
             #[inline]
             fn $method<T: Serialize + ?Sized>(&mut self, $($name: &'static str,)? value: &T) -> Done {
-                $(Head::Text($name.as_bytes()).write(self.encoder.out);)?
+                $(Head::Text($name.as_bytes()).write(self.encoder.out); self.name($name);)?
                 self.item(value)
             }
+
+            $(
+                #[inline]
+                fn skip_field(&mut self, $name: &'static str) -> Done {
+                    self.encoder.outline.iter_mut().for_each(|outline| outline.skip(self.container, $name));
+                    Ok(())
+                }
+            )?
 
             #[inline]
             fn end(self) -> Done {

@@ -1,6 +1,11 @@
 //! The error of the encoder and the decoder.
 
+use std::cell::Cell;
 use std::fmt;
+
+thread_local! {
+    static MADE: Cell<usize> = const { Cell::new(0) };
+}
 
 /// One pointer wide, because every step of encoding and decoding returns it.
 #[derive(Debug)]
@@ -10,7 +15,15 @@ pub struct Fault(Box<String>);
 impl Fault {
     #[cold]
     pub fn new(why: impl fmt::Display) -> Self {
+        MADE.set(MADE.get().wrapping_add(1));
         Self(Box::new(why.to_string()))
+    }
+
+    /// Runs `work`, and counts the faults that it makes, whether or not it returns them.
+    #[cfg(feature = "ledger")]
+    pub fn count<R>(work: impl FnOnce() -> R) -> (R, usize) {
+        let outer = MADE.replace(0);
+        (work(), MADE.replace(outer))
     }
 }
 

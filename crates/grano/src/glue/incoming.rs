@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::fmt::Write;
 
+use bumpalo::Bump;
 use grano_vat::{Call, Error, ErrorKind, Payload, Responder, turn};
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,8 @@ impl Incoming {
 
 pub struct Request {
     payload: Payload,
+    /// Holds what an argument borrows, if that is not in the payload as it stands.
+    spare: Bump,
     /// `Type.method`, for errors.
     label: &'static str,
 }
@@ -48,7 +51,10 @@ pub struct Answer {
 impl Request {
     #[inline]
     pub fn open(Incoming(call): Incoming, label: &'static str) -> (Self, Answer) {
-        (Self { payload: call.payload, label }, Answer { responder: call.responder, label })
+        (
+            Self { payload: call.payload, spare: Bump::new(), label },
+            Answer { responder: call.responder, label },
+        )
     }
 
     #[inline]
@@ -57,7 +63,8 @@ impl Request {
         let mut items = self.payload.split_call().map_or(&[][..], |(_, array)| array);
         let arguments = match Head::read(&mut items) {
             Ok(Head::List(given)) => table::lend(&mut caps, || {
-                let decoder = &mut Decoder::new(items, Spelling::Readable, Nesting::ARGUMENT);
+                let decoder =
+                    &mut Decoder::new(items, Spelling::Readable, Nesting::ARGUMENT).with_spare(&self.spare);
                 let mut arguments = Arguments { decoder, left: given };
                 let values = read(&mut arguments)?;
                 match arguments.left {

@@ -1,7 +1,7 @@
 //! Arguments and results.
 
 use grano::testing::give;
-use grano::{Any, ErrorKind, Node, Ref, Result, Value};
+use grano::{Any, ErrorKind, Node, Ref, Reply, Result, Value};
 use serde::ser::SerializeSeq;
 use serde::{Serialize, Serializer};
 
@@ -33,6 +33,15 @@ impl Desk {
     }
 
     pub fn chain(&self, _chain: Newtype) {}
+
+    pub async fn join(&self, first: Option<&[u8]>, others: &[&[u8]]) -> Vec<u8> {
+        tokio::task::yield_now().await;
+        [first.unwrap_or_default(), &others.concat()].concat()
+    }
+
+    pub fn bytes(&self, is_late: bool) -> Reply<Vec<u8>> {
+        if is_late { Reply::later(async { Ok(vec![1, 200]) }) } else { Reply::now(vec![1, 200]) }
+    }
 }
 
 async fn desk() -> Result<([Node; 2], Ref<Desk>)> {
@@ -144,6 +153,26 @@ async fn a_dynamic_value_survives_a_newtype_in_a_tagged_enum() -> Result<()> {
     for body in [desk.into(), Value::symbol("done"), Value::Error("no".into()), look_alike] {
         let event = Event::Posted { body: Body(body) };
         assert_eq!(Value::of(&event)?.to::<Event>()?, event);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn bytes_that_a_method_borrows_inside_another_type_arrive() -> Result<()> {
+    let (_nodes, desk) = desk().await?;
+    assert_eq!(
+        desk.join(Some(vec![1, 200]), [vec![], vec![255; 20]]).await?,
+        [&[1, 200][..], &[255; 20]].concat()
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn bytes_in_a_late_answer_are_one_byte_string() -> Result<()> {
+    let (_nodes, desk) = desk().await?;
+    for is_late in [false, true] {
+        let answer = desk.clone().cast::<Any>().call("bytes", &[is_late.into()]).await?;
+        assert_eq!(answer, Value::Bytes(vec![1, 200].into()));
     }
     Ok(())
 }

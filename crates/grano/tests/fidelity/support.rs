@@ -1,7 +1,9 @@
 //! A data folder that nodes are started on, one after another.
 
+use std::any::Any;
 use std::fmt::Debug;
 use std::panic::UnwindSafe;
+use std::sync::{Mutex, mpsc};
 
 use grano::{Node, Object, Peer, Ref, Result};
 use serde::de::DeserializeOwned;
@@ -40,6 +42,18 @@ impl Disk {
     pub async fn restart<O: Object + Serialize + DeserializeOwned>(&mut self) -> Result<Ref<O::Interface>> {
         self.start::<O>().await?.load("it").await
     }
+
+    /// Restarts as a program whose object holds a `T`, and runs a method on that.
+    pub async fn with<T: Data, R: Send + 'static>(
+        &mut self,
+        method: impl FnOnce(&mut T) -> R + Send + 'static,
+    ) -> Result<R> {
+        Holder::with(&self.start::<Holder<T>>().await?, "it", method).await
+    }
+
+    pub async fn copy<T: Data + Clone>(&mut self) -> Result<T> {
+        self.with(|value: &mut T| value.clone()).await
+    }
 }
 
 pub trait Data: Debug + Serialize + DeserializeOwned + Send + Sync + UnwindSafe + 'static {}
@@ -59,6 +73,34 @@ impl<T: Data> Holder<T> {
     }
 
     pub fn touch(&mut self) {}
+
+    pub fn run(&mut self, method: usize) {
+        let method = METHODS.lock().unwrap()[method].take().unwrap();
+        method(&mut self.value);
+    }
+}
+
+type Method = Box<dyn FnOnce(&mut dyn Any) + Send>;
+
+/// A closure cannot be an argument, so its index here is.
+static METHODS: Mutex<Vec<Option<Method>>> = Mutex::new(Vec::new());
+
+impl<T: Data> Holder<T> {
+    /// Runs a closure as a method of a saved holder.
+    pub async fn with<R: Send + 'static>(
+        host: &Peer,
+        key: &str,
+        method: impl FnOnce(&mut T) -> R + Send + 'static,
+    ) -> Result<R> {
+        let (sender, result) = mpsc::channel();
+        let index = {
+            let mut methods = METHODS.lock().unwrap();
+            methods.push(Some(Box::new(move |value| _ = sender.send(method(value.downcast_mut().unwrap())))));
+            methods.len() - 1
+        };
+        host.load::<Self>(key).await?.run(index).await?;
+        Ok(result.recv().unwrap())
+    }
 }
 
 /// Saves each value and restarts. Asserts that those which were accepted came back, and says which they were.

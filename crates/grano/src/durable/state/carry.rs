@@ -4,216 +4,248 @@
 //! item that is otherwise equal. It goes when its struct is removed. But a struct that disappears while
 //! another appears may have been moved or edited, and nothing tells which, so that save is refused.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{HashMap, HashSet};
 
 use grano_vat::{Error, Result};
 
+use super::names::Names;
 use super::record::Record;
 use super::tree::Tree;
 use super::unknown::Unknown;
+use super::was::{Was, origins};
 use crate::codec::head::Head;
+use crate::codec::outline::Form;
+use crate::durable::records::TableId;
 
 /// What one save does to the structs of an object that has unknown parts.
 #[derive(Default)]
 pub struct Carrier {
+    /// The name of an unknown part that this save cannot keep.
+    refused: Option<String>,
     /// The name of an unknown part that found no place.
     dropped: Option<String>,
-    /// Whether some struct is in a place that had none.
+    /// Whether some struct is in a place that had none, or in a row that is written.
     added: bool,
-    /// The unknown variants, and structs with unknown parts, whose places now hold something else, each with such a name.
+    /// The values with unknown parts whose places now hold something else, each with such a name.
     left: HashMap<u64, String>,
     arrived: HashSet<u64>,
-}
-
-/// One place, as it was with and without its unknown parts.
-#[derive(Clone, Copy)]
-struct Was<'t, 'a> {
-    full: &'t Tree<'a>,
-    known: &'t Tree<'a>,
-}
-
-impl<'t, 'a> Was<'t, 'a> {
-    fn has_unknown(self) -> bool {
-        self.full.hash != self.known.hash
-    }
-
-    /// The parts that are known, which come first.
-    fn parts(self) -> impl Iterator<Item = Self> {
-        self.full.parts.iter().zip(&self.known.parts).map(|(full, known)| Self { full, known })
-    }
-
-    fn extra(self) -> &'t [Tree<'a>] {
-        &self.full.parts[self.known.parts.len()..]
-    }
-
-    fn name(self) -> String {
-        let inner = self.parts().enumerate().find(|(_, part)| part.has_unknown());
-        match (self.extra().first(), inner) {
-            (None, Some((at, part))) if part.known.is_float() => {
-                let field = self.known.is_map().then(|| self.known.parts[at - 1].text()).flatten();
-                format!("the digits of {}", field.unwrap_or("a number"))
-            }
-            (None, Some((_, part))) => part.name(),
-            (key, _) => key.unwrap_or(self.full).text().unwrap_or("a map's entry").to_owned(),
-        }
-    }
+    /// The tables that rows are written to.
+    filled: HashSet<TableId>,
 }
 
 impl Carrier {
+    /// It comes after the rows.
     pub fn state(&mut self, old: &Unknown, new: Record) -> Unknown {
-        self.record(old, new, Self::carry)
+        self.record(old, new, |writer, was, new| writer.carry(was, new))
     }
 
-    /// A row is a list of its key and its value, but those keep their places.
-    pub fn row(&mut self, old: &Unknown, new: Record) -> Unknown {
-        self.record(old, new, |carrier, was, new, out| {
-            new.head.write(out);
-            was.parts().zip(&new.parts).for_each(|(was, new)| carrier.carry(was, new, out));
+    /// `old` is `None` for a row that had nothing unknown, or is new.
+    pub fn row(&mut self, table: TableId, old: Option<&Unknown>, new: Record) -> Unknown {
+        self.filled.insert(table);
+        let Some(old) = old else {
+            self.arrive(&new.tree());
+            return Unknown::none(new);
+        };
+        self.record(old, new, |writer, was, new| {
+            let elsewhere = writer.carrier.dropped.take();
+            // A row is a list of its key and its value, but those keep their places.
+            new.head.write(&mut writer.out);
+            was.parts().into_iter().zip(&new.parts).for_each(|((_, was), new)| writer.carry(was, new));
+            if writer.carrier.dropped.is_none() {
+                new.walk(&mut |part| writer.carrier.added |= part.is_map() && was.known.hash != new.hash);
+                writer.carrier.dropped = elsewhere;
+            }
         })
-    }
-
-    /// Notes a row that had nothing unknown, or is new.
-    pub fn other_row(&mut self, new: &Record) {
-        self.arrive(&Tree::parse(&new.bytes));
     }
 
     pub fn removed_row(&mut self, old: &Unknown) {
         match &old.stranded {
             Some(name) => self.dropped = Some(name.clone()),
-            None => self
-                .remove(Was { full: &Tree::parse(&old.full.bytes), known: &Tree::parse(&old.known.bytes) }),
+            None => self.remove(Was { full: &old.full.tree(), known: &old.known.tree() }),
         }
+    }
+
+    /// Fails if what has been seen so far is enough to refuse the save.
+    pub fn check(&self) -> Result<()> {
+        refuse(self.refused.as_ref())
     }
 
     pub fn finish(self) -> Result<()> {
         let moved = self.left.iter().find(|(hash, _)| self.arrived.contains(hash)).map(|(_, name)| name);
-        match moved.or(self.dropped.as_ref().filter(|_| self.added)) {
-            None => Ok(()),
-            Some(name) => Err(Error::failed(format!(
-                "it could lose or misplace {name:?}, which another version of this program saved: run that \
-                 version, or declare a field that is gone for good with `#[serde(default, skip_serializing)]`"
-            ))),
-        }
+        refuse(self.refused.as_ref().or(moved).or(self.dropped.as_ref().filter(|_| self.added)))
     }
 
     fn record(
         &mut self,
         old: &Unknown,
         new: Record,
-        carry: impl FnOnce(&mut Self, Was<'_, '_>, &Tree<'_>, &mut Vec<u8>),
+        carry: impl FnOnce(&mut Writer<'_>, Was<'_, '_>, &Tree<'_>),
     ) -> Unknown {
-        let (full, known, mut bytes) =
-            (Tree::parse(&old.full.bytes), Tree::parse(&old.known.bytes), Vec::new());
+        let (known, tree) = (old.known.tree(), new.tree());
         if old.stranded.is_some() {
-            if known.hash == Tree::parse(&new.bytes).hash {
-                return old.clone();
+            if known.hash != tree.hash {
+                self.refused.clone_from(&old.stranded);
             }
-            (self.dropped, self.added) = (old.stranded.clone(), true);
-            return Unknown::none(new);
+            return old.clone();
         }
-        carry(self, Was { full: &full, known: &known }, &Tree::parse(&new.bytes), &mut bytes);
-        let references = old.full.references.max(new.references);
-        Unknown { full: Record { references, ..new.with_bytes(bytes) }, known: new, stranded: None }
-    }
-
-    fn carry(&mut self, was: Was<'_, '_>, new: &Tree<'_>, out: &mut Vec<u8>) {
-        let is_same = was.known.hash == new.hash;
-        match (was.known.head, new.head) {
-            _ if is_same && !was.has_unknown() => out.extend(new.bytes),
-            (Head::Text(_) | Head::F32(_) | Head::F64(_), _) if is_same => out.extend(was.full.bytes),
-            (Head::Map(_), Head::Map(_)) if !is_another_variant(was, new) => self.map(was, new, out),
-            (Head::List(_), Head::List(_)) => self.list(was, new, out),
-            _ => {
-                self.remove(was);
-                self.add(new, out);
-            }
-        }
-    }
-
-    fn map(&mut self, was: Was<'_, '_>, new: &Tree<'_>, out: &mut Vec<u8>) {
-        if was.known.hash != new.hash {
-            self.arrived.insert(new.hash);
-            self.left.extend(was.has_unknown().then(|| (was.known.hash, was.name())));
-        }
-        let keys = was.known.entries().map(|(key, _)| key.hash);
-        let mut values: HashMap<_, _> = keys.zip(was.parts().skip(1).step_by(2)).collect();
-        let taken = new.by_key();
-        let extra: Vec<_> =
-            was.extra().chunks(2).filter(|entry| !taken.contains_key(&entry[0].hash)).collect();
-        Head::Map(new.parts.len() / 2 + extra.len()).write(out);
-        for (key, value) in new.entries() {
-            out.extend(key.bytes);
-            match values.remove(&key.hash) {
-                Some(was) => self.carry(was, value, out),
-                None => self.add(value, out),
-            }
-        }
-        extra.into_iter().flatten().for_each(|part| out.extend(part.bytes));
-        values.into_values().for_each(|was| self.remove(was));
-    }
-
-    fn list(&mut self, was: Was<'_, '_>, new: &Tree<'_>, out: &mut Vec<u8>) {
-        let mut alike = HashMap::<_, VecDeque<_>>::new();
-        was.parts().for_each(|item| alike.entry(item.known.hash).or_default().push_back(item));
-        let mut kept = HashMap::new();
-        new.head.write(out);
-        for item in &new.parts {
-            match alike.get_mut(&item.hash).and_then(VecDeque::pop_front) {
-                Some(was) => {
-                    kept.entry(item.hash).or_insert_with(HashSet::new).insert(was.full.hash);
-                    self.carry(was, item, out);
-                }
-                None => self.add(item, out),
-            }
-        }
-        for gone in alike.into_values().flatten() {
-            self.remove(gone);
-            // Of items that differ only in unknown parts, nothing tells which one was removed.
-            if kept
-                .get(&gone.known.hash)
-                .is_some_and(|twins| twins.iter().any(|&twin| twin != gone.full.hash))
-            {
-                let twin = was.parts().find(|item| item.known.hash == gone.known.hash && item.has_unknown());
-                twin.into_iter().for_each(|twin| self.remove(twin));
-                self.added = true;
-            }
-        }
-    }
-
-    fn add(&mut self, new: &Tree<'_>, out: &mut Vec<u8>) {
-        self.arrive(new);
-        out.extend(new.bytes);
+        let mut writer = Writer { carrier: self, old, names: old.full.names.clone(), out: Vec::new() };
+        carry(&mut writer, Was { full: &old.full.tree(), known: &known }, &tree);
+        let full = Record {
+            references: old.full.references.max(new.references),
+            names: writer.names,
+            ..new.with_bytes(writer.out)
+        };
+        Unknown { full, known: new, buffered_fields: old.buffered_fields.clone(), stranded: None }
     }
 
     fn arrive(&mut self, new: &Tree<'_>) {
         new.walk(&mut |part| {
             self.added |= part.is_map();
-            if part.is_map() || part.text().is_some() {
+            if part.is_map() || part.is_float() || part.text().is_some() {
                 self.arrived.insert(part.hash);
             }
         });
     }
 
     fn remove(&mut self, was: Was<'_, '_>) {
-        // A number that is overwritten takes its digits with it.
-        if was.has_unknown() && !was.known.is_float() {
-            self.dropped.get_or_insert_with(|| was.name());
-            self.left.extend(was.known.is_map().then(|| (was.known.hash, was.name())));
-            self.remove_variants(was);
+        if was.has_unknown() {
+            let name = was.name();
+            self.leave(was, &name);
+            // A number that is overwritten takes its digits with it.
+            if !was.known.is_float() {
+                self.dropped.get_or_insert(name);
+            }
         }
     }
 
-    fn remove_variants(&mut self, was: Was<'_, '_>) {
-        self.left.extend(was.known.text().map(|_| (was.known.hash, was.name())));
-        was.parts().filter(|part| part.has_unknown()).for_each(|part| self.remove_variants(part));
+    fn leave(&mut self, was: Was<'_, '_>, name: &str) {
+        if was.has_unknown() {
+            self.left.insert(was.known.hash, name.to_owned());
+            was.parts().into_iter().for_each(|(_, part)| self.leave(part, name));
+        }
     }
 }
 
-/// A tagged enum is a map that starts with its variant's name, and another variant has other fields.
+fn refuse(name: Option<&String>) -> Result<()> {
+    let Some(name) = name else { return Ok(()) };
+    Err(Error::failed(format!(
+        "it could lose or misplace {name:?}, which another version of this program saved: run that version, or \
+         declare a field that is gone for good with `#[serde(default, skip_serializing)]`"
+    )))
+}
+
+/// Writes the next version of one record.
+struct Writer<'c> {
+    carrier: &'c mut Carrier,
+    old: &'c Unknown,
+    names: Names,
+    out: Vec<u8>,
+}
+
+impl Writer<'_> {
+    fn carry(&mut self, was: Was<'_, '_>, new: &Tree<'_>) {
+        let is_same = was.known.hash == new.hash;
+        match (was.known.head, new.head) {
+            _ if is_same && !was.has_unknown() => self.out.extend(new.bytes),
+            (Head::Text(_) | Head::F32(_) | Head::F64(_), _) if is_same => self.out.extend(was.full.bytes),
+            (Head::Map(_), Head::Map(_)) if !is_another_variant(was, new) => self.map(was, new),
+            (Head::List(_), Head::List(_)) => self.list(was, new),
+            _ => {
+                self.carrier.remove(was);
+                self.add(new);
+            }
+        }
+    }
+
+    fn map(&mut self, was: Was<'_, '_>, new: &Tree<'_>) {
+        if was.known.hash != new.hash {
+            self.carrier.arrived.insert(new.hash);
+            self.carrier.left.extend(was.has_unknown().then(|| (was.known.hash, was.name())));
+        }
+        let mut values: HashMap<_, _> = was.parts().into_iter().map(|(key, part)| (key.hash, part)).collect();
+        let (stored, taken, mut extra) = (was.full.by_key(), new.by_key(), was.extra());
+        // A field that was skipped is kept whole for the unknown parts in it, and is now written.
+        for (key, kept) in extra.extract_if(.., |(key, _)| taken.contains_key(&key.hash)) {
+            if kept.text().is_none() {
+                self.carrier.refused = Some(key.name());
+            }
+        }
+        let is_buffered = extra.iter().any(|(key, _)| self.old.buffered_fields.contains(&key.hash));
+        let mut entries = Vec::from_iter(new.entries());
+        entries.retain(|(key, value)| {
+            let renamed = || extra.iter().find(|extra| self.may_be_renamed((key, value), extra));
+            let Some((name, _)) = (!stored.contains_key(&key.hash)).then(renamed).flatten() else {
+                return true;
+            };
+            // The other version could not load both names, so this one is left out while it has its default.
+            let mut is_default = values.remove(&key.hash).is_some_and(|was| was.known.hash == value.hash);
+            value.walk(&mut |part| {
+                is_default &= !matches!(part.head, Head::Unsigned(id) if self.carrier.filled.contains(&id))
+            });
+            if !is_default {
+                self.carrier.refused = Some(name.name());
+            }
+            false
+        });
+        Head::Map(entries.len() + extra.len()).write(&mut self.out);
+        for (key, value) in entries {
+            self.out.extend(key.bytes);
+            match values.remove(&key.hash) {
+                Some(was) => self.carry(was, value),
+                None => self.add(value),
+            }
+        }
+        extra.into_iter().for_each(|(key, value)| self.out.extend([key.bytes, value.bytes].concat()));
+        for (key, _) in was.known.entries() {
+            let Some(gone) = values.remove(&key.hash) else { continue };
+            // The other version has stored it under this name, so it may come back.
+            if is_buffered && stored.contains_key(&key.hash) {
+                self.names.skipped.insert(key.name());
+            }
+            // A struct that is skipped at its default is still there.
+            if new.is_struct() && gone.known.container.is_some() && gone.has_fixed_unknown() {
+                self.carrier.refused = Some(gone.name());
+            }
+            self.carrier.remove(gone);
+        }
+    }
+
+    /// Whether a field that the stored struct lacks may be an unknown one of it, under a former name.
+    fn may_be_renamed(&self, field: (&Tree<'_>, &Tree<'_>), unknown: &(&Tree<'_>, &Tree<'_>)) -> bool {
+        let (name, Names { former, skipped }) = (field.0.name(), &self.names);
+        let is_unlisted = self.old.buffered_fields.contains(&unknown.0.hash) && !skipped.contains(&name);
+        (former.contains(&name) || is_unlisted) && field.1.could_hold(unknown.1)
+    }
+
+    fn list(&mut self, was: Was<'_, '_>, new: &Tree<'_>) {
+        let old = Vec::from_iter(was.parts().into_iter().map(|(_, item)| item));
+        let mut origins = origins(&old, &new.parts).unwrap_or_else(|name| {
+            self.carrier.refused = Some(name);
+            vec![None; new.parts.len()]
+        });
+        // A tuple's parts keep their places, unless it is an array that has been reordered.
+        if new.form() == Some(Form::Tuple) && old.len() == origins.len() && origins.contains(&None) {
+            origins = (0..old.len()).map(Some).collect();
+        }
+        let mut left = Vec::from_iter(old.into_iter().map(Some));
+        new.head.write(&mut self.out);
+        for (item, origin) in new.parts.iter().zip(origins) {
+            match origin.and_then(|at| left[at].take()) {
+                Some(was) => self.carry(was, item),
+                None => self.add(item),
+            }
+        }
+        left.into_iter().flatten().for_each(|gone| self.carrier.remove(gone));
+    }
+
+    fn add(&mut self, new: &Tree<'_>) {
+        self.carrier.arrive(new);
+        self.out.extend(new.bytes);
+    }
+}
+
+/// An enum that is flattened into a struct changes only the fields that are its own, but an unknown one may be.
 fn is_another_variant(was: Was<'_, '_>, new: &Tree<'_>) -> bool {
-    let (Some((_, old_tag)), Some((_, new_tag))) = (was.known.entries().next(), new.entries().next()) else {
-        return false;
-    };
-    let keys = |map: &Tree<'_>| map.by_key().into_keys().collect::<HashSet<_>>();
-    !was.extra().is_empty() && old_tag.text() != new_tag.text() && keys(was.known) != keys(new)
+    let is_open = [was.known, new].iter().all(|map| map.form() == Some(Form::OpenStruct));
+    (was.known.form(), was.known.kind()) != (new.form(), new.kind()) && !(is_open && was.extra().is_empty())
 }

@@ -7,10 +7,14 @@ use grano_vat::{Error, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::graft::Added;
 use super::record::{Depth, Read, Record};
 use super::rows::{Oddities, Place, References, place};
 use crate::durable::records::{self, Space, TableId};
 use crate::durable::term::LeaderTerm;
+
+/// A default that is blank in this many rows is taken to be so every time.
+const ENOUGH_BLANKS: usize = 64;
 
 /// A load in progress.
 pub struct Loading {
@@ -22,24 +26,35 @@ pub struct Loading {
     pub(super) depth: Depth,
     /// The ledger failed. serde may pass over that, as it does when it tries an untagged enum's variants.
     pub(super) failure: Option<Error>,
+    /// Whether the rows that loading has added to are to be saved again. `None` if none may be.
+    pub(super) has_added: Option<bool>,
 }
 
 impl Loading {
-    pub fn rows<K, V>(&mut self, table: TableId) -> Result<BTreeMap<K, V>>
+    /// For an empty table that was not stored, so that it is encoded as it will be when it is saved.
+    pub fn new_table(&mut self) -> TableId {
+        let id = rand::random();
+        self.tables.insert(id, Oddities::default());
+        id
+    }
+
+    /// The rows, and the keys of those that must be saved again: a default may be another at the next load.
+    pub fn rows<K, V>(&mut self, table: TableId) -> Result<(BTreeMap<K, V>, Vec<K>)>
     where
-        K: Ord + Serialize + DeserializeOwned,
+        K: Ord + Clone + Serialize + DeserializeOwned,
         V: Serialize + DeserializeOwned,
     {
         if !self.tables.contains_key(&table) {
             return Err(Error::failed("a number was saved here, and not a table"));
         }
         let (prefix, mut rows, mut odd) = (self.space.table(table), BTreeMap::new(), Oddities::default());
+        let (mut filled_in, mut has_values) = (Vec::new(), false);
         for row in self.term.scan(prefix.clone()) {
             let (found_at, bytes) = row.inspect_err(|error| self.failure = Some(error.clone()))?;
             let record = Record::from_ledger(records::from_bytes(&bytes)?)?;
             let depth = self.depth.max(record.depth);
             let live = self.references.get(&[&prefix[..], &found_at].concat());
-            let Read { value: (key, value), unknown, .. } = record.read::<(K, V)>(live)?;
+            let Read { value: (key, value), unknown, added, .. } = record.read::<(K, V)>(live)?;
             let place = |key: &K| depth.with_stack(|| place(key, depth));
             let (at, mut places) = (place(&key)?, vec![Place::try_from(found_at).map_err(bad_key)?]);
             // The last of several equal keys stands for them all, so that removing it removes them all.
@@ -50,13 +65,18 @@ impl Loading {
                     odd.merged.insert(at);
                 }
             }
+            filled_in.extend((added > Added::Nothing).then(|| (at, key.clone())));
+            has_values |= added == Added::Values;
             rows.insert(key, value);
             odd.elsewhere.extend((places != [at]).then_some((at, places)));
             odd.unknown.extend(unknown.map(|unknown| (at, unknown)));
             self.depth = depth;
         }
+        let must_save = self.has_added.is_some() && (has_values || filled_in.len() < ENOUGH_BLANKS);
+        filled_in.retain(|(at, _)| must_save && !odd.merged.contains(at));
+        self.has_added.iter_mut().for_each(|has_added| *has_added |= !filled_in.is_empty());
         self.tables.insert(table, odd);
-        Ok(rows)
+        Ok((rows, filled_in.into_iter().map(|(_, key)| key).collect()))
     }
 }
 

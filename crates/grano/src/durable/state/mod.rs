@@ -2,17 +2,22 @@
 
 mod carry;
 pub(super) mod fingerprint;
+mod graft;
 mod loading;
+mod names;
+mod pairing;
 mod record;
 mod redo;
+mod renamed;
 mod rows;
 mod salvage;
 mod saving;
 pub(super) mod session;
 pub(super) mod sharing;
-mod stranded;
 mod tree;
 mod unknown;
+mod unread;
+mod was;
 
 use std::collections::BTreeMap;
 use std::mem::take;
@@ -25,7 +30,7 @@ use grano_vat::{Error, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use self::carry::Carrier;
+use self::graft::Added;
 use self::loading::Loading;
 pub(super) use self::record::Record;
 use self::record::{Depth, Read};
@@ -34,7 +39,6 @@ use self::rows::Oddities;
 pub(super) use self::rows::References;
 pub(super) use self::saving::Saving;
 use self::session::{Probing, Session, Trial, during};
-use self::tree::Tree;
 use self::unknown::Unknown;
 use super::records::{self, ObjectName, ObjectRecord, Space, TableId};
 use super::term::LeaderTerm;
@@ -57,6 +61,8 @@ pub(super) struct Image {
     unknown: Option<Unknown>,
     /// Whether the state's `Deserialize` may look at its rows, so that a change to them could keep it from loading.
     reads_rows: bool,
+    /// The save of what loading has added to the state. It goes first, when a method has run and could show that.
+    owed: Vec<Batch>,
 }
 
 impl Image {
@@ -72,6 +78,7 @@ impl Image {
             fingerprint: None,
             unknown: None,
             reads_rows: true,
+            owed: Vec::new(),
         }
     }
 
@@ -84,6 +91,26 @@ impl Image {
         name: &ObjectName,
         references: References,
     ) -> Result<Option<(T, Self)>> {
+        let read = |may_save| Self::read::<T>(term.clone(), space, name, references.clone(), may_save);
+        let Some((state, mut image, has_added)) = read(true)? else { return Ok(None) };
+        if has_added {
+            match image.save(&state) {
+                Ok(batches) => image.owed = batches,
+                // A state that cannot be saved can still be read.
+                Err(_) => return Ok(read(false)?.map(|(state, image, _)| (state, image))),
+            }
+        }
+        Ok(Some((state, image)))
+    }
+
+    /// Also says whether loading has added something that must be saved.
+    fn read<T: Serialize + DeserializeOwned>(
+        term: Arc<LeaderTerm>,
+        space: Space,
+        name: &ObjectName,
+        references: References,
+        may_save: bool,
+    ) -> Result<Option<(T, Self, bool)>> {
         let mut image = Self::empty(space, name);
         let Some(ObjectRecord::Saved { state, tables }) = term.read(&image.key)? else {
             return Ok(None);
@@ -92,17 +119,18 @@ impl Image {
         let (record, live) = (Record::from_ledger(state)?, references.get(&image.key).to_vec());
         image.hash = (record.spelling == Spelling::Readable).then(|| blake3::hash(&record.bytes));
         let tables = tables.into_iter().map(|id| (id, Oddities::default())).collect();
-        let loading = Loading { term, space, tables, references, depth: record.depth, failure: None };
+        let (depth, has_added) = (record.depth, may_save.then_some(false));
+        let loading = Loading { term, space, tables, references, depth, failure: None, has_added };
         let (read, loading) = during!(Loading(loading), || record.read::<T>(&live));
         loading.failure.map_or(Ok(()), Err)?;
-        let Read { value: state, known, unknown } = read.map_err(|error| {
+        let Read { value: state, known, unknown, added } = read.map_err(|error| {
             Error::failed(format!("the saved state of {name} does not fit its type: {error}"))
         })?;
         (image.tables, image.references, image.depth) = (loading.tables, loading.references, loading.depth);
         let in_rows = image.tables.values().any(|odd| !odd.unknown.is_empty());
         image.unknown = unknown.or(in_rows.then(|| Unknown::none(known)));
         image.fingerprint = image.probe(&state, false);
-        Ok(Some((state, image)))
+        Ok(Some((state, image, added > Added::Nothing || loading.has_added == Some(true))))
     }
 
     /// The writes that bring the ledger up to `state`. Unless they all commit, this image is useless.
@@ -119,7 +147,7 @@ impl Image {
         others_running: bool,
     ) -> Result<Vec<Batch>> {
         if self.probe(state, others_running).is_some_and(|now| Some(now) == self.fingerprint) {
-            return Ok(Vec::new());
+            return Ok(take(&mut self.owed));
         }
         self.depth.with_stack(|| self.write(state, others_running))
     }
@@ -153,12 +181,13 @@ impl Image {
             before: take(&mut self.tables),
             after: BTreeMap::new(),
             references: Vec::new(),
-            carrier: self.unknown.as_ref().map(|_| Carrier::default()),
+            carrier: self.unknown.as_ref().map(|_| Box::default()),
             changes: Vec::new(),
         };
         let spelling = Unknown::spelling(self.unknown.as_ref());
         let (encoded, saving) = during!(Saving(saving), || Record::encode(state, spelling, self.depth));
-        let (mut record, caps) = encoded?;
+        let (known, caps) = encoded?;
+        let mut record = known.clone();
         let Saving { before: mut dropped, after: mut tables, references, mut carrier, changes, .. } = saving;
         let hash = Some(blake3::hash(&record.bytes));
         if let (Some(carrier), Some(unknown)) = (&mut carrier, &mut self.unknown) {
@@ -167,7 +196,7 @@ impl Image {
         }
         if !dropped.is_empty() {
             // A table that this program does not know stays for as long as its id does.
-            Tree::parse(&record.bytes).walk(&mut |part| {
+            record.tree().walk(&mut |part| {
                 if let Head::Unsigned(id) = part.head {
                     tables.extend(dropped.remove_entry(&id));
                 }
@@ -181,7 +210,7 @@ impl Image {
         let is_new = hash != self.hash || !dropped.is_empty();
         // Two values can have the same bytes, and only one of them comes back.
         if is_new || fingerprint != self.fingerprint || self.reads_rows && !changes.is_empty() {
-            self.check(state, &record, &tables)?;
+            self.check(state, &known, &mut record, &tables)?;
         }
         if is_new {
             let record =
@@ -196,7 +225,7 @@ impl Image {
         references.into_iter().for_each(|(key, caps)| self.references.set(&key, caps));
         self.references.set(&self.key, caps);
         (self.tables, self.hash, self.fingerprint) = (tables, hash, fingerprint);
-        Ok(batches)
+        Ok(take(&mut self.owed).into_iter().chain(batches).collect())
     }
 
     /// Refuses a state that would not come back from its record. Rows are checked as they are written, so the
@@ -204,20 +233,17 @@ impl Image {
     fn check<T: Serialize + DeserializeOwned>(
         &mut self,
         state: &T,
-        record: &Record,
+        known: &Record,
+        record: &mut Record,
         tables: &BTreeMap<TableId, Oddities>,
     ) -> Result<()> {
         let depth = self.depth;
-        let check = |most_rows, reads_rows: &mut bool| {
+        let mut check = |most_rows, reads_rows: &mut bool| {
             let rows = tables.keys().map(|&id| (id, Vec::new())).collect();
             let were_seen = Arc::new(AtomicBool::new(false));
             let trial = Trial { most_rows, depth, rows, were_seen: were_seen.clone() };
-            let decode = || {
-                let copy = record.decode::<T>(&[]);
-                *reads_rows |= were_seen.load(Relaxed);
-                copy
-            };
-            during!(Trial(trial), || record.check(state, decode)).0.map(drop)
+            let loaded = || *reads_rows |= were_seen.load(Relaxed);
+            during!(Trial(trial), || record.check::<T>(state, known, loaded)).0.map(drop)
         };
         self.reads_rows = false;
         // One row is enough for a field that is skipped if its table is empty.

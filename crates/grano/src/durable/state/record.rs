@@ -1,14 +1,22 @@
 //! One value as the ledger holds it: an object's state, or a row with its key.
 
+use std::cell::RefCell;
+use std::sync::Arc;
+
 use bytes::Bytes;
-use grano_vat::{Cap, Error, ErrorKind, Payload, Result};
+use grano_vat::{Cap, Error, ErrorKind, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::graft::Added;
+use super::names::Names;
+use super::tree::Tree;
 use super::unknown::Unknown;
-use super::{fingerprint, salvage, tree};
-use crate::codec::{self, Fault, MAX_DEPTH, Nesting, Spelling};
-use crate::durable::records::{Encoded, unreadable};
+use super::{fingerprint, renamed, salvage, session, tree};
+use crate::codec::outline::Outline;
+use crate::codec::survey::Survey;
+use crate::codec::{self, Decoder, Encoder, Fault, MAX_DEPTH, Nesting, Spelling, table};
+use crate::durable::records::{self, Encoded, unreadable};
 
 /// Starts a value in the readable spelling. No MessagePack value starts so, which keeps version 0.1.0 from
 /// loading it, and then erasing the fields that it does not know.
@@ -38,6 +46,9 @@ pub struct Record {
     pub spelling: Spelling,
     pub depth: Depth,
     pub references: u32,
+    pub(super) names: Names,
+    /// Empty unless the bytes are as this program has just encoded them.
+    pub(super) outline: Arc<Outline>,
 }
 
 /// What was made of a record.
@@ -46,14 +57,16 @@ pub struct Read<T> {
     /// The value as this program encodes it.
     pub known: Record,
     pub unknown: Option<Unknown>,
+    pub added: Added,
 }
 
 impl Record {
     pub fn encode(value: &impl Serialize, spelling: Spelling, depth: Depth) -> Result<(Self, Vec<Cap>)> {
-        let mut payload = Payload::default();
-        codec::encode_with(value, &mut payload, spelling, depth.nesting())?;
-        let Payload { bytes, caps, .. } = payload;
-        Ok((Self { bytes: bytes.into(), spelling, depth, references: caps.len() as u32 }, caps))
+        let (mut bytes, mut caps, mut outline) = (Vec::new(), Vec::new(), Outline::default());
+        let encoder = &mut Encoder::new(&mut bytes, spelling, depth.nesting()).outlined(&mut outline);
+        table::lend(&mut caps, || value.serialize(encoder)).map_err(|fault| codec::not_encoded(&fault))?;
+        let (references, names) = (caps.len() as u32, Names::default());
+        Ok((Self { bytes: bytes.into(), spelling, depth, references, names, outline: outline.into() }, caps))
     }
 
     pub fn from_ledger(Encoded { references, bytes }: Encoded) -> Result<Self> {
@@ -61,60 +74,100 @@ impl Record {
             Some(&READABLE) => (Spelling::Readable, bytes.slice(1..)),
             _ => (Spelling::Compact, bytes),
         };
-        let depth = Depth(tree::depth(&bytes).map_err(unreadable)?).max(Depth::USUAL);
-        Ok(Self { bytes, spelling, depth, references })
+        let mut rest = &bytes[..];
+        let depth = Depth(tree::depth(&mut rest).map_err(unreadable)?).max(Depth::USUAL);
+        let names = if rest.is_empty() { Names::default() } else { records::from_bytes(rest)? };
+        let bytes = bytes.slice(..bytes.len() - rest.len());
+        Ok(Self { bytes, spelling, depth, references, names, outline: Arc::default() })
     }
 
     pub fn for_ledger(&self) -> Encoded {
-        let bytes = match self.spelling {
-            Spelling::Readable => [&[READABLE], &self.bytes[..]].concat().into(),
-            Spelling::Compact => self.bytes.clone(),
-        };
-        Encoded { references: self.references, bytes }
+        let start: &[u8] = if self.spelling == Spelling::Readable { &[READABLE] } else { &[] };
+        let end = if self.names == Names::default() { Vec::new() } else { records::to_bytes(&self.names) };
+        Encoded { references: self.references, bytes: [start, &self.bytes, &end].concat().into() }
     }
 
     pub fn with_bytes(&self, bytes: Vec<u8>) -> Self {
-        Self { bytes: bytes.into(), ..*self }
+        Self { bytes: bytes.into(), names: self.names.clone(), outline: Arc::default(), ..*self }
+    }
+
+    pub(super) fn tree(&self) -> Tree<'_> {
+        Tree::parse(&self.bytes, &self.outline.containers)
     }
 
     /// Its references are the `live` ones, or broken where those run out.
     pub fn decode<T: DeserializeOwned>(&self, live: &[Cap]) -> Result<T> {
+        self.survey(live).map(|(value, _)| value)
+    }
+
+    /// The same, with what the type made of its parts.
+    pub(super) fn survey<T: DeserializeOwned>(&self, live: &[Cap]) -> Result<(T, Survey)> {
         let broken = || {
             let why = "this reference was saved in an object's state, where only tickets last";
             Cap::broken(Error::new(ErrorKind::NotDelivered, why))
         };
         let caps = live.iter().cloned().chain(std::iter::repeat_with(broken));
-        let mut caps = caps.take(self.references as usize).collect();
-        codec::decode_with(&self.bytes, &mut caps, self.spelling, self.depth.nesting())
+        let (mut caps, survey) = (caps.take(self.references as usize).collect(), RefCell::default());
+        let decoder = &mut Decoder::new(&self.bytes, self.spelling, self.depth.nesting()).surveyed(&survey);
+        let (value, faults) = Fault::count(|| codec::decode_with(decoder, &mut caps));
+        Ok((value?, Survey { faults, ..survey.into_inner() }))
     }
 
     /// Decodes it, and finds what a `T` has no place for.
-    pub fn read<T: Serialize + DeserializeOwned>(self, live: &[Cap]) -> Result<Read<T>> {
+    pub fn read<T: Serialize + DeserializeOwned>(mut self, live: &[Cap]) -> Result<Read<T>> {
         self.depth.with_stack(|| {
-            let (value, stored) = match self.decode(live) {
-                Ok(value) => (value, self),
-                Err(error) => salvage::attempt(&self).ok_or(error)?,
-            };
-            let (known, _) = Self::encode(&value, stored.spelling, stored.depth)?;
-            let unknown = Unknown::find(&stored, &known, &value);
-            Ok(Read { value, known, unknown })
+            let (value, survey) = self.survey(live).or_else(|error| {
+                let is_doubled = error.message().contains(renamed::SYMPTOM);
+                let mended =
+                    if is_doubled { renamed::attempt::<T>(&self) } else { salvage::attempt::<T>(&self) };
+                self = mended.ok_or(error)?;
+                self.survey(live)
+            })?;
+            let (known, _) = Self::encode(&value, self.spelling, self.depth)?;
+            let (unknown, added) = Unknown::find(&self, survey, &known, &value);
+            Ok(Read { value, known, unknown, added })
         })
     }
 
+    /// Whether it loads as this value, with the same rows in its tables.
+    pub(super) fn loads_as<T: Serialize + DeserializeOwned>(&self, value: &T) -> bool {
+        let copy = self.decode::<T>(&[]);
+        copy.is_ok_and(|copy| session::with(|_| self.are_alike(value, &copy).unwrap_or(false)))
+    }
+
     /// Loads a copy from this record, which is about to be saved, and refuses if that is not `value` again.
-    pub fn check<T: Serialize>(&self, value: &impl Serialize, load: impl FnOnce() -> Result<T>) -> Result<T> {
-        let (nesting, failed) = (self.depth.nesting(), |fault: Fault| Error::failed(fault.to_string()));
-        let original = fingerprint::comparable_and_unshared(value, nesting).map_err(failed)?;
-        let copy =
-            load().map_err(|error| Error::failed(format!("it would not load again: {}", error.message())))?;
-        // A value that is written differently each time, such as an age, cannot be held to any one copy.
-        let is_steady = || fingerprint::comparable(value, nesting).is_ok_and(|again| again == original);
-        if fingerprint::comparable(&copy, nesting).map_err(failed)? != original && is_steady() {
+    ///
+    /// `known` is `value` as it was encoded, and `loaded` is called as soon as the copy exists.
+    pub fn check<T: Serialize + DeserializeOwned>(
+        &mut self,
+        value: &impl Serialize,
+        known: &Self,
+        loaded: impl FnOnce(),
+    ) -> Result<T> {
+        let failed = |fault: Fault| Error::failed(fault.to_string());
+        let original = fingerprint::comparable_and_unshared(value, self.depth.nesting()).map_err(failed)?;
+        let copy = self.survey::<T>(&[]);
+        loaded();
+        let (copy, survey) =
+            copy.map_err(|error| Error::failed(format!("it would not load again: {}", error.message())))?;
+        if !self.is_copy(&copy, value, original).map_err(failed)? {
             return Err(Error::failed(format!(
                 "it would load as another value: `Deserialize` does not undo `Serialize` somewhere in `{}`",
                 std::any::type_name::<T>()
             )));
         }
+        self.names = Names::of(self, known, &survey).map_err(failed)?;
         Ok(copy)
+    }
+
+    fn are_alike(&self, value: &impl Serialize, copy: &impl Serialize) -> Result<bool, Fault> {
+        self.is_copy(copy, value, fingerprint::comparable(value, self.depth.nesting())?)
+    }
+
+    fn is_copy(&self, copy: &impl Serialize, value: &impl Serialize, print: u64) -> Result<bool, Fault> {
+        // A value that is written differently each time, such as an age, cannot be held to any one copy.
+        let is_steady =
+            || fingerprint::comparable(value, self.depth.nesting()).is_ok_and(|again| again == print);
+        Ok(fingerprint::comparable(copy, self.depth.nesting())? == print || !is_steady())
     }
 }

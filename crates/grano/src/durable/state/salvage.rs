@@ -17,12 +17,12 @@ const MAX_TRIES: usize = 1024;
 /// Suspects with one field name and one length are taken to be of one type.
 type Group<'a> = (&'a str, usize);
 
-/// The value, and the record respelled so that it holds that value.
-pub fn attempt<T: DeserializeOwned>(record: &Record) -> Option<(T, Record)> {
+/// The record, respelled so that it loads.
+pub fn attempt<T: DeserializeOwned>(record: &Record) -> Option<Record> {
     if record.spelling != Spelling::Compact {
         return None;
     }
-    let (tree, mut groups) = (Tree::parse(&record.bytes), Vec::new());
+    let (tree, mut groups) = (record.tree(), Vec::new());
     respell(&tree, "", &mut Vec::new(), &mut |group| {
         groups.extend((!groups.contains(&group)).then_some(group));
         true
@@ -36,8 +36,8 @@ pub fn attempt<T: DeserializeOwned>(record: &Record) -> Option<(T, Record)> {
             first_guess(&group) != except.iter().any(|&index| groups[index] == group)
         });
         let respelled = Record { spelling: Spelling::Readable, ..record.with_bytes(bytes) };
-        if let Ok(value) = respelled.decode(&[]) {
-            return Some((value, respelled));
+        if respelled.decode::<T>(&[]).is_ok() {
+            return Some(respelled);
         }
         let later =
             (except.last().map_or(0, |last| last + 1)..groups.len()).take(MAX_TRIES - exceptions.len());

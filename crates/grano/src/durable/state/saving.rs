@@ -26,7 +26,7 @@ pub struct Saving {
     /// The references that each changed row now holds, by its key in the ledger.
     pub(super) references: Vec<(Bytes, Vec<Cap>)>,
     /// Only an object with unknown parts has one.
-    pub(super) carrier: Option<Carrier>,
+    pub(super) carrier: Option<Box<Carrier>>,
     pub(super) changes: Vec<Change>,
 }
 
@@ -70,19 +70,16 @@ impl Saving {
         match (new, &mut self.carrier, unknown) {
             (Some(row), carrier, unknown) => {
                 let at = place(row.0, self.depth)?;
-                let (mut record, caps) =
-                    Record::encode(&row, Unknown::spelling(unknown.as_ref()), self.depth)?;
-                match (carrier, unknown) {
-                    (Some(carrier), Some(unknown)) => {
-                        let unknown = carrier.row(&unknown, record);
-                        record = unknown.full.clone();
-                        odd.unknown.extend(unknown.is_some().then_some((at, unknown)));
-                    }
-                    (Some(carrier), None) => carrier.other_row(&record),
-                    (None, _) => {}
+                let (known, caps) = Record::encode(&row, Unknown::spelling(unknown.as_ref()), self.depth)?;
+                let mut record = known.clone();
+                if let Some(carrier) = carrier {
+                    let unknown = carrier.row(table, unknown.as_ref(), record);
+                    carrier.check()?;
+                    record = unknown.full.clone();
+                    odd.unknown.extend(unknown.is_some().then_some((at, unknown)));
                 }
                 // Two keys that differ only in what is not saved would share one place.
-                if record.check(&row, || record.decode::<(K, V)>(&[]))?.0.cmp(row.0).is_ne() {
+                if record.check::<(K, V)>(&row, &known, || ())?.0.cmp(row.0).is_ne() {
                     return Err(Error::failed("a table's key would load as one that is not equal to it"));
                 }
                 change(&at, Some(&record), caps);

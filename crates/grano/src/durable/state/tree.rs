@@ -1,10 +1,12 @@
 //! An encoded value as a tree, for work that does not know its type.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::slice::{ChunksExact, Iter};
 
 use super::fingerprint::hash;
 use crate::codec::Fault;
 use crate::codec::head::{Head, REFERENCE};
+use crate::codec::outline::{Container, Form};
 
 pub struct Tree<'a> {
     pub head: Head<'a>,
@@ -13,18 +15,23 @@ pub struct Tree<'a> {
     pub parts: Vec<Tree<'a>>,
     /// Blind to the order of a map, and to which reference is which.
     pub hash: u64,
+    /// For a list or a map that this program has written.
+    pub container: Option<Container>,
 }
 
 impl<'a> Tree<'a> {
     /// It recurs, so the bytes must be of a value that has been encoded or decoded on this stack.
-    pub fn parse(mut bytes: &'a [u8]) -> Self {
-        Self::read(&mut bytes).expect("a record is checked when it is read from the ledger")
+    pub fn parse(mut bytes: &'a [u8], outline: &[Container]) -> Self {
+        Self::read(&mut bytes, &mut outline.iter())
+            .expect("a record is checked when it is read from the ledger")
     }
 
-    fn read(input: &mut &'a [u8]) -> Result<Self, Fault> {
+    fn read(input: &mut &'a [u8], outline: &mut Iter<'_, Container>) -> Result<Self, Fault> {
         let start = *input;
         let head = Head::read(input)?;
-        let parts = (0..parts_of(head)).map(|_| Self::read(input)).collect::<Result<Vec<_>, _>>()?;
+        let container =
+            matches!(head, Head::List(_) | Head::Map(_)).then(|| outline.next().copied()).flatten();
+        let parts = (0..parts_of(head)).map(|_| Self::read(input, outline)).collect::<Result<Vec<_>, _>>()?;
         let bytes = &start[..start.len() - input.len()];
         let hash = match head {
             Head::List(_) => parts.iter().fold(hash("list"), |sum, item| hash((sum, item.hash))),
@@ -34,7 +41,48 @@ impl<'a> Tree<'a> {
             Head::Extension(REFERENCE, _) => hash("reference"),
             _ => hash(bytes),
         };
-        Ok(Self { head, bytes, parts, hash })
+        Ok(Self { head, bytes, parts, hash, container })
+    }
+
+    pub fn address(&self) -> usize {
+        self.bytes.as_ptr().addr()
+    }
+
+    pub fn form(&self) -> Option<Form> {
+        self.container.map(|container| container.form)
+    }
+
+    /// See [`Container::kind`].
+    pub fn kind(&self) -> u64 {
+        self.container.map_or(0, |container| container.kind)
+    }
+
+    pub fn is_struct(&self) -> bool {
+        matches!(self.form(), Some(Form::Struct | Form::OpenStruct))
+    }
+
+    /// Whether it is what `Default` usually gives.
+    pub fn is_blank(&self) -> bool {
+        match self.head {
+            Head::Nil | Head::Bool(false) | Head::Unsigned(0) | Head::Text([]) | Head::Bytes([]) => true,
+            Head::F32(0.0) | Head::F64(0.0) | Head::List(0) => true,
+            Head::Map(count) => count == 0 || self.is_struct() && self.entries().all(|(_, it)| it.is_blank()),
+            _ => false,
+        }
+    }
+
+    /// Whether a field with this value could also have `other`, which is not `None`.
+    pub fn could_hold(&self, other: &Tree<'_>) -> bool {
+        // An enum's variant is text, or a map.
+        let sort = |head| match head {
+            Head::Bool(_) => 0,
+            Head::Unsigned(_) | Head::Signed(_) | Head::F32(_) | Head::F64(_) => 1,
+            Head::Text(_) | Head::Map(_) => 2,
+            _ => 3,
+        };
+        let is_any = |head| matches!(head, Head::Nil | Head::Extension(..));
+        other.head != Head::Nil
+            && (is_any(self.head) || is_any(other.head) || sort(self.head) == sort(other.head))
     }
 
     pub fn is_map(&self) -> bool {
@@ -66,6 +114,23 @@ impl<'a> Tree<'a> {
         if let Head::Text(text) = self.head { str::from_utf8(text).ok() } else { None }
     }
 
+    /// What an error calls this key or variant.
+    pub fn name(&self) -> String {
+        self.text().unwrap_or("a value").to_owned()
+    }
+
+    /// A list's items, or a map's keys with their values.
+    pub fn members(&self) -> ChunksExact<'_, Self> {
+        self.parts.chunks_exact(if self.is_map() { 2 } else { 1 })
+    }
+
+    /// Of this and everything in it.
+    pub fn hashes(&self) -> HashSet<u64> {
+        let mut hashes = HashSet::new();
+        self.walk(&mut |part| _ = hashes.insert(part.hash));
+        hashes
+    }
+
     pub fn entries(&self) -> impl Iterator<Item = (&Self, &Self)> {
         self.parts.chunks_exact(2).map(|entry| (&entry[0], &entry[1]))
     }
@@ -90,8 +155,23 @@ fn parts_of(head: Head<'_>) -> usize {
     }
 }
 
-/// How deeply a value nests, found without recursion.
-pub fn depth(mut bytes: &[u8]) -> Result<u32, Fault> {
+/// The keys of the map that these bytes start with, as far as they are text.
+pub fn keys(mut bytes: &[u8]) -> Result<Vec<&[u8]>, Fault> {
+    let (Head::Map(count), mut keys) = (Head::read(&mut bytes)?, Vec::new()) else { return Ok(Vec::new()) };
+    for _ in 0..count {
+        if let Head::Text(key) = Head::read(&mut { bytes })? {
+            keys.push(key);
+        }
+        let mut left = 2;
+        while left > 0 {
+            left = left - 1 + parts_of(Head::read(&mut bytes)?);
+        }
+    }
+    Ok(keys)
+}
+
+/// Passes over a value with no recursion, and says how deeply it nests.
+pub fn depth(bytes: &mut &[u8]) -> Result<u32, Fault> {
     // How many parts each open array or map still expects.
     let (mut open, mut deepest) = (vec![1], 0);
     while let Some(expected) = open.last_mut() {
@@ -101,7 +181,7 @@ pub fn depth(mut bytes: &[u8]) -> Result<u32, Fault> {
         }
         *expected -= 1;
         deepest = deepest.max(open.len() - 1);
-        open.push(parts_of(Head::read(&mut bytes)?));
+        open.push(parts_of(Head::read(bytes)?));
     }
     Ok(deepest as u32)
 }

@@ -36,6 +36,9 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned, V: Serialize + DeserializeOw
                 StandIn::Id(changes.table)
             }
             (Session::Loading(_), Some(changes)) => StandIn::Id(changes.table),
+            (Session::Loading(loading), changes) if self.rows.is_empty() => {
+                StandIn::Id(changes.insert(Changes::none(loading.new_table(), &self.rows)).table)
+            }
             (Session::Probing(_) | Session::Loading(_), None) => StandIn::Rows,
         })
     }
@@ -98,13 +101,15 @@ where
                 Some(Session::Trial(trial)) => {
                     let id = TableId::deserialize(deserializer)?;
                     let rows = trial.rows.get(&id).ok_or_else(|| de::Error::custom("not a table"))?;
-                    (id, rows.iter().map(|row| row.decode(&[])).collect(), Some(trial.were_seen.clone()))
+                    let rows = rows.iter().map(|row| row.decode(&[])).collect::<Result<_>>();
+                    (id, rows.map(|rows| (rows, Vec::new())), Some(trial.were_seen.clone()))
                 }
                 _ => return BTreeMap::deserialize(deserializer).map(Self::from),
             };
-            let rows = rows.map_err(|error| de::Error::custom(error.message()))?;
-            let changes = Mutex::new(Some(Changes::none(id, &rows)));
-            Ok(Self { rows: Observed::new(rows, was_seen), changes })
+            let (rows, unsaved) = rows.map_err(|error| de::Error::custom(error.message()))?;
+            let mut changes = Changes::none(id, &rows);
+            unsaved.iter().for_each(|key| changes.set(key, true));
+            Ok(Self { rows: Observed::new(rows, was_seen), changes: Mutex::new(Some(changes)) })
         })
     }
 }

@@ -1,0 +1,39 @@
+//! What a type made of the parts of a value, noted while it reads them.
+
+use super::head::Head;
+
+/// Each part is given by the address of its first byte, and the lists are in order.
+#[derive(Default)]
+#[cfg_attr(not(feature = "ledger"), allow(dead_code))]
+pub struct Survey {
+    /// Values that the type passed over.
+    pub ignored: Vec<usize>,
+    /// Names of variants that their enum does not have.
+    pub strange_names: Vec<usize>,
+    /// Values that were taken with no type, as serde takes all of a tagged, untagged or flattened type. Nothing is
+    /// known of what became of their parts.
+    pub buffered: Vec<usize>,
+    /// The first struct of each type, with every name that it would read, aliases included.
+    pub structs: Vec<(usize, &'static [&'static str])>,
+    /// How many errors the type met, and got over by trying something else.
+    pub faults: usize,
+}
+
+impl Survey {
+    #[cold]
+    pub(super) fn variant(&mut self, input: &[u8], variants: &[&str]) {
+        if let Ok(Head::Text(name)) = Head::read(&mut { input })
+            && !variants.is_empty()
+            && variants.iter().all(|variant| variant.as_bytes() != name)
+        {
+            self.strange_names.push(input.as_ptr().addr());
+        }
+    }
+
+    #[cold]
+    pub(super) fn fields(&mut self, input: &[u8], fields: &'static [&'static str]) {
+        if self.structs.iter().all(|(_, seen)| !std::ptr::eq(*seen, fields)) {
+            self.structs.push((input.as_ptr().addr(), fields));
+        }
+    }
+}

@@ -1,0 +1,275 @@
+//! Older code changes an object that newer code has saved, in shapes where it could misplace what it does not know.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use grano::{Result, Table};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::support::{Data, Disk, Holder};
+
+/// Saves `newer`, lets older code make a change, and gives its outcome and what the newer code then finds.
+async fn roll_back<New: Data + Clone, Old: Data>(
+    newer: New,
+    change: fn(&mut Old),
+) -> Result<(Result<()>, New)> {
+    let mut disk = Disk::new();
+    disk.create(Holder { value: (0u8, newer) }).await?;
+    let outcome = disk
+        .with(move |(count, older): &mut (u8, Old)| {
+            *count += 1;
+            change(older);
+        })
+        .await;
+    Ok((outcome, disk.copy::<(u8, New)>().await?.1))
+}
+
+async fn kept<New: Data + Clone, Old: Data>(newer: New, change: fn(&mut Old)) -> Result<New> {
+    let (outcome, found) = roll_back(newer, change).await?;
+    outcome.map(|()| found)
+}
+
+async fn refused<New: Data + Clone + PartialEq, Old: Data>(
+    newer: New,
+    change: fn(&mut Old),
+    name: &str,
+) -> Result<()> {
+    let (outcome, found) = roll_back(newer.clone(), change).await?;
+    assert!(outcome.as_ref().is_err_and(|error| error.message().contains(name)), "{outcome:?} for {newer:?}");
+    assert_eq!(found, newer);
+    Ok(())
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+macro_rules! types {
+    ($($item:item)*) => {$(
+        #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        $item
+    )*};
+}
+
+types! {
+    enum OldRole { Reader, #[serde(other)] Other }
+    enum Role { Reader, Owner, Banned, #[serde(other)] Other }
+
+    #[derive(Default)]
+    struct OldFile { text: u8 }
+    #[derive(Default)]
+    struct File { text: u8, #[serde(default)] readers: u8 }
+
+    #[serde(tag = "type")]
+    enum Tagged<T> { It { it: T } }
+
+    #[serde(bound = "T: Default + PartialEq + Serialize + serde::de::DeserializeOwned")]
+    struct Skipping<T> { #[serde(default, skip_serializing_if = "is_default")] settings: T }
+
+    struct OldContact { mail: Option<String>, visits: u8 }
+    struct Contact { #[serde(alias = "mail")] email: Option<String>, visits: u8 }
+}
+
+use Role::{Banned, Other, Owner, Reader};
+
+fn file(text: u8, readers: u8) -> File {
+    File { text, readers }
+}
+
+#[tokio::test]
+async fn variants_stay_with_their_items() -> Result<()> {
+    let list = vec![Owner, Reader, Banned, Other];
+    assert_eq!(kept(list.clone(), |_: &mut Vec<OldRole>| ()).await?, list);
+    let set: HashSet<_> = (0..20u8).zip([Owner, Banned].into_iter().cycle()).collect();
+    assert_eq!(kept(set.clone(), |_: &mut HashSet<(u8, OldRole)>| ()).await?, set);
+    let tagged = Tagged::It { it: set };
+    assert_eq!(kept(tagged.clone(), |_: &mut Tagged<HashSet<(u8, OldRole)>>| ()).await?, tagged);
+    Ok(())
+}
+
+#[tokio::test]
+async fn items_that_look_alike_are_told_apart_by_their_order_or_not_changed() -> Result<()> {
+    type Old = Vec<OldRole>;
+    let list = || vec![Owner, Banned, Reader];
+    assert_eq!(kept(list(), |it: &mut Old| it.push(OldRole::Other)).await?, [Owner, Banned, Reader, Other]);
+    refused(list(), |it: &mut Old| it.reverse(), "Owner").await?;
+    refused(list(), |it: &mut Old| it.insert(0, OldRole::Other), "Owner").await?;
+    refused(BTreeSet::from([Owner, Other]), |_: &mut BTreeSet<OldRole>| (), "Owner").await
+}
+
+#[tokio::test]
+async fn a_row_is_not_moved_onto_another() -> Result<()> {
+    let rows = Table::from_iter([(1u8, file(1, 10)), (2, file(2, 20))]);
+    let rename = |rows: &mut Table<u8, OldFile>| _ = rows.remove(&1).map(|draft| rows.insert(2, draft));
+    refused(rows.clone(), rename, "readers").await?;
+    let edit_too =
+        |rows: &mut Table<u8, OldFile>| _ = rows.remove(&1).map(|_| rows.insert(2, OldFile { text: 9 }));
+    refused(rows, edit_too, "readers").await
+}
+
+#[tokio::test]
+async fn a_field_is_not_given_to_another_variant() -> Result<()> {
+    types! {
+        #[serde(tag = "type")]
+        enum Old { Open { at: u8 }, Closed { at: u8 } }
+        #[serde(tag = "type")]
+        enum New { Open { at: u8, by: Option<u8> }, Closed { at: u8, by: Option<u8> } }
+    }
+    refused(New::Open { at: 1, by: Some(2) }, |it| *it = Old::Closed { at: 1 }, "by").await
+}
+
+#[tokio::test]
+async fn a_struct_that_is_skipped_at_its_default_keeps_its_new_fields() -> Result<()> {
+    type Old = Skipping<OldFile>;
+    let [skipped, written] = [0, 1].map(|text| Skipping { settings: file(text, 7) });
+    assert_eq!(kept(skipped.clone(), |_: &mut Old| ()).await?, skipped);
+    let tagged = Tagged::It { it: skipped.clone() };
+    assert_eq!(kept(tagged.clone(), |_: &mut Tagged<Old>| ()).await?, tagged);
+    refused(skipped, |it: &mut Old| it.settings.text = 1, "settings").await?;
+    refused(written, |it: &mut Old| it.settings.text = 0, "readers").await?;
+
+    let optional = Skipping { settings: Some(file(1, 7)) };
+    assert_eq!(kept(optional, |it: &mut Skipping<Option<OldFile>>| it.settings = None).await?.settings, None);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_value_that_is_written_differently_each_time_erases_nothing() -> Result<()> {
+    #[derive(Clone, Debug)]
+    struct Age(Instant);
+    impl Serialize for Age {
+        fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+            self.0.elapsed().serialize(to)
+        }
+    }
+    impl<'de> Deserialize<'de> for Age {
+        fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+            Duration::deserialize(from).map(|age| Self(Instant::now() - age))
+        }
+    }
+    let newer = || (Age(Instant::now()), file(1, 7), Owner);
+    let (_, found, role) = kept(newer(), |_: &mut (Age, OldFile, OldRole)| ()).await?;
+    assert_eq!((found, role), (file(1, 7), Owner));
+    let Tagged::It { it } =
+        kept(Tagged::It { it: newer() }, |_: &mut Tagged<(Age, OldFile, OldRole)>| ()).await?;
+    assert_eq!((it.1, it.2), (file(1, 7), Owner));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_table_that_newer_code_has_removed_or_renamed_erases_nothing() -> Result<()> {
+    #[derive(Debug, Serialize, Deserialize)]
+    struct Old {
+        #[serde(default)]
+        drafts: Table<u8, u8>,
+    }
+    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+    struct Removed {
+        #[serde(default, skip_serializing)]
+        drafts: Table<u8, u8>,
+        invoices: Table<u8, u8>,
+    }
+    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+    struct Renamed {
+        #[serde(default, alias = "drafts")]
+        notes: Table<u8, u8>,
+    }
+    let rows = || Table::from_iter([(1, 2)]);
+    assert_eq!(
+        kept(Removed { drafts: Table::new(), invoices: rows() }, |_: &mut Old| ()).await?.invoices,
+        rows()
+    );
+    assert_eq!(kept(Renamed { notes: rows() }, |_: &mut Old| ()).await?.notes, rows());
+    refused(Renamed { notes: rows() }, |it: &mut Old| _ = it.drafts.insert(3, 4), "notes").await
+}
+
+#[tokio::test]
+async fn a_renamed_field_survives_and_its_former_name_is_not_written() -> Result<()> {
+    let contact = |visits| Contact { email: Some("ann".into()), visits };
+    assert_eq!(kept(contact(0), |it: &mut OldContact| it.visits += 1).await?, contact(1));
+    refused(contact(0), |it: &mut OldContact| it.mail = Some("bob".into()), "email").await?;
+    let set_mail = |Tagged::It { it }: &mut Tagged<OldContact>| it.mail = Some("bob".into());
+    refused(Tagged::It { it: contact(0) }, set_mail, "email").await?;
+    let set_mail = |it: &mut Table<u8, OldContact>| it.get_mut(&0).unwrap().mail = Some("bob".into());
+    refused(Table::from_iter([(0u8, contact(0))]), set_mail, "email").await?;
+
+    let unset = Contact { email: None, visits: 0 };
+    assert_eq!(kept(unset, |it: &mut OldContact| it.mail = Some("ann".into())).await?, contact(0));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_field_may_be_added_or_renamed_while_another_is_deleted_outright() -> Result<()> {
+    types! {
+        struct Added { text: u8, #[serde(default)] size: u8 }
+        struct Before { files: Vec<File> }
+        struct Renamed { #[serde(alias = "files")] all: Vec<OldFile> }
+    }
+    let mut disk = Disk::new();
+    disk.create(Holder { value: (file(1, 7), Before { files: vec![file(2, 8)] }) }).await?;
+    disk.with(|it: &mut (Added, Renamed)| it.0.size = 3).await?;
+    assert_eq!(disk.copy::<(Added, Renamed)>().await?.0.size, 3);
+
+    types! { struct Both { all: Vec<File> } }
+    assert_eq!(disk.copy::<(File, Both)>().await?, (file(1, 7), Both { all: vec![file(2, 8)] }));
+    Ok(())
+}
+
+/// A release wrote a field's former name beside its present one.
+#[tokio::test]
+async fn a_field_that_is_stored_under_both_names_loads_if_one_is_only_its_default() -> Result<()> {
+    fn ten() -> u8 {
+        10
+    }
+    types! { struct Quota { #[serde(default = "ten", alias = "limit")] most: u8 } }
+    for (limit, most, loaded) in
+        [(10, 0, Some(0)), (10, 5, Some(5)), (5, 5, Some(5)), (0, 5, None), (4, 5, None)]
+    {
+        let mut disk = Disk::new();
+        let stored = BTreeMap::from([("limit".to_owned(), limit), ("most".to_owned(), most)]);
+        disk.create(Holder { value: vec![stored] }).await?;
+        match (disk.copy::<Vec<Quota>>().await, loaded) {
+            (Ok(found), Some(most)) => assert_eq!(found, [Quota { most }]),
+            (Err(error), None) => assert!(error.message().contains("`most`"), "{error}"),
+            (found, _) => panic!("{limit} and {most} gave {found:?}"),
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_default_that_was_made_up_is_saved_before_it_is_shown() -> Result<()> {
+    types! { struct Numbered { text: u8, #[serde(default = "rand::random")] id: u64 } }
+    type New = Holder<(Numbered, Table<u8, Numbered>)>;
+    let mut disk = Disk::new();
+    disk.create(Holder { value: (OldFile::default(), Table::from_iter([(1u8, OldFile::default())])) })
+        .await?;
+    let shown = disk.restart::<New>().await?.show().await?;
+    assert_eq!(disk.restart::<New>().await?.show().await?, shown);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_migration_reads_the_state_only_a_few_times() -> Result<()> {
+    const COUNT: usize = 1000;
+    static READS: AtomicUsize = AtomicUsize::new(0);
+    types! {
+        #[serde(from = "String")]
+        struct Address(String);
+    }
+    impl From<String> for Address {
+        fn from(text: String) -> Self {
+            READS.fetch_add(1, Relaxed);
+            Self(text.to_lowercase())
+        }
+    }
+    let addresses = || (0..COUNT).map(|number| format!("Ann{number}"));
+    let stored = (Vec::from_iter(addresses()), BTreeMap::from_iter(addresses().zip(0..COUNT)), Owner);
+    type Migrated = (Vec<Address>, BTreeMap<Address, usize>, OldRole);
+    let (list, _, role) = kept(stored, |_: &mut Migrated| ()).await?;
+    assert_eq!((&*list[0], role), ("ann0", Owner));
+    let passes = READS.load(Relaxed) / (2 * COUNT);
+    assert!(passes < 200, "{passes}");
+    Ok(())
+}
