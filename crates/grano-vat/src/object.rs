@@ -132,6 +132,12 @@ impl Cap {
         }
     }
 
+    /// The latest such value of this type.
+    pub fn keepsake<T: Any + Clone>(&self) -> Option<T> {
+        let (object, host) = self.hosted()?;
+        host.keepsake(object.id())
+    }
+
     /// Pauses a hosted local object.
     pub fn pause(&self) -> Option<Pause> {
         let (object, host) = self.hosted()?;
@@ -139,6 +145,12 @@ impl Cap {
         *state.host.tenant(host.id).mailbox.pauses.entry(object.id()).or_default() += 1;
         object.set(PAUSED, true);
         Some(Pause(object.clone()))
+    }
+}
+
+impl Peer {
+    pub(crate) fn keepsake<T: Any + Clone>(&self, object: ObjectId) -> Option<T> {
+        self.keepsakes.lock().get(&object)?.iter().rev().find_map(|it| it.downcast_ref()).cloned()
     }
 }
 

@@ -361,7 +361,7 @@ pub fn messages_sent() -> u32 {
 /// The latest [keepsake](Cap::keep_until_dropped) of this type that the object being served has.
 pub fn keepsake<T: Any + Clone>() -> Option<T> {
     let (peer, object) = peer().zip(with_call(|call| call.object))?;
-    peer.keepsakes.lock().get(&object)?.iter().rev().find_map(|it| it.downcast_ref()).cloned()
+    peer.keepsake(object)
 }
 
 /// Runs `future` as a task that goes on serving the present call. Outside a method it is an error.

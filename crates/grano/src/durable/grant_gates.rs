@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
-use grano_vat::{Gate, PublicKey};
+use grano_vat::{Gate, Gates, PublicKey};
 use parking_lot::Mutex;
 
 use super::grant_record::GrantKey;
@@ -16,6 +16,8 @@ pub(super) struct GrantGates(Mutex<HashMap<GrantId, Row>>);
 
 struct Row {
     host: PublicKey,
+    /// See [`needed_instance`](super::grant_record::GrantRecord::needed_instance).
+    instance: Option<u128>,
     gate: Weak<Gate>,
 }
 
@@ -37,8 +39,13 @@ impl GrantGates {
     }
 
     /// For a grant that has no gate in use, under its host's [lock](super::term::Memory::grants).
-    pub fn insert(&self, GrantKey { host, id }: GrantKey, gate: Arc<Gate>) -> Arc<Gate> {
-        self.0.lock().insert(id, Row { host, gate: Arc::downgrade(&gate) });
+    pub fn insert(
+        &self,
+        GrantKey { host, id }: GrantKey,
+        instance: Option<u128>,
+        gate: Arc<Gate>,
+    ) -> Arc<Gate> {
+        self.0.lock().insert(id, Row { host, instance, gate: Arc::downgrade(&gate) });
         gate
     }
 
@@ -48,6 +55,13 @@ impl GrantGates {
         let rows = self.0.lock();
         let row = rows.get(&id).filter(|row| row.gate.as_ptr() == Arc::as_ptr(gate))?;
         Some(GrantKey { host: row.host, id })
+    }
+
+    /// The objects that nothing can rebuild, among those of these gates' grants.
+    pub fn instances(&self, gates: &Gates) -> Vec<u128> {
+        let (ids, rows) =
+            (gates.iter().filter_map(|gate| GrantId::of_gate_tag(gate.spec().tag)), self.0.lock());
+        ids.filter_map(|id| rows.get(&id)?.instance).collect()
     }
 
     /// The gates of one peer's grants.

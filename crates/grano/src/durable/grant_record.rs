@@ -53,6 +53,9 @@ pub(super) struct GrantRecord {
     /// The grants of the ledger's other peers that it was minted under.
     #[serde(deserialize_with = "absent_in_old_records")]
     pub foreign_parents: Vec<(PublicKey, [u8; 16])>,
+    /// Its descendants end with its `instance`. In releases up to c7a24b3 they did not, and those go on working.
+    #[serde(deserialize_with = "absent_in_old_records")]
+    pub ends_descendants: bool,
 }
 
 /// postcard cannot tell that a record has ended, except by failing to read more.
@@ -65,6 +68,11 @@ fn absent_in_old_records<'de, T: Deserialize<'de> + Default, D: Deserializer<'de
 impl GrantRecord {
     pub fn expiry(&self) -> Option<SystemTime> {
         self.expires.map(|millis| UNIX_EPOCH + Duration::from_millis(millis))
+    }
+
+    /// The object in memory without which its descendants do not open.
+    pub fn needed_instance(&self) -> Option<u128> {
+        self.instance.filter(|_| self.ends_descendants)
     }
 
     pub fn is_expired(&self) -> bool {

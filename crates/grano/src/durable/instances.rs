@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use grano_vat::{Cap, Pause, Result, WeakCap};
+use grano_vat::{Cap, Gate, Pause, Result, WeakCap};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -22,7 +22,22 @@ type Key = (Space, ObjectName);
 
 /// The instances of saved and restored objects whose `Drop` has not returned.
 #[derive(Default)]
-pub(super) struct Instances(Arc<Mutex<HashMap<Key, Vec<Instance>>>>);
+pub(super) struct Instances {
+    named: Arc<Mutex<HashMap<Key, Vec<Instance>>>>,
+    /// The objects that nothing can rebuild, by the numbers that their grants bear.
+    unique: Mutex<HashMap<u128, Unique>>,
+}
+
+/// With the gates of its own that it has.
+struct Unique(WeakCap, Vec<Arc<Gate>>);
+
+/// Whether an object is alive, and none of its own gates has ended.
+pub(super) fn is_fit(object: &WeakCap, gates: &[Arc<Gate>]) -> bool {
+    let has_ended = |gate: &Arc<Gate>| {
+        gate.is_closed() || gate.spec().tenure.as_ref().is_some_and(|it| it.failure().is_some())
+    };
+    object.is_alive() && !gates.iter().any(has_ended)
+}
 
 #[derive(Clone)]
 struct Instance {
@@ -44,8 +59,8 @@ impl Instances {
     pub fn enrol(&self, space: Space, name: &ObjectName, object: &Cap, maker: Maker) {
         let (key, (alive, dropped)) = ((space, name.clone()), watch::channel(()));
         let instance = Instance { object: object.downgrade().unwrap_or_default(), maker, dropped };
-        self.0.lock().entry(key.clone()).or_insert_with(|| Vec::with_capacity(1)).push(instance);
-        let all = self.0.clone();
+        self.named.lock().entry(key.clone()).or_insert_with(|| Vec::with_capacity(1)).push(instance);
+        let all = self.named.clone();
         object.keep_until_dropped(scopeguard::guard(alive, move |alive| {
             drop(alive);
             let mut all = all.lock();
@@ -58,15 +73,30 @@ impl Instances {
         }));
     }
 
+    /// Returns the number for its grants.
+    pub fn enrol_unique(&self, object: &Cap, gates: Vec<Arc<Gate>>) -> u128 {
+        let number = rand::random();
+        self.unique.lock().insert(number, Unique(object.downgrade().unwrap_or_default(), gates));
+        number
+    }
+
+    /// Whether the object with this number is here.
+    pub fn has(&self, number: u128) -> bool {
+        self.unique.lock().get(&number).is_some_and(|Unique(object, gates)| is_fit(object, gates))
+    }
+
     pub fn shrink(&self) {
-        shrink(&mut self.0.lock());
+        shrink(&mut self.named.lock());
+        let mut unique = self.unique.lock();
+        unique.retain(|_, Unique(object, _)| object.is_alive());
+        shrink(&mut unique);
     }
 }
 
 impl Services {
     /// Waits for the earlier instances of a name to be dropped. Its slot must be held.
     pub(super) async fn make_way(&self, term: &LeaderTerm, space: Space, name: &ObjectName) -> Result<()> {
-        let earlier = self.instances.0.lock().get(&(space, name.clone())).cloned();
+        let earlier = self.instances.named.lock().get(&(space, name.clone())).cloned();
         // The list could hold a later term's instance, which is in use.
         if term.is_ended() {
             return Err(moved());

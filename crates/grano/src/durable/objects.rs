@@ -1,15 +1,15 @@
 //! Finds the object that a grant names: in memory, or else by rebuilding it.
 
-use std::cell::RefCell;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use grano_vat::{Cap, Error, ErrorKind, Gate, Result, WeakCap};
+use grano_vat::{Cap, Error, ErrorKind, Gate, Gates, Result, WeakCap};
 use tokio::sync::{OwnedMutexGuard, oneshot};
 
+use super::foundations::Footing;
 use super::grant_record::GrantRecord;
 use super::group::Tenant;
-use super::instances::Maker;
+use super::instances::{Maker, is_fit};
 use super::kinds::{Kind, Load, Restore};
 use super::outbox::Outbox;
 use super::records::ObjectName;
@@ -20,16 +20,11 @@ use super::warmth::Warmth;
 use super::{serving, task_error, within};
 use crate::{Any, Peer, Ref, Task};
 
-tokio::task_local! {
-    /// The gates of the saved objects that the running restore function has loaded.
-    static FOUNDATIONS: RefCell<Vec<Arc<Gate>>>;
-}
-
 /// The one object in memory that goes by a name.
 pub(super) struct Loaded {
     object: WeakCap,
-    /// A saved object's own gate, or those of the saved objects that a restored one was built on.
-    /// Once one closes, the object is of no more use.
+    /// A saved or restored object's own gate, even if it was minted in hand under another name.
+    /// Once one ends, the object is of no more use.
     gates: Vec<Arc<Gate>>,
     origin: Origin,
 }
@@ -37,11 +32,16 @@ pub(super) struct Loaded {
 enum Origin {
     Saved(Arc<Outbox>, Warmth, Option<Arc<Visitors>>),
     Restorable,
+    /// It is restorable and was minted in hand, through these gates, while it was too busy to be looked into.
+    Unseen(Gates),
     /// Nothing can rebuild it, so its grants bear this number, which no later object of its name has.
     Unique(u128),
     /// There is no object: its restore ran out of time just then.
     Abandoned(Instant),
 }
+
+/// How long an open waits to look into an object that was minted in hand.
+const LOOKING: Duration = Duration::from_secs(5);
 
 pub(super) type Slot = OwnedMutexGuard<Option<Loaded>>;
 
@@ -69,15 +69,20 @@ impl Loaded {
         if let Origin::Saved(outbox, ..) = &self.origin { outbox.begin_deletion() } else { None }
     }
 
+    /// Whether it is a saved object with output under way.
+    fn is_busy(&self) -> bool {
+        matches!(&self.origin, Origin::Saved(outbox, ..) if !outbox.is_idle())
+    }
+
     fn is_fit(&self) -> bool {
-        self.object.is_alive() && !self.gates.iter().any(|gate| gate.is_closed())
+        is_fit(&self.object, &self.gates)
     }
 
     /// See [`GrantRecord::instance`].
     pub fn instance(&self) -> Option<u128> {
         match self.origin {
             Origin::Unique(instance) => Some(instance),
-            Origin::Saved(..) | Origin::Restorable | Origin::Abandoned(_) => None,
+            Origin::Saved(..) | Origin::Restorable | Origin::Unseen(_) | Origin::Abandoned(_) => None,
         }
     }
 
@@ -93,11 +98,6 @@ impl Loaded {
             loaded.object.is_alive() || !outbox.is_idle()
         })
     }
-}
-
-/// Ties the object that is being restored, if any, to a saved object that it has loaded.
-pub(super) fn build_on(saved: &Cap) {
-    let _ = FOUNDATIONS.try_with(|gates| gates.borrow_mut().extend(saved.gates().iter().cloned()));
 }
 
 impl Tenant {
@@ -135,6 +135,7 @@ impl Tenant {
     ) -> Result<Cap> {
         let (kind, asked) = (self.kind(name).ok_or_else(|| gone(name))?, Instant::now());
         let mut slot = self.slot(term, name).await;
+        self.look_into(&mut slot, term, name).await?;
         if let Some(object) = slot.as_mut().and_then(reference) {
             return Ok(object);
         }
@@ -177,10 +178,12 @@ impl Tenant {
 
         let (peer, key) = (self.peer()?, name.key.clone());
         // In a task of its own, so that the limit holds even if it blocks its thread.
-        let restoring = peer.clone().spawn_own(FOUNDATIONS.scope(RefCell::default(), async move {
-            let object = restore(peer, key).await?;
-            Ok((object, FOUNDATIONS.with(RefCell::take)))
-        }));
+        let gate = term.gate(0);
+        let restoring = Footing::new(gate.clone()).gather({
+            let peer = peer.clone();
+            async move { restore(peer, key).await }
+        });
+        let restoring = peer.spawn_own(restoring);
         let mut restoring = scopeguard::guard(restoring, Task::cancel);
         let Some(restored) = within(&services.runtime, limit, &mut *restoring).await else {
             tracing::warn!(peer = self.name, object = %name, ?limit, "gave up on a restore");
@@ -188,9 +191,11 @@ impl Tenant {
             *slot = Some(Loaded { object: WeakCap::default(), gates: Vec::new(), origin });
             return Err(late());
         };
-        let (object, gates) = restored.flatten().map_err(|error| not_restored(name, &error))?;
+        let restored = restored.and_then(|(object, footing)| Ok((object?, footing)));
+        let (object, footing) = restored.map_err(|error| not_restored(name, &error))?;
+        footing.record(term, self.space, name)?;
         services.instances.enrol(self.space, name, &object, Maker::Node);
-        fill(&mut slot, name, &object, gates, Origin::Restorable).reference().ok_or_else(moved)
+        fill(&mut slot, name, &object, vec![gate], Origin::Restorable).reference().ok_or_else(moved)
     }
 
     /// Reads a saved object into its slot. Only the reference that is returned holds it.
@@ -205,9 +210,11 @@ impl Tenant {
         // A task holds the slot until the load is over, even if the caller gives up.
         let loading = self.services().runtime.spawn(async move {
             let unloaded = Error::new(ErrorKind::NotDelivered, "the saved object was unloaded");
+            // One that has only idled out takes no facet with it.
+            slot.take_if(|it| !it.object.is_alive() && !Loaded::is_busy(it));
             discard(&mut slot, &term, unloaded).await?;
             tenant.await_last_instance(&term, &name).await?;
-            let (outbox, loaded) = (Outbox::new(tenant.clone(), term.clone())?, name.clone());
+            let (outbox, loaded) = (Outbox::new(tenant.clone(), term.clone(), name.clone())?, name.clone());
             let resident = tenant.services().blocking(move || load(outbox, loaded)).await;
             term.note_load(&tenant, &name, resident.as_ref().err());
             let object = tenant.settle_in(&mut slot, &name, resident?);
@@ -236,16 +243,70 @@ impl Tenant {
         object
     }
 
-    /// Puts an object that the program made in an unused slot.
-    pub fn take_in(&self, slot: &mut Slot, name: &ObjectName, object: &Cap) {
-        let origin = match self.kind(name) {
-            Some(_) => {
-                self.services().instances.enrol(self.space, name, object, Maker::Program);
-                Origin::Restorable
+    /// Puts an object that the program made in an unused slot. It is being minted through `gates`.
+    pub fn take_in(
+        &self,
+        slot: &mut Slot,
+        term: &LeaderTerm,
+        name: &ObjectName,
+        object: &Cap,
+        gates: Gates,
+    ) -> Result<()> {
+        let is_own = |gate: &&Arc<Gate>| gate.spec().tag == 0 && gate.spec().tenure.is_some();
+        let mut own: Vec<_> = object.gates().iter().filter(is_own).cloned().collect();
+        let instances = &self.services().instances;
+        if self.kind(name).is_none() {
+            let instance = instances.enrol_unique(object, own.clone());
+            fill(slot, name, object, own, Origin::Unique(instance));
+            return Ok(());
+        }
+        own.push(term.gate(0));
+        instances.enrol(self.space, name, object, Maker::Program);
+        fill(slot, name, object, own, Origin::Unseen(gates));
+        self.try_looking_into(slot, term, name).map(drop)
+    }
+
+    /// Finds out what an [unseen](Origin::Unseen) object holds. Returns false if a method has it to itself.
+    fn try_looking_into(&self, slot: &mut Slot, term: &LeaderTerm, name: &ObjectName) -> Result<bool> {
+        let Some(Loaded { object, gates: own, origin }) = &mut **slot else { return Ok(true) };
+        let (Origin::Unseen(gates), Some(object)) = (&*origin, object.upgrade()) else { return Ok(true) };
+        let Some(held) = object.inspect().map(|it| it.holds) else { return Ok(false) };
+        let mut footing = Footing::new(own.last().expect("it was given one").clone());
+        for reference in held.iter().filter(|it| it.host() == Some(self.key)) {
+            let is_saved = |it: &ObjectName| matches!(self.kind(it), Some(Kind::Saved { .. }));
+            if let Some(saved) = serving::name_of(reference).filter(is_saved) {
+                footing.add(term, self.space, &saved, reference);
             }
-            None => Origin::Unique(rand::random()),
-        };
-        fill(slot, name, object, Vec::new(), origin);
+        }
+        footing.record(term, self.space, name)?;
+        let is_sharers =
+            |gate: &Arc<Gate>| gate.spec().tag != 0 && gates.iter().any(|it| Arc::ptr_eq(it, gate));
+        if held.iter().any(|it| it.gates().iter().any(is_sharers)) {
+            // It works only while this sharer's access does, so other tickets for its name must not reach it.
+            **slot = None;
+        } else {
+            *origin = Origin::Restorable;
+        }
+        Ok(true)
+    }
+
+    /// Waits for that. One that stays busy is served only if it cannot be a sharer's own facet.
+    async fn look_into(&self, slot: &mut Slot, term: &LeaderTerm, name: &ObjectName) -> Result<()> {
+        let (runtime, began) = (&self.services().runtime, Instant::now());
+        while !self.try_looking_into(slot, term, name)? {
+            if began.elapsed() > LOOKING {
+                return match slot.as_ref().map(|it| &it.origin) {
+                    Some(Origin::Unseen(gates)) if gates.iter().any(|gate| gate.spec().tag != 0) => {
+                        Err(Error::failed(format!(
+                            "{name} is still busy with a method, {LOOKING:?} after it was asked for"
+                        )))
+                    }
+                    _ => Ok(()),
+                };
+            }
+            within(runtime, Duration::from_millis(1), std::future::pending::<()>()).await;
+        }
+        Ok(())
     }
 }
 
@@ -256,7 +317,7 @@ fn fill<'a>(
     gates: Vec<Arc<Gate>>,
     origin: Origin,
 ) -> &'a mut Loaded {
-    serving::name(object, &name.key);
+    serving::name(object, name, !matches!(origin, Origin::Unique(_)));
     slot.insert(Loaded { object: object.downgrade().expect("it is hosted on this node"), gates, origin })
 }
 

@@ -17,6 +17,7 @@ use tokio::sync::{Notify, oneshot};
 use super::admission::{Admission, Place};
 use super::group::Tenant;
 use super::parcel::{Parcel, Stake};
+use super::records::ObjectName;
 use super::term::{Commit, LeaderTerm};
 use crate::Peer;
 
@@ -26,6 +27,7 @@ pub(super) struct Outbox {
     pub tenant: Arc<Tenant>,
     pub term: Arc<LeaderTerm>,
     pub peer: Peer,
+    name: ObjectName,
     /// Told whenever changes are lost, to a panic or to a failed save.
     pub loss: Notify,
     admission: Admission,
@@ -61,13 +63,14 @@ enum Step {
 }
 
 impl Outbox {
-    pub fn new(tenant: Arc<Tenant>, term: Arc<LeaderTerm>) -> Result<Arc<Self>> {
+    pub fn new(tenant: Arc<Tenant>, term: Arc<LeaderTerm>, name: ObjectName) -> Result<Arc<Self>> {
         Ok(Arc::new(Self {
             gate: term.gate(0),
             peer: tenant.peer()?,
             admission: term.admission(tenant.space),
             tenant,
             term,
+            name,
             loss: Notify::new(),
             unanswered: Arc::default(),
             state: Mutex::default(),
@@ -105,10 +108,12 @@ impl Outbox {
         reply.await.map(drop)
     }
 
-    /// Breaks every reference to the object. It saves nothing after this, even in a running turn.
+    /// Breaks every reference to the object and its facets. It saves nothing after this, even in a running turn.
     pub fn close(&self, why: Error) {
-        let _no_save_in_between = self.state.lock();
-        self.gate.close(why);
+        let no_save_in_between = self.state.lock();
+        self.gate.close(why.clone());
+        drop(no_save_in_between);
+        self.term.memory(self.tenant.space).facets.close(&self.name, &why);
     }
 
     /// Gives the object up, because its memory can no longer be trusted to match the ledger.

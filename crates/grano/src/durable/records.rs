@@ -7,10 +7,12 @@
 //! | `d` peer `i` type `\0` key `\xff` grant id | nothing: that grant is for that object |
 //! | `d` peer `c` grant id, a child's id | nothing, or the child's host if that is another peer |
 //! | `d` peer `o` type `\0` key | [`ObjectRecord`] |
+//! | `d` peer `s` type `\0` key `\xff` type `\0` key | nothing: the second object was restored on the first, and is not named after it |
 //! | `d` peer `r` table id, row hash | one row of a [`Table`](super::Table) |
 //! | `t` peer's public key | nothing: that peer was removed |
 //! | `u` | nothing: every removal has left a `t`, which in the first release none did |
 //! | `x` prefix | nothing: every key under that prefix is yet to be deleted |
+//! | `f` peer's public key, [`ObjectName`] | nothing: that object was deleted, and its facets' grants are yet to be revoked |
 //! | `i` | `None` once every grant is indexed, and until then the key of the last that is |
 //! | `l` | the lease of the links over which other nodes may hold this ledger's gates |
 //! | `k` | nothing: a keeper may still host the peers |
@@ -25,6 +27,7 @@ use crate::tickets::GrantId;
 pub(super) const PEERS: &[u8] = b"p";
 pub(super) const RECORDS_REMOVALS: &[u8] = b"u";
 pub(super) const TRASH: &[u8] = b"x";
+pub(super) const DELETIONS: &[u8] = b"f";
 pub(super) const INDEXED: &[u8] = b"i";
 pub(super) const LENT: &[u8] = b"l";
 pub(super) const KEPT: &[u8] = b"k";
@@ -54,6 +57,10 @@ pub(super) fn tombstone_key(peer: &PublicKey) -> Vec<u8> {
 
 pub(super) fn trash_key(prefix: &[u8]) -> Vec<u8> {
     [TRASH, prefix].concat()
+}
+
+pub(super) fn deletion_key(host: &PublicKey, object: &ObjectName) -> Vec<u8> {
+    [DELETIONS, &to_bytes(&(host, object))].concat()
 }
 
 /// The prefix of everything that one peer owns.
@@ -100,6 +107,15 @@ impl Space {
         [self.all(), b"o", name.type_name.as_bytes(), b"\0", name.key.as_bytes()].concat()
     }
 
+    /// The prefix of a saved object's entries in the index of facets.
+    pub fn facets_of(&self, saved: &ObjectName) -> Vec<u8> {
+        [self.all(), b"s", saved.type_name.as_bytes(), b"\0", saved.key.as_bytes(), &[END_OF_KEY]].concat()
+    }
+
+    pub fn facet(&self, saved: &ObjectName, facet: &ObjectName) -> Vec<u8> {
+        [&self.facets_of(saved), facet.type_name.as_bytes(), b"\0", facet.key.as_bytes()].concat()
+    }
+
     pub fn table(&self, id: TableId) -> Vec<u8> {
         [self.all(), b"r", &id.to_be_bytes()].concat()
     }
@@ -120,6 +136,11 @@ impl ObjectName {
     pub(super) fn new(type_name: &str, key: &str) -> Result<Self> {
         check_name("the key", key)?;
         Ok(Self { type_name: type_name.to_owned(), key: key.to_owned() })
+    }
+
+    /// Whether its key is the other's, or starts with that and a `/`.
+    pub(super) fn is_named_after(&self, other: &Self) -> bool {
+        self.key.strip_prefix(&other.key).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
     }
 
     /// Reads back the part of [`Space::object`] that follows [`Space::objects`].

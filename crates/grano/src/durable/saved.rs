@@ -8,9 +8,10 @@ use grano_vat::{Error, ErrorKind, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::foundations::build_on;
 use super::group::Tenant;
 use super::kinds::Kind;
-use super::objects::{Loaded, build_on, discard};
+use super::objects::{Loaded, discard};
 use super::outbox::Outbox;
 use super::records::{self, ObjectName, ObjectRecord};
 use super::state::{self, Image};
@@ -52,7 +53,8 @@ impl Peer {
             for batch in image.save(&object)? {
                 term.write_in_turn(tenant.space, batch).await?;
             }
-            let resident = host(Outbox::new(tenant.clone(), term)?, name.clone(), object, image);
+            let resident =
+                host(Outbox::new(tenant.clone(), term, name.clone())?, name.clone(), object, image);
             let _held = tenant.settle_in(&mut slot, &name, resident);
             slot.as_mut().and_then(Loaded::reference).ok_or_else(moved)
         };
@@ -64,46 +66,53 @@ impl Peer {
     /// It breaks if a keeper takes over, so load it again then.
     pub async fn load<T: Interface + ?Sized>(&self, key: &str) -> Result<Ref<T>> {
         let (tenant, name) = self.saved_name::<T>(key)?;
-        let object = tenant.object(&tenant.serving().await?, &name).await?;
-        build_on(&object);
+        let term = tenant.serving().await?;
+        let object = tenant.object(&term, &name).await?;
+        build_on(&term, tenant.space, &name, &object);
         Ok(Ref::from_cap(object))
     }
 
     /// Deletes a saved object, which ends its tickets and references. Returns whether there was one.
     ///
     /// Its grants are revoked, with all that came from them. So are those of a facet that can no longer be
-    /// restored, if the facet's key is `key` or starts with `key/`.
+    /// restored for want of it, if the facet has been opened, or its key is `key` or starts with `key/`.
+    /// After an error some may still stand, so try again.
     ///
     /// Its key cannot be used again, so that no old ticket can ever reach a new object.
     pub async fn delete<T: Interface + ?Sized>(&self, key: &str) -> Result<bool> {
         let (tenant, name) = self.saved_name::<T>(key)?;
         let term = tenant.serving().await?;
-        let is_own = |own: &str| own.strip_prefix(key).is_some_and(|it| it.is_empty() || it.starts_with('/'));
-        let why = Error::new(ErrorKind::Revoked, "the object was deleted by its host");
-        if super::serving::key().is_some_and(|own| is_own(&own)) {
-            // An object that deletes itself still answers.
-            grano_vat::turn::close_own_gates(&why);
-        }
+        let why = super::grants::deleted();
+        // A call whose own gates this closes still answers.
+        grano_vat::turn::close_own_gates(&why);
         let services = tenant.group.services.clone();
         let patience = term.patience_for_revoking(&services.core);
         let deleting = async move {
             let mut slot = tenant.slot(&term, &name).await;
             let deletion = slot.as_ref().and_then(Loaded::begin_deletion);
             discard(&mut slot, &term, why.clone()).await?;
-            let key = tenant.space.object(&name);
+            for facet in term.memory(tenant.space).facets.close(&name, &why) {
+                facet.drained().await;
+            }
+            let (key, unfinished) = (tenant.space.object(&name), records::deletion_key(&tenant.key, &name));
             let Some(ObjectRecord::Saved { tables, .. }) = term.read(&key)? else {
+                drop(slot);
+                if term.read::<()>(&unfinished)?.is_some() {
+                    tenant.revoke_facets(&term, &name, &why).await?;
+                }
                 return Ok(false);
             };
             // First, so that no crash leaves their descendants standing with nothing to revoke them by.
             tenant.revoke_all(&term, &name, &why).await?;
             let mut batch = Batch::new();
             batch.put(&key, &records::to_bytes(&ObjectRecord::Deleted));
+            batch.put(&unfinished, &[]);
             state::erase(tenant.space, &name, tables, &mut batch);
             term.write(batch)?.await?;
             let _ = deletion.map(|committed| committed.send(()));
             term.note_load(&tenant, &name, None);
             drop(slot);
-            tenant.revoke_facets(&term, name, why).await;
+            tenant.revoke_facets(&term, &name, &why).await?;
             Ok(true)
         };
         services.finish_within(patience, deleting).await

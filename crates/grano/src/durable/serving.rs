@@ -4,21 +4,35 @@ use std::sync::Arc;
 
 use grano_vat::{Cap, turn};
 
+use super::records::ObjectName;
 use crate::GrantId;
 
 #[derive(Clone)]
-struct Key(Arc<str>);
+struct Name {
+    key: Arc<str>,
+    /// Present if the type is registered, so that the key is the object's identity and no mere label.
+    type_name: Option<Arc<str>>,
+}
 
-/// Lets the object's methods learn this as their key.
-pub(super) fn name(object: &Cap, key: &str) {
-    object.keep_until_dropped(Key(key.into()));
+/// Lets the object's methods learn their key, unless it has an identity already.
+pub(super) fn name(object: &Cap, name: &ObjectName, is_registered: bool) {
+    if object.keepsake::<Name>().is_none_or(|old| old.type_name.is_none()) {
+        let type_name = is_registered.then(|| name.type_name.as_str().into());
+        object.keep_until_dropped(Name { key: name.key.as_str().into(), type_name });
+    }
+}
+
+/// The name of a local object of a registered type.
+pub(super) fn name_of(object: &Cap) -> Option<ObjectName> {
+    let Name { key, type_name } = object.keepsake()?;
+    Some(ObjectName { type_name: type_name?.to_string(), key: key.to_string() })
 }
 
 /// The key of the object whose method is running, if it is saved, was restored, or has had a ticket minted for it.
 ///
 /// With it an object can mint a ticket for itself, or for a facet that is restored from the same key.
 pub fn key() -> Option<String> {
-    turn::keepsake().map(|Key(key)| key.to_string())
+    turn::keepsake().map(|Name { key, .. }| key.to_string())
 }
 
 /// The grant that the running call came through, if any.

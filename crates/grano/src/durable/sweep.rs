@@ -4,13 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use grano_ledger::Batch;
-use grano_vat::Result;
+use grano_vat::{Error, ErrorKind, Result};
 
 use super::group::{Group, Tenant};
-use super::load_check;
 use super::objects::Loaded;
-use super::records;
 use super::term::{LeaderTerm, PAGE};
+use super::{grants, load_check, records};
 
 const MEMORY_EVERY: Duration = Duration::from_secs(5);
 
@@ -19,6 +18,9 @@ const GRANTS_EVERY: Duration = Duration::from_secs(3600);
 
 /// How soon it is done again if listings find many.
 const GRANTS_AT_MOST_EVERY: Duration = Duration::from_secs(60);
+
+/// How soon a deletion is taken up again, if a facet's restore function failed.
+const DELETIONS_EVERY: Duration = Duration::from_secs(60);
 
 /// Never returns.
 pub(super) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) {
@@ -40,15 +42,24 @@ pub(super) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     };
-    tokio::join!(memory, trash, grants, loans, load_check::run(tenants(group), term));
+    let deletions = async {
+        let resume = || grants::resume_deletions(group, term);
+        tidy(resume()).await;
+        every(DELETIONS_EVERY, resume).await
+    };
+    tokio::join!(memory, trash, grants, loans, deletions, load_check::run(tenants(group), term));
 }
 
 async fn every<F: Future<Output = Result<()>>>(period: Duration, work: impl Fn() -> F) {
     loop {
         tokio::time::sleep(period).await;
-        if let Err(error) = work().await {
-            tracing::warn!(%error, "could not tidy the ledger");
-        }
+        tidy(work()).await;
+    }
+}
+
+async fn tidy(work: impl Future<Output = Result<()>>) {
+    if let Err(error) = work.await {
+        tracing::warn!(%error, "could not tidy the ledger");
     }
 }
 
@@ -65,15 +76,22 @@ async fn empty_trash(term: &LeaderTerm) -> Result<()> {
     Ok(())
 }
 
+fn ended() -> Error {
+    Error::new(ErrorKind::Revoked, "the grant has expired, or has lost an ancestor or its object")
+}
+
 async fn delete_dead_grants(group: &Group, term: &Arc<LeaderTerm>) -> Result<()> {
     for tenant in tenants(group) {
         let mut dead = tenant.dead_grants(term);
         loop {
+            let gates_of = term.clone();
             let page = move || {
                 let mut batch = Batch::new();
                 for grant in dead.by_ref().take(PAGE) {
                     let (key, record) = grant?;
                     record.delete(key, &mut batch);
+                    // With its record gone, no revocation could close this.
+                    gates_of.gates.get(key.id).into_iter().for_each(|gate| gate.close(ended()));
                 }
                 Ok((batch, dead))
             };

@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::admission::{Admission, Budget, Place};
+use super::foundations::Facets;
 use super::grant_gates::GrantGates;
 use super::ledger_error;
 use super::load_check::Findings;
@@ -55,12 +56,14 @@ pub(super) struct Memory {
     /// It has the revocations under way.
     pub grants: Mutex<HashMap<GrantId, (records::ObjectName, Arc<Gate>)>>,
     pub objects: Slots<records::ObjectName, Option<Loaded>>,
+    pub facets: Facets,
     budget: Budget,
 }
 
 impl Default for Memory {
     fn default() -> Self {
-        Self { grants: Mutex::default(), objects: Slots::default(), budget: Budget::of_a_tenant() }
+        let (grants, objects, facets) = Default::default();
+        Self { grants, objects, facets, budget: Budget::of_a_tenant() }
     }
 }
 
@@ -146,6 +149,7 @@ impl LeaderTerm {
         let memories: Vec<_> = self.memories.read().iter().flat_map(HashMap::values).cloned().collect();
         for memory in memories {
             memory.objects.sweep(Loaded::age);
+            memory.facets.sweep();
         }
         self.gates.sweep();
     }
@@ -191,6 +195,11 @@ impl LeaderTerm {
     /// Whether the ledger has recorded the removal of this peer.
     pub fn has_removed(&self, peer: &PublicKey) -> Result<bool> {
         Ok(self.read::<()>(&records::tombstone_key(peer))?.is_some())
+    }
+
+    /// Whether any key has this prefix.
+    pub fn has_any(&self, prefix: Vec<u8>) -> Result<bool> {
+        Ok(self.scan_after(prefix, None, 1).next().transpose()?.is_some())
     }
 
     /// Every record under a prefix, as the rest of its key and its value.

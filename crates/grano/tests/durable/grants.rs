@@ -140,7 +140,8 @@ async fn a_ticket_ends_when_an_ancestor_expires() -> Result<()> {
 async fn another_tenants_ticket_ends_with_the_grant_or_the_peer_that_led_to_it() -> Result<()> {
     let (site, [host, _client], carol, alice) = pair().await?;
     let dave = host.peer("dave").await?;
-    let deputy = carol.host(Deputy(dave.clone()));
+    // It goes by the name of a type that can be restored, so that its grants do not lose their object.
+    let deputy = carol.host(Deputy(dave.clone())).cast::<Cabinet>();
     let mut grants = Vec::new();
     for label in ["revoked", "removed"] {
         let grant = carol.mint_for(&deputy, "deputy").label(label).await?;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use grano::{Node, NodeBuilder, Peer, Result, Ticket};
 use serde::{Deserialize, Serialize};
 
-use crate::objects::{Shelf, Tally, eventually};
+use crate::objects::{Note, Shelf, Tally, eventually};
 use crate::sites::Cluster;
 
 /// A file that one instance at a time may have open.
@@ -124,6 +124,22 @@ async fn a_broken_reference_keeps_no_instance_from_before_a_takeover() -> Result
     assert_eq!(carol.load::<Shelf>("shelf").await?.count().await?, 0);
     eventually("the old state is dropped", async || count.strong_count() == 0).await;
     assert!(broken.count().await.unwrap_err().is_broken());
+    Ok(())
+}
+
+// The host has kept a reference that its holder passed back.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_reference_to_an_emptied_instance_takes_messages() -> Result<()> {
+    let cluster = Cluster::in_memory(true).await;
+    let grant = cluster.carol().await.mint::<Note>("plan").await?;
+    let note = cluster.alice.open::<Note>(grant.ticket()).await?;
+    note.pin(&note).await?;
+    cluster.node(0).drain().await?;
+    cluster.await_takeover().await;
+    cluster.node(0).undrain();
+    cluster.await_home().await;
+    cluster.alice.open::<Note>(grant.ticket()).key().await?;
+    assert!(crate::objects::PINNED.lock().unwrap().take().unwrap().oneway().push(1).is_err());
     Ok(())
 }
 

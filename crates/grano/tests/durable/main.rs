@@ -2,6 +2,7 @@
 
 mod bursts;
 mod endings;
+mod facets;
 mod grants;
 mod halfway;
 mod idling;

@@ -19,6 +19,9 @@ pub fn builder() -> NodeBuilder {
         .restore(|_| Ok(Cabinet))
 }
 
+/// What [`Note::pin`] was last given. One test uses it.
+pub static PINNED: std::sync::Mutex<Option<Ref<Note>>> = std::sync::Mutex::new(None);
+
 /// Rebuilt from its key.
 pub struct Note {
     key: String,
@@ -44,6 +47,10 @@ impl Note {
 
     pub fn lines(&self) -> Vec<u32> {
         self.lines.clone()
+    }
+
+    pub fn pin(&self, note: Ref<Note>) {
+        *PINNED.lock().unwrap() = Some(note);
     }
 
     pub fn itself(&self) -> Ref<Note> {

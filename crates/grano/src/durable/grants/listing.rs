@@ -182,6 +182,12 @@ impl Standing {
         Ok(key.host == self.tenant.key || !self.term.has_removed(&key.host)?)
     }
 
+    /// Whether an object that nothing can rebuild has gone for good. Only its home can tell.
+    fn is_lost(&self, instance: u128) -> bool {
+        let services = self.tenant.services();
+        self.term.is_at_home(&services.core) && !services.instances.has(instance)
+    }
+
     fn ancestor_stands(&mut self, key: GrantKey) -> Result<bool> {
         if self.ancestors.len() >= REMEMBERED {
             self.ancestors.clear();
@@ -197,7 +203,9 @@ impl Standing {
                 Some(&unknown) => wanted.extend([next, unknown]),
                 None => {
                     let has_parents = parents.iter().all(|parent| self.ancestors[parent]);
-                    self.ancestors.insert(next, record.is_some() && has_parents && self.is_hosted(next)?);
+                    let has_its_object =
+                        record.is_some_and(|it| !it.needed_instance().is_some_and(|it| self.is_lost(it)));
+                    self.ancestors.insert(next, has_its_object && has_parents && self.is_hosted(next)?);
                 }
             }
         }

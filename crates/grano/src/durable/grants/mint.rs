@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures_util::future::BoxFuture;
 use grano_ledger::Batch;
-use grano_vat::{Cap, Error, ErrorKind, Gate, Gates, Result, turn};
+use grano_vat::{Cap, Error, ErrorKind, Gates, Result, turn};
 
 use super::parents;
 use crate::durable::contact;
@@ -39,6 +39,9 @@ impl Peer {
             name,
             live: None,
             call_gates,
+            came_through: turn::membranes()
+                .and_then(|it| it.union(&turn::gates()))
+                .unwrap_or_else(|_| turn::gates()),
             expires: None,
             label: String::new(),
             first_contact: false,
@@ -64,6 +67,8 @@ pub struct Mint {
     live: Option<Cap>,
     /// The membranes that the call being served came through.
     call_gates: Result<Gates>,
+    /// All the gates that it is known to have come through, even for an outright mint.
+    came_through: Gates,
     /// Milliseconds since 1970.
     expires: Option<u64>,
     label: String,
@@ -126,7 +131,7 @@ impl Mint {
         }
         let parents = parents::among(&term, &gates)?;
         let instance = match &live {
-            Some(live) => bind(&tenant, &term, &object, live, &gates).await?,
+            Some(live) => bind(&tenant, &term, &object, live, gates.union(&self.came_through)?).await?,
             None => check_restorable(&tenant, &term, &object).map(|()| None)?,
         };
         if self.is_checked && live.is_none() {
@@ -146,6 +151,7 @@ impl Mint {
             instance,
             first_contact: self.first_contact,
             label: self.label,
+            ends_descendants: true,
         };
         let mut batch = Batch::new();
         record.put(tenant.grant_key(id), &mut batch);
@@ -207,21 +213,18 @@ async fn bind(
     term: &LeaderTerm,
     name: &ObjectName,
     live: &Cap,
-    gates: &Gates,
+    gates: Gates,
 ) -> Result<Option<u128>> {
     let mut slot = tenant.slot(term, name).await;
     let named = slot.as_mut().and_then(Loaded::reference);
-    let held = || live.inspect().map(|it| it.holds).unwrap_or_default();
-    let is_parent = |gate: &Arc<Gate>| gate.spec().tag != 0 && gates.iter().any(|it| Arc::ptr_eq(it, gate));
+    let may_be_facet = || live.inspect().is_none_or(|it| !it.holds.is_empty());
     match (named, tenant.kind(name)) {
         (Some(named), _) if named.identity() == live.identity() => {}
         (_, Some(Kind::Saved { .. })) => return Err(invalid(format!("this object is not the saved {name}"))),
         // A facet that is made anew for each share.
-        (Some(_), Some(Kind::Restored(_))) if !held().is_empty() => {}
+        (Some(_), Some(Kind::Restored(_))) if may_be_facet() => {}
         (Some(_), _) => return Err(invalid(format!("another live object is already minted as {name}"))),
-        // It works only while this sharer's access does, so other tickets for its name must not reach it.
-        (None, Some(Kind::Restored(_))) if held().iter().any(|it| it.gates().iter().any(is_parent)) => {}
-        (None, _) => tenant.take_in(&mut slot, name, live),
+        (None, _) => tenant.take_in(&mut slot, term, name, live, gates)?,
     }
     Ok(slot.as_ref().and_then(Loaded::instance))
 }

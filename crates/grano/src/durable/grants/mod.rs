@@ -3,6 +3,7 @@
 //! A grant records only the grants that it was minted under, its *parents*. It stands while they all do, so a
 //! revocation is one write however many descendants it has.
 
+mod facets;
 mod listing;
 mod mint;
 mod open;
@@ -12,6 +13,7 @@ mod revoke;
 mod tree;
 mod upgrade;
 
+pub(super) use self::facets::{deleted, resume_deletions};
 pub use self::listing::GrantInfo;
 pub use self::mint::{Grant, Mint};
 pub use self::tree::{GrantTree, GrantTreeEntry};

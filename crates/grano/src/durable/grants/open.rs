@@ -30,6 +30,16 @@ impl Tenant {
         if gate.is_closed() {
             return Err(self.refusal(term, key).await?);
         }
+        let instances = &self.services().instances;
+        if !term.gates.instances(&gate.spec().parents).into_iter().all(|it| instances.has(it)) {
+            // A keeper cannot tell whether the home still has it.
+            let kind =
+                if term.is_at_home(&self.services().core) { ErrorKind::Refused } else { ErrorKind::Failed };
+            return Err(Error::new(
+                kind,
+                "this ticket was minted under one whose object is no longer in memory",
+            ));
+        }
         self.granted(term, &record).await?.through(&gate)
     }
 
@@ -116,7 +126,7 @@ impl Tenant {
             parents: record.parents(key.host).try_fold(Gates::default(), |set, it| set.with(&made[&it]))?,
             is_membrane: !record.first_contact,
         });
-        Ok(Attempt::Done(term.gates.insert(key, gate)))
+        Ok(Attempt::Done(term.gates.insert(key, record.needed_instance(), gate)))
     }
 
     /// A grant's expiry on the node's monotonic clock.

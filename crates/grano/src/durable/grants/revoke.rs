@@ -1,23 +1,17 @@
 //! Ending grants: one by its id, or all those of a deleted object or a removed peer.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use grano_ledger::Batch;
 use grano_vat::{Error, ErrorKind, Gate, PublicKey, Result, turn};
 
 use crate::durable::grant_record::GrantRecord;
 use crate::durable::group::Tenant;
-use crate::durable::objects::not_saved;
 use crate::durable::records::{self, ObjectName};
 use crate::durable::slots::shrink;
 use crate::durable::term::{LeaderTerm, PAGE};
-use crate::durable::within;
 use crate::peer::Peer;
 use crate::tickets::GrantId;
-
-/// How long a deletion waits for the grants of the object's facets to be revoked. The work goes on afterwards.
-const FACETS: Duration = Duration::from_secs(2);
 
 impl Peer {
     /// Revokes a grant for good. Returns whether there was one to revoke.
@@ -65,7 +59,7 @@ impl Tenant {
         let commit = term.write(batch)?;
         let mut closed = Vec::new();
         for (key, object) in found {
-            let new = || term.gates.insert(key, term.gate(key.id.gate_tag()));
+            let new = || term.gates.insert(key, None, term.gate(key.id.gate_tag()));
             let gate = term.gates.get(key.id).unwrap_or_else(new);
             turn::note_closing(&gate, &why);
             gate.close(why.clone());
@@ -108,51 +102,6 @@ impl Tenant {
         term.outlast_old_loans().await;
         Ok(())
     }
-
-    /// Revokes the grants of the facets of a saved object that has been deleted.
-    pub async fn revoke_facets(self: &Arc<Self>, term: &Arc<LeaderTerm>, deleted: ObjectName, why: Error) {
-        let (tenant, term, runtime) = (self.clone(), term.clone(), &self.services().runtime);
-        let revoking = async move {
-            let lacks_it = |error: Error| error.message().contains(not_saved(&deleted).message());
-            for facet in tenant.named_after(&term, &deleted.key)? {
-                // Only its restore function knows what it is a facet of.
-                if tenant.object(&term, &facet).await.is_err_and(lacks_it) {
-                    tenant.revoke_all(&term, &facet, &why).await?;
-                }
-            }
-            Ok::<_, Error>(())
-        };
-        let task = runtime.spawn(async move {
-            if let Err(error) = revoking.await {
-                tracing::warn!(%error, "could not revoke the grants of a deleted object's facets");
-            }
-        });
-        // A facet cannot be restored while one of its methods is running, and that may be the caller.
-        within(runtime, FACETS, task).await;
-    }
-
-    /// The restorable objects with grants whose key is `key`, or starts with `key/`.
-    fn named_after(&self, term: &LeaderTerm, key: &str) -> Result<Vec<ObjectName>> {
-        let mut names = Vec::<ObjectName>::new();
-        for type_name in self.services().kinds.restorable() {
-            let name = |key: String| ObjectName { type_name: type_name.to_owned(), key };
-            if term
-                .scan_after(self.space.grants_of(&name(key.to_owned())), None, 1)
-                .next()
-                .transpose()?
-                .is_some()
-            {
-                names.push(name(key.to_owned()));
-            }
-            for entry in term.scan(self.space.grants_of_keys_from(&name(format!("{key}/")))) {
-                let below = name(format!("{key}/{}", records::indexed_key(&entry?.0)?));
-                if names.last() != Some(&below) {
-                    names.push(below);
-                }
-            }
-        }
-        Ok(names)
-    }
 }
 
 impl LeaderTerm {
@@ -173,6 +122,8 @@ async fn drained(gates: &[Arc<Gate>]) {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use futures_util::FutureExt;
 
     use super::*;

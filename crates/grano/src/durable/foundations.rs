@@ -1,0 +1,98 @@
+//! What ties a facet to the saved objects that it stands on, its *foundations*.
+//!
+//! Each facet in memory has one gate, which any of its foundations closes. So it needs no gate of theirs, and does not
+//! depend on their staying in memory.
+
+use std::cell::RefCell;
+use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, Weak};
+
+use grano_ledger::Batch;
+use grano_vat::{Cap, Error, Gate, Result};
+use parking_lot::Mutex;
+
+use super::records::{ObjectName, Space};
+use super::slots::shrink;
+use super::term::LeaderTerm;
+
+tokio::task_local! {
+    /// That of the object whose restore function is running.
+    static RESTORING: RefCell<Footing>;
+}
+
+/// The gates of the facets in memory, by the saved objects of one peer that they stand on.
+#[derive(Default)]
+pub(super) struct Facets(Mutex<HashMap<ObjectName, Vec<Weak<Gate>>>>);
+
+impl Facets {
+    /// Closes the gates of one object's facets, and returns them.
+    pub fn close(&self, saved: &ObjectName, why: &Error) -> Vec<Arc<Gate>> {
+        let gates: Vec<_> =
+            self.0.lock().get(saved).into_iter().flatten().filter_map(Weak::upgrade).collect();
+        gates.iter().for_each(|gate| gate.close(why.clone()));
+        gates
+    }
+
+    /// Forgets the gates that have been freed.
+    pub fn sweep(&self) {
+        let mut all = self.0.lock();
+        all.retain(|_, gates| {
+            gates.retain(|gate| gate.strong_count() > 0);
+            !gates.is_empty()
+        });
+        shrink(&mut all);
+    }
+}
+
+/// A facet's gate, and its foundations.
+pub(super) struct Footing {
+    gate: Arc<Gate>,
+    on: HashSet<(Space, ObjectName)>,
+}
+
+impl Footing {
+    pub fn new(gate: Arc<Gate>) -> Self {
+        Self { gate, on: HashSet::new() }
+    }
+
+    /// Adds all that a restore function loads.
+    pub async fn gather<T>(self, restore: impl Future<Output = T>) -> (T, Self) {
+        let gathering = async {
+            let restored = restore.await;
+            (restored, RESTORING.with(|it| it.replace_with(|it| Self::new(it.gate.clone()))))
+        };
+        RESTORING.scope(RefCell::new(self), gathering).await
+    }
+
+    /// Adds the saved object that `reference` leads to.
+    pub fn add(&mut self, term: &LeaderTerm, space: Space, saved: &ObjectName, reference: &Cap) {
+        if self.on.insert((space, saved.clone())) {
+            let memory = term.memory(space);
+            memory.facets.0.lock().entry(saved.clone()).or_default().push(Arc::downgrade(&self.gate));
+        }
+        // It may have closed its facets just before.
+        if reference.gates().iter().any(|gate| gate.spec().tag == 0 && gate.is_closed()) {
+            self.gate.close(Error::not_delivered("a saved object that this one was built on has gone"));
+        }
+    }
+
+    /// Records the foundations whose deletion would not find this facet by its key.
+    ///
+    /// The write is not awaited. Whatever is minted through the facet comes later in the ledger.
+    pub fn record(self, term: &LeaderTerm, space: Space, facet: &ObjectName) -> Result<()> {
+        let mut batch = Batch::new();
+        for (_, saved) in self.on.iter().filter(|(its, saved)| *its == space && !facet.is_named_after(saved))
+        {
+            let entry = space.facet(saved, facet);
+            if term.read::<()>(&entry)?.is_none() {
+                batch.put(&entry, &[]);
+            }
+        }
+        if batch.is_empty() { Ok(()) } else { term.write(batch).map(drop) }
+    }
+}
+
+/// Ties the object that is being restored, if any, to a saved object that it has loaded.
+pub(super) fn build_on(term: &LeaderTerm, space: Space, saved: &ObjectName, reference: &Cap) {
+    let _ = RESTORING.try_with(|footing| footing.borrow_mut().add(term, space, saved, reference));
+}

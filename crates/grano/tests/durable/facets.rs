@@ -1,0 +1,267 @@
+//! Facets and other objects in hand, and what becomes of their tickets when they lose what they stand on.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use grano::{Any, ErrorKind, GrantId, Node, NodeBuilder, Peer, Ref, Reply, Result, Ticket, Trace};
+use grano_vat::untyped::Raw;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use crate::objects::{Note, eventually};
+use crate::sites::Site;
+use crate::tickets::assert_refused;
+
+fn host() -> Peer {
+    Peer::current().unwrap()
+}
+
+async fn share_note() -> Result<Ticket> {
+    Ok(host().mint::<Note>("note").await?.into_ticket())
+}
+
+#[derive(Serialize, Deserialize)]
+struct Plan;
+
+#[grano::object]
+impl Plan {
+    pub fn serving(&self) -> (Option<String>, Option<GrantId>) {
+        (grano::key(), grano::grant())
+    }
+
+    pub fn role(&self) -> Ref<Role> {
+        Ref::new(Role(Some(grano::this())))
+    }
+}
+
+/// A facet of the plan "roof". One whose key ends in "preview" does not keep it.
+#[derive(Trace)]
+struct Role(Option<Ref<Plan>>);
+
+#[grano::object]
+impl Role {
+    async fn load(peer: Peer, key: String) -> Result<Self> {
+        Ok(Self(Some(peer.load("roof").await?).filter(|_| !key.ends_with("preview"))))
+    }
+
+    pub fn serving(&self) -> Reply<(Option<String>, Option<GrantId>)> {
+        self.0.as_ref().unwrap().serving()
+    }
+
+    pub async fn share(&self) -> Result<Ticket> {
+        share_note().await
+    }
+
+    pub async fn share_itself(&mut self, is_outright: bool) -> Result<Ticket> {
+        let mint = host().mint_for(&grano::this::<Self>(), "roof");
+        Ok(if is_outright { mint.outright() } else { mint }.await?.into_ticket())
+    }
+
+    pub async fn linger(&self) {
+        sleep(Duration::from_secs(3)).await;
+    }
+
+    /// Deletes the plan that has this role's key, and then waits.
+    pub async fn delete_and_linger(&self) -> Result<()> {
+        host().delete::<Plan>(&grano::key().unwrap()).await?;
+        sleep(Duration::from_secs(1)).await;
+        Ok(())
+    }
+}
+
+/// It is not registered.
+struct Visit;
+
+#[grano::object]
+impl Visit {
+    pub async fn share(&self) -> Result<Ticket> {
+        share_note().await
+    }
+}
+
+fn with_types(builder: NodeBuilder) -> NodeBuilder {
+    builder.saved::<Plan>().restore_with(Role::load)
+}
+
+/// Carol, who has the plan "roof", and Alice.
+async fn start(builder: NodeBuilder, site: &Site) -> Result<(Node, Peer, Peer)> {
+    let node = builder.listen(&site.contact().hints[0]).await?;
+    let (carol, alice) = (node.peer("carol").await?, node.transient_peer());
+    if carol.saved_objects().await?.is_empty() && carol.grants().await?.is_empty() {
+        // After its deletion the key stays taken.
+        let _ = carol.create("roof", Plan).await;
+    }
+    Ok((node, carol, alice))
+}
+
+async fn office(site: &Site) -> Result<(Node, Peer, Peer)> {
+    start(with_types(site.builder()), site).await
+}
+
+#[tokio::test]
+async fn a_deletion_ends_what_came_through_any_facet_before_it_returns() -> Result<()> {
+    let site = Site::new();
+    let (_node, carol, alice) = office(&site).await?;
+    let in_hand = [(); 2].map(|()| carol.load::<Plan>("roof"));
+    let in_hand: Vec<_> =
+        try_join_all(in_hand).await?.into_iter().map(|it| carol.host(Role(Some(it)))).collect();
+    let grants = [
+        carol.mint_for(&in_hand[0], "roof/member").await?,
+        carol.mint_for(&in_hand[1], "member@roof").await?,
+        carol.mint::<Role>("alice@roof").await?,
+        carol.mint::<Role>("roof/busy").await?,
+    ];
+    let roles = grants.each_ref().map(|grant| alice.open::<Role>(grant.ticket()).into_ref());
+    let children = try_join_all(roles.iter().map(|role| role.share())).await?;
+    let notes = try_join_all(children.iter().map(|child| alice.open::<Note>(child).into_future())).await?;
+    let _running = roles[3].linger();
+    roles[3].serving().await?;
+
+    assert!(carol.delete::<Plan>("roof").await?);
+    assert_eq!(carol.grants().await?, []);
+    for (child, note) in children.iter().zip(notes) {
+        assert_eq!(note.key().await.unwrap_err().kind(), ErrorKind::Revoked);
+        assert_refused(&alice, child).await;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_deletion_finds_a_facet_that_was_last_opened_before_a_restart() -> Result<()> {
+    let site = Site::new();
+    let (node, carol, alice) = office(&site).await?;
+    let child = alice.open::<Role>(carol.mint::<Role>("alice@roof").await?.ticket()).share().await?;
+    node.shutdown().await;
+
+    let (_node, carol, alice) = office(&site).await?;
+    alice.open::<Note>(&child).await?;
+    assert!(carol.delete::<Plan>("roof").await?);
+    assert_refused(&alice, &child).await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_restart_resumes_revoking_the_grants_of_a_deleted_objects_facets() -> Result<()> {
+    let (site, is_stuck) = (Site::new(), Arc::new(AtomicBool::new(false)));
+    let builder = || {
+        let is_stuck = is_stuck.clone();
+        site.builder().saved::<Plan>().restore_with(move |peer, key| {
+            let is_stuck = is_stuck.load(SeqCst);
+            async move { if is_stuck { pending().await } else { Role::load(peer, key).await } }
+        })
+    };
+    let (node, carol, alice) = start(builder(), &site).await?;
+    let child = alice.open::<Role>(carol.mint::<Role>("roof").await?.ticket()).share().await?;
+
+    is_stuck.store(true, SeqCst);
+    let is_gone = eventually("the plan is gone", async || carol.saved_objects().await == Ok(vec![]));
+    tokio::select! {
+        early = carol.delete::<Plan>("roof") => panic!("it returned {early:?}"),
+        () = is_gone => node.shutdown().await,
+    }
+
+    is_stuck.store(false, SeqCst);
+    let (_node, carol, alice) = start(builder(), &site).await?;
+    eventually("the grants are revoked", async || carol.grants().await.is_ok_and(|it| it.is_empty())).await;
+    assert_refused(&alice, &child).await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_facet_outlasts_its_objects_idling_and_not_its_deletion() -> Result<()> {
+    let site = Site::new();
+    let (_node, carol, alice) = office(&site).await?;
+    let grant = carol.mint::<Role>("roof/preview").await?;
+    let preview = alice.open::<Role>(grant.ticket()).await?;
+    let objects = carol.raw().stats().objects;
+    let has_idled = async || {
+        while carol.raw().stats().objects >= objects {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), has_idled()).await.expect("the plan stays in memory");
+    carol.load::<Plan>("roof").await?;
+    let child = preview.share().await?;
+
+    assert!(carol.delete::<Plan>("roof").await?);
+    assert_eq!(preview.share().await.unwrap_err().kind(), ErrorKind::Revoked);
+    assert_refused(&alice, grant.ticket()).await;
+    assert_refused(&alice, &child).await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_facet_may_stand_on_more_objects_than_a_reference_has_gates() -> Result<()> {
+    let index = |peer: Peer, _| async move {
+        for key in 0..1100 {
+            peer.load::<Plan>(&key.to_string()).await?;
+        }
+        Ok(Visit)
+    };
+    let node = Node::builder().temporary().saved::<Plan>().restore_with(index).start().await?;
+    let carol = node.peer("carol").await?;
+    try_join_all((0..1100).map(async |key| carol.create(&key.to_string(), Plan).await)).await?;
+    carol.open::<Visit>(carol.mint::<Visit>("index").await?.ticket()).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_ticket_for_a_cast_reference_ends_with_its_saved_object() -> Result<()> {
+    let site = Site::new();
+    let (_node, carol, alice) = office(&site).await?;
+    let plan = carol.load::<Plan>("roof").await?;
+    let grant = carol.mint_for(&plan.clone().cast::<Any>(), "for Alice").await?;
+    let opened = alice.open::<Plan>(grant.ticket()).await?;
+    assert_eq!(opened.serving().await?.0.unwrap(), "roof");
+
+    carol.delete::<Plan>("roof").await?;
+    assert!(opened.serving().await.is_err() && alice.open::<Plan>(grant.ticket()).await.is_err());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_reshare_ends_with_a_parents_object_that_nothing_can_rebuild() -> Result<()> {
+    let site = Site::new();
+    let (node, carol, alice) = office(&site).await?;
+    let visit = carol.host(Visit);
+    let child = alice.open::<Visit>(carol.mint_for(&visit, "alice").await?.ticket()).share().await?;
+    alice.open::<Note>(&child).await?;
+    node.shutdown().await;
+
+    let (_node, carol, alice) = office(&site).await?;
+    assert_refused(&alice, &child).await;
+    assert_eq!(carol.grant(child.grant_id()).await?, None);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_facet_that_mints_itself_is_no_other_holders() -> Result<()> {
+    let site = Site::new();
+    let (_node, carol, alice) = office(&site).await?;
+    for is_outright in [false, true] {
+        let (alices, bobs) = (carol.mint::<Plan>("roof").await?, carol.mint::<Role>("roof").await?);
+        let hers = alice.open::<Plan>(alices.ticket()).role().await?;
+        hers.share_itself(is_outright).await?;
+        let his = alice.open::<Role>(bobs.ticket()).await?;
+        assert_ne!(his.serving().await?.1, Some(alices.id()));
+        carol.revoke(alices.id()).await?;
+        his.serving().await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn deleting_a_namesake_excuses_a_call_from_no_revocation() -> Result<()> {
+    let site = Site::new();
+    let (_node, carol, alice) = office(&site).await?;
+    carol.create("draft", Plan).await?;
+    let grant = carol.mint::<Role>("draft").await?;
+    let waiting = alice.open::<Role>(grant.ticket()).delete_and_linger();
+    eventually("the draft is gone", async || carol.saved_objects().await.is_ok_and(|it| it.len() == 1)).await;
+    carol.revoke(grant.id()).await?;
+    assert_eq!(waiting.await.unwrap_err().kind(), ErrorKind::Failed);
+    Ok(())
+}

@@ -1,0 +1,25 @@
+# 6.6: tickets outlived their deleted object, or a parent that had lost its own
+
+**Found by** a model testing the library, with four programs.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| What came out of a facet that was minted in hand still wrote after the deletion. | Nothing tied that facet to the saved object, so it passed for restorable. | It stands on the saved objects that it holds. |
+| `delete` returned with a facet's descendants working, and a restart kept them. | It waited 2 s for the facets, and left no record of the work. | It waits for them all, and fails if one cannot be judged. A record has each leadership resume the work. |
+| A deleted object stayed readable through `mint_for` on a cast reference, which also changed its `key()`. | The slot dropped the object's own gate, and renamed it. | It keeps both. |
+| A child outlived a facet with a key such as `alice@roof`. | A deletion looked for facets only by their keys. | A restore that loads an object which it is not named after writes an entry in an index. |
+| A child outlived a parent whose object lived only in memory. | An ancestor was judged by its record alone. | Opens and listings ask whether that object is still there. |
+
+The first plan was to record what each facet stands on in its grants, and to refuse them once any of that is deleted. But a facet may do without one of the objects that it loads, as an index does, and its tickets must not end then. Only its restore function knows, so a deletion still asks that.
+
+Applying the last rule to all grants made five tests of released data fail: b168c65's folders hold such children, and they must open. So it holds for parents that are minted from now on, which one new field of the record says.
+
+**Costs.**
+
+- `delete` takes up to 5 s for a facet whose method is still running.
+- The first open of a facet that is not named after its object makes one small write, which it does not wait for. The entry stays until that object is deleted.
+- A ticket that is minted under the ticket of an unregistered object ends with that object, and does not open at a keeper.
+
+**What is left.** A facet that is not named after its object, and has not been opened since the upgrade, is not found. Its own ticket stops opening, but its older children go on until it is revoked.
+
+**Tests.** `crates/grano/tests/durable/facets.rs`.
