@@ -81,6 +81,7 @@ pub struct Endpoint<H: Host> {
     pub(crate) last_tick: Time,
     /// No more links are made, and no new messages taken.
     pub(crate) is_closing: bool,
+    pub(crate) is_closed: bool,
 }
 
 impl<H: Host> Endpoint<H> {
@@ -110,6 +111,7 @@ impl<H: Host> Endpoint<H> {
             chores: VecDeque::new(),
             totals: Stats::default(),
             is_closing: false,
+            is_closed: false,
             hasher,
         }
     }

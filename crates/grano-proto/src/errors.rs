@@ -21,3 +21,8 @@ pub fn too_late() -> Error {
 pub fn withdrawn() -> Error {
     Error::new(ErrorKind::Cancelled, "the caller no longer wants the answer")
 }
+
+/// Not a break, since the messages before this one are still on their way.
+pub fn shutting_down() -> Error {
+    Error::overloaded("this node is shutting down")
+}

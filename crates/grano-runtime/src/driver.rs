@@ -90,7 +90,8 @@ impl Driver {
     }
 
     /// Blocks until the sends and replies that the node has accepted have arrived or their links have
-    /// broken, and then [closes](Self::close) it. Called by one of the node's own methods, it returns at once.
+    /// broken, and its objects have been dropped. Then it [closes](Self::close) the node. Called by one of
+    /// the node's own methods, it returns at once.
     pub fn shutdown(&self) {
         self.stop(true);
     }
@@ -109,7 +110,9 @@ impl Driver {
             let may_block = !runtime.is_on_worker();
             if is_orderly {
                 runtime.vat.leave();
-                wait_until(|| !may_block || runtime.vat.has_left());
+                if may_block {
+                    clear_out(&runtime, &port);
+                }
             } else {
                 port.free();
                 runtime.vat.close();
@@ -124,10 +127,14 @@ impl Driver {
     }
 }
 
-fn wind_down(runtime: &Runtime, port: &Port, counters: &Counters) {
+fn clear_out(runtime: &Runtime, port: &Port) {
     wait_until(|| runtime.vat.has_left());
     port.free();
-    runtime.vat.close();
+    wait_until(runtime.vat.clear_out());
+}
+
+fn wind_down(runtime: &Runtime, port: &Port, counters: &Counters) {
+    clear_out(runtime, port);
     // A fence always comes within a lease.
     wait_until(|| runtime.vat.is_fenced());
     wait_briefly_until(|| counters.connections.get() == 0);
@@ -145,7 +152,7 @@ impl Drop for Driver {
     }
 }
 
-fn wait_until(done: impl Fn() -> bool) {
+fn wait_until(mut done: impl FnMut() -> bool) {
     while !done() {
         std::thread::sleep(Duration::from_millis(1));
     }

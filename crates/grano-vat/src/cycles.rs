@@ -49,6 +49,16 @@ impl Vat {
         }
     }
 
+    /// Starts a pass, unless one is under way.
+    pub(crate) fn collect_cycles_now(self: &Arc<Self>) {
+        let mut books = self.books.lock();
+        if books.next_pass != Time::NEVER {
+            books.next_pass = Time(0);
+        }
+        drop(books);
+        self.collect_cycles();
+    }
+
     /// Starts a pass if one is due.
     pub(crate) fn collect_cycles(self: &Arc<Self>) {
         let mut books = self.books.lock();

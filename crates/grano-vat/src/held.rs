@@ -123,7 +123,9 @@ impl Cap {
         } else if let Kind::Promise(promise) = &end.0 {
             promise.pending.lock().check_room()?;
         } else if let Some((_, host)) = end.hosted() {
-            host.vat.lock().accounts.admit_many(host.id, Resource::InboxBytes, cost, 0)?;
+            let state = host.vat.lock();
+            state.host.admit_local(host.id, false)?;
+            state.accounts.admit_many(host.id, Resource::InboxBytes, cost, 0)?;
         }
         let Some(sender) = turn::peer() else { return Ok(Room { charge: None, session: None }) };
         let mut state = sender.vat.lock();

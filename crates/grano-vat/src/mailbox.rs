@@ -11,7 +11,8 @@ use grano_wire::{Error, ObjectId, Result, Time, TraceContext};
 
 use crate::gate::Entered;
 use crate::model::{
-    Backlog, Delivery, Effect, Mailbox, Object, Payload, Recipient, Responder, Sender, Source, State, Tables,
+    Backlog, Delivery, Effect, Intake, Mailbox, Object, Payload, Recipient, Responder, Sender, Source, State,
+    Tables,
 };
 use crate::object::{BACKLOGGED, BUSY, PAUSED, READ};
 use crate::turn::{Origin, Tally, Turn};
@@ -107,6 +108,12 @@ impl Mailbox {
         self.queue.len()
             + self.aside.len()
             + self.backlogs.values().map(|it| it.messages.len()).sum::<usize>()
+    }
+
+    /// Its messages, without the many from other nodes that a stopping node has set aside.
+    pub fn startable(&self) -> impl Iterator<Item = &Delivery> {
+        let aside = self.awaits_lease.then_some(&self.aside).into_iter().flatten();
+        self.queue.iter().chain(self.backlogs.values().flat_map(|it| &it.messages)).chain(aside)
     }
 
     /// Whether a message to this object would not join a long queue.
@@ -422,7 +429,9 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
     };
     let follows_aside = !mailbox.aside.is_empty() && is_held(delivery.lane());
     let idles = mailbox.idles;
+    let intake = state.host.intake(peer);
     let may_start = match &delivery.source {
+        Source::Remote(..) if intake != Intake::Open => false,
         Source::Remote(_, receipt) => match state.clear(receipt, now, idles) {
             Verdict::Drop => return Err(None),
             Verdict::Yield => {
@@ -431,7 +440,7 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
             }
             verdict => verdict == Verdict::Run,
         },
-        Source::Local { .. } => true,
+        Source::Local { .. } => intake != Intake::Nothing,
     };
     let gates = delivery.target.gates();
     if gates.awaits_lease(now) {

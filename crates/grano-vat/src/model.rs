@@ -24,6 +24,7 @@ use parking_lot::{Mutex, RwLock};
 use crate::env::Env;
 use crate::gate::{Excused, Gate, Gates};
 use crate::once_arc::OnceArc;
+use crate::tasks::Tasks;
 use crate::tenure::Tenure;
 use crate::timers::Timers;
 
@@ -520,6 +521,8 @@ pub(crate) struct Tenant {
     /// Threads that are running its jobs, and how many of those jobs are turns.
     pub running: usize,
     pub starting: usize,
+    /// Its async methods that have started and not ended.
+    pub methods: usize,
     pub was_slow: bool,
     /// Set when no more turns are cleared: what waits for the last ones to start.
     pub ending: Option<Vec<Box<dyn FnOnce() + Send>>>,
@@ -541,11 +544,35 @@ pub struct Vat {
     pub(crate) timers: Timers,
     /// The gates that other nodes know of, whoever made them.
     pub(crate) gate_names: Mutex<BTreeMap<GateName, Weak<Gate>>>,
+    pub(crate) tasks: Arc<Tasks>,
+    pub(crate) stopping: Stopping,
     pub(crate) is_halted: AtomicBool,
     /// Only then is it worth asking the tables whether a method should wait. See `brake`.
     pub(crate) is_short_of_reply_room: AtomicBool,
     /// Its copies, besides this and the tables', count the promises that a shutdown has to wait for.
     pub(crate) unsent: Arc<()>,
+}
+
+/// See `stopping`.
+#[derive(Default)]
+pub(crate) struct Stopping {
+    pub began: OnceLock<Time>,
+    pub has_stopped_work: AtomicBool,
+    /// Each [`Errand`](crate::Errand) is a copy of one of these.
+    pub errands: Arc<()>,
+    pub searches: Arc<()>,
+}
+
+/// Which messages a node still takes, as it stops.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Intake {
+    Open,
+    FromThisNode,
+    /// Or the program could keep the node busy until its time is up.
+    FromMethods,
+    /// Only what saved objects and promises still hold. Or objects that keep calling each other could.
+    Accepted,
+    Nothing,
 }
 
 pub(crate) type State = Endpoint<Tables>;
@@ -580,7 +607,12 @@ pub struct Tables {
     pub(crate) last_seen: Time,
     /// The leaderships that other nodes may hold gates of.
     pub(crate) lenders: Vec<Arc<Tenure>>,
+    pub(crate) intake: Intake,
+    /// Known once the node is stopping.
+    pub(crate) own_peer: Option<PeerId>,
     pub(crate) is_closed: bool,
+    /// Nothing runs the node any more, so an effect that was queued would keep it in memory for ever.
+    pub(crate) is_halted: bool,
     pub(crate) unsent: Arc<()>,
 }
 

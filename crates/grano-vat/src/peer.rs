@@ -98,7 +98,7 @@ impl Peer {
         self: &Arc<Self>,
         future: impl Future<Output = T> + Send + 'static,
     ) -> (Runnable, Task<T>) {
-        let peer = self.clone();
+        let (peer, future) = (self.clone(), self.vat.tasks.list(future));
         let schedule = move |runnable| peer.vat.command(Command::Task(Some(peer.id), runnable));
         async_task::Builder::new().propagate_panic(true).spawn(|()| future, schedule)
     }

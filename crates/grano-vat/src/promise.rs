@@ -92,6 +92,11 @@ impl Promise {
             pending.kept.get_or_insert_with(|| self.clone());
         }
         pending.has_one_way |= !message.responder.wants_reply();
+        // The call's own promise waits for whatever this one does.
+        if let Some(next) = message.responder.promise().filter(|_| pending.shutdown.strong_count() > 0) {
+            let (next, unsent) = (next.clone(), pending.shutdown.clone());
+            flat::run(move || next.wait_at_shutdown(unsent));
+        }
         pending.parked.push_back(Message { accepted: true, ..message });
         pending.pipe(self);
         let is_wanted = pending.parked.len() == 1;

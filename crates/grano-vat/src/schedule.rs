@@ -312,6 +312,9 @@ impl Tables {
 
     #[inline]
     pub(crate) fn push(&mut self, effect: Effect) {
+        if self.is_halted {
+            return crate::flat::run(move || effect.run());
+        }
         self.effects.push_back(effect);
         if self.effects.len() == 1 {
             self.env.wake();
@@ -396,6 +399,10 @@ impl Links<'_> {
                 Command::Chore(work) => self.host.push(Effect::Chore(work)),
                 Command::Unhold(hold) => self.unhold(hold),
                 Command::Task(None, task) => self.host.push(Effect::Chore(Box::new(move || _ = task.run()))),
+                Command::Task(Some(peer), task) if vat.tasks.are_cancelled() => {
+                    self.host.tenant(peer).remains.push(Box::new(task));
+                    self.host.list(peer);
+                }
                 Command::Task(Some(peer), task) => {
                     self.host.tenant(peer).tasks.push_back(task);
                     self.host.list(peer);
@@ -408,6 +415,7 @@ impl Links<'_> {
                     self.accounts.sub(peer.id, Resource::RunningMethods, 1);
                     self.accounts.sub(peer.id, Resource::RunningBytes, bytes);
                     if let Some((object, method)) = method {
+                        self.host.tenant(peer.id).methods -= 1;
                         self.host.release(&object, if method.exclusive { BUSY } else { READ });
                     }
                 }

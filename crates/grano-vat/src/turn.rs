@@ -258,6 +258,11 @@ pub(crate) fn with_peer<R>(read: impl FnOnce(Option<&Arc<Peer>>) -> R) -> R {
     with(|context| read(context.and_then(Context::peer)))
 }
 
+/// Whether the running code is part of a call.
+pub(crate) fn is_serving() -> bool {
+    with_call(|_| ()).is_some()
+}
+
 /// The peer whose method or task is running.
 pub fn peer() -> Option<Arc<Peer>> {
     with_peer(|peer| peer.cloned())

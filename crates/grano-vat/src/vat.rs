@@ -15,7 +15,7 @@ use parking_lot::{Mutex, MutexGuard};
 use crate::env::Env;
 use crate::flat::{self, Section, contain_panic};
 use crate::mailbox::Deliver;
-use crate::model::{Command, Effect, Payload, Peer, Responder, State, Tables, Tenant, Vat};
+use crate::model::{Command, Effect, Intake, Payload, Peer, Responder, State, Tables, Tenant, Vat};
 use crate::wait::notify_all;
 
 /// A vat's tables, held by this thread. A transport moves packets through it. Hold it for no system call.
@@ -64,7 +64,10 @@ impl Vat {
             awake: Duration::ZERO,
             last_seen: env.now(),
             lenders: Vec::new(),
+            intake: Intake::Open,
+            own_peer: None,
             is_closed: false,
+            is_halted: false,
             unsent: unsent.clone(),
         };
         Arc::new_cyclic(|vat| Vat {
@@ -77,6 +80,8 @@ impl Vat {
             ticked: Event::new(),
             timers: Default::default(),
             gate_names: Mutex::default(),
+            tasks: Arc::default(),
+            stopping: Default::default(),
             is_halted: false.into(),
             is_short_of_reply_room: false.into(),
             unsent: unsent.clone(),
@@ -249,11 +254,6 @@ impl Vat {
         self.lock().leave();
     }
 
-    /// Whether every link has ended.
-    pub fn has_left(&self) -> bool {
-        self.lock().has_left()
-    }
-
     /// Removes every peer and says goodbye on every link.
     ///
     /// The driver goes on until [`Vat::is_fenced`], and then calls [`Vat::halt`].
@@ -288,6 +288,7 @@ impl Vat {
                 let all = tasks.map(|task| Box::new(task) as Box<dyn Send>).chain(remains);
                 left.extend(all.map(|it| Effect::Chore(Box::new(move || drop(it)))));
             }
+            state.host.is_halted = left.is_empty();
             drop(state);
             if left.is_empty() {
                 break;
@@ -296,6 +297,7 @@ impl Vat {
         }
         self.is_halted.store(true, SeqCst);
         self.timers.halt();
+        self.tasks.cancel();
         self.discard_commands();
     }
 }

@@ -132,10 +132,15 @@ impl Port {
         &self.station.vat
     }
 
-    /// Gets what the node has accepted to where it was going.
+    /// Gets what the node has accepted to where it was going, and drops its objects.
     pub async fn leave(&self) {
         self.vat().leave();
-        while !self.vat().has_left() && !self.station.medium.is_paused(self.station.key) {
+        self.run_until(|| self.vat().has_left()).await;
+        self.run_until(self.vat().clear_out()).await;
+    }
+
+    async fn run_until(&self, mut is_done: impl FnMut() -> bool) {
+        while !self.task.is_finished() && !self.station.medium.is_paused(self.station.key) && !is_done() {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
     }

@@ -163,6 +163,8 @@ pub struct Link<H: Host> {
     pub full: SortedSet<u32>,
     /// Their messages that have arrived and not been delivered.
     pub undelivered: usize,
+    /// How many of those are one-way.
+    pub undelivered_sends: usize,
     /// The highest number among their messages that have been given to the host.
     pub last_queued: u64,
     /// Whom we have told since the last tick that we are behind.
@@ -241,6 +243,7 @@ impl<H: Host> Link<H> {
             backlogs: Sorted::default(),
             full: SortedSet::default(),
             undelivered: 0,
+            undelivered_sends: 0,
             last_queued: 0,
             warned: BTreeSet::new(),
             unsent_replies: map(hasher),

@@ -294,6 +294,7 @@ impl<H: Host> Endpoint<H> {
         let (link, peer) = (&mut self.links[session.link], session.peer);
         (session.undelivered, session.rows) = (session.undelivered + cost, session.rows + 1);
         link.undelivered += 1;
+        link.undelivered_sends += usize::from(call.asked.is_none());
         self.accounts.add(peer, Resource::InboxBytes, cost);
         let options = (call.options != CallOptions::default()).then(|| {
             let now = self.host.now();
@@ -565,13 +566,14 @@ impl<H: Host> Endpoint<H> {
     /// A message has started, or never will.
     #[inline]
     pub fn consume(&mut self, receipt: Receipt) {
-        let Receipt { session, peer, object, cost, in_backlog, is_queued, .. } = receipt;
+        let Receipt { session, peer, object, cost, is_call, in_backlog, is_queued, .. } = receipt;
         self.accounts.sub(peer, Resource::InboxBytes, cost as usize);
         let Some(s) = self.sessions.find(session.0) else { return };
         let l = self.sessions[s].link;
         self.sessions[s].undelivered -= cost as usize;
         self.sessions[s].queued -= if is_queued { cost as usize } else { 0 };
         self.links[l].undelivered -= 1;
+        self.links[l].undelivered_sends -= usize::from(!is_call);
         match (self.sessions[s].is_live(), in_backlog) {
             (true, true) => self.change_backlog(Lane { session: s, object }, -(cost as isize), 0),
             (true, false) => self.owe(s, cost),

@@ -47,8 +47,7 @@ impl<H: Host> Endpoint<H> {
             }
             return Ok(l);
         }
-        // A message that was accepted may be waiting for the promise that this hand-off resolves.
-        if self.is_closing && !(sponsor.is_some() && self.host.has_unsent()) {
+        if !self.may_dial() {
             return Err(Error::not_delivered("this node has shut down"));
         } else if node == self.key {
             return Err(Error::refused("a node does not link to itself"));

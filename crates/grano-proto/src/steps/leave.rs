@@ -14,9 +14,10 @@ use crate::rules::mark;
 /// How long a leaving node waits for a silent link: briefly, or through an outage if messages are at stake.
 const BRIEF_SILENCE: Duration = Duration::from_secs(1);
 const OUTAGE: Duration = Duration::from_secs(5);
-/// How long the other side waits for one more of the leaver's messages to start.
+/// How long the other side waits for one more of the leaver's calls to start. It waits on for a one-way message.
 const STALL: Duration = Duration::from_secs(5);
-const LONGEST_LEAVE: Duration = Duration::from_secs(60);
+/// The longest that a node goes on delivering after it has begun to stop.
+pub const LONGEST_LEAVE: Duration = Duration::from_secs(60);
 
 /// Whether anything that was accepted has yet to be written, or might be declined and written again.
 fn has_unwritten<H: Host>(host: &H, link: &Link<H>) -> bool {
@@ -31,7 +32,10 @@ impl<H: Host> Endpoint<H> {
         let since = self.host.now();
         for l in self.links.slots() {
             let link = &mut self.links[l];
-            if link.sessions.is_empty() && link.last_message <= link.log.acknowledged {
+            if link.sessions.is_empty()
+                && link.last_message <= link.log.acknowledged
+                && !self.host.has_unsent()
+            {
                 self.sever(l, "the node shut down");
             } else {
                 link.leaving.get_or_insert(Leaving { since, announced: None });
@@ -44,6 +48,23 @@ impl<H: Host> Endpoint<H> {
     /// Whether every link has ended.
     pub fn has_left(&self) -> bool {
         self.current.is_empty()
+    }
+
+    /// A node that is leaving still does, if an accepted message waits for a hand-off or for a ticket to be opened.
+    pub fn may_dial(&self) -> bool {
+        !self.is_closing || !self.is_closed && self.host.has_unsent()
+    }
+
+    /// Frees the exports of a node that has closed, where no certificate can be redeemed. Returns whether it had any.
+    pub fn drop_exports(&mut self) -> bool {
+        let mut has_dropped = false;
+        for l in self.links.slots() {
+            let exports: Vec<_> =
+                self.links[l].exports.scan(0, u32::MAX).0.map(|(export, _)| export).collect();
+            has_dropped |= !exports.is_empty();
+            exports.into_iter().for_each(|export| self.remove_export(l, export));
+        }
+        has_dropped
     }
 
     #[inline]
@@ -66,7 +87,7 @@ impl<H: Host> Endpoint<H> {
 
     pub(crate) fn tick_leaving(&mut self, l: u32, now: Time) {
         let link = &mut self.links[l];
-        if link.draining.is_some_and(|last| now - last > STALL) {
+        if link.undelivered_sends == 0 && link.draining.is_some_and(|last| now - last > STALL) {
             link.draining = None;
             self.tell(l, &Frame::Drained);
         }

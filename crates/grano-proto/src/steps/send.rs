@@ -9,7 +9,7 @@ use grano_wire::{
 
 use crate::accounts::Resource;
 use crate::endpoint::Endpoint;
-use crate::errors::cancelled;
+use crate::errors::{cancelled, shutting_down};
 use crate::host::{Declined, Described, Host, Message};
 use crate::ids::{Import, Lane, PeerId, SessionId};
 use crate::link::lanes::Outgoing;
@@ -42,7 +42,9 @@ impl<H: Host> Endpoint<H> {
         let (l, lane) = (self.sessions[s].link, Lane { session: s, object: import.object });
         let must_wait = self.must_wait(lane, &message.payload);
         let Message { payload, caller, accepted, .. } = &message;
-        let admitted = self.admit(s, payload, caller.is_some(), *accepted).and_then(|()| match accepted {
+        // An accepted message may be waiting for the ticket that this call opens.
+        let accepted = *accepted || self.is_closing && import.export == ExportId::ROOT && self.may_dial();
+        let admitted = self.admit(s, payload, caller.is_some(), accepted).and_then(|()| match accepted {
             true => Ok(()),
             false => self.admit_to_lane(lane, caller.is_some(), must_wait.then(|| payload.cost()), 0),
         });
@@ -112,8 +114,7 @@ impl<H: Host> Endpoint<H> {
         if let Some(error) = session.reported() {
             return Err(error.clone());
         } else if self.is_closing && !accepted {
-            // Not a break, since the messages before it are still on their way.
-            return Err(Error::overloaded("this node is shutting down"));
+            return Err(shutting_down());
         } else if is_call {
             self.accounts.admit(session.peer, Resource::Questions, 0)?;
         }

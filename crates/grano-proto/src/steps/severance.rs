@@ -347,7 +347,7 @@ impl<H: Host> Endpoint<H> {
 
     /// Says goodbye on every link. The transport goes on until [`Self::is_fenced`].
     pub fn close(&mut self) {
-        self.is_closing = true;
+        (self.is_closing, self.is_closed) = (true, true);
         self.links.slots().into_iter().for_each(|l| self.sever(l, "the node shut down"));
         self.settle();
     }

@@ -212,7 +212,10 @@ impl Group {
     pub fn evict(&self, mut leaves: impl FnMut(&str, &Peer) -> bool) {
         let left: Vec<_> = self.peers.lock().extract_if(|name, peer| leaves(name, peer)).collect();
         for (_, peer) in left {
-            self.services.core.remove_peer(peer.raw());
+            // A node that is stopping starts none of its methods, and has yet to deliver what it has sent.
+            if !self.services.core.has_stopped_work() {
+                self.services.core.remove_peer(peer.raw());
+            }
             self.services.announce(&PeerEvent::Left(peer));
         }
     }

@@ -10,7 +10,7 @@ use futures_util::FutureExt;
 use futures_util::future::Shared;
 use grano_ledger::Batch;
 use grano_vat::turn::{self, WeakPromise};
-use grano_vat::{Call, Error, ErrorKind, Gate, Pause, Payload, Responder, Result};
+use grano_vat::{Call, Errand, Error, ErrorKind, Gate, Pause, Payload, Responder, Result};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
 
@@ -40,6 +40,8 @@ pub(super) struct Outbox {
 struct State {
     steps: VecDeque<Step>,
     flushing: bool,
+    /// Present while there are steps to take.
+    errand: Option<Errand>,
     /// Writes that wait for room in the ledger, and where each one's commit is awaited.
     waiting: VecDeque<(Write, oneshot::Sender<Commit>)>,
     admitting: bool,
@@ -140,25 +142,32 @@ impl Outbox {
 
     /// Queues a turn's changes. Whatever is queued later waits for them to commit.
     pub fn save(self: &Arc<Self>, changes: Result<Vec<Batch>>) {
-        match changes {
-            Ok(batches) if batches.is_empty() => {}
+        if changes.as_ref().is_ok_and(Vec::is_empty) {
+            return;
+        }
+        let mut state = self.lock_for_work();
+        // The node would no longer wait for the commit, and so could keep the change and drop its messages.
+        let is_too_late = self.peer.raw().vat().has_stopped_work();
+        match if is_too_late { Err(Error::failed("the node is stopping")) } else { changes } {
             Ok(batches) => {
-                let mut state = self.state.lock();
                 for (index, batch) in batches.into_iter().enumerate() {
                     self.admit(&mut state, Write { batch, is_first: index == 0 });
                 }
             }
-            Err(error) => {
-                let mut state = self.state.lock();
-                state.steps.push_back(Step::Wait(self.refuse(undone(&error))));
-            }
+            Err(error) => state.steps.push_back(Step::Wait(self.refuse(undone(&error)))),
         }
+    }
+
+    fn lock_for_work(&self) -> MutexGuard<'_, State> {
+        let mut state = self.state.lock();
+        state.errand.get_or_insert_with(|| self.peer.raw().vat().errand());
+        state
     }
 
     /// Queues output behind every save so far. [`Self::release`] must follow.
     pub fn queue(&self, parcel: Parcel) {
         if !parcel.is_empty() {
-            self.state.lock().steps.push_back(Step::Release(parcel));
+            self.lock_for_work().steps.push_back(Step::Release(parcel));
         }
     }
 
@@ -224,7 +233,9 @@ impl Outbox {
     }
 
     fn flush(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
-        if !state.steps.is_empty() && !std::mem::replace(&mut state.flushing, true) {
+        if state.steps.is_empty() && !state.flushing {
+            state.errand = None;
+        } else if !std::mem::replace(&mut state.flushing, true) {
             drop(state);
             let outbox = scopeguard::guard(self.clone(), |outbox| outbox.abandon());
             self.peer.spawn(async move {
@@ -270,6 +281,7 @@ impl Outbox {
         let mut state = self.state.lock();
         let step = state.steps.pop_front();
         state.flushing = step.is_some();
+        state.errand.take_if(|_| step.is_none());
         Some((step?, state.failure.clone()))
     }
 }

@@ -22,6 +22,13 @@ use crate::durable::{Durable, Folder, Settings};
 use crate::memory::Port;
 use crate::{Peer, Result, tickets};
 
+/// How long a node that starts no more methods waits for the saves that are still under way.
+const LAST_SAVES: Duration = Duration::from_secs(2);
+
+/// The longest that dropping a node blocks.
+#[cfg(feature = "ledger")]
+const LONGEST_DROP: Duration = Duration::from_secs(1);
+
 /// A process on the network: a key, a port, threads, and any number of [`Peer`]s.
 ///
 /// Clones are handles to one node. It runs until [`shutdown`](Self::shutdown), or until the last handle is
@@ -37,10 +44,22 @@ struct Running {
     transport: Transport,
 }
 
+#[cfg(feature = "ledger")]
 impl Drop for Running {
+    /// The runtime may be gone, and the program may open the folder again at once.
     fn drop(&mut self) {
-        #[cfg(feature = "ledger")]
-        self.durable.stop();
+        let (deadline, mut closing) =
+            (Instant::now() + LONGEST_DROP, std::pin::pin!(self.durable.shutdown()));
+        let mut is_closed =
+            || futures_util::FutureExt::now_or_never(tokio::task::unconstrained(closing.as_mut())).is_some();
+        let mut was_closed = is_closed();
+        if let Transport::Sockets(driver) = &self.transport {
+            driver.close();
+        }
+        while !was_closed && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(1));
+            was_closed = is_closed();
+        }
     }
 }
 
@@ -252,19 +271,36 @@ impl Node {
         }
     }
 
-    /// Stops the node, and tells the nodes that it has links with. The port is free once this returns.
+    /// Stops the node, and tells the nodes that it has links with.
     ///
-    /// If it has keepers, it first hands its peers to one of them.
+    /// It starts no more calls from other nodes, and gives the methods that have started a few seconds to end. It commits
+    /// their saves, hands its peers to a keeper if it has any, and delivers what it has accepted. Once this returns the
+    /// port is free, and the objects that the program does not hold have been dropped.
     pub async fn shutdown(&self) {
+        self.finish_work().await;
         #[cfg(feature = "ledger")]
         self.durable().hand_over().await;
-        self.close().await;
+        self.stop().await;
     }
 
     /// Like [`shutdown`](Self::shutdown) with no hand-over, for when the keepers are stopping too.
     pub async fn close(&self) {
+        self.finish_work().await;
+        self.stop().await;
+    }
+
+    async fn finish_work(&self) {
+        until(self.raw().finish_work()).await;
+        let _ = tokio::time::timeout(LAST_SAVES, until(|| !self.raw().has_errands())).await;
+    }
+
+    async fn stop(&self) {
         #[cfg(feature = "ledger")]
-        self.durable().shutdown().await;
+        {
+            // As blocking work, so that a test's paused clock does not use up the time for the steps after it.
+            let (durable, runtime) = (self.0.durable.clone(), tokio::runtime::Handle::current());
+            let _ = tokio::task::spawn_blocking(move || runtime.block_on(durable.shutdown())).await;
+        }
         // A method that blocks its thread must not keep the node up for ever.
         let _ = tokio::time::timeout(self.raw().config().lease, self.raw().stop_turns()).await;
         if let Transport::Memory(port) = &self.0.transport {
@@ -308,6 +344,12 @@ impl fmt::Debug for Node {
 // An object may hold a node without deriving `Trace`.
 impl UnwindSafe for Node {}
 impl RefUnwindSafe for Node {}
+
+async fn until(mut holds: impl FnMut() -> bool) {
+    while !holds() {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+}
 
 pub(crate) fn random_key() -> SecretKey {
     SecretKey::from_seed(rand::random())

@@ -88,6 +88,7 @@ impl Opening {
         };
         // Until a call is made, this attempt can still be given up without waiting for a fence.
         let (promise, resolver) = Cap::promise();
+        let errand = resolver.search_from(self.peer.raw().vat());
         self.peer.clone().spawn(async move {
             let target = tokio::select! {
                 biased;
@@ -96,6 +97,7 @@ impl Opening {
                 () = until(|| self.link_is(link, |it| it.is_closed || has_keepers && it.until_overdue.is_zero())) => self.search(),
             };
             resolver.resolve(target);
+            drop(errand);
         });
         promise
     }
@@ -145,8 +147,11 @@ impl Opening {
                 search: OnceLock::new(),
                 ..*self
             };
-            self.peer
-                .spawn(async move { resolver.resolve(opening.ask_all().await.unwrap_or_else(Cap::broken)) });
+            let errand = resolver.search_from(self.peer.raw().vat());
+            self.peer.spawn(async move {
+                resolver.resolve(opening.ask_all().await.unwrap_or_else(Cap::broken));
+                drop(errand);
+            });
             promise
         };
         self.search.get_or_init(start).clone()

@@ -3,6 +3,7 @@
 mod abandoned_handlers;
 mod awaited_key;
 mod big_blocks_small;
+mod drop_at_shutdown;
 mod duplicate_activation;
 mod foreign_document;
 mod forwarding_facet;
@@ -22,6 +23,7 @@ mod round_trips;
 mod saved_unreadable;
 mod shared_fan;
 mod shutdown_flush;
+mod shutdown_mid_job;
 mod silent_unsubscribe;
 mod spawned_mint;
 mod state_versions;

@@ -5,6 +5,10 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use grano::Node;
+use grano::testing::{Network, give};
+use tokio::time::Instant;
+
 use crate::support::{case, eventually, offer, secs, site};
 
 /// Counts the methods that have run.
@@ -15,6 +19,10 @@ impl Store {
     pub async fn put(&mut self, _record: String) {
         self.0.fetch_add(1, SeqCst);
         tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+
+    pub async fn compact(&mut self) {
+        tokio::time::sleep(secs(30)).await;
     }
 
     pub fn get(&self, size: usize) -> Vec<u8> {
@@ -62,4 +70,24 @@ fn finished_replies_arrive() {
         assert!(lost.is_empty(), "{} of 50 replies were lost: {:?}", lost.len(), lost[0]);
         Ok(())
     });
+}
+
+#[tokio::test(start_paused = true)]
+async fn sends_behind_a_long_method_arrive_and_calls_are_not_waited_for() -> grano::Result<()> {
+    for is_call in [false, true] {
+        let (network, arrived) = (Network::new(), Arc::new(AtomicUsize::new(0)));
+        let (client, carol) = (network.node(Node::builder()).await?, network.peer().await);
+        let store = give(&carol, &carol.host(Store(arrived.clone())), &client.transient_peer()).await?;
+        store.oneway().compact()?;
+        if is_call {
+            drop(store.put("a record"))
+        } else {
+            store.oneway().put("a record")?
+        }
+
+        let began = Instant::now();
+        client.shutdown().await;
+        assert_eq!((arrived.load(SeqCst), began.elapsed() < secs(10)), (usize::from(!is_call), is_call));
+    }
+    Ok(())
 }

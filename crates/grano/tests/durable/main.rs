@@ -17,5 +17,6 @@ mod panics;
 mod peers;
 mod saved;
 mod sites;
+mod stopping;
 mod tickets;
 mod upgrades;

@@ -6,5 +6,6 @@ mod heap;
 mod large_values;
 mod listings;
 mod pending_promises;
+mod stopped_nodes;
 #[path = "../cases/support.rs"]
 mod support;

@@ -1,0 +1,197 @@
+//! The two ends of an orderly shutdown: finishing the work that has begun, and dropping what is left.
+
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use grano_proto::{LONGEST_LEAVE, PeerId, Resource, shutting_down};
+use grano_wire::{Result, Time};
+
+use crate::model::{Delivery, Intake, Promise, Resolver, Source, State, Tables, Tenant, Vat};
+use crate::turn;
+
+/// How long a stopping node waits for tasks and for late answers, which may be long polls.
+const FOR_POLLS: Duration = Duration::from_secs(1);
+/// For methods that have started, and for calls within the node.
+const FOR_METHODS: Duration = Duration::from_secs(4);
+/// For saves, and for one-way messages within the node, whose senders would not hear of a loss: while none
+/// starts, and in all.
+const STALL: Duration = Duration::from_secs(10);
+const FOR_ACCEPTED: Duration = Duration::from_secs(40);
+/// How long the tasks of a node that has closed have to tell of its breaks.
+const FOR_BREAKS: Duration = Duration::from_millis(250);
+/// The longest that a node spends on dropping its objects.
+const LONGEST_CLEARANCE: Duration = Duration::from_secs(20);
+
+/// Work outside any method that a shutdown should let finish. It lasts until this is dropped.
+pub struct Errand(#[expect(dead_code, reason = "it is counted")] Arc<()>);
+
+impl Tables {
+    /// What a peer takes now. The node's own carries the ledger's traffic, which saves and the hand-over need.
+    #[inline]
+    pub(crate) fn intake(&self, peer: PeerId) -> Intake {
+        if self.intake == Intake::Open || self.own_peer == Some(peer) { Intake::Open } else { self.intake }
+    }
+
+    /// Whether a peer takes a new message from the running code, which is on this node.
+    #[inline]
+    pub(crate) fn admit_local(&self, peer: PeerId, is_accepted: bool) -> Result<()> {
+        let is_taken = match self.intake(peer) {
+            Intake::Open | Intake::FromThisNode => true,
+            Intake::FromMethods => is_accepted || turn::is_serving(),
+            Intake::Accepted => is_accepted,
+            Intake::Nothing => false,
+        };
+        if is_taken { Ok(()) } else { Err(shutting_down()) }
+    }
+
+    fn other_tenants(&self) -> impl Iterator<Item = (PeerId, &Tenant)> {
+        let all = (0..).map(PeerId).zip(&self.tenants).filter_map(|(id, it)| Some((id, &**it.as_ref()?)));
+        all.filter(|(id, _)| Some(*id) != self.own_peer)
+    }
+}
+
+impl Resolver {
+    /// Says that the promise is being looked for on other nodes, so that a shutdown waits for its one-way messages.
+    ///
+    /// Until the result is dropped, the node also stays when it has no link.
+    pub fn search_from(&self, vat: &Vat) -> Errand {
+        self.promise().wait_at_shutdown(Arc::downgrade(&vat.unsent));
+        Errand(vat.stopping.searches.clone())
+    }
+}
+
+impl Promise {
+    pub(crate) fn wait_at_shutdown(&self, unsent: Weak<()>) {
+        let mut pending = self.pending.lock();
+        if self.resolution().is_none() {
+            pending.unsent =
+                pending.unsent.take().or_else(|| unsent.upgrade().filter(|_| pending.has_one_way));
+            pending.shutdown = unsent;
+        }
+    }
+}
+
+impl Vat {
+    /// See [`Errand`].
+    pub fn errand(&self) -> Errand {
+        Errand(self.stopping.errands.clone())
+    }
+
+    /// Whether there is any.
+    pub fn has_errands(&self) -> bool {
+        // Either this sees a new errand, or its owner sees that the node has stopped.
+        std::sync::atomic::fence(SeqCst);
+        Arc::strong_count(&self.stopping.errands) > 1
+    }
+
+    /// Whether [`Vat::finish_work`] is over. An errand that is taken after this has been seen is not waited for.
+    pub fn has_stopped_work(&self) -> bool {
+        std::sync::atomic::fence(SeqCst);
+        self.stopping.has_stopped_work.load(SeqCst)
+    }
+
+    /// Starts no more of other nodes' messages. Call the result now and then, until it says that the work which had
+    /// begun has ended or has had its time. No method starts after that, but those of the node's own peer.
+    pub fn finish_work(self: &Arc<Self>) -> impl FnMut() -> bool + Send + use<> {
+        let (vat, began) = (self.clone(), *self.stopping.began.get_or_init(|| self.now()));
+        let (own_peer, mut progress) = (self.peer(&self.key()).map(|peer| peer.id), (0, began));
+        move || {
+            let (mut state, now) = (vat.lock(), vat.now());
+            while state.obey(&vat) {}
+            state.host.own_peer = own_peer;
+            let delivered = state.host.other_tenants().map(|(_, it)| it.mailbox.delivered).sum();
+            if delivered != progress.0 {
+                progress = (delivered, now);
+            }
+            let is_over =
+                vat.has_stopped_work() || now - began >= vat.patience(&state) || now - progress.1 >= STALL;
+            vat.stopping.has_stopped_work.store(is_over, SeqCst);
+            state.host.intake = match now - began {
+                _ if is_over => Intake::Nothing,
+                waited if waited >= FOR_METHODS => Intake::Accepted,
+                waited if waited >= FOR_POLLS => Intake::FromMethods,
+                _ => Intake::FromThisNode,
+            };
+            is_over
+        }
+    }
+
+    /// How long what is under way deserves to be waited for.
+    fn patience(&self, state: &State) -> Duration {
+        let of_tenant = |id: PeerId, tenant: &Tenant| {
+            let is_send = |it: &Delivery| matches!(&it.source, Source::Local { responder, .. } if !responder.wants_reply());
+            let is_local = |it: &Delivery| matches!(it.source, Source::Local { .. });
+            let used = |resource| state.accounts.used(id, resource);
+            let answers_later = used(Resource::RunningMethods) > 0;
+            // A late answer that waits for a call is at work.
+            let is_working =
+                tenant.starting + tenant.methods > 0 || answers_later && used(Resource::Questions) > 0;
+            if tenant.mailbox.startable().any(is_send) {
+                FOR_ACCEPTED
+            } else if is_working || tenant.mailbox.startable().any(is_local) {
+                FOR_METHODS
+            } else if answers_later || tenant.running > 0 || !tenant.tasks.is_empty() {
+                FOR_POLLS
+            } else {
+                Duration::ZERO
+            }
+        };
+        let tenants = state.host.other_tenants().map(|(id, tenant)| of_tenant(id, tenant));
+        let others = [(self.has_errands(), FOR_ACCEPTED), (!state.host.effects.is_empty(), FOR_POLLS)];
+        tenants
+            .chain(others.into_iter().filter_map(|(is_so, time)| is_so.then_some(time)))
+            .max()
+            .unwrap_or_default()
+    }
+
+    /// Whether every link has ended and no more is needed, or the shutdown has taken all its time.
+    pub fn has_left(&self) -> bool {
+        let state = self.lock();
+        let is_searching = Arc::strong_count(&self.stopping.searches) > 1 && state.may_dial();
+        state.has_left() && !is_searching
+            || self.stopping.began.get().is_some_and(|&began| self.now() - began > LONGEST_LEAVE)
+    }
+
+    /// [Closes](Self::close) a node that has left, and has its jobs drop every object that the program does not hold.
+    ///
+    /// Call the result now and then, until it says that this is over.
+    pub fn clear_out(self: &Arc<Self>) -> impl FnMut() -> bool + Send + use<> {
+        self.close();
+        let (vat, began, mut before) = (self.clone(), self.now(), None);
+        move || {
+            let waited = vat.now() - began;
+            if !vat.tasks.are_cancelled() {
+                if vat.is_fenced() && !vat.has_jobs() || waited >= FOR_BREAKS {
+                    vat.tasks.cancel();
+                }
+                return false;
+            }
+            let objects = vat.objects_at_rest().filter(|_| !vat.lock().drop_exports());
+            // A cycle may be held by another's garbage, so passes go on until one frees nothing.
+            if objects.is_some() && std::mem::replace(&mut before, objects) == objects {
+                return true;
+            } else if objects.is_some() {
+                vat.collect_cycles_now();
+            }
+            waited >= LONGEST_CLEARANCE
+        }
+    }
+
+    /// How many objects the node hosts, if it has no job that could drop one.
+    fn objects_at_rest(&self) -> Option<usize> {
+        let is_collecting = self.books.lock().next_pass == Time::NEVER;
+        let state = self.lock();
+        let tenants = || state.host.tenants.iter().flatten();
+        // A method that blocks its thread has had its time, and may keep the rest of its peer's work waiting.
+        let is_at_rest =
+            |it: &Tenant| it.starting > 0 || it.running == 0 && it.remains.is_empty() && it.tasks.is_empty();
+        let is_at_rest = tenants().all(|tenant| is_at_rest(tenant))
+            && self.commands.is_empty()
+            && state.host.effects.is_empty()
+            && !state.has_chores();
+        let peers: Vec<_> = tenants().filter_map(|tenant| tenant.peer.upgrade()).collect();
+        drop(state);
+        (is_at_rest && !is_collecting).then(|| peers.iter().map(|peer| peer.objects.load(Relaxed)).sum())
+    }
+}

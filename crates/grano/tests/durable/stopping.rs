@@ -1,0 +1,206 @@
+//! A node that stops in good order delivers what it has accepted, and keeps no change whose messages it drops.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use grano::testing::{Network, give};
+use grano::{Bytes, Node, NodeBuilder, Peer, Ref, Reply, Result, Ticket, Trace};
+use grano_vat::untyped::Raw;
+use serde::{Deserialize, Serialize};
+
+use crate::objects::eventually;
+use crate::sites::Site;
+
+#[derive(Default, Serialize, Deserialize, Trace)]
+struct Account {
+    paid: u32,
+    payee: Option<Ref<Wallet>>,
+}
+
+#[grano::object]
+impl Account {
+    pub fn set_payee(&mut self, payee: Ref<Wallet>) {
+        self.payee = Some(payee);
+    }
+
+    pub fn pay(&mut self, bytes: usize) -> Result<()> {
+        self.payee.as_ref().expect("a payee").oneway().credit(Bytes::from(vec![7; bytes]))?;
+        self.paid += 1;
+        Ok(())
+    }
+
+    pub fn paid(&self) -> u32 {
+        self.paid
+    }
+
+    pub fn count(&mut self) {
+        self.paid += 1;
+    }
+
+    pub fn itself(&self) -> Ref<Account> {
+        grano::this()
+    }
+
+    pub async fn tick(&mut self) -> Result<()> {
+        let next = grano::this::<Self>().oneway().tick();
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        next
+    }
+
+    pub fn poll(&self) -> Reply<()> {
+        Reply::later(std::future::pending())
+    }
+}
+
+#[derive(Clone, Default, Trace)]
+struct Wallet(#[trace(skip)] Arc<AtomicU32>);
+
+#[grano::object]
+impl Wallet {
+    pub async fn credit(&mut self, memo: Bytes) {
+        self.0.fetch_add(1, SeqCst);
+        if !memo.is_empty() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+}
+
+fn builder(site: &Site) -> NodeBuilder {
+    Node::builder().key(site.key()).data_dir(site.data()).saved::<Account>()
+}
+
+/// A home and its keepers, with one account.
+struct Bank {
+    network: Network,
+    nodes: Vec<Node>,
+    _sites: [Site; 3],
+    ticket: Ticket,
+}
+
+impl Bank {
+    async fn new() -> Result<Self> {
+        let (network, sites, mut nodes) = (Network::new(), [(); 3].map(|()| Site::new()), Vec::new());
+        for (index, site) in sites.iter().enumerate() {
+            let builder = match index {
+                0 => builder(site).keepers(sites[1..].iter().map(Site::contact)),
+                _ => builder(site).keeps_for([sites[0].contact()]),
+            };
+            nodes.push(network.node(builder).await?);
+        }
+        let carol = nodes[0].peer("carol").await?;
+        carol.create("savings", Account::default()).await?;
+        let ticket = carol.mint::<Account>("savings").first_contact().await?.into_ticket();
+        let is_in_step = |node: &Node| node.ledger_status().iter().all(|it| it.is_in_step);
+        eventually("the members are in step", async || nodes.iter().all(is_in_step)).await;
+        Ok(Self { network, nodes, _sites: sites, ticket })
+    }
+
+    async fn paid(&self) -> Result<u32> {
+        self.network.peer().await.open::<Account>(&self.ticket).paid().await
+    }
+}
+
+#[tokio::test]
+async fn sends_on_a_ticket_that_is_still_being_opened_arrive() -> Result<()> {
+    let bank = Bank::new().await?;
+    for is_drained in [false, true] {
+        if is_drained {
+            bank.nodes[0].drain().await?;
+        }
+        for is_piped in [false, true] {
+            let (before, client) = (bank.paid().await?, bank.network.node(Node::builder()).await?);
+            let account = client.transient_peer().open::<Account>(&bank.ticket);
+            if is_piped { account.itself() } else { account }.oneway().count()?;
+            client.shutdown().await;
+            assert_eq!(bank.paid().await?, before + 1, "drained: {is_drained}, piped: {is_piped}");
+        }
+    }
+    Ok(())
+}
+
+/// Stops a node with no keepers while `payer` keeps its account busy.
+async fn stop_under_load(is_local: bool) -> Result<()> {
+    let (network, site, wallet) = (Network::new(), Site::new(), Wallet::default());
+    let node = network.node(builder(&site)).await?;
+    let carol = node.peer("carol").await?;
+    let payer: Peer = if is_local { node.transient_peer() } else { network.peer().await };
+    let account = give(&carol, &carol.create("savings", Account::default()).await?, &payer).await?;
+    account.set_payee(payer.host(wallet.clone())).await?;
+
+    let paying = join_all((0..20).map(|_| async { while account.pay(0).await.is_ok() {} }));
+    let stopping = async {
+        eventually("payments arrive", async || wallet.0.load(SeqCst) > 100).await;
+        node.shutdown().await;
+    };
+    tokio::join!(paying, stopping);
+
+    let node = network.node(builder(&site)).await?;
+    let paid = node.peer("carol").await?.load::<Account>("savings").await?.paid().await?;
+    assert_eq!(wallet.0.load(SeqCst), paid);
+    Ok(())
+}
+
+#[tokio::test]
+async fn every_change_that_is_saved_has_its_message_delivered() -> Result<()> {
+    stop_under_load(false).await?;
+    stop_under_load(true).await
+}
+
+#[tokio::test]
+async fn a_keeper_delivers_what_it_has_accepted_for_a_peer_that_it_had_taken_over() -> Result<()> {
+    let (bank, wallet) = (Bank::new().await?, Wallet::default());
+    bank.nodes[0].drain().await?;
+    let alice = bank.network.peer().await;
+    let account = alice.open::<Account>(&bank.ticket).await?;
+    account.set_payee(alice.host(wallet.clone())).await?;
+    // More than the wallet has room for, so that most of them are still at the keeper.
+    for paid in join_all((0..200).map(|_| account.pay(16 << 10))).await {
+        paid?;
+    }
+    let keeper = bank.nodes[1..].iter().find(|node| !node.hosted_peers().is_empty()).expect("one serves");
+    keeper.shutdown().await;
+    assert_eq!(wallet.0.load(SeqCst), 200);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_poll_is_given_a_second_and_an_object_that_keeps_itself_busy_four() -> Result<()> {
+    for (is_busy, seconds) in [(false, 1), (true, 4)] {
+        let network = Network::new();
+        let carol = network.peer().await;
+        let account = carol.host(Account::default());
+        let _answer = if is_busy { account.tick() } else { account.poll() };
+        let (began, mut is_over) = (tokio::time::Instant::now(), carol.raw().vat().finish_work());
+        eventually("the work is over", async || is_over()).await;
+        assert_eq!(began.elapsed().as_secs(), seconds);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_backlog_within_the_node_is_worked_off() -> Result<()> {
+    let (network, wallet) = (Network::new(), Wallet::default());
+    let node = network.node(Node::builder()).await?;
+    let slow = node.transient_peer().host(wallet.clone());
+    (0..2000).try_for_each(|_| slow.oneway().credit(Bytes::from_static(b"memo")))?;
+    node.shutdown().await;
+    assert_eq!(wallet.0.load(SeqCst), 2000);
+    Ok(())
+}
+
+#[test]
+fn a_folder_opens_again_once_its_node_and_runtime_have_been_dropped() {
+    let site = Site::new();
+    let run = || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(async { builder(&site).threads(2).start().await?.peer("carol").await })
+    };
+    let (stale, began) = (run().unwrap(), Instant::now());
+    // Dropping a node waits a second at most, which a slow disk may outlast.
+    let again =
+        std::iter::repeat_with(run).find(|it| it.is_ok() || began.elapsed() > Duration::from_secs(30));
+    assert_eq!(again.unwrap().map(|peer| peer.key()), Ok(stale.key()));
+}

@@ -1,0 +1,21 @@
+# A shutdown abandoned methods, and returned before objects were dropped
+
+A model writing programs as a user found both. A method that had stamped a document was 300 ms from saving that it had. And files were cut short, since the program exited before its objects' `Drop`.
+
+## Finishing work
+
+832e36d served on for 4 s, hoping for a quiet moment, and then held other nodes' calls for 1 s. That begins jobs which it cannot finish, and makes every stop under load take 5 s.
+Here other nodes' calls are held at once, and started methods get 4 s. A `Reply::later` cannot be told from a long poll, so it gets 1 s, or 4 s while its peer has calls out.
+`tests/cases/shutdown_mid_job.rs` and `a_long_poll_is_given_a_second_and_an_object_that_keeps_itself_busy_four` show it.
+
+Cost: that wait comes before the hand-over, so a long poll holds other nodes' calls for a second, or for four if it is an async method. A job that needs a call back from another node is still abandoned.
+
+## Dropping objects
+
+They were dropped by the last step of a background thread, which first waits a lease for any silent node. They now go before it, in the node's ordinary jobs. Three things held them:
+
+- Exports linger for certificates in flight. Nothing can be redeemed at a closed node, so they are freed.
+- A task was dropped only when it was next woken, perhaps an hour later. Each task that waits is now in a list (`tasks.rs`).
+- No collector ran. Passes now repeat until one frees nothing.
+
+`tests/cases/drop_at_shutdown.rs` shows it. Cost: a task takes a lock at its first wait and at its end, and one that nothing can wake stays until the node stops.
