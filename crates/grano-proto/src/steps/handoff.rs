@@ -333,9 +333,16 @@ impl<H: Host> Endpoint<H> {
             let result = self.cross(cap, arrival);
             self.give(recipient, result);
         } else {
+            let expiry = self.barrier_expiry();
             self.await_barrier(lane, barrier, Passing { cap, arrival, recipient, expiry });
         }
         Ok(())
+    }
+
+    /// An honest message may wait for a lost batch for as long as the link lasts, however little of its certificate's
+    /// life is left.
+    fn barrier_expiry(&self) -> Time {
+        self.host.now() + self.config.lease + self.config.cert_ttl
     }
 
     /// One of our objects has been passed back to the local peer of session `s`.
@@ -356,8 +363,7 @@ impl<H: Host> Endpoint<H> {
         }
         self.admit_promise(lane.session)?;
         let (promise, resolver) = self.host.promise(Promised::Barrier);
-        // An honest message may wait for a lost batch for as long as the link lasts.
-        let expiry = self.host.now() + self.config.lease + self.config.cert_ttl;
+        let expiry = self.barrier_expiry();
         self.await_barrier(
             lane,
             barrier,

@@ -116,6 +116,20 @@ fn a_barrier_fails_when_the_gifters_write_never_comes() {
 }
 
 #[test]
+fn a_certificate_that_was_redeemed_in_time_waits_for_a_slow_write_past_its_expiry() {
+    let mut setup = Setup::default();
+    setup.configs.iter_mut().for_each(|config| config.cert_ttl = secs(2.0));
+    let mut s = Stage::with(setup);
+    let object = s.object;
+    s.lose(7.0, |s| s.send(object, Op::Echo, &[], 0));
+    let copy = s.share();
+    let read = s.echo(copy);
+    s.wait(9.0);
+    assert_eq!(s.outcome(read), Some(Ok(())));
+    assert_eq!(s.finish(), Vec::<String>::new());
+}
+
+#[test]
 fn a_share_hurries_the_calls_that_its_recipient_must_wait_for() {
     stage(|s, object| {
         let vat = s.peer(ALICE).unwrap().vat().clone();

@@ -54,7 +54,11 @@ impl std::ops::DerefMut for Stage {
 
 impl Stage {
     fn new() -> Stage {
-        let mut world = World::new(Setup::default());
+        Stage::with(Setup::default())
+    }
+
+    fn with(setup: Setup) -> Stage {
+        let mut world = World::new(setup);
         let (object, bob) = (world.open(ALICE, CAROL), world.open(ALICE, BOB));
         world.advance(secs(0.1));
         Stage { world, object, bob }
