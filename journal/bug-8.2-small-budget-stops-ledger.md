@@ -6,8 +6,8 @@
 
 **Cause.** A log entry travelled as one call, and a node admits no call of over a quarter of its budget. Raft tried the entry for ever.
 
-**Fix.** Requests go [in parts](bug-8.1-slow-path-stops-ledger.md) of at most 1 MiB, which the ledger puts together in its own memory: one request for each member of each group.
-A part that is refused is sent again at 32 KiB, for which the budget always leaves room. My first version began the whole request again instead, which could have grown to the same size and failed for ever.
+**Fix.** Requests go [in parts](bug-8.1-slow-path-stops-ledger.md) of at most 256 KiB, which the ledger puts together in its own memory: one request for each member of each group.
+A part that is refused is sent again at 8 KiB, for which the budget always leaves room. My first version began the whole request again instead, which could have grown to the same size and failed for ever.
 
 Exempting members from the budget would have needed the protocol's core to know the ledger's members.
 

@@ -132,7 +132,11 @@ async fn serve(host: &Arc<Host>, key: &SecretKey, output: Output) -> Failure {
             monitor.until_serving().await;
         }
         tracing::info!("serving");
-        output.show(&json!({ "id": id, "metrics": metrics }), |_| format!("Serving as {id}"))
+        // Standard output may be the log, which can fail or block.
+        std::thread::Builder::new().spawn(move || {
+            output.show(&json!({ "id": id, "metrics": metrics }), |_| format!("Serving as {id}"))
+        })?;
+        Ok(())
     };
     match open.await {
         Ok(()) => std::future::pending().await,

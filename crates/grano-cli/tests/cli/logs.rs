@@ -19,11 +19,11 @@ fn serves_with_its_log_after(prelude: &str) {
 
 #[test]
 fn a_log_on_a_full_disk_stops_no_node() {
-    serves_with_its_log_after("exec 2>/dev/full");
+    serves_with_its_log_after("exec >/dev/full 2>&1");
 }
 
 #[test]
 fn a_log_that_nobody_reads_stops_no_node() {
     let fill = "! dd if=/dev/zero of=log oflag=nonblock bs=4096 2>/dev/null";
-    serves_with_its_log_after(&format!("mkfifo log && exec 2<>log && {fill}"));
+    serves_with_its_log_after(&format!("mkfifo log && exec 2<>log >&2 && {fill}"));
 }

@@ -5,9 +5,9 @@ use futures_util::FutureExt;
 use super::{HOME, Sim, id};
 use crate::{Batch, Lease, MemberId, codec, wire::Reply};
 
-fn write_megabytes(sim: &mut Sim, megabytes: usize, within_ms: u64) {
+fn write_kib(sim: &mut Sim, kib: usize, within_ms: u64) {
     let mut batch = Batch::new();
-    batch.put(b"large", &vec![7; megabytes << 20]);
+    batch.put(b"large", &vec![7; kib << 10]);
     let commit = sim.node(HOME).unwrap().own_leadership().unwrap().write(batch);
     let write = sim.command(HOME, |_| commit).unwrap();
     sim.expect_within(within_ms, "the large write ends", |_| write.is_finished());
@@ -21,13 +21,19 @@ fn expect_first_leadership(mut sim: Sim) {
 
 #[test]
 fn a_large_write_crosses_a_slow_path_once_and_heartbeats_pass_it() {
-    for megabits in [2, 10] {
-        let mut sim = Sim::new(megabits, true);
-        sim.net.uplink_bytes_per_ms = Some(megabits * 125);
+    for (kilobits, kib, was_fast) in
+        [(10_000, 7168, false), (2000, 7168, false), (2000, 2048, true), (500, 512, true), (200, 200, false)]
+    {
+        let mut sim = Sim::new(kilobits, true);
+        if was_fast {
+            write_kib(&mut sim, 4096, 5000);
+            sim.run(2000);
+        }
+        sim.net.uplink_bytes_per_ms = Some(kilobits / 8);
         let term = sim.status(HOME).unwrap().term;
-        // Both keepers' copies take 117 s at 1 Mbit/s.
-        let (start, limit) = (sim.now(), 130_000 / megabits);
-        write_megabytes(&mut sim, 7, limit);
+        // The time for both keepers' copies, and a tenth more.
+        let (start, limit) = (sim.now(), 2 * 1024 * kib as u64 * 8 / kilobits * 11 / 10);
+        write_kib(&mut sim, kib, limit);
         sim.run(limit.saturating_sub((sim.now() - start).as_millis() as u64));
         sim.expect(sim.status(HOME).unwrap().term == term, "there is no election");
         sim.expect(matches!(sim.checker.lease(HOME), Some(Lease::Until(_))), "the home has its lease");
@@ -40,7 +46,7 @@ fn a_large_write_is_whole_after_lost_late_and_repeated_parts() {
     for seed in 0..4 {
         let mut sim = Sim::new(seed, false);
         sim.net.trouble_percent = 5;
-        write_megabytes(&mut sim, 2, 120_000);
+        write_kib(&mut sim, 2048, 120_000);
         expect_first_leadership(sim);
     }
 }
