@@ -207,7 +207,7 @@ impl Outbox {
                 return deletion.clone().map(move |it| it.map_err(|_| unsaved(closed()))).boxed();
             }
             None if self.gate.is_closed() => Err(closed()),
-            None => self.term.write_in(place, batch),
+            None => self.term.write_in(self.tenant.space, place, batch),
         };
         writing.unwrap_or_else(|error| self.refuse(unsaved(error)))
     }

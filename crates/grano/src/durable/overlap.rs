@@ -3,18 +3,23 @@
 //! Whatever they send leaves after the save of all that it could have seen. The exception is what an async method
 //! sends before a wait: it may be waiting for those very messages.
 
+use std::future::pending;
 use std::mem::take;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use grano_vat::turn::{self, LateAnswer, Output};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::deferral::{self, Deferral};
-use super::late;
 use super::outbox::Outbox;
 use super::parcel::{Parcel, Stake};
+use super::{late, within};
+
+/// How long the methods that overlapped a panic have to end by themselves.
+const LAST_STEPS: Duration = Duration::from_secs(2);
 
 pub(super) struct Overlap {
     pub outbox: Arc<Outbox>,
@@ -46,6 +51,18 @@ pub(super) struct Turn<'a> {
 impl Overlap {
     pub fn new(outbox: Arc<Outbox>) -> Arc<Self> {
         Arc::new(Self { outbox, state: Mutex::default() })
+    }
+
+    /// Completes once a waiting method should be stopped. Its call has failed, and the object cannot be read again before its end.
+    pub async fn holds_up_a_rollback(&self) {
+        loop {
+            let loss = self.outbox.loss.notified();
+            if self.state.lock().is_spoiled {
+                break;
+            }
+            loss.await;
+        }
+        Box::pin(within(&self.outbox.tenant.services().runtime, LAST_STEPS, pending::<()>())).await;
     }
 
     pub fn enter(self: &Arc<Self>) -> Turn<'_> {

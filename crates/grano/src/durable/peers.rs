@@ -75,7 +75,7 @@ impl Durable {
             batch.delete(&key);
             batch.put(&records::tombstone_key(&public), &[]);
             batch.put(&records::trash_key(space.all()), &[]);
-            term.write(batch)?.await?;
+            term.write_removal(space, batch)?.await?;
             let peer = group.peer(&name);
             group.evict(|other, _| other == name);
             term.forget(space);

@@ -1,6 +1,6 @@
 //! One leadership of a group's records, and the memory that is valid only within it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -46,6 +46,8 @@ pub(super) struct LeaderTerm {
     /// Told when a listing has had to skip many grants that have ended.
     pub cluttered: Notify,
     budget: Budget,
+    /// The peers whose removal has been queued. Nothing would sweep away a record that was written after that.
+    removed: RwLock<HashSet<Space>>,
     /// `None` after the end, because loaded objects hold their term.
     memories: RwLock<Option<HashMap<Space, Arc<Memory>>>>,
 }
@@ -88,6 +90,7 @@ impl LeaderTerm {
             findings: Findings::default(),
             cluttered: Notify::new(),
             budget: Budget::of_a_ledger(),
+            removed: RwLock::default(),
             memories: RwLock::new(Some(HashMap::new())),
         };
         term.generation = term.read(records::GENERATION)?.unwrap_or(0);
@@ -171,8 +174,18 @@ impl LeaderTerm {
         Admission { tenant: self.memory(space).budget.clone(), ledger: self.budget.clone() }
     }
 
-    /// Like [`Self::write`], for a write that has been admitted.
-    pub fn write_in(&self, place: Place, batch: Batch) -> Result<Commit> {
+    /// Like [`Self::write`], for a peer's removal. It is the last of that peer's writes.
+    pub fn write_removal(&self, space: Space, batch: Batch) -> Result<Commit> {
+        let mut removed = self.removed.write();
+        self.write(batch).inspect(|_| _ = removed.insert(space))
+    }
+
+    /// Like [`Self::write`], for a peer's write that has been admitted.
+    pub fn write_in(&self, space: Space, place: Place, batch: Batch) -> Result<Commit> {
+        let removed = self.removed.read();
+        if removed.contains(&space) {
+            return Err(Error::not_delivered("the peer has been removed"));
+        }
         Ok(self.write(batch)?.inspect(move |_| drop(place)).boxed())
     }
 
@@ -180,7 +193,7 @@ impl LeaderTerm {
     /// future that its owner stopped polling would keep its place for ever.
     pub async fn write_in_turn(&self, space: Space, batch: Batch) -> Result<()> {
         let place = self.admission(space).admit(&batch).await;
-        self.write_in(place, batch)?.await
+        self.write_in(space, place, batch)?.await
     }
 
     /// Waits until every write queued so far can be read.

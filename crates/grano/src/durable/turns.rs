@@ -260,9 +260,20 @@ impl<O: Savable> Servant for Saved<O> {
     fn call_async(&self, mut call: Call) -> BoxFuture<'_> {
         let mut sharer = self.share(&mut call, true);
         Box::pin(async move {
-            let mut method =
-                pin!(AssertUnwindSafe(async { self.object.call_async(call).await }).catch_unwind());
-            poll_fn(|cx| self.step(&mut sharer, || method.as_mut().poll(cx))).await;
+            let method = AssertUnwindSafe(async { self.object.call_async(call).await }).catch_unwind();
+            let mut method = pin!(Some(method));
+            let steps = poll_fn(|cx| {
+                self.step(&mut sharer, || {
+                    method.as_mut().as_pin_mut().expect("it has not been stopped").poll(cx)
+                })
+            });
+            tokio::select! {
+                biased;
+                () = steps => {}
+                () = self.overlap.holds_up_a_rollback() => {
+                    let _ = self.step(&mut sharer, || Poll::Ready(catch_unwind(AssertUnwindSafe(|| method.set(None)))));
+                }
+            }
         })
     }
 

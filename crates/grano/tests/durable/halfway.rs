@@ -136,6 +136,11 @@ impl Vault {
         panic!("as the test asked");
     }
 
+    pub fn panic_under_the_lock(&self) {
+        let _locked = self.locked.lock();
+        panic!("as the test asked");
+    }
+
     /// The money, and the visits.
     pub fn contents(&self) -> (u32, u32) {
         let in_tables = self.rows[&0].load(SeqCst) + self.table.lock().unwrap()[&0];
@@ -325,6 +330,16 @@ async fn a_writer_that_panics_beside_a_half_change_undoes_both_and_breaks_no_ref
     assert!(bank.vault.panic(true).await.is_err());
     assert!(lending.finish(true).await.unwrap_err().message().contains("undone"));
     assert_eq!(bank.vault.contents().await?, (WHOLE, 0));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_reader_that_would_hold_up_a_rollback_is_stopped_and_no_reference_breaks() -> Result<()> {
+    let bank = Bank::new().await?;
+    let mut never_ends = Waiting::at_door(&bank.carol, |door| bank.vault.contents_after(door)).await;
+    assert!(bank.vault.panic_under_the_lock().await.is_err());
+    assert_eq!(bank.vault.contents().await?, (WHOLE, 0));
+    assert_eq!((&mut never_ends.0).await.unwrap_err().kind(), ErrorKind::Failed);
     Ok(())
 }
 

@@ -85,6 +85,11 @@ impl Account {
         promise
     }
 
+    pub async fn note_when_told(&mut self, shop: Ref<Shop>) {
+        let _ = shop.serve("asked").await;
+        self.notes = "written too late".into();
+    }
+
     pub fn outgrow(&mut self) {
         self.notes = "x".repeat(9 << 20);
     }
@@ -339,5 +344,28 @@ async fn a_reply_takes_no_gate_from_the_call_that_is_running_when_it_leaves() ->
     alices_account.balance().await?;
     node.transient_peer().open::<Account>(bobs.ticket()).await?.oneway().ring()?;
     assert_eq!(found.grant().await?, Some(alices.id().to_string()));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_method_that_outlasts_its_peer_saves_nothing() -> Result<()> {
+    let (site, shop) = (Site::new(), Shop::default());
+    let node = Node::builder().threads(2).data_dir(site.data()).saved::<Account>().start().await?;
+    let (carol, account) = (node.peer("carol").await?, Account::default());
+    let mut changes = account.changes.subscribe();
+    let account = carol.create("savings", account).await?;
+    account.oneway().note_when_told(node.transient_peer().host(shop.clone()))?;
+    shop.until_heard(1).await;
+    node.remove_peer("carol").await?;
+    shop.clerks.add_permits(1);
+    drop(account);
+    // The object is dropped once the method has ended, and this write commits after any of its own.
+    while changes.changed().await.is_ok() {}
+    node.peer("dave").await?;
+    node.close().await;
+
+    let holds_note =
+        std::process::Command::new("grep").args(["-rq", "written too late"]).arg(site.data()).status();
+    assert_eq!(holds_note.unwrap().code(), Some(1));
     Ok(())
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use grano::testing::{Network, give};
-use grano::{Bytes, Node, NodeBuilder, Peer, Ref, Reply, Result, Ticket, Trace};
+use grano::{Bytes, Node, NodeBuilder, Peer, Promise, Ref, Reply, Result, Ticket, Trace};
 use grano_vat::untyped::Raw;
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +42,15 @@ impl Account {
 
     pub fn itself(&self) -> Ref<Account> {
         grano::this()
+    }
+
+    pub fn itself_in_a_second(&self) -> Promise<Account> {
+        let ((promise, resolver), this) = (Promise::pending(), grano::this());
+        tokio::spawn(async move {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            resolver.resolve(Ok(this));
+        });
+        promise
     }
 
     pub async fn tick(&mut self) -> Result<()> {
@@ -203,4 +212,16 @@ fn a_folder_opens_again_once_its_node_and_runtime_have_been_dropped() {
     let again =
         std::iter::repeat_with(run).find(|it| it.is_ok() || began.elapsed() > Duration::from_secs(30));
     assert_eq!(again.unwrap().map(|peer| peer.key()), Ok(stale.key()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_on_the_result_of_a_call_that_waits_on_a_promise_arrives() -> Result<()> {
+    let network = Network::new();
+    let (client, carol) = (network.node(Node::builder()).await?, network.peer().await);
+    let own = carol.host(Account::default());
+    let account = give(&carol, &own, &client.transient_peer()).await?;
+    account.itself_in_a_second().await?.itself().itself().oneway().count()?;
+    client.shutdown().await;
+    assert_eq!(own.paid().await?, 1);
+    Ok(())
 }
