@@ -44,6 +44,12 @@ impl Budget {
         self.charge(payload.bytes.len() + size_of_val(&payload.caps[..]))
     }
 
+    /// How much the session should keep of what it could do without.
+    pub fn spare(&self) -> usize {
+        let is_crowded = self.used_by_all.load(Relaxed) > self.limit_for_all / 2;
+        (if is_crowded { self.equal_share.min(self.limit) } else { self.limit }) / 4
+    }
+
     pub fn is_exceeded(&self) -> bool {
         let used = self.used.load(Relaxed);
         used > self.limit || (used > self.equal_share && self.used_by_all.load(Relaxed) > self.limit_for_all)
@@ -54,6 +60,13 @@ impl Budget {
 pub(crate) struct Charge {
     budget: Arc<Budget>,
     bytes: usize,
+}
+
+impl Charge {
+    /// Takes over another charge to the same session.
+    pub fn absorb(&mut self, mut other: Charge) {
+        self.bytes += std::mem::take(&mut other.bytes);
+    }
 }
 
 impl Drop for Charge {

@@ -32,6 +32,12 @@ impl Give {
         key.seal(Syrup::record(GIVE, [receiver.to_syrup(), exporter, session, side, gift])).into_syrup()
     }
 
+    /// About what it takes in memory, where most of it is kept twice.
+    pub fn bytes_kept(&self) -> usize {
+        let content = &self.signed.content;
+        2 * (content.to_bytes().len() + content.parts() * 2 * size_of::<Syrup>())
+    }
+
     pub fn from_syrup(value: &Syrup) -> Option<Self> {
         let signed = Envelope::from_syrup(value)?;
         let [receiver, exporter, session, _gifter_side, gift] = signed.content.fields(GIVE)?;

@@ -21,6 +21,7 @@ use crate::{
     keys::{Id, double_sha256},
     netlayer::{testing_tcp::TestingTcp, websocket::WebSocket},
     objects::Objects,
+    value::broken,
 };
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -36,7 +37,13 @@ pub(crate) struct Endpoint {
     pub inbound_slots: Arc<Semaphore>,
     pub outbound_slots: Arc<Semaphore>,
     pub bytes_used: Arc<AtomicUsize>,
+    /// The steps of an orderly stop, and the stop itself, which waits for nothing.
+    pub flushing: CancellationToken,
+    pub closing: CancellationToken,
     pub stop: CancellationToken,
+    /// The promises on which accepted messages may be waiting to leave.
+    pub unsent: TaskTracker,
+    pub sessions: TaskTracker,
     pub tasks: TaskTracker,
     pub runtime: runtime::Handle,
     /// By a hash of the Swiss number, so that the time of a look-up says nothing about the secret.
@@ -60,10 +67,11 @@ impl Endpoint {
     pub fn resolving(&self, resolver: grano_vat::Resolver, budget: &Arc<Budget>) -> Responder {
         let (objects, budget) = (self.objects.clone(), budget.clone());
         Responder::callback(move |outcome| {
-            resolver.resolve(outcome.map_or_else(Cap::broken, |value| {
+            let keep = |value| {
                 let charge = budget.charge_for(&value);
                 objects.promised(value, Some(charge))
-            }));
+            };
+            resolver.resolve(outcome.map_or_else(|error| broken(&error), keep));
         })
     }
 
@@ -74,11 +82,17 @@ impl Endpoint {
         }
         match str::from_utf8(swiss).ok().and_then(|text| text.parse::<Ticket>().ok()) {
             // Following a ticket's hints would let any stranger make us dial and relay.
-            Some(ticket) if self.peer.vat().peer(&ticket.host()).is_some() => {
+            Some(ticket) if self.is_for_this_node(&ticket) => {
                 Peer::from_raw(self.peer.clone()).open_here::<Any>(&ticket).into_ref().into_cap()
             }
             _ => Cap::broken(refused("no object here has that Swiss number")),
         }
+    }
+
+    /// Its host may be away, or not loaded yet. That says nothing about the ticket, so it must not be refused.
+    fn is_for_this_node(&self, ticket: &Ticket) -> bool {
+        let vat = self.peer.vat();
+        vat.peer(&ticket.host()).is_some() || ticket.nodes().iter().any(|node| node.key == vat.key())
     }
 
     pub async fn sweep(self: Arc<Self>) {

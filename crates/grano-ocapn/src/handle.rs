@@ -2,13 +2,18 @@
 
 use std::sync::{Arc, atomic::AtomicUsize};
 
-use grano_vat::{Cap, Error, ErrorKind, Gate, Payload, Resolver, Responder, Result};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc::UnboundedSender, oneshot};
+use grano_vat::{Cap, Error, ErrorKind, Payload, Resolver, Responder, Result};
+use tokio::{
+    runtime,
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc::UnboundedSender, oneshot, watch},
+};
+use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Locator,
+    Locator, Value,
     budget::{Budget, Charge},
     certificate::Give,
+    gifts::refused,
     keys::{Id, KeyPair, PublicKey},
     op::{Position, Target},
     syrup::Syrup,
@@ -18,6 +23,9 @@ use crate::{
 pub(crate) const CALL_WINDOW: usize = 1 << 20;
 /// What a call takes of that window besides its payload.
 const CALL_OVERHEAD: usize = 256;
+
+/// A part of that window. An endpoint that is stopping sends without.
+pub(crate) type Room = Option<OwnedSemaphorePermit>;
 
 pub(crate) struct Handle {
     pub id: Id,
@@ -29,11 +37,14 @@ pub(crate) struct Handle {
     pub is_dialled: bool,
     /// Whether `locator` is more than the other side's claim.
     pub is_trusted: bool,
-    /// Every proxy is reached through this gate, so closing it breaks them all at once.
-    pub gate: Arc<Gate>,
+    /// Whether we dialled, or they have shown a Swiss number or a gift. `None` until that or the session's end.
+    pub is_admitted: watch::Sender<Option<bool>>,
     pub budget: Arc<Budget>,
     pub sizes: TableSizes,
     pub window: Arc<Semaphore>,
+    /// The endpoint's word that calls should no longer wait for the window.
+    pub flushing: CancellationToken,
+    pub runtime: runtime::Handle,
     pub commands: UnboundedSender<Command>,
 }
 
@@ -47,12 +58,22 @@ pub(crate) struct TableSizes {
 /// Who waits for the outcome of one of their operations.
 pub(crate) struct Reply {
     /// Our promise in the answer table.
-    pub answer: Option<Resolver>,
+    pub answer: Option<(Position, Resolver)>,
     /// Their resolver. We hold one mention of it until it has been told.
     pub resolver: Option<Position>,
-    /// Our messages to the outcome, if that is their own object, have been sent.
+    pub asked: Asked,
+    /// Our messages to their own objects in the outcome have been sent.
     pub is_flushed: bool,
     pub charge: Charge,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Asked {
+    /// With its number among their calls.
+    Call(u64),
+    Fetch,
+    Withdrawal,
+    Other,
 }
 
 impl Reply {
@@ -65,9 +86,9 @@ impl Reply {
 pub(crate) enum Command {
     Call {
         to: Target,
-        payload: Payload,
+        args: Vec<Value>,
         responder: Responder,
-        room: OwnedSemaphorePermit,
+        room: Room,
     },
     /// One of their calls has its outcome.
     Answered(Reply, Result<Payload>),
@@ -80,7 +101,7 @@ pub(crate) enum Command {
     /// `proxy` keeps the import from being released before the deposit is sent.
     Deposit {
         gift: Syrup,
-        position: Position,
+        to: Target,
         proxy: Cap,
         charge: Charge,
     },
@@ -92,7 +113,10 @@ pub(crate) enum Command {
     },
     /// Asks for the references that the other side holds.
     ListHeld(oneshot::Sender<Vec<Cap>>),
+    ListProxies(oneshot::Sender<Vec<Cap>>),
     CloseIfIdle,
+    /// Takes no more calls, and ends once the peer has read those before.
+    Close,
     Abort(&'static str),
 }
 
@@ -127,12 +151,27 @@ impl Handle {
         self.window.is_closed()
     }
 
-    /// Queues a call to one of their exports or answers, once the connection has room for it.
-    pub async fn call(&self, to: Target, payload: Payload, responder: Responder) {
-        let size = (payload.bytes.len() + CALL_OVERHEAD).min(CALL_WINDOW);
-        match self.window.clone().acquire_many_owned(size as u32).await {
-            Ok(room) => self.command(Command::Call { to, payload, responder, room }),
-            Err(_) => responder.reply(Err(not_sent())),
+    /// Waits until the connection has room for a call of that size.
+    pub async fn room(&self, bytes: usize) -> Result<Room> {
+        let size = (bytes + CALL_OVERHEAD).min(CALL_WINDOW);
+        tokio::select! {
+            biased;
+            room = self.window.clone().acquire_many_owned(size as u32) => room.map(Some).map_err(|_| not_sent()),
+            () = self.flushing.cancelled() => Ok(None),
+        }
+    }
+
+    /// The first verdict stands.
+    pub fn admit(&self, is_admitted: bool) {
+        self.is_admitted
+            .send_if_modified(|verdict| verdict.is_none() && verdict.replace(is_admitted).is_none());
+    }
+
+    /// Waits for the peer to prove that it is no stranger, as a fetch that it has pipelined on may yet do.
+    pub async fn admitted(&self) -> Result<()> {
+        match self.is_admitted.subscribe().wait_for(Option::is_some).await.map(|verdict| *verdict) {
+            Ok(Some(true)) => Ok(()),
+            _ => Err(refused("the gifter had fetched nothing here")),
         }
     }
 }

@@ -43,7 +43,9 @@ mod ocapn;
 mod op;
 mod payload;
 mod portable;
+mod proxy;
 mod session;
+mod shutdown;
 pub mod syrup;
 #[cfg(test)]
 mod tests;

@@ -3,41 +3,28 @@
 use std::{
     collections::HashMap,
     sync::{Arc, OnceLock},
-    time::Duration,
 };
 
-use futures_util::{FutureExt, future::BoxFuture};
-use grano_vat::{Call, Cap, ErrorKind, Identity, Method, Payload, Peer, Result, Servant};
+use futures_util::FutureExt;
+use grano_vat::{Call, Cap, Identity, Method, Payload, Peer, Result, Servant};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::{
     budget::Charge,
-    handle::{Command, Handle},
-    op::{Position, Target},
-    payload,
+    handle::Handle,
+    proxy::{Origin, Proxy},
     value::invalid,
 };
-
-/// A proxy answers this itself, once everything sent to it earlier is on its way. It confers nothing.
-const BARRIER: &str = "$ocapn-barrier";
-const BARRIER_RETRY: Duration = Duration::from_millis(50);
 
 /// Takes every method name.
 pub(crate) const fn any_method(exclusive: bool, is_async: bool) -> Option<Method> {
     Some(Method { index: 0, exclusive, is_async })
 }
 
-/// A foreign object: the session that it came over, and its position there.
-#[derive(Clone)]
-pub(crate) struct Origin {
-    pub session: Arc<Handle>,
-    pub position: Position,
-}
-
 #[derive(Clone)]
 enum Role {
-    Proxy(Origin),
+    Proxy(Arc<Origin>),
     Datum(Arc<Payload>),
 }
 
@@ -48,7 +35,7 @@ pub(crate) struct Objects {
 }
 
 /// Forgets an object's role when the object goes.
-struct Registration {
+pub(crate) struct Registration {
     objects: Arc<Objects>,
     identity: Arc<OnceLock<Identity>>,
 }
@@ -82,24 +69,37 @@ impl Objects {
         self.roles.lock().get(&identity).cloned()
     }
 
-    pub fn proxy(self: &Arc<Self>, origin: Origin) -> Cap {
-        let (session, to) = (origin.session.clone(), Target::Export(origin.position));
-        self.host(Role::Proxy(origin), |registration| Proxy {
-            session,
-            to,
+    pub fn is_stand_in(&self, cap: &Cap) -> bool {
+        self.role(cap).is_some()
+    }
+
+    /// A new proxy, behind its gate.
+    pub fn proxy(self: &Arc<Self>, origin: &Arc<Origin>) -> Cap {
+        origin.behind_gate(self.host(Role::Proxy(origin.clone()), |registration| Proxy {
+            objects: self.clone(),
+            origin: origin.clone(),
             sent: None,
             _registration: Some(registration),
-        })
+        }))
     }
 
     /// A proxy for the answer to one of our calls. It is never passed on, so it needs no role.
-    pub fn answer(&self, session: Arc<Handle>, position: Position, sent: Arc<Semaphore>) -> Cap {
-        self.peer.host(Box::new(Proxy {
-            session,
-            to: Target::Answer(position),
-            sent: Some(sent),
-            _registration: None,
-        }))
+    pub fn answer(self: &Arc<Self>, origin: Arc<Origin>, sent: Arc<Semaphore>) -> Cap {
+        let proxy =
+            Proxy { objects: self.clone(), origin: origin.clone(), sent: Some(sent), _registration: None };
+        origin.behind_gate(self.peer.host(Box::new(proxy)))
+    }
+
+    /// Which references in a payload for `session` are its peer's own objects. They lose their resolved promises, and
+    /// any that resolves later goes as a promise, since the messages on it may not have left.
+    pub fn going_home(&self, payload: &mut Payload, session: &Handle) -> Vec<(usize, Arc<Origin>)> {
+        let own = |(index, cap): (usize, &mut Cap)| {
+            let object = self.as_object(cap)?;
+            let origin = self.origin(&object).filter(|origin| origin.session.id == session.id)?;
+            *cap = object;
+            Some((index, origin))
+        };
+        payload.caps.iter_mut().enumerate().filter_map(own).collect()
     }
 
     /// Whether `cap` leads straight to an export of that session's peer.
@@ -107,11 +107,11 @@ impl Objects {
         self.origin(cap).is_some_and(|origin| origin.session.id == session.id)
     }
 
-    /// Where a proxy leads, unless the reference has come through a gate other than its session's.
+    /// Where a proxy leads, unless the reference has come through a gate other than its own.
     /// Naming the foreign object directly would then let its holder go round that gate.
-    pub fn origin(&self, cap: &Cap) -> Option<Origin> {
+    pub fn origin(&self, cap: &Cap) -> Option<Arc<Origin>> {
         match self.role(cap)? {
-            Role::Proxy(origin) if cap.gates().iter().all(|gate| Arc::ptr_eq(gate, &origin.session.gate)) => {
+            Role::Proxy(origin) if cap.gates().iter().all(|gate| Arc::ptr_eq(gate, &origin.gate)) => {
                 Some(origin)
             }
             _ => None,
@@ -147,52 +147,6 @@ impl Objects {
             }
             _ => Payload::of_cap(cap),
         })
-    }
-}
-
-/// Completes once the messages already sent to `proxy` have been handed to its session.
-pub(crate) async fn after_earlier_messages(proxy: &Cap) -> Result<()> {
-    loop {
-        match proxy.call(Payload::call(BARRIER)).await {
-            // A call that was shed has passed nothing.
-            Err(error) if error.kind() == ErrorKind::Overloaded => tokio::time::sleep(BARRIER_RETRY).await,
-            outcome => return outcome.map(drop),
-        }
-    }
-}
-
-struct Proxy {
-    session: Arc<Handle>,
-    to: Target,
-    /// Gains a permit for each byte that passes.
-    sent: Option<Arc<Semaphore>>,
-    _registration: Option<Registration>,
-}
-
-impl Servant for Proxy {
-    // Holding the object while the connection is full keeps the order, and passes the pressure on to senders.
-    fn method(&self, _name: &str) -> Option<Method> {
-        any_method(true, true)
-    }
-
-    fn call_async_mut(&mut self, Call { payload, responder, .. }: Call) -> BoxFuture<'_, ()> {
-        Box::pin(async move {
-            if payload.split_call().is_some_and(|(method, _)| method == BARRIER) {
-                return responder.reply(Ok(payload::null()));
-            }
-            self.sent.iter().for_each(|sent| sent.add_permits(payload.cost()));
-            self.session.call(self.to, payload, responder).await;
-        })
-    }
-
-    fn type_name(&self) -> &'static str {
-        "OcapnProxy"
-    }
-}
-
-impl Drop for Proxy {
-    fn drop(&mut self) {
-        self.session.command(Command::ProxyDropped(self.to));
     }
 }
 

@@ -35,7 +35,7 @@ use crate::{
     session::Netlayer,
 };
 
-/// A grano peer's presence on OCapN. Dropping the last clone ends its sessions.
+/// A grano peer's presence on OCapN. Dropping the last clone ends its sessions at once.
 #[derive(Clone)]
 pub struct Ocapn {
     endpoint: Arc<Endpoint>,
@@ -103,7 +103,11 @@ impl Ocapn {
             inbound_slots: Semaphore::new(config.max_connections).into(),
             outbound_slots: Semaphore::new(config.max_connections).into(),
             bytes_used: Arc::default(),
+            flushing: CancellationToken::new(),
+            closing: CancellationToken::new(),
             stop: CancellationToken::new(),
+            unsent: TaskTracker::new(),
+            sessions: TaskTracker::new(),
             tasks: TaskTracker::new(),
             runtime: runtime::Handle::current(),
             published: Mutex::default(),
@@ -114,7 +118,8 @@ impl Ocapn {
             [(websocket_listener, Netlayer::WebSocket), (tcp_listener, Netlayer::TestingTcp)]
         {
             if let Some(listener) = listener {
-                endpoint.spawn(endpoint.clone().listen(listener, netlayer));
+                let listen = endpoint.clone().listen(listener, netlayer);
+                endpoint.spawn(endpoint.closing.clone().run_until_cancelled_owned(listen));
             }
         }
         endpoint.spawn(endpoint.clone().sweep());
@@ -142,7 +147,8 @@ impl Ocapn {
     /// Like [`publish`](Self::publish). Whoever can guess `swiss` gets the object.
     pub fn publish_as<T: ?Sized>(&self, swiss: impl Into<Vec<u8>>, object: &Ref<T>) -> SturdyRef {
         let swiss = swiss.into();
-        self.endpoint.published.lock().insert(double_sha256(&swiss), object.as_cap().clone());
+        let object = self.endpoint.peer.receive(object.as_cap().clone());
+        self.endpoint.published.lock().insert(double_sha256(&swiss), object);
         SturdyRef { peer: self.locator().clone(), swiss }
     }
 
@@ -158,15 +164,22 @@ impl Ocapn {
             return Promise::from_cap(endpoint.fetch(&sturdy.swiss));
         }
         let (promise, resolver) = Cap::promise();
-        self.endpoint.spawn(async move {
-            let session = match endpoint.session_with(&sturdy.peer).await {
-                Ok(session) => session,
-                Err(error) => return resolver.resolve(Cap::broken(error)),
+        self.endpoint.spawn(self.endpoint.unsent.track_future(async move {
+            let ready = async {
+                let session = endpoint.session_with(&sturdy.peer).await?;
+                // We have chosen this peer, even if it was the one that dialled.
+                session.admit(true);
+                Ok((session.room(sturdy.swiss.len()).await?, session))
             };
-            let fetch = payload::from_args(vec![Value::symbol("fetch"), Value::Bytes(sturdy.swiss.into())]);
-            let fetch = fetch.expect("a symbol and bytes can be encoded");
-            session.call(Target::Export(BOOTSTRAP), fetch, resolver.into()).await;
-        });
+            match ready.await {
+                Ok((room, session)) => {
+                    let args = vec![Value::symbol("fetch"), Value::Bytes(sturdy.swiss.into())];
+                    let (to, responder) = (Target::Export(BOOTSTRAP), resolver.into());
+                    session.command(Command::Call { to, args, responder, room });
+                }
+                Err(error) => resolver.resolve(Cap::broken(error)),
+            }
+        }));
         Promise::from_cap(promise)
     }
 
@@ -201,12 +214,11 @@ impl Ocapn {
         holdings
     }
 
-    /// Stops listening, aborts every session and lets go of everything published.
+    /// Delivers the messages that were accepted, ends every session, and lets go of everything published.
+    ///
+    /// It waits 30 s at most for them to leave, and as long for peers to read them.
     pub async fn shutdown(&self) {
-        self.endpoint.stop.cancel();
-        self.endpoint.tasks.close();
-        self.endpoint.tasks.wait().await;
-        drop(std::mem::take(&mut *self.endpoint.published.lock()));
+        self.endpoint.shutdown().await;
     }
 
     /// Hosts an object that takes any arguments. To answer later, return a promise.

@@ -1,6 +1,7 @@
 //! What OCapN does with a [`Value`] besides passing it: taking a part, and rejecting with one.
 
 use grano::{Error, ErrorKind, Result, Value};
+use grano_vat::Cap;
 
 use crate::{op::Selector, portable};
 
@@ -9,6 +10,18 @@ const SYMBOL_REASON: &str = "rejected with the symbol ";
 
 /// Longer reasons are cut, so that a rejection always fits in a message.
 const MAX_REASON: usize = 1 << 20;
+
+/// What is logged or repeated of a peer's own text, and what a promise keeps of an error.
+const MAX_ECHO: usize = 1024;
+
+pub(crate) fn clip(text: &str) -> &str {
+    &text[..text.floor_char_boundary(MAX_ECHO)]
+}
+
+/// What a promise that has failed resolves to. Nothing could refund a long error, so it is cut short.
+pub(crate) fn broken(error: &Error) -> Cap {
+    Cap::broken(Error::new(error.kind(), clip(error.message())))
+}
 
 pub(crate) fn invalid(problem: impl Into<String>) -> Error {
     Error::new(ErrorKind::Invalid, problem.into())
@@ -19,7 +32,7 @@ pub(crate) fn select(whole: Value, selector: &Selector) -> Result<Value> {
         (Value::Map(fields), Selector::Field(name)) => fields
             .into_iter()
             .find_map(|(key, value)| matches!(key, Value::Text(key) if key == *name).then_some(value))
-            .ok_or_else(|| invalid(format!("the struct has no field {name:?}"))),
+            .ok_or_else(|| invalid(format!("the struct has no field {:?}", clip(name)))),
         (Value::List(items), Selector::Index(index)) => usize::try_from(*index)
             .ok()
             .and_then(|index| items.into_iter().nth(index))
@@ -27,7 +40,7 @@ pub(crate) fn select(whole: Value, selector: &Selector) -> Result<Value> {
         (Value::Tagged(tag, value), Selector::Tag(wanted)) if tag == *wanted => Ok(*value),
         (_, Selector::Field(_)) => Err(invalid("the value is not a struct")),
         (_, Selector::Index(_)) => Err(invalid("the value is not a list")),
-        (_, Selector::Tag(wanted)) => Err(invalid(format!("the value is not tagged {wanted:?}"))),
+        (_, Selector::Tag(wanted)) => Err(invalid(format!("the value is not tagged {:?}", clip(wanted)))),
     }
 }
 

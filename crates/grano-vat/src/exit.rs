@@ -71,7 +71,7 @@ impl Turn {
         }
         let (object, peer) = self.target.hosted().expect("it is hosted");
         let caller = match &self.origin {
-            Origin::Local(caller, _) => caller.clone(),
+            Origin::Local(caller, ..) => caller.clone(),
             Origin::Remote(..) => None,
         };
         Responder(Recipient::Outside(Box::new(Exit {

@@ -73,7 +73,7 @@ impl Cleared {
     pub fn start(self) -> Option<Arc<Object>> {
         let Cleared { mut turn, mut payload, mut responder, _entered, .. } = self;
         let object = turn.target.object().expect("only local objects have turns").clone();
-        if let Origin::Local(_, Some(control)) = &turn.origin
+        if let Origin::Local(_, Some(control), _) = &turn.origin
             && let Err(error) = control.begin(object.owner().expect("it is hosted").vat.env.instant())
         {
             contain_panic(|| responder.reply(Err(error)));

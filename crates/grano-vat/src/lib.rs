@@ -43,6 +43,7 @@ mod passing;
 mod peer;
 pub mod probe;
 mod promise;
+mod relay;
 mod reply;
 mod restore;
 mod schedule;

@@ -347,13 +347,13 @@ impl Deliver for State {
                     trace,
                 )
             }
-            Source::Local { responder, trace, .. } => {
+            Source::Local { responder, relay, trace, .. } => {
                 self.accounts.sub(peer, Resource::InboxBytes, cost);
                 let caller = match &responder.0 {
                     Recipient::Peer(caller) => Some(caller.0.clone()),
                     _ => None,
                 };
-                let origin = Origin::Local(caller, responder.control().cloned());
+                let origin = Origin::Local(caller, responder.control().cloned(), relay);
                 (responder, origin, trace)
             }
         }

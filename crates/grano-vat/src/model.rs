@@ -447,6 +447,8 @@ pub(crate) enum Source {
     Local {
         responder: Responder,
         sender: Option<PeerId>,
+        /// The sender, if it relays the message for a party on another wire.
+        relay: Option<Arc<Peer>>,
         trace: Option<Box<TraceContext>>,
         is_for_share: bool,
     },

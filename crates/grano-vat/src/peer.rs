@@ -54,11 +54,6 @@ impl Peer {
         }
     }
 
-    /// Says that its objects stand for other parties' objects, so that it has no right to them of its own.
-    pub fn set_relay(&self) {
-        self.is_relay.store(true, SeqCst);
-    }
-
     /// A new object hosted by this peer.
     pub fn host(self: &Arc<Self>, servant: Box<dyn Servant>) -> Cap {
         Cap(Kind::Object(Object::new(servant, Some(self))))

@@ -1,6 +1,7 @@
 //! Sending a message on a reference of any kind.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use grano_proto::{Change, Resource, absent, cancelled};
 use grano_wire::{CallOptions, Error, ErrorKind, Result};
@@ -168,7 +169,7 @@ impl Session {
 
 /// Queues a message from this node for a local object.
 fn post_local(target: &Cap, message: Message) -> Result<()> {
-    let Message { mut payload, mut responder, sender, trace, is_for_share, accepted, .. } = message;
+    let Message { mut payload, mut responder, sender, from, trace, is_for_share, accepted } = message;
     let object = target.object().expect("the target is local");
     let Some(host) = sender.as_ref().map(|sender| object.adopt(sender)).or_else(|| object.owner()) else {
         let why = "the object has no host yet: make it with `peer.host`, or pass it in a message first";
@@ -180,6 +181,7 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
     host.take_over(&mut payload, sender.as_ref());
     target.prefetch_servant();
     let id = sender.as_ref().map(|sender| sender.id);
+    let relay = sender.as_ref().filter(|sender| from.is_none() && sender.is_relay.load(SeqCst)).cloned();
     let is_neighbour = sender.as_ref().is_none_or(|sender| !Arc::ptr_eq(sender, host));
     if let Some(sender) = sender.filter(|_| is_neighbour && responder.wants_reply()) {
         responder = Responder(Recipient::Peer(Box::new((sender, responder))));
@@ -206,7 +208,7 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
         return responder.refuse(error);
     }
     state.accounts.add(host.id, Resource::InboxBytes, payload.cost());
-    let source = Source::Local { responder, sender: id, trace, is_for_share };
+    let source = Source::Local { responder, sender: id, relay, trace, is_for_share };
     let arrived = state.host.refresh();
     state.host.post(host.id, Delivery { target: target.clone(), payload, source, is_urgent, arrived });
     Ok(())

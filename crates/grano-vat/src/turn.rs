@@ -155,8 +155,8 @@ pub(crate) struct Turn {
 pub(crate) enum Origin {
     /// With the question, unless the message is one-way.
     Remote(Arc<Session>, Option<u64>, OnceLock<Arc<Departure>>),
-    /// With the caller, if it is another peer that waits for an answer.
-    Local(Option<Arc<Peer>>, Option<Arc<Control>>),
+    /// With the caller, if it is another peer that waits for an answer. Last comes the relay, for a foreign sender.
+    Local(Option<Arc<Peer>>, Option<Arc<Control>>, Option<Arc<Peer>>),
 }
 
 /// The endpoint's word that a caller has gone.
@@ -407,11 +407,14 @@ pub fn trace() -> Option<TraceContext> {
     with_turn(|turn| turn.trace.as_deref().copied())
 }
 
-/// The sender of the message being served, unless it is on this node.
+/// The sender of the message being served, unless it is on this node. For an OCapN client it is the endpoint's peer.
 pub fn caller() -> Option<Caller> {
     with(|context| match context? {
         Context::Turn(Turn { origin: Origin::Remote(session, ..), .. }) => {
             Some(Caller { node: session.node, peer: session.remote })
+        }
+        Context::Turn(Turn { origin: Origin::Local(_, _, Some(relay)), .. }) => {
+            Some(Caller { node: relay.vat.key(), peer: relay.key })
         }
         Context::Late(late) => late.caller,
         _ => None,
@@ -442,7 +445,7 @@ fn caller_left() -> impl Future<Output = Error> + Send + use<> {
                 let departure = departure.get_or_init(|| Departure::watch(session, question)).clone();
                 Box::pin(async move { departure.wait().await })
             }
-            Origin::Local(caller, control) => {
+            Origin::Local(caller, control, _) => {
                 Box::pin(neighbour_left([caller.clone(), turn.target.local_peer()], control.clone()))
             }
         })

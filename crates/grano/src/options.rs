@@ -45,6 +45,8 @@ use crate::{Promise, Ref, Reply};
 /// [`Cancelled`](crate::ErrorKind::Cancelled). Any other that has no answer by then fails with
 /// [`TimedOut`](crate::ErrorKind::TimedOut), and its method is told through [`caller_gone`](crate::caller_gone).
 /// Neither breaks the reference. One-way messages take only the trace context.
+///
+/// OCapN carries no deadline, so a foreign host may still start a call that it has been sent.
 #[derive(Clone, Copy, Debug, Default)]
 #[must_use = "options do nothing until `.apply(|| ..)` puts them on calls"]
 pub struct CallOptions {

@@ -17,7 +17,6 @@ mod cases {
     pub mod frozen_thread;
     pub mod goodbye_crosses_share;
     pub mod hidden_gap;
-    pub mod idle_close_drops_sends;
     pub mod late_answer_quota;
     pub mod late_answers_pass_budget;
     pub mod late_free;
@@ -25,11 +24,6 @@ mod cases {
     pub mod mass_revocation;
     pub mod move_looks_revoked;
     pub mod ocapn_call_after_deadline;
-    pub mod ocapn_caller_is_the_sharer;
-    pub mod ocapn_caller_looks_local;
-    pub mod ocapn_listener_escapes_share;
-    pub mod ocapn_ready_refused;
-    pub mod passed_back_overtakes;
     pub mod piped_on_dead_home;
     pub mod piped_on_late_call;
     pub mod plain_hand_offs;
@@ -63,7 +57,6 @@ fn main() -> Fallible<()> {
         "frozen_thread" => finish(real_time()?, frozen_thread::run()),
         "goodbye_crosses_share" => finish(virtual_time()?, goodbye_crosses_share::run()),
         "hidden_gap" => finish(real_time()?, hidden_gap::run()),
-        "idle_close_drops_sends" => finish(real_time()?, idle_close_drops_sends::run()),
         "late_answer_quota" => finish(real_time()?, late_answer_quota::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
@@ -71,11 +64,6 @@ fn main() -> Fallible<()> {
         "mass_revocation" => finish(real_time()?, mass_revocation::run()),
         "move_looks_revoked" => finish(real_time()?, move_looks_revoked::run()),
         "ocapn_call_after_deadline" => finish(real_time()?, ocapn_call_after_deadline::run()),
-        "ocapn_caller_is_the_sharer" => finish(real_time()?, ocapn_caller_is_the_sharer::run()),
-        "ocapn_caller_looks_local" => finish(real_time()?, ocapn_caller_looks_local::run()),
-        "ocapn_listener_escapes_share" => finish(real_time()?, ocapn_listener_escapes_share::run()),
-        "ocapn_ready_refused" => finish(real_time()?, ocapn_ready_refused::run()),
-        "passed_back_overtakes" => finish(real_time()?, passed_back_overtakes::run()),
         "piped_on_dead_home" => finish(real_time()?, piped_on_dead_home::run()),
         "piped_on_late_call" => finish(real_time()?, piped_on_late_call::run()),
         "plain_hand_offs" => finish(real_time()?, plain_hand_offs::run()),

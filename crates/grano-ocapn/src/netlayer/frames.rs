@@ -77,6 +77,7 @@ impl Output {
     fn split(&mut self, frame: Frame) -> Vec<Message> {
         match frame {
             Frame::Message(bytes) => self.fragments(bytes),
+            Frame::KeepAlive => vec![self.ping()],
             Frame::Ping => {
                 self.last_asked += 1;
                 vec![self.ping()]
@@ -87,7 +88,7 @@ impl Output {
     fn fragments(&mut self, mut rest: Bytes) -> Vec<Message> {
         let (mut messages, mut kind) = (Vec::new(), Data::Binary);
         while !rest.is_empty() {
-            let piece = rest.split_to(rest.len().min(FRAGMENT));
+            let piece = rest.split_to(rest.len().min(FRAGMENT - self.bytes_since_ping));
             self.bytes_since_ping += piece.len();
             messages.push(Message::Frame(frame::Frame::message(piece, OpCode::Data(kind), rest.is_empty())));
             kind = Data::Continue;
@@ -101,5 +102,20 @@ impl Output {
     fn ping(&mut self) -> Message {
         self.bytes_since_ping = 0;
         Message::Ping(Bytes::copy_from_slice(&self.last_asked.to_be_bytes()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pings_are_never_more_than_a_fragment_apart() {
+        let mut output = Output::default();
+        let messages: Vec<_> = (0..8).flat_map(|_| output.fragments(vec![0; FRAGMENT - 1].into())).collect();
+        for between in messages.split(Message::is_ping) {
+            let bytes = between.iter().map(|frame| frame.clone().into_data().len());
+            assert!(bytes.sum::<usize>() <= FRAGMENT);
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use grano_vat::untyped::IntoCap;
-use grano_vat::{Payload, Result};
+use grano_vat::{Cap, Payload, Result};
 
 use super::{Session, Violation};
 use crate::{
@@ -11,7 +11,7 @@ use crate::{
     budget::{Budget, Charge},
     certificate::Receive,
     gifts::refused,
-    handle::Reply,
+    handle::{Asked, Reply},
     locator::swiss_number,
     payload,
     syrup::Syrup,
@@ -37,20 +37,27 @@ impl UsedCounts {
 }
 
 impl Session {
-    pub(super) fn bootstrap(&mut self, args: Vec<Syrup>, reply: Reply) -> Result<(), Violation> {
+    pub(super) fn bootstrap(&mut self, args: Vec<Syrup>, mut reply: Reply) -> Result<(), Violation> {
         let outcome = match (args.first().and_then(Syrup::as_symbol), args.get(1..).unwrap_or_default()) {
             (Some("fetch"), [swiss]) if let Some(swiss) = swiss_number(swiss) => {
+                reply.asked = Asked::Fetch;
                 Ok(Payload::of_cap(self.endpoint.fetch(swiss)))
             }
             (Some("deposit-gift"), [gift, object]) => match self.unmarshal(object.clone())? {
                 Ok(Value::Ref(object)) => (self.endpoint.gifts)
-                    .deposit(&self.handle.id, gift, object.into_cap(), &self.handle.budget)
+                    .deposit(
+                        &self.handle.id,
+                        gift,
+                        self.once_admitted(object.into_cap()),
+                        &self.handle.budget,
+                    )
                     .map(|()| payload::null()),
                 _ => Err(invalid("a gift must be a reference")),
             },
             (Some("withdraw-gift"), [claim]) if let Some(claim) = Receive::from_syrup(claim) => {
                 match self.check(&claim) {
                     Ok(is_by_recipient) => {
+                        reply.asked = Asked::Withdrawal;
                         self.endpoint.gifts.withdraw(
                             &claim.give,
                             is_by_recipient,
@@ -69,6 +76,20 @@ impl Session {
             }
         };
         self.answered(reply, outcome)
+    }
+
+    /// A gift admits whoever withdraws it, so a stranger must not be able to give herself one.
+    fn once_admitted(&self, gift: Cap) -> Cap {
+        if *self.handle.is_admitted.borrow() == Some(true) {
+            return gift;
+        }
+        let ((promise, resolver), session) = (Cap::promise(), self.handle.clone());
+        let charge = session.budget.charge(0);
+        self.endpoint.spawn(async move {
+            resolver.resolve(session.admitted().await.map_or_else(Cap::broken, |()| gift));
+            drop(charge);
+        });
+        promise
     }
 
     /// Whether the gifter's chosen receiver is asking. A claim that was made elsewhere or before is an error.

@@ -1,6 +1,6 @@
 //! Opening sessions: dialling, accepting and hellos.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, pin::pin, sync::Arc, time::Duration};
 
 use futures_util::FutureExt;
 use grano_vat::{Error, ErrorKind, Result};
@@ -20,6 +20,7 @@ use crate::{
     keys::KeyPair,
     netlayer::{Connection, problem, testing_tcp, websocket},
     op::{Hello, Op},
+    value::clip,
 };
 
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
@@ -45,7 +46,7 @@ async fn read_hello(connection: &mut Connection) -> Result<(Box<Hello>, Locator)
             let locator = hello.check().map_err(|why| Refusal::ByUs(why.into()))?;
             Ok((hello, locator))
         }
-        Some(Op::Abort(reason)) => Err(Refusal::ByThem(format!("it aborted: {reason:?}"))),
+        Some(Op::Abort(reason)) => Err(Refusal::ByThem(format!("it aborted: {:?}", clip(&reason)))),
         _ => Err(Refusal::ByUs("a session starts with op:start-session".into())),
     }
 }
@@ -159,13 +160,23 @@ impl Endpoint {
 
     /// Idle sessions stay open for the next use, until their slots are needed.
     async fn outbound_slot(&self) -> io::Result<OwnedSemaphorePermit> {
-        if self.outbound_slots.available_permits() == 0 {
-            let directory = self.directory.lock();
-            let dialled = directory.sessions.values().filter(|session| session.is_dialled);
-            dialled.for_each(|session| session.command(Command::CloseIfIdle));
-        }
-        let slot = timeout(HANDSHAKE_TIME / 2, self.outbound_slots.clone().acquire_owned()).await;
-        slot.ok().and_then(Result::ok).ok_or_else(|| problem("all of max_connections are in use"))
+        let slot = async {
+            let mut slot = pin!(self.outbound_slots.clone().acquire_owned());
+            loop {
+                if let Some(slot) = slot.as_mut().now_or_never() {
+                    return slot.ok();
+                }
+                // Again and again, since a session is idle only once its peer has read all.
+                for session in self.directory.lock().sessions.values().filter(|session| session.is_dialled) {
+                    session.command(Command::CloseIfIdle);
+                }
+                if let Ok(slot) = timeout(RETRY_PAUSE, slot.as_mut()).await {
+                    return slot.ok();
+                }
+            }
+        };
+        let slot = timeout(HANDSHAKE_TIME / 2, slot).await;
+        slot.ok().flatten().ok_or_else(|| problem("all of max_connections are in use"))
     }
 
     /// One connection and one hello. A peer that already has a session with us takes a second under our alias.

@@ -1,26 +1,18 @@
 //! Carrying out the other side's operations, and answering them.
 
-use std::{collections::hash_map::Entry, time::Duration};
-
-use futures_util::FutureExt;
+use futures_util::{FutureExt, future::join_all};
 use grano_vat::{Cap, ErrorKind, Payload, Responder, Result};
-use tokio::time::{Instant, timeout};
 
 use super::{Command, Session, Violation, references::Exported};
 use crate::{
     Value,
-    handle::Reply,
-    objects::after_earlier_messages,
+    handle::{Asked, Reply},
     op::{BOOTSTRAP, Op, Position, Selector, Target},
     payload, portable,
+    proxy::after_earlier_messages,
     syrup::Syrup,
     value::{self, invalid},
 };
-
-/// Replies share the stream with calls, and the object may be waiting for one. So reading stops only briefly
-/// for a full inbox, and not again for a while if that did not help.
-const LONGEST_PAUSE: Duration = Duration::from_secs(2);
-const PAUSE_HOLIDAY: Duration = Duration::from_secs(10);
 
 impl Session {
     pub(super) fn receive(&mut self, op: Op, size: usize) -> Result<(), Violation> {
@@ -35,16 +27,14 @@ impl Session {
             Op::GcExports(releases) => {
                 releases.into_iter().try_for_each(|(at, delta)| self.released(at, delta))
             }
-            Op::GcAnswers(positions) => {
-                positions.iter().try_for_each(|at| self.answers.remove(at).map(drop).ok_or("no such answer"))
-            }
+            Op::GcAnswers(positions) => positions.into_iter().try_for_each(|at| self.answers.release(at)),
             Op::Hello(_) | Op::Abort(_) => Err("the session has already started"),
         }
     }
 
     pub(super) fn target(&self, target: Target) -> Result<Cap, Violation> {
         Ok(match target {
-            Target::Answer(position) => self.answers.get(&position).ok_or("no such answer")?.0.clone(),
+            Target::Answer(position) => self.answers.get(position)?.clone(),
             Target::Export(BOOTSTRAP) => Cap::broken(invalid("the bootstrap object cannot be passed on")),
             Target::Export(position) => match self.exported(position)? {
                 Exported::Object(cap) | Exported::Promise(cap) => cap.clone(),
@@ -63,24 +53,17 @@ impl Session {
     ) -> Result<Reply, Violation> {
         resolver.into_iter().for_each(|resolver| self.hold(resolver));
         let budget = &self.handle.budget;
-        let answer = match answer.map(|position| self.answers.entry(position)) {
-            None => None,
-            Some(Entry::Occupied(_)) => return Err("that answer position is in use"),
-            Some(Entry::Vacant(entry)) => {
-                let (promise, resolver) = Cap::promise();
-                entry.insert((promise, budget.charge(0)));
-                Some(resolver)
-            }
-        };
-        Ok(Reply { answer, resolver, is_flushed: false, charge: budget.charge(size) })
+        let answer = answer.zip(answer.map(|at| self.answers.open(at, budget.charge(0))).transpose()?);
+        Ok(Reply { answer, resolver, asked: Asked::Other, is_flushed: false, charge: budget.charge(size) })
     }
 
     pub(super) fn responder(&self, mut reply: Reply) -> Responder {
         let session = self.handle.clone();
         Responder::callback(move |outcome| {
-            if let Ok(value) = &outcome {
-                reply.charge = session.budget.charge_for(value);
-            }
+            reply.charge = match &outcome {
+                Ok(value) => session.budget.charge_for(value),
+                Err(error) => session.budget.charge(error.message().len()),
+            };
             session.command(Command::Answered(reply, outcome));
         })
     }
@@ -113,26 +96,26 @@ impl Session {
             return self.answered(reply, outcome.and_then(payload::from_value));
         }
         let target = self.target(to)?;
-        let reply = self.expect(answer, resolver, size)?;
-        let may_pause = Instant::now() >= self.no_pause_until;
+        let mut reply = self.expect(answer, resolver, size)?;
         match args.and_then(payload::from_args) {
-            // Pausing bounds these, and the core sheds no message that has nobody to hear of it.
-            Ok(call) if reply.is_unwanted() && may_pause && !target.is_pending() => {
-                self.answered(reply, target.send(call).map(|()| Payload::default()))?;
+            // The core sheds no message that has nobody to hear of it, so this one is refused now or never.
+            Ok(call) if reply.is_unwanted() => match target.send(call) {
+                // Delivering later messages would hide the gap.
+                Err(error) if error.kind() == ErrorKind::Overloaded => {
+                    return Err("a one-way message found its object overloaded");
+                }
+                Err(_) => {}
+                Ok(()) => self.pressure.delivered(target, Some(reply.charge)),
+            },
+            Ok(call) => {
+                reply.asked = Asked::Call(self.calls.next_number());
+                let responder = self.responder(reply);
+                self.calls.deliver(&target, call, responder);
+                self.pressure.delivered(target, None);
             }
-            Ok(call) => target.deliver(call, self.responder(reply)),
             Err(error) => return self.answered(reply, Err(error)),
         }
-        if may_pause && target.ready().now_or_never().is_none() {
-            self.pause = async move { timeout(LONGEST_PAUSE, target.ready()).await.is_ok() }.boxed().fuse();
-        }
         Ok(())
-    }
-
-    pub(super) fn resume(&mut self, has_room: bool) {
-        if !has_room {
-            self.no_pause_until = Instant::now() + PAUSE_HOLIDAY;
-        }
     }
 
     fn select(
@@ -149,36 +132,55 @@ impl Session {
         Ok(())
     }
 
-    pub(super) fn answered(&mut self, mut reply: Reply, outcome: Result<Payload>) -> Result<(), Violation> {
-        if reply.is_unwanted() {
-            // There is nobody to tell, and delivering later messages would hide the gap.
-            let was_shed = outcome.is_err_and(|error| error.kind() == ErrorKind::Overloaded);
-            return if was_shed { Err("a one-way message found its object overloaded") } else { Ok(()) };
+    pub(super) fn answered(
+        &mut self,
+        mut reply: Reply,
+        mut outcome: Result<Payload>,
+    ) -> Result<(), Violation> {
+        if let Asked::Call(number) = reply.asked {
+            self.calls.finish(number);
         }
-        let objects = &self.endpoint.objects;
-        if let Some(cap) = outcome.as_ref().ok().and_then(Payload::as_cap)
-            && objects.as_object(cap).is_none()
-        {
-            self.waits.push(objects.clone().settle(cap.clone()).map(|outcome| (reply, outcome)).boxed());
+        if reply.is_unwanted() {
             return Ok(());
         }
+        let (objects, budget) = (&self.endpoint.objects, &self.handle.budget);
+        if let Some(cap) = outcome.as_ref().ok().and_then(Payload::as_cap) {
+            if objects.as_object(cap).is_none() {
+                self.waits.push(objects.clone().settle(cap.clone()).map(|outcome| (reply, outcome)).boxed());
+                return Ok(());
+            } else if reply.asked == Asked::Fetch && !objects.is_stand_in(cap) {
+                self.opened.watch(cap, budget);
+            }
+        }
+        if matches!(reply.asked, Asked::Fetch | Asked::Withdrawal) && outcome.is_ok() {
+            self.handle.admit(true);
+        }
         // Pipelined messages go on before the sender can learn the object and address it directly.
-        if let Some(answer) = reply.answer.take() {
-            let keep =
-                |value: &Payload| objects.promised(value.clone(), Some(self.handle.budget.charge_for(value)));
-            answer.resolve(outcome.as_ref().map_or_else(|error| Cap::broken(error.clone()), keep));
+        if let Some((position, answer)) = reply.answer.take() {
+            let keep = |value: &Payload| objects.promised(value.clone(), Some(budget.charge_for(value)));
+            let kept = outcome.as_ref().map_or_else(value::broken, keep);
+            answer.resolve(kept.clone());
+            if let Ok(value) = &outcome
+                && value.caps.is_empty()
+                && reply.resolver.is_some()
+            {
+                self.answers.tell(position, &kept, value.bytes.len(), budget.spare());
+            }
         }
         if let Some(resolver) = reply.resolver {
-            // So do those that we forward to an object of the sender's own.
-            if let Some(theirs) = outcome.as_ref().ok().and_then(Payload::as_cap).cloned()
-                && !reply.is_flushed
-                && objects.is_from(&theirs, &self.handle)
-            {
+            // So do those that we forward to objects of the sender's own.
+            let mut theirs = Vec::new();
+            if let Some(value) = outcome.as_mut().ok().filter(|_| !reply.is_flushed) {
+                let found = objects.going_home(value, &self.handle);
+                theirs.extend(found.into_iter().map(|(index, _)| value.caps[index].clone()));
+            }
+            if !theirs.is_empty() {
                 reply.is_flushed = true;
                 let session = self.handle.clone();
                 // As a command, since that is the queue in which they now are.
                 self.endpoint.spawn(async move {
-                    let outcome = after_earlier_messages(&theirs).await.and(outcome);
+                    // A proxy that has broken has nothing left to send.
+                    join_all(theirs.iter().map(after_earlier_messages)).await;
                     session.command(Command::Answered(reply, outcome));
                 });
                 return Ok(());

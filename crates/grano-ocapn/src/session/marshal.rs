@@ -1,6 +1,6 @@
 //! Values to and from Syrup. References are counted here, and hand-offs start here.
 
-use std::sync::Arc;
+use std::{ptr, sync::Arc};
 
 use grano::Ref;
 use grano_vat::untyped::IntoCap;
@@ -14,11 +14,11 @@ use crate::{
     endpoint::Endpoint,
     gifts::refused,
     keys::random_bytes,
-    objects::{Origin, after_earlier_messages},
     op::{self, IMPORT_OBJECT, IMPORT_PROMISE, Op, Position, Target},
     portable,
+    proxy::{Origin, after_earlier_messages},
     syrup::Syrup,
-    value::invalid,
+    value::{clip, invalid},
 };
 
 const CHECKED: &str = "`payload::to_value` refuses what OCapN does not have";
@@ -62,10 +62,14 @@ impl Session {
             return op::descriptor(IMPORT_PROMISE, self.export(Exported::Promise(cap)));
         };
         match self.endpoint.objects.origin(&object) {
-            Some(origin) if origin.session.id == self.handle.id => Target::Export(origin.position).to_syrup(),
+            // It has only just resolved, so the messages that waited for that have yet to leave.
+            Some(origin) if origin.session.id == self.handle.id && !ptr::eq(&cap, cap.shortest()) => {
+                op::descriptor(IMPORT_PROMISE, self.export(Exported::Promise(cap)))
+            }
+            Some(origin) if origin.session.id == self.handle.id => origin.to.to_syrup(),
             // A hand-off would leave its guard behind.
             Some(origin) if self.can_introduce(&origin.session) && !object.is_guarded() => {
-                self.give(object, origin)
+                self.give(object, &origin)
             }
             _ => op::descriptor(IMPORT_OBJECT, self.export(Exported::Object(object))),
         }
@@ -81,12 +85,13 @@ impl Session {
     }
 
     /// The gifter's part. The deposit follows our earlier messages, so the receiver sees their effect.
-    fn give(&self, proxy: Cap, Origin { session: exporter, position }: Origin) -> Syrup {
+    fn give(&self, proxy: Cap, origin: &Origin) -> Syrup {
+        let (exporter, to) = (origin.session.clone(), origin.to);
         let gift = Syrup::Bytes(random_bytes().into());
         let receiver = self.handle.their_key;
         let give = Give::sign(&exporter.key, exporter.id, exporter.location.clone(), receiver, gift.clone());
         let deposit =
-            Command::Deposit { gift, position, proxy: proxy.clone(), charge: self.handle.budget.charge(0) };
+            Command::Deposit { gift, to, proxy: proxy.clone(), charge: self.handle.budget.charge(0) };
         self.endpoint
             .spawn(async move { after_earlier_messages(&proxy).await.map(|()| exporter.command(deposit)) });
         give
@@ -129,7 +134,7 @@ impl Session {
                     (ERROR, [Value::Text(text)]) => Ok(Value::Error(std::mem::take(text))),
                     // Goblins' errors.
                     _ if label.starts_with("exn:") => Ok(Value::Error(label.into())),
-                    _ => Err(invalid(format!("a record labelled {label:?} means nothing here"))),
+                    _ => Err(invalid(format!("a record labelled {:?} means nothing here", clip(label)))),
                 })
             }
         })
@@ -164,7 +169,7 @@ impl Session {
         }
         let (promise, resolver) = Cap::promise();
         let (endpoint, gifter) = (self.endpoint.clone(), self.handle.clone());
-        let charge = gifter.budget.charge(give.signed.content.to_bytes().len());
+        let charge = gifter.budget.charge(give.bytes_kept());
         let responder = endpoint.resolving(resolver, &gifter.budget);
         self.endpoint.spawn(async move {
             responder.reply(withdraw(endpoint, gifter, give).await);
@@ -175,6 +180,9 @@ impl Session {
 }
 
 async fn withdraw(endpoint: Arc<Endpoint>, gifter: Arc<Handle>, give: Give) -> Result<Payload> {
+    // Anyone can sign a certificate, which must not make us dial where it says.
+    let admitted = timeout(endpoint.gifts.lifetime(), gifter.admitted()).await;
+    admitted.map_err(|_| refused("the gifter has fetched nothing here"))??;
     let (sender, gift) = oneshot::channel();
     let responder = Responder::callback(|outcome| drop(sender.send(outcome)));
     if endpoint.is_us(&give.exporter) {

@@ -3,36 +3,44 @@
 //! One task owns the session's tables and does all its encoding, so the order in which references are
 //! counted is the order on the wire. Queueing, promises, gates and reclamation are the core's.
 
+mod answers;
 mod bootstrap;
 mod connect;
 mod inbound;
 mod marshal;
 mod outbound;
 mod pipeline;
+mod pressure;
 mod references;
 mod releases;
+mod serving;
 mod writer;
 
 use std::{
     collections::HashMap,
+    future::poll_fn,
     pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use futures_util::{
-    FutureExt, StreamExt,
-    future::{BoxFuture, Fuse, FusedFuture},
-    stream::FuturesUnordered,
-};
+use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use grano_proto::{Exports, Imports};
-use grano_vat::{Cap, Error, ErrorKind, Gate, GateSpec, Payload, Result, WeakCap};
+use grano_vat::{Error, ErrorKind, Payload, Result, WeakCap};
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
-    time::{Instant, sleep},
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch},
+    time::sleep,
 };
 
 pub(crate) use self::connect::Netlayer;
-use self::{bootstrap::UsedCounts, references::Exported, releases::Releases, writer::Writer};
+use self::{
+    answers::Answers,
+    bootstrap::UsedCounts,
+    pressure::Pressure,
+    references::Exported,
+    releases::Releases,
+    serving::{Calls, Opened},
+    writer::Writer,
+};
 use crate::{
     Locator,
     budget::{Budget, Charge},
@@ -42,9 +50,12 @@ use crate::{
     keys::{KeyPair, session_id},
     netlayer::{Connection, Heard, Incoming},
     op::{Hello, Op, Position},
+    proxy::Origin,
+    value::clip,
 };
 
 const COMMAND_BATCH: usize = 256;
+const SHUTTING_DOWN: Violation = "the endpoint is shutting down";
 
 /// A breach of the protocol, which ends the session. The text is sent in `op:abort`.
 type Violation = &'static str;
@@ -71,17 +82,18 @@ struct Session {
     exports: Exports<(Exported, Charge)>,
     imports: Imports,
     /// The imports that our program holds. The others are resolvers and promises, or wait to be released.
-    proxies: HashMap<Position, (WeakCap, Charge)>,
-    answers: HashMap<Position, (Cap, Charge)>,
+    proxies: HashMap<Position, (WeakCap, Arc<Origin>, Charge)>,
+    answers: Answers,
+    calls: Calls,
+    opened: Opened,
     /// Their calls and listens whose outcome is a promise that has not settled.
     waits: FuturesUnordered<BoxFuture<'static, (Reply, Result<Payload>)>>,
     releases: Releases,
     has_pings: bool,
     next_handoff: u64,
     their_handoffs: UsedCounts,
-    /// Reading waits for this, so that a full inbox slows the sender down.
-    pause: Fuse<BoxFuture<'static, bool>>,
-    no_pause_until: Instant,
+    pressure: Pressure,
+    is_closing: bool,
 }
 
 impl Session {
@@ -101,10 +113,12 @@ impl Session {
             location: hello.location,
             is_dialled: reply.is_none(),
             is_trusted,
-            gate: Gate::new(GateSpec::default()),
+            is_admitted: watch::Sender::new(reply.is_none().then_some(true)),
             budget: Budget::new(&endpoint.config, endpoint.bytes_used.clone()),
             sizes: Default::default(),
             window: Semaphore::new(handle::CALL_WINDOW).into(),
+            flushing: endpoint.flushing.clone(),
+            runtime: endpoint.runtime.clone(),
             commands,
         });
         directory.sessions.insert(handle.id, handle.clone());
@@ -117,19 +131,24 @@ impl Session {
             exports,
             imports,
             proxies: HashMap::new(),
-            answers: HashMap::new(),
+            answers: Answers::default(),
+            calls: Calls::default(),
+            opened: Opened::default(),
             waits: FuturesUnordered::new(),
             releases: Releases::default(),
             has_pings,
             next_handoff: 0,
             their_handoffs: UsedCounts::default(),
-            pause: Fuse::terminated(),
-            no_pause_until: Instant::now(),
+            pressure: Pressure::new(),
+            is_closing: false,
         };
         if let Some(hello) = reply {
             session.send(Op::Hello(hello.into()));
         }
-        endpoint.tasks.spawn_on(session.run(incoming, queue).map(|()| drop(slot)), &endpoint.runtime);
+        // As no peer, it would pass for the node's own code, and fetch from third nodes under a sharer's key.
+        let (peer, mut run) = (endpoint.peer.clone(), Box::pin(session.run(incoming, queue)));
+        let run = poll_fn(move |cx| peer.enter(|| run.as_mut().poll(cx)));
+        endpoint.sessions.spawn_on(run.map(|()| drop(slot)), &endpoint.runtime);
         handle
     }
 
@@ -145,11 +164,14 @@ impl Session {
         self.endpoint.directory.lock().sessions.remove(&self.handle.id);
         self.endpoint.gifts.session_ended(&self.handle.id);
         self.handle.window.close();
-        let broken = |kind| Error::new(kind, format!("the OCapN session has ended: {why}"));
-        self.handle.gate.close(broken(ErrorKind::NotDelivered));
+        self.handle.admit(false);
+        let unknown =
+            Error::new(ErrorKind::OutcomeUnknown, format_args!("the OCapN session has ended: {why}"));
+        self.break_proxies(&unknown.for_unsent());
         for resolver in self.all_exported().filter_map(Exported::resolver) {
-            resolver.finish(Err(broken(ErrorKind::OutcomeUnknown)));
+            resolver.finish(Err(unknown.clone()));
         }
+        self.endpoint.runtime.spawn(std::mem::take(&mut self.calls).abandon());
         queue.close();
         while let Some(command) = queue.recv().await {
             command.refuse();
@@ -160,6 +182,10 @@ impl Session {
         }
     }
 
+    fn break_proxies(&self, why: &Error) {
+        self.proxies.values().for_each(|(_, origin, _)| origin.gate.close(why.clone()));
+    }
+
     /// Drops the tables, and with them everything that the other side held.
     fn into_writer(self) -> Writer {
         self.writer
@@ -168,13 +194,14 @@ impl Session {
     async fn serve(&mut self, incoming: &mut Incoming, queue: &mut mpsc::UnboundedReceiver<Command>) -> End {
         let mut commands = Vec::new();
         let mut stop = pin!(self.endpoint.stop.clone().cancelled_owned());
+        let mut closing = pin!(self.endpoint.closing.clone().cancelled_owned().fuse());
         let mut timer_span = self.patience();
         let mut release_timer = pin!(sleep(timer_span));
         loop {
             let step = tokio::select! {
-                message = incoming.next(), if self.pause.is_terminated() => match message {
+                message = incoming.next(), if !self.pressure.is_paused() || self.is_closing => match message {
                     Some(Ok(Heard::Message(message, size))) => match Op::from_syrup(message) {
-                        Some(Op::Abort(reason)) => return End::ByThem(format!("the peer aborted: {reason:?}")),
+                        Some(Op::Abort(reason)) => return End::ByThem(format!("the peer aborted: {:?}", clip(&reason))),
                         Some(op) => self.receive(op, size),
                         None => Err("unknown or malformed operation"),
                     },
@@ -190,8 +217,11 @@ impl Session {
                     commands.drain(..).map(|command| self.obey(command)).fold(Ok(()), Result::and)
                 }
                 Some((reply, outcome)) = self.waits.next() => self.answered(reply, outcome),
-                has_room = &mut self.pause => {
-                    self.resume(has_room);
+                () = self.pressure.eased() => Ok(()),
+                () = self.opened.broken() => Err("an object has moved or restarted: fetch it again"),
+                // As a command, so that it follows the calls that are queued.
+                () = &mut closing => {
+                    self.handle.command(Command::Close);
                     Ok(())
                 }
                 () = &mut release_timer => {
@@ -200,10 +230,13 @@ impl Session {
                     release_timer.set(sleep(timer_span));
                     Ok(())
                 }
-                () = &mut stop => Err("the endpoint is shutting down"),
+                () = &mut stop => Err(SHUTTING_DOWN),
             };
             if let Err(violation) = step {
                 return End::ByUs(violation.into());
+            }
+            if self.is_closing && self.confirm_sent() {
+                return End::ByUs(SHUTTING_DOWN.into());
             }
             if self.handle.budget.is_exceeded() {
                 return End::ByUs("the session holds more memory than it is allowed".into());
@@ -224,6 +257,6 @@ impl Session {
     }
 
     fn send(&mut self, op: Op) {
-        self.writer.write(self.encode(op), None);
+        self.writer.write(self.encode(op));
     }
 }

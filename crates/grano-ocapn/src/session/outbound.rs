@@ -2,15 +2,14 @@
 
 use std::sync::Arc;
 
-use grano_vat::{Payload, Responder, Result};
-use tokio::sync::OwnedSemaphorePermit;
+use grano_vat::{Responder, Result};
 
 use super::{Command, Session, Violation, references::Exported};
 use crate::{
     certificate::Receive,
     dynamic::ResolverObject,
+    handle::{Room, not_sent},
     op::{BOOTSTRAP, Op, Position, Target},
-    payload, portable,
     syrup::Syrup,
 };
 
@@ -20,7 +19,10 @@ const OWNERS: usize = 2;
 impl Session {
     pub(super) fn obey(&mut self, command: Command) -> Result<(), Violation> {
         match command {
-            Command::Call { to, payload, responder, room } => self.call(to, payload, responder, room),
+            Command::Call { to, args, responder, room } => {
+                let args = self.marshal_all(args);
+                self.ask(to, args, responder, room);
+            }
             Command::Answered(reply, outcome) => self.answered(reply, outcome)?,
             Command::Listen { answer, responder } => {
                 let resolver = self.export_resolver(responder, false);
@@ -28,8 +30,8 @@ impl Session {
             }
             Command::ProxyDropped(Target::Export(position)) => self.proxy_dropped(position),
             Command::ProxyDropped(Target::Answer(position)) => self.releases.answer(position),
-            Command::Deposit { gift, position, proxy: _proxy, charge: _charge } => {
-                let args = vec![Syrup::symbol("deposit-gift"), gift, Target::Export(position).to_syrup()];
+            Command::Deposit { gift, to, proxy: _proxy, charge: _charge } => {
+                let args = vec![Syrup::symbol("deposit-gift"), gift, to.to_syrup()];
                 self.ask(Target::Export(BOOTSTRAP), args, Responder::none(), None);
             }
             Command::Withdraw { give, gifter, responder } => {
@@ -44,15 +46,24 @@ impl Session {
                 );
             }
             Command::ListHeld(asker) => {
-                let answers = self.answers.values().map(|(answer, _)| answer);
+                let answers = self.answers.iter();
                 // The asker may have stopped waiting.
                 let _ = asker
                     .send(self.all_exported().filter_map(Exported::cap).chain(answers).cloned().collect());
             }
-            Command::CloseIfIdle if self.is_idle() => {
-                return Err("the idle connection is needed for another peer");
+            Command::ListProxies(asker) => {
+                drop(asker.send(self.proxies.values().filter_map(|(proxy, ..)| proxy.upgrade()).collect()));
             }
-            Command::CloseIfIdle => {}
+            Command::CloseIfIdle => {
+                if self.is_idle() && self.confirm_sent() {
+                    return Err("the idle connection is needed for another peer");
+                }
+            }
+            Command::Close => {
+                self.is_closing = true;
+                self.handle.window.close();
+                self.break_proxies(&not_sent());
+            }
             Command::Abort(reason) => return Err(reason),
         }
         Ok(())
@@ -62,33 +73,12 @@ impl Session {
     fn is_idle(&self) -> bool {
         self.all_exported().all(|exported| exported.resolver().is_some_and(ResolverObject::is_finished))
             && self.proxies.is_empty()
-            && self.answers.is_empty()
+            && self.answers.len() == 0
             && Arc::strong_count(&self.handle) <= OWNERS
     }
 
-    fn call(&mut self, to: Target, payload: Payload, responder: Responder, room: OwnedSemaphorePermit) {
-        // All that can fail comes before any reference is counted.
-        match payload::to_args(payload)
-            .and_then(|args| args.iter().try_for_each(portable::check).map(|()| args))
-        {
-            Ok(args) => {
-                let args = self.marshal_all(args);
-                self.ask(to, args, responder, Some(room));
-            }
-            Err(error) if responder.wants_reply() => responder.reply(Err(error)),
-            Err(error) => {
-                tracing::warn!(peer = %self.handle.locator, %error, "a one-way message was not sent")
-            }
-        }
-    }
-
-    fn ask(
-        &mut self,
-        to: Target,
-        args: Vec<Syrup>,
-        responder: Responder,
-        room: Option<OwnedSemaphorePermit>,
-    ) {
+    fn ask(&mut self, to: Target, args: Vec<Syrup>, responder: Responder, room: Room) {
+        self.releases.note_sent();
         // The resolver's position is fresh, so it serves as the answer's too.
         let resolver = if responder.can_pipeline() {
             Some(self.pipeline(responder, to == Target::Export(BOOTSTRAP)))
@@ -96,7 +86,8 @@ impl Session {
             responder.wants_reply().then(|| self.export_resolver(responder, true))
         };
         let call = Op::Deliver { to, args, answer: resolver, resolver };
-        self.writer.write(self.encode(call), room);
+        let is_bounded = room.is_some() || self.handle.flushing.is_cancelled();
+        if is_bounded { self.writer.write_call(self.encode(call), room) } else { self.send(call) }
     }
 
     pub(super) fn export_resolver(&mut self, responder: Responder, has_answer: bool) -> Position {

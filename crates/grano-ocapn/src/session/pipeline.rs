@@ -4,20 +4,22 @@
 //! them, and a call that went straight to the result could overtake them. OCapN has no flush, so we ask for
 //! the result again with `op:listen`. That answer, or the deposit behind it, follows what was forwarded.
 
-use std::{ptr, sync::Arc};
+use std::{future::pending, ptr, sync::Arc, time::Duration};
 
 use grano_vat::{Cap, Payload, Responder, Result};
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::sleep};
 
 use super::{Command, Handle, Session};
 use crate::{
-    objects::{Objects, after_earlier_messages},
-    op::Position,
+    objects::Objects,
+    op::{Position, Target},
+    proxy::{Origin, after_earlier_messages},
 };
 
 /// OCapN has no credit, and the peer must keep these until it has the result. Further messages wait here, and
 /// slow their sender.
 const MOST_BYTES_AHEAD: u32 = 256 << 10;
+const PIPE_RETRY: Duration = Duration::from_millis(5);
 
 /// One of our calls whose caller holds a promise for the result.
 struct Question {
@@ -31,30 +33,44 @@ struct Question {
 impl Session {
     /// Returns the position of the call's resolver and answer. `may_be_data` lets the promise have any value.
     pub(super) fn pipeline(&mut self, responder: Responder, may_be_data: bool) -> Position {
-        let ((resolver, mut outcome), sent) = (Responder::pair(), Arc::new(Semaphore::new(0)));
+        let ((resolver, outcome), sent) = (Responder::pair(), Arc::new(Semaphore::new(0)));
         let answer = self.export_resolver(resolver, false);
         let (session, objects) = (self.handle.clone(), self.endpoint.objects.clone());
         let question = Question {
-            proxy: objects.answer(session.clone(), answer, sent.clone()),
+            proxy: objects.answer(Origin::new(session.clone(), Target::Answer(answer)), sent.clone()),
             session,
             objects,
             answer,
         };
         responder.pipeline(question.proxy.clone());
+        let mut unsent = Some(self.endpoint.unsent.token());
         // It ends with the session, which says why better than a cancellation would.
         self.endpoint.runtime.spawn(async move {
-            let outcome = tokio::select! {
-                outcome = &mut outcome => outcome,
-                _ = sent.acquire_many(MOST_BYTES_AHEAD) => {
+            let send_ahead = async {
+                let flushing = &question.session.flushing;
+                if flushing.run_until_cancelled(sent.acquire_many(MOST_BYTES_AHEAD)).await.is_some() {
                     responder.stop_pipelining();
-                    outcome.await
+                    flushing.cancelled().await;
                 }
+                // The endpoint is stopping, so all that waits goes ahead, as the proxy has room for it.
+                while responder.has_parked() {
+                    responder.pipeline(question.proxy.clone());
+                    sleep(PIPE_RETRY).await;
+                }
+                let _ = after_earlier_messages(&question.proxy).await;
+                unsent = None;
+                pending().await
+            };
+            let outcome = tokio::select! {
+                outcome = outcome => outcome,
+                never = send_ahead => never,
             };
             let outcome = match (responder.stop_pipelining(), outcome) {
                 (true, Ok(result)) => question.flush(result).await,
                 (_, outcome) => outcome,
             };
             responder.reply(outcome.map(|value| if may_be_data { question.boxed(value) } else { value }));
+            drop(unsent);
         });
         answer
     }

@@ -12,8 +12,8 @@ use super::{Session, Violation};
 use crate::{
     budget::Charge,
     dynamic::ResolverObject,
-    objects::Origin,
-    op::{BOOTSTRAP, Position},
+    op::{BOOTSTRAP, Position, Target},
+    proxy::Origin,
 };
 
 /// The tables can serve many sessions and holders. Here each session has its own.
@@ -112,25 +112,25 @@ impl Session {
     /// Counts one more mention of an object, and returns its one live proxy.
     pub(super) fn import_object(&mut self, position: Position) -> Cap {
         self.hold(position);
-        let proxy = match self.proxies.get(&position).and_then(|(proxy, _)| proxy.upgrade()) {
-            Some(proxy) => {
-                self.let_go(position);
-                proxy
-            }
-            None => {
-                let proxy = self.endpoint.objects.proxy(Origin { session: self.handle.clone(), position });
-                let weak = proxy.downgrade().expect("a proxy is local");
-                self.proxies.insert(position, (weak, self.handle.budget.charge(0)));
-                proxy
-            }
-        };
-        proxy.through(&self.handle.gate).unwrap_or_else(Cap::broken)
+        if let Some((proxy, origin, _)) = self.proxies.get(&position)
+            && !origin.gate.is_closed()
+            && let Some(proxy) = proxy.upgrade()
+        {
+            let proxy = origin.behind_gate(proxy);
+            self.let_go(position);
+            return proxy;
+        }
+        let origin = Origin::new(self.handle.clone(), Target::Export(position));
+        let proxy = self.endpoint.objects.proxy(&origin);
+        let weak = proxy.downgrade().expect("a proxy is local");
+        self.proxies.insert(position, (weak, origin, self.handle.budget.charge(0)));
+        proxy
     }
 
     pub(super) fn proxy_dropped(&mut self, position: Position) {
         self.let_go(position);
         // It may have been replaced while this news was queued.
-        if self.proxies.get(&position).is_some_and(|(proxy, _)| !proxy.is_alive()) {
+        if self.proxies.get(&position).is_some_and(|(proxy, ..)| !proxy.is_alive()) {
             self.proxies.remove(&position);
         }
     }

@@ -6,8 +6,14 @@
 
 use std::{iter::from_fn, mem::take, time::Duration};
 
+use tokio::time::Instant;
+
 use super::Session;
-use crate::op::{BOOTSTRAP, Op, Position};
+use crate::{
+    handle::CALL_WINDOW,
+    netlayer::Frame,
+    op::{BOOTSTRAP, Op, Position},
+};
 
 /// How long releases wait for company.
 const DELAY: Duration = Duration::from_millis(20);
@@ -22,34 +28,62 @@ pub(super) struct Releases {
     answers: Vec<Position>,
     /// Imports that go once the outstanding ping is answered.
     behind_ping: Option<Vec<(Position, u64)>>,
+    /// Whether messages of ours were written after the latest ping, and before one that is unanswered.
+    sent_after_ping: bool,
+    sent_before_ping: bool,
+    last_keep_alive: Option<Instant>,
 }
 
 impl Releases {
     pub fn answer(&mut self, position: Position) {
         self.answers.push(position);
     }
+
+    pub fn note_sent(&mut self) {
+        self.sent_after_ping = true;
+    }
 }
 
 impl Session {
+    /// Whether the peer has read all our messages. Closing sooner could destroy them in its socket.
+    ///
+    /// If that is not known, it is asked.
+    pub(super) fn confirm_sent(&mut self) -> bool {
+        if !self.has_pings {
+            return self.handle.window.available_permits() == CALL_WINDOW;
+        } else if self.releases.sent_after_ping && self.releases.behind_ping.is_none() {
+            self.flush_releases();
+        }
+        !self.releases.sent_after_ping && !self.releases.sent_before_ping
+    }
+
     /// How soon [`Self::flush_releases`] should run.
     pub(super) fn patience(&self) -> Duration {
-        if self.imports.ripe() == 0 && self.releases.answers.is_empty() { PING_INTERVAL } else { DELAY }
+        let is_quiet = self.imports.ripe() == 0 && self.releases.answers.is_empty() && !self.is_closing;
+        if is_quiet { PING_INTERVAL } else { DELAY }
     }
 
     pub(super) fn flush_releases(&mut self) {
         for batch in take(&mut self.releases.answers).chunks(PER_MESSAGE) {
             self.send(Op::GcAnswers(batch.into()));
         }
+        let is_old = |then: Instant| then.elapsed() >= PING_INTERVAL;
         if !self.has_pings || self.imports.ripe() >= MOST_HELD {
             let imports = self.take_dropped();
             self.release_now(&imports);
         } else if self.releases.behind_ping.is_none() {
             self.releases.behind_ping = Some(self.take_dropped());
-            self.writer.ping();
+            self.releases.sent_before_ping = take(&mut self.releases.sent_after_ping);
+            self.writer.ping(Frame::Ping);
+        } else if self.pressure.is_paused() && self.releases.last_keep_alive.is_none_or(is_old) {
+            // We are reading neither its pings nor its pong, and must not seem silent.
+            self.releases.last_keep_alive = Some(Instant::now());
+            self.writer.ping(Frame::KeepAlive);
         }
     }
 
     pub(super) fn ponged(&mut self) {
+        self.releases.sent_before_ping = false;
         let imports = self.releases.behind_ping.take().unwrap_or_default();
         self.release_now(&imports);
     }

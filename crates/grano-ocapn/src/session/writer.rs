@@ -3,22 +3,19 @@
 use std::{io, sync::Arc, time::Duration};
 
 use futures_util::SinkExt;
-use tokio::{
-    runtime,
-    sync::{OwnedSemaphorePermit, mpsc},
-    time::timeout,
-};
+use tokio::{runtime, sync::mpsc, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     budget::{Budget, Charge},
+    handle::Room,
     netlayer::{Frame, Outgoing},
 };
 
 const LAST_WRITES_TIME: Duration = Duration::from_secs(1);
 const WRITE_BATCH: usize = 512;
 
-type Queued = (Frame, Charge, Option<OwnedSemaphorePermit>);
+type Queued = (Frame, Option<Charge>, Room);
 
 pub(super) struct Writer {
     queue: mpsc::UnboundedSender<Queued>,
@@ -32,15 +29,23 @@ impl Writer {
         Self { queue, budget, task: AbortOnDropHandle::new(runtime.spawn(write(outgoing, messages))) }
     }
 
-    /// `room` is given back once the message is written.
-    pub fn write(&self, message: Vec<u8>, room: Option<OwnedSemaphorePermit>) {
+    pub fn write(&self, message: Vec<u8>) {
         let charge = self.budget.charge(message.len());
-        // If writing has failed then so will reading, and that ends the session.
-        let _ = self.queue.send((Frame::Message(message.into()), charge, room));
+        self.push((Frame::Message(message.into()), Some(charge), None));
     }
 
-    pub fn ping(&self) {
-        let _ = self.queue.send((Frame::Ping, self.budget.charge(0), None));
+    /// For our own calls, which the window bounds. `room` is given back once the message is written.
+    pub fn write_call(&self, message: Vec<u8>, room: Room) {
+        self.push((Frame::Message(message.into()), None, room));
+    }
+
+    fn push(&self, queued: Queued) {
+        // If writing has failed then so will reading, and that ends the session.
+        let _ = self.queue.send(queued);
+    }
+
+    pub fn ping(&self, ping: Frame) {
+        self.push((ping, Some(self.budget.charge(0)), None));
     }
 
     /// Gives the connection back, unless what is queued cannot be written promptly.

@@ -31,6 +31,16 @@ pub enum Syrup {
 }
 
 impl Syrup {
+    /// How many values it is made of.
+    pub(crate) fn parts(&self) -> usize {
+        1 + match self {
+            Self::List(items) | Self::Set(items) => items.iter().map(Self::parts).sum(),
+            Self::Dict(entries) => entries.iter().map(|(key, value)| key.parts() + value.parts()).sum(),
+            Self::Record(label, fields) => label.parts() + fields.iter().map(Self::parts).sum::<usize>(),
+            _ => 0,
+        }
+    }
+
     pub fn symbol(name: impl Into<Cow<'static, str>>) -> Self {
         Self::Symbol(name.into())
     }

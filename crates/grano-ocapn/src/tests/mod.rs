@@ -6,6 +6,8 @@ mod hellos;
 mod payloads;
 mod pipelining;
 mod portability;
+mod pressure;
+mod strangers;
 mod websockets;
 
 use std::time::Duration;
@@ -26,7 +28,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 struct Host {
     ocapn: Ocapn,
-    _node: Node,
+    node: Node,
 }
 
 impl Host {
@@ -36,7 +38,11 @@ impl Host {
 
     /// Publishes `echo`, which returns its arguments, and `greet`, which calls its argument.
     async fn with(config: Config, gift_lifetime: Duration) -> Self {
-        let node = Node::builder().threads(1).cert_ttl(gift_lifetime).listen("127.0.0.1:0").await.unwrap();
+        Self::on(Node::builder().threads(1).cert_ttl(gift_lifetime), config).await
+    }
+
+    async fn on(node: grano::NodeBuilder, config: Config) -> Self {
+        let node = node.listen("127.0.0.1:0").await.unwrap();
         let testing_tcp = "127.0.0.1:0".parse().ok();
         let config = Config { testing_tcp, testing_framing: Framing::Bare, ..config };
         let ocapn = Ocapn::start(&node.transient_peer(), config).await.unwrap();
@@ -46,7 +52,7 @@ impl Host {
             crate::send(guest, vec!["Hello".into()]).map(|()| Value::Null)
         };
         ocapn.publish_as("greet", &ocapn.function(greet));
-        Self { ocapn, _node: node }
+        Self { ocapn, node }
     }
 
     async fn reaches(&self, wanted: impl Fn(Stats) -> bool) {

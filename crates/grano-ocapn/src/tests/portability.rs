@@ -56,13 +56,18 @@ async fn an_unreadable_argument_fails_only_its_call() {
 }
 
 #[tokio::test]
-async fn an_unreadable_one_way_message_is_left_out() {
+async fn an_unreadable_one_way_message_breaks_its_reference_and_no_other() {
     let (host, site) = (Host::start().await, Site::new("a").await);
     let mut wire = site.session(&host).await;
     let object = host.import_from(&site, &mut wire).await;
     crate::send(&object, vec![map_with("constructor")]).unwrap();
-    crate::send(&object, vec!["later".into()]).unwrap();
-    assert!(matches!(wire.next_call().await, Op::Deliver { args, .. } if args == [text("later")]));
+    let _ = crate::send(&object, vec!["after the gap".into()]);
+    let error = crate::call(&object, vec![map_with("constructor")]).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::NotDelivered);
+    assert!(grano::Ref::failure(&object).unwrap().message().contains("constructor"));
+
+    crate::send(&host.import_from(&site, &mut wire).await, vec!["afresh".into()]).unwrap();
+    assert!(matches!(wire.next_call().await, Op::Deliver { args, .. } if args == [text("afresh")]));
 }
 
 #[tokio::test]

@@ -2,6 +2,8 @@
 
 #![allow(dead_code, reason = "each test program uses its own part")]
 
+pub mod line;
+
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use grano::{Node, NodeBuilder, Peer, Ref, Result};

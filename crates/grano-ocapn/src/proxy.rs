@@ -1,0 +1,156 @@
+//! The object that stands for a foreign one, and passes its messages on in order.
+
+use std::{
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use futures_util::{FutureExt, future::BoxFuture};
+use grano_vat::{Call, Cap, Error, ErrorKind, Gate, GateSpec, Method, Payload, Result, Servant, turn};
+use tokio::sync::Semaphore;
+
+use crate::{
+    Value,
+    handle::{Command, Handle, Room},
+    objects::{Objects, Registration, any_method},
+    op::Target,
+    payload, portable,
+};
+
+/// A proxy answers this itself, once everything sent to it earlier is on its way. It confers nothing.
+const BARRIER: &str = "$ocapn-barrier";
+const BARRIER_RETRY: Duration = Duration::from_millis(50);
+
+/// Where a proxy leads.
+pub(crate) struct Origin {
+    pub session: Arc<Handle>,
+    pub to: Target,
+    /// Every reference to the proxy has this gate, so closing it breaks them all.
+    pub gate: Arc<Gate>,
+    /// The proxy is holding a message back for other proxies' earlier ones.
+    awaits_others: AtomicBool,
+}
+
+impl Origin {
+    pub fn new(session: Arc<Handle>, to: Target) -> Arc<Self> {
+        Arc::new(Self { session, to, gate: Gate::new(GateSpec::default()), awaits_others: false.into() })
+    }
+
+    pub fn behind_gate(&self, proxy: Cap) -> Cap {
+        proxy.through(&self.gate).unwrap_or_else(Cap::broken)
+    }
+}
+
+/// Completes once the messages already sent to `proxy` have been handed to its session.
+pub(crate) async fn after_earlier_messages(proxy: &Cap) -> Result<()> {
+    loop {
+        match proxy.call(Payload::call(BARRIER)).await {
+            // A call that was shed has passed nothing.
+            Err(error) if error.kind() == ErrorKind::Overloaded => tokio::time::sleep(BARRIER_RETRY).await,
+            outcome => return outcome.map(drop),
+        }
+    }
+}
+
+pub(crate) struct Proxy {
+    pub objects: Arc<Objects>,
+    pub origin: Arc<Origin>,
+    /// Gains a permit for each byte that passes.
+    pub sent: Option<Arc<Semaphore>>,
+    pub _registration: Option<Registration>,
+}
+
+impl Proxy {
+    /// The peer's own objects in a message must have had our earlier messages by the time that it arrives.
+    async fn follow_earlier_messages(&self, payload: &mut Payload) {
+        let Origin { session, awaits_others, .. } = &*self.origin;
+        let theirs = self.objects.going_home(payload, session);
+        awaits_others.store(!theirs.is_empty(), SeqCst);
+        for (index, origin) in theirs.into_iter().filter(|(_, origin)| !Arc::ptr_eq(origin, &self.origin)) {
+            let proxy = payload.caps[index].clone();
+            let flushed = session.runtime.spawn(async move { after_earlier_messages(&proxy).await });
+            if !origin.awaits_others.load(SeqCst) {
+                // If that proxy has broken, there is nothing left to follow.
+                let _ = flushed.await;
+                continue;
+            }
+            // That one may be waiting for this one, so the peer gets a promise instead.
+            let (promise, resolver) = Cap::promise();
+            let proxy = std::mem::replace(&mut payload.caps[index], promise);
+            session.runtime.spawn(flushed.map(move |_| resolver.resolve(proxy)));
+        }
+    }
+
+    async fn prepare(&self, mut payload: Payload) -> Result<(Vec<Value>, Room)> {
+        self.follow_earlier_messages(&mut payload).await;
+        self.origin.awaits_others.store(false, SeqCst);
+        let room = self.origin.session.room(payload.bytes.len()).await?;
+        let args = payload::to_args(payload)?;
+        args.iter().try_for_each(portable::check)?;
+        Ok((args, room))
+    }
+}
+
+/// Completes if the caller gives up, or loses its access. After a break, the call must still go before later sends.
+async fn unwanted() -> Error {
+    let why = turn::caller_gone().await;
+    if why.is_broken() { std::future::pending().await } else { why }
+}
+
+impl Servant for Proxy {
+    // Holding the object while the connection is full keeps the order, and passes the pressure on to senders.
+    fn method(&self, _name: &str) -> Option<Method> {
+        any_method(true, true)
+    }
+
+    fn call_async_mut(&mut self, Call { payload, responder, .. }: Call) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            if payload.split_call().is_some_and(|(method, _)| method == BARRIER) {
+                return responder.reply(Ok(payload::null()));
+            }
+            self.sent.iter().for_each(|sent| sent.add_permits(payload.cost()));
+            let mut prepared = pin!(self.prepare(payload));
+            let prepared = match prepared.as_mut().now_or_never() {
+                Some(prepared) => prepared,
+                None => {
+                    // A slow link only delays. Without the pause, the calls behind this one would be shed.
+                    let _pause = turn::this().and_then(|this| this.pause());
+                    tokio::select! {
+                        biased;
+                        why = unwanted() => Err(why),
+                        prepared = prepared => prepared,
+                    }
+                }
+            };
+            let Origin { session, to, gate, awaits_others } = &*self.origin;
+            awaits_others.store(false, SeqCst);
+            match prepared {
+                Ok((args, room)) => session.command(Command::Call { to: *to, args, responder, room }),
+                Err(error) if responder.wants_reply() => responder.reply(Err(error)),
+                Err(error) if error.is_broken() => {}
+                // There is nobody to tell, and sending later messages would hide the gap.
+                Err(error) => {
+                    tracing::warn!(peer = %session.locator, %error, "a one-way message broke its reference");
+                    let why = error.message();
+                    gate.close(Error::not_delivered(format_args!(
+                        "a one-way message could not be sent: {why}"
+                    )));
+                }
+            }
+        })
+    }
+
+    fn type_name(&self) -> &'static str {
+        "OcapnProxy"
+    }
+}
+
+impl Drop for Proxy {
+    fn drop(&mut self) {
+        self.origin.session.command(Command::ProxyDropped(self.origin.to));
+    }
+}

@@ -1,0 +1,82 @@
+//! Peers that send faster than objects work, or release later than they should.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use super::*;
+
+/// Takes one line for each permit.
+#[derive(grano::Trace)]
+struct Log {
+    #[trace(skip)]
+    permits: Arc<Semaphore>,
+    #[trace(skip)]
+    lines: Arc<Mutex<Vec<u64>>>,
+}
+
+#[grano::object]
+impl Log {
+    pub async fn append(&mut self, number: u64, _text: String) {
+        self.permits.acquire().await.unwrap().forget();
+        self.lines.lock().push(number);
+    }
+}
+
+async fn send_lines(wire: &mut Wire, log: Position, numbers: std::ops::Range<u64>, bytes: usize) {
+    for number in numbers {
+        wire.tell(log, vec![Syrup::symbol("append"), Syrup::int(number), text(&"x".repeat(bytes))]).await;
+    }
+}
+
+async fn stuck_log(config: Config) -> (Host, Wire, Position, Log) {
+    let node = Node::builder()
+        .threads(1)
+        .quotas(grano::Quotas { queue_delay: Duration::from_millis(100), ..Default::default() });
+    let host = Host::on(node, config).await;
+    let (permits, lines) = (Arc::new(Semaphore::new(0)), Arc::<Mutex<Vec<u64>>>::default());
+    let log = Log { permits: permits.clone(), lines: lines.clone() };
+    host.ocapn.publish_as("log", &host.node.transient_peer().host(log));
+    let mut wire = Site::new("a").await.session(&host).await;
+    let position = wire.fetch("log").await;
+    (host, wire, position, Log { permits, lines })
+}
+
+#[tokio::test]
+async fn one_way_messages_to_a_stuck_object_are_not_shed() {
+    let (_host, mut wire, position, log) = stuck_log(Config::default()).await;
+    send_lines(&mut wire, position, 0..5000, 1000).await;
+    wire.fetch("echo").await;
+    log.permits.add_permits(5000);
+    while log.lines.lock().len() < 5000 {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    assert!(log.lines.lock().iter().copied().eq(0..5000));
+}
+
+#[tokio::test]
+async fn a_backlog_of_one_way_messages_counts_against_its_session() {
+    let (_host, mut wire, position, _log) =
+        stuck_log(Config { session_bytes: 2 << 20, ..Config::default() }).await;
+    send_lines(&mut wire, position, 0..50, 100_000).await;
+    wire.expect_abort("more memory").await;
+}
+
+#[tokio::test]
+async fn results_that_were_sent_do_not_fill_a_session_that_releases_late() {
+    let host =
+        Host::with(Config { session_bytes: 4 << 20, ..Config::default() }, Duration::from_secs(30)).await;
+    let mut wire = Site::new("a").await.session(&host).await;
+    let (echo, args) = (wire.fetch("echo").await, vec![text(&"x".repeat(100_000))]);
+    for position in 1..=100 {
+        wire.next_resolver += 1;
+        let (to, resolver) = (Target::Export(echo), Some(wire.next_resolver));
+        wire.send(Op::Deliver { to, args: args.clone(), answer: Some(position), resolver }).await;
+        wire.outcome().await.unwrap();
+    }
+    wire.listen(Target::Answer(99)).await;
+    assert_eq!(wire.outcome().await, Ok(Syrup::List(args)));
+    wire.listen(Target::Answer(1)).await;
+    assert_broken(wire.outcome().await, "no longer kept");
+}

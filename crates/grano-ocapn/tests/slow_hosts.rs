@@ -1,0 +1,133 @@
+//! A foreign host that is slow to read delays messages. It neither loses, sheds nor reorders them.
+
+mod support;
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use grano::{CallOptions, ErrorKind, Node, Ref, Result};
+use grano_ocapn::Config;
+use support::{Doc, Party, eventually, line::Line, listening};
+use tokio::time::sleep;
+
+/// Long enough for the other tasks to do all that they can while a line is held.
+const MOMENT: Duration = Duration::from_millis(300);
+
+/// With these the sockets and the session's window are full, and the last waits at its proxy.
+fn fill(doc: &Ref<Doc>) -> u32 {
+    (0..16).map(|_| doc.oneway().append("x".repeat(1 << 20)).unwrap()).count() as u32
+}
+
+async fn has_lines(doc: &Ref<Doc>, lines: u32) {
+    assert_eq!(doc.summary().await.unwrap().lines, lines);
+}
+
+#[tokio::test]
+async fn a_stopping_endpoint_delivers_what_it_has_accepted() {
+    let (alice, bob) = tokio::join!(Party::start(), Party::start());
+    let [near, far] = [(); 2].map(|()| bob.peer.host(Doc::default()));
+    let line = Line::to(bob.ocapn.publish(&near)).await;
+    let doc = alice.ocapn.open::<Doc>(&line.link).await.unwrap();
+    line.hold();
+    let sent = fill(&doc);
+    let promise = alice.ocapn.open::<Doc>(&bob.ocapn.publish(&far));
+    (0..4).for_each(|_| promise.oneway().append("x".repeat(100_000)).unwrap());
+    tokio::join!(alice.ocapn.shutdown(), async {
+        sleep(MOMENT).await;
+        line.release();
+    });
+    has_lines(&near, sent).await;
+    has_lines(&far, 4).await;
+}
+
+#[tokio::test]
+async fn a_session_is_not_idle_until_its_host_has_read_everything() {
+    let few = Config { max_connections: 1, ..listening() };
+    let (alice, bob, carol) =
+        tokio::join!(Party::with(Node::builder().temporary(), few), Party::start(), Party::start());
+    let bobs = bob.peer.host(Doc::default());
+    let line = Line::to(bob.ocapn.publish(&bobs)).await;
+    let doc = alice.ocapn.open::<Doc>(&line.link).await.unwrap();
+    line.hold();
+    doc.oneway().append("x".repeat(15 << 20)).unwrap();
+    drop(doc);
+    eventually("the message has left its proxy", || alice.ocapn.stats().imports == 0).await;
+    let other = alice.ocapn.open::<Doc>(&carol.ocapn.publish(&carol.peer.host(Doc::default())));
+    sleep(MOMENT).await;
+    assert_eq!((alice.ocapn.stats().sessions, carol.ocapn.stats().sessions), (1, 0));
+    line.release();
+    other.await.unwrap();
+    has_lines(&bobs, 1).await;
+}
+
+#[tokio::test]
+async fn calls_behind_a_full_connection_are_not_shed() {
+    let hasty = Node::builder()
+        .temporary()
+        .quotas(grano::Quotas { queue_delay: Duration::from_millis(100), ..Default::default() });
+    let (alice, bob) = tokio::join!(Party::with(hasty, listening()), Party::start());
+    let line = Line::to(bob.ocapn.publish(&bob.peer.host(Doc::default()))).await;
+    let doc = alice.ocapn.open::<Doc>(&line.link).await.unwrap();
+    line.hold();
+    fill(&doc);
+    let mut calls: Vec<_> = (0..300).map(|_| doc.append("early")).collect();
+    sleep(3 * MOMENT).await;
+    calls.push(doc.append("late"));
+    sleep(MOMENT).await;
+    line.release();
+    calls.pop().unwrap().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_call_that_waits_for_the_connection_is_not_sent_after_its_deadline() {
+    let (alice, bob) = tokio::join!(Party::start(), Party::start());
+    let [busy, idle] = [(); 2].map(|()| bob.peer.host(Doc::default()));
+    let line = Line::to(bob.ocapn.publish(&busy)).await;
+    let busy = alice.ocapn.open::<Doc>(&line.link).await.unwrap();
+    let doc = alice.ocapn.open::<Doc>(&bob.ocapn.publish(&idle)).await.unwrap();
+    line.hold();
+    (0..2).for_each(|_| busy.oneway().append("x".repeat(15 << 20)).unwrap());
+    eventually("the second waits for the window", || alice.peer.stats().inbox_messages == 0).await;
+    let late = CallOptions::new().timeout(MOMENT).apply(|| doc.append("late")).await;
+    assert_eq!(late.unwrap_err().kind(), ErrorKind::TimedOut);
+    line.release();
+    has_lines(&doc, 0).await;
+}
+
+#[derive(Default)]
+struct Desk;
+
+#[grano::object]
+impl Desk {
+    pub async fn count(&self, doc: Ref<Doc>) -> Result<u32> {
+        Ok(doc.summary().await?.lines)
+    }
+
+    /// Returns the document inside a value, after writing to it.
+    pub fn write(&self, doc: Ref<Doc>) -> (u32, Ref<Doc>) {
+        (fill(&doc), doc)
+    }
+
+    pub fn meet(&self, _other: Ref<Desk>) {}
+}
+
+#[tokio::test]
+async fn an_object_that_goes_back_to_its_host_has_had_the_earlier_messages() {
+    let (alice, bob) = tokio::join!(Party::start(), Party::start());
+    let desk = alice.ocapn.open::<Desk>(&bob.ocapn.publish(&bob.peer.host(Desk))).await.unwrap();
+    let doc = alice.ocapn.open::<Doc>(&bob.ocapn.publish(&bob.peer.host(Doc::default()))).await.unwrap();
+    let sent = fill(&doc);
+    assert_eq!(desk.count(&doc).await.unwrap(), sent);
+
+    let (sent, hers) = desk.write(alice.peer.host(Doc::default())).await.unwrap();
+    has_lines(&hers, sent).await;
+}
+
+#[tokio::test]
+async fn two_objects_that_are_passed_to_each_other_do_not_wait_for_ever() {
+    let (alice, bob) = tokio::join!(Party::start(), Party::start());
+    let open = || alice.ocapn.open::<Desk>(&bob.ocapn.publish(&bob.peer.host(Desk)));
+    let (one, other) = (open().await.unwrap(), open().await.unwrap());
+    let calls = (0..100).flat_map(|_| [one.meet(&other), other.meet(&one), one.meet(&one)]);
+    assert!(join_all(calls.map(IntoFuture::into_future)).await.iter().all(Result::is_ok));
+}

@@ -1,0 +1,13 @@
+# 11.8: an OCapN call can start after its deadline (partly fixed)
+
+**Found by** a model testing the clients and connectors.
+
+**How it showed.** A call with a timeout of 0.5 s started 2.5 s late, at a host that had been paused.
+
+**Cause.** OCapN carries no deadline. A call that waited here for the connection was also sent, however late.
+
+**Fix.** A call that is still waiting here is dropped when its caller gives up or loses its access.
+
+For a call that has been sent, no fix is possible within OCapN. Only the host can refuse to start it, and the protocol has no field, operation or shared clock to tell it by; Endo ends a session on an unknown operation. A private extension would help only between two grano nodes, which can use the native wire. Refusing every call that has a deadline would keep the promise, and break each program that bounds its wait.
+
+**Tests.** `a_call_that_waits_for_the_connection_is_not_sent_after_its_deadline` in `crates/grano-ocapn/tests/slow_hosts.rs`. The rest is an expected failure.

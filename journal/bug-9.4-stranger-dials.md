@@ -1,0 +1,11 @@
+# 9.4: a stranger made a node dial
+
+**Found by** two models, testing OCapN clients and guards.
+
+**How it showed.** A caller with no Swiss number put a certificate of her own in a call that was refused. The node sent `GET` to the URL in it.
+
+**Cause.** Arguments are decoded even for a refused call, to count their references, and decoding redeemed certificates.
+
+**Fix.** A certificate waits until its session is admitted: we chose the peer, or it has fetched or withdrawn something. It waits rather than fails, because a call may be piped on a fetch. "Holds an export" would not do, since a stranger can get one by depositing her own object in one session and withdrawing it in another. So her gifts wait in the same way.
+
+**Tests.** `a_certificate_is_redeemed_only_once_its_gifter_has_fetched_something` in `crates/grano-ocapn/src/tests/strangers.rs`.
