@@ -90,9 +90,6 @@ pub(crate) async fn run(config: NodeConfig, kinds: Kinds, supervised: bool, outp
     tracing::info!(hand_over = matches!(stop, Ok(Stop::HandOver)), "stopping");
     host.monitor.set_stopping();
     let closing = async {
-        if let Some(ocapn) = &host.ocapn {
-            ocapn.shutdown().await;
-        }
         match stop {
             Ok(Stop::HandOver) => host.node.shutdown().await,
             _ => host.node.close().await,

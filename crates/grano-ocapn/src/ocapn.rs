@@ -123,6 +123,7 @@ impl Ocapn {
             }
         }
         endpoint.spawn(endpoint.clone().sweep());
+        endpoint.spawn(endpoint.clone().stop_with_node());
         Ok(Self { _stop: endpoint.stop.clone().drop_guard().into(), endpoint })
     }
 
@@ -216,7 +217,8 @@ impl Ocapn {
 
     /// Delivers the messages that were accepted, ends every session, and lets go of everything published.
     ///
-    /// It waits 30 s at most for them to leave, and as long for peers to read them.
+    /// It waits 30 s at most for them to leave, and as long for peers to read them. The node's own shutdown does
+    /// the same, after its methods have ended, so there is no need to call this before that.
     pub async fn shutdown(&self) {
         self.endpoint.shutdown().await;
     }

@@ -19,6 +19,21 @@ impl Endpoint {
         self.close().await;
     }
 
+    /// Stops in step with the node, whose methods may send until its work is over. A peer that is slow to read
+    /// then holds up the node's end, but not the hand-over of its ledger.
+    pub fn stop_with_node(self: Arc<Self>) -> impl Future<Output = ()> {
+        let vat = self.peer.vat().clone();
+        let (flush, wire) = (vat.errand(), vat.other_wire());
+        async move {
+            vat.until_stopping().await;
+            self.flush().await;
+            drop(flush);
+            vat.until_work_stopped().await;
+            self.close().await;
+            drop(wire);
+        }
+    }
+
     /// Hands what waits at proxies and on promises to the sessions, whether or not their connections have room.
     async fn flush(&self) {
         self.flushing.cancel();
@@ -46,9 +61,9 @@ impl Endpoint {
         if timeout(LONGEST_STEP, self.sessions.wait()).await.is_err() {
             tracing::warn!("an OCapN peer has not read all its messages, and is cut off");
         }
+        drop(std::mem::take(&mut *self.published.lock()));
         self.stop.cancel();
         self.tasks.close();
         tokio::join!(self.sessions.wait(), self.tasks.wait());
-        drop(std::mem::take(&mut *self.published.lock()));
     }
 }

@@ -24,6 +24,15 @@ async fn has_lines(doc: &Ref<Doc>, lines: u32) {
 
 #[tokio::test]
 async fn a_stopping_endpoint_delivers_what_it_has_accepted() {
+    send_and_stop(async |alice| alice.ocapn.shutdown().await).await;
+}
+
+#[tokio::test]
+async fn a_stopping_node_delivers_what_its_endpoint_has_accepted() {
+    send_and_stop(async |alice| alice.node.shutdown().await).await;
+}
+
+async fn send_and_stop(stop: impl AsyncFn(&Party)) {
     let (alice, bob) = tokio::join!(Party::start(), Party::start());
     let [near, far] = [(); 2].map(|()| bob.peer.host(Doc::default()));
     let line = Line::to(bob.ocapn.publish(&near)).await;
@@ -32,7 +41,8 @@ async fn a_stopping_endpoint_delivers_what_it_has_accepted() {
     let sent = fill(&doc);
     let promise = alice.ocapn.open::<Doc>(&bob.ocapn.publish(&far));
     (0..4).for_each(|_| promise.oneway().append("x".repeat(100_000)).unwrap());
-    tokio::join!(alice.ocapn.shutdown(), async {
+    let exit = async move { stop(&alice).await };
+    tokio::join!(exit, async {
         sleep(MOMENT).await;
         line.release();
     });

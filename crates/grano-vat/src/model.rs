@@ -563,6 +563,9 @@ pub(crate) struct Stopping {
     /// Each [`Errand`](crate::Errand) is a copy of one of these.
     pub errands: Arc<()>,
     pub searches: Arc<()>,
+    pub other_wires: Arc<()>,
+    /// The stop has begun, or its work is over.
+    pub changed: Event,
 }
 
 /// Which messages a node still takes, as it stops.

@@ -9,6 +9,7 @@ use grano_wire::{Result, Time};
 
 use crate::model::{Delivery, Intake, Promise, Resolver, Source, State, Tables, Tenant, Vat};
 use crate::turn;
+use crate::wait::{notify_all, until};
 
 /// How long a stopping node waits for tasks and for late answers, which may be long polls.
 const FOR_POLLS: Duration = Duration::from_secs(1);
@@ -91,6 +92,21 @@ impl Vat {
         self.stopping.has_stopped_work.load(SeqCst)
     }
 
+    /// For connections of another protocol. Once its work has stopped, the node stays until the result is dropped.
+    pub fn other_wire(&self) -> Errand {
+        Errand(self.stopping.other_wires.clone())
+    }
+
+    /// Completes when [`Vat::finish_work`] begins.
+    pub async fn until_stopping(&self) {
+        until(&self.stopping.changed, || self.stopping.began.get().is_some()).await;
+    }
+
+    /// Completes when it is over.
+    pub async fn until_work_stopped(&self) {
+        until(&self.stopping.changed, || self.has_stopped_work()).await;
+    }
+
     /// Starts no more of other nodes' messages. Call the result now and then, until it says that the work which had
     /// begun has ended or has had its time. No method starts after that, but those of the node's own peer.
     pub fn finish_work(self: &Arc<Self>) -> impl FnMut() -> bool + Send + use<> {
@@ -113,6 +129,8 @@ impl Vat {
                 waited if waited >= FOR_POLLS => Intake::FromMethods,
                 _ => Intake::FromThisNode,
             };
+            drop(state);
+            notify_all(&vat.stopping.changed);
             is_over
         }
     }
@@ -149,7 +167,8 @@ impl Vat {
     pub fn has_left(&self) -> bool {
         let state = self.lock();
         let is_searching = Arc::strong_count(&self.stopping.searches) > 1 && state.may_dial();
-        state.has_left() && !is_searching
+        let is_delivering = Arc::strong_count(&self.stopping.other_wires) > 1 && self.has_stopped_work();
+        state.has_left() && !is_searching && !is_delivering
             || self.stopping.began.get().is_some_and(|&began| self.now() - began > LONGEST_LEAVE)
     }
 

@@ -31,7 +31,6 @@ mod cases {
     pub mod ran_but_refused;
     pub mod ready_many_objects;
     pub mod revoked_holders;
-    pub mod shutdown_drops_ocapn_sends;
     pub mod skipped_field_resets;
     pub mod slow_destructor;
     pub mod slow_link_lapses_gates;
@@ -71,7 +70,6 @@ fn main() -> Fallible<()> {
         "ran_but_refused" => finish(real_time()?, ran_but_refused::run()),
         "ready_many_objects" => finish(real_time()?, ready_many_objects::run()),
         "revoked_holders" => finish(virtual_time()?, revoked_holders::run()),
-        "shutdown_drops_ocapn_sends" => finish(real_time()?, shutdown_drops_ocapn_sends::run()),
         "skipped_field_resets" => finish(real_time()?, skipped_field_resets::run()),
         "slow_destructor" => finish(real_time()?, slow_destructor::run()),
         "slow_link_lapses_gates" => finish(real_time()?, slow_link_lapses_gates::run()),
