@@ -20,6 +20,7 @@ const QUEUE_BYTES: usize = 64 << 20;
 const BATCH_OVERHEAD: usize = 128;
 /// Batches share a log entry up to this size.
 const ENTRY_BYTES: usize = 1 << 20;
+const SCAN_BYTES: usize = 4 << 20;
 
 /// Until when a leadership may act on what it reads.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -162,6 +163,7 @@ impl Leadership {
     }
 
     /// Up to `limit` committed records whose keys start with `prefix` and come after `after`.
+    /// It stops early once it has 4 MiB, so only an empty result shows that there are no more.
     pub fn scan(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
         // No key is longer than the limit, so cutting a bound just past it changes no result.
         let bound = |records: &[u8], key: &[u8]| [records, &key[..key.len().min(MAX_KEY + 1)]].concat();
@@ -169,10 +171,11 @@ impl Leadership {
             let start = bound(records, prefix);
             let end = keys::end_of(&start);
             let from = after.map(|key| keys::after(&bound(records, key))).unwrap_or_default().max(start);
-            let mut rows = Vec::new();
+            let (mut rows, mut bytes) = (Vec::new(), 0);
             store.scan(&from, &end, &mut |key, value| {
                 rows.push((key[records.len()..].to_vec(), value.to_vec()));
-                rows.len() < limit
+                bytes += value.len();
+                rows.len() < limit && bytes < SCAN_BYTES
             })?;
             rows.truncate(limit);
             Ok(rows)

@@ -237,7 +237,7 @@ impl LeaderTerm {
                     Ok(records) => records,
                     Err(error) => return Some(Err(ledger_error(error))),
                 };
-                more = records.len() == size;
+                more = !records.is_empty();
                 size = PAGE.min(2 * size);
                 last = records.last().map(|(key, _)| key.clone());
                 page = records.into_iter();

@@ -6,6 +6,7 @@ mod heap;
 mod large_values;
 mod listings;
 mod pending_promises;
+mod scans;
 mod stopped_nodes;
 #[path = "../cases/support.rs"]
 mod support;
