@@ -22,6 +22,7 @@ name. One function of the members' reports, in `group/verdict.rs`, says who join
 **What went wrong on the way.** The random disasters found three faults in the first design. A replaced keeper and its successor each
 began a history, because neither asked the other: a member now hears everyone that any report names before it begins one. Two histories
 with different keepers each had a majority: a rival's silent members now count for it. And a report that was never refreshed kept a clash alive.
+The trial of the upgrade on three processes showed a fourth: groups that set records aside at once chose one file name, so each name now has its home in it.
 
 **Cost.** Format 3 and protocol 4, so the upgrade cannot roll. Setting records aside needs room for a copy of them.
 

@@ -70,6 +70,7 @@ pub(crate) async fn run(config: NodeConfig, kinds: Kinds, supervised: bool, outp
     crate::stock::limit_objects_to(config.object_bytes);
     check_data_is_there(&config)?;
     let key = node_key(&config)?;
+    check_the_rest_can_start(&config)?;
     let listening = kinds.register(builder(&config, key.clone())).listen(config.listen.to_string()).await;
     let node = listening.map_err(|error| {
         let is_port = error.message().starts_with("cannot listen on");
@@ -79,7 +80,15 @@ pub(crate) async fn run(config: NodeConfig, kinds: Kinds, supervised: bool, outp
     admin::remove_staged_copies(&config.data_dir);
     let monitor = Arc::new(Monitor::new(node.clone()));
     let ocapn = start_ocapn(&node, &key, &config).await?;
-    let host = Arc::new(Host { node, config, kinds, monitor, ocapn, replacing: Default::default() });
+    let host = Arc::new(Host {
+        node,
+        config,
+        kinds,
+        monitor,
+        ocapn,
+        replacing: Default::default(),
+        making: Default::default(),
+    });
 
     let stop = tokio::select! {
         failure = serve(&host, &key, output) => Err(failure),
@@ -182,6 +191,29 @@ fn check_data_is_there(config: &NodeConfig) -> Outcome {
          grano restore --empty --config {path}"
     );
     Err(Failure::new(Exit::Io, message))
+}
+
+/// Opening the data folder may raise its format, after which the earlier program could not go on in it.
+fn check_the_rest_can_start(config: &NodeConfig) -> Outcome {
+    let bind = |address: String| std::net::TcpListener::bind(address).map(drop);
+    // Then the start fails before that, and can tell a second node from another program.
+    if bind(config.listen.to_string()).is_err() {
+        return Ok(());
+    }
+    config
+        .metrics
+        .iter()
+        .try_for_each(|address| bind(address.to_string()))
+        .map_err(|error| config.cannot_serve_metrics(&error))?;
+    let mut ocapn = config.ocapn.iter().flat_map(|ocapn| ocapn.listen.iter().chain(&ocapn.testing_tcp));
+    ocapn
+        .try_for_each(|address| bind(address.to_string()))
+        .map_err(|error| config.cannot_speak_ocapn(&error))?;
+    if config.admin_file.exists() {
+        admin::AdminCapability::read(&config.admin_file).map(drop)
+    } else {
+        Ok(())
+    }
 }
 
 fn node_key(config: &NodeConfig) -> Outcome<SecretKey> {

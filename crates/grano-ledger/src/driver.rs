@@ -2,7 +2,7 @@
 
 use std::{future, sync::Arc, thread, time::Duration};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::{
     runtime::{self, Handle, Runtime},
     sync::{SetOnce, mpsc},
@@ -31,7 +31,7 @@ pub(crate) struct Shared {
 
 pub(crate) struct Driver {
     folder: Option<Folder>,
-    seals: Option<Seals>,
+    seals: Option<Arc<Mutex<Seals>>>,
     site: u128,
     config: Config,
     transport: Arc<dyn Transport>,
@@ -53,6 +53,7 @@ impl Driver {
         transport: Arc<dyn Transport>,
     ) -> Result<(Arc<Shared>, mpsc::UnboundedReceiver<Leadership>)> {
         let seals = folder.as_ref().map(|folder| Seals::inspect(folder.path(), &config)).transpose()?;
+        let seals = seals.map(|seals| Arc::new(Mutex::new(seals)));
         let (sender, leaderships) = mpsc::unbounded_channel();
         let site = folder.as_ref().map_or(Ok(0), Folder::site)?;
         let mut driver = Self { folder, seals, site, config, transport, leaderships: sender };
@@ -75,7 +76,7 @@ impl Driver {
         Ok((shared, leaderships))
     }
 
-    fn start(&mut self) -> Result<Run, Fault> {
+    fn start(&self) -> Result<Run, Fault> {
         let (me, on_damage) = (self.config.me.id, self.on_damage());
         let open = |folder: &Folder| {
             FileStore::open_if(folder.path(), on_damage, |store| node::is_owned(store, me).map(drop))
@@ -87,9 +88,8 @@ impl Driver {
             None => Arc::new(MemoryStore::default()),
         };
         let run = || -> Result<Run, Fault> {
-            if let Some((seals, disk)) = self.seals.as_mut().zip(disk.as_deref()) {
-                seals.start(disk, &self.config)?;
-            }
+            let sealing = self.seals.clone().zip(disk.clone());
+            sealing.iter().try_for_each(|(seals, disk)| seals.lock().start(disk, &self.config))?;
             let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
             let world = World {
                 store: store.clone(),
@@ -97,6 +97,9 @@ impl Driver {
                 clock: Arc::new(BootClock),
                 seed: fastrand::u64(..),
                 folder: self.folder.as_ref().map(|folder| folder.path().to_owned()),
+                before_joining: Box::new(move || {
+                    sealing.iter().try_for_each(|(seals, disk)| seals.lock().take_over(disk.count()))
+                }),
                 site: self.site,
                 compact_entries: COMPACT_ENTRIES,
             };
@@ -125,7 +128,8 @@ impl Driver {
     }
 
     fn on_damage(&self) -> OnDamage {
-        if self.config.keepers.is_empty() { OnDamage::Fail } else { OnDamage::Replace }
+        let folder = self.folder.as_ref().filter(|_| !self.config.keepers.is_empty());
+        folder.map_or(OnDamage::Fail, |folder| OnDamage::in_folder(folder.path()))
     }
 
     /// Returns once it has been told to stop, and the store is closed.
@@ -133,7 +137,7 @@ impl Driver {
         loop {
             let disk = run.disk.clone();
             if !self.run_until_damaged(run, shared) {
-                return self.seals.iter().zip(disk).for_each(|(seals, disk)| seals.stop(disk.count()));
+                return self.seals.iter().zip(disk).for_each(|(seals, disk)| seals.lock().stop(disk.count()));
             }
             drop(disk);
             self.config.keepers = shared.current.read().0.host.keepers();
@@ -184,7 +188,7 @@ impl Driver {
     }
 
     /// `None` once it has been told to stop.
-    fn repair(&mut self, shared: &Shared) -> Option<Run> {
+    fn repair(&self, shared: &Shared) -> Option<Run> {
         loop {
             thread::sleep(BEFORE_REPAIR);
             if shared.stop.initialized() {

@@ -17,11 +17,15 @@ use crate::{
     time::{Clock, Time},
 };
 
+type Hook = Box<dyn Fn() -> crate::Result<()> + Send + Sync>;
+
 pub(crate) struct World {
     pub store: Arc<dyn Store>,
     pub transport: Arc<dyn Transport>,
     pub clock: Arc<dyn Clock>,
     pub seed: u64,
+    /// Called before the store first takes part in a group.
+    pub before_joining: Hook,
     /// Where records are set aside.
     pub folder: Option<PathBuf>,
     /// See [`Folder::site`](crate::Folder::site).
@@ -36,6 +40,7 @@ pub(crate) struct Host {
     pub transport: Arc<dyn Transport>,
     pub site: u128,
     pub compact_entries: u64,
+    pub before_joining: Hook,
     pub folder: Option<PathBuf>,
     /// Why the first group to stop for good did so.
     pub failed: SetOnce<Error>,
@@ -49,8 +54,9 @@ pub(crate) struct Host {
 
 impl Host {
     pub(crate) fn new(config: Config, world: World, leaderships: mpsc::UnboundedSender<Leadership>) -> Self {
-        let World { store, transport, clock, seed, folder, site, compact_entries } = world;
+        let World { store, transport, clock, seed, before_joining, folder, site, compact_entries } = world;
         Self {
+            before_joining,
             folder,
             keepers: Mutex::new(config.keepers.clone()),
             failed: SetOnce::new(),

@@ -43,12 +43,15 @@ impl Provenance {
     /// Looks at a folder, which need not exist, and changes nothing.
     pub fn of(folder: &Path, witness: Option<&Path>) -> Result<Self> {
         let seal = Found::read(&folder.join(SEAL))?;
+        let expects_witness = witness.is_some();
         let witness = witness.map(Found::read).transpose()?.flatten();
         let is_blank = !folder.join(folder::STORE).try_exists()?;
         Ok(match (seal, witness) {
             (_, Some(_)) if is_blank => Self::Lost,
             (None, None) if is_blank => Self::New,
             (None, None) => Self::Unsealed,
+            // Its witness has gone, so this may be an old disk in a new machine.
+            (Some(seal), None) if expects_witness && seal.is_witnessed() => Self::Copied,
             (Some(seal), None) if seal.is_original => Self::Latest,
             (Some(seal), Some(witness)) if witness.vouches_for(&seal) => Self::Latest,
             _ => Self::Copied,
@@ -62,6 +65,9 @@ struct Stamp {
     /// The witness's token when this one was made, in case a crash comes between the two files.
     previous: Option<u64>,
     stopped: bool,
+    /// A witness existed when it was made.
+    #[serde(default)]
+    witnessed: bool,
 }
 
 struct Found {
@@ -86,6 +92,10 @@ impl Found {
             Err(error) => Err(Error::Folder(format!("cannot read {}: {error}", path.display()))),
             Ok(found) => Ok(Some(found)),
         }
+    }
+
+    fn is_witnessed(&self) -> bool {
+        self.stamp.is_some_and(|stamp| stamp.witnessed)
     }
 
     fn vouches_for(&self, seal: &Self) -> bool {
@@ -135,13 +145,33 @@ impl Seals {
             }
             store.write_blocking(doubts)?;
         }
-        self.renew(disk.count(), false)?;
-        (self.provenance, self.made) = (Provenance::Latest, self.identity()?);
-        Ok(self.witness.as_deref().map_or(Ok(()), |witness| disk.count().copy_to(witness))?)
+        (self.provenance, self.made) = (Provenance::Latest, None);
+        // The real folder may yet be mounted here, so its witness stays until this store takes part in a group.
+        let has_witness = self.witness.as_deref().is_some_and(Path::exists);
+        if has_witness && backup::doubt_every_group(store)?.is_empty() && !self.seal.exists() {
+            return Ok(());
+        }
+        self.take_over(disk.count())
+    }
+
+    /// Makes the seal and the witness those of the open store, unless they are already.
+    pub(crate) fn take_over(&mut self, count: &Count) -> Result<()> {
+        if self.made.is_some() {
+            return Ok(());
+        }
+        if self.witness.as_deref().is_some_and(|witness| !witness.exists()) {
+            self.renew(count, false)?;
+        }
+        self.renew(count, false)?;
+        self.made = self.identity()?;
+        Ok(self.witness.as_deref().map_or(Ok(()), |witness| count.copy_to(witness))?)
     }
 
     /// Call this once the store is closed.
     pub(crate) fn stop(&self, count: &Count) {
+        if self.made.is_none() {
+            return;
+        }
         let sealed = self.identity().and_then(|found| match found == self.made {
             true => self.renew(count, true),
             false => Err(Error::Folder("another has been put in its place".into())),
@@ -161,10 +191,11 @@ impl Seals {
 
     fn renew(&self, count: &Count, stopped: bool) -> Result<()> {
         let last = Found::read(self.witness.as_ref().unwrap_or(&self.seal))?;
+        let witnessed = last.as_ref().is_some_and(|last| self.witness.is_some() || last.is_witnessed());
         let previous = last.and_then(|last| last.stamp).map(|stamp| stamp.token);
         // A tool that opens the folder without its witness must not set the two apart.
         let token = previous.filter(|_| self.witness.is_none()).unwrap_or_else(|| fastrand::u64(..));
-        let stamp = Stamp { token, previous, stopped };
+        let stamp = Stamp { token, previous, stopped, witnessed };
         for path in self.paths() {
             folder::write_atomically(path, |file| {
                 file.write_all(&count.to_bytes())?;

@@ -120,6 +120,8 @@ impl Resource {
 struct Account {
     used: [usize; RESOURCES],
     kinds: [usize; KINDS.len()],
+    /// The quotas that were set for tenants bind it only where they are above the defaults.
+    is_the_nodes: bool,
 }
 
 /// What each peer and link of a node uses.
@@ -139,6 +141,11 @@ impl Accounts {
 
     pub(crate) fn open(&mut self) -> PeerId {
         PeerId(self.accounts.insert(Account::default()).slot)
+    }
+
+    /// Says that `owner` does the node's own work, and is no tenant.
+    pub fn set_the_nodes(&mut self, owner: PeerId) {
+        self.accounts[owner.0].is_the_nodes = true;
     }
 
     pub(crate) fn close(&mut self, owner: PeerId) {
@@ -196,7 +203,10 @@ impl Accounts {
     #[inline]
     pub fn admit_many(&self, owner: PeerId, resource: Resource, count: usize, culprit: usize) -> Result<()> {
         let (account, (kind, price)) = (&self.accounts[owner.0], resource.price());
-        let (quota, what) = resource.quota(&self.quotas);
+        let (mut quota, what) = resource.quota(&self.quotas);
+        if account.is_the_nodes {
+            quota = quota.max(resource.quota(&Quotas::default()).0);
+        }
         // One holder may have most of a tenant's references, as an indexer does.
         let culprit = if kind == Kind::References { culprit.min(self.pool_size / 16) } else { culprit };
         let used = account.kinds[kind as usize] + self.taken(kind.pool()) + 2 * count * price;

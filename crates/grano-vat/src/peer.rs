@@ -54,6 +54,11 @@ impl Peer {
         }
     }
 
+    /// Says that it does the node's own work, so that low quotas for tenants do not stop that.
+    pub fn set_the_nodes(&self) {
+        self.vat.lock().accounts.set_the_nodes(self.id);
+    }
+
     /// A new object hosted by this peer.
     pub fn host(self: &Arc<Self>, servant: Box<dyn Servant>) -> Cap {
         Cap(Kind::Object(Object::new(servant, Some(self))))

@@ -9,6 +9,7 @@ use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
+use crate::tickets::requests::CLOSED;
 use crate::{Peer, Ref, Result, Ticket};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
@@ -17,7 +18,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(10);
 /// Keeps a ticket open, from [`Peer::keep_open`].
 ///
 /// When the reference breaks, this reopens the ticket, with growing and randomised pauses, until it works or
-/// the host refuses it. It never repeats a call: only the caller knows whether that is safe. Whatever was set
+/// the host refuses it for good, which a grant that a restore has closed is not. It never repeats a call: only the caller knows whether that is safe. Whatever was set
 /// up through the old reference, such as a subscription, is gone too, and [`next`](Self::next) says when.
 ///
 /// Clones share the reference, and each sees the events. Reopening stops when the last is dropped.
@@ -94,6 +95,7 @@ async fn keep_open<T: ?Sized + 'static>(peer: Peer, ticket: Ticket, state: watch
 
 fn is_final(error: &Error) -> bool {
     matches!(error.kind(), ErrorKind::Refused | ErrorKind::Revoked | ErrorKind::Invalid)
+        && !error.message().contains(CLOSED)
 }
 
 impl<T: ?Sized> Reconnecting<T> {

@@ -91,6 +91,7 @@ pub(crate) fn install(node: &Node, node_key: &SecretKey, path: &Path, admin: Adm
     let capability = AdminCapability { node: contact_from_here(node), peer: key.public(), secret };
     capability.write(path)?;
     let peer = Peer::from_raw(node.raw().add_peer(key));
+    peer.raw().set_the_nodes();
     let bootstrap = peer.host(AdminBootstrap { secret_hash: blake3::hash(&secret), admin: peer.host(admin) });
     peer.raw().set_root(bootstrap.into_cap());
     Ok(capability.peer)

@@ -21,6 +21,8 @@ pub(crate) struct Host {
     pub ocapn: Option<grano_ocapn::Ocapn>,
     /// Held from the start of a change of keepers until the file says so.
     pub replacing: tokio::sync::Mutex<()>,
+    /// Read-locked while an object or a grant is being made, so that a removal can count it first.
+    pub making: tokio::sync::RwLock<()>,
 }
 
 impl Host {

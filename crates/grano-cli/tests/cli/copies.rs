@@ -149,7 +149,7 @@ fn a_folder_that_was_only_moved_keeps_its_tickets() {
     let moves = [
         (Signal::TERM, "cp -a node0/data new && rm -r node0/data && mv new node0/data"),
         (Signal::KILL, "mv node0 away && chmod -R u+w away && find away -exec touch {} + && mv away node0"),
-        (Signal::KILL, "rm node0/admin.*"),
+        (Signal::KILL, "rm node0/admin.cap"),
     ];
     for (signal, moving) in moves {
         site.stop(0, signal);
@@ -249,4 +249,35 @@ fn snapshots_that_are_put_back_on_every_member_revive_no_ticket() {
     (0..3).for_each(|node| site.start(node));
     site.await_ready(0);
     site.run("call plan.ticket read").fails(77, "");
+}
+
+#[test]
+fn an_old_disk_in_a_machine_with_no_witness_revives_no_ticket() {
+    let mut site = Site::running(1);
+    site.furnish("node0", "carol", "document", "plan");
+    site.stop(0, Signal::KILL);
+    site.sh("rm node0/admin.*");
+    site.start(0);
+    site.await_ready(0);
+    site.run("call plan.ticket read").fails(77, "closed");
+}
+
+#[test]
+fn nodes_that_started_before_their_disks_were_mounted_keep_their_tickets() {
+    let mut site = Site::running(3);
+    site.furnish("node0", "carol", "document", "plan");
+    (0..3).for_each(|node| site.stop(node, Signal::KILL));
+    site.sh("for n in 0 1 2; do mv node$n/data disk$n; done");
+    for signal in [Signal::KILL, Signal::INT] {
+        (0..3).for_each(|node| site.start(node));
+        for node in 0..3 {
+            let page = || get(&site.metrics_address(node), "/readyz");
+            eventually("it waits", || page().is_some_and(|page| page.1.contains("lost their disks")));
+        }
+        (0..3).for_each(|node| site.stop(node, signal));
+    }
+    site.sh("for n in 0 1 2; do rm -r node$n/data && mv disk$n node$n/data; done");
+    (0..3).for_each(|node| site.start(node));
+    site.await_ready(0);
+    site.run("call plan.ticket read").text();
 }

@@ -70,7 +70,7 @@ fn a_backup_beside_members_that_started_empty_is_kept_when_it_gives_way() {
     site.sh("mkdir node3 && cp -p node0/node.key node3");
     fs::write(site.path("node3/grano.toml"), format!("listen = \"{}\"\nmetrics = false", site.address(3)))
         .unwrap();
-    site.run("-c node3 restore node0/data/ledger.superseded.1").text();
+    site.run(&format!("-c node3 restore node0/data/ledger.superseded.{}.1", &id(&site, 0)[..12])).text();
     site.start(3);
     eventually("it may be forced", || site.run("-c node3 keeper force --accept-loss").code == 0);
     assert_eq!(site.run("-c node3 object list carol --json").json()[0]["name"], "plan");

@@ -1,5 +1,6 @@
 //! A command acts on the node and the tenant that were named, and says what it did.
 
+use grano_cli::stock::Document;
 use rustix::process::{Signal, kill_process};
 
 use crate::site::{Site, eventually};
@@ -93,4 +94,75 @@ fn a_busy_port_is_an_error_of_a_port() {
     site.run(&format!("init node0 -a {}", site.address(0))).text();
     let _other = std::net::TcpListener::bind(site.address(0)).unwrap();
     site.run("node").fails(74, "cannot listen on");
+}
+
+#[test]
+fn a_drain_fails_unless_a_keeper_serves() {
+    let mut site = Site::running(3);
+    site.run("drain").text();
+    (0..3).for_each(|node| site.stop(node, Signal::KILL));
+    site.start(0);
+    eventually("it answers", || site.run("status").code == 0);
+    site.run("drain").fails(1, "no keeper has begun to serve");
+}
+
+#[test]
+fn a_tenant_is_not_removed_past_an_object_that_is_being_created() {
+    let site = Site::running(3);
+    site.run("tenant add carol").text();
+    let signal_keepers = |signal| [1, 2].map(|node| kill_process(site.pid(node), signal).unwrap());
+    signal_keepers(Signal::STOP);
+    let [mut create, mut remove] = ["object create carol document plan", "tenant remove carol"].map(|line| {
+        let command = site.command(line).spawn().unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        command
+    });
+    signal_keepers(Signal::CONT);
+    let outcomes = [&mut create, &mut remove].map(|command| command.wait().unwrap().success());
+    assert_ne!(outcomes, [true, true]);
+}
+
+#[test]
+fn a_folder_has_one_name_and_it_holds_no_ticket() {
+    let site = Site::running(1);
+    site.furnish("node0", "carol", "share", "files");
+    for name in ["files/reports/", "files//reports"] {
+        site.run(&format!("ticket mint carol folder {name}")).fails(65, "`files/reports`");
+    }
+    let ticket = site.read("files.ticket");
+    site.run(&format!("ticket mint carol folder files/{ticket}")).fails(65, "must not hold a ticket");
+}
+
+#[test]
+fn a_tenants_quota_does_not_lock_the_operator_out() {
+    let mut site = Site::running(1);
+    site.stop(0, Signal::TERM);
+    site.set(0, "quotas", "{ sessions = 3 }");
+    site.start(0);
+    site.await_ready(0);
+    (0..8).for_each(|_| drop(site.run("tenant add carol").text()));
+}
+
+#[test]
+fn a_far_expiry_is_listed() {
+    let mut site = Site::running(1);
+    site.furnish("node0", "carol", "document", "plan");
+    site.stop(0, Signal::TERM);
+    site.with_library(grano::Node::builder().saved::<Document>(), async |node| {
+        let far = std::time::Duration::from_secs(1 << 40);
+        node.peer("carol").await?.mint::<Document>("plan").expires_in(far).await.map(drop)
+    });
+    site.start(0);
+    site.await_ready(0);
+    assert!(site.run("ticket list carol").text().contains("9999-12-31"));
+}
+
+#[test]
+fn a_start_that_is_refused_for_its_metrics_port_does_not_open_the_data_folder() {
+    let site = Site::empty();
+    site.run(&format!("init node0 -a {}", site.address(0))).text();
+    site.set(0, "metrics", &format!("\"{}\"", site.metrics_address(0)));
+    let _other = std::net::TcpListener::bind(site.metrics_address(0)).unwrap();
+    site.run("node").fails(74, "metrics");
+    assert!(!site.path("node0/data").exists());
 }

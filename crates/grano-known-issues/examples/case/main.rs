@@ -10,7 +10,6 @@ mod cases {
     pub mod dead_listeners;
     pub mod deadline_runtimes;
     pub mod empty_objects_fill_memory;
-    pub mod endless_catch_up;
     pub mod expired_on_promise;
     pub mod expiry_ignores_virtual_time;
     pub mod facet_sheds_in_short_outage;
@@ -49,7 +48,6 @@ fn main() -> Fallible<()> {
         "dead_listeners" => finish(virtual_time()?, dead_listeners::run()),
         "deadline_runtimes" => finish(real_time()?, deadline_runtimes::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
-        "endless_catch_up" => finish(real_time()?, endless_catch_up::run()),
         "expired_on_promise" => finish(real_time()?, expired_on_promise::run()),
         "expiry_ignores_virtual_time" => finish(virtual_time()?, expiry_ignores_virtual_time::run()),
         "facet_sheds_in_short_outage" => finish(real_time()?, facet_sheds_in_short_outage::run()),

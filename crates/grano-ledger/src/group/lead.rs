@@ -61,6 +61,9 @@ impl Office {
             return false;
         }
         if let Some(successor) = group.successor(raft, term) {
+            if !group.is_ready_to_lead(successor).await {
+                return false;
+            }
             group.hand_over(raft, successor).await;
             self.handed_over = Some((term, group.host.now()));
             return false;
@@ -224,6 +227,16 @@ impl Group {
             let is_close = progress.get(id).is_some_and(|matched| matched.next_index() + HANDOVER_LAG >= end);
             state.acks.get(id).is_some_and(is_up) && is_close
         })
+    }
+
+    /// Its last acknowledgement may be from before it was drained or stopped, and a hand-over cannot be taken back.
+    async fn is_ready_to_lead(&self, successor: MemberId) -> bool {
+        let Some(member) = self.members().into_iter().find(|member| member.id == successor) else {
+            return false;
+        };
+        let report = self.ask(&member, PROPOSAL_TIMEOUT).await;
+        report.is_ok_and(|report| report.running.is_some_and(|running| running.willing))
+            && !self.means_to_stay()
     }
 
     async fn hand_over(&self, raft: &Raft, successor: MemberId) {

@@ -103,6 +103,8 @@ impl Client {
 
     async fn send_snapshot(&mut self, vote: Vote, snapshot: Snapshot) -> Result<Vote, Unreachable<Types>> {
         self.await_running().await?;
+        let group = self.group.clone();
+        let _keeps_the_log = group.outgoing.read().await;
         let Image { tenure, generation, view } = snapshot.snapshot;
         let view = view.ok_or_else(|| unreachable("the snapshot has no records"))?;
         let prefix = keys::records(self.group.home, generation);

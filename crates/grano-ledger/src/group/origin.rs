@@ -63,6 +63,7 @@ impl Group {
             let state = self.state.lock();
             (state.history.as_ref() == Some(&history), state.doubt)
         };
+        (self.host.before_joining)()?;
         if is_same && doubt == old_doubt {
             return Ok(());
         }
@@ -120,7 +121,9 @@ impl Group {
     pub(super) async fn set_aside(&self) -> Result<()> {
         let mut incoming = self.incoming.lock().await;
         if let Some(folder) = &self.host.folder {
-            let name = |number| folder.join(format!("ledger.superseded.{number}"));
+            // Several groups may be doing this at once.
+            let home = hex::encode(&self.home.0[..6]);
+            let name = |number| folder.join(format!("ledger.superseded.{home}.{number}"));
             let file = (1..).map(name).find(|file| !file.exists()).expect("the numbers never run out");
             let backup = Backup::begin(self.host.store.view()?, &[self.home], None)?;
             let path = file.clone();

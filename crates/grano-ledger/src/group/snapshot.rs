@@ -18,6 +18,9 @@ const COMPACT_BYTES: u64 = 16 << 20;
 const SWEEP_RECORDS: usize = 2048;
 
 /// Each compaction drops the entries from before the previous one, so a short absence needs no snapshot.
+///
+/// None runs while a snapshot is being sent. It would drop the entries that follow that snapshot, so the
+/// member would need another, and under steady writes would never catch up.
 pub(super) struct Compaction {
     entries: u64,
     bytes: u64,
@@ -30,7 +33,9 @@ impl Compaction {
 
     pub(super) async fn step(&mut self, group: &Group, raft: &Raft) {
         let (entries, bytes) = (group.machine.applied().next_index(), group.log.bytes_appended());
-        if entries >= self.entries + group.host.compact_entries || bytes >= self.bytes + COMPACT_BYTES {
+        let is_due =
+            entries >= self.entries + group.host.compact_entries || bytes >= self.bytes + COMPACT_BYTES;
+        if is_due && group.outgoing.try_write().is_ok() {
             if let Some(upto) = self.entries.checked_sub(1) {
                 let _ = raft.trigger().purge_log(upto).await;
             }

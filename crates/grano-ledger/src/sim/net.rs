@@ -52,6 +52,8 @@ pub(super) struct Net {
     pub longest_delay: u64,
     /// The share of packets that are lost, and likewise repeated and delayed by seconds.
     pub trouble_percent: u64,
+    /// What each piece of a snapshot takes on top.
+    pub snapshot_delay: Duration,
     /// A hash of every packet so far and when it was sent.
     pub trace: u64,
     /// How fast each node's packets leave, one after another.
@@ -70,6 +72,7 @@ impl Net {
             sent: 0,
             longest_delay: 20,
             trouble_percent: 0,
+            snapshot_delay: Duration::ZERO,
             trace: 0,
             uplink_bytes_per_ms: None,
             uplinks_free_at,
@@ -137,6 +140,11 @@ impl Net {
                 self.inboxes[to].insert((now + ms(rng.u64(0..8000)), !hash, self.sent), copy);
             }
             let delay = ms(rng.u64(0..=if late { 4000 } else { self.longest_delay }));
+            let delay = if matches!(request, Some(Request::Snapshot(_))) {
+                delay + self.snapshot_delay
+            } else {
+                delay
+            };
             let left = self.uplink_bytes_per_ms.map_or(now, |rate| {
                 let free_at = &mut self.uplinks_free_at[from];
                 *free_at = now.max(*free_at) + Duration::from_micros(bytes.len() as u64 * 1000 / rate);

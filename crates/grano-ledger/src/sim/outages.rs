@@ -1,7 +1,7 @@
 //! What each kind of outage costs, in virtual time, and the operator's ways out.
 
 use super::{HOME, Image, Sim, id, member};
-use crate::{Error, Lease, Phase, wire::Request};
+use crate::{Error, Lease, Phase, time::ms, wire::Request};
 
 /// Each seed also starts its fault at a different point between two heartbeats.
 pub(super) fn for_each_seed(takeover: bool, script: impl Fn(&mut Sim)) {
@@ -340,5 +340,42 @@ fn an_emptied_keeper_is_not_in_step_before_it_has_heard_from_anybody() {
         sim.run(3000);
         sim.expect(sim.phase(2) == Some(Phase::Starting(vec![id(HOME)])), "it asks the home");
         sim.expect(sim.status(HOME).is_some_and(|home| home.absent == [id(2)]), "the home misses it");
+    });
+}
+
+#[test]
+fn a_wiped_home_catches_up_though_a_copy_outlasts_many_compactions() {
+    for_each_seed(true, |sim| {
+        sim.compact_entries = 2;
+        [1, 2].into_iter().for_each(|keeper| sim.restart(keeper));
+        sim.settle();
+        sim.swap_disk(HOME, Image::default());
+        expect_write(sim, 9000, &[1, 2]);
+        sim.run(3000);
+        sim.net.snapshot_delay = ms(2800);
+        sim.start(HOME);
+        expect_write(sim, 10_000, &[HOME]);
+    });
+}
+
+#[test]
+fn a_drain_passes_over_a_keeper_that_has_just_been_drained() {
+    for_each_seed(true, |sim| {
+        sim.node(1).into_iter().for_each(|node| node.set_draining(true));
+        let drain = sim.command(HOME, |node| async move { node.drain().await });
+        assert_eq!(sim.outcome(drain), Ok(()));
+        expect_write(sim, 2000, &[2]);
+    });
+}
+
+#[test]
+fn a_drain_gives_up_no_leadership_to_keepers_that_have_just_stopped() {
+    for_each_seed(true, |sim| {
+        [1, 2].into_iter().for_each(|keeper| sim.pause(keeper));
+        let drain = sim.command(HOME, |node| async move { node.drain().await });
+        assert!(sim.outcome(drain).is_err());
+        sim.settle();
+        sim.run(5000);
+        sim.expect(sim.checker.leaderships == 1, "the first leadership goes on");
     });
 }

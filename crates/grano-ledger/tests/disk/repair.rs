@@ -112,3 +112,16 @@ async fn with_no_keepers_a_damaged_record_is_refused_at_the_start_unless_the_ope
     assert!(leadership.get(b"row42").unwrap_err().to_string().contains("is damaged"));
     assert_eq!(get(&leadership, "row7").unwrap().as_bytes(), value(7));
 }
+
+#[tokio::test]
+async fn a_store_is_not_set_aside_for_keepers_that_have_yet_to_join() {
+    let mut cluster = Cluster::new(&[]);
+    cluster.start(0);
+    fill(&cluster, &cluster.leadership(0).await).await;
+    cluster.stop(0).await;
+    damage_a_record(&cluster);
+    cluster.keepers = vec![1, 2];
+    let before = contents(&cluster.path(0));
+    assert!(cluster.try_start(0).is_err_and(|error| error.to_string().contains("ledger.salvage")));
+    assert_eq!(contents(&cluster.path(0)), before);
+}

@@ -40,7 +40,7 @@ impl Folder {
         let seed = match fs::read_to_string(&path) {
             Ok(text) => parse_seed(&text),
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            Err(_) if is_new => create_seed(folder.path()),
+            Err(_) if is_new => create_seed(&path),
             Err(_) => Err(io::Error::other("it is missing; put it back, or give the key with `.key(..)`")),
         };
         seed.map(SecretKey::from_seed).map_err(|error| Error::failed(format!("node key {path:?}: {error}")))
@@ -69,13 +69,17 @@ fn parse_seed(text: &str) -> io::Result<[u8; 32]> {
     seed.ok_or_else(|| io::Error::other("it should hold 64 hexadecimal digits; put it back from a backup"))
 }
 
-fn create_seed(folder: &Path) -> io::Result<[u8; 32]> {
+fn create_seed(path: &Path) -> io::Result<[u8; 32]> {
     let seed: [u8; 32] = rand::random();
-    // A temporary file is private from the start, and a crash leaves no half-written key.
+    write_line(path, HEXLOWER_PERMISSIVE.encode(&seed)).map(|()| seed)
+}
+
+pub(crate) fn write_line(path: &Path, line: impl std::fmt::Display) -> io::Result<()> {
+    let folder = path.parent().expect("it is in the data folder");
+    // A temporary file is private from the start, and a crash leaves no half-written line.
     let mut file = tempfile::NamedTempFile::new_in(folder)?;
-    writeln!(file, "{}", HEXLOWER_PERMISSIVE.encode(&seed))?;
+    writeln!(file, "{line}")?;
     file.as_file().sync_all()?;
-    file.persist(folder.join(KEY_FILE))?;
-    File::open(folder)?.sync_all()?;
-    Ok(seed)
+    file.persist(path)?;
+    File::open(folder)?.sync_all()
 }

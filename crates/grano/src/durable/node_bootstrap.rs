@@ -1,5 +1,5 @@
 //! The root object of a node's own peer. It carries the ledger's messages between members, tells
-//! openers whether a peer is gone for good, and tells a node that is starting where it is known to be.
+//! openers whether a peer is gone for good and who serves it, and tells a node that is starting where it is known to be.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -10,11 +10,11 @@ use grano_vat::{BoxFuture, Call, Error, ErrorKind, Method, Payload, Peer, Public
 use super::group::Group;
 use super::{contact, peers};
 use crate::codec;
-use crate::tickets::requests::{IS_REMOVED, request};
+use crate::tickets::requests::{IS_REMOVED, SERVED_BY, request};
 
 const LEDGER: &str = "ledger";
 const ADDRESSES: &str = "addresses";
-const METHODS: [&str; 3] = [LEDGER, IS_REMOVED, ADDRESSES];
+const METHODS: [&str; 4] = [LEDGER, IS_REMOVED, ADDRESSES, SERVED_BY];
 
 pub(super) fn install(system: &Arc<Peer>, ledger: Ledger, groups: Arc<HashMap<PublicKey, Arc<Group>>>) {
     system.set_root(system.host(Box::new(NodeBootstrap { ledger, groups })));
@@ -55,6 +55,15 @@ impl NodeBootstrap {
         codec::encode(&removed)
     }
 
+    fn served_by(&self, call: &Payload) -> Result<Payload> {
+        let [home] = arguments(call)?;
+        let home = MemberId(fixed(home)?);
+        let group = self.ledger.status().into_iter().find(|group| group.home == home);
+        let server =
+            group.and_then(|group| group.members.into_iter().find(|it| Some(it.id) == group.serving));
+        codec::encode(&server.map(|server| (server.id.0, server.hints)))
+    }
+
     fn addresses(&self, call: &Payload) -> Result<Payload> {
         let [key] = arguments(call)?;
         let id = MemberId(fixed(key)?);
@@ -76,6 +85,7 @@ impl Servant for NodeBootstrap {
             call.responder.reply(match METHODS[call.method as usize] {
                 LEDGER => self.ledger(from, call.payload).await,
                 ADDRESSES => self.addresses(&call.payload),
+                SERVED_BY => self.served_by(&call.payload),
                 _ => self.is_removed(&call.payload),
             });
         })

@@ -1,10 +1,15 @@
 //! What an operator can ask of a node's ledger.
 
-use grano_ledger::{MemberId, Phase};
+use std::time::Duration;
+
+use grano_ledger::{Ledger, MemberId, Phase};
 use grano_vat::{Contact, Error, PublicKey, Result};
 
 use super::{Durable, contact, ledger_error, member};
 use crate::Peer;
+
+/// How long a drain waits for a keeper to serve, which may have to wait out a lease first.
+const STAND_IN: Duration = Duration::from_secs(8);
 
 /// How one ledger looks from one of its members.
 #[derive(Clone, Debug)]
@@ -72,9 +77,16 @@ impl Durable {
 
     pub async fn drain(&self) -> Result<()> {
         let ledger = self.services.ledger.clone();
-        // A drain that has failed must not take effect later.
-        let draining = async move { ledger.drain().await.inspect_err(|_| ledger.undrain()) };
-        self.services.finish(async { draining.await.map_err(ledger_error) }).await
+        let draining = async move {
+            let drained = async {
+                ledger.drain().await.map_err(ledger_error)?;
+                let nobody = |_| Error::failed("no keeper has begun to serve this node's peers");
+                tokio::time::timeout(STAND_IN, until_served_elsewhere(&ledger)).await.map_err(nobody)
+            };
+            // A drain that has failed must not take effect later.
+            drained.await.inspect_err(|_| ledger.undrain())
+        };
+        self.services.finish(draining).await
     }
 
     pub fn undrain(&self) {
@@ -99,5 +111,14 @@ impl Durable {
             reopened += peer.reopen_all().await?;
         }
         Ok(reopened)
+    }
+}
+
+async fn until_served_elsewhere(ledger: &Ledger) {
+    let is_served = |own: &grano_ledger::GroupStatus| {
+        own.leader.is_some_and(|leader| leader != own.home) && own.serving == own.leader
+    };
+    while !ledger.status().first().is_some_and(is_served) {
+        tokio::time::sleep(Duration::from_millis(10)).await;
     }
 }

@@ -17,6 +17,7 @@
 //! | `l` | the lease of the links over which other nodes may hold this ledger's gates |
 //! | `k` | nothing: a keeper may still host the peers |
 //! | `n` | how many times the ledger was restored with nobody to vouch for it |
+//! | `c` | [`Closing`]: which grants the latest closing closed |
 
 use grano_vat::{Error, ErrorKind, PublicKey, Result};
 use serde::de::DeserializeOwned;
@@ -32,6 +33,15 @@ pub(super) const INDEXED: &[u8] = b"i";
 pub(super) const LENT: &[u8] = b"l";
 pub(super) const KEPT: &[u8] = b"k";
 pub(super) const GENERATION: &[u8] = b"n";
+pub(super) const CLOSING: &[u8] = b"c";
+
+/// Closings with no reopening between them count as one.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Closing {
+    /// Grants of generations before this one had been left closed after an earlier closing.
+    pub from: u64,
+    pub has_reopened: bool,
+}
 
 /// No text has this byte.
 const END_OF_KEY: u8 = 0xff;

@@ -19,7 +19,7 @@ use super::grant_gates::GrantGates;
 use super::ledger_error;
 use super::load_check::Findings;
 use super::objects::Loaded;
-use super::records::{self, Space};
+use super::records::{self, Closing, Space};
 use super::slots::Slots;
 use crate::tickets::GrantId;
 
@@ -102,8 +102,11 @@ impl LeaderTerm {
             term.write(batch)?.await?;
         }
         if term.leadership.may_be_stale() {
+            let untouched = term.read::<Closing>(records::CLOSING)?.filter(|closing| !closing.has_reopened);
+            let closing = untouched.unwrap_or(Closing { from: term.generation, has_reopened: false });
             term.generation += 1;
             let mut batch = term.generation_record();
+            batch.put(records::CLOSING, &records::to_bytes(&closing));
             // The records may be from before the mark was made.
             let lease = *term.old_lease.get_or_insert(core.config().lease);
             batch.put(records::LENT, &records::to_bytes(&lease));

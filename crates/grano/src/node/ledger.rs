@@ -87,7 +87,7 @@ impl Node {
         self.durable().force_ledger(home).await
     }
 
-    /// [Reopens](Peer::reopen) every closed grant of this node's peers, and returns how many.
+    /// [Reopens](Peer::reopen) every grant of this node's peers that the latest restore closed, and returns how many.
     ///
     /// That includes any that was revoked after the backup was made, so revoke those again first.
     pub async fn reopen_grants(&self) -> Result<usize> {

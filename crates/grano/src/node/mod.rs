@@ -3,6 +3,8 @@
 #[cfg(feature = "ledger")]
 mod ledger;
 #[cfg(feature = "ledger")]
+mod port;
+#[cfg(feature = "ledger")]
 mod storage;
 #[cfg(feature = "ledger")]
 mod twin;
@@ -152,7 +154,8 @@ impl NodeBuilder {
         self
     }
 
-    /// Starts the node on an address such as `"0.0.0.0:7400"`. Port 0 picks a free port.
+    /// Starts the node on an address such as `"0.0.0.0:7400"`. Port 0 picks a free port, which a node
+    /// with a data folder then keeps.
     ///
     /// Call this within a tokio runtime. Methods can then use that runtime's timers and sockets.
     pub async fn listen(mut self, address: impl ToSocketAddrs) -> Result<Node> {
@@ -171,11 +174,21 @@ impl NodeBuilder {
     pub async fn start(self) -> Result<Node> {
         #[cfg(feature = "ledger")]
         self.durable.refuse_twin(self.key.as_ref(), &self.net).await?;
-        self.start_on(|net, config, key| {
+        #[cfg(feature = "ledger")]
+        let saved_port = port::SavedPort::of(&self.durable, &self.net);
+        let node = self.start_on(|net, config, key| {
+            #[cfg(feature = "ledger")]
+            let net = match &saved_port {
+                Some(port) => NetConfig { listen: port.address(net.listen)?, ..net },
+                None => net,
+            };
             let driver = Driver::start(net, config, key).map_err(|error| Error::failed(error.to_string()))?;
             Ok(Transport::Sockets(driver))
-        })
-        .await
+        });
+        let node = node.await?;
+        #[cfg(feature = "ledger")]
+        saved_port.map_or(Ok(()), |port| port.save(node.local_addr().port()))?;
+        Ok(node)
     }
 
     pub(crate) async fn start_on(
@@ -190,6 +203,7 @@ impl NodeBuilder {
         let key = self.key.unwrap_or_else(random_key);
         let transport = transport(self.net, self.config, key.clone())?;
         let system = transport.vat().add_peer(key);
+        system.set_the_nodes();
         tickets::install_routes(&system);
         Ok(Node(Arc::new(Running {
             #[cfg(feature = "ledger")]

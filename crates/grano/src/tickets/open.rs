@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Ticket;
-use super::requests::{is_removed_call, open_call};
+use super::requests::{is_removed_call, open_call, served_by_call};
 use crate::{Peer, Promise, codec};
 
 /// How long after an open began its search ends. A keeper takes over in about half of this.
@@ -27,6 +27,9 @@ const SHORTEST_SEARCH: Duration = Duration::from_secs(3);
 
 /// How long the likeliest node has to answer before the others are asked too.
 const HEAD_START: Duration = Duration::from_millis(500);
+
+/// How long a keeper that the ticket does not name has to answer, before the node that named it is asked again.
+const REFERRAL: Duration = Duration::from_secs(5);
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
@@ -167,7 +170,14 @@ impl Opening {
                 let _ = timeout(HEAD_START, missed.subscribe().wait_for(|missed| *missed)).await;
             }
             loop {
-                let failure = match self.ask(node).await {
+                let answer = match self.ask(node).await {
+                    Ok(None) => {
+                        missed.send_replace(true);
+                        Ok(self.ask_whom_it_names(node).await)
+                    }
+                    answer => answer,
+                };
+                let failure = match answer {
                     Ok(Some(verdict)) => return verdict,
                     Ok(None) => None,
                     Err(failure) => Some(failure),
@@ -188,6 +198,18 @@ impl Opening {
             Ok((verdict, ..)) => verdict,
             Err(_) => Err(not_opened(format!("no node has served the ticket's host for {SEARCH_FOR:?}"))),
         }
+    }
+
+    /// The verdict of the keeper that serves the host, if `node` knows one that came after the ticket was minted.
+    /// The ticket's own nodes are trusted with its secret, and so with naming who else is.
+    async fn ask_whom_it_names(&self, node: &Contact) -> Option<Result<Cap>> {
+        let named = self.peer.raw().root_of(node, node.key).call(served_by_call(&self.ticket)).await;
+        let (key, hints) = named.and_then(codec::decode::<Option<_>>).ok()??;
+        let server = Contact { key: PublicKey(key), hints };
+        if self.ticket.nodes().iter().any(|known| known.key == server.key) {
+            return None;
+        }
+        timeout(REFERRAL, self.ask(&server)).await.ok()?.ok()?
     }
 
     /// The node's verdict, or `None` if it is not serving the host. An error means no answer.

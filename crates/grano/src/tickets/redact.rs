@@ -13,7 +13,9 @@ pub fn redact(text: &str) -> String {
             None if in_ticket && word.len() >= 16 => {}
             None => safe += word,
         }
-        in_ticket = start.is_some() || (in_ticket && (word.is_empty() || word.len() >= 16));
+        // In a log, a line break has become `\r\n`.
+        let is_gap = matches!(word, "" | "r" | "n" | "t");
+        in_ticket = start.is_some() || (in_ticket && (is_gap || word.len() >= 16));
         safe += &piece[word.len()..];
     }
     safe
@@ -31,6 +33,7 @@ mod tests {
             redact(&format!("`grano1{line}\r\n {line}` at {key}")),
             format!("`<ticket>\r\n ` at {key}")
         );
+        assert!(!redact(&format!("{:?}", format!("grano1{line}\r\n> {line}"))).contains(&line));
         assert_eq!(redact("tickets start with `grano1`"), "tickets start with `grano1`");
     }
 }

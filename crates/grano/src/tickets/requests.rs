@@ -6,6 +6,11 @@ use super::ticket::{Secret, Ticket};
 
 pub const OPEN: &str = "open";
 pub const IS_REMOVED: &str = "is_removed";
+pub const SERVED_BY: &str = "served_by";
+
+/// The one refusal of an open that is not final.
+pub const CLOSED: &str =
+    "this ticket is closed until its host reopens it, because the host's data was restored or copied";
 
 /// The call that opens a ticket. Its reply is the reference.
 pub fn open_call(secret: &Secret) -> Payload {
@@ -15,6 +20,11 @@ pub fn open_call(secret: &Secret) -> Payload {
 /// Asks a node whether it serves a ticket's ledger, and knows its peer to be removed. Replies a `bool`.
 pub fn is_removed_call(ticket: &Ticket) -> Payload {
     request(IS_REMOVED, &[&ticket.nodes()[0].key.0, &ticket.host().0])
+}
+
+/// Asks a member of a ticket's ledger which one serves it. Replies its key and addresses, if it knows.
+pub fn served_by_call(ticket: &Ticket) -> Payload {
+    request(SERVED_BY, &[&ticket.nodes()[0].key.0])
 }
 
 /// A call whose arguments are all byte strings.

@@ -1,14 +1,14 @@
 //! Parents, labels, and the listings of what has been shared.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use futures_util::future::try_join_all;
 use grano::{ErrorKind, Grant, GrantId, GrantInfo, Peer, Ref, Result, Ticket};
 
 use crate::objects::{Cabinet, Note, Reader, Shelf, eventually};
 use crate::sites::Cluster;
-use crate::tickets::{assert_refused, pair};
+use crate::tickets::{assert_refused, pair, restore};
 
 async fn assert_revoked(note: &Ref<Note>) {
     assert_eq!(note.key().await.unwrap_err().kind(), ErrorKind::Revoked);
@@ -349,4 +349,35 @@ async fn a_facet_is_shared_twice_and_each_ticket_ends_with_its_own_sharer() -> R
     assert_eq!(shares[2].1.count().await?, 0);
     assert_eq!(alice.open::<Reader>(&shares[2].2).count().await?, 0);
     Ok(())
+}
+
+#[tokio::test]
+async fn a_grant_is_listed_as_ending_with_the_first_of_its_ancestors_to_expire() -> Result<()> {
+    let (_site, _nodes, carol, alice) = pair().await?;
+    let [soon, late] = [10, 11].map(|count| UNIX_EPOCH + Duration::from_secs(count * 1_000_000_000));
+    for (first, last) in [(soon, late), (late, soon)] {
+        let root = carol.mint::<Cabinet>("cabinet").expires_at(first).await?;
+        let tickets = chain(&alice, root.ticket(), 2).await?;
+        let cabinet = carol.open::<Cabinet>(&tickets[1]).await?;
+        let leaf = carol.mint_for(&cabinet, "cabinet").expires_at(last).await?;
+        let expiry = async |id| Result::<_>::Ok(carol.grant(id).await?.unwrap().expires);
+        assert_eq!(expiry(tickets[1].grant_id()).await?, Some(first));
+        assert_eq!(expiry(leaf.id()).await?, Some(soon));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_grant_is_listed_as_closed_while_an_ancestor_is() -> Result<()> {
+    let (site, [host, _client], carol, alice) = pair().await?;
+    let root = carol.mint::<Cabinet>("cabinet").await?;
+    let tickets = chain(&alice, root.ticket(), 2).await?;
+    let host = restore(&site, host).await?;
+    let (carol, leaf) = (host.peer("carol").await?, tickets[1].grant_id());
+    for id in [leaf, tickets[0].grant_id(), root.id()] {
+        assert!(carol.grant(leaf).await?.unwrap().closed);
+        assert!(carol.reopen(id).await?);
+    }
+    assert!(!carol.grant(leaf).await?.unwrap().closed);
+    alice.open::<Cabinet>(&tickets[1]).await.map(drop)
 }

@@ -267,3 +267,15 @@ async fn no_member_backs_up_what_has_been_removed() -> Result<()> {
     eventually("the names of her objects are gone too", async || !holds(1, "the payroll").await).await;
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_ticket_finds_a_keeper_that_came_after_it() -> Result<()> {
+    let mut cluster = Cluster::on_sockets().await;
+    let facts = Facts::establish(&cluster).await?;
+    cluster.start(3).await;
+    let [old, new] = [2, 3].map(|keeper| cluster.sites[keeper].contact());
+    cluster.node(0).replace_keeper(old.key, new).await?;
+    cluster.close(1).await;
+    cluster.node(0).drain().await?;
+    facts.check(&cluster, 1).await
+}

@@ -75,3 +75,27 @@ async fn settings_that_cannot_work_say_why() -> Result<()> {
     assert!(error.to_string().contains("Shelf"), "{error}");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_node_on_port_0_comes_back_where_its_tickets_look() -> Result<()> {
+    let site = crate::sites::Site::new();
+    let any_port = site.contact().hints[0].replace(":7400", ":0");
+    let host = site.builder().listen(&any_port).await?;
+    let (address, backup) = (host.local_addr(), site.scratch.path().join("backup"));
+    let grant = host.peer("carol").await?.mint::<Note>("plan").await?;
+    host.backup(&backup).await?;
+    host.close().await;
+
+    let squatter = std::net::TcpListener::bind(address).unwrap();
+    let refusal = site.builder().listen(&any_port).await.unwrap_err().to_string();
+    assert!(refusal.contains(&address.to_string()) && refusal.contains("node.port"), "{refusal}");
+    drop(squatter);
+
+    let (host, client) = (site.builder().listen(&any_port).await?, builder().start().await?);
+    assert_eq!(client.transient_peer().open::<Note>(grant.ticket()).key().await?, "plan");
+
+    let drill = site.scratch.path().join("drill");
+    grano::restore_backup(&backup, &drill)?;
+    assert_ne!(site.builder().data_dir(drill).listen(&any_port).await?.local_addr(), host.local_addr());
+    Ok(())
+}

@@ -279,3 +279,42 @@ async fn a_key_that_anyone_can_sign_for_names_no_keeper_and_no_home() {
         assert!(error.message().contains("anyone can sign"), "{error}");
     }
 }
+
+pub async fn restore(site: &Site, host: Node) -> Result<Node> {
+    let backup = site.scratch.path().join("backup");
+    host.backup(&backup).await?;
+    host.shutdown().await;
+    site.wipe();
+    grano::restore_backup(&backup, site.data())?;
+    let host = site.start().await;
+    host.peers().await?;
+    Ok(host)
+}
+
+#[tokio::test]
+async fn reopening_all_leaves_out_a_grant_that_was_left_closed_after_an_earlier_restore() -> Result<()> {
+    let (site, [host, _client], carol, alice) = pair().await?;
+    let (kept, left) = (carol.mint::<Note>("kept").await?, carol.mint::<Note>("left").await?);
+    let host = restore(&site, host).await?;
+    assert!(host.peer("carol").await?.reopen(kept.id()).await?);
+    // Nothing is reopened between these two.
+    let host = restore(&site, restore(&site, host).await?).await?;
+    assert_eq!(host.reopen_grants().await?, 1);
+    assert_eq!(alice.open::<Note>(kept.ticket()).key().await?, "kept");
+    assert_refused(&alice, left.ticket()).await;
+    assert!(host.peer("carol").await?.reopen(left.id()).await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_ticket_that_is_kept_open_outlasts_its_closing() -> Result<()> {
+    let (site, [host, _client], carol, alice) = pair().await?;
+    let grant = carol.mint::<Note>("plan").await?;
+    let host = restore(&site, host).await?;
+    assert_refused(&alice, grant.ticket()).await;
+    let kept = alice.keep_open::<Note>(grant.ticket());
+    assert!(tokio::time::timeout(Duration::from_millis(300), kept.get()).await.is_err());
+    host.reopen_grants().await?;
+    assert_eq!(kept.get().await?.key().await?, "plan");
+    Ok(())
+}

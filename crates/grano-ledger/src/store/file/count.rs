@@ -16,7 +16,7 @@ use std::{
 
 use parking_lot::Mutex;
 
-use super::{OnDamage, fault::Fault};
+use super::fault::Fault;
 use crate::folder::sync_parent;
 
 /// In place of a count: damage was found, so the next start must not trust the store.
@@ -66,8 +66,6 @@ pub(crate) struct Count {
     witness: OnceLock<File>,
     at_open: u64,
     latest: AtomicU64,
-    /// With no keepers, only a count that outlasts a power cut tells a damaged last write from an unfinished one.
-    is_synced: bool,
     is_condemned: Mutex<bool>,
 }
 
@@ -75,7 +73,7 @@ impl Count {
     /// How much of a file it takes.
     pub(crate) const BYTES: usize = 16;
 
-    pub(super) fn open(store: &Path, number: u64, on_damage: OnDamage) -> io::Result<Self> {
+    pub(super) fn open(store: &Path, number: u64) -> io::Result<Self> {
         let (inside, beside) = (write(&inside(store), number)?, write(&beside(store), number)?);
         Ok(Self {
             inside,
@@ -83,7 +81,6 @@ impl Count {
             witness: OnceLock::new(),
             at_open: number,
             latest: number.into(),
-            is_synced: on_damage == OnDamage::Fail,
             is_condemned: false.into(),
         })
     }
@@ -105,12 +102,13 @@ impl Count {
     }
 
     /// After a power cut a copy that is not synced may be low, but it is never high.
-    pub(super) fn set(&self, number: u64) -> io::Result<()> {
+    /// With no keepers, only one that outlasts it tells a damaged last write from an unfinished one.
+    pub(super) fn set(&self, number: u64, is_kept: bool) -> io::Result<()> {
         let is_condemned = self.is_condemned.lock();
         overwrite(&self.beside, if *is_condemned { CONDEMNED } else { number })?;
         [&self.inside].into_iter().chain(self.witness.get()).try_for_each(|file| overwrite(file, number))?;
         self.latest.store(number, SeqCst);
-        if self.is_synced { self.inside.sync_data() } else { Ok(()) }
+        if is_kept { Ok(()) } else { self.inside.sync_data() }
     }
 
     pub(super) fn sync(&self) -> io::Result<()> {
@@ -131,13 +129,13 @@ mod tests {
     /// `/dev/null` takes a write and refuses a sync.
     #[test]
     fn with_no_keepers_a_write_counts_only_once_its_count_is_synced() {
-        for (on_damage, needs_sync) in [(OnDamage::Fail, true), (OnDamage::Replace, false)] {
+        for is_kept in [false, true] {
             let folder = tempfile::tempdir().unwrap();
             let store = folder.path().join("ledger");
             fs::create_dir(&store).unwrap();
             let inside = File::options().write(true).open("/dev/null").unwrap();
-            let count = Count { inside, ..Count::open(&store, 1, on_damage).unwrap() };
-            assert_eq!(count.set(2).is_err(), needs_sync);
+            let count = Count { inside, ..Count::open(&store, 1).unwrap() };
+            assert_eq!(count.set(2, is_kept).is_ok(), is_kept);
         }
     }
 }

@@ -5,6 +5,7 @@ use std::{
     io,
     panic::{AssertUnwindSafe, catch_unwind},
     path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
 };
 
 use rustix::{
@@ -13,7 +14,7 @@ use rustix::{
 };
 use tokio::sync::SetOnce;
 
-use super::{OnDamage, count::Count};
+use super::count::Count;
 use crate::Error;
 
 #[derive(Debug, thiserror::Error)]
@@ -123,7 +124,8 @@ pub(crate) struct Failure {
 
 pub(super) struct Health {
     pub path: PathBuf,
-    pub on_damage: OnDamage,
+    /// Whether keepers can repair it.
+    pub is_kept: AtomicBool,
     pub count: Count,
     pub failure: SetOnce<Failure>,
 }
@@ -134,7 +136,7 @@ impl Health {
     }
 
     pub(super) fn is_repairable(&self, fault: &Fault) -> bool {
-        matches!(fault, Fault::Damaged(_)) && self.on_damage == OnDamage::Replace
+        matches!(fault, Fault::Damaged(_)) && self.is_kept.load(SeqCst)
     }
 
     /// Stops the store.

@@ -29,7 +29,11 @@ use self::{
     writer::{Job, Writer},
 };
 use super::{Done, Put, Read, Store, Until, Visit, closed};
-use crate::{Error, Result, folder::STORE, keys};
+use crate::{
+    Error, Result,
+    folder::{self, STORE},
+    keys,
+};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum OnDamage {
@@ -38,6 +42,16 @@ pub(crate) enum OnDamage {
     /// Set the store aside and start empty, to be refilled by the other members.
     Replace,
 }
+
+impl OnDamage {
+    /// Going by the mark that [`Store::set_kept`] leaves in `folder`.
+    pub(crate) fn in_folder(folder: &Path) -> Self {
+        if folder.join(KEPT).exists() { Self::Replace } else { Self::Fail }
+    }
+}
+
+/// It is outside the store, to be read when that is damaged.
+const KEPT: &str = "ledger.kept";
 
 pub(crate) struct FileStore {
     open: RwLock<Option<(Arc<Writer>, mpsc::Sender<Job>)>>,
@@ -70,8 +84,13 @@ impl FileStore {
             inspected => inspected?,
         }
         let recovered = recover::open(&path).map_err(Fault::of_writing)?;
-        let count = Count::open(&path, recovered.written, on_damage).map_err(Fault::Io)?;
-        let health = Arc::new(Health { path, on_damage, count, failure: SetOnce::new() });
+        let count = Count::open(&path, recovered.written).map_err(Fault::Io)?;
+        let health = Arc::new(Health {
+            path,
+            is_kept: (on_damage == OnDamage::Replace).into(),
+            count,
+            failure: SetOnce::new(),
+        });
         let writer = Arc::new(Writer::new(recovered, health.clone()));
         let (jobs, queue) = mpsc::channel();
         let open = RwLock::new(Some((writer.clone(), jobs)));
@@ -113,9 +132,9 @@ impl Fault {
         let why = self.describe(&folder.join(STORE));
         match self {
             Self::Refused(error) => error,
-            Self::Damaged(_) if on_damage == OnDamage::Fail => {
-                Error::Storage(format!("{why}; it has no keepers to repair it from, so restore a backup"))
-            }
+            Self::Damaged(_) if on_damage == OnDamage::Fail => Error::Storage(format!(
+                "{why}; it has no keepers to repair it from, so restore a backup, or empty the folder if it does have them"
+            )),
             Self::Damaged(_) => Error::Storage(format!("{why}, and cannot be replaced")),
             Self::Io(_) | Self::NoDescriptors(_) => Error::Storage(format!("cannot open {why}")),
         }
@@ -159,6 +178,17 @@ impl Store for FileStore {
 
     fn failure(&self) -> Option<String> {
         self.health.failure.get().map(|failure| failure.why.clone())
+    }
+
+    fn set_kept(&self, is_kept: bool) -> io::Result<()> {
+        let mark = self.health.path.with_file_name(KEPT);
+        match (is_kept, mark.try_exists()?) {
+            (true, false) => folder::write_atomically(&mark, |_| Ok(()))?,
+            (false, true) => std::fs::remove_file(&mark).and_then(|()| folder::sync_parent(&mark))?,
+            _ => {}
+        }
+        self.health.is_kept.store(is_kept, SeqCst);
+        Ok(())
     }
 
     fn close(&self) {

@@ -154,6 +154,6 @@ impl Writer {
 
     fn sync(&self, head: &mut Head) -> io::Result<()> {
         head.journal.sync()?;
-        self.health.count.set(head.written)
+        self.health.count.set(head.written, self.health.is_kept.load(SeqCst))
     }
 }

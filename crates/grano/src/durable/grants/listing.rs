@@ -31,11 +31,11 @@ pub struct GrantInfo {
     pub type_name: String,
     /// That object's key.
     pub key: String,
-    /// When it ends by itself.
+    /// When it ends by itself, or with the first of its ancestors to expire.
     pub expires: Option<SystemTime>,
     /// The grants that it was minted under, without their own ancestors. It ends with any of them.
     pub parents: Vec<GrantId>,
-    /// The ledger was restored and may have missed its revocation. See [`Peer::reopen`].
+    /// The ledger was restored and may have missed its revocation, or an ancestor's. See [`Peer::reopen`].
     pub closed: bool,
     /// See [`Mint::label`](super::Mint::label). It is empty if none was given.
     #[serde(default)]
@@ -133,11 +133,28 @@ impl Tenant {
     }
 }
 
+/// What a grant that stands has from its own record, and from its ancestors'.
+#[derive(Clone, Copy)]
+struct Life {
+    expires: Option<SystemTime>,
+    closed: bool,
+}
+
+impl Life {
+    fn under(self, parent: Self) -> Self {
+        Self {
+            expires: self.expires.into_iter().chain(parent.expires).min(),
+            closed: self.closed || parent.closed,
+        }
+    }
+}
+
 /// Finds out which grants stand. One does not once it has expired, or lost an ancestor or its object.
 pub(super) struct Standing {
     tenant: Arc<Tenant>,
     term: Arc<LeaderTerm>,
-    ancestors: HashMap<GrantKey, bool>,
+    /// `None` for one that does not stand.
+    ancestors: HashMap<GrantKey, Option<Life>>,
     /// By key. Many grants name one object, and reading it can mean reading megabytes: its whole
     /// state, and any file that shares its block on the disk.
     is_deleted: HashMap<Vec<u8>, bool>,
@@ -151,30 +168,37 @@ impl Standing {
 
     /// `None` unless it stands.
     pub fn describe(&mut self, grant: Stored) -> Result<Option<GrantInfo>> {
-        if !self.stands(&grant)? {
+        let Some(Life { expires, closed }) = self.life(&grant)? else {
             self.skipped += 1;
             if self.skipped == CLUTTER {
                 self.term.cluttered.notify_one();
             }
             return Ok(None);
-        }
+        };
         let (GrantKey { host, id }, record) = grant;
-        let (expires, parents) = (record.expiry(), record.parents(host).map(|parent| parent.id).collect());
-        let GrantRecord { object: ObjectName { type_name, key }, generation, label, first_contact, .. } =
-            record;
-        let closed = generation != self.term.generation;
+        let parents = record.parents(host).map(|parent| parent.id).collect();
+        let GrantRecord { object: ObjectName { type_name, key }, label, first_contact, .. } = record;
         Ok(Some(GrantInfo { id, type_name, key, expires, parents, closed, label, first_contact }))
     }
 
-    pub fn stands(&mut self, (key, record): &Stored) -> Result<bool> {
+    pub fn stands(&mut self, grant: &Stored) -> Result<bool> {
+        Ok(self.life(grant)?.is_some())
+    }
+
+    fn life(&mut self, (key, record): &Stored) -> Result<Option<Life>> {
+        let mut life = self.own_life(record);
         for parent in record.parents(key.host) {
-            if !self.ancestor_stands(parent)? {
-                return Ok(false);
-            }
+            let Some(parents) = self.life_of_ancestor(parent)? else { return Ok(None) };
+            life = life.under(parents);
         }
-        Ok(!record.is_expired()
+        let stands = !record.is_expired()
             && self.is_hosted(*key)?
-            && !self.has_lost_its_object(*key, &record.object)?)
+            && !self.has_lost_its_object(*key, &record.object)?;
+        Ok(stands.then_some(life))
+    }
+
+    fn own_life(&self, record: &GrantRecord) -> Life {
+        Life { expires: record.expiry(), closed: record.generation != self.term.generation }
     }
 
     /// A removed peer's records are deleted only later.
@@ -188,7 +212,7 @@ impl Standing {
         self.term.is_at_home(&services.core) && !services.instances.has(instance)
     }
 
-    fn ancestor_stands(&mut self, key: GrantKey) -> Result<bool> {
+    fn life_of_ancestor(&mut self, key: GrantKey) -> Result<Option<Life>> {
         if self.ancestors.len() >= REMEMBERED {
             self.ancestors.clear();
         }
@@ -202,10 +226,12 @@ impl Standing {
             match parents.iter().find(|parent| !self.ancestors.contains_key(parent)) {
                 Some(&unknown) => wanted.extend([next, unknown]),
                 None => {
-                    let has_parents = parents.iter().all(|parent| self.ancestors[parent]);
-                    let has_its_object =
-                        record.is_some_and(|it| !it.needed_instance().is_some_and(|it| self.is_lost(it)));
-                    self.ancestors.insert(next, has_its_object && has_parents && self.is_hosted(next)?);
+                    let is_hosted = self.is_hosted(next)?;
+                    let own = record
+                        .filter(|it| is_hosted && !it.needed_instance().is_some_and(|it| self.is_lost(it)));
+                    let under = |life: Life, parent| Some(life.under(self.ancestors[parent]?));
+                    let life = own.and_then(|own| parents.iter().try_fold(self.own_life(&own), under));
+                    self.ancestors.insert(next, life);
                 }
             }
         }

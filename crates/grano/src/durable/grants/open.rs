@@ -11,6 +11,7 @@ use crate::durable::grant_record::{GrantKey, GrantRecord};
 use crate::durable::group::Tenant;
 use crate::durable::term::LeaderTerm;
 use crate::tickets::Secret;
+use crate::tickets::requests::CLOSED;
 
 /// How far [`Tenant::try_gate`] got.
 enum Attempt {
@@ -104,8 +105,7 @@ impl Tenant {
         let record =
             term.read::<GrantRecord>(&key.record())?.filter(|it| !it.is_expired()).ok_or_else(unknown)?;
         if record.generation != term.generation {
-            let why = "this ticket is closed until its host reopens it, because the host's data was restored or copied";
-            return Err(Error::new(ErrorKind::Refused, why));
+            return Err(Error::new(ErrorKind::Refused, CLOSED));
         }
         let missing: Vec<_> = record.parents(key.host).filter(|parent| !made.contains_key(parent)).collect();
         if !missing.is_empty() {

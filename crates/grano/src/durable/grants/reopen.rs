@@ -5,6 +5,7 @@ use grano_vat::Result;
 
 use crate::durable::grant_record::GrantRecord;
 use crate::durable::group::Tenant;
+use crate::durable::records::{self, Closing};
 use crate::durable::term::PAGE;
 use crate::peer::Peer;
 use crate::tickets::GrantId;
@@ -15,10 +16,12 @@ impl Peer {
     /// A ledger that is restored with no keeper to vouch for it may have missed revocations, so
     /// it closes every grant. Reopen those that you know were not revoked since the backup.
     pub async fn reopen(&self, id: GrantId) -> Result<bool> {
-        Ok(Tenant::of(self)?.reopen(&[id]).await? > 0)
+        Ok(Tenant::of(self)?.reopen(&[id], false).await? > 0)
     }
 
-    /// [Reopens](Self::reopen) every closed grant of this peer, and returns how many.
+    /// [Reopens](Self::reopen) every grant of this peer that the latest restore closed, and returns how many.
+    ///
+    /// Those that were left closed after an earlier one, while others were reopened, stay closed.
     pub async fn reopen_all(&self) -> Result<usize> {
         let (mut reopened, mut after) = (0, None);
         loop {
@@ -26,16 +29,17 @@ impl Peer {
             let Some(last) = page.last() else { return Ok(reopened) };
             after = Some(last.id);
             let closed: Vec<_> = page.iter().filter(|grant| grant.closed).map(|grant| grant.id).collect();
-            reopened += Tenant::of(self)?.reopen(&closed).await?;
+            reopened += Tenant::of(self)?.reopen(&closed, true).await?;
         }
     }
 }
 
 impl Tenant {
     /// Returns how many of these grants were closed.
-    async fn reopen(&self, ids: &[GrantId]) -> Result<usize> {
+    async fn reopen(&self, ids: &[GrantId], latest_only: bool) -> Result<usize> {
         let term = self.serving().await?;
         let memory = term.memory(self.space);
+        let closing: Closing = term.read(records::CLOSING)?.unwrap_or_default();
         let mut reopened = 0;
         for page in ids.chunks(PAGE) {
             // Locked until the write is queued, so that it cannot undo a revocation under way.
@@ -47,11 +51,18 @@ impl Tenant {
                     let revoking = term.gates.get(id).is_some_and(|gate| gate.is_closed());
                     if let Some(record) = term.read::<GrantRecord>(&key.record())?
                         && record.generation != term.generation
+                        && (record.generation >= closing.from || !latest_only)
                         && !revoking
                     {
                         GrantRecord { generation: term.generation, ..record }.put(key, &mut batch);
                         reopened += 1;
                     }
+                }
+                if !batch.is_empty() {
+                    batch.put(
+                        records::CLOSING,
+                        &records::to_bytes(&Closing { has_reopened: true, ..closing }),
+                    );
                 }
                 term.write(batch)?
             };
