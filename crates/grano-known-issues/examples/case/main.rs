@@ -12,28 +12,46 @@ mod cases {
     pub mod empty_objects_fill_memory;
     pub mod expired_on_promise;
     pub mod expiry_ignores_virtual_time;
+    pub mod facet_shared_by_all;
     pub mod facet_sheds_in_short_outage;
+    pub mod forwarded_poll_never_ends;
     pub mod frozen_thread;
     pub mod goodbye_crosses_share;
+    pub mod hand_off_behind_slow_writes;
+    pub mod hidden_arc_unsaved;
     pub mod hidden_gap;
+    pub mod idle_over_tcp;
     pub mod late_answer_quota;
     pub mod late_answers_pass_budget;
     pub mod late_free;
+    pub mod listener_hears_late;
     pub mod longer_path_crawls;
     pub mod mass_revocation;
     pub mod move_looks_revoked;
+    pub mod move_loses_document;
     pub mod ocapn_call_after_deadline;
+    pub mod outright_gift_ends;
     pub mod piped_on_dead_home;
     pub mod piped_on_late_call;
     pub mod plain_hand_offs;
     pub mod policed_upload;
+    pub mod poll_outlives_its_object;
+    pub mod public_name_dials_private;
     pub mod ran_but_refused;
+    pub mod reader_panic_breaks_others;
     pub mod ready_many_objects;
+    pub mod removed_peers_task;
+    pub mod revoke_waits_for_method;
     pub mod revoked_holders;
+    pub mod role_queued_writes;
+    pub mod shutdown_abandons_late_answer;
     pub mod skipped_field_resets;
     pub mod slow_destructor;
     pub mod slow_link_lapses_gates;
+    pub mod stale_facet;
+    pub mod task_mint_outlives_share;
     pub mod thread_limit;
+    pub mod untagged_twins;
 }
 
 use cases::*;
@@ -50,28 +68,46 @@ fn main() -> Fallible<()> {
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "expired_on_promise" => finish(real_time()?, expired_on_promise::run()),
         "expiry_ignores_virtual_time" => finish(virtual_time()?, expiry_ignores_virtual_time::run()),
+        "facet_shared_by_all" => finish(real_time()?, facet_shared_by_all::run()),
         "facet_sheds_in_short_outage" => finish(real_time()?, facet_sheds_in_short_outage::run()),
+        "forwarded_poll_never_ends" => finish(virtual_time()?, forwarded_poll_never_ends::run()),
         "frozen_thread" => finish(real_time()?, frozen_thread::run()),
         "goodbye_crosses_share" => finish(virtual_time()?, goodbye_crosses_share::run()),
+        "hand_off_behind_slow_writes" => finish(real_time()?, hand_off_behind_slow_writes::run()),
+        "hidden_arc_unsaved" => finish(real_time()?, hidden_arc_unsaved::run()),
         "hidden_gap" => finish(real_time()?, hidden_gap::run()),
+        "idle_over_tcp" => finish(real_time()?, idle_over_tcp::run()),
         "late_answer_quota" => finish(real_time()?, late_answer_quota::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
+        "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
         "longer_path_crawls" => finish(real_time()?, longer_path_crawls::run()),
         "mass_revocation" => finish(real_time()?, mass_revocation::run()),
         "move_looks_revoked" => finish(real_time()?, move_looks_revoked::run()),
+        "move_loses_document" => finish(virtual_time()?, move_loses_document::run()),
         "ocapn_call_after_deadline" => finish(real_time()?, ocapn_call_after_deadline::run()),
+        "outright_gift_ends" => finish(virtual_time()?, outright_gift_ends::run()),
         "piped_on_dead_home" => finish(real_time()?, piped_on_dead_home::run()),
         "piped_on_late_call" => finish(real_time()?, piped_on_late_call::run()),
         "plain_hand_offs" => finish(real_time()?, plain_hand_offs::run()),
         "policed_upload" => finish(real_time()?, policed_upload::run()),
+        "poll_outlives_its_object" => finish(real_time()?, poll_outlives_its_object::run()),
+        "public_name_dials_private" => finish(real_time()?, public_name_dials_private::run()),
         "ran_but_refused" => finish(real_time()?, ran_but_refused::run()),
+        "reader_panic_breaks_others" => finish(real_time()?, reader_panic_breaks_others::run()),
         "ready_many_objects" => finish(real_time()?, ready_many_objects::run()),
+        "removed_peers_task" => finish(real_time()?, removed_peers_task::run()),
+        "revoke_waits_for_method" => finish(real_time()?, revoke_waits_for_method::run()),
         "revoked_holders" => finish(virtual_time()?, revoked_holders::run()),
+        "role_queued_writes" => finish(real_time()?, role_queued_writes::run()),
+        "shutdown_abandons_late_answer" => finish(real_time()?, shutdown_abandons_late_answer::run()),
         "skipped_field_resets" => finish(real_time()?, skipped_field_resets::run()),
         "slow_destructor" => finish(real_time()?, slow_destructor::run()),
         "slow_link_lapses_gates" => finish(real_time()?, slow_link_lapses_gates::run()),
+        "stale_facet" => finish(real_time()?, stale_facet::run()),
+        "task_mint_outlives_share" => finish(real_time()?, task_mint_outlives_share::run()),
         "thread_limit" => finish(real_time()?, thread_limit::run()),
+        "untagged_twins" => finish(real_time()?, untagged_twins::run()),
         other => Err(format!("no case is called {other}").into()),
     }
 }

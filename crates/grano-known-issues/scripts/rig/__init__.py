@@ -64,7 +64,7 @@ class Node:
         self.name, self.program, self.port, self.process = name, program, next(PORTS), None
         self.folder, self.ocapn_port, self.prefix = Path(name).absolute(), self.port + 2, []
         must(grano("init", self.folder, "-a", f"{host}:{self.port}"))
-        self.set(threads=2, **settings)
+        self.set(listen=f"{host}:{self.port}", threads=2, **settings)
         if ocapn:
             self.set(ocapn__listen=f"127.0.0.1:{self.ocapn_port}")
         if slow_disk:

@@ -25,7 +25,6 @@ class Machine:
     def node(self, name, host):
         """Starts a node here."""
         node = Node(name, host=host)
-        node.set(listen=f"{host}:{node.port}")
         node.prefix = self.enter
         node.start()
         assert soon(lambda: node.run("tenant", "add", "carol").returncode == 0)

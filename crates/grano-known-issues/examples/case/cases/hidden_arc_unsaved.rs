@@ -1,0 +1,41 @@
+//! State that a task shares through an `Arc` is refused or saved, also behind `#[serde(transparent)]`.
+
+use std::sync::{Arc, Mutex};
+
+use grano::{Fallible, Node};
+use serde::{Deserialize, Serialize};
+
+use crate::stage::{check, is_control, pause};
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(transparent)]
+struct Shared(Arc<Mutex<u64>>);
+
+#[derive(Serialize, Deserialize)]
+struct Meter(Shared);
+
+#[grano::object]
+impl Meter {
+    pub fn read(&self) -> u64 {
+        *self.0.0.lock().unwrap()
+    }
+}
+
+pub async fn run() -> Fallible<()> {
+    let start = || Node::builder().data_dir("data").saved::<Meter>().start();
+    let (node, shared) = (start().await?, Shared::default());
+    let Ok(meter) = node.peer("carol").await?.create("meter", Meter(shared.clone())).await else {
+        return Ok(());
+    };
+    *shared.0.lock().unwrap() = 7;
+    if is_control() {
+        meter.read().await?;
+    }
+    pause(1000).await;
+    node.shutdown().await;
+
+    let node = start().await?;
+    let read = node.peer("carol").await?.load::<Meter>("meter").await?.read().await?;
+    check!(read == 7, "after a clean restart the meter reads {read}, and not 7");
+    Ok(())
+}
