@@ -403,6 +403,8 @@ pub struct Peer {
     pub(crate) vouch: Signature,
     pub(crate) is_removed: AtomicBool,
     pub(crate) removal: Event,
+    /// See [`Peer::keep_for`].
+    pub(crate) kept_for: OnceLock<Arc<Tenure>>,
     pub(crate) room: Event,
     pub(crate) root: Mutex<Option<Cap>>,
     pub(crate) extension: OnceLock<Box<dyn Any + Send + Sync>>,

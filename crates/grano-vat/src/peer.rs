@@ -15,6 +15,7 @@ use grano_wire::{Contact, Error, PublicKey, Result, Time};
 use crate::gate::Gates;
 use crate::mailbox::Deliver;
 use crate::model::{Cap, Command, Kind, Object, Peer, Servant, Vat};
+use crate::tenure::Tenure;
 use crate::turn::Context;
 use crate::vat::Links;
 use crate::wait::notify_all;
@@ -57,6 +58,17 @@ impl Peer {
     /// Says that it does the node's own work, so that low quotas for tenants do not stop that.
     pub fn set_the_nodes(&self) {
         self.vat.lock().accounts.set_the_nodes(self.id);
+    }
+
+    /// Says that it is here only under a keeper's leadership. Once that has lapsed for [long](crate::LONGEST_LAPSE),
+    /// another node may have removed it, so none of its methods starts.
+    pub fn keep_for(&self, tenure: Arc<Tenure>) {
+        self.kept_for.get_or_init(|| tenure);
+    }
+
+    #[inline]
+    pub(crate) fn has_outstayed(&self, now: Time) -> bool {
+        self.kept_for.get().is_some_and(|tenure| tenure.has_long_lapsed(now))
     }
 
     /// A new object hosted by this peer.

@@ -119,6 +119,10 @@ impl Tenure {
 
     /// Whether a successor may already be counting on its loans to run out.
     pub(crate) fn may_be_replaced(&self, now: Time) -> bool {
-        self.is_ended() || now >= Time(self.until.load(SeqCst)) + LONGEST_LAPSE
+        self.is_ended() || self.has_long_lapsed(now)
+    }
+
+    pub(crate) fn has_long_lapsed(&self, now: Time) -> bool {
+        now >= Time(self.until.load(SeqCst)) + LONGEST_LAPSE
     }
 }

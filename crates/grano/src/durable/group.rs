@@ -193,6 +193,9 @@ impl Group {
             return Ok(peer.clone());
         }
         let raw = self.services.core.add_peer(key);
+        if !self.is_own() {
+            raw.keep_for(term.tenure.clone());
+        }
         let tenant = Arc::new(Tenant {
             name: name.clone(),
             key: raw.key(),

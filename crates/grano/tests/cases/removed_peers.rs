@@ -98,6 +98,24 @@ async fn a_removed_neighbours_watch_breaks_nobody_elses() -> grano::Result<()> {
     hers.hear().await
 }
 
+// A keeper that was paused has yet to notice that its leadership is over, and the home may have removed Carol.
+#[tokio::test(start_paused = true)]
+async fn a_kept_peer_starts_nothing_once_its_lease_has_long_lapsed() -> grano::Result<()> {
+    let (node, heard) = (Network::new().node(grano::Node::builder()).await?, Arc::<AtomicUsize>::default());
+    let (carol, tenure) = (node.transient_peer(), grano_vat::Tenure::new());
+    tenure.extend(node.raw().now());
+    carol.raw().keep_for(tenure);
+    let listener = carol.host(Listener(heard.clone()));
+    listener.hear().await?;
+
+    sleep(grano_vat::LONGEST_LAPSE).await;
+    let late = listener.hear();
+    sleep(Duration::from_secs(1)).await;
+    node.remove_transient_peer(&carol).await?;
+    assert_eq!((late.await.unwrap_err().kind(), heard.load(SeqCst)), (grano::ErrorKind::NotDelivered, 1));
+    Ok(())
+}
+
 // Alice's task runs on after her removal, with a reference to her neighbour's listener.
 #[tokio::test(start_paused = true)]
 async fn a_removed_peer_reaches_no_neighbour() -> grano::Result<()> {
