@@ -12,4 +12,6 @@ The heists' owners had been made to avoid passing such references on. They now f
 
 **Cost.** A program that passes on what it was given must keep it with `Ref::outright`, or use first-contact tickets.
 
+**What is left.** A listener that the host fetches through its own grant, or returns to another peer, has a gate in place of its guard. Only the listener's own node checks that, so a dishonest one goes on hearing. The heists still avoid both. Keeping the guard in a reply to the same peer has not been tried.
+
 **Tests.** `crates/grano/tests/cases/forwarding_facet.rs`, `tests/sharing/passing_on.rs`, and `a_first_contact_readers_subscription_ends_with_it_too` in `grano-cli/tests/cli/stock.rs`.
