@@ -13,4 +13,4 @@
 | `revoke` waits until the notices have started | Alice can put that off for ever, and with it her own revocation. |
 | The guard travels as a gate that Alice's node holds | It binds only an honest node, since Alice has the bytes already. Each listener would cost a hold, and each revocation would wait up to a lease for a subscriber who has gone silent. |
 
-So no fix holds against the revoked holder. The second would keep the promise among honest nodes, and is the one to try. The README now says what is kept.
+So no fix holds against the revoked holder. The second would keep the promise among honest nodes, and is the one to try.

@@ -1,9 +1,13 @@
-# 6.18: a giver's bad address hid a good one, and a facet stays broken after its document is back
+# 6.18: a giver's bad address hid a good one, and a facet stayed broken after its document is back
 
-**Half fixed.** The first was found by a model reviewing held gates, and the second by one writing programs as a user would.
+The first was found by a model reviewing held gates, and the second by one writing programs as a user would.
 
 **The address.** One giver named a gate with a useless address for its maker. While that dial went on, later givers' addresses were ignored, because the gate was known already. They are now learnt, as for a host. The test is `a_later_hint_is_learnt`, in `grano-vat/tests/strangers/notes.rs`.
 
-**The facet** is open. Its restore function opened another node's document, and that node restarted. While anyone holds the facet, each open gets the same instance with its broken reference.
+**The facet.** Its restore function opened another node's document, and that node restarted. While anyone held the facet, each open got the same instance with its broken reference. Now an open that finds such a reference broken gives the instance up, and restores another.
 
-Restoring anew whenever an object holds a broken reference was weighed, and not built. It would throw away a document's memory, and break all its holders, because one subscriber had gone.
+Only references to other nodes that were settled and working when the restore ended count. If any did, one subscriber who had gone would break all of a document's holders. And if one counted that the restore had not waited for, two holders could make each other reopen for as long as its host was down.
+
+**Cost.** Those who hold the old instance get `NotDelivered`, and open again. Each open of such an object visits its references.
+
+The test is `a_facet_is_restored_again_only_once_a_reference_from_its_restore_has_broken`, in `crates/grano/tests/durable/facets.rs`.

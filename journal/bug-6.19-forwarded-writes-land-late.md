@@ -16,6 +16,6 @@
 | `revoke` waits for those calls | A document whose own method revokes would wait for itself. |
 | Only a method that does nothing but forward | One line of logging would remove the protection in silence. |
 
-Only the program knows which of its calls may be dropped, so it needs a way to say so. That is a new call, which has not been added. The README now says what is kept.
+Only the program knows which of its calls may be dropped, so it needs a way to say so. That is a new call, which has not been added.
 
 **Test.** `a_first_contact_readers_subscription_ends_with_it_too`, in `grano-cli/tests/cli/stock.rs`, shows that the gates go along.

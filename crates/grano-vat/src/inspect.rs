@@ -129,6 +129,18 @@ impl Cap {
         self.trace_object(&mut |cap| found = found || cap.failure().is_none()).is_none() || found
     }
 
+    /// The addresses of a hosted local object's references to other nodes' objects, and whether each has broken.
+    /// It is empty while the object is too busy to tell.
+    pub fn imports_held(&self) -> Vec<(usize, bool)> {
+        let mut imports = Vec::new();
+        self.trace_object(&mut |cap| {
+            if matches!(cap.end().0, Kind::Remote(_)) {
+                imports.push((cap.address().addr(), cap.failure().is_some_and(|error| error.is_broken())));
+            }
+        });
+        imports
+    }
+
     /// Returns the name of the object's type, unless it could not look.
     fn trace_object(&self, visit: &mut dyn FnMut(&Cap)) -> Option<&'static str> {
         let servant = self.hosted()?.0.servant.try_read()?;

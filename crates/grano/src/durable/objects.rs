@@ -1,5 +1,6 @@
 //! Finds the object that a grant names: in memory, or else by rebuilding it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -31,7 +32,8 @@ pub(super) struct Loaded {
 
 enum Origin {
     Saved(Arc<Outbox>, Warmth, Option<Arc<Visitors>>),
-    Restorable,
+    /// With the addresses of the working references to other nodes that its restore function gave it.
+    Restorable(BTreeSet<usize>),
     /// It is restorable and was minted in hand, through these gates, while it was too busy to be looked into.
     Unseen(Gates),
     /// Nothing can rebuild it, so its grants bear this number, which no later object of its name has.
@@ -69,6 +71,21 @@ impl Loaded {
         if let Origin::Saved(outbox, ..) = &self.origin { outbox.begin_deletion() } else { None }
     }
 
+    /// Gives a restored object up if a reference that it was restored with has broken. Only another restore mends that.
+    fn close_if_stale(&self) {
+        let (Origin::Restorable(imports), Some(object)) = (&self.origin, self.object.upgrade()) else {
+            return;
+        };
+        if !imports.is_empty()
+            && object.imports_held().iter().any(|(it, is_broken)| *is_broken && imports.contains(it))
+        {
+            let why = Error::not_delivered(
+                "the object lost a reference that it was restored with: open its ticket again",
+            );
+            self.gates.iter().for_each(|gate| gate.close(why.clone()));
+        }
+    }
+
     /// Whether it is a saved object with output under way.
     fn is_busy(&self) -> bool {
         matches!(&self.origin, Origin::Saved(outbox, ..) if !outbox.is_idle())
@@ -82,7 +99,7 @@ impl Loaded {
     pub fn instance(&self) -> Option<u128> {
         match self.origin {
             Origin::Unique(instance) => Some(instance),
-            Origin::Saved(..) | Origin::Restorable | Origin::Unseen(_) | Origin::Abandoned(_) => None,
+            Origin::Saved(..) | Origin::Restorable(_) | Origin::Unseen(_) | Origin::Abandoned(_) => None,
         }
     }
 
@@ -136,6 +153,7 @@ impl Tenant {
         let (kind, asked) = (self.kind(name).ok_or_else(|| gone(name))?, Instant::now());
         let mut slot = self.slot(term, name).await;
         self.look_into(&mut slot, term, name).await?;
+        slot.iter().for_each(Loaded::close_if_stale);
         if let Some(object) = slot.as_mut().and_then(reference) {
             return Ok(object);
         }
@@ -195,7 +213,9 @@ impl Tenant {
         let (object, footing) = restored.map_err(|error| not_restored(name, &error))?;
         footing.record(term, self.space, name)?;
         services.instances.enrol(self.space, name, &object, Maker::Node);
-        fill(&mut slot, name, &object, vec![gate], Origin::Restorable).reference().ok_or_else(moved)
+        let imports = object.imports_held().into_iter().filter(|(_, is_broken)| !is_broken);
+        let origin = Origin::Restorable(imports.map(|(address, _)| address).collect());
+        fill(&mut slot, name, &object, vec![gate], origin).reference().ok_or_else(moved)
     }
 
     /// Reads a saved object into its slot. Only the reference that is returned holds it.
@@ -285,7 +305,7 @@ impl Tenant {
             // It works only while this sharer's access does, so other tickets for its name must not reach it.
             **slot = None;
         } else {
-            *origin = Origin::Restorable;
+            *origin = Origin::Restorable(BTreeSet::new());
         }
         Ok(true)
     }

@@ -265,3 +265,47 @@ async fn deleting_a_namesake_excuses_a_call_from_no_revocation() -> Result<()> {
     assert_eq!(waiting.await.unwrap_err().kind(), ErrorKind::Failed);
     Ok(())
 }
+
+/// It stands in front of another node's note, and is told of other things too.
+#[derive(Trace)]
+struct Window(Ref<Note>, Vec<Ref<Note>>);
+
+#[grano::object]
+impl Window {
+    pub fn key(&self) -> Reply<String> {
+        self.0.key()
+    }
+
+    pub fn hold(&mut self, other: Ref<Note>) -> usize {
+        self.1.push(other);
+        self.1.len()
+    }
+}
+
+#[tokio::test]
+async fn a_facet_is_restored_again_only_once_a_reference_from_its_restore_has_broken() -> Result<()> {
+    let site = Site::new();
+    let daves = site.start().await;
+    let entry = daves.peer("dave").await?.mint::<Note>("plan").await?.into_ticket();
+    let restore = move |carol: Peer, _| {
+        let note = carol.open(&entry);
+        async move { Ok(Window(note.await?, Vec::new())) }
+    };
+    let node = Node::builder().temporary().restore_with(restore).listen("127.0.0.1:0").await?;
+    let (ticket, alice) =
+        (node.peer("carol").await?.mint::<Window>("plan").await?.into_ticket(), node.transient_peer());
+    let held = alice.open::<Window>(&ticket).await?;
+
+    let bobs = Node::builder().start().await?;
+    let bob = bobs.transient_peer();
+    bob.open::<Window>(&ticket).hold(bob.host(Visit).cast::<Note>()).await?;
+    bobs.shutdown().await;
+    assert_eq!(alice.open::<Window>(&ticket).hold(alice.host(Visit).cast::<Note>()).await?, 2);
+
+    daves.shutdown().await;
+    assert!(held.key().await.is_err());
+    let _daves = site.start().await;
+    assert_eq!(alice.open::<Window>(&ticket).key().await?, "plan");
+    assert!(held.broken().await.is_broken());
+    Ok(())
+}
