@@ -48,7 +48,6 @@ mod cases {
     pub mod skipped_field_resets;
     pub mod slow_destructor;
     pub mod slow_link_lapses_gates;
-    pub mod stale_facet;
     pub mod task_mint_outlives_share;
     pub mod thread_limit;
     pub mod untagged_twins;
@@ -104,7 +103,6 @@ fn main() -> Fallible<()> {
         "skipped_field_resets" => finish(real_time()?, skipped_field_resets::run()),
         "slow_destructor" => finish(real_time()?, slow_destructor::run()),
         "slow_link_lapses_gates" => finish(real_time()?, slow_link_lapses_gates::run()),
-        "stale_facet" => finish(real_time()?, stale_facet::run()),
         "task_mint_outlives_share" => finish(real_time()?, task_mint_outlives_share::run()),
         "thread_limit" => finish(real_time()?, thread_limit::run()),
         "untagged_twins" => finish(real_time()?, untagged_twins::run()),
