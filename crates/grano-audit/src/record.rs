@@ -202,8 +202,48 @@ pub struct Traffic {
     pub parities: u64,
 }
 
+/// What a till has taken so far.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Tape {
+    pub length: usize,
+    pub last: Option<Id>,
+}
+
+/// A way by which a saved object shows its state.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Outlet {
+    Reply,
+    Message,
+    LateAnswer,
+    LateMessage,
+    Resolution,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum TillEvent {
+    Shown {
+        tape: Tape,
+        outlet: Outlet,
+    },
+    /// The call that made this entry was told so.
+    Undone {
+        entry: Id,
+    },
+    Read {
+        asked: Time,
+        entries: Vec<Id>,
+    },
+    /// Its node has shut down and started again. Each change sent one message.
+    Stopped {
+        began: Time,
+        saved: usize,
+        heard: usize,
+    },
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Event {
+    Till(Id, TillEvent),
     /// `is_settled` here and below: the peer is never removed, and is on its home node.
     Made {
         object: Id,

@@ -43,6 +43,10 @@ fn main() -> Result<()> {
         "methods that panicked",
         "messages that failed: Cancelled",
         "one-way messages before a shutdown",
+        "saved changes before a shutdown",
+        "saved states that were shown and read again: LateAnswer",
+        "saved states that were shown and read again: LateMessage",
+        "saved states that were shown and read again: Resolution",
     ] {
         ensure!(verdict.counts.get(needed).is_some_and(|&times| times > 0), "there were no {needed}");
     }

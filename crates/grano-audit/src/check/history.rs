@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use grano::{ErrorKind, Identity};
 
 use crate::record::{
-    Authority, Entry, Event, Failure, Fault, Id, Origin, Process, Seen, Stamp, Time, Traffic,
+    Authority, Entry, Event, Failure, Fault, Id, Origin, Process, Seen, Stamp, TillEvent, Time, Traffic,
 };
 
 pub struct Delivery {
@@ -173,6 +173,7 @@ pub struct History {
     /// When a process began to serve a home's ledger.
     pub servings: Vec<(Time, Process, usize)>,
     pub outages: Vec<Outage>,
+    pub tills: HashMap<Id, Vec<(Time, Process, TillEvent)>>,
     pub minted: usize,
     pub audited: Vec<Audited>,
     pub troubles: Vec<(Time, String)>,
@@ -212,6 +213,7 @@ impl History {
     fn add(&mut self, Entry { at, by, event }: Entry, frozen: &mut Frozen) {
         let holder = |is_settled| Holder { process: by, is_settled, since: at };
         match event {
+            Event::Till(till, event) => self.tills.entry(till).or_default().push((at, by, event)),
             Event::Made { object, is_settled } => {
                 self.objects.insert(object, Object { host: holder(is_settled), freed: None });
             }

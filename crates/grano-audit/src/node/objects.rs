@@ -11,7 +11,7 @@ use super::client::{self, Pass, noted};
 use super::closing::Closing;
 use super::handle::{Gift, Handle};
 use super::identity::Shelf;
-use super::{polls, sharing};
+use super::{polls, sharing, tills};
 use crate::record::{Authority, Event, Id, Origin, Seen, Stamp, Time, log, log_at, new_id, now, span};
 
 #[derive(Serialize, Deserialize, grano::Trace)]
@@ -295,6 +295,10 @@ impl Desk {
 
     pub fn issue(&self, authority: Authority) -> Reply<Pass> {
         Reply::later(create(authority, false, None))
+    }
+
+    pub async fn install_till(&self, till: Id) -> Result<Ticket> {
+        tills::install(&me(), till).await
     }
 
     pub async fn revoke(&self, grant: GrantId, gate: Id) -> Result<()> {

@@ -2,6 +2,7 @@
 
 mod references;
 mod sharing;
+mod tills;
 
 use grano::ErrorKind;
 
