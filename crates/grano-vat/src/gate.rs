@@ -461,6 +461,11 @@ impl Gates {
         self.failure(now).filter(|_| self.revocable(excused).any(|gate| gate.has_failed(now)))
     }
 
+    /// The failure, whichever gate is to blame. One that keeps a saved object in order may be.
+    pub(crate) fn loss(&self, now: Time, excused: &Excused) -> Option<Error> {
+        self.failure(now).filter(|_| self.iter().any(|gate| gate.has_failed(now) && !excused.covers(gate)))
+    }
+
     /// Whether a keeper may have revoked one of those gates, because its ledger lacks its lease.
     pub(crate) fn is_in_doubt(&self, now: Time, excused: &Excused) -> bool {
         let has_lapsed = |tenure: &Arc<Tenure>| !tenure.holds_at(now);

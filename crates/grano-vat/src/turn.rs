@@ -421,11 +421,11 @@ pub fn caller() -> Option<Caller> {
     })
 }
 
-/// Completes if the caller of the running method cancels it, is removed, is cut off or loses its access before it has its answer.
+/// Completes if the caller of the running method cancels it, is removed, is cut off or loses its access or its reference before it has its answer.
 /// For a one-way message, or outside a method, it never does.
 pub fn caller_gone() -> impl Future<Output = Error> + Send + use<> {
     let lost = with_turn(|turn| {
-        (turn.tally.has_exit && turn.target.gates().is_revocable())
+        (turn.tally.wants_reply && !turn.target.gates().is_empty())
             .then(|| Box::pin(access_lost(&turn.target, turn.tally.number())))
     });
     either(caller_left(), when_some(lost))
@@ -433,7 +433,7 @@ pub fn caller_gone() -> impl Future<Output = Error> + Send + use<> {
 
 fn access_lost(target: &Cap, call: u64) -> impl Future<Output = Error> + Send + use<> {
     let (peer, gates) = (target.local_peer().expect("it is hosted"), target.gates().clone());
-    async move { peer.when(&gates, || gates.loss_of_access(peer.vat.now(), &excused(call))).await }
+    async move { peer.when(&gates, || gates.loss(peer.vat.now(), &excused(call))).await }
 }
 
 fn caller_left() -> impl Future<Output = Error> + Send + use<> {

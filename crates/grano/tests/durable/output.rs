@@ -101,6 +101,14 @@ impl Account {
         Ok(balance)
     }
 
+    pub fn close_later(&mut self, heir: Ref<Shop>) -> Reply<()> {
+        self.balance += 1;
+        Reply::later(async move {
+            Peer::current().unwrap().delete::<Self>(&grano::key().unwrap()).await?;
+            heir.note("closed").await
+        })
+    }
+
     /// How many of these sends are accepted.
     pub fn flood(&mut self, shop: Ref<Shop>, times: usize) -> usize {
         self.balance += 1;
@@ -182,9 +190,13 @@ struct Bank {
 
 impl Bank {
     async fn new() -> Result<Self> {
+        Self::with_takeover(false).await
+    }
+
+    async fn with_takeover(takeover: bool) -> Result<Self> {
         let (network, sites, mut nodes) = (Network::new(), [(); 3].map(|()| Site::new()), Vec::new());
         for (index, site) in sites.iter().enumerate() {
-            let builder = Node::builder().key(site.key()).data_dir(site.data()).takeover(false);
+            let builder = Node::builder().key(site.key()).data_dir(site.data()).takeover(takeover);
             let builder = match index {
                 0 => builder.keepers(sites[1..].iter().map(Site::contact)),
                 _ => builder.keeps_for([sites[0].contact()]),
@@ -367,5 +379,30 @@ async fn a_method_that_outlasts_its_peer_saves_nothing() -> Result<()> {
     let holds_note =
         std::process::Command::new("grep").args(["-rq", "written too late"]).arg(site.data()).status();
     assert_eq!(holds_note.unwrap().code(), Some(1));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_long_poll_ends_when_its_object_is_deleted_or_unloaded_or_moves() -> Result<()> {
+    let bank = Bank::with_takeover(true).await?;
+    for fate in ["deleted", "unloaded", "moved"] {
+        let account = bank.carol.create(fate, Account::default()).await?;
+        let poll = account.next_balance(&bank.till);
+        account.balance().await?;
+        match fate {
+            "deleted" => assert!(bank.carol.delete::<Account>(fate).await?),
+            "unloaded" => assert!(account.outgrow().await.is_err()),
+            _ => eventually("a keeper takes over", async || bank.nodes[0].drain().await.is_ok()).await,
+        }
+        assert!(timeout(Duration::from_secs(30), poll).await.expect(fate).is_err());
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_late_answer_that_deletes_its_own_object_goes_on() -> Result<()> {
+    let bank = Bank::new().await?;
+    bank.account.close_later(&bank.till).await?;
+    assert_eq!(bank.shop.heard(), ["closed"]);
     Ok(())
 }
