@@ -76,7 +76,7 @@ impl App {
             Ok(arguments) => arguments,
             Err(help) if !help.use_stderr() => help.exit(),
             Err(mistake) => {
-                output::note(grano::internals::redact(mistake.to_string().trim_end()));
+                output::note(output::redact_arguments(mistake.to_string().trim_end()));
                 return ExitCode::from(Exit::Usage as u8);
             }
         };

@@ -156,6 +156,14 @@ pub(crate) fn short(key: &str) -> String {
     key.chars().take(12).collect()
 }
 
+/// Blanks out tickets, and the later arguments into which the shell has split a wrapped one.
+pub(crate) fn redact_arguments(message: &str) -> String {
+    let arguments: Vec<_> = std::env::args_os().map(|it| it.to_string_lossy().into_owned()).collect();
+    let safe = redact(&arguments.join(" "));
+    let parts = arguments.iter().filter(|argument| !safe.contains(*argument));
+    parts.fold(redact(message), |message, part| message.replace(part, "<ticket>"))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -57,5 +57,6 @@ pub use gifts::Holding;
 pub use grano::Value;
 pub use locator::{Locator, LocatorError, SturdyRef};
 pub use netlayer::MAX_MESSAGE;
+pub use objects::{SessionId, session_of};
 pub use ocapn::{Ocapn, Stats};
 pub use payload::APPLY;

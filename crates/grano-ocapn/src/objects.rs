@@ -2,17 +2,20 @@
 
 use std::{
     collections::HashMap,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, Weak},
 };
 
 use futures_util::FutureExt;
+use grano::Ref;
+use grano_vat::untyped::AsCap;
 use grano_vat::{Call, Cap, Identity, Method, Payload, Peer, Result, Servant};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::{
     budget::Charge,
-    handle::Handle,
+    handle::{Handle, not_sent},
+    keys::Id,
     proxy::{Origin, Proxy},
     value::invalid,
 };
@@ -25,7 +28,17 @@ pub(crate) const fn any_method(exclusive: bool, is_async: bool) -> Option<Method
 #[derive(Clone)]
 enum Role {
     Proxy(Arc<Origin>),
-    Datum(Arc<Payload>),
+    /// The object owns it, where the cycle collector can see it.
+    Datum(Weak<Payload>),
+}
+
+/// Tells apart the sessions that foreign objects came over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct SessionId(Id);
+
+/// The session of a foreign object whose proxy is on this node. [`Ref::host`] names the same peer for them all.
+pub fn session_of<T: ?Sized>(object: &Ref<T>) -> Option<SessionId> {
+    object.as_cap().keepsake()
 }
 
 /// Hosts the stand-ins, and recognises them when they come back.
@@ -42,7 +55,7 @@ pub(crate) struct Registration {
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        // Dropped outside the lock, since a datum may hold the last reference to another.
+        // Dropped outside the lock, since it may hold the last of a session.
         let role = self.identity.get().and_then(|identity| self.objects.roles.lock().remove(identity));
         drop(role);
     }
@@ -75,12 +88,14 @@ impl Objects {
 
     /// A new proxy, behind its gate.
     pub fn proxy(self: &Arc<Self>, origin: &Arc<Origin>) -> Cap {
-        origin.behind_gate(self.host(Role::Proxy(origin.clone()), |registration| Proxy {
+        let proxy = self.host(Role::Proxy(origin.clone()), |registration| Proxy {
             objects: self.clone(),
             origin: origin.clone(),
             sent: None,
             _registration: Some(registration),
-        }))
+        });
+        proxy.keep_until_dropped(SessionId(origin.session.id));
+        origin.behind_gate(proxy)
     }
 
     /// A proxy for the answer to one of our calls. It is never passed on, so it needs no role.
@@ -123,7 +138,12 @@ impl Objects {
         match value.as_cap() {
             Some(cap) => cap.clone(),
             None => {
-                self.host(Role::Datum(value.into()), |_registration| Datum { _registration, _charge: charge })
+                let value = Arc::new(value);
+                self.host(Role::Datum(Arc::downgrade(&value)), |_registration| Datum {
+                    value,
+                    _registration,
+                    _charge: charge,
+                })
             }
         }
     }
@@ -141,7 +161,7 @@ impl Objects {
             Some(Role::Datum(value)) => {
                 // An object behind a closed gate takes no calls, but data would need none.
                 cap.failure().map_or(Ok(()), Err)?;
-                let mut value = Payload::clone(&value);
+                let mut value = Payload::clone(&*value.upgrade().ok_or_else(not_sent)?);
                 cap.as_if_returned(&mut value);
                 value
             }
@@ -151,6 +171,7 @@ impl Objects {
 }
 
 struct Datum {
+    value: Arc<Payload>,
     _registration: Registration,
     _charge: Option<Charge>,
 }
@@ -162,6 +183,14 @@ impl Servant for Datum {
 
     fn call(&self, call: Call) {
         call.responder.reply(Err(invalid("the promise resolved to data, which cannot be called")));
+    }
+
+    fn holds_references(&self) -> bool {
+        !self.value.caps.is_empty()
+    }
+
+    fn trace(&self, visit: &mut dyn FnMut(&Cap)) {
+        self.value.caps.iter().for_each(visit);
     }
 
     fn type_name(&self) -> &'static str {

@@ -5,10 +5,10 @@ mod support;
 use std::sync::Arc;
 
 use grano::testing::give;
-use grano::{Node, PublicKey, Ref, Reply, Trace};
-use grano_ocapn::Config;
+use grano::{Any, Node, PublicKey, Ref, Reply, Trace};
+use grano_ocapn::{Config, Value};
 use grano_vat::untyped::Raw;
-use support::{Doc, Party, eventually, listening};
+use support::{Doc, Party, counted_doc, eventually, listening};
 
 #[derive(Default, Trace)]
 struct Porter {
@@ -99,4 +99,13 @@ async fn a_session_ends_when_a_ticket_s_object_breaks_but_not_when_it_is_revoked
 
     tenant.raw().vat().remove_peer(tenant.raw());
     eventually("Alice is told", || Ref::failure(&doc).is_some()).await;
+}
+
+#[tokio::test]
+async fn a_promise_whose_value_holds_it_is_freed() {
+    let carol = Party::start().await;
+    let ((promise, resolver), (doc, census)) = (carol.ocapn.promise(), counted_doc());
+    let value = Value::List(vec![promise.into(), carol.peer.host(doc).cast::<Any>().into()]);
+    grano_ocapn::call(&resolver, vec![Value::symbol("fulfill"), value]).await.unwrap();
+    eventually("the document is freed", || Arc::strong_count(&census) == 1).await;
 }

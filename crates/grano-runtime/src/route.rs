@@ -183,6 +183,8 @@ impl Route {
                 self.rounds = 0;
                 return Step::Wait(if has_streams { check.min(now + PROBATION) } else { check });
             }
+            // It may come to hold something, and until then it can dial for itself.
+            _ if status.is_stranger => return Step::Wait(now + PROBATION),
             (Some(_), None) => Need::Upgrade,
             (None, _) => Need::Connection,
         };

@@ -87,7 +87,7 @@ async fn read(client: &Peer, parameter: Parameter, word: &str) -> Outcome<Value>
         (Reading::Reference, _) => Ok(open(client, &ticket::read(word)?).await?.into()),
         (Reading::Ticket, _) => Ok(Value::of(&ticket::read(word)?)?),
         // Written into a document by a slip, a ticket would give its authority to every reader.
-        (Reading::Text | Reading::Bytes, _) if ticket::is_meant(word) => {
+        (Reading::Text | Reading::Bytes, _) if ticket::is_within(word) => {
             Err(bad("a ticket is passed as a reference, and this parameter takes none".to_owned()))
         }
         (Reading::Text, Ok(Json::String(text))) => Ok(text.into()),

@@ -5,6 +5,8 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use grano::Ticket;
+use grano::internals::redact;
+use grano_ocapn::SturdyRef;
 
 use super::TICKET_PREFIX;
 use crate::failure::{Exit, Failure, Outcome};
@@ -18,13 +20,21 @@ pub(crate) fn is_meant(text: &str) -> bool {
     has_prefix && start.chars().take_while(char::is_ascii_alphanumeric).count() > 24
 }
 
+/// Whether a ticket, or a link that holds one, is anywhere in this text.
+pub(super) fn is_within(text: &str) -> bool {
+    redact(text) != text
+}
+
+/// Takes a ticket, or an `ocapn://` link to one.
 pub(super) fn parse(text: &str) -> Outcome<Ticket> {
+    let link = text.parse::<SturdyRef>();
+    let text = link.as_ref().ok().and_then(|link| str::from_utf8(&link.swiss).ok()).unwrap_or(text);
     text.parse().map_err(|error| Failure::new(Exit::BadInput, error))
 }
 
 /// Reads a ticket from the argument itself, or from the file that it names.
 pub(crate) fn read(argument: &str) -> Outcome<Ticket> {
-    if is_meant(argument) {
+    if is_meant(argument) || argument.parse::<SturdyRef>().is_ok() {
         return parse(argument);
     }
     let name = argument.strip_prefix('@').unwrap_or(argument);

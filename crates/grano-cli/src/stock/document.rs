@@ -23,16 +23,23 @@ pub struct Document {
     pace: Pace,
 }
 
+/// A byte-order mark is no part of a line's text, and OCapN cannot carry text that starts with one.
+fn without_mark(line: &str) -> &str {
+    line.trim_start_matches('\u{feff}')
+}
+
 /// Lines of text, saved in the ledger.
 #[grano::object]
 impl Document {
     /// The whole text.
     pub fn read(&self) -> String {
-        self.lines.values().flat_map(|line| [line, "\n"]).collect()
+        // An earlier release kept the mark.
+        self.lines.values().flat_map(|line| [without_mark(line), "\n"]).collect()
     }
 
     /// Adds a line, and returns its number once it is saved.
     pub fn append(&mut self, line: String) -> Result<u64> {
+        let line = without_mark(&line).to_owned();
         let size = |line: &String| line.len() + "\n".len();
         let room = self.room.get_or_insert_with(|| Room::taken_by(self.lines.values().map(size)));
         if room.bytes + size(&line) > MAX_BYTES {

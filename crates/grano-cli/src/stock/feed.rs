@@ -4,11 +4,13 @@
 //! lines, and its task sends it the next when there is room.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use grano::{Any, Error, ErrorKind, Peer, PublicKey, Ref, Result, Trace};
+use grano_ocapn::SessionId;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
@@ -19,7 +21,7 @@ const MAX_SUBSCRIBERS: usize = 10_000;
 const NOTICE_OVERHEAD: usize = 256;
 /// Notices that turns have made, and that wait for their lines to be saved.
 const UNSAVED_BYTES: usize = 16 << 20;
-/// Notices that tasks have sent and that have yet to leave the node: in all, and for one subscribing peer.
+/// Notices that tasks have sent and that have yet to leave the node: in one pool, and for one subscribing peer.
 const LEAVING_BYTES: usize = 32 << 20;
 const LEAVING_BYTES_PER_HOST: usize = 4 << 20;
 /// A notice that has not left by then is overdue, and stops holding others up.
@@ -43,11 +45,26 @@ struct State {
     subscriptions: BTreeMap<u64, Subscription>,
     next_id: u64,
     unsaved_bytes: usize,
-    overdue_bytes: usize,
     /// The latest line that is saved, if anybody has yet to be told of it.
     latest: Weak<Line>,
-    leaving: Arc<Semaphore>,
-    leaving_by_host: HashMap<Option<PublicKey>, Weak<Semaphore>>,
+    /// For the hosts that have no notice overdue, and for those that have, who must not hold the others up.
+    pools: Arc<[Pool; 2]>,
+    hosts: HashMap<Host, Weak<Pool>>,
+}
+
+/// A peer, and for the one that stands for all foreign peers, which of those.
+type Host = (Option<PublicKey>, Option<SessionId>);
+
+/// Room for notices that have yet to leave.
+struct Pool {
+    room: Semaphore,
+    overdue_bytes: AtomicUsize,
+}
+
+impl Pool {
+    fn new(bytes: usize) -> Self {
+        Self { room: Semaphore::new(bytes), overdue_bytes: AtomicUsize::new(0) }
+    }
 }
 
 struct Subscription {
@@ -84,10 +101,9 @@ impl Feed {
             subscriptions: BTreeMap::new(),
             next_id: 0,
             unsaved_bytes: 0,
-            overdue_bytes: 0,
             latest: Weak::new(),
-            leaving: Arc::new(Semaphore::new(LEAVING_BYTES)),
-            leaving_by_host: HashMap::new(),
+            pools: Arc::new([(); 2].map(|()| Pool::new(LEAVING_BYTES))),
+            hosts: HashMap::new(),
         }));
         Self { publisher: Ref::new(Publisher(state.clone())), state }
     }
@@ -185,14 +201,17 @@ impl Follower {
     }
 
     async fn catch_up(&self, mut line: Arc<Line>) -> Result<()> {
-        let (leaving, leaving_to_host) = self.state.lock().limits_for(Ref::host(&self.route.subscriber));
+        let subscriber = &self.route.subscriber;
+        let host = (Ref::host(subscriber), grano_ocapn::session_of(subscriber));
+        let (pools, host) = self.state.lock().limits_for(host);
         loop {
             self.route.subscriber.ready().await;
             let bytes = notice_bytes(&line.text);
-            let room_at_host = leaving_to_host.acquire_many(bytes.min(LEAVING_BYTES_PER_HOST) as u32).await;
-            let room = leaving.acquire_many(bytes.min(LEAVING_BYTES) as u32).await;
+            let room_at_host = host.room.acquire_many(bytes.min(LEAVING_BYTES_PER_HOST) as u32).await;
+            let pool = &pools[usize::from(host.overdue_bytes.load(Relaxed) > 0)];
+            let room = pool.room.acquire_many(bytes.min(LEAVING_BYTES) as u32).await;
             match self.route.tell(line.number, &line.text) {
-                Ok(()) => self.until_gone(bytes, (room, room_at_host)).await,
+                Ok(()) => self.until_gone(bytes, [pool, &host], (room, room_at_host)).await,
                 Err(error) if error.kind() == ErrorKind::Overloaded => {
                     // Its peer's other subscribers would be refused too, so only they wait.
                     drop(room);
@@ -211,11 +230,13 @@ impl Follower {
     }
 
     /// Waits for a notice to leave the node, and keeps its `room` until it has or is overdue.
-    async fn until_gone(&self, bytes: usize, room: impl Send) {
-        let doublings = (self.state.lock().overdue_bytes / OVERDUE_BYTES).min(16);
+    async fn until_gone(&self, bytes: usize, pools: [&Pool; 2], room: impl Send) {
+        let doublings = (pools[0].overdue_bytes.load(Relaxed) / OVERDUE_BYTES).min(16);
         if timeout(PATIENCE * (1 << doublings), self.route.subscriber.ready()).await.is_err() {
-            self.state.lock().overdue_bytes += bytes;
-            scopeguard::defer!(self.state.lock().overdue_bytes -= bytes);
+            pools.iter().for_each(|pool| _ = pool.overdue_bytes.fetch_add(bytes, Relaxed));
+            scopeguard::defer!(
+                pools.iter().for_each(|pool| _ = pool.overdue_bytes.fetch_sub(bytes, Relaxed))
+            );
             drop(room);
             self.route.subscriber.ready().await;
         }
@@ -223,14 +244,14 @@ impl Follower {
 }
 
 impl State {
-    fn limits_for(&mut self, host: Option<PublicKey>) -> (Arc<Semaphore>, Arc<Semaphore>) {
-        if self.leaving_by_host.len() > 2 * self.subscriptions.len() {
-            self.leaving_by_host.retain(|_, limit| limit.strong_count() > 0);
+    fn limits_for(&mut self, host: Host) -> (Arc<[Pool; 2]>, Arc<Pool>) {
+        if self.hosts.len() > 2 * self.subscriptions.len() {
+            self.hosts.retain(|_, limit| limit.strong_count() > 0);
         }
-        let entry = self.leaving_by_host.entry(host).or_default();
-        let limit = entry.upgrade().unwrap_or_else(|| Arc::new(Semaphore::new(LEAVING_BYTES_PER_HOST)));
+        let entry = self.hosts.entry(host).or_default();
+        let limit = entry.upgrade().unwrap_or_else(|| Arc::new(Pool::new(LEAVING_BYTES_PER_HOST)));
         *entry = Arc::downgrade(&limit);
-        (self.leaving.clone(), limit)
+        (self.pools.clone(), limit)
     }
 }
 

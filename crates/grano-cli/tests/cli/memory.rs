@@ -8,6 +8,7 @@ use futures_util::future::{join_all, try_join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt, TryStreamExt};
 use grano::{Node, Peer, Ref, Reply, Result};
 use grano_cli::stock::{Document, Folder, Reader, Subscriber};
+use grano_ocapn::{Config, Ocapn, SturdyRef};
 use rustix::process::Signal;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -148,6 +149,36 @@ async fn a_stalled_subscriber_holds_nobody_up_and_then_hears_every_line() -> Res
     document.append(line(5001, 0)).await?;
     join_all(stalled.iter_mut().chain([&mut quick]).map(|follower| follower.hears_up_to(5001))).await;
     assert_peak_below(&site, 500 * MB);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_foreign_subscriber_does_not_wait_for_others_that_have_stopped_reading() -> Result<()> {
+    let _turn = HEAVY.lock().await;
+    let (mut site, gate) = (Site::running(1), Arc::new(RwLock::new(())));
+    site.stop(0, Signal::INT);
+    site.set(0, "ocapn", &format!("{{ listen = \"{}\" }}", site.address(50)));
+    tokio::spawn(relay(TcpListener::bind(site.address(1)).await.unwrap(), site.address(50), gate.clone()));
+    site.start(0);
+    site.await_ready(0);
+    site.furnish("node0", "carol", "document", "plan");
+    let direct: SturdyRef = site.run("ticket mint carol document plan --ocapn").text().parse().unwrap();
+    let mut relayed = direct.clone();
+    relayed.peer.hints.insert("url".into(), format!("ws://{}", site.address(1)));
+    let (client, mut clients) = (Node::builder().threads(2).start().await?, Vec::new());
+    for (link, subscriptions) in [(&relayed, 6); 9].into_iter().chain([(&direct, 1)]) {
+        let peer = client.transient_peer();
+        let ocapn = Ocapn::start(&peer, Config::default()).await.unwrap();
+        let document = ocapn.open::<Document>(link).await?;
+        let following = try_join_all((0..subscriptions).map(|_| Following::start(&peer, &document, false)));
+        clients.push((following.await?, document, ocapn));
+    }
+
+    let _outage = gate.write().await;
+    let (quick, document, _) = clients.last_mut().unwrap();
+    try_join_all((1..=12).map(|number| document.append(line(number, 4 * MB)))).await?;
+    // The others are cut off after 30 s.
+    tokio::time::timeout(Duration::from_secs(20), quick[0].hears_up_to(12)).await.unwrap();
     Ok(())
 }
 

@@ -36,3 +36,29 @@ async fn a_link_works_across_a_crash_until_its_grant_is_revoked() {
     assert!(grano_ocapn::call(&doc, append("late")).await.unwrap_err().message().contains("revoked"));
     assert_eq!(site.run("call plan.ticket read --json").json(), "before\nafter\n");
 }
+
+#[tokio::test]
+async fn a_link_is_kept_out_of_documents_and_revoked_as_a_ticket_is() {
+    let mut site = Site::running(1);
+    site.stop(0, Signal::INT);
+    site.set(0, "ocapn", &format!("{{ listen = \"{}\" }}", site.address(50)));
+    site.start(0);
+    site.await_ready(0);
+    site.furnish("node0", "carol", "document", "plan");
+    site.run("ticket mint carol document plan --ocapn --out link").text();
+    let (link, ticket) = (site.read("link"), site.read("plan.ticket"));
+    for text in [link.trim(), &format!("Ticket: {ticket}")] {
+        site.run(&format!("call plan.ticket append '{text}'")).fails(65, "passed as a reference");
+    }
+    let (first, second) = ticket.split_at(64);
+    assert!(!site.run(&format!("describe {first} {second}")).fails(2, "<ticket>").contains(second.trim()));
+
+    site.run("call plan.ticket append '\u{feff}Notes'").text();
+    let node = Node::builder().threads(1).listen("127.0.0.1:0").await.unwrap();
+    let client = Ocapn::start(&node.transient_peer(), Config::default()).await.unwrap();
+    let doc = client.open::<Any>(&link.parse().unwrap());
+    let read = || grano_ocapn::call(&doc, vec![Value::symbol("read")]);
+    assert_eq!(read().await.unwrap(), Value::from("Notes\n"));
+    site.run("ticket revoke carol link").text();
+    assert!(read().await.unwrap_err().message().contains("revoked"));
+}

@@ -82,6 +82,8 @@ pub struct Link<H: Host> {
     pub nonce: u128,
     /// Where the other node may be found, separated by spaces.
     pub hints: String,
+    /// Something on this node has asked for the link, whichever side then dialled.
+    pub is_wanted: bool,
     /// Known once the other side has answered.
     pub terms: Option<Terms>,
     pub ending: Option<Ending>,
@@ -193,6 +195,7 @@ impl<H: Host> Link<H> {
             remote,
             nonce,
             hints: String::new(),
+            is_wanted: false,
             terms: None,
             ending: None,
             leaving: None,

@@ -38,6 +38,12 @@ fn parse(bytes: &[u8]) -> Result<Hello<'_>> {
 impl<H: Host> Endpoint<H> {
     /// The open link to `node`. A new one takes frames at once, and the transport is asked to dial it.
     pub(crate) fn link_to(&mut self, node: PublicKey, hints: &str, sponsor: Option<u32>) -> Result<u32> {
+        let l = self.find_or_add_link(node, hints, sponsor)?;
+        self.links[l].is_wanted = true;
+        Ok(l)
+    }
+
+    fn find_or_add_link(&mut self, node: PublicKey, hints: &str, sponsor: Option<u32>) -> Result<u32> {
         if let Some(&l) = self.current.get(&node) {
             let link = &mut self.links[l];
             if link.terms.is_none() && link.learn_hints(hints) {
@@ -197,7 +203,7 @@ impl<H: Host> Endpoint<H> {
             mark("a fresh hello replaced a link");
             self.sever(old, "the other node started afresh");
         }
-        let l = self.link_to(remote, "", None)?;
+        let l = self.find_or_add_link(remote, "", None)?;
         Ok((self.link_id(l), self.bind(l, hello)?))
     }
 

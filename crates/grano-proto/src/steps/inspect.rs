@@ -19,6 +19,8 @@ pub struct LinkStatus {
     pub remote: PublicKey,
     /// The other side has answered at some time.
     pub is_bound: bool,
+    /// The other side dialled and holds nothing here, so the addresses that it gave are not to be dialled.
+    pub is_stranger: bool,
     /// The link has ended. It may still have a goodbye to send, and one to hear.
     pub is_closed: bool,
     /// It has ended and needs nothing more from the other side.
@@ -59,6 +61,7 @@ impl<H: Host> Endpoint<H> {
         Some(LinkStatus {
             remote: link.remote,
             is_bound: link.terms.is_some(),
+            is_stranger: !link.is_wanted && link.exports.is_empty() && link.gates.len() == 0,
             is_closed: !link.is_open(),
             is_fenced: link.is_fenced(),
             urgency: link.urgency,

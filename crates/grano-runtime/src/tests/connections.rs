@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use grano_vat::ErrorKind;
+use grano_vat::{ErrorKind, Payload};
 
 use super::relay::{Relay, intrude};
 use super::support::{Node, echo, eventually, relayed};
@@ -129,6 +129,25 @@ async fn the_dial_policy_binds_hints_but_not_trusted_contacts() {
     // Trust covers the operator's addresses for that key, not any that a stranger offers for it.
     assert_eq!(echo(&alice.reach_at(&keeper, &stranger.contact().hints), b"").await.unwrap(), 0);
     assert_eq!(stranger.driver.stats().packets_received, 0);
+}
+
+#[tokio::test]
+async fn a_silent_node_is_dialled_back_only_if_it_holds_something() {
+    for is_holder in [false, true] {
+        let (lease, relay) = (Duration::from_secs(3), Relay::bind().await);
+        let elsewhere = Relay::bind().await;
+        let advertise = elsewhere.hints.clone();
+        let alice = Node::configured(NetConfig { advertise, ..NetConfig::default() }, lease);
+        let carol =
+            Node::configured(NetConfig { advertise: relay.hints.clone(), ..NetConfig::default() }, lease);
+        relay.forward_to(carol.driver.local_addr());
+        let root = alice.reach(&carol);
+        echo(&root, b"").await.unwrap();
+        let _held = if is_holder { Some(root.call(Payload::call("create")).await.unwrap()) } else { None };
+        relay.refuse_streams();
+        echo(&root, b"").await.unwrap_err();
+        assert_eq!(carol.driver.stats().dials > 0, is_holder);
+    }
 }
 
 #[tokio::test]
