@@ -9,20 +9,27 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::support::{Data, Disk, Holder};
 
+/// Gives the older code something else to change, so that each of its methods is saved.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Counted<T> {
+    count: u8,
+    value: T,
+}
+
 /// Saves `newer`, lets older code make a change, and gives its outcome and what the newer code then finds.
 async fn roll_back<New: Data + Clone, Old: Data>(
     newer: New,
     change: fn(&mut Old),
 ) -> Result<(Result<()>, New)> {
     let mut disk = Disk::new();
-    disk.create(Holder { value: (0u8, newer) }).await?;
+    disk.create(Holder { value: Counted { count: 0, value: newer } }).await?;
     let outcome = disk
-        .with(move |(count, older): &mut (u8, Old)| {
-            *count += 1;
-            change(older);
+        .with(move |older: &mut Counted<Old>| {
+            older.count += 1;
+            change(&mut older.value);
         })
         .await;
-    Ok((outcome, disk.copy::<(u8, New)>().await?.1))
+    Ok((outcome, disk.copy::<Counted<New>>().await?.value))
 }
 
 async fn kept<New: Data + Clone, Old: Data>(newer: New, change: fn(&mut Old)) -> Result<New> {
