@@ -8,4 +8,4 @@
 
 **Fix.** A guarded foreign object is relayed, never handed off. It came with the new rules for shares.
 
-**Tests.** `what_one_foreign_peer_brought_is_passed_to_another_only_behind_the_gate` in `crates/grano-ocapn/tests/membranes.rs`. The finder's two scenes no longer show it.
+**Tests.** `what_one_foreign_peer_brought_is_passed_to_another_only_behind_the_gate` in `crates/grano-ocapn/tests/membranes.rs`. The finder's second scene, with a box of Alice's own, now fails before anything leaks, because the document comes back only borrowed.

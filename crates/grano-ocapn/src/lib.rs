@@ -41,6 +41,7 @@ mod netlayer;
 mod objects;
 mod ocapn;
 mod op;
+mod origin;
 mod payload;
 mod portable;
 mod proxy;

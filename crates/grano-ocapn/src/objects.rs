@@ -10,13 +10,12 @@ use grano::Ref;
 use grano_vat::untyped::AsCap;
 use grano_vat::{Call, Cap, Identity, Method, Payload, Peer, Result, Servant};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
 use crate::{
     budget::Charge,
     handle::{Handle, not_sent},
     keys::Id,
-    proxy::{Origin, Proxy},
+    origin::Origin,
     value::invalid,
 };
 
@@ -26,7 +25,7 @@ pub(crate) const fn any_method(exclusive: bool, is_async: bool) -> Option<Method
 }
 
 #[derive(Clone)]
-enum Role {
+pub(crate) enum Role {
     Proxy(Arc<Origin>),
     /// The object owns it, where the cycle collector can see it.
     Datum(Weak<Payload>),
@@ -34,7 +33,7 @@ enum Role {
 
 /// Tells apart the sessions that foreign objects came over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct SessionId(Id);
+pub struct SessionId(pub(crate) Id);
 
 /// The session of a foreign object whose proxy is on this node. [`Ref::host`] names the same peer for them all.
 pub fn session_of<T: ?Sized>(object: &Ref<T>) -> Option<SessionId> {
@@ -43,7 +42,7 @@ pub fn session_of<T: ?Sized>(object: &Ref<T>) -> Option<SessionId> {
 
 /// Hosts the stand-ins, and recognises them when they come back.
 pub(crate) struct Objects {
-    peer: Arc<Peer>,
+    pub peer: Arc<Peer>,
     roles: Mutex<HashMap<Identity, Role>>,
 }
 
@@ -67,7 +66,7 @@ impl Objects {
         Arc::new(Self { peer, roles: Mutex::default() })
     }
 
-    fn host<S: Servant>(self: &Arc<Self>, role: Role, servant: impl FnOnce(Registration) -> S) -> Cap {
+    pub fn host<S: Servant>(self: &Arc<Self>, role: Role, servant: impl FnOnce(Registration) -> S) -> Cap {
         let slot = Arc::new(OnceLock::new());
         let cap =
             self.peer.host(Box::new(servant(Registration { objects: self.clone(), identity: slot.clone() })));
@@ -84,25 +83,6 @@ impl Objects {
 
     pub fn is_stand_in(&self, cap: &Cap) -> bool {
         self.role(cap).is_some()
-    }
-
-    /// A new proxy, behind its gate.
-    pub fn proxy(self: &Arc<Self>, origin: &Arc<Origin>) -> Cap {
-        let proxy = self.host(Role::Proxy(origin.clone()), |registration| Proxy {
-            objects: self.clone(),
-            origin: origin.clone(),
-            sent: None,
-            _registration: Some(registration),
-        });
-        proxy.keep_until_dropped(SessionId(origin.session.id));
-        origin.behind_gate(proxy)
-    }
-
-    /// A proxy for the answer to one of our calls. It is never passed on, so it needs no role.
-    pub fn answer(self: &Arc<Self>, origin: Arc<Origin>, sent: Arc<Semaphore>) -> Cap {
-        let proxy =
-            Proxy { objects: self.clone(), origin: origin.clone(), sent: Some(sent), _registration: None };
-        origin.behind_gate(self.peer.host(Box::new(proxy)))
     }
 
     /// Which references in a payload for `session` are its peer's own objects. They lose their resolved promises, and

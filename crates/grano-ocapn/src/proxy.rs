@@ -2,22 +2,19 @@
 
 use std::{
     pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::SeqCst},
-    },
+    sync::{Arc, atomic::Ordering::SeqCst},
     time::Duration,
 };
 
 use futures_util::{FutureExt, future::BoxFuture};
-use grano_vat::{Call, Cap, Error, ErrorKind, Gate, GateSpec, Method, Payload, Result, Servant, turn};
+use grano_vat::{Call, Cap, Error, ErrorKind, Method, Payload, Result, Servant, turn};
 use tokio::sync::Semaphore;
 
 use crate::{
     Value,
-    handle::{Command, Handle, Room},
-    objects::{Objects, Registration, any_method},
-    op::Target,
+    handle::{Command, Room},
+    objects::{Objects, Registration, Role, SessionId, any_method},
+    origin::Origin,
     payload, portable,
 };
 
@@ -25,23 +22,24 @@ use crate::{
 const BARRIER: &str = "$ocapn-barrier";
 const BARRIER_RETRY: Duration = Duration::from_millis(50);
 
-/// Where a proxy leads.
-pub(crate) struct Origin {
-    pub session: Arc<Handle>,
-    pub to: Target,
-    /// Every reference to the proxy has this gate, so closing it breaks them all.
-    pub gate: Arc<Gate>,
-    /// The proxy is holding a message back for other proxies' earlier ones.
-    awaits_others: AtomicBool,
-}
-
-impl Origin {
-    pub fn new(session: Arc<Handle>, to: Target) -> Arc<Self> {
-        Arc::new(Self { session, to, gate: Gate::new(GateSpec::default()), awaits_others: false.into() })
+impl Objects {
+    /// A new proxy, behind its gate.
+    pub fn proxy(self: &Arc<Self>, origin: &Arc<Origin>) -> Cap {
+        let proxy = self.host(Role::Proxy(origin.clone()), |registration| Proxy {
+            objects: self.clone(),
+            origin: origin.clone(),
+            sent: None,
+            _registration: Some(registration),
+        });
+        proxy.keep_until_dropped(SessionId(origin.session.id));
+        origin.behind_gate(proxy)
     }
 
-    pub fn behind_gate(&self, proxy: Cap) -> Cap {
-        proxy.through(&self.gate).unwrap_or_else(Cap::broken)
+    /// A proxy for the answer to one of our calls. It is never passed on, so it needs no role.
+    pub fn answer(self: &Arc<Self>, origin: Arc<Origin>, sent: Arc<Semaphore>) -> Cap {
+        let proxy =
+            Proxy { objects: self.clone(), origin: origin.clone(), sent: Some(sent), _registration: None };
+        origin.behind_gate(self.peer.host(Box::new(proxy)))
     }
 }
 
@@ -56,12 +54,12 @@ pub(crate) async fn after_earlier_messages(proxy: &Cap) -> Result<()> {
     }
 }
 
-pub(crate) struct Proxy {
-    pub objects: Arc<Objects>,
-    pub origin: Arc<Origin>,
+struct Proxy {
+    objects: Arc<Objects>,
+    origin: Arc<Origin>,
     /// Gains a permit for each byte that passes.
-    pub sent: Option<Arc<Semaphore>>,
-    pub _registration: Option<Registration>,
+    sent: Option<Arc<Semaphore>>,
+    _registration: Option<Registration>,
 }
 
 impl Proxy {

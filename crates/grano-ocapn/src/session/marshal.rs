@@ -15,8 +15,9 @@ use crate::{
     gifts::refused,
     keys::random_bytes,
     op::{self, IMPORT_OBJECT, IMPORT_PROMISE, Op, Position, Target},
+    origin::Origin,
     portable,
-    proxy::{Origin, after_earlier_messages},
+    proxy::after_earlier_messages,
     syrup::Syrup,
     value::{clip, invalid},
 };

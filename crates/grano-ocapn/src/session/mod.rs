@@ -50,7 +50,7 @@ use crate::{
     keys::{KeyPair, session_id},
     netlayer::{Connection, Heard, Incoming},
     op::{Hello, Op, Position},
-    proxy::Origin,
+    origin::Origin,
     value::clip,
 };
 

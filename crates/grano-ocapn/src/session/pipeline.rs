@@ -13,7 +13,8 @@ use super::{Command, Handle, Session};
 use crate::{
     objects::Objects,
     op::{Position, Target},
-    proxy::{Origin, after_earlier_messages},
+    origin::Origin,
+    proxy::after_earlier_messages,
 };
 
 /// OCapN has no credit, and the peer must keep these until it has the result. Further messages wait here, and

@@ -13,7 +13,7 @@ use crate::{
     budget::Charge,
     dynamic::ResolverObject,
     op::{BOOTSTRAP, Position, Target},
-    proxy::Origin,
+    origin::Origin,
 };
 
 /// The tables can serve many sessions and holders. Here each session has its own.
