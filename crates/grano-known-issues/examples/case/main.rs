@@ -41,6 +41,7 @@ mod cases {
     pub mod reader_panic_breaks_others;
     pub mod ready_many_objects;
     pub mod removed_peers_task;
+    pub mod renamed_field_rollback;
     pub mod revoke_waits_for_method;
     pub mod revoked_holders;
     pub mod role_queued_writes;
@@ -48,6 +49,8 @@ mod cases {
     pub mod skipped_field_resets;
     pub mod slow_destructor;
     pub mod slow_link_lapses_gates;
+    pub mod stop_loses_last_payment;
+    pub mod swap_moves_fields;
     pub mod task_mint_outlives_share;
     pub mod thread_limit;
     pub mod untagged_twins;
@@ -96,6 +99,7 @@ fn main() -> Fallible<()> {
         "reader_panic_breaks_others" => finish(real_time()?, reader_panic_breaks_others::run()),
         "ready_many_objects" => finish(real_time()?, ready_many_objects::run()),
         "removed_peers_task" => finish(real_time()?, removed_peers_task::run()),
+        "renamed_field_rollback" => finish(real_time()?, renamed_field_rollback::run()),
         "revoke_waits_for_method" => finish(real_time()?, revoke_waits_for_method::run()),
         "revoked_holders" => finish(virtual_time()?, revoked_holders::run()),
         "role_queued_writes" => finish(real_time()?, role_queued_writes::run()),
@@ -103,6 +107,8 @@ fn main() -> Fallible<()> {
         "skipped_field_resets" => finish(real_time()?, skipped_field_resets::run()),
         "slow_destructor" => finish(real_time()?, slow_destructor::run()),
         "slow_link_lapses_gates" => finish(real_time()?, slow_link_lapses_gates::run()),
+        "stop_loses_last_payment" => finish(real_time()?, stop_loses_last_payment::run()),
+        "swap_moves_fields" => finish(real_time()?, swap_moves_fields::run()),
         "task_mint_outlives_share" => finish(real_time()?, task_mint_outlives_share::run()),
         "thread_limit" => finish(real_time()?, thread_limit::run()),
         "untagged_twins" => finish(real_time()?, untagged_twins::run()),

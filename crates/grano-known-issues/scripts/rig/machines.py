@@ -29,3 +29,16 @@ class Machine:
         node.start()
         assert soon(lambda: node.run("tenant", "add", "carol").returncode == 0)
         return node
+
+
+def ring_of_machines(**settings):
+    """A ring with each node on a machine of its own. Returns the nodes and the machines."""
+    machines = [Machine(number) for number in (1, 2, 3)]
+    nodes = [Node(f"node{number}", host=f"10.0.{number}.2", **settings) for number in (1, 2, 3)]
+    for node, machine in zip(nodes, machines):
+        others = [other for other in nodes if other is not node]
+        node.set(keepers=others, keeps_for=others)
+        node.prefix = machine.enter
+        node.start()
+    assert soon(lambda: nodes[0].run("tenant", "add", "carol").returncode == 0)
+    return nodes, machines
