@@ -17,6 +17,7 @@ mod cases {
     pub mod forwarded_poll_never_ends;
     pub mod frozen_thread;
     pub mod goodbye_crosses_share;
+    pub mod hand_back_drops_sends;
     pub mod hand_off_behind_slow_writes;
     pub mod hidden_arc_unsaved;
     pub mod hidden_gap;
@@ -35,13 +36,11 @@ mod cases {
     pub mod piped_on_late_call;
     pub mod plain_hand_offs;
     pub mod policed_upload;
-    pub mod poll_outlives_its_object;
     pub mod public_name_dials_private;
     pub mod ran_but_refused;
     pub mod reader_panic_breaks_others;
     pub mod ready_many_objects;
     pub mod removed_peers_task;
-    pub mod renamed_field_rollback;
     pub mod revoke_waits_for_method;
     pub mod revoked_holders;
     pub mod role_queued_writes;
@@ -75,6 +74,7 @@ fn main() -> Fallible<()> {
         "forwarded_poll_never_ends" => finish(virtual_time()?, forwarded_poll_never_ends::run()),
         "frozen_thread" => finish(real_time()?, frozen_thread::run()),
         "goodbye_crosses_share" => finish(virtual_time()?, goodbye_crosses_share::run()),
+        "hand_back_drops_sends" => finish(real_time()?, hand_back_drops_sends::run()),
         "hand_off_behind_slow_writes" => finish(real_time()?, hand_off_behind_slow_writes::run()),
         "hidden_arc_unsaved" => finish(real_time()?, hidden_arc_unsaved::run()),
         "hidden_gap" => finish(real_time()?, hidden_gap::run()),
@@ -93,13 +93,11 @@ fn main() -> Fallible<()> {
         "piped_on_late_call" => finish(real_time()?, piped_on_late_call::run()),
         "plain_hand_offs" => finish(real_time()?, plain_hand_offs::run()),
         "policed_upload" => finish(real_time()?, policed_upload::run()),
-        "poll_outlives_its_object" => finish(real_time()?, poll_outlives_its_object::run()),
         "public_name_dials_private" => finish(real_time()?, public_name_dials_private::run()),
         "ran_but_refused" => finish(real_time()?, ran_but_refused::run()),
         "reader_panic_breaks_others" => finish(real_time()?, reader_panic_breaks_others::run()),
         "ready_many_objects" => finish(real_time()?, ready_many_objects::run()),
         "removed_peers_task" => finish(real_time()?, removed_peers_task::run()),
-        "renamed_field_rollback" => finish(real_time()?, renamed_field_rollback::run()),
         "revoke_waits_for_method" => finish(real_time()?, revoke_waits_for_method::run()),
         "revoked_holders" => finish(virtual_time()?, revoked_holders::run()),
         "role_queued_writes" => finish(real_time()?, role_queued_writes::run()),
