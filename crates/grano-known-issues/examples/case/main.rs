@@ -48,6 +48,7 @@ mod cases {
     pub mod skipped_field_resets;
     pub mod slow_destructor;
     pub mod slow_link_lapses_gates;
+    pub mod stop_during_local_open;
     pub mod stop_loses_last_payment;
     pub mod swap_moves_fields;
     pub mod task_mint_outlives_share;
@@ -105,6 +106,7 @@ fn main() -> Fallible<()> {
         "skipped_field_resets" => finish(real_time()?, skipped_field_resets::run()),
         "slow_destructor" => finish(real_time()?, slow_destructor::run()),
         "slow_link_lapses_gates" => finish(real_time()?, slow_link_lapses_gates::run()),
+        "stop_during_local_open" => finish(real_time()?, stop_during_local_open::run()),
         "stop_loses_last_payment" => finish(real_time()?, stop_loses_last_payment::run()),
         "swap_moves_fields" => finish(real_time()?, swap_moves_fields::run()),
         "task_mint_outlives_share" => finish(real_time()?, task_mint_outlives_share::run()),
