@@ -577,7 +577,7 @@ pub(crate) enum Intake {
     FromThisNode,
     /// Or the program could keep the node busy until its time is up.
     FromMethods,
-    /// Only what saved objects and promises still hold. Or objects that keep calling each other could.
+    /// What saved objects and promises still hold, and what methods pass on as they start. Or a loop could.
     Accepted,
     Nothing,
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use grano_proto::{LONGEST_LEAVE, PeerId, Resource, shutting_down};
 use grano_wire::{Result, Time};
 
-use crate::model::{Delivery, Intake, Promise, Resolver, Source, State, Tables, Tenant, Vat};
+use crate::model::{Delivery, Intake, Object, Promise, Resolver, Source, State, Tables, Tenant, Vat};
 use crate::turn;
 use crate::wait::{notify_all, until};
 
@@ -15,9 +15,8 @@ use crate::wait::{notify_all, until};
 const FOR_POLLS: Duration = Duration::from_secs(1);
 /// For methods that have started, and for calls within the node.
 const FOR_METHODS: Duration = Duration::from_secs(4);
-/// For saves, and for one-way messages within the node, whose senders would not hear of a loss: while none
-/// starts, and in all.
-const STALL: Duration = Duration::from_secs(10);
+const FOR_SAVES: Duration = Duration::from_secs(10);
+/// For one-way messages within the node, whose senders would not hear of a loss. And for all of these together.
 const FOR_ACCEPTED: Duration = Duration::from_secs(40);
 /// How long the tasks of a node that has closed have to tell of its breaks.
 const FOR_BREAKS: Duration = Duration::from_millis(250);
@@ -36,11 +35,11 @@ impl Tables {
 
     /// Whether a peer takes a new message from the running code, which is on this node.
     #[inline]
-    pub(crate) fn admit_local(&self, peer: PeerId, is_accepted: bool) -> Result<()> {
+    pub(crate) fn admit_local(&self, peer: PeerId, object: &Object, is_accepted: bool) -> Result<()> {
         let is_taken = match self.intake(peer) {
             Intake::Open | Intake::FromThisNode => true,
             Intake::FromMethods => is_accepted || turn::is_serving(),
-            Intake::Accepted => is_accepted,
+            Intake::Accepted => is_accepted || turn::is_passing_on_to(object.id()),
             Intake::Nothing => false,
         };
         if is_taken { Ok(()) } else { Err(shutting_down()) }
@@ -120,8 +119,9 @@ impl Vat {
             if delivered != progress.0 {
                 progress = (delivered, now);
             }
-            let is_over =
-                vat.has_stopped_work() || now - began >= vat.patience(&state) || now - progress.1 >= STALL;
+            let is_over = vat.has_stopped_work()
+                || now - progress.1 >= vat.patience(&state)
+                || now - began >= FOR_ACCEPTED;
             vat.stopping.has_stopped_work.store(is_over, SeqCst);
             state.host.intake = match now - began {
                 _ if is_over => Intake::Nothing,
@@ -135,7 +135,7 @@ impl Vat {
         }
     }
 
-    /// How long what is under way deserves to be waited for.
+    /// How long what is under way deserves to be waited for, from when the last message started.
     fn patience(&self, state: &State) -> Duration {
         let of_tenant = |id: PeerId, tenant: &Tenant| {
             let is_send = |it: &Delivery| matches!(&it.source, Source::Local { responder, .. } if !responder.wants_reply());
@@ -156,7 +156,7 @@ impl Vat {
             }
         };
         let tenants = state.host.other_tenants().map(|(id, tenant)| of_tenant(id, tenant));
-        let others = [(self.has_errands(), FOR_ACCEPTED), (!state.host.effects.is_empty(), FOR_POLLS)];
+        let others = [(self.has_errands(), FOR_SAVES), (!state.host.effects.is_empty(), FOR_POLLS)];
         tenants
             .chain(others.into_iter().filter_map(|(is_so, time)| is_so.then_some(time)))
             .max()

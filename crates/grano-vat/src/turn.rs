@@ -258,6 +258,11 @@ pub(crate) fn with_peer<R>(read: impl FnOnce(Option<&Arc<Peer>>) -> R) -> R {
     with(|context| read(context.and_then(Context::peer)))
 }
 
+/// Whether a method of another object than this is running, and has yet to wait for anything.
+pub(crate) fn is_passing_on_to(object: ObjectId) -> bool {
+    with_call(|call| call.object != object && !call.tally.is_late.load(Relaxed)) == Some(true)
+}
+
 /// Whether the running code is part of a call.
 pub(crate) fn is_serving() -> bool {
     with_call(|_| ()).is_some()

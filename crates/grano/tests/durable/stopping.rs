@@ -77,6 +77,20 @@ impl Wallet {
     }
 }
 
+/// Counts a job at its end, and passes it on at its start.
+#[derive(Trace)]
+struct Clerk(Wallet, Option<Ref<Clerk>>);
+
+#[grano::object]
+impl Clerk {
+    pub async fn work(&mut self, seconds: u64) -> Result<()> {
+        self.1.iter().try_for_each(|next| next.oneway().work(2))?;
+        tokio::time::sleep(Duration::from_secs(seconds)).await;
+        self.0.0.fetch_add(1, SeqCst);
+        Ok(())
+    }
+}
+
 fn builder(site: &Site) -> NodeBuilder {
     Node::builder().key(site.key()).data_dir(site.data()).saved::<Account>()
 }
@@ -223,5 +237,17 @@ async fn a_send_on_the_result_of_a_call_that_waits_on_a_promise_arrives() -> Res
     account.itself_in_a_second().await?.itself().itself().oneway().count()?;
     client.shutdown().await;
     assert_eq!(own.paid().await?, 1);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_of_a_backlog_ends_and_so_does_what_it_passes_on() -> Result<()> {
+    let (network, done) = (Network::new(), Wallet::default());
+    let node = network.node(Node::builder()).await?;
+    let carol = node.transient_peer();
+    let first = carol.host(Clerk(done.clone(), Some(carol.host(Clerk(done.clone(), None)))));
+    [15, 1, 1].into_iter().try_for_each(|seconds| first.oneway().work(seconds))?;
+    node.shutdown().await;
+    assert_eq!(done.0.load(SeqCst), 6);
     Ok(())
 }
