@@ -16,4 +16,4 @@ Closing only after the commit would also keep `Revoked` from a holder until it i
 
 **Cost.** While the write cannot commit, such an open waits, or gives `NotDelivered`.
 
-**Tests.** `crates/grano/tests/cases/revived_ticket.rs`, and `a_deletion_waits_for_a_revocation_of_its_grant_that_is_under_way` in `tests/durable/loans.rs`.
+**Tests.** `crates/grano/tests/cases/revived_ticket.rs`. That the new order loses nothing is shown by `a_deletion_waits_for_a_revocation_of_its_grant_that_is_under_way` in `tests/durable/loans.rs`.

@@ -6,6 +6,6 @@
 
 **Cause.** The next instance empties the last, on the ground that all references to it have broken. But this one had come back with no gate at all, since a restored object had none of its own.
 
-**Fix.** The shared object itself is now [only borrowed](bug-6.3-holder-takes-a-gate-off.md), and every restored object has [a gate](bug-6.21-idle-facet-outlives-deletion.md) that ends with the leadership.
+**Fix.** The shared object itself is now [only borrowed](bug-6.3-holder-takes-a-gate-off.md), and every restored object has [a gate](bug-6.21-idle-facet-outlives-deletion.md) that ends with the leadership. So the program that showed this now fails at its first use of the kept reference, with an error that names `Ref::while_shared`.
 
 **Test.** `no_reference_to_an_emptied_instance_takes_messages`, in `crates/grano/tests/durable/instances.rs`.
