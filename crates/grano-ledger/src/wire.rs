@@ -10,6 +10,7 @@ use crate::{
     Member, MemberId,
     history::{Doubt, History},
     raft::{LogId, Membership, SnapshotMeta, Tenure, Types, Vote},
+    time::Time,
 };
 
 /// The largest request that a [`Transport`](crate::Transport) is asked to carry, in bytes.
@@ -30,11 +31,7 @@ pub(crate) struct Envelope {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
     Report,
-    Append {
-        request: AppendEntriesRequest<Types>,
-        /// How many entries the follower must have to be in step.
-        goal: Option<u64>,
-    },
+    Append { request: AppendEntriesRequest<Types>, goal: Option<Goal> },
     Vote(VoteRequest<Types>),
     Transfer(TransferLeaderRequest<Types>),
     Snapshot(Box<SnapshotPiece>),
@@ -81,12 +78,23 @@ pub(crate) enum Response {
     OtherHistory,
 }
 
+/// What a follower must have to be in step.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Goal {
+    /// How many entries the leader has applied.
+    pub entries: u64,
+    /// A time on the follower's clock from before they were counted.
+    pub after: Time,
+}
+
 /// What a follower tells its leader about itself.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Stance {
     /// It would serve if it were handed the group.
     pub willing: bool,
     pub is_in_step: bool,
+    /// Its own clock, for the next [`Goal`].
+    pub now: Time,
 }
 
 #[derive(Serialize, Deserialize)]

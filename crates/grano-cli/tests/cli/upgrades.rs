@@ -36,3 +36,24 @@ fn a_node_that_cannot_load_its_objects_is_not_ready() {
     site.run("object delete carol document plan").text();
     site.await_ready(0);
 }
+
+#[derive(Serialize, Deserialize)]
+struct Pad;
+
+#[grano::object]
+impl Pad {}
+
+#[test]
+fn an_object_of_a_kind_that_was_dropped_can_be_deleted() {
+    let mut site = Site::running(1);
+    site.stop(0, Signal::TERM);
+    site.with_library(Node::builder().saved::<Pad>(), async |node| {
+        node.peer("carol").await?.create("plan", Pad).await.map(drop)
+    });
+    site.start(0);
+    let page = || get(&site.metrics_address(0), "/readyz");
+    eventually("it names the object", || page().is_some_and(|page| page.1.contains("Pad")));
+    site.run("object delete carol Pod plan").fails(65, "no kind");
+    site.run("object delete carol Pad plan").text();
+    site.await_ready(0);
+}

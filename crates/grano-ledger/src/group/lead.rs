@@ -10,7 +10,7 @@ use openraft::{LogIdOptionExt, async_runtime::WatchReceiver};
 
 use super::Group;
 use crate::{
-    Error, Leadership, MemberId,
+    Error, Leadership, Member, MemberId,
     leadership::superseded,
     raft::{self, Command, Holder, Outcome, Raft},
     rule::Rule,
@@ -60,10 +60,9 @@ impl Office {
         if self.handed_over.is_some_and(|(handed, time)| handed == term && now < time + LEASE_WAIT) {
             return false;
         }
-        if let Some(successor) = group.successor(raft, term) {
-            if !group.is_ready_to_lead(successor).await {
-                return false;
-            }
+        let successors = group.successors(raft, term);
+        if !successors.is_empty() {
+            let Some(successor) = group.first_ready(successors).await else { return false };
             group.hand_over(raft, successor).await;
             self.handed_over = Some((term, group.host.now()));
             return false;
@@ -212,31 +211,30 @@ impl Group {
         report.is_ok_and(|report| report.running.is_some_and(|running| running.serving == Some(epoch)))
     }
 
-    /// The member that should lead instead of this one, if it is ready to.
-    fn successor(&self, raft: &Raft, term: u64) -> Option<MemberId> {
+    /// The members that should lead instead of this one and seem ready to, the best first.
+    fn successors(&self, raft: &Raft, term: u64) -> Vec<Member> {
         if self.means_to_stay() {
-            return None;
+            return Vec::new();
         }
         let draining = self.host.is_draining();
-        let progress = raft.metrics().borrow_watched().replication.clone()?;
+        let progress = raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
         let (now, end) = (self.host.now(), self.log.last().next_index());
-        let members = self.members();
+        let mut members = self.members();
         let state = self.state.lock();
-        members.iter().map(|member| member.id).filter(|&id| draining || id == self.home).find(|id| {
+        members.retain(|Member { id, .. }| {
             let is_up = |ack: &Ack| ack.term == term && ack.stance.willing && now < ack.sent + 2 * HEARTBEAT;
             let is_close = progress.get(id).is_some_and(|matched| matched.next_index() + HANDOVER_LAG >= end);
-            state.acks.get(id).is_some_and(is_up) && is_close
-        })
+            (draining || *id == self.home) && state.acks.get(id).is_some_and(is_up) && is_close
+        });
+        members
     }
 
-    /// Its last acknowledgement may be from before it was drained or stopped, and a hand-over cannot be taken back.
-    async fn is_ready_to_lead(&self, successor: MemberId) -> bool {
-        let Some(member) = self.members().into_iter().find(|member| member.id == successor) else {
-            return false;
-        };
-        let report = self.ask(&member, PROPOSAL_TIMEOUT).await;
-        report.is_ok_and(|report| report.running.is_some_and(|running| running.willing))
-            && !self.means_to_stay()
+    /// A last acknowledgement may be from before its sender was drained or stopped, and a hand-over cannot be taken back.
+    async fn first_ready(&self, successors: Vec<Member>) -> Option<MemberId> {
+        let reports = self.survey(successors.clone()).await;
+        let is_willing =
+            |id: &MemberId| reports.get(id).and_then(|it| it.running).is_some_and(|it| it.willing);
+        successors.iter().map(|member| member.id).find(is_willing).filter(|_| !self.means_to_stay())
     }
 
     async fn hand_over(&self, raft: &Raft, successor: MemberId) {

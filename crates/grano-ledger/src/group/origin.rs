@@ -30,7 +30,6 @@ impl Group {
         match (doubt, self.last_log()) {
             (Doubt::Refilling(Some(until)), last) if last >= Some(until) => None,
             (Doubt::Unasked, _) => None,
-            (Doubt::Copied, None) => Some(Doubt::Refilling(None)),
             _ => Some(doubt),
         }
     }
@@ -118,7 +117,7 @@ impl Group {
     }
 
     /// Moves this group's records to a backup in the data folder, and leaves the member empty.
-    pub(super) async fn set_aside(&self) -> Result<()> {
+    pub(super) async fn set_aside(&self, doubt: Option<Doubt>) -> Result<()> {
         let mut incoming = self.incoming.lock().await;
         if let Some(folder) = &self.host.folder {
             // Several groups may be doing this at once.
@@ -132,7 +131,6 @@ impl Group {
                 .map_err(|_| Error::shut_down())??;
             tracing::warn!(home = %self.home, ?file, "set aside records that the ledger's other members have not");
         }
-        let doubt = Some(Doubt::Refilling(None));
         let mut puts = vec![(keys::history(self.home), None), Doubt::record(self.home, doubt)];
         puts.extend(self.log.erasure());
         self.machine.start_afresh(self.host.random(), puts).await?;

@@ -12,7 +12,7 @@ use crate::{
     MemberId, Phase,
     raft::{Raft, Types},
     rule::Rule,
-    wire::{Appended, Envelope, Reply, Request, Response, Stance},
+    wire::{Appended, Envelope, Goal, Reply, Request, Response, Stance},
 };
 
 impl Group {
@@ -88,7 +88,7 @@ impl Group {
         }
     }
 
-    async fn append(&self, raft: &Raft, request: AppendEntriesRequest<Types>, goal: Option<u64>) -> Reply {
+    async fn append(&self, raft: &Raft, request: AppendEntriesRequest<Types>, goal: Option<Goal>) -> Reply {
         let leader = request.vote.leader_id.voted_for;
         let result = match raft.append_entries(request).await.map_err(|error| error.to_string())? {
             Ok(matched) => Appended::Upto(matched),
@@ -107,7 +107,7 @@ impl Group {
         }
         Ok(Response::Append {
             result,
-            stance: Stance { willing, is_in_step: state.standing.is_in_step(now) },
+            stance: Stance { willing, is_in_step: state.standing.is_in_step(now), now },
         })
     }
 }

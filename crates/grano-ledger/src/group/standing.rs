@@ -6,6 +6,7 @@ use super::{Group, Stage};
 use crate::{
     MemberId, Phase, raft,
     time::{LEASE, Time},
+    wire::Goal,
 };
 
 /// What a follower has learnt of its leaders' progress.
@@ -18,9 +19,10 @@ pub(super) struct Standing {
 
 impl Standing {
     /// Takes the leader's goal, and how many of its entries this member holds and has applied.
-    pub(super) fn hear(&mut self, goal: Option<u64>, held: u64, applied: u64, now: Time) {
-        self.held.aim_for(goal, held, now);
-        self.applied.aim_for(goal, applied, now);
+    pub(super) fn hear(&mut self, goal: Option<Goal>, held: u64, applied: u64, now: Time) {
+        self.held.aim_for(goal.map(|goal| (goal.entries, now)), held);
+        // Writes may have been acknowledged while the goal was on its way, and a backup must not miss those.
+        self.applied.aim_for(goal.map(|goal| (goal.entries, goal.after.min(now))), applied);
     }
 
     pub(super) fn is_in_step(&self, now: Time) -> bool {
@@ -39,9 +41,9 @@ struct Pursuit {
 }
 
 impl Pursuit {
-    fn aim_for(&mut self, goal: Option<u64>, count: u64, now: Time) {
+    fn aim_for(&mut self, goal: Option<(u64, Time)>, count: u64) {
         self.reach(count);
-        self.goal = self.goal.or(goal.map(|goal| (goal, now)));
+        self.goal = self.goal.or(goal);
         self.reach(count);
     }
 
@@ -53,10 +55,10 @@ impl Pursuit {
 
 impl Group {
     /// How many entries `follower` must have applied to be in step. None will do if it does not answer.
-    pub(super) fn goal_for(&self, follower: MemberId, term: u64) -> Option<u64> {
+    pub(super) fn goal_for(&self, follower: MemberId, term: u64) -> Option<Goal> {
+        let after = self.recent_stance(follower, term)?.now;
         let applied = self.machine.applied();
-        let answers = self.recent_stance(follower, term).is_some();
-        (answers && raft::term_of(applied) == term).then(|| applied.next_index())
+        (raft::term_of(applied) == term).then(|| Goal { entries: applied.next_index(), after })
     }
 
     /// The other members that this one knows to be of no help: as a leader, those that are not in step.

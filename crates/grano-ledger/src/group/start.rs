@@ -149,10 +149,12 @@ impl Group {
         let reports = start.reports.clone();
         let hearing = self.hearing(&reports);
         let gives_way = start.force.as_ref().is_some_and(|(force, _)| force.gives_way);
+        // A restore is the operator's leave to go on, even if its records give way to better ones.
+        let doubt = self.doubt().filter(|&doubt| doubt == Doubt::Copied).or(Some(Doubt::Refilling(None)));
         let refusal = |why: &str| Err(Error::Config(why.to_owned()));
         let (phase, answer) = match hearing.verdict(members, is_forced || start.has_run) {
             Verdict::Clash if gives_way => {
-                let outcome = self.set_aside().await;
+                let outcome = self.set_aside(Some(Doubt::Refilling(None))).await;
                 start.answer(outcome);
                 return Ok(Step::Again);
             }
@@ -177,9 +179,9 @@ impl Group {
             },
             Verdict::Enlist(history) => return self.relabel(history, None).await.map(|()| Step::Again),
             Verdict::Follow(history) => {
-                return self.relabel(history, Some(Doubt::Refilling(None))).await.map(|()| Step::Again);
+                return self.relabel(history, doubt).await.map(|()| Step::Again);
             }
-            Verdict::SetAside => match self.set_aside().await {
+            Verdict::SetAside => match self.set_aside(doubt).await {
                 Err(Error::Folder(why)) => {
                     tracing::error!(home = %self.home, why, "cannot set a ledger's old records aside");
                     tokio::time::sleep(10 * REFRESH).await;

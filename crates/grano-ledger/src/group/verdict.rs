@@ -79,13 +79,23 @@ impl<'a> Hearing<'a> {
             return Verdict::Wait(unheard);
         }
         let is_first = silent.is_empty() && self.is_first_start();
-        let is_restored = |history| self.within(history).any(|(_, it)| it.doubt == Some(Doubt::Copied));
+        let is_restored = self
+            .reports
+            .iter()
+            .any(|(&id, it)| it.doubt == Some(Doubt::Copied) && self.dispute(id).is_none());
         let is_meant = self.reports.values().any(|report| report.is_forced)
-            || (silent.is_empty() && history.is_some_and(is_restored));
+            || (silent.is_empty() && history.is_some() && is_restored);
         // While there is a leader, the members that are catching up may yet make the group whole.
         let leader = history.and_then(|history| self.within(history).find(|(id, it)| it.leads(*id)));
         if !(is_first || is_meant) || leader.is_some() {
             return Verdict::Lost;
+        }
+        // Such a report is about to change, or already has: it may be from the one that began this history.
+        let gives_way =
+            |id: &MemberId| matches!(self.dispute(*id), Some(Verdict::Follow(_) | Verdict::SetAside));
+        let changing: Vec<_> = self.holders().map(|(id, _)| id).filter(gives_way).collect();
+        if !changing.is_empty() {
+            return Verdict::Wait(changing);
         }
         match self.best(members) {
             best if best == self.me => Verdict::Begin { is_first },
@@ -114,7 +124,8 @@ impl<'a> Hearing<'a> {
                 return Some(Verdict::Outside);
             }
             let enlisting = (!own.vouches_for(history)).then(|| Verdict::Enlist(history.clone()));
-            self.dispute(self.me).or(enlisting).or((!is_founder).then_some(Verdict::Outside))
+            let unproven = own.held().filter(|own| !own.is_named()).map(|_| Verdict::SetAside);
+            self.dispute(self.me).or(unproven).or(enlisting).or((!is_founder).then_some(Verdict::Outside))
         })
     }
 
@@ -124,6 +135,9 @@ impl<'a> Hearing<'a> {
         let (own, is_doubted) = (report.held()?, report.doubt.is_some());
         if !own.is_named() && report.doubt == Some(Doubt::Copied) && self.has_majority(own) {
             return Some(Verdict::SetAside);
+        }
+        if let Some(verdict) = self.split_before_names(id).filter(|_| !own.is_named()) {
+            return Some(verdict);
         }
         let rivals = || self.holders().filter_map(|(_, it)| it.held()).filter(|&other| other != own);
         // A descendant that exists only as a backup may be a drill's.
@@ -147,6 +161,23 @@ impl<'a> Hearing<'a> {
             }
             _ => Some(Verdict::Clash),
         })
+    }
+
+    /// An earlier release may have forced the home on alone, and left its keepers with another history of no name.
+    fn split_before_names(&self, id: MemberId) -> Option<Verdict> {
+        let is_unnamed = |report: &&Report| report.held().is_some_and(|history| !history.is_named());
+        let home = self
+            .reports
+            .get(&self.home)
+            .filter(is_unnamed)
+            .filter(|it| it.doubt.is_none() && it.is_alone())?;
+        let is_later =
+            |keeper: &Report| keeper.doubt.is_none() && keeper.membership.log_id() > home.membership.log_id();
+        if id == self.home {
+            self.reports.values().filter(is_unnamed).any(is_later).then_some(Verdict::Clash)
+        } else {
+            Some(if is_later(&self.reports[&id]) { Verdict::Clash } else { Verdict::SetAside })
+        }
     }
 
     /// The history of the members whose records stand. There is at most one.

@@ -240,3 +240,32 @@ fn a_replacement_can_be_repeated_and_two_at_once_do_not_both_succeed() {
         expect_phase(sim, 2, Phase::Outside);
     });
 }
+
+#[test]
+fn keepers_that_an_earlier_release_forced_out_keep_none_of_their_records() {
+    for_each_seed(true, |sim| {
+        let backup = sim.copy_disk(HOME);
+        write_for(sim, 3000);
+        [1, 2].into_iter().for_each(|node| sim.kill(node));
+        put(sim, [(HOME, backup.restored())]);
+        sim.checker.stale_starts_allowed = 1;
+        assert_eq!(sim.force(HOME), Ok(()));
+        write_for(sim, 6000);
+        put(sim, [0, 1, 2].map(|node| (node, sim.copy_disk(node).unnamed(id(HOME)))));
+        expect_whole(sim);
+    });
+}
+
+#[test]
+fn two_members_with_backups_of_an_earlier_history_go_on_from_the_third() {
+    for_each_seed(true, |sim| {
+        let (early, monday) = (sim.copy_disk(1), sim.copy_disk(HOME));
+        write_for(sim, 2000);
+        let late = sim.copy_disk(HOME);
+        restore_the_site(sim, monday);
+        expect_whole(sim);
+        sim.checker.stale_starts_allowed += 1;
+        put(sim, [(HOME, late.restored()), (1, early.restored())]);
+        expect_whole(sim);
+    });
+}

@@ -1,7 +1,11 @@
 //! What each kind of outage costs, in virtual time, and the operator's ways out.
 
 use super::{HOME, Image, Sim, id, member};
-use crate::{Error, Lease, Phase, time::ms, wire::Request};
+use crate::{
+    Error, Lease, Phase,
+    time::{Clock, ms},
+    wire::Request,
+};
 
 /// Each seed also starts its fault at a different point between two heartbeats.
 pub(super) fn for_each_seed(takeover: bool, script: impl Fn(&mut Sim)) {
@@ -377,5 +381,30 @@ fn a_drain_gives_up_no_leadership_to_keepers_that_have_just_stopped() {
         sim.settle();
         sim.run(5000);
         sim.expect(sim.checker.leaderships == 1, "the first leadership goes on");
+    });
+}
+
+#[test]
+fn a_far_keeper_takes_itself_for_current_only_with_every_write_from_before() {
+    for_each_seed(true, |sim| {
+        sim.net.longest_delay = 200;
+        for _ in 0..20 {
+            expect_write(sim, 3000, &[HOME]);
+            let applied = |sim: &Sim, node| sim.status(node).map(|status| status.applied);
+            let (asked, acknowledged) = (sim.computers[2].clock.now(), applied(sim, HOME));
+            let group = sim.node(2).unwrap().group(id(HOME)).unwrap();
+            sim.expect_within(5000, "it is current", |_| group.is_current_as_of(asked));
+            sim.expect(applied(sim, 2) >= acknowledged, "it has every write");
+        }
+    });
+}
+
+#[test]
+fn a_drain_passes_over_a_keeper_that_has_just_stopped() {
+    for_each_seed(true, |sim| {
+        sim.pause(1);
+        let drain = sim.command(HOME, |node| async move { node.drain().await });
+        assert_eq!(sim.outcome(drain), Ok(()));
+        expect_write(sim, 2000, &[2]);
     });
 }

@@ -80,7 +80,12 @@ impl Peer {
     ///
     /// Its key cannot be used again, so that no old ticket can ever reach a new object.
     pub async fn delete<T: Interface + ?Sized>(&self, key: &str) -> Result<bool> {
-        let (tenant, name) = self.saved_name::<T>(key)?;
+        self.delete_saved(self.saved_name::<T>(key)?.1).await
+    }
+
+    /// [Deletes](Self::delete) one of the [`saved_objects`](Self::saved_objects), even if this program no longer has its type.
+    pub async fn delete_saved(&self, name: ObjectName) -> Result<bool> {
+        let tenant = Tenant::of(self)?;
         let term = tenant.serving().await?;
         let why = super::grants::deleted();
         // A call whose own gates this closes still answers.
