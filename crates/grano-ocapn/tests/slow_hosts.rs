@@ -4,7 +4,7 @@ mod support;
 
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::{FutureExt, future::join_all};
 use grano::{CallOptions, ErrorKind, Node, Ref, Result};
 use grano_ocapn::Config;
 use support::{Doc, Party, eventually, line::Line, listening};
@@ -102,6 +102,21 @@ async fn a_call_that_waits_for_the_connection_is_not_sent_after_its_deadline() {
     assert_eq!(late.unwrap_err().kind(), ErrorKind::TimedOut);
     line.release();
     has_lines(&doc, 0).await;
+}
+
+#[tokio::test]
+async fn an_object_behind_a_full_connection_has_no_room_of_its_own() {
+    let (alice, bob) = tokio::join!(Party::start(), Party::start());
+    let line = Line::to(bob.ocapn.publish(&bob.peer.host(Doc::default()))).await;
+    let doc = alice.ocapn.open::<Doc>(&line.link).await.unwrap();
+    line.hold();
+    (0..2).for_each(|_| doc.oneway().append("x".repeat(15 << 20)).unwrap());
+    (0..2).for_each(|_| doc.oneway().append("small").unwrap());
+    let is_waiting = || alice.peer.stats().inbox_messages <= 2 && doc.ready().now_or_never().is_none();
+    eventually("small messages are too many", is_waiting).await;
+    line.release();
+    doc.ready().await;
+    has_lines(&doc, 4).await;
 }
 
 #[derive(Default)]

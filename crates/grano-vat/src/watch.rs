@@ -3,12 +3,14 @@
 use std::future::pending;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use event_listener::EventListener;
 use grano_wire::{Error, Time};
 
 use crate::gate::Gates;
 use crate::model::{Cap, Command, Kind, Peer, Remote, Responder};
+use crate::object::{BACKLOGGED, PAUSED};
 use crate::wait::{any, either, until};
 
 /// As much of a reference as shows when it breaks, which is less than would keep its object alive.
@@ -142,8 +144,12 @@ impl Cap {
                     let has_room = || {
                         let mut state = host.vat.lock();
                         let mailbox = &mut state.host.tenant(host.id).mailbox;
-                        mailbox.wants_room |= !mailbox.has_room(object.id());
-                        mailbox.has_room(object.id())
+                        // A relay's objects share connections, so one that waits for its own gets no window to fill.
+                        let is_stuck =
+                            host.is_relay.load(SeqCst) && object.has(PAUSED) && object.has(BACKLOGGED);
+                        let has_room = mailbox.has_room(object.id()) && !is_stuck;
+                        mailbox.wants_room |= !has_room;
+                        has_room
                     };
                     return until(&host.room, has_room).await;
                 }
