@@ -26,8 +26,7 @@ The trial of the upgrade on three processes showed a fourth: groups that set rec
 A tester of the fix found a fifth. Keepers that an earlier release had forced out shared the unnamed history with their home, and were taken back
 with their own records. Unnamed records are now set aside whenever their holder is added to a group. Replicas that an earlier release let differ
 within one membership cannot be told apart: emptying the keepers, one at a time, makes them the same again.
-The same tester found that two restored members waited for a force once their records had given way, so the mark of a restore now outlasts that.
 
 **Cost.** Format 3 and protocol 4, so the upgrade cannot roll. Setting records aside needs room for a copy of them.
 
-**Test.** `grano-ledger/src/sim/disasters.rs`, and in `sim/histories.rs` the first three tests and the last two.
+**Test.** `grano-ledger/src/sim/disasters.rs`, and in `sim/histories.rs` the first three tests and `keepers_that_an_earlier_release_forced_out_keep_none_of_their_records`.

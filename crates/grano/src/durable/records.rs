@@ -35,12 +35,12 @@ pub(super) const KEPT: &[u8] = b"k";
 pub(super) const GENERATION: &[u8] = b"n";
 pub(super) const CLOSING: &[u8] = b"c";
 
-/// Closings with no reopening between them count as one.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+/// Closings with no grant minted or reopened between them count as one.
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Closing {
     /// Grants of generations before this one had been left closed after an earlier closing.
     pub from: u64,
-    pub has_reopened: bool,
+    pub has_granted: bool,
 }
 
 /// No text has this byte.

@@ -35,6 +35,8 @@ pub(super) struct LeaderTerm {
     pub leadership: Leadership,
     /// Grants of any other generation are closed.
     pub generation: u64,
+    /// As it was when this term began.
+    pub closing: Option<Closing>,
     pub tenure: Arc<Tenure>,
     pub began: Instant,
     /// Present if other nodes may hold gates of an earlier leadership, over links with this lease.
@@ -82,6 +84,7 @@ impl LeaderTerm {
         let mut term = Self {
             leadership,
             generation: 0,
+            closing: None,
             tenure,
             began: Instant::now(),
             old_lease: None,
@@ -94,6 +97,7 @@ impl LeaderTerm {
             memories: RwLock::new(Some(HashMap::new())),
         };
         term.generation = term.read(records::GENERATION)?.unwrap_or(0);
+        term.closing = term.read(records::CLOSING)?;
         term.old_lease = term.read(records::LENT)?;
         term.was_kept = term.read::<()>(records::KEPT)?.is_some();
         if !term.is_at_home(core) && !std::mem::replace(&mut term.was_kept, true) {
@@ -102,8 +106,9 @@ impl LeaderTerm {
             term.write(batch)?.await?;
         }
         if term.leadership.may_be_stale() {
-            let untouched = term.read::<Closing>(records::CLOSING)?.filter(|closing| !closing.has_reopened);
-            let closing = untouched.unwrap_or(Closing { from: term.generation, has_reopened: false });
+            let untouched = term.closing.filter(|closing| !closing.has_granted);
+            let closing = untouched.unwrap_or(Closing { from: term.generation, has_granted: false });
+            term.closing = Some(closing);
             term.generation += 1;
             let mut batch = term.generation_record();
             batch.put(records::CLOSING, &records::to_bytes(&closing));
@@ -114,6 +119,13 @@ impl LeaderTerm {
             term.write(batch)?.await?;
         }
         Ok(term)
+    }
+
+    /// For a batch that mints or reopens a grant.
+    pub fn note_granting(&self, batch: &mut Batch) {
+        if let Some(closing) = self.closing.filter(|closing| !closing.has_granted) {
+            batch.put(records::CLOSING, &records::to_bytes(&Closing { has_granted: true, ..closing }));
+        }
     }
 
     fn generation_record(&self) -> Batch {

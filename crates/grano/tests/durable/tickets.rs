@@ -303,6 +303,10 @@ async fn reopening_all_leaves_out_a_grant_that_was_left_closed_after_an_earlier_
     assert_eq!(alice.open::<Note>(kept.ticket()).key().await?, "kept");
     assert_refused(&alice, left.ticket()).await;
     assert!(host.peer("carol").await?.reopen(left.id()).await?);
+
+    let host = restore(&site, host).await?;
+    host.peer("carol").await?.mint::<Note>("new").await?;
+    assert_eq!(restore(&site, host).await?.reopen_grants().await?, 1);
     Ok(())
 }
 

@@ -156,6 +156,7 @@ impl Mint {
         let mut batch = Batch::new();
         record.put(tenant.grant_key(id), &mut batch);
         record.index(tenant.grant_key(id), &mut batch);
+        term.note_granting(&mut batch);
         let (writer, space) = (term.clone(), tenant.space);
         services.finish(async move { writer.write_in_turn(space, batch).await }).await?;
 

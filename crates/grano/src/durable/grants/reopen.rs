@@ -5,7 +5,6 @@ use grano_vat::Result;
 
 use crate::durable::grant_record::GrantRecord;
 use crate::durable::group::Tenant;
-use crate::durable::records::{self, Closing};
 use crate::durable::term::PAGE;
 use crate::peer::Peer;
 use crate::tickets::GrantId;
@@ -21,7 +20,7 @@ impl Peer {
 
     /// [Reopens](Self::reopen) every grant of this peer that the latest restore closed, and returns how many.
     ///
-    /// Those that were left closed after an earlier one, while others were reopened, stay closed.
+    /// Those that were left closed after an earlier one, while others were minted or reopened, stay closed.
     pub async fn reopen_all(&self) -> Result<usize> {
         let (mut reopened, mut after) = (0, None);
         loop {
@@ -39,7 +38,7 @@ impl Tenant {
     async fn reopen(&self, ids: &[GrantId], latest_only: bool) -> Result<usize> {
         let term = self.serving().await?;
         let memory = term.memory(self.space);
-        let closing: Closing = term.read(records::CLOSING)?.unwrap_or_default();
+        let oldest = term.closing.filter(|_| latest_only).map_or(0, |closing| closing.from);
         let mut reopened = 0;
         for page in ids.chunks(PAGE) {
             // Locked until the write is queued, so that it cannot undo a revocation under way.
@@ -51,7 +50,7 @@ impl Tenant {
                     let revoking = term.gates.get(id).is_some_and(|gate| gate.is_closed());
                     if let Some(record) = term.read::<GrantRecord>(&key.record())?
                         && record.generation != term.generation
-                        && (record.generation >= closing.from || !latest_only)
+                        && record.generation >= oldest
                         && !revoking
                     {
                         GrantRecord { generation: term.generation, ..record }.put(key, &mut batch);
@@ -59,10 +58,7 @@ impl Tenant {
                     }
                 }
                 if !batch.is_empty() {
-                    batch.put(
-                        records::CLOSING,
-                        &records::to_bytes(&Closing { has_reopened: true, ..closing }),
-                    );
+                    term.note_granting(&mut batch);
                 }
                 term.write(batch)?
             };
