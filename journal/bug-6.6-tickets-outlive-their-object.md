@@ -14,6 +14,12 @@ The first plan was to record what each facet stands on in its grants, and to ref
 
 Applying the last rule to all grants made five tests of released data fail: b168c65's folders hold such children, and they must open. So it holds for parents that are minted from now on, which one new field of the record says.
 
+A model that tested these fixes found three more ways, of which two are mended:
+
+- A restore function that reworded the refusal of its `load` kept its children, since a deletion went by the text. A failed restore now names what it lacked.
+- A child that was refused for its parent's lost object went on writing through references that were open. Its gate now closes at that refusal, or within 5 s.
+- Open: a facet in memory that was not tied to its object by `load`, because its restore created that, or loaded it in another task or through another object, still passes for restorable.
+
 **Costs.**
 
 - `delete` takes up to 5 s for a facet whose method is still running.

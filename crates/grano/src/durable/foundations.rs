@@ -8,7 +8,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
 
 use grano_ledger::Batch;
-use grano_vat::{Cap, Error, Gate, Result};
+use grano_vat::{Cap, Error, ErrorKind, Gate, Result};
 use parking_lot::Mutex;
 
 use super::records::{ObjectName, Space};
@@ -48,11 +48,13 @@ impl Facets {
 pub(super) struct Footing {
     gate: Arc<Gate>,
     on: HashSet<(Space, ObjectName)>,
+    /// The refusals of the loads that found nothing.
+    misses: Vec<Error>,
 }
 
 impl Footing {
     pub fn new(gate: Arc<Gate>) -> Self {
-        Self { gate, on: HashSet::new() }
+        Self { gate, on: HashSet::new(), misses: Vec::new() }
     }
 
     /// Adds all that a restore function loads.
@@ -76,6 +78,12 @@ impl Footing {
         }
     }
 
+    /// A restore function's error, with the objects that it lacked, however it has put that. A deletion goes by those.
+    pub fn explain(&self, error: Error) -> Error {
+        let unsaid = self.misses.iter().map(Error::message).filter(|miss| !error.message().contains(miss));
+        Error::new(error.kind(), [error.message()].into_iter().chain(unsaid).collect::<Vec<_>>().join("; "))
+    }
+
     /// Records the foundations whose deletion would not find this facet by its key.
     ///
     /// The write is not awaited. Whatever is minted through the facet comes later in the ledger.
@@ -95,4 +103,11 @@ impl Footing {
 /// Ties the object that is being restored, if any, to a saved object that it has loaded.
 pub(super) fn build_on(term: &LeaderTerm, space: Space, saved: &ObjectName, reference: &Cap) {
     let _ = RESTORING.try_with(|footing| footing.borrow_mut().add(term, space, saved, reference));
+}
+
+/// Notes a load that has failed, if an object is being restored.
+pub(super) fn note_miss(error: &Error) {
+    if error.kind() == ErrorKind::Refused {
+        let _ = RESTORING.try_with(|footing| footing.borrow_mut().misses.push(error.clone()));
+    }
 }

@@ -1,9 +1,9 @@
 //! The gates of a ledger's grants that are in use.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
 
-use grano_vat::{Gate, Gates, PublicKey};
+use grano_vat::{Error, ErrorKind, Gate, Gates, PublicKey};
 use parking_lot::Mutex;
 
 use super::grant_record::GrantKey;
@@ -19,6 +19,10 @@ struct Row {
     /// See [`needed_instance`](super::grant_record::GrantRecord::needed_instance).
     instance: Option<u128>,
     gate: Weak<Gate>,
+}
+
+pub(super) fn orphaned() -> Error {
+    Error::new(ErrorKind::Revoked, "its ticket was minted under one whose object is no longer in memory")
 }
 
 impl GrantId {
@@ -62,6 +66,25 @@ impl GrantGates {
         let (ids, rows) =
             (gates.iter().filter_map(|gate| GrantId::of_gate_tag(gate.spec().tag)), self.0.lock());
         ids.filter_map(|id| rows.get(&id)?.instance).collect()
+    }
+
+    /// Closes the gates of the grants that were minted under one whose instance `is_lost`.
+    pub fn close_orphans(&self, is_lost: impl Fn(u128) -> bool) {
+        let rows = self.0.lock();
+        let has_lost = |row: &&Row| row.gate.strong_count() > 0 && row.instance.is_some_and(&is_lost);
+        let lost: HashSet<_> = rows.values().filter(has_lost).map(|row| row.gate.as_ptr()).collect();
+        if lost.is_empty() {
+            return;
+        }
+        let gates: Vec<_> = rows.values().filter_map(|row| row.gate.upgrade()).collect();
+        drop(rows);
+        let is_orphan =
+            |gate: &&Arc<Gate>| gate.spec().parents.iter().any(|it| lost.contains(&Arc::as_ptr(it)));
+        gates
+            .iter()
+            .filter(|gate| !gate.is_closed())
+            .filter(is_orphan)
+            .for_each(|gate| gate.close(orphaned()));
     }
 
     /// The gates of one peer's grants.

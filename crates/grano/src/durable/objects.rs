@@ -209,7 +209,8 @@ impl Tenant {
             *slot = Some(Loaded { object: WeakCap::default(), gates: Vec::new(), origin });
             return Err(late());
         };
-        let restored = restored.and_then(|(object, footing)| Ok((object?, footing)));
+        let restored = restored
+            .and_then(|(object, footing)| Ok((object.map_err(|error| footing.explain(error))?, footing)));
         let (object, footing) = restored.map_err(|error| not_restored(name, &error))?;
         footing.record(term, self.space, name)?;
         services.instances.enrol(self.space, name, &object, Maker::Node);

@@ -8,7 +8,7 @@ use grano_vat::{Error, ErrorKind, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::foundations::build_on;
+use super::foundations::{build_on, note_miss};
 use super::group::Tenant;
 use super::kinds::Kind;
 use super::objects::{Loaded, discard};
@@ -67,7 +67,7 @@ impl Peer {
     pub async fn load<T: Interface + ?Sized>(&self, key: &str) -> Result<Ref<T>> {
         let (tenant, name) = self.saved_name::<T>(key)?;
         let term = tenant.serving().await?;
-        let object = tenant.object(&term, &name).await?;
+        let object = tenant.object(&term, &name).await.inspect_err(note_miss)?;
         build_on(&term, tenant.space, &name, &object);
         Ok(Ref::from_cap(object))
     }

@@ -26,6 +26,9 @@ const DELETIONS_EVERY: Duration = Duration::from_secs(60);
 pub(super) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) {
     let memory = every(MEMORY_EVERY, || async {
         term.sweep_memory();
+        if term.is_at_home(&group.services.core) {
+            term.gates.close_orphans(|instance| !group.services.instances.has(instance));
+        }
         group.services.instances.shrink();
         group.names.sweep(|()| false);
         tenants(group).for_each(|tenant| tenant.unrestorable.sweep(Loaded::age));

@@ -309,3 +309,28 @@ async fn a_facet_is_restored_again_only_once_a_reference_from_its_restore_has_br
     assert!(held.broken().await.is_broken());
     Ok(())
 }
+
+#[tokio::test]
+async fn a_reshares_open_references_end_with_its_parents_object() -> Result<()> {
+    let site = Site::new();
+    let (_node, carol, alice) = office(&site).await?;
+    let visit = carol.host(Visit);
+    let child = alice.open::<Visit>(carol.mint_for(&visit, "alice").await?.ticket()).share().await?;
+    let note = alice.open::<Note>(&child).await?;
+    drop(visit);
+    let ended = timeout(Duration::from_secs(60), note.broken()).await.expect("it goes on working");
+    assert_eq!(ended.kind(), ErrorKind::Revoked);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_deletion_ends_a_facet_whose_restore_rewords_the_refusal() -> Result<()> {
+    let site = Site::new();
+    let reworded =
+        |peer, key| async { Role::load(peer, key).await.map_err(|it| grano::Error::new(it.kind(), "gone")) };
+    let (_node, carol, alice) = start(site.builder().saved::<Plan>().restore_with(reworded), &site).await?;
+    let child = alice.open::<Role>(carol.mint::<Role>("roof").await?.ticket()).share().await?;
+    assert!(carol.delete::<Plan>("roof").await?);
+    assert_refused(&alice, &child).await;
+    Ok(())
+}

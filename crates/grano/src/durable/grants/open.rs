@@ -7,6 +7,7 @@ use std::time::SystemTime;
 use grano_vat::{Cap, Error, ErrorKind, Gate, GateSpec, Gates, Result, Time};
 
 use super::listing::{self, Standing};
+use crate::durable::grant_gates::orphaned;
 use crate::durable::grant_record::{GrantKey, GrantRecord};
 use crate::durable::group::Tenant;
 use crate::durable::term::LeaderTerm;
@@ -34,8 +35,11 @@ impl Tenant {
         let instances = &self.services().instances;
         if !term.gates.instances(&gate.spec().parents).into_iter().all(|it| instances.has(it)) {
             // A keeper cannot tell whether the home still has it.
-            let kind =
-                if term.is_at_home(&self.services().core) { ErrorKind::Refused } else { ErrorKind::Failed };
+            let is_final = term.is_at_home(&self.services().core);
+            if is_final {
+                gate.close(orphaned());
+            }
+            let kind = if is_final { ErrorKind::Refused } else { ErrorKind::Failed };
             return Err(Error::new(
                 kind,
                 "this ticket was minted under one whose object is no longer in memory",
