@@ -25,6 +25,7 @@ pub fn expand(interface: &Interface) -> TokenStream {
             #(#cfg)* #name => ::grano::glue::Method { index: #index, exclusive: #exclusive, is_async: #is_async },
         }
     });
+    let late = methods.iter().zip(0u32..).filter(|(method, _)| method.output.later).map(|(_, index)| index);
     let entry = |function: &str, exclusive: bool, is_async: bool| {
         let arms = methods
             .iter()
@@ -59,6 +60,9 @@ pub fn expand(interface: &Interface) -> TokenStream {
                     #(#lookups)*
                     _ => return ::core::option::Option::None,
                 })
+            }
+            fn answers_later(method: u32) -> bool {
+                [#(#late),*].contains(&method)
             }
             #(#entries)*
         }

@@ -26,3 +26,8 @@ pub fn withdrawn() -> Error {
 pub fn shutting_down() -> Error {
     Error::overloaded("this node is shutting down")
 }
+
+/// For a call whose caller stopped waiting.
+pub fn timed_out() -> Error {
+    Error::new(ErrorKind::TimedOut, "no answer came by the deadline")
+}

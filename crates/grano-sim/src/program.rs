@@ -211,9 +211,7 @@ impl World {
         let mut shadow = self.shared.shadow.lock();
         shadow.log(format_args!("{id:?} is cancelled, given up: {gives_up}"));
         shadow.messages[id.0].cancelled = true;
-        if gives_up {
-            shadow.give_up(id);
-        }
+        shadow.messages[id.0].given_up = gives_up;
         drop(shadow);
         self.act_as(caller, || if gives_up { control.give_up() } else { control.cancel() });
     }

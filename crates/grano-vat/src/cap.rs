@@ -9,7 +9,7 @@ use grano_wire::{Error, ErrorKind, Identity, PublicKey, Result};
 
 use crate::gate::{Gate, Gates};
 use crate::model::{
-    Awaits, Cap, Command, Gated, Kind, Object, Past, Peer, Promise, Remote, Resolver, Servant,
+    Awaits, Cap, Command, Gated, Kind, Object, Past, Peer, Promise, Remote, Resolver, Servant, Session,
 };
 use crate::turn;
 
@@ -98,18 +98,19 @@ impl Cap {
         }
     }
 
-    /// Like [`Cap::resolved`], for the caller: a method that returned a broken reference has still run.
+    /// For the caller: waits for the method's result, and for any promise that it passed on, but not for a hand-off.
+    ///
+    /// A method whose result turns out to be broken has still run, so the error never says that it did not.
     pub async fn answered(&self) -> Result<Cap> {
+        let is_given = |promise: &Arc<Promise>| matches!(promise.awaits, Awaits::Gift(_) | Awaits::Offer(_));
+        let mut outcome = self.resolved().await;
+        while let Ok(cap) = &outcome
+            && cap.own_promise().is_some_and(|promise| !is_given(promise))
+        {
+            outcome = cap.resolved().await;
+        }
         let has_returned = || self.own_promise().is_some_and(|promise| promise.has_returned.load(Acquire));
-        self.resolved().await.or_else(|error| match error.kind() {
-            ErrorKind::NotDelivered if has_returned() => {
-                Err(Error::new(ErrorKind::OutcomeUnknown, error.message()))
-            }
-            ErrorKind::Overloaded if has_returned() => Err(Error::failed(error.message())),
-            // Just as if it had been revoked a moment later.
-            ErrorKind::Revoked if has_returned() => Ok(Cap::broken(error)),
-            _ => Err(error),
-        })
+        outcome.map_err(|error| if has_returned() { error.for_started() } else { error })
     }
 
     /// Waits until no promise stands between this reference and its object.
@@ -136,7 +137,7 @@ impl Cap {
         });
         ended.or_else(|| match &cap.0 {
             Kind::Object(_) | Kind::Gated(_) => cap.hosted()?.1.failure_through(cap.gates()),
-            Kind::Remote(remote) => remote.session.failure.get().cloned(),
+            Kind::Remote(remote) => remote.failure(),
             Kind::Promise(_) | Kind::Wrapped(_) => None,
             Kind::Broken(error) => Some(error.clone()),
         })
@@ -267,6 +268,12 @@ impl fmt::Debug for Cap {
 }
 
 impl Remote {
+    fn failure(&self) -> Option<Error> {
+        let Session { failure, has_broken_import, vat, .. } = &*self.session;
+        let own = || has_broken_import.load(Acquire).then(|| vat.lock().import_failure(self.import()))?;
+        failure.get().cloned().or_else(own)
+    }
+
     #[inline]
     pub fn import(&self) -> Import {
         Import { session: self.session.id, export: self.export, object: self.object }

@@ -5,8 +5,8 @@ use std::time::Instant;
 
 use event_listener::Event;
 use grano_proto::rules::Rule;
-use grano_proto::{cancelled, too_late};
-use grano_wire::{Error, ErrorKind, Result};
+use grano_proto::{cancelled, timed_out, too_late};
+use grano_wire::Result;
 use parking_lot::Mutex;
 
 use crate::model::{Control, Controlled, Payload, Responder, Stage};
@@ -20,8 +20,8 @@ impl Control {
         Arc::new(Control { deadline, promise, state, changed: Event::new() })
     }
 
-    /// Asks that the call not run. It fails with [`ErrorKind::Cancelled`] if that was in time. Otherwise its
-    /// method is told, and the caller gets whatever that answers.
+    /// Asks that the call not run. It fails with [`crate::ErrorKind::Cancelled`] if that was in time.
+    /// Otherwise its method is told, and the caller gets whatever that answers.
     pub fn cancel(&self) {
         let mut state = self.state.lock();
         state.is_cancelled = true;
@@ -41,7 +41,7 @@ impl Control {
     /// Cancels the call, and does not wait to hear whether that was in time.
     pub fn give_up(&self) {
         self.cancel();
-        self.finish(Err(Error::new(ErrorKind::TimedOut, "no answer came by the deadline")));
+        self.finish(Err(timed_out()));
         let stage = std::mem::replace(&mut self.state.lock().stage, Stage::Queued);
         if let Stage::Sent(session, number) = stage {
             session.vat.lock().give_up(session.id, number);

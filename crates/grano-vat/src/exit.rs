@@ -118,26 +118,53 @@ impl Exit {
         let excused = turn::excused(self.call);
         match self.peer.judge_late(&self.gates, &excused) {
             Verdict::Pass => {}
-            Verdict::Withhold => *result = Err(withheld()),
+            Verdict::Withhold => return self.withhold(result),
             Verdict::AwaitLease => return Judgement::AwaitsLease(excused),
         }
         Judgement::Final
+    }
+
+    fn withhold(&self, result: &mut Result<Payload>) -> Judgement {
+        *result = Err(withheld());
+        match self.gates.failure(self.peer.vat.now()) {
+            Some(why) if why.is_broken() => Judgement::AwaitsBreak,
+            _ => Judgement::Final,
+        }
     }
 
     #[inline]
     pub fn give(mut self: Box<Self>, mut result: Result<Payload>) {
         // The method may have left its responder to another call.
         self.judge(&mut result);
-        let Some(Judgement::AwaitsLease(excused)) = self.judgement.take() else {
-            return self.let_out(result);
-        };
+        match self.judgement.take() {
+            Some(Judgement::AwaitsLease(excused)) => self.give_with_lease(result, excused),
+            Some(Judgement::AwaitsBreak) => self.give_break(),
+            _ => self.let_out(result),
+        }
+    }
+
+    fn give_with_lease(mut self: Box<Self>, mut result: Result<Payload>, excused: Excused) {
         mark("a late reply waited for a ledger's lease");
         let peer = self.peer.clone();
         let wait = async move {
             let may_pass = self.peer.may_tell(&self.gates, &excused).await;
-            self.let_out(if may_pass { result } else { Err(withheld()) });
+            self.judgement = Some(if may_pass { Judgement::Final } else { self.withhold(&mut result) });
+            self.give(result);
         };
         peer.spawn(wait).detach();
+    }
+
+    /// Nothing was revoked, so the caller should open its ticket again.
+    fn give_break(self: Box<Self>) {
+        let (peer, gates) = (self.peer.clone(), self.gates.clone());
+        let tell = move |why: Error| self.let_out(Err(why.for_started()));
+        match peer.failure_through(&gates) {
+            Some(why) => tell(why),
+            None => {
+                let closed = peer.when_closed(gates);
+                peer.spawn(async move { tell(closed.await) }).detach();
+            }
+        }
     }
 
     fn let_out(self, mut result: Result<Payload>) {

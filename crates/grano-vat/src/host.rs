@@ -79,6 +79,7 @@ impl Host for Tables {
             node,
             remote,
             failure: OnceLock::new(),
+            has_broken_import: false.into(),
             room: Event::new(),
             held: 0.into(),
         }))

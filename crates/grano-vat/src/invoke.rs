@@ -10,9 +10,10 @@ use grano_wire::{Error, ErrorKind, Result};
 
 use crate::flat::contain_panic;
 use crate::mailbox::Cleared;
-use crate::model::{Call, Command, Method, Object, Peer};
+use crate::model::{Call, Command, Method, Object, Peer, State};
 use crate::object::{BACKLOGGED, READ};
 use crate::turn::{Context, Origin};
+use crate::vat::Links;
 
 /// State beyond this many bytes is charged separately.
 const USUAL_STATE: usize = 256;
@@ -40,22 +41,40 @@ impl Running {
 impl Peer {
     /// Counts a method that answers later against [`Quotas::running_methods`](crate::Quotas), and the
     /// `bytes` of its state against the budget, until the result is dropped.
-    pub fn count_late_answer(self: &Arc<Self>, bytes: usize) -> Result<impl Send + use<>> {
-        self.count_method(bytes, None, false)
+    ///
+    /// The method has run, so it is too late to refuse. See [`Servant::answers_later`](crate::Servant::answers_later).
+    pub fn count_late_answer(self: &Arc<Self>, bytes: usize) -> impl Send + use<> {
+        self.count_method(&mut self.vat.lock(), bytes, None)
+    }
+
+    /// Locks the vat, if a method that would go on after its turn may start.
+    fn admit_method(&self, origin: &Origin, wants_reply: bool) -> Result<Links<'_>> {
+        let mut state = self.vat.lock();
+        // Methods that have just ended may still be counted.
+        state.obey(&self.vat);
+        let admitted = [Resource::RunningMethods, Resource::RunningBytes]
+            .into_iter()
+            .try_for_each(|resource| state.accounts.admit(self.id, resource, 0));
+        // The sender of a one-way message would never hear of the gap. One on this node has no session to break,
+        // and is trusted, so its message runs.
+        match (admitted, origin) {
+            (Ok(()), _) => Ok(state),
+            (Err(error), _) if wants_reply => Err(error),
+            (Err(_), Origin::Local(..)) => Ok(state),
+            (Err(error), Origin::Remote(session, ..)) => {
+                let why = "a one-way message found the host at its quota of running methods";
+                state.break_session(session.id, why);
+                Err(error)
+            }
+        }
     }
 
     fn count_method(
         self: &Arc<Self>,
+        state: &mut State,
         bytes: usize,
         method: Option<(Arc<Object>, Method)>,
-        must_run: bool,
-    ) -> Result<Running> {
-        let mut state = self.vat.lock();
-        // Methods that have just ended may still be counted.
-        state.obey(&self.vat);
-        for resource in [Resource::RunningMethods, Resource::RunningBytes].into_iter().filter(|_| !must_run) {
-            state.accounts.admit(self.id, resource, 0)?;
-        }
+    ) -> Running {
         state.accounts.add(self.id, Resource::RunningMethods, 1);
         state.accounts.add(self.id, Resource::RunningBytes, bytes);
         state.host.tenant(self.id).methods += usize::from(method.is_some());
@@ -63,7 +82,7 @@ impl Peer {
             *state.host.tenant(self.id).mailbox.readers.entry(object.id()).or_default() += 1;
             object.set(READ, true);
         }
-        Ok(Running(self.clone(), bytes, method))
+        Running(self.clone(), bytes, method)
     }
 }
 
@@ -92,6 +111,15 @@ impl Cleared {
             contain_panic(|| responder.reply(Err(error)));
             return Some(object);
         };
+        if !method.is_async
+            && servant.is_some_and(|servant| servant.answers_later(method.index))
+            && let peer = object.owner().expect("it is hosted")
+            && let Err(error) = peer.admit_method(&turn.origin, responder.wants_reply()).map(drop)
+        {
+            drop((writer, reader));
+            contain_panic(|| responder.reply(Err(error)));
+            return Some(object);
+        }
         (turn.tally.inherited, turn.tally.wants_reply) =
             (responder.served_through(), responder.wants_reply());
         if turn.has_exit() {
@@ -125,18 +153,9 @@ impl Cleared {
 fn start_async(context: Context, object: &Arc<Object>, method: Method, call: Call) -> bool {
     let peer = object.owner().expect("it is hosted");
     let origin = &context.turn().expect("it is a turn").origin;
-    // The sender of a one-way message would never hear of the gap. One on this node has no session to break,
-    // and is trusted, so its message runs.
-    let must_run = !call.responder.wants_reply() && matches!(origin, Origin::Local(..));
-    let running = match peer.count_method(call.payload.cost(), Some((object.clone(), method)), must_run) {
-        Ok(running) => running,
+    let running = match peer.admit_method(origin, call.responder.wants_reply()) {
+        Ok(mut state) => peer.count_method(&mut state, call.payload.cost(), Some((object.clone(), method))),
         Err(error) => {
-            if let Origin::Remote(session, None, _) = origin {
-                peer.vat.lock().break_session(
-                    session.id,
-                    "a one-way message found the host at its quota of running methods",
-                );
-            }
             call.responder.reply(Err(error));
             return false;
         }

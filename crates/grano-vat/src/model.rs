@@ -123,6 +123,8 @@ pub struct Session {
     pub(crate) node: PublicKey,
     pub(crate) remote: PublicKey,
     pub(crate) failure: OnceLock<Error>,
+    /// A watcher has heard that one of its imports broke.
+    pub(crate) has_broken_import: AtomicBool,
     pub(crate) room: Event,
     /// The bytes of its messages that wait for a save.
     pub(crate) held: AtomicUsize,
@@ -160,6 +162,11 @@ pub struct Call {
 pub trait Servant: Any + Send + Sync {
     /// Looks a method up.
     fn method(&self, name: &str) -> Option<Method>;
+
+    /// Whether that method [answers later](Peer::count_late_answer), and so needs room before it starts.
+    fn answers_later(&self, _method: u32) -> bool {
+        false
+    }
 
     /// Runs a synchronous `&self` method.
     fn call(&self, call: Call) {
@@ -342,6 +349,8 @@ pub(crate) enum Judgement {
     Final,
     /// The result was made while a ledger lacked its lease.
     AwaitsLease(Excused),
+    /// The result is withheld because of a break, which its caller may not be told of yet.
+    AwaitsBreak,
 }
 
 #[derive(Default)]

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::future::{pending, poll_fn};
 use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::task::ready;
 use std::time::Instant;
@@ -56,7 +56,6 @@ pub(crate) struct Tally {
     rare: OnceArc<Mutex<Rare>>,
     /// Zero until it is needed.
     number: AtomicU64,
-    sent: AtomicU32,
     /// Its result will be judged by its gates.
     has_exit: bool,
     pub wants_reply: bool,
@@ -130,7 +129,6 @@ impl Tally {
             is_for_share: self.is_for_share,
             rare,
             number: self.number.load(Relaxed).into(),
-            sent: self.sent.load(Relaxed).into(),
             has_exit: self.has_exit,
             wants_reply: self.wants_reply,
             is_late: true.into(),
@@ -363,11 +361,6 @@ pub(crate) fn undecided_argument(promise: &Arc<Promise>) -> Option<(Membrane, Ca
     })?
 }
 
-/// How many messages the call being served has sent.
-pub fn messages_sent() -> u32 {
-    with_call(|call| call.tally.sent.load(Relaxed)).unwrap_or_default()
-}
-
 /// The latest [keepsake](Cap::keep_until_dropped) of this type that the object being served has.
 pub fn keepsake<T: Any + Clone>() -> Option<T> {
     let (peer, object) = peer().zip(with_call(|call| call.object))?;
@@ -541,9 +534,6 @@ pub fn with_options<R>(options: Options, work: impl FnOnce() -> R) -> (R, Vec<Ar
 pub(crate) fn new_message(mut payload: Payload, mut responder: Responder, needs_sender: bool) -> Message {
     prepare(&mut payload);
     let (sender, mut trace) = with(|context| {
-        if let Some(Tally { sent, .. }) = context.and_then(Context::tally) {
-            sent.store(sent.load(Relaxed).saturating_add(1), Relaxed);
-        }
         let sender = context.filter(|_| needs_sender).and_then(Context::peer).cloned();
         (sender, context.and_then(Context::turn).and_then(|turn| turn.trace.clone()))
     });

@@ -3,7 +3,7 @@
 use std::future::pending;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Release, SeqCst};
 
 use event_listener::EventListener;
 use grano_wire::{Error, Time};
@@ -67,15 +67,18 @@ impl Watch {
 
 fn remote_failure(remote: &Remote) -> impl Future<Output = Error> + Send + use<> {
     let (vat, (watcher, outcome)) = (remote.session.vat.clone(), Responder::pair());
-    let watch = vat.lock().watch(remote.import(), watcher);
+    let (import, session) = (remote.import(), Arc::downgrade(&remote.session));
+    let watch = vat.lock().watch(import, watcher);
     let watch =
         watch.map(|watch| scopeguard::guard(watch, move |watch| vat.command(Command::Unwatch(watch))));
     async move {
         let _watch = watch;
-        match outcome.await {
-            Err(error) => error,
-            Ok(_) => pending().await,
+        let Err(error) = outcome.await else { return pending().await };
+        if let Some(session) = session.upgrade().filter(|session| session.failure.get().is_none()) {
+            session.vat.lock().note_import_failure(import, error.clone());
+            session.has_broken_import.store(true, Release);
         }
+        error
     }
 }
 

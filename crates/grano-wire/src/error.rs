@@ -90,6 +90,16 @@ impl Error {
         Error::new(ErrorKind::Overloaded, message)
     }
 
+    /// This error as it applies to work that has begun. Its kind never says that nothing was done.
+    pub fn for_started(&self) -> Error {
+        use ErrorKind::*;
+        match self.kind() {
+            OutcomeUnknown | TimedOut | Failed => self.clone(),
+            NotDelivered => Error::new(OutcomeUnknown, self.message()),
+            Revoked | Refused | Overloaded | Invalid | Cancelled => Error::failed(self.message()),
+        }
+    }
+
     /// This error as it applies to a message that never left.
     pub fn for_unsent(&self) -> Error {
         match self.kind() {

@@ -78,7 +78,7 @@ impl<C> Payload<C> {
     pub fn into_cap(mut self) -> Result<C> {
         match self.as_cap() {
             Some(_) => Ok(self.caps.swap_remove(0)),
-            None => Err(Error::new(ErrorKind::Invalid, "the result is not a reference")),
+            None => Err(Error::failed("the result is not a reference")),
         }
     }
 

@@ -61,6 +61,10 @@ impl<O: Object> Servant for Hosted<O> {
         O::Interface::method(name).or_else(|| (name == describe::METHOD).then_some(DESCRIBE))
     }
 
+    fn answers_later(&self, method: u32) -> bool {
+        O::Interface::answers_later(method)
+    }
+
     fn call(&self, call: Call) {
         if call.method == DESCRIBE.index {
             Request::open(Incoming(call), describe::METHOD).1.value(&O::Interface::description());

@@ -18,6 +18,8 @@ use crate::{Ref, Result, Trace, Tracer};
 ///
 /// Await it for the [`Ref`], or use it as one straight away: calls on it travel behind the call that it
 /// came from, and a chain of them costs one round trip. If the promise fails, so do they.
+///
+/// If the method returned a promise of its own, awaiting waits for that too, and gives its error.
 #[must_use = "await the promise to learn of errors, call it, or send with `.oneway()`"]
 pub struct Promise<T: ?Sized> {
     reference: Ref<T>,

@@ -23,6 +23,8 @@ pub enum Progress<H: Host> {
     Running(Option<H::Caller>),
     /// It was running when it was cancelled, and still owes an answer.
     Cancelled,
+    /// It is still running, but its caller gave up, and has been answered.
+    GivenUp,
     /// The result is this export of the same session, and piped messages go to it.
     Adopted(H::Cap, ObjectId),
 }

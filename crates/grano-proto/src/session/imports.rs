@@ -1,8 +1,9 @@
 //! The import table: one row for each export that a local peer holds, however many handles it has.
 
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
-use grano_wire::{ExportId, ObjectId};
+use grano_wire::{Error, ExportId, ObjectId};
 
 use crate::index::Index;
 use crate::slab::{Hasher, Pages};
@@ -36,6 +37,8 @@ pub struct Imports {
     index: Index,
     /// Further rows of a holder for the same object, behind other gates. By hash, session and export.
     twins: Table<(u32, u32, ExportId), u32>,
+    /// Why the few rows that are known to have broken did.
+    pub failures: BTreeMap<u32, Error>,
     young: Vec<u32>,
     ripe: Vec<u32>,
     hasher: Hasher,
@@ -48,6 +51,7 @@ impl Imports {
             free: Vec::new(),
             index: Index::default(),
             twins: Table::new(&hasher),
+            failures: BTreeMap::new(),
             young: Vec::new(),
             ripe: Vec::new(),
             hasher,
@@ -162,6 +166,7 @@ impl Imports {
         if !self.index.remove(hash, slot) {
             self.twins.remove(&(hash, session, export));
         }
+        self.failures.remove(&slot);
         self.free.push(slot);
     }
 }

@@ -16,6 +16,8 @@ pub struct Question<H: Host> {
     pub object: ObjectId,
     /// It was cancelled while it was going out in chunks.
     pub is_cancelled: bool,
+    /// The question that it was piped on.
+    pub parent: Option<u64>,
     /// Present if messages may be piped on the answer.
     pub pipe: Option<Box<Pipe<H>>>,
 }
@@ -27,6 +29,8 @@ pub struct Pipe<H: Host> {
     pub messages: Vec<Piped<H>>,
     /// It is a step of a hand-off, and so are they.
     pub is_urgent: bool,
+    /// Its caller has stopped waiting. It stays only so that the calls piped on it learn whether they ran.
+    pub is_given_up: bool,
     /// Present for a redemption.
     pub gift: Option<Gift>,
 }
@@ -39,7 +43,13 @@ pub struct Gift {
 
 impl<H: Host> Pipe<H> {
     pub fn new(is_urgent: bool) -> Box<Self> {
-        Box::new(Pipe { last: After::Nothing, messages: Vec::new(), is_urgent, gift: None })
+        Box::new(Pipe {
+            last: After::Nothing,
+            messages: Vec::new(),
+            is_urgent,
+            is_given_up: false,
+            gift: None,
+        })
     }
 }
 

@@ -4,7 +4,7 @@ use grano_wire::{Body, Content, Error, Frame, ObjectId, Payload, Result};
 
 use crate::accounts::Resource;
 use crate::endpoint::Endpoint;
-use crate::errors::{cancelled, withdrawn};
+use crate::errors::{cancelled, timed_out, withdrawn};
 use crate::host::Host;
 use crate::ids::{Lane, SessionId};
 use crate::link::lines::Line;
@@ -41,7 +41,8 @@ impl<H: Host> Endpoint<H> {
 
     #[inline]
     pub(crate) fn reply(&mut self, l: u32, question: u64, result: Result<Payload<H::Cap>>) {
-        let Some(answer) = self.close_answer(l, question, None) else { return };
+        let is_owed = |it: &Answer<H>| !matches!(it.progress, Progress::GivenUp);
+        let Some(answer) = self.close_answer(l, question, None).filter(is_owed) else { return };
         let s = answer.session;
         if !self.sessions[s].is_live() {
             return;
@@ -126,10 +127,12 @@ impl<H: Host> Endpoint<H> {
         if answer.asked.pipelined && !link.parked.is_empty() {
             self.lines.push_back((self.link_id(l), Line::Answer { session: answer.session, question }));
         }
-        if matches!(answer.progress, Progress::Running(_) | Progress::Cancelled) {
+        if matches!(answer.progress, Progress::Running(_) | Progress::Cancelled | Progress::GivenUp) {
             self.sessions[answer.session].running.end();
         }
-        if let Progress::Running(Some(watcher)) = std::mem::replace(&mut answer.progress, Progress::Queued) {
+        if let Progress::Running(watcher) = &mut answer.progress
+            && let Some(watcher) = watcher.take()
+        {
             self.host.complete(watcher, gone.cloned().map_or(Ok(Payload::default()), Err), None);
         }
         self.remove_row(answer.session, Resource::Answers);
@@ -143,7 +146,7 @@ impl<H: Host> Endpoint<H> {
         let (watcher, result) =
             match answers.map(|answers| answers.get_mut(question).map(|it| &mut it.progress)) {
                 None => (Some(watcher), Err(Error::not_delivered("the caller's session has broken"))),
-                Some(Some(Progress::Cancelled)) => (Some(watcher), Err(withdrawn())),
+                Some(Some(Progress::Cancelled | Progress::GivenUp)) => (Some(watcher), Err(withdrawn())),
                 Some(Some(Progress::Running(slot))) => (slot.replace(watcher), Ok(Payload::default())),
                 Some(_) => (Some(watcher), Ok(Payload::default())),
             };
@@ -164,13 +167,23 @@ impl<H: Host> Endpoint<H> {
                 answer.progress = Progress::Cancelled;
                 watcher.into_iter().for_each(|watcher| self.host.complete(watcher, Err(withdrawn()), None));
             }
-            Progress::Cancelled | Progress::Adopted(..) => {}
+            Progress::Cancelled | Progress::GivenUp | Progress::Adopted(..) => {}
         }
     }
 
     pub(crate) fn on_finish(&mut self, l: u32, question: u64) {
-        if let Some(Answer { progress: Progress::Adopted(..), .. }) = self.links[l].answers.get(question) {
-            self.close_answer(l, question, None);
+        let Some(answer) = self.links[l].answers.get_mut(question) else { return };
+        match answer.progress {
+            Progress::Adopted(..) => _ = self.close_answer(l, question, None),
+            // The calls that were piped on it need not wait for a result that nobody wants.
+            Progress::Cancelled => {
+                mark("a call that was given up declined what was piped on it");
+                answer.progress = Progress::GivenUp;
+                let line = Line::Answer { session: answer.session, question };
+                self.lines.push_back((self.link_id(l), line));
+                self.tell(l, &Frame::Fail { question, fault: (&timed_out()).into() });
+            }
+            Progress::Queued | Progress::Running(_) | Progress::GivenUp => {}
         }
     }
 

@@ -462,8 +462,8 @@ impl<H: Host> Endpoint<H> {
         if let Line::Answer { question, .. } = line {
             adopted = match link.answers.get(question).filter(|answer| answer.session == s) {
                 Some(Answer { progress: Progress::Adopted(cap, object), .. }) => Some((cap.clone(), *object)),
+                None | Some(Answer { progress: Progress::GivenUp, .. }) => None,
                 Some(_) => return None,
-                None => None,
             };
         }
         match (line, link.parked.remove(spot), adopted) {

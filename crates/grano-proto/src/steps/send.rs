@@ -9,7 +9,7 @@ use grano_wire::{
 
 use crate::accounts::Resource;
 use crate::endpoint::Endpoint;
-use crate::errors::{cancelled, shutting_down};
+use crate::errors::{cancelled, shutting_down, timed_out};
 use crate::host::{Declined, Described, Host, Message};
 use crate::ids::{Import, Lane, PeerId, SessionId};
 use crate::link::lanes::Outgoing;
@@ -101,6 +101,9 @@ impl<H: Host> Endpoint<H> {
         let (from, message) = (message.from, self.number(s, unknown, message));
         let last = self.write_call(s, &message, Target::Answer(question), last, None, is_urgent);
         let Outgoing { number, payload, options, is_call, .. } = message;
+        if is_call && let Some(call) = self.links[l].questions.get_mut(number) {
+            call.parent = Some(question);
+        }
         let asked = self.links[l].questions.get_mut(question);
         let pipe = asked.and_then(|asked| asked.pipe.as_mut()).expect("just found");
         pipe.last = last;
@@ -142,7 +145,8 @@ impl<H: Host> Endpoint<H> {
         object: ObjectId,
         pipe: Option<Box<Pipe<H>>>,
     ) {
-        let question = Question { session: s, caller, batch: 0, object, is_cancelled: false, pipe };
+        let question =
+            Question { session: s, caller, batch: 0, object, is_cancelled: false, parent: None, pipe };
         let session = &mut self.sessions[s];
         self.links[session.link].questions.insert(&mut session.lists.questions, number, question);
         self.add_row(s, Resource::Questions);
@@ -227,13 +231,37 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Forgets a call that has been cancelled and whose caller has stopped waiting, since its host may never answer.
-    /// What was piped on it comes back, to fail with its promise.
+    ///
+    /// Only the host can say whether the calls piped on it ran, so it stays for as long as one of those waits.
     pub fn give_up(&mut self, session: SessionId, number: u64) {
         let Some(l) = self.live_session(session).map(|s| self.sessions[s].link) else { return };
-        if let Some(Question { caller, pipe, .. }) = self.answered(l, number) {
-            let declined = pipe.map(|pipe| self.take_back(l, pipe.messages));
-            self.host.complete(caller, Err(cancelled()), declined);
+        let Some(question) = self.links[l].questions.get_mut(number) else { return };
+        if let Some(pipe) = question.pipe.as_mut().filter(|pipe| !pipe.messages.is_empty()) {
+            pipe.is_given_up = true;
+            self.tell(l, &Frame::Finish { question: number });
         }
+        let mut next = Some(number);
+        while let Some(number) = next.filter(|&number| !self.has_piped_calls(l, number)) {
+            let Some(Question { caller, parent, .. }) = self.answered(l, number) else { return };
+            self.host.complete(caller, Err(timed_out()), None);
+            let questions = &self.links[l].questions;
+            let is_given_up = |&it: &u64| {
+                questions.get(it).and_then(|it| it.pipe.as_ref()).is_some_and(|it| it.is_given_up)
+            };
+            next = parent.filter(is_given_up);
+        }
+    }
+
+    /// Whether a call that was piped on this one, which has been given up, has yet to be answered.
+    fn has_piped_calls(&mut self, l: u32, number: u64) -> bool {
+        let questions = &mut self.links[l].questions;
+        while let Some(last) = questions.get(number).and_then(|it| it.pipe.as_ref()?.messages.last()) {
+            if last.question.is_some_and(|call| questions.get(call).is_some()) {
+                return true;
+            }
+            questions.get_mut(number).and_then(|it| it.pipe.as_mut()).expect("just found").messages.pop();
+        }
+        false
     }
 
     /// The question that an answer is for, unless its session has broken or it was taken back.

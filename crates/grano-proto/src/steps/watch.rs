@@ -46,6 +46,20 @@ impl<H: Host> Endpoint<H> {
         Some(WatchId(self.link_id(l), key, number))
     }
 
+    /// Keeps what a watcher has heard for as long as the import lasts.
+    pub fn note_import_failure(&mut self, import: Import, error: Error) {
+        let Some(s) = self.sessions.find(import.session.0) else { return };
+        if let Some(row) = self.import_row(s, import) {
+            self.links[self.sessions[s].link].imports.failures.entry(row).or_insert(error);
+        }
+    }
+
+    /// What was kept that way.
+    pub fn import_failure(&self, import: Import) -> Option<Error> {
+        let s = self.sessions.find(import.session.0)?;
+        self.links[self.sessions[s].link].imports.failures.get(&self.import_row(s, import)?).cloned()
+    }
+
     /// The watcher has lost interest.
     pub fn unwatch(&mut self, WatchId(link, export, number): WatchId) {
         let Some(l) = self.links.find(link.0) else { return };

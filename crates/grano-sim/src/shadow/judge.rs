@@ -15,7 +15,8 @@ const LEAVING_PATIENCE: Duration = Duration::from_millis(4900);
 impl Shadow {
     pub fn on_delivery(&mut self, id: MessageId, object: usize) {
         self.log(format_args!("{id:?} is delivered to object {object}"));
-        let Message { handle, position, delivered, deadline, overtaken_by, .. } = self.messages[id.0];
+        let Message { handle, position, delivered, deadline, given_up, overtaken_by, .. } =
+            self.messages[id.0];
         self.require(
             self.object_of(handle) == Some(object),
             "P1",
@@ -27,8 +28,9 @@ impl Shadow {
             format_args!("{id:?} was delivered through a revoked gate"),
         );
         self.require(!delivered, "P2", format_args!("{id:?} was delivered twice"));
-        let is_final =
-            |outcome: &Result<(), Error>| !outcome.as_ref().is_err_and(|it| it.kind() == ErrorKind::TimedOut);
+        let is_final = |outcome: &Result<(), Error>| {
+            !outcome.as_ref().is_err_and(|it| it.kind() == ErrorKind::TimedOut && given_up)
+        };
         let reported =
             self.messages[id.0].outcome.as_ref().is_some_and(is_final) || self.handles[handle.0].broken;
         self.require(!reported, "P2", format_args!("{id:?} was delivered after its sender saw a failure"));
@@ -74,17 +76,15 @@ impl Shadow {
 
     pub fn on_outcome(&mut self, id: MessageId, outcome: Result<(), Error>) {
         self.log(format_args!("{id:?} ends with {outcome:?}"));
-        let Message { handle, delivered, abandoned, .. } = self.messages[id.0];
+        let Message { handle, delivered, given_up, abandoned, .. } = self.messages[id.0];
         if abandoned {
             return;
         }
         match &outcome {
             Ok(()) => self.require(delivered, "P2", format_args!("{id:?} was answered but not delivered")),
             Err(error) => {
-                let maybe = matches!(
-                    error.kind(),
-                    ErrorKind::OutcomeUnknown | ErrorKind::Failed | ErrorKind::TimedOut
-                );
+                let maybe = matches!(error.kind(), ErrorKind::OutcomeUnknown | ErrorKind::Failed)
+                    || error.kind() == ErrorKind::TimedOut && given_up;
                 self.require(
                     maybe || !delivered,
                     "P2",

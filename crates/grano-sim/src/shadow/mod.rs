@@ -221,24 +221,6 @@ impl Shadow {
         id
     }
 
-    /// Its caller stops waiting for a call, and so for those that its node has piped on the result.
-    pub fn give_up(&mut self, call: MessageId) {
-        let node = |shadow: &Shadow, id: MessageId| shadow.handles[shadow.messages[id.0].handle.0].holder.0;
-        let mut calls = vec![call];
-        while let Some(call) = calls.pop() {
-            self.messages[call.0].given_up = true;
-            let is_piped = |&id: &MessageId| {
-                let Message { handle, given_up, was_direct, .. } = self.messages[id.0];
-                let is_it = |meaning: &Meaning| matches!(meaning, Meaning::ResultOf(it) if *it == call);
-                !given_up
-                    && !was_direct
-                    && node(self, id) == node(self, call)
-                    && self.chain(&self.handles[handle.0].passed.meaning).any(is_it)
-            };
-            calls.extend((0..self.messages.len()).map(MessageId).filter(is_piped));
-        }
-    }
-
     /// What a copy of a handle means. It follows what was sent on that handle, or on a settled one to its object.
     pub fn pass(&self, id: HandleId) -> Passed {
         let Handle { holder, passed, sent, identity, .. } = &self.handles[id.0];

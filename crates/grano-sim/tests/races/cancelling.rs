@@ -1,5 +1,7 @@
 //! Deadlines and cancellation.
 
+use grano_sim::Wants;
+
 use crate::*;
 
 #[test]
@@ -48,5 +50,36 @@ fn a_caller_whose_cancel_is_lost_is_not_told_that_the_call_did_not_run() {
         assert_eq!(s.try_out(object), Ok(()));
         assert_eq!(calls.map(|call| s.outcome(call)), [Some(Ok(())), Some(Err(TimedOut))]);
         assert!(s.delivered(calls[1]));
+    });
+}
+
+/// Alice has given up on a call, whose Cancel is held back for `delay`. Carol answers it 0.5 s later.
+fn give_up_under_piped_messages(s: &mut Stage, object: HandleId, delay: f64) -> [MessageId; 2] {
+    let (question, promise) =
+        s.post(object, Op::Later, &[], Manner { wants: Wants::Promise, ..cancellable() });
+    let piped = [s.send(promise.unwrap(), Op::Echo, &[], 0), s.echo(promise.unwrap())];
+    s.wait(0.1);
+    s.lose(delay, |s| s.cancel(question, true));
+    s.wait(0.5);
+    s.answer(question, None);
+    piped
+}
+
+#[test]
+fn what_is_piped_on_a_call_that_is_given_up_fails_at_once_and_does_not_run() {
+    stage(|s, object| {
+        let piped = give_up_under_piped_messages(s, object, 0.0);
+        assert_eq!(s.outcome(piped[1]), Some(Err(TimedOut)));
+        s.wait(2.0);
+        assert_eq!(piped.map(|it| s.delivered(it)), [false; 2]);
+    });
+}
+
+#[test]
+fn a_piped_call_that_runs_before_its_host_hears_of_the_giving_up_gets_its_answer() {
+    stage(|s, object| {
+        let piped = give_up_under_piped_messages(s, object, 1.0);
+        s.wait(2.0);
+        assert_eq!((s.outcome(piped[1]), piped.map(|it| s.delivered(it))), (Some(Ok(())), [true; 2]));
     });
 }

@@ -33,7 +33,7 @@ fn c75_nor_at_a_host_that_never_heard_of_it() {
         s.revoke_under(&[]);
         s.answer(poll, None);
         s.wait(0.1);
-        assert_eq!(s.outcome(poll), Some(Err(Failed)));
+        assert_eq!(s.outcome(poll), Some(Err(ErrorKind::OutcomeUnknown)));
     });
 }
 
@@ -76,7 +76,7 @@ fn c76_a_deposed_home_holds_a_late_reply_back() {
         assert_eq!(s.outcome(poll), None);
         s.tell_the_deposed();
         s.wait(0.2);
-        assert_eq!(s.outcome(poll), Some(Err(Failed)));
+        assert_eq!(s.outcome(poll), Some(Err(ErrorKind::OutcomeUnknown)));
     });
 }
 

@@ -244,6 +244,10 @@ impl<O: Savable> Servant for Saved<O> {
         self.object.method(name)
     }
 
+    fn answers_later(&self, method: u32) -> bool {
+        self.object.answers_later(method)
+    }
+
     fn call(&self, mut call: Call) {
         let mut sharer = self.share(&mut call, false);
         let code = || Poll::Ready(catch_unwind(AssertUnwindSafe(|| self.object.call(call))));

@@ -107,10 +107,7 @@ impl Answer {
 
     pub fn later<R: 'static>(self, mut reply: Reply<R>) {
         let peer = turn::peer().expect("methods run as their peer");
-        let counted = match peer.count_late_answer(LATE_ANSWER_BYTES + reply.size()) {
-            Ok(counted) => counted,
-            Err(error) => return self.refuse(failed(&error)),
-        };
+        let counted = peer.count_late_answer(LATE_ANSWER_BYTES + reply.size());
         let is_work = reply.is_work();
         let caller_gone = is_work.then(turn::caller_gone);
         let forward = async move {
@@ -144,13 +141,9 @@ impl Answer {
 /// The error for a call whose method ran.
 ///
 /// Its kind is `Failed`. Passing on an inner call's "not delivered" would invite the caller to repeat a call
-/// that did take effect. But a method whose one message was revoked has only forwarded, and so says `Revoked`.
+/// that did take effect, and nothing shows that a method which met a revoked reference did nothing else.
 fn failed(error: &(dyn std::error::Error + 'static)) -> Error {
-    let is_kept = |error: &&Error| match error.kind() {
-        ErrorKind::Revoked => turn::messages_sent() == 1,
-        kind => kind == ErrorKind::Failed,
-    };
-    if let Some(error) = error.downcast_ref::<Error>().filter(is_kept) {
+    if let Some(error) = error.downcast_ref::<Error>().filter(|error| error.kind() == ErrorKind::Failed) {
         return error.clone();
     }
     let mut text = error.to_string();

@@ -16,4 +16,5 @@ mod peers;
 mod reconnecting;
 mod scheduling;
 mod support;
+mod truth;
 mod values;

@@ -319,15 +319,14 @@ async fn outright_removes_no_gate_that_a_reference_has() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_facet_that_only_forwards_passes_a_revocation_on() {
+async fn a_method_that_meets_a_revoked_reference_has_still_run() {
     let Scene { network: _network, bob, lent, revoker, .. } = Scene::new().await;
     let (facet, bot, log) = (bob.host(Facet(lent)), bob.host(Bot::default()), bob.host(Doc::default()));
     revoker.revoke().await;
-    assert_eq!(facet.watch(&bot).await.unwrap_err().kind(), ErrorKind::Revoked);
-    assert_eq!(facet.watch_and_wait(&bot).await.unwrap_err().kind(), ErrorKind::Revoked);
+    for call in [facet.watch(&bot), facet.watch_and_wait(&bot), facet.note_and_watch(&log, &bot)] {
+        assert_eq!(call.await, Err(grano::Error::failed("revoked by its host")));
+    }
     assert!(!works(&facet.give_away(0)).await);
-    // This one did something else first, which `Revoked` would deny.
-    assert_eq!(facet.note_and_watch(&log, &bot).await.unwrap_err().kind(), ErrorKind::Failed);
 }
 
 #[tokio::test(start_paused = true)]
@@ -337,7 +336,7 @@ async fn a_call_that_ran_does_not_fail_as_revoked_when_the_promise_that_it_retur
     sleep(Duration::from_secs(1)).await;
     revoker.revoke().await;
     sleep(Duration::from_secs(1)).await;
-    assert!(!works(&promised.await.unwrap()).await);
+    assert_eq!(promised.await.unwrap_err().kind(), ErrorKind::Failed);
     assert_eq!(lent.next().await.unwrap_err().kind(), ErrorKind::Revoked);
 }
 

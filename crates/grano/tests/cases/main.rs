@@ -1,10 +1,12 @@
 //! What a user may expect, each as a short program on the public API.
 
 mod abandoned_handlers;
+mod awaited_failure;
 mod awaited_key;
 mod big_blocks_small;
 mod drop_at_shutdown;
 mod duplicate_activation;
+mod failure_after_broken;
 mod foreign_document;
 mod forwarding_facet;
 mod late_caller;
@@ -14,12 +16,14 @@ mod named_grants;
 mod one_export;
 mod oversize;
 mod passed_back;
+mod piped_on_late_call;
 mod promise_cycle;
 mod removed_peers;
 mod restore_cycle;
 mod revived_ticket;
 mod revoked_polls;
 mod round_trips;
+mod saved_then_revoked;
 mod saved_unreadable;
 mod shared_fan;
 mod shutdown_flush;

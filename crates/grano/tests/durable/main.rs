@@ -10,6 +10,7 @@ mod instances;
 mod keepers;
 mod loans;
 mod membranes;
+mod moves;
 mod names;
 mod objects;
 mod output;

@@ -1,0 +1,71 @@
+//! Awaiting a promise gives its error, also when the method got that promise from another call.
+
+use crate::support::{case, offer, site, site_with};
+use grano::{Error, Node, Peer, Promise, Ref, Result, Ticket, Trace};
+
+struct Doc;
+
+#[grano::object]
+impl Doc {
+    pub fn read(&self) {}
+}
+
+struct Store;
+
+#[grano::object]
+impl Store {
+    pub fn create(&mut self) -> Result<Ref<Doc>> {
+        Err(Error::failed("over quota"))
+    }
+}
+
+#[derive(Trace)]
+struct Desk(Ref<Store>);
+
+#[grano::object]
+impl Desk {
+    pub fn create(&self) -> Promise<Doc> {
+        self.0.create()
+    }
+
+    pub fn log_in(&self, ticket: Ticket) -> Promise<Doc> {
+        Peer::current().unwrap().open(&ticket)
+    }
+}
+
+// A desk passes `create` on to a store, which refuses. The front end that awaits it must not answer "created".
+#[test]
+fn a_refused_create_is_an_error() {
+    case(async {
+        let ((_a, alice), (_b, bob), (_c, carol)) = (site().await?, site().await?, site().await?);
+        let store = offer(&carol, Store, &bob).await?;
+        assert!(store.create().await.is_err());
+        let desk = offer(&bob, Desk(store), &alice).await?;
+
+        assert!(
+            desk.create().await.is_err(),
+            "`create().await` gave `Ok`, though the store said \"over quota\""
+        );
+        Ok(())
+    });
+}
+
+// A desk opens a ticket that has been revoked. The front end that awaits it must not let the user in.
+#[test]
+fn a_revoked_ticket_is_an_error() {
+    case(async {
+        let ((_a, alice), (_b, bob)) = (site().await?, site().await?);
+        let (host, _) = site_with(Node::builder().temporary().restore(|_: &str| Ok(Doc))).await?;
+        let carol = host.peer("carol").await?;
+        let grant = carol.mint::<Doc>("plan").await?;
+        carol.revoke(grant.id()).await?;
+        assert!(bob.open::<Doc>(grant.ticket()).await.is_err());
+        let desk = offer(&bob, Desk(offer(&carol, Store, &bob).await?), &alice).await?;
+
+        assert!(
+            desk.log_in(grant.ticket()).await.is_err(),
+            "`log_in(..).await` gave `Ok` for a revoked ticket"
+        );
+        Ok(())
+    });
+}
