@@ -15,3 +15,6 @@
 **Tests.** `a_method_that_returns_a_failed_promise_has_run` tries every kind. `a_method_that_charges_and_then_meets_a_revoked_reference_has_failed` covers the exception.
 
 **Cost.** A facet in front of a revoked reference now says `Failed`, with the revocation's text. So does a call whose returned promise has been revoked, which used to give `Ok` and a dead reference.
+
+**Over OCapN** there were four more. Asking for a result again gave `NotDelivered` if the peer had left. A reply beyond the limits for sending gave `Invalid`, and so did a fulfilment that could not be carried.
+A `function` passed on whatever kind it returned. The tests are `a_call_that_was_answered_is_not_denied_if_the_peer_then_leaves` and `an_unreadable_result_and_a_functions_own_error_do_not_deny_that_it_ran`.

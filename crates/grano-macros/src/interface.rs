@@ -104,7 +104,11 @@ fn description(method: &Method) -> TokenStream {
     let Method { doc, cfg, params, output, .. } = method;
     let (name, returns) = (method.name(), types::spell(&output.value));
     let names = params.iter().map(Param::name);
-    let types = params.iter().map(|param| types::spell(&types::owned(&param.ty)));
+    let types = params.iter().map(|param| {
+        let ty = types::owned(&param.ty);
+        let spelling = types::spell(&ty);
+        quote!(::grano::glue::without_alias::<#ty>(#spelling))
+    });
     quote! {
         #(#cfg)*
         ::grano::MethodDescription {

@@ -19,7 +19,7 @@ use crate::{
 /// The call is sent at once, whether or not the future is awaited.
 pub fn call<T: ?Sized>(target: &Ref<T>, args: Vec<Value>) -> impl Future<Output = Result<Value>> + use<T> {
     let reply = payload::from_args(args).map(|call| target.as_cap().call(call));
-    async { payload::to_value(reply?.await?) }
+    async { payload::to_value(reply?.await?).map_err(|error| error.for_started()) }
 }
 
 /// Like [`call`], with no reply.
@@ -35,7 +35,10 @@ impl<F: Fn(Vec<Value>) -> Result<Value> + Send + Sync + 'static> Servant for Fun
     }
 
     fn call(&self, call: Call) {
-        call.responder.reply(payload::to_args(call.payload).and_then(&self.0).and_then(payload::from_value));
+        // Any other kind would say that the function did not run, or that its reference is broken.
+        let failed = |error: Error| Error::failed(error.message());
+        let run = |args| self.0(args).and_then(payload::from_value).map_err(failed);
+        call.responder.reply(payload::to_args(call.payload).and_then(run));
     }
 
     fn type_name(&self) -> &'static str {
@@ -68,7 +71,9 @@ impl ResolverObject {
 
     pub fn receive(&self, args: Vec<Value>) -> Result<Value> {
         let outcome = match <[Value; 2]>::try_from(args) {
-            Ok([Value::Symbol(verb), value]) if verb == "fulfill" => payload::from_value(value),
+            Ok([Value::Symbol(verb), value]) if verb == "fulfill" => {
+                payload::from_value(value).map_err(|error| error.for_started())
+            }
             Ok([Value::Symbol(verb), reason]) if verb == "break" => Err(rejection(reason)),
             _ => return Err(invalid("a resolver takes fulfill or break, and one value")),
         };

@@ -6,7 +6,7 @@ use std::time::Instant;
 use event_listener::Event;
 use grano_proto::rules::Rule;
 use grano_proto::{cancelled, timed_out, too_late};
-use grano_wire::Result;
+use grano_wire::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
 
 use crate::model::{Control, Controlled, Payload, Responder, Stage};
@@ -20,7 +20,7 @@ impl Control {
         Arc::new(Control { deadline, promise, state, changed: Event::new() })
     }
 
-    /// Asks that the call not run. It fails with [`crate::ErrorKind::Cancelled`] if that was in time.
+    /// Asks that the call not run. It fails with [`ErrorKind::Cancelled`] if that was in time.
     /// Otherwise its method is told, and the caller gets whatever that answers.
     pub fn cancel(&self) {
         let mut state = self.state.lock();
@@ -62,7 +62,31 @@ impl Control {
         until(&self.changed, || holds(&self.state.lock())).await;
     }
 
-    pub(crate) fn finish(&self, result: Result<Payload>) {
+    /// A host is early rather than late with a deadline, but nobody is told that it has passed before it has.
+    pub(crate) fn answer(self: Arc<Self>, result: Result<Payload>) {
+        let is_late = |error: &Error| error.kind() == ErrorKind::Cancelled && *error == too_late();
+        let mut state = self.state.lock();
+        if let (Err(error), Some(deadline), Stage::Sent(session, _)) = (&result, self.deadline, &state.stage)
+            && is_late(error)
+            && !state.is_cancelled
+            && let Some(left) = deadline.checked_duration_since(session.vat.env.instant())
+        {
+            let vat = session.vat.clone();
+            // It is known not to have started, which a cancellation may say from now on.
+            state.stage = Stage::Queued;
+            drop(state);
+            let (clock, due) = (vat.clone(), vat.now() + left);
+            let tell = async move {
+                clock.timers.until(due).await;
+                self.finish(result);
+            };
+            return vat.spawn(tell).detach();
+        }
+        drop(state);
+        self.finish(result);
+    }
+
+    fn finish(&self, result: Result<Payload>) {
         let responder = self.state.lock().responder.take();
         if let Some(responder) = responder {
             responder.reply(result);

@@ -438,6 +438,10 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
                 state.host.tenant(peer).mailbox.has_yielded = true;
                 false
             }
+            Verdict::Hold => {
+                state.host.tenant(peer).mailbox.aside_lanes.insert((Sender::Anyone, delivery.object().id()));
+                false
+            }
             verdict => verdict == Verdict::Run,
         },
         Source::Local { .. } => intake != Intake::Nothing,

@@ -234,7 +234,7 @@ impl Recipient {
                 }
             }
             Recipient::Callback(on_reply) => on_reply(result),
-            Recipient::Controlled(control) => control.finish(result),
+            Recipient::Controlled(control) => control.answer(result),
             Recipient::Peer(peer) => {
                 result.iter_mut().for_each(|payload| peer.0.take_over(payload, None));
                 peer.1.pass_on(result);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use grano_proto::{Change, Resource, absent, cancelled};
-use grano_wire::{CallOptions, Error, ErrorKind, Result};
+use grano_wire::{CallOptions, Deadline, Error, ErrorKind, Result};
 
 use crate::flat;
 use crate::gate::Gate;
@@ -138,7 +138,11 @@ impl Session {
         let env = &self.vat.env;
         let deadline = control.as_ref().and_then(|control| control.deadline);
         let deadline = deadline.map(|deadline| env.now() + deadline.saturating_duration_since(env.instant()));
-        let options = CallOptions { deadline, trace: trace.as_deref().copied(), is_for_share };
+        let options = CallOptions {
+            deadline: deadline.map(Deadline::at),
+            trace: trace.as_deref().copied(),
+            is_for_share,
+        };
         let (caller, pipelined) = (responder.wants_reply().then_some(responder), promise.is_some());
         match send(Outgoing { payload, caller, pipelined, accepted, options, from }) {
             Ok(number) => {

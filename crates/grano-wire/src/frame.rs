@@ -197,11 +197,25 @@ pub struct Asked {
     pub pipelined: bool,
 }
 
+/// When a call may no longer start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deadline {
+    pub at: Time,
+    /// If not, it is on the caller's. It is sent so only by a caller that has yet to hear of the host's.
+    pub is_on_hosts_clock: bool,
+}
+
+impl Deadline {
+    /// By the caller's clock.
+    pub fn at(at: Time) -> Deadline {
+        Deadline { at, is_on_hosts_clock: false }
+    }
+}
+
 /// What a call may carry besides its arguments.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CallOptions {
-    /// The call must not start after this. On the wire it is on the sender's clock.
-    pub deadline: Option<Time>,
+    pub deadline: Option<Deadline>,
     pub trace: Option<TraceContext>,
     /// It is made for a call that came through a share, whose revocation could not end a ticket minted for this one.
     pub is_for_share: bool,
@@ -306,7 +320,9 @@ impl FromStr for TraceContext {
     fn from_str(header: &str) -> Result<Self, Error> {
         let mut fields = header.trim().split('-');
         let mut field = |digits| {
-            let is_hex = |field: &&str| field.len() == digits && field.bytes().all(|b| b.is_ascii_hexdigit());
+            let is_hex = |field: &&str| {
+                field.len() == digits && field.bytes().all(|b| matches!(b, b'0'..=b'9' | b'a'..=b'f'))
+            };
             u128::from_str_radix(fields.next().filter(is_hex)?, 16).ok()
         };
         match (field(2), field(32), field(16), field(2)) {
@@ -331,7 +347,14 @@ mod tests {
         let header = "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01";
         assert_eq!(header.parse::<TraceContext>().unwrap().to_string(), header);
         let zero_parent = header.replace("00f067aa0ba902b7", &"0".repeat(16));
-        for bad in ["", &header[1..], &format!("{header}-x"), &format!("ff{}", &header[2..]), &zero_parent] {
+        for bad in [
+            "",
+            &header.to_uppercase(),
+            &header[1..],
+            &format!("{header}-x"),
+            &format!("ff{}", &header[2..]),
+            &zero_parent,
+        ] {
             assert!(bad.parse::<TraceContext>().is_err(), "{bad}");
         }
     }

@@ -191,15 +191,17 @@ fn now() -> Instant {
     tokio::time::Instant::now().into_std()
 }
 
-/// A runtime that has timers.
+/// A runtime whose timers follow the caller's clock, and go on when the caller's own runtime has stopped.
 pub(crate) fn timers() -> Handle {
-    /// For callers on threads that have no runtime.
     static TIMERS: LazyLock<Runtime> = LazyLock::new(|| {
         let mut builder = Builder::new_multi_thread();
         builder.worker_threads(1).thread_name("grano-deadlines").enable_time();
         builder.build().expect("a thread for timers can start")
     });
-    Handle::try_current().unwrap_or_else(|_| TIMERS.handle().clone())
+    // Tokio does not say whether a test has paused its clock, which then only that runtime can follow.
+    let (before, callers, after) = (Instant::now(), now(), Instant::now());
+    let is_real = (before..=after).contains(&callers);
+    if is_real { TIMERS.handle().clone() } else { Handle::current() }
 }
 
 fn give_up_at(deadline: Instant, call: Arc<Control>) {

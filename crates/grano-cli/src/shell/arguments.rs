@@ -3,7 +3,10 @@
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use grano::{Description, MethodDescription, ParamDescription, Peer, Value};
+use indexmap::IndexMap;
+use serde::Deserialize;
 use serde_json::Value as Json;
+use serde_json::value::RawValue;
 
 use super::{open, ticket};
 use crate::failure::{Exit, Failure, Outcome};
@@ -93,48 +96,63 @@ async fn read(client: &Peer, parameter: Parameter, word: &str) -> Outcome<Value>
         (Reading::Text, Ok(Json::String(text))) => Ok(text.into()),
         (Reading::Text, _) => Ok(word.into()),
         (Reading::Bytes, Ok(Json::String(text))) => Ok(Value::Bytes(text.into())),
-        (Reading::Bytes, Ok(json)) if json.get(BYTES_KEY).is_some() => from_json(client, json).await,
+        (Reading::Bytes, Ok(json)) if json.get(BYTES_KEY).is_some() => from_json(client, word.trim()).await,
         (Reading::Bytes, _) => {
             let bytes =
                 word.strip_prefix('@').map_or_else(|| Ok(word.as_bytes().to_vec()), ticket::read_input)?;
             Ok(Value::Bytes(bytes.into()))
         }
-        (Reading::Json, Ok(json)) => from_json(client, json).await,
+        (Reading::Json, Ok(_)) => from_json(client, word.trim()).await,
         (Reading::Json, Err(error)) if word.trim_start().starts_with(['{', '[', '"']) => {
             Err(bad(format!("not JSON: {error}")))
         }
-        (Reading::Json, Err(_)) => from_json(client, word.into()).await,
+        (Reading::Json, Err(_)) => from_text(client, word.to_owned()).await,
     }
 }
 
-async fn from_json(client: &Peer, json: Json) -> Outcome<Value> {
-    Ok(match json {
-        Json::Null => Value::Null,
-        Json::Bool(value) => value.into(),
-        Json::Number(number) => {
-            number.as_i128().map_or_else(|| number.as_f64().unwrap_or(f64::NAN).into(), Value::Int)
-        }
-        Json::String(text) if ticket::is_meant(&text) => open(client, &ticket::parse(&text)?).await?.into(),
-        Json::String(text) => text.into(),
-        Json::Array(items) => {
+/// It works from the source, since a parsed [`Json`] has rounded its numbers.
+async fn from_json(client: &Peer, json: &str) -> Outcome<Value> {
+    Ok(match json.bytes().next() {
+        Some(b'n') => Value::Null,
+        Some(b't' | b'f') => parse::<bool>(json)?.into(),
+        Some(b'"') => from_text(client, parse(json)?).await?,
+        Some(b'[') => {
             let mut list = Vec::new();
-            for item in items {
-                list.push(Box::pin(from_json(client, item)).await?);
+            for item in parse::<Vec<&RawValue>>(json)? {
+                list.push(Box::pin(from_json(client, item.get())).await?);
             }
             list.into()
         }
-        Json::Object(fields) if fields.len() == 1 && fields.contains_key(BYTES_KEY) => {
-            let bytes = fields[BYTES_KEY].as_str().and_then(|text| BASE64_STANDARD.decode(text).ok());
-            Value::Bytes(bytes.ok_or_else(|| bad(format!("`{BYTES_KEY}` is not base64 text")))?.into())
-        }
-        Json::Object(fields) => {
-            let mut map = Vec::new();
+        Some(b'{') => {
+            let (fields, mut map) = (parse::<IndexMap<String, &RawValue>>(json)?, Vec::new());
+            if let Some(text) = fields.get(BYTES_KEY).filter(|_| fields.len() == 1) {
+                let bytes =
+                    parse::<String>(text.get()).ok().and_then(|text| BASE64_STANDARD.decode(text).ok());
+                let bytes = bytes.ok_or_else(|| bad(format!("`{BYTES_KEY}` is not base64 text")))?;
+                return Ok(Value::Bytes(bytes.into()));
+            }
             for (key, value) in fields {
-                map.push((key.into(), Box::pin(from_json(client, value)).await?));
+                map.push((key.into(), Box::pin(from_json(client, value.get())).await?));
             }
             Value::Map(map)
         }
+        _ => from_number(json).ok_or_else(|| bad(format!("the integer {json} does not fit in 128 bits")))?,
     })
+}
+
+fn from_number(digits: &str) -> Option<Value> {
+    match digits.contains(['.', 'e', 'E']) || digits == "-0" {
+        true => digits.parse().map(Value::Float).ok(),
+        false => digits.parse().map(Value::Int).or_else(|_| digits.parse::<u128>().map(Value::int)).ok(),
+    }
+}
+
+async fn from_text(client: &Peer, text: String) -> Outcome<Value> {
+    Ok(if ticket::is_meant(&text) { open(client, &ticket::parse(&text)?).await?.into() } else { text.into() })
+}
+
+fn parse<'a, T: Deserialize<'a>>(json: &'a str) -> Outcome<T> {
+    serde_json::from_str(json).map_err(|error| bad(format!("not JSON: {error}")))
 }
 
 fn bad(message: String) -> Failure {

@@ -6,7 +6,8 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use grano::{Ref, Value};
 use grano_ocapn::SturdyRef;
-use serde_json::{Value as Json, json};
+use serde::ser::{Serialize, SerializeMap, Serializer};
+use serde_json::json;
 
 use super::arguments::BYTES_KEY;
 use crate::failure::Outcome;
@@ -15,7 +16,7 @@ use crate::output::{self, Output};
 pub(super) fn show(value: Value, output: Output) -> Outcome {
     let piped = !io::stdout().is_terminal();
     match &value {
-        _ if output.json => output::print(&to_json(&value).to_string()),
+        _ if output.json => output::print(&to_json(&value)),
         Value::Null => Ok(()),
         // A file or a program gets exactly what the object holds; only a terminal needs protecting.
         Value::Bytes(bytes) if piped => output::write(bytes),
@@ -25,40 +26,55 @@ pub(super) fn show(value: Value, output: Output) -> Outcome {
         }
         Value::Bytes(bytes) => output::print(&String::from_utf8_lossy(bytes)),
         Value::Text(text) => output::print(text),
-        _ => output::print(&format!("{:#}", to_json(&value))),
+        _ => output::print(&serde_json::to_string_pretty(&Shown(&value)).expect("its keys are text")),
     }
 }
 
-fn to_json(value: &Value) -> Json {
-    match value {
-        Value::Null => Json::Null,
-        Value::Some(value) => json!({ "$some": to_json(value) }),
-        Value::Bool(value) => json!(value),
-        Value::Int(value) => json!(value),
-        Value::BigInt(value) => json!({ "$int": value.to_string() }),
-        Value::Float(value) if value.is_finite() => json!(value),
-        Value::Float(value) => json!(value.to_string()),
-        Value::Text(text) => json!(text),
-        Value::Bytes(bytes) => json!({ BYTES_KEY: BASE64_STANDARD.encode(bytes) }),
-        Value::List(items) => items.iter().map(to_json).collect(),
-        Value::Map(pairs) => {
-            let name = |key: &Value| match key {
-                Value::Text(text) => text.clone(),
-                other => to_json(other).to_string(),
-            };
-            pairs.iter().map(|(key, value)| (name(key), to_json(value))).collect()
-        }
-        // It is released when the command ends, so all that can be shown is where it led.
-        Value::Ref(reference) => {
-            json!({ "$ref": { "host": Ref::host(reference).map(|key| key.to_string()) } })
-        }
-        Value::Symbol(name) => json!({ "$symbol": name }),
-        Value::Tagged(tag, value) => json!({ "$tag": tag, "value": to_json(value) }),
-        Value::Error(text) => json!({ "$error": text }),
-        Value::Sturdy(_) if let Some(link) = SturdyRef::from_value(value) => {
-            json!({ "$ocapn": link.to_string() })
-        }
-        other => json!({ "$unknown": format!("{other:?}") }),
+fn to_json(value: &Value) -> String {
+    serde_json::to_string(&Shown(value)).expect("its keys are text")
+}
+
+/// It is written as it goes, since serde_json's own tree has no room for an integer beyond 64 bits.
+struct Shown<'a>(&'a Value);
+
+impl Serialize for Shown<'_> {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        let leaf = match self.0 {
+            Value::Int(value) => return out.serialize_i128(*value),
+            Value::Some(value) => return out.collect_map([("$some", Shown(value))]),
+            Value::List(items) => return out.collect_seq(items.iter().map(Shown)),
+            Value::Map(pairs) => {
+                let name = |key: &Value| match key {
+                    Value::Text(text) => text.clone(),
+                    other => to_json(other),
+                };
+                return out.collect_map(pairs.iter().map(|(key, value)| (name(key), Shown(value))));
+            }
+            Value::Tagged(tag, value) => {
+                let mut map = out.serialize_map(Some(2))?;
+                map.serialize_entry("$tag", tag)?;
+                map.serialize_entry("value", &Shown(value))?;
+                return map.end();
+            }
+            Value::Null => json!(null),
+            Value::Bool(value) => json!(value),
+            Value::BigInt(value) => json!({ "$int": value.to_string() }),
+            Value::Float(value) if value.is_finite() => json!(value),
+            Value::Float(value) => json!(value.to_string()),
+            Value::Text(text) => json!(text),
+            Value::Bytes(bytes) => json!({ BYTES_KEY: BASE64_STANDARD.encode(bytes) }),
+            // It is released when the command ends, so all that can be shown is where it led.
+            Value::Ref(reference) => {
+                json!({ "$ref": { "host": Ref::host(reference).map(|key| key.to_string()) } })
+            }
+            Value::Symbol(name) => json!({ "$symbol": name }),
+            Value::Error(text) => json!({ "$error": text }),
+            Value::Sturdy(_) if let Some(link) = SturdyRef::from_value(self.0) => {
+                json!({ "$ocapn": link.to_string() })
+            }
+            other => json!({ "$unknown": format!("{other:?}") }),
+        };
+        leaf.serialize(out)
     }
 }
 
@@ -81,6 +97,6 @@ mod tests {
             { "$error": "oops" },
             { "$ocapn": link },
         ]);
-        assert_eq!(to_json(&values.into()), expected);
+        assert_eq!(to_json(&values.into()), expected.to_string());
     }
 }

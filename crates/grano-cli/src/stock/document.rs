@@ -39,6 +39,9 @@ impl Document {
 
     /// Adds a line, and returns its number once it is saved.
     pub fn append(&mut self, line: String) -> Result<u64> {
+        if line.contains('\n') {
+            return Err(Error::failed("a line cannot hold a line break: append each line by itself"));
+        }
         let line = without_mark(&line).to_owned();
         let size = |line: &String| line.len() + "\n".len();
         let room = self.room.get_or_insert_with(|| Room::taken_by(self.lines.values().map(size)));

@@ -1,8 +1,11 @@
 //! `grano call --timeout`.
 
-use std::time::Duration;
+use std::io::Write;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use grano::{Node, Result};
+use rustix::process::{Signal, kill_process};
 use tokio::sync::mpsc;
 
 use crate::site::Site;
@@ -29,4 +32,24 @@ async fn a_late_call_tells_its_method() -> Result<()> {
     tokio::task::block_in_place(|| Site::empty().run(&line)).fails(76, "no answer within 2s");
     assert_eq!(tokio::time::timeout(Duration::from_secs(30), heard.recv()).await, Ok(Some("abandoned")));
     Ok(())
+}
+
+#[test]
+fn the_timeout_covers_the_whole_command() {
+    let site = Site::running(1);
+    site.furnish("node0", "carol", "document", "plan");
+    let mut slow = site.command("call - append late --timeout 1s").spawn().unwrap();
+    // More than a pipe holds, so that the command is reading by the time that this returns.
+    let mut input = slow.stdin.take().unwrap();
+    input.write_all(&vec![b' '; 100_000]).unwrap();
+    sleep(Duration::from_millis(1100));
+    input.write_all(site.read("plan.ticket").as_bytes()).unwrap();
+    drop(input);
+    assert_eq!(slow.wait().unwrap().code(), Some(69));
+    assert_eq!(site.run("call plan.ticket read").text(), "");
+
+    kill_process(site.pid(0), Signal::STOP).unwrap();
+    let began = Instant::now();
+    site.run("call plan.ticket read --timeout 200ms").fails(69, "no answer within");
+    assert!(began.elapsed() < Duration::from_secs(5), "it waited for the silent node");
 }

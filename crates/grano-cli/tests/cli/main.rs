@@ -1,6 +1,7 @@
 //! Runs the real `grano` binary as its users do.
 
 mod admin;
+mod arguments;
 mod cluster;
 mod copies;
 mod deadlines;

@@ -16,6 +16,7 @@ fn a_document_is_described_written_and_read_after_a_crash() {
         site.run(&format!("call plan.ticket append {word}")).text();
     }
     site.run("call plan.ticket append two words").fails(65, "Put quotes around");
+    site.run("call plan.ticket append 'two\nlines'").fails(1, "line break");
     site.run("call plan.ticket erase").fails(65, "it has read, append");
 
     site.stop(0, Signal::KILL);

@@ -67,7 +67,7 @@ impl Session {
                 never = send_ahead => never,
             };
             let outcome = match (responder.stop_pipelining(), outcome) {
-                (true, Ok(result)) => question.flush(result).await,
+                (true, Ok(result)) => question.flush(result).await.map_err(|error| error.for_started()),
                 (_, outcome) => outcome,
             };
             responder.reply(outcome.map(|value| if may_be_data { question.boxed(value) } else { value }));

@@ -236,3 +236,12 @@ async fn as_the_peer_in_the_middle_it_answers_a_listen_behind_what_it_forwards()
     }
     assert_eq!(wire.outcome().await, Ok(Target::Export(5).to_syrup()));
 }
+
+#[tokio::test]
+async fn a_call_that_was_answered_is_not_denied_if_the_peer_then_leaves() {
+    let Asked { host: _host, mut wire, promise, answer } = Asked::start().await;
+    let ours = wire.fetch("echo").await;
+    wire.tell(answer, fulfill(Target::Export(ours).to_syrup())).await;
+    drop(wire);
+    assert_eq!(promise.await.unwrap_err().kind(), grano::ErrorKind::OutcomeUnknown);
+}

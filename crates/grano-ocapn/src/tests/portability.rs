@@ -107,3 +107,15 @@ async fn an_object_whose_hosts_location_is_unreadable_is_relayed() {
     let give = receiver.fetch("give").await;
     assert!(op::position(&receiver.call(give, vec![]).await.unwrap(), IMPORT_OBJECT).is_some());
 }
+
+#[tokio::test]
+async fn an_unreadable_result_and_a_functions_own_error_do_not_deny_that_it_ran() {
+    let host = Host::start().await;
+    for value in unreadable() {
+        let give = host.ocapn.function(move |_| Ok(value.clone()));
+        let kind = crate::call(&give, vec![]).await.err().map(|error| error.kind());
+        assert!(matches!(kind, None | Some(ErrorKind::Failed)), "{kind:?}");
+    }
+    let refusing = host.ocapn.function(|_| Err(grano::Error::refused("no")));
+    assert_eq!(crate::call(&refusing, vec![]).await.unwrap_err().kind(), ErrorKind::Failed);
+}

@@ -71,6 +71,14 @@ impl Lease {
         self.quickest.map_or(Time(0), |heard| heard.plus(now - heard.at))
     }
 
+    /// What their clock shows at least when ours reaches `time`, if they have been heard from.
+    ///
+    /// The latest stamp is taken to be free of drift, or a short deadline on an idle link would be over at once.
+    pub fn their_time(&self, time: Time, now: Time) -> Option<Time> {
+        self.quickest?;
+        Some(self.their_clock(now).max(self.latest.stamp + (now - self.latest.at)) + (time - now))
+    }
+
     /// A stamp with nothing missing before it, which we will echo.
     #[inline]
     pub fn count(&mut self, heard: Heard) {

@@ -10,6 +10,7 @@ pub mod lines;
 pub mod log;
 pub mod names;
 pub mod order;
+pub mod refusals;
 pub mod rows;
 pub mod state;
 pub mod uploads;

@@ -18,6 +18,7 @@ use crate::link::lines::Lines;
 use crate::link::log::{Log, Urgency};
 use crate::link::names::Names;
 use crate::link::order::Order;
+use crate::link::refusals::Refusals;
 use crate::link::rows::Rows;
 use crate::link::uploads::Uploads;
 use crate::rules::Rule;
@@ -175,6 +176,7 @@ pub struct Link<H: Host> {
     pub unsent_reply_bytes: usize,
     /// Peers with calls that wait for their session's replies to leave.
     pub choked: BTreeSet<PeerId>,
+    pub refusals: Refusals,
     /// Calls below this number do not wait for that, because someone else has been let in behind them.
     pub exempt: Map<Lane, u64>,
 
@@ -252,6 +254,7 @@ impl<H: Host> Link<H> {
             unsent_replies: map(hasher),
             unsent_reply_bytes: 0,
             choked: BTreeSet::new(),
+            refusals: Refusals::default(),
             exempt: map(hasher),
             holds: Deque::default(),
             arrears: Deque::default(),

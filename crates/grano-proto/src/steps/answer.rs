@@ -1,6 +1,6 @@
 //! The host's side of a call once it has started: replying, and keeping unsent replies within bounds.
 
-use grano_wire::{Body, Content, Error, Frame, ObjectId, Payload, Result};
+use grano_wire::{Body, Content, Error, ErrorKind, Frame, ObjectId, Payload, Result};
 
 use crate::accounts::Resource;
 use crate::endpoint::Endpoint;
@@ -11,8 +11,8 @@ use crate::link::lines::Line;
 use crate::link::log::Urgency;
 use crate::link::uploads::{Large, Upload};
 use crate::rules::mark;
-use crate::session::Session;
 use crate::session::answers::{Answer, Progress};
+use crate::session::{Parties, Session};
 use crate::steps::credit::INLINE_BYTES;
 use crate::steps::references::Behind;
 
@@ -63,7 +63,7 @@ impl<H: Host> Endpoint<H> {
         match (admitted, answer.object) {
             (Err(error), _) => {
                 self.links[l].last_message = self.links[l].log.open_number();
-                self.write(l, &Frame::Fail { question, fault: (&error).into() }, false, Some(urgency));
+                self.write_failure(l, self.sessions[s].parties, question, &error, urgency);
             }
             (Ok(payload), Some(object)) if payload.bytes.len() > limit => {
                 let (lane, session) = (Lane { session: s, object }, &mut self.sessions[s]);
@@ -74,6 +74,21 @@ impl<H: Host> Endpoint<H> {
                 self.upload(l, Upload { lane, large: Large::Reply { question, payload }, sent: 0 });
             }
             (Ok(payload), _) => self.write_return(s, question, &payload, Some(answer), None, urgency),
+        }
+    }
+
+    pub(crate) fn write_failure(
+        &mut self,
+        l: u32,
+        parties: Parties,
+        question: u64,
+        error: &Error,
+        urgency: Urgency,
+    ) {
+        let place = self.write(l, &Frame::Fail { question, fault: error.into() }, false, Some(urgency));
+        // A caller knows of its own cancellations and deadlines. Any other error ends the reference, or leaves no gap.
+        if matches!(error.kind(), ErrorKind::Overloaded | ErrorKind::Invalid) {
+            self.links[l].refusals.add(place.batch(), parties, question);
         }
     }
 

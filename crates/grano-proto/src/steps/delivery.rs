@@ -6,8 +6,8 @@
 use std::ops::ControlFlow;
 
 use grano_wire::{
-    After, Asked, Barrier, Body, CallOptions, Content, Crossing, Descriptor, Error, ErrorKind, ExportId,
-    Frame, Malformed, ObjectId, Pair, Result, Target, Time, cost, each,
+    After, Asked, Barrier, Body, CallOptions, Content, Crossing, Deadline, Descriptor, Error, ErrorKind,
+    ExportId, Frame, Malformed, ObjectId, Pair, Result, Target, Time, cost, each,
 };
 
 use crate::accounts::Resource;
@@ -29,8 +29,11 @@ use crate::steps::references::Context;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     Run,
-    /// Its session has too many replies unsent. Ask again after [`Host::resume`].
+    /// Its session has too many replies unsent, or a refusal that its sender has yet to hear of. Ask again after
+    /// [`Host::resume`].
     Wait,
+    /// The same, but others have been let in behind it, so every later message to its object must wait too.
+    Hold,
     /// Several calls of its session are unanswered. Ask again then, or once its peer is idle.
     Yield,
     /// It must never run. Its caller, if it is still there, has been answered.
@@ -71,10 +74,15 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn on_call(
         &mut self,
         context: &Context<'_>,
-        call: Call,
+        mut call: Call,
         content: Content<'_>,
     ) -> Result<ControlFlow<()>, Malformed> {
         let l = context.link;
+        if let Some(deadline) = call.options.deadline.as_mut().filter(|it| !it.is_on_hosts_clock) {
+            // When our clock showed the echo, theirs had yet to show the stamp.
+            *deadline =
+                Deadline { at: context.echo + (deadline.at - context.stamp), is_on_hosts_clock: true };
+        }
         let body = self.take_body(l, content.body)?;
         let link = &self.links[l];
         let parties = link.names.parties(call.session)?;
@@ -238,7 +246,7 @@ impl<H: Host> Endpoint<H> {
         match (call.asked, session) {
             // What is piped on a call to an absent peer is declined with that call.
             (Some(_), None) if matches!(call.target, Target::Answer(_)) => {}
-            (Some(_), _) => self.tell(l, &Frame::Fail { question: call.number, fault: error.into() }),
+            (Some(_), _) => self.write_failure(l, parties, call.number, error, Urgency::Normal),
             // Nobody would hear of the gap.
             (None, Some(s)) if error.kind() == ErrorKind::Overloaded => {
                 self.break_one(s, &format!("a one-way message was turned away: {}", error.message()));
@@ -297,9 +305,7 @@ impl<H: Host> Endpoint<H> {
         link.undelivered_sends += usize::from(call.asked.is_none());
         self.accounts.add(peer, Resource::InboxBytes, cost);
         let options = (call.options != CallOptions::default()).then(|| {
-            let now = self.host.now();
             let deadline = call.options.deadline.filter(|_| call.asked.is_some());
-            let deadline = deadline.map(|deadline| now + (deadline - link.lease.their_clock(now)));
             Box::new(CallOptions { deadline, ..call.options })
         });
         if is_large {
@@ -525,12 +531,17 @@ impl<H: Host> Endpoint<H> {
         if !self.sessions[s].is_live() || !self.links[l].is_open() {
             mark("a queued message of a broken session was dropped");
             return if Rule::PurgeQueues.holds() { Verdict::Drop } else { Verdict::Run };
+        }
+        let lane = Lane { session: s, object: receipt.object };
+        if self.links[l].refusals.precede(self.sessions[s].parties, receipt.number) {
+            mark("a message waited for its sender to hear of a refusal");
+            self.links[l].choked.insert(receipt.peer);
+            return if self.is_exempt(lane, receipt.number) { Verdict::Hold } else { Verdict::Wait };
         } else if !receipt.is_call {
             return Verdict::Run;
         }
         let is_late =
-            receipt.options.as_ref().and_then(|options| options.deadline).is_some_and(|end| now >= end);
-        let lane = Lane { session: s, object: receipt.object };
+            receipt.options.as_ref().and_then(|options| options.deadline).is_some_and(|end| now >= end.at);
         let is_choked = self.is_choked(lane) && !self.is_exempt(lane, receipt.number);
         let must_yield = !is_choked
             && !self.sessions[s].running.has_room(now, idles)

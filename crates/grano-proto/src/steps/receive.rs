@@ -128,6 +128,10 @@ impl<H: Host> Endpoint<H> {
         if !had_chunk && self.has_chunk(l) {
             self.want_flush(l, Urgency::Plenty);
         }
+        let link = &mut self.links[l];
+        if link.refusals.acknowledge(link.log.acknowledged) {
+            self.resume_choked(l);
+        }
         if was_congested && !self.links[l].is_congested() {
             self.resume_choked(l);
             self.end_congestion(l);
@@ -256,7 +260,14 @@ impl<H: Host> Endpoint<H> {
         }
         let (certificates, signature) =
             (Tree::new(batch.certificates)?, batch.signature.map(|it| it.into_array()));
-        let context = Context { link: l, batch: batch.number, certificates, signature };
+        let context = Context {
+            link: l,
+            batch: batch.number,
+            stamp: batch.stamp,
+            echo: batch.echo,
+            certificates,
+            signature,
+        };
         let (mut frames, mut index) = (each::<Frame<'_>>(frames).skip(from), from);
         let mut group = SmallVec::<[Frame<'_>; LOOK_AHEAD]>::new();
         loop {

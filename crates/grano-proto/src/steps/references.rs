@@ -2,7 +2,7 @@
 
 use grano_wire::{
     Barrier, Content, Descriptor, Error, ExportId, Frame, MAX_BATCH, MAX_REFERENCES, Malformed, Note,
-    ObjectId, Payload, Result, Tree, buffer, each, encode, put,
+    ObjectId, Payload, Result, Time, Tree, buffer, each, encode, put,
 };
 
 use crate::accounts::Resource;
@@ -46,6 +46,8 @@ pub(crate) enum Behind {
 pub(crate) struct Context<'a> {
     pub link: u32,
     pub batch: u64,
+    pub stamp: Time,
+    pub echo: Time,
     pub certificates: Tree<'a>,
     pub signature: Option<[u8; 64]>,
 }

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use grano_wire::{
-    After, Asked, Body, Contact, Content, Descriptor, Error, ExportId, Fault, Frame, Malformed, ObjectId,
-    Payload, PublicKey, Result, Target, each,
+    After, Asked, Body, Contact, Content, Deadline, Descriptor, Error, ExportId, Fault, Frame, Malformed,
+    ObjectId, Payload, PublicKey, Result, Target, each,
 };
 
 use crate::accounts::Resource;
@@ -177,8 +177,14 @@ impl<H: Host> Endpoint<H> {
         upload: Option<u8>,
         is_urgent: bool,
     ) -> After {
-        let Outgoing { number, ref payload, options, is_call, .. } = *message;
+        let Outgoing { number, ref payload, mut options, is_call, .. } = *message;
         let l = self.sessions[s].link;
+        // The host could not tell how long the call took to arrive, and so would let it start late.
+        if let Some(deadline) = &mut options.deadline
+            && let Some(at) = self.links[l].lease.their_time(deadline.at, self.host.now())
+        {
+            *deadline = Deadline { at, is_on_hosts_clock: true };
+        }
         let behind = if message.had_promise { Behind::All } else { Behind::Message(number) };
         let described = self.describe(s, &payload.caps, behind);
         let (session, follows_break) = self.pair(s);

@@ -76,7 +76,8 @@ impl<H: Host> Endpoint<H> {
         let renews_after = self.write_closes(l, now);
 
         let (link, totals) = (&mut self.links[l], &mut self.totals);
-        let (echo, wants_prompt) = (link.lease.echo(now), std::mem::take(&mut link.wants_prompt));
+        let echo = link.lease.echo(now);
+        let wants_prompt = std::mem::take(&mut link.wants_prompt) || !link.refusals.is_empty();
         let mut beyond = Vec::new();
         link.arrivals.beyond.iter().for_each(|run| put(run, &mut beyond));
         let (through, digest) = (link.arrivals.through, link.arrivals.digest);

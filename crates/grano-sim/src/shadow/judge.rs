@@ -7,8 +7,8 @@ use grano_vat::{Error, ErrorKind, Time};
 
 use super::{Handle, HandleId, Meaning, Message, MessageId, Object, Shadow};
 
-/// How late a host can believe a caller's clock to be, with no fault on the way.
-pub const DEADLINE_SLACK: Duration = Duration::from_secs(1);
+/// How far two clocks can drift apart while a call waits, or its link is silent.
+pub const DEADLINE_SLACK: Duration = Duration::from_millis(250);
 /// A node that leaves waits at least this long for its messages to start.
 const LEAVING_PATIENCE: Duration = Duration::from_millis(4900);
 

@@ -83,3 +83,17 @@ fn a_piped_call_that_runs_before_its_host_hears_of_the_giving_up_gets_its_answer
         assert_eq!((s.outcome(piped[1]), piped.map(|it| s.delivered(it))), (Some(Ok(())), [true; 2]));
     });
 }
+
+#[test]
+fn a_call_that_reaches_its_host_after_its_deadline_does_not_start() {
+    stage(|s, object| {
+        s.set_delay(ALICE.0, CAROL.0, secs(0.3));
+        // Long enough for the host to forget the stamps that came quickly.
+        s.wait(40.0);
+        let calls = [0.1, 0.5].map(|within| {
+            s.post(object, Op::Echo, &[], Manner { within: Some(secs(within)), ..Manner::default() }).0
+        });
+        s.wait(1.0);
+        assert_eq!(calls.map(|call| s.outcome(call)), [Some(Err(Cancelled)), Some(Ok(()))]);
+    });
+}

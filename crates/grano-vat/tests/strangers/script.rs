@@ -419,8 +419,10 @@ impl Play<'_> {
             }
         };
         let (number, after) = (side.stranger.number, wait.after(side.stranger.batch));
-        let options =
-            CallOptions { deadline: ms.map(|ms| Time(u64::from(ms) * 1_000_000)), ..CallOptions::default() };
+        let options = CallOptions {
+            deadline: ms.map(|ms| grano_wire::Deadline::at(Time(u64::from(ms) * 1_000_000))),
+            ..CallOptions::default()
+        };
         self.carry(message, &bytes, session, |content| Frame::Call {
             session,
             number,

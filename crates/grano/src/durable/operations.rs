@@ -108,7 +108,7 @@ impl Durable {
     pub async fn reopen_grants(&self) -> Result<usize> {
         let mut reopened = 0;
         for peer in self.peers().await? {
-            reopened += peer.reopen_all().await?;
+            reopened += peer.reopen_all().await.map_err(|error| error.for_started())?;
         }
         Ok(reopened)
     }

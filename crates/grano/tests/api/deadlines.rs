@@ -296,8 +296,8 @@ async fn inner_options_keep_the_outer_deadline_and_canceller() {
 async fn a_finished_call_leaves_no_timer_and_keeps_no_object() {
     let ((alice, carol), census) = (pair().await, Census::default());
     let desk = carol.offer(Desk { census: census.clone(), ..Desk::default() }, &alice).await;
-    // The calls are made in a runtime of their own, so that every task in it is a timer.
-    let timers = Builder::new_multi_thread().worker_threads(1).enable_time().build().unwrap();
+    // The calls are made in a runtime with a clock of its own, so that every task in it is a timer.
+    let timers = Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
     let timers = scopeguard::guard(timers, Runtime::shutdown_background);
     let (gate, open) = Promise::<Desk>::pending();
     let (promises, _canceller) = {
@@ -311,7 +311,14 @@ async fn a_finished_call_leaves_no_timer_and_keeps_no_object() {
         promise.await.unwrap();
     }
     drop(gate);
-    eventually("the timers end", || timers.metrics().num_alive_tasks() == 0).await;
+    // Yielding runs them, and does not move their clock.
+    let run =
+        || std::thread::scope(|it| it.spawn(|| timers.block_on(tokio::task::yield_now())).join().unwrap());
+    eventually("the timers end", || {
+        run();
+        timers.metrics().num_alive_tasks() == 0
+    })
+    .await;
     eventually("the object is freed", || census.alive() == 0).await;
 }
 

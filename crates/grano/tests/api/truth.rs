@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use grano::testing::Network;
-use grano::{Any, Error, ErrorKind, Node, Promise, Quotas, Ref, Reply};
+use grano::{Any, CallOptions, Error, ErrorKind, Node, Promise, Quotas, Ref, Reply};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::runtime::{Builder, Runtime};
+use tokio::time::{sleep, timeout};
 
-use crate::support::{Doc, offer};
+use crate::support::{Doc, PATIENCE, offer, pair};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -34,8 +35,17 @@ impl Log {
         })
     }
 
+    pub async fn work(&mut self, number: usize) {
+        self.started.lock().push(number);
+        sleep(SECOND / 50).await;
+    }
+
     pub fn count(&self) -> usize {
         self.ended.lock().len()
+    }
+
+    pub fn never(&self) -> Reply<()> {
+        Reply::later(std::future::pending())
     }
 
     pub fn failing(&self, kind: ErrorKind) -> Promise<Doc> {
@@ -91,5 +101,45 @@ async fn a_method_that_returns_a_failed_promise_has_run() {
         }
         let no_reference: Ref<Any> = log.cast();
         assert_eq!(no_reference.call_for_ref("count", &[]).await.unwrap_err().kind(), Failed);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_call_passes_one_that_was_shed_until_its_sender_has_heard() {
+    let (network, log) = (Network::new(), Log::default());
+    let (alice, carol) = (network.peer().await, network.peer().await);
+    let reference = offer(&carol, log.clone(), &alice).await;
+    let mut replies: Vec<_> = (0..180usize).map(|number| reference.work(number)).collect();
+    for number in 180..220usize {
+        sleep(SECOND / 10).await;
+        replies.push(reference.work(number));
+        // The host is shedding calls by now.
+        if number == 201 {
+            network.mute(&carol, &alice);
+        }
+    }
+    let outcomes = join_all(replies).await;
+    let started = log.started.lock();
+    let is_shed =
+        |number: usize| outcomes[number].as_ref().is_err_and(|it| it.kind() == ErrorKind::Overloaded);
+    assert!((0..220).any(is_shed));
+    for skipped in (0..started[started.len() - 1]).filter(|number| !started.contains(number)) {
+        assert!(is_shed(skipped), "call {skipped} was passed, and got {:?}", outcomes[skipped]);
+    }
+}
+
+#[test]
+fn a_deadline_fires_whatever_becomes_of_the_callers_runtime() {
+    let main = Runtime::new().unwrap();
+    let (alice, carol) = main.block_on(pair());
+    let log = main.block_on(carol.offer(Log::default(), &alice));
+    let with_timers = || Builder::new_current_thread().enable_time().build().unwrap();
+    let without_timers = Builder::new_multi_thread().worker_threads(1).build().unwrap();
+    for (caller, is_kept) in [(with_timers(), false), (with_timers(), true), (without_timers, true)] {
+        let [reply] =
+            caller.block_on(async { [CallOptions::new().timeout(SECOND / 5).apply(|| log.never())] });
+        let _caller = is_kept.then_some(caller);
+        let kind = main.block_on(async { timeout(PATIENCE, reply).await }).unwrap().unwrap_err().kind();
+        assert!(matches!(kind, ErrorKind::TimedOut | ErrorKind::Cancelled));
     }
 }

@@ -218,7 +218,7 @@ async fn a_deposed_home_answers_no_long_poll_that_a_keeper_has_revoked() -> Resu
     it.depose_the_home();
     it.cluster.await_takeover().await.revoke(it.grant.id()).await?;
     it.news.send_replace(7);
-    assert_eq!(poll.await.unwrap_err().kind(), ErrorKind::Failed);
+    assert_eq!(poll.await.unwrap_err().kind(), ErrorKind::OutcomeUnknown);
     Ok(())
 }
 

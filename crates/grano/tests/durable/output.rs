@@ -337,8 +337,13 @@ async fn a_send_to_a_full_queue_is_refused_and_every_other_arrives() -> Result<(
 #[tokio::test]
 async fn an_object_that_owes_a_promise_stays_in_memory() -> Result<()> {
     let bank = Bank::new().await?;
-    let payee = bank.carol.create("owes", Account::default()).await?.next_payee().await?;
-    drop(bank.carol.create("owes nobody", Account::default()).await?.next_payee().await?);
+    let ask = async |key| {
+        let account = bank.carol.create(key, Account::default()).await?;
+        let payee = account.next_payee();
+        account.balance().await.map(|_| payee)
+    };
+    let payee = ask("owes").await?;
+    drop(ask("owes nobody").await?);
     let is_loaded = |key| bank.carol.loaded_objects().iter().any(|(name, _)| name.key == key);
     eventually("an idle object leaves memory", async || !is_loaded("owes nobody")).await;
     bank.carol.load::<Account>("owes").await?.deposit(1).await?;

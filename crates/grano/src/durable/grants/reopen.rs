@@ -22,13 +22,19 @@ impl Peer {
     ///
     /// Those that were left closed after an earlier one, while others were minted or reopened, stay closed.
     pub async fn reopen_all(&self) -> Result<usize> {
+        let tenant = Tenant::of(self)?;
+        tenant.serving().await?;
+        self.reopen_pages(&tenant).await.map_err(|error| error.for_started())
+    }
+
+    async fn reopen_pages(&self, tenant: &Tenant) -> Result<usize> {
         let (mut reopened, mut after) = (0, None);
         loop {
             let page = self.grants_after(after, 16 * PAGE).await?;
             let Some(last) = page.last() else { return Ok(reopened) };
             after = Some(last.id);
             let closed: Vec<_> = page.iter().filter(|grant| grant.closed).map(|grant| grant.id).collect();
-            reopened += Tenant::of(self)?.reopen(&closed, true).await?;
+            reopened += tenant.reopen(&closed, true).await?;
         }
     }
 }
