@@ -4,11 +4,9 @@ mod ocapn;
 mod stage;
 
 mod cases {
-    pub mod awaited_failure;
     pub mod blocked_threads;
     pub mod cycle_through_shared_state;
     pub mod dead_listeners;
-    pub mod deadline_runtimes;
     pub mod empty_objects_fill_memory;
     pub mod expired_on_promise;
     pub mod expiry_ignores_virtual_time;
@@ -20,24 +18,19 @@ mod cases {
     pub mod hand_back_drops_sends;
     pub mod hand_off_behind_slow_writes;
     pub mod hidden_arc_unsaved;
-    pub mod hidden_gap;
     pub mod idle_over_tcp;
-    pub mod late_answer_quota;
     pub mod late_answers_pass_budget;
     pub mod late_free;
     pub mod listener_hears_late;
     pub mod longer_path_crawls;
     pub mod mass_revocation;
-    pub mod move_looks_revoked;
     pub mod move_loses_document;
     pub mod ocapn_call_after_deadline;
     pub mod outright_gift_ends;
     pub mod piped_on_dead_home;
-    pub mod piped_on_late_call;
     pub mod plain_hand_offs;
     pub mod policed_upload;
     pub mod public_name_dials_private;
-    pub mod ran_but_refused;
     pub mod reader_panic_breaks_others;
     pub mod ready_many_objects;
     pub mod removed_peers_task;
@@ -62,11 +55,9 @@ use tokio::runtime::{Builder, Runtime};
 
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
-        "awaited_failure" => finish(real_time()?, awaited_failure::run()),
         "blocked_threads" => finish(real_time()?, blocked_threads::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "dead_listeners" => finish(virtual_time()?, dead_listeners::run()),
-        "deadline_runtimes" => finish(real_time()?, deadline_runtimes::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "expired_on_promise" => finish(real_time()?, expired_on_promise::run()),
         "expiry_ignores_virtual_time" => finish(virtual_time()?, expiry_ignores_virtual_time::run()),
@@ -78,24 +69,19 @@ fn main() -> Fallible<()> {
         "hand_back_drops_sends" => finish(real_time()?, hand_back_drops_sends::run()),
         "hand_off_behind_slow_writes" => finish(real_time()?, hand_off_behind_slow_writes::run()),
         "hidden_arc_unsaved" => finish(real_time()?, hidden_arc_unsaved::run()),
-        "hidden_gap" => finish(real_time()?, hidden_gap::run()),
         "idle_over_tcp" => finish(real_time()?, idle_over_tcp::run()),
-        "late_answer_quota" => finish(real_time()?, late_answer_quota::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
         "longer_path_crawls" => finish(real_time()?, longer_path_crawls::run()),
         "mass_revocation" => finish(real_time()?, mass_revocation::run()),
-        "move_looks_revoked" => finish(real_time()?, move_looks_revoked::run()),
         "move_loses_document" => finish(virtual_time()?, move_loses_document::run()),
         "ocapn_call_after_deadline" => finish(real_time()?, ocapn_call_after_deadline::run()),
         "outright_gift_ends" => finish(virtual_time()?, outright_gift_ends::run()),
         "piped_on_dead_home" => finish(real_time()?, piped_on_dead_home::run()),
-        "piped_on_late_call" => finish(real_time()?, piped_on_late_call::run()),
         "plain_hand_offs" => finish(real_time()?, plain_hand_offs::run()),
         "policed_upload" => finish(real_time()?, policed_upload::run()),
         "public_name_dials_private" => finish(real_time()?, public_name_dials_private::run()),
-        "ran_but_refused" => finish(real_time()?, ran_but_refused::run()),
         "reader_panic_breaks_others" => finish(real_time()?, reader_panic_breaks_others::run()),
         "ready_many_objects" => finish(real_time()?, ready_many_objects::run()),
         "removed_peers_task" => finish(real_time()?, removed_peers_task::run()),
