@@ -76,6 +76,9 @@ impl Lease {
     /// The latest stamp is taken to be free of drift, or a short deadline on an idle link would be over at once.
     pub fn their_time(&self, time: Time, now: Time) -> Option<Time> {
         self.quickest?;
+        if time <= now {
+            return Some(Time(0));
+        }
         Some(self.their_clock(now).max(self.latest.stamp + (now - self.latest.at)) + (time - now))
     }
 
