@@ -105,7 +105,9 @@ fn each_message(history: &History, id: Id, handle: &Handle, breach: &mut impl Fn
 /// Whether later messages may pass this one, since its sender was told that there was no room for it, or had
 /// withdrawn it by `at` and it never ran.
 fn may_be_passed(message: &Message, at: Time) -> bool {
-    let was_withdrawn = [message.cancelled, message.deadline].into_iter().flatten().any(|time| time <= at);
+    // A host that must never be late with another node's deadline has to be a little early.
+    let is_late = message.deadline.is_some_and(|deadline| deadline <= at + SLACK);
+    let was_withdrawn = is_late || message.cancelled.is_some_and(|time| time <= at);
     message.failure().is_some_and(|(_, failure)| failure.kind == ErrorKind::Overloaded)
         || was_withdrawn && message.deliveries.is_empty()
 }
