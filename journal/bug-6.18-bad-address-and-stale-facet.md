@@ -8,6 +8,8 @@ The first was found by a model reviewing held gates, and the second by one writi
 
 Only references to other nodes that were settled and working when the restore ended count. If any did, one subscriber who had gone would break all of a document's holders. And if one counted that the restore had not waited for, two holders could make each other reopen for as long as its host was down.
 
+The first fix remembered those references by their addresses. A model that tested it found that a subscriber took the address of one that had been dropped, and broke all holders by leaving. They are now remembered by identity.
+
 **Cost.** Those who hold the old instance get `NotDelivered`, and open again. Each open of such an object visits its references.
 
 The test is `a_facet_is_restored_again_only_once_a_reference_from_its_restore_has_broken`, in `crates/grano/tests/durable/facets.rs`.

@@ -129,13 +129,14 @@ impl Cap {
         self.trace_object(&mut |cap| found = found || cap.failure().is_none()).is_none() || found
     }
 
-    /// The addresses of a hosted local object's references to other nodes' objects, and whether each has broken.
+    /// The objects of other nodes that a hosted local object holds, and whether each reference has broken.
     /// It is empty while the object is too busy to tell.
-    pub fn imports_held(&self) -> Vec<(usize, bool)> {
+    pub fn imports_held(&self) -> Vec<(grano_wire::Identity, bool)> {
         let mut imports = Vec::new();
         self.trace_object(&mut |cap| {
             if matches!(cap.end().0, Kind::Remote(_)) {
-                imports.push((cap.address().addr(), cap.failure().is_some_and(|error| error.is_broken())));
+                let is_broken = cap.failure().is_some_and(|error| error.is_broken());
+                imports.extend(cap.identity().map(|identity| (identity, is_broken)));
             }
         });
         imports

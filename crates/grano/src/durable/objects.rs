@@ -32,8 +32,8 @@ pub(super) struct Loaded {
 
 enum Origin {
     Saved(Arc<Outbox>, Warmth, Option<Arc<Visitors>>),
-    /// With the addresses of the working references to other nodes that its restore function gave it.
-    Restorable(BTreeSet<usize>),
+    /// With the other nodes' objects to which its restore function gave it working references.
+    Restorable(BTreeSet<grano_vat::Identity>),
     /// It is restorable and was minted in hand, through these gates, while it was too busy to be looked into.
     Unseen(Gates),
     /// Nothing can rebuild it, so its grants bear this number, which no later object of its name has.
@@ -215,7 +215,7 @@ impl Tenant {
         footing.record(term, self.space, name)?;
         services.instances.enrol(self.space, name, &object, Maker::Node);
         let imports = object.imports_held().into_iter().filter(|(_, is_broken)| !is_broken);
-        let origin = Origin::Restorable(imports.map(|(address, _)| address).collect());
+        let origin = Origin::Restorable(imports.map(|(identity, _)| identity).collect());
         fill(&mut slot, name, &object, vec![gate], origin).reference().ok_or_else(moved)
     }
 

@@ -276,6 +276,11 @@ impl Window {
         self.0.key()
     }
 
+    /// Lets go of the note that it was restored with.
+    pub fn close(&mut self) {
+        self.0 = Ref::new(Visit).cast();
+    }
+
     pub fn hold(&mut self, other: Ref<Note>) -> usize {
         self.1.push(other);
         self.1.len()
@@ -307,6 +312,16 @@ async fn a_facet_is_restored_again_only_once_a_reference_from_its_restore_has_br
     let _daves = site.start().await;
     assert_eq!(alice.open::<Window>(&ticket).key().await?, "plan");
     assert!(held.broken().await.is_broken());
+
+    // Later references may take the memory of the one that it has dropped.
+    let held = alice.open::<Window>(&ticket).await?;
+    held.close().await?;
+    let bobs = Node::builder().start().await?;
+    let bob = bobs.transient_peer();
+    let his = bob.open::<Window>(&ticket).await?;
+    try_join_all((0..200).map(|_| his.hold(bob.host(Visit).cast::<Note>()))).await?;
+    bobs.shutdown().await;
+    assert_eq!(alice.open::<Window>(&ticket).hold(alice.host(Visit).cast::<Note>()).await?, 201);
     Ok(())
 }
 
