@@ -1,11 +1,8 @@
 //! What an object says about its own methods.
 
-use std::any::type_name;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-
-use crate::{Bytes, Ticket};
 
 /// The method that every object answers with its [`Description`]. No Rust method can have this name.
 pub(crate) const METHOD: &str = "$describe";
@@ -43,19 +40,6 @@ pub struct ParamDescription {
     pub name: String,
     /// Its type. An alias of `String`, `Bytes` or `Ticket` is given as that.
     pub ty: String,
-}
-
-/// A caller with no types of its own goes by these names, and could not see through an alias.
-pub fn without_alias<T>(spelling: &'static str) -> &'static str {
-    let known = [
-        (type_name::<String>(), "String"),
-        (type_name::<Option<String>>(), "Option<String>"),
-        (type_name::<Bytes>(), "Bytes"),
-        (type_name::<Option<Bytes>>(), "Option<Bytes>"),
-        (type_name::<Ticket>(), "Ticket"),
-        (type_name::<Option<Ticket>>(), "Option<Ticket>"),
-    ];
-    known.into_iter().find(|(name, _)| *name == type_name::<T>()).map_or(spelling, |(_, plain)| plain)
 }
 
 /// The signature: `append(line: String) -> u64`.

@@ -44,6 +44,7 @@
 // The macros name this crate `::grano`, here too.
 extern crate self as grano;
 
+mod alias;
 mod arg;
 mod codec;
 mod describe;
