@@ -2,9 +2,11 @@
 
 mod ocapn;
 mod stage;
+mod versions;
 
 mod cases {
     pub mod blocked_threads;
+    pub mod compared_values;
     pub mod cycle_through_shared_state;
     pub mod dead_listeners;
     pub mod empty_objects_fill_memory;
@@ -14,7 +16,9 @@ mod cases {
     pub mod facet_sheds_in_short_outage;
     pub mod forwarded_poll_never_ends;
     pub mod frozen_thread;
+    pub mod generated_id_changes;
     pub mod goodbye_crosses_share;
+    pub mod guarded_argument_refused;
     pub mod hand_back_drops_sends;
     pub mod hand_off_behind_slow_writes;
     pub mod hidden_arc_unsaved;
@@ -25,6 +29,8 @@ mod cases {
     pub mod longer_path_crawls;
     pub mod mass_revocation;
     pub mod move_loses_document;
+    pub mod moved_struct_takes_fields;
+    pub mod new_item_takes_removed_fields;
     pub mod ocapn_call_after_deadline;
     pub mod outright_gift_ends;
     pub mod piped_on_dead_home;
@@ -34,6 +40,7 @@ mod cases {
     pub mod reader_panic_breaks_others;
     pub mod ready_many_objects;
     pub mod removed_peers_task;
+    pub mod renamed_option_never_loads;
     pub mod revoke_waits_for_method;
     pub mod revoked_holders;
     pub mod role_queued_writes;
@@ -42,11 +49,11 @@ mod cases {
     pub mod slow_destructor;
     pub mod slow_link_lapses_gates;
     pub mod stop_during_local_open;
-    pub mod stop_loses_last_payment;
     pub mod swap_moves_fields;
     pub mod task_mint_outlives_share;
     pub mod thread_limit;
     pub mod untagged_twins;
+    pub mod untied_facet_outlives_delete;
 }
 
 use cases::*;
@@ -56,6 +63,7 @@ use tokio::runtime::{Builder, Runtime};
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
         "blocked_threads" => finish(real_time()?, blocked_threads::run()),
+        "compared_values" => finish(real_time()?, compared_values::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "dead_listeners" => finish(virtual_time()?, dead_listeners::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
@@ -65,7 +73,9 @@ fn main() -> Fallible<()> {
         "facet_sheds_in_short_outage" => finish(real_time()?, facet_sheds_in_short_outage::run()),
         "forwarded_poll_never_ends" => finish(virtual_time()?, forwarded_poll_never_ends::run()),
         "frozen_thread" => finish(real_time()?, frozen_thread::run()),
+        "generated_id_changes" => finish(real_time()?, generated_id_changes::run()),
         "goodbye_crosses_share" => finish(virtual_time()?, goodbye_crosses_share::run()),
+        "guarded_argument_refused" => finish(real_time()?, guarded_argument_refused::run()),
         "hand_back_drops_sends" => finish(real_time()?, hand_back_drops_sends::run()),
         "hand_off_behind_slow_writes" => finish(real_time()?, hand_off_behind_slow_writes::run()),
         "hidden_arc_unsaved" => finish(real_time()?, hidden_arc_unsaved::run()),
@@ -76,6 +86,8 @@ fn main() -> Fallible<()> {
         "longer_path_crawls" => finish(real_time()?, longer_path_crawls::run()),
         "mass_revocation" => finish(real_time()?, mass_revocation::run()),
         "move_loses_document" => finish(virtual_time()?, move_loses_document::run()),
+        "moved_struct_takes_fields" => finish(real_time()?, moved_struct_takes_fields::run()),
+        "new_item_takes_removed_fields" => finish(real_time()?, new_item_takes_removed_fields::run()),
         "ocapn_call_after_deadline" => finish(real_time()?, ocapn_call_after_deadline::run()),
         "outright_gift_ends" => finish(virtual_time()?, outright_gift_ends::run()),
         "piped_on_dead_home" => finish(real_time()?, piped_on_dead_home::run()),
@@ -85,6 +97,7 @@ fn main() -> Fallible<()> {
         "reader_panic_breaks_others" => finish(real_time()?, reader_panic_breaks_others::run()),
         "ready_many_objects" => finish(real_time()?, ready_many_objects::run()),
         "removed_peers_task" => finish(real_time()?, removed_peers_task::run()),
+        "renamed_option_never_loads" => finish(real_time()?, renamed_option_never_loads::run()),
         "revoke_waits_for_method" => finish(real_time()?, revoke_waits_for_method::run()),
         "revoked_holders" => finish(virtual_time()?, revoked_holders::run()),
         "role_queued_writes" => finish(real_time()?, role_queued_writes::run()),
@@ -93,11 +106,11 @@ fn main() -> Fallible<()> {
         "slow_destructor" => finish(real_time()?, slow_destructor::run()),
         "slow_link_lapses_gates" => finish(real_time()?, slow_link_lapses_gates::run()),
         "stop_during_local_open" => finish(real_time()?, stop_during_local_open::run()),
-        "stop_loses_last_payment" => finish(real_time()?, stop_loses_last_payment::run()),
         "swap_moves_fields" => finish(real_time()?, swap_moves_fields::run()),
         "task_mint_outlives_share" => finish(real_time()?, task_mint_outlives_share::run()),
         "thread_limit" => finish(real_time()?, thread_limit::run()),
         "untagged_twins" => finish(real_time()?, untagged_twins::run()),
+        "untied_facet_outlives_delete" => finish(real_time()?, untied_facet_outlives_delete::run()),
         other => Err(format!("no case is called {other}").into()),
     }
 }

@@ -1,8 +1,9 @@
 //! Older code that swaps two values and edits both leaves a newer version's fields with their owners, or is refused.
 
-use grano::{Fallible, Node};
+use grano::Fallible;
 
 use crate::stage::check;
+use crate::versions::{create, with};
 
 mod old {
     #[derive(serde::Serialize, serde::Deserialize)]
@@ -46,19 +47,10 @@ impl Team {
 }
 
 pub async fn run() -> Fallible<()> {
-    let builder = || Node::builder().data_dir("data");
-    let (first, second) =
-        (Member { name: "alice".into(), is_owner: true }, Member { name: "bob".into(), is_owner: false });
-    let node = builder().saved::<Team>().start().await?;
-    node.peer("carol").await?.create("team", Team { first, second }).await?;
-    node.shutdown().await;
-
-    let node = builder().saved::<old::Team>().start().await?;
-    let _ = node.peer("carol").await?.load::<old::Team>("team").await?.swap_and_capitalize().await;
-    node.shutdown().await;
-
-    let node = builder().saved::<Team>().start().await?;
-    let owner = node.peer("carol").await?.load::<Team>("team").await?.owner().await?;
+    let member = |name: &str, is_owner| Member { name: name.into(), is_owner };
+    create(Team { first: member("alice", true), second: member("bob", false) }).await?;
+    let _ = with::<old::Team, _>(async |team| team.swap_and_capitalize().await).await?;
+    let owner = with::<Team, _>(async |team| team.owner().await).await??;
     check!(owner == "alice", "{owner} has become the owner");
     Ok(())
 }

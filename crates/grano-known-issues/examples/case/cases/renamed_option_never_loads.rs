@@ -1,0 +1,39 @@
+//! An object still loads after older code has set an `Option` that the newer version renamed.
+
+use grano::Fallible;
+
+use crate::stage::check;
+use crate::versions::{create, with};
+
+mod old {
+    #[derive(serde::Serialize, serde::Deserialize)]
+    pub struct Door {
+        number: u32,
+        allow: Option<bool>,
+    }
+
+    #[grano::object]
+    impl Door {
+        pub fn forbid(&mut self) {
+            self.allow = Some(false);
+        }
+    }
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Door {
+    number: u32,
+    #[serde(alias = "allow")]
+    allowed: Option<bool>,
+}
+
+#[grano::object]
+impl Door {}
+
+pub async fn run() -> Fallible<()> {
+    create(Door { number: 0, allowed: None }).await?;
+    let _ = with::<old::Door, _>(async |door| door.forbid().await).await?;
+    let loaded = with::<Door, _>(async |_| Ok(())).await?;
+    check!(loaded.is_ok(), "the newer code cannot load the object: {loaded:?}");
+    Ok(())
+}
