@@ -17,7 +17,7 @@ const STRICT_TRIES: usize = 3;
 /// Runs the expected failure of each known issue, and fails if a strict one no longer shows its bug.
 #[derive(Parser)]
 struct Options {
-    /// The issues to run, such as 7.1 [default: all]
+    /// The issues to run, such as 13.5 [default: all]
     ids: Vec<String>,
     /// Tests at once [default: one for each core]
     #[arg(long)]
