@@ -68,8 +68,19 @@ pub(crate) fn hold(held: Held) {
     HELD.with_borrow_mut(|output| output.push(held));
 }
 
-pub(crate) fn hold_late(late: LateAnswer) {
-    let _earlier = HELD.with_borrow_mut(|output| output.late.replace(late));
+/// Runs `future` as a task that goes on serving the present call. Outside a method it is an error.
+///
+/// Under [`hold_output`] it becomes part of the output instead, so that what it sends can be held too.
+pub fn spawn_late(future: impl Future<Output = ()> + Send + 'static, is_work: bool) {
+    let rest = turn::as_late(future);
+    if is_holding() {
+        let late = LateAnswer { future: Box::pin(rest), is_work };
+        let _earlier = HELD.with_borrow_mut(|output| output.late.replace(late));
+        return;
+    }
+    let (runnable, task) = turn::peer().expect("methods run as their peer").task(rest);
+    task.detach();
+    runnable.schedule();
 }
 
 pub(crate) fn note_promise(promise: &Arc<Promise>) {

@@ -20,8 +20,7 @@ use parking_lot::Mutex;
 use crate::borrow::Borrowed;
 use crate::brake::Brake;
 use crate::gate::{Excused, Gate, Gates};
-use crate::held;
-pub use crate::held::{Lanes, LateAnswer, Output, WeakPromise, hold_output};
+pub use crate::held::{Lanes, LateAnswer, Output, WeakPromise, hold_output, spawn_late};
 pub use crate::model::Caller;
 use crate::model::{
     Borrowing, Cap, Control, Kind, Membrane, Message, Payload, Peer, Promise, Recipient, Responder, Session,
@@ -367,10 +366,8 @@ pub fn keepsake<T: Any + Clone>() -> Option<T> {
     peer.keepsake(object)
 }
 
-/// Runs `future` as a task that goes on serving the present call. Outside a method it is an error.
-///
-/// Under [`hold_output`] it becomes part of the output instead, so that what it sends can be held too.
-pub fn spawn_late(future: impl Future<Output = ()> + Send + 'static, is_work: bool) {
+/// `future` as the rest of the present call.
+pub(crate) fn as_late(future: impl Future<Output = ()> + Send) -> impl Future<Output = ()> + Send {
     let peer = peer().expect("methods run as their peer");
     let late = with_call(|Serving { object, gates, tally }| Late {
         peer: peer.clone(),
@@ -381,18 +378,12 @@ pub fn spawn_late(future: impl Future<Output = ()> + Send + 'static, is_work: bo
     });
     let (mut brake, mut future) = (with(|context| context?.brake()), Box::pin(future));
     let context = Context::Late(late.expect("a method is running"));
-    let rest = poll_fn(move |cx| {
+    poll_fn(move |cx| {
         if let Some(brake) = &mut brake {
             ready!(brake.poll(cx));
         }
         context.enter(|| future.as_mut().poll(cx))
-    });
-    if held::is_holding() {
-        return held::hold_late(LateAnswer { future: Box::pin(rest), is_work });
-    }
-    let (runnable, task) = peer.task(rest);
-    task.detach();
-    runnable.schedule();
+    })
 }
 
 /// A number that only the call being served has. All code outside calls shares one.
