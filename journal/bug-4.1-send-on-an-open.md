@@ -7,4 +7,7 @@ The promises of `open` now count, and pass that on to the promises of calls that
 
 `sends_on_a_ticket_that_is_still_being_opened_arrive` shows it, also for a send on a piped call's result and with the home drained.
 
+A model testing this fix lost such a send on its own node, behind a restore that took over 4 s. A send on the result of any call within the node now counts as accepted work:
+`a_send_on_the_result_of_a_slow_call_within_the_node_arrives`.
+
 I first meant to wait for the search before leaving. That needs a second limit for silent nodes, which leaving has already.

@@ -574,6 +574,8 @@ pub(crate) struct Stopping {
     /// Each [`Errand`](crate::Errand) is a copy of one of these.
     pub errands: Arc<()>,
     pub searches: Arc<()>,
+    /// Like [`Vat::unsent`], for the promises of calls within the node.
+    pub parked_sends: Arc<()>,
     pub other_wires: Arc<()>,
     /// The stop has begun, or its work is over.
     pub changed: Event,

@@ -183,6 +183,10 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
         return responder.refuse(error);
     }
     host.take_over(&mut payload, sender.as_ref());
+    if let Some(promise) = responder.promise().cloned() {
+        let parked_sends = Arc::downgrade(&host.vat.stopping.parked_sends);
+        flat::run(move || promise.wait_at_shutdown(parked_sends));
+    }
     target.prefetch_servant();
     let id = sender.as_ref().map(|sender| sender.id);
     let relay = sender.as_ref().filter(|sender| from.is_none() && sender.is_relay.load(SeqCst)).cloned();

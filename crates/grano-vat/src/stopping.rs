@@ -156,7 +156,11 @@ impl Vat {
             }
         };
         let tenants = state.host.other_tenants().map(|(id, tenant)| of_tenant(id, tenant));
-        let others = [(self.has_errands(), FOR_SAVES), (!state.host.effects.is_empty(), FOR_POLLS)];
+        let others = [
+            (Arc::strong_count(&self.stopping.parked_sends) > 1, FOR_ACCEPTED),
+            (self.has_errands(), FOR_SAVES),
+            (!state.host.effects.is_empty(), FOR_POLLS),
+        ];
         tenants
             .chain(others.into_iter().filter_map(|(is_so, time)| is_so.then_some(time)))
             .max()

@@ -36,6 +36,10 @@ impl Account {
         self.paid
     }
 
+    pub fn tip(&self, wallet: Ref<Wallet>) {
+        wallet.oneway().credit(Bytes::new()).expect("it is passed on");
+    }
+
     pub fn count(&mut self) {
         self.paid += 1;
     }
@@ -51,6 +55,11 @@ impl Account {
             resolver.resolve(Ok(this));
         });
         promise
+    }
+
+    pub async fn itself_slowly(&self) -> Ref<Account> {
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        grano::this()
     }
 
     pub async fn tick(&mut self) -> Result<()> {
@@ -249,5 +258,16 @@ async fn the_last_of_a_backlog_ends_and_so_does_what_it_passes_on() -> Result<()
     [15, 1, 1].into_iter().try_for_each(|seconds| first.oneway().work(seconds))?;
     node.shutdown().await;
     assert_eq!(done.0.load(SeqCst), 6);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_on_the_result_of_a_slow_call_within_the_node_arrives() -> Result<()> {
+    let (network, wallet) = (Network::new(), Wallet::default());
+    let node = network.node(Node::builder()).await?;
+    let carol = node.transient_peer();
+    carol.host(Account::default()).itself_slowly().oneway().tip(carol.host(wallet.clone()))?;
+    node.shutdown().await;
+    assert_eq!(wallet.0.load(SeqCst), 1);
     Ok(())
 }
