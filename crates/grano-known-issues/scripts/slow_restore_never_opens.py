@@ -8,7 +8,7 @@ home = lone(program=PROBE) if CONTROL else ring(program=PROBE)[0]
 ticket = home.mint("probe", "17")
 for _ in range(2):
     time.sleep(5)
-    if (done := call(ticket, "polls")).returncode == 0:
+    if (done := call(ticket, "nap", 0)).returncode == 0:
         break
 else:
     bug(f"the ticket did not open: {done.said}")

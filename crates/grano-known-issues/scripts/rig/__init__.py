@@ -91,13 +91,10 @@ class Node:
     def ok(self, *words, **options):
         return must(self.run(*words, **options))
 
-    def json(self, *words):
-        return json.loads(self.ok("--json", *words))
-
-    def start(self, stderr=None):
+    def start(self):
         with open(f"{self.folder}.log", "a") as log:
             command = [*self.prefix, self.program, "-c", self.folder, "node"]
-            self.process = subprocess.Popen(command, stdout=log, stderr=stderr or log)
+            self.process = subprocess.Popen(command, stdout=log, stderr=log)
         return self
 
     def send(self, number):
@@ -126,9 +123,6 @@ class Node:
     def wait_ready(self):
         assert soon(self.is_ready, 60), f"{self.name} is not ready: {self.readyz()}"
         return self
-
-    def tenants(self):
-        return [row["name"] for row in self.json("tenant", "list")]
 
     def make(self, kind, name, tenant="carol"):
         """Makes a saved object, and returns a ticket for it."""

@@ -5,7 +5,6 @@ import base64
 import hashlib
 import os
 import struct
-import time
 
 from .syrup import Rec, Sym, dec, enc
 
@@ -53,9 +52,6 @@ class Key:
         s = (r + int.from_bytes(hashlib.sha512(big + self.q + enc(value)).digest(), "little") * self.a) % _L
         return [Sym("sig-val"), [Sym("eddsa"), [Sym("r"), big], [Sym("s"), s.to_bytes(32, "little")]]]
 
-    def seal(self, value):
-        return Rec("desc:sig-envelope", value, self.sign(value))
-
 
 class Broken(Exception):
     pass
@@ -67,12 +63,12 @@ def theirs(ref):
 
 
 class Client:
-    """One OCapN session over WebSocket. Set `stall` to a time to read nothing until then."""
+    """One OCapN session over WebSocket."""
 
     @classmethod
     async def dial(cls, node):
         self = cls()
-        self.objects, self.next, self.ended, self.stall = {}, 1, None, 0
+        self.objects, self.next, self.ended = {}, 1, None
         self.r, self.w = await asyncio.open_connection("127.0.0.1", node.ocapn_port)
         self.w.write(
             b"GET / HTTP/1.1\r\nHost: localhost\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
@@ -110,8 +106,6 @@ class Client:
     async def message(self):
         parts = []
         while True:
-            while time.time() < self.stall:
-                await asyncio.sleep(0.02)
             first, n = await self.r.readexactly(2)
             if n > 125:
                 n = int.from_bytes(await self.r.readexactly(2 if n == 126 else 8), "big")
@@ -132,24 +126,16 @@ class Client:
                 if m.label == "op:abort":
                     raise EOFError("op:abort: " + m.fields[0])
                 if m.label == "op:deliver":
-                    to, args, _, resolver = m.fields
-                    target = self.objects.get(to.fields[0])
-                    if isinstance(target, asyncio.Future):
-                        del self.objects[to.fields[0]]
-                        if args[0] == "fulfill":
-                            target.set_result(args[1])
-                        else:
-                            target.set_exception(
-                                Broken(args[1].fields[0] if isinstance(args[1], Rec) else args[1])
-                            )
+                    to, (how, value), _, _ = m.fields
+                    result = self.objects.pop(to.fields[0])
+                    if how == "fulfill":
+                        result.set_result(value)
                     else:
-                        result = target(*args)
-                        if resolver:
-                            self.send(resolver, "fulfill", result)
+                        result.set_exception(Broken(value.fields[0] if isinstance(value, Rec) else value))
         except (EOFError, OSError) as why:
             self.ended = str(why) or repr(why)
             for target in self.objects.values():
-                if isinstance(target, asyncio.Future) and not target.done():
+                if not target.done():
                     target.set_exception(Broken("the session ended: " + self.ended))
 
     def host(self, target):
@@ -157,15 +143,12 @@ class Client:
         self.objects[self.next] = target
         return Rec("desc:import-object", self.next)
 
-    def send(self, to, method, *args):
-        self.op(Rec("op:deliver", theirs(to), [Sym(method), *args], False, False))
-
-    def call(self, to, method, *args, answer=False):
+    def call(self, to, method, *args):
         result = asyncio.get_running_loop().create_future()
         if self.ended:
             result.set_exception(Broken("the session ended: " + self.ended))
-        self.op(Rec("op:deliver", theirs(to), [Sym(method), *args], answer, self.host(result)))
+        self.op(Rec("op:deliver", theirs(to), [Sym(method), *args], False, self.host(result)))
         return result
 
-    def fetch(self, ticket, answer=False):
-        return self.call(Rec("desc:export", 0), "fetch", ticket.encode(), answer=answer)
+    def fetch(self, ticket):
+        return self.call(Rec("desc:export", 0), "fetch", ticket.encode())
