@@ -144,9 +144,14 @@ async fn sends_on_a_ticket_that_is_still_being_opened_arrive() -> Result<()> {
         }
         for is_piped in [false, true] {
             let (before, client) = (bank.paid().await?, bank.network.node(Node::builder()).await?);
+            // So that the search is still under way when the node begins to leave.
+            bank.network.isolate(&client);
             let account = client.transient_peer().open::<Account>(&bank.ticket);
             if is_piped { account.itself() } else { account }.oneway().count()?;
-            client.shutdown().await;
+            tokio::join!(client.shutdown(), async {
+                tokio::time::sleep(Duration::from_millis(200)).await;
+                bank.network.heal();
+            });
             assert_eq!(bank.paid().await?, before + 1, "drained: {is_drained}, piped: {is_piped}");
         }
     }
@@ -237,7 +242,7 @@ fn a_folder_opens_again_once_its_node_and_runtime_have_been_dropped() {
     assert_eq!(again.unwrap().map(|peer| peer.key()), Ok(stale.key()));
 }
 
-#[tokio::test(start_paused = true)]
+#[tokio::test]
 async fn a_send_on_the_result_of_a_call_that_waits_on_a_promise_arrives() -> Result<()> {
     let network = Network::new();
     let (client, carol) = (network.node(Node::builder()).await?, network.peer().await);
