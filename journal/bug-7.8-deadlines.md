@@ -14,5 +14,6 @@ That way is used only for calls that are written before the handshake, whose ech
 The simulator then found calls that failed as late before their deadline, when the way back had become quicker. The caller now keeps such an answer until its own clock agrees.
 The simulator allowed a start one second late, and now allows 250 ms, for its clocks' drift of 1%. That showed that a deadline which had passed was sent as the present.
 The audit let a late call be passed only once its deadline had come, and saw one passed 66 µs before it. No host can keep both bounds, so its allowance for clocks now applies to that one too.
+A second reader found that too loose, since it ignored the call's answer. It now applies only if the caller was told `Cancelled` or `TimedOut`, which is what the promise allows.
 
 **Cost.** A host ends a call's time early by the delay of the way back, when no answer could have arrived in time anyway. A deadline takes one more byte. One thread runs all of a process's deadlines.

@@ -105,8 +105,11 @@ fn each_message(history: &History, id: Id, handle: &Handle, breach: &mut impl Fn
 /// Whether later messages may pass this one, since its sender was told that there was no room for it, or had
 /// withdrawn it by `at` and it never ran.
 fn may_be_passed(message: &Message, at: Time) -> bool {
-    // A host that must never be late with another node's deadline has to be a little early.
-    let is_late = message.deadline.is_some_and(|deadline| deadline <= at + SLACK);
+    // A host that must never be late with another node's deadline is a little early, and its caller is then told so.
+    let was_told = message
+        .failure()
+        .is_some_and(|(_, failure)| matches!(failure.kind, ErrorKind::Cancelled | ErrorKind::TimedOut));
+    let is_late = message.deadline.is_some_and(|deadline| deadline <= at + if was_told { SLACK } else { 0 });
     let was_withdrawn = is_late || message.cancelled.is_some_and(|time| time <= at);
     message.failure().is_some_and(|(_, failure)| failure.kind == ErrorKind::Overloaded)
         || was_withdrawn && message.deliveries.is_empty()
