@@ -6,6 +6,11 @@
 
 **Cause.** Nothing told a method that its foreign caller had gone. A promise's data lay in a table that the cycle collector cannot see.
 
-**Fix.** Each call has a control, which the session's end cancels once the method has started. Cancelling at once would skip a queued call and still run the sends behind it. A call that has gone on to a third node is not seen to start, and is cancelled after 30 s. The object that stands for data now owns and traces it.
+**Fix.** Each call has a control, through which the session's end tells the method of a break. The call still runs. The object that stands for data now owns and traces it.
 
-**Tests.** `a_long_poll_ends_with_its_caller_s_session` and `a_promise_whose_value_holds_it_is_freed` in `crates/grano-ocapn/tests/callers.rs`.
+The first fix cancelled each call once it had started, or after 30 s. A model that tried to break it found that this lost calls while the sends behind them ran: one that was queued for longer,
+and one that had "started" only at a relay's proxy, where it waited for the connection. Nothing is cancelled now.
+
+**Still open.** A long poll that has gone on to a third node is not told.
+
+**Tests.** `a_long_poll_ends_with_its_caller_s_session` and `a_promise_whose_value_holds_it_is_freed` in `crates/grano-ocapn/tests/callers.rs`, and `a_call_that_waits_for_the_connection_is_sent_though_its_foreign_caller_leaves` in `slow_hosts.rs`.

@@ -105,6 +105,41 @@ async fn a_call_that_waits_for_the_connection_is_not_sent_after_its_deadline() {
 }
 
 #[tokio::test]
+async fn a_call_that_waits_for_the_connection_is_sent_though_its_foreign_caller_leaves() {
+    let alice = Party::with(Node::builder().temporary(), listening());
+    let (alice, bob, carol) = tokio::join!(alice, Party::start(), Party::start());
+    let [busy, idle] = [(); 2].map(|()| bob.peer.host(Doc::default()));
+    let line = Line::to(bob.ocapn.publish(&busy)).await;
+    let busy = alice.ocapn.open::<Doc>(&line.link).await.unwrap();
+    let doc = alice.ocapn.open::<Doc>(&bob.ocapn.publish(&idle)).await.unwrap();
+    // A reference with a gate of Alice's on it is relayed by her, and not handed off.
+    let tenant = alice.node.peer("tenant").await.unwrap();
+    let holder = tenant.host(Holder(doc.clone()));
+    let grant = tenant.mint_for(&holder, "holder").await.unwrap();
+    let relayed = carol.ocapn.open::<Holder>(&alice.ocapn.sturdy_ref(grant.ticket())).get().await.unwrap();
+    line.hold();
+    (0..2).for_each(|_| busy.oneway().append("x".repeat(15 << 20)).unwrap());
+    eventually("the second waits for the window", || alice.peer.stats().inbox_messages == 0).await;
+    let _call = relayed.append("a call");
+    relayed.oneway().append("a send").unwrap();
+    eventually("the send waits behind the call", || alice.peer.stats().inbox_messages == 1).await;
+    carol.ocapn.shutdown().await;
+    sleep(2 * MOMENT).await;
+    line.release();
+    has_lines(&doc, 2).await;
+}
+
+#[derive(grano::Trace)]
+struct Holder(Ref<Doc>);
+
+#[grano::object]
+impl Holder {
+    pub fn get(&self) -> Ref<Doc> {
+        self.0.clone()
+    }
+}
+
+#[tokio::test]
 async fn an_object_behind_a_full_connection_has_no_room_of_its_own() {
     let (alice, bob) = tokio::join!(Party::start(), Party::start());
     let line = Line::to(bob.ocapn.publish(&bob.peer.host(Doc::default()))).await;

@@ -15,8 +15,12 @@ use crate::wait::{notify_all, until};
 impl Control {
     pub(crate) fn new(responder: Responder, deadline: Option<Instant>) -> Arc<Control> {
         let promise = responder.promise().cloned();
-        let state =
-            Mutex::new(Controlled { responder: Some(responder), stage: Stage::Queued, is_cancelled: false });
+        let state = Mutex::new(Controlled {
+            responder: Some(responder),
+            stage: Stage::Queued,
+            is_cancelled: false,
+            is_orphan: false,
+        });
         Arc::new(Control { deadline, promise, state, changed: Event::new() })
     }
 

@@ -377,6 +377,7 @@ pub(crate) struct Controlled {
     pub responder: Option<Responder>,
     pub stage: Stage,
     pub is_cancelled: bool,
+    pub is_orphan: bool,
 }
 
 pub(crate) enum Stage {

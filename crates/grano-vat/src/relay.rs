@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use crate::flat::Section;
-use crate::model::{Cap, Control, Payload, Peer, Responder, Stage};
+use crate::model::{Cap, Control, Payload, Peer, Responder};
 use crate::turn::Context;
 
 impl Peer {
@@ -53,8 +53,9 @@ impl Responder {
 }
 
 impl Control {
-    /// Whether the call's method is known to have started, so that cancelling only tells it.
-    pub fn has_started(&self) -> bool {
-        matches!(self.state.lock().stage, Stage::Running)
+    /// Tells a method on this node that its caller's session has broken. The call still runs, as later sends will.
+    pub fn orphan(&self) {
+        self.state.lock().is_orphan = true;
+        crate::wait::notify_all(&self.changed);
     }
 }

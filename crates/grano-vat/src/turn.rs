@@ -452,7 +452,11 @@ async fn neighbour_left([caller, host]: [Option<Arc<Peer>>; 2], control: Option<
         when_some(control.as_ref().map(|it| it.until(|state| state.is_cancelled))).await;
         withdrawn()
     };
-    either(removed, cancelled).await
+    let orphaned = async {
+        when_some(control.as_ref().map(|it| it.until(|state| state.is_orphan))).await;
+        Error::not_delivered("the caller's session has ended")
+    };
+    either(removed, either(cancelled, orphaned)).await
 }
 
 async fn when_some<T>(future: Option<impl Future<Output = T>>) -> T {

@@ -171,7 +171,7 @@ impl Session {
         for resolver in self.all_exported().filter_map(Exported::resolver) {
             resolver.finish(Err(unknown.clone()));
         }
-        self.endpoint.runtime.spawn(std::mem::take(&mut self.calls).abandon());
+        std::mem::take(&mut self.calls).abandon();
         queue.close();
         while let Some(command) = queue.recv().await {
             command.refuse();

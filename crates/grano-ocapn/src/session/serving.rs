@@ -3,18 +3,13 @@
 use std::{
     collections::{HashMap, HashSet},
     sync::Arc,
-    time::Duration,
 };
 
 use futures_util::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use grano_vat::{Cap, Control, Gates, Payload, Responder, turn};
-use tokio::time::{Instant, sleep};
 
 use crate::budget::Budget;
 
-const RECHECK: Duration = Duration::from_millis(250);
-/// By then a call that has not been seen to start is withdrawn.
-const LONGEST_ORPHAN: Duration = Duration::from_secs(30);
 /// A tenant's tickets break together, so a sample of a peer's is enough.
 const MOST_WATCHED: usize = 4096;
 
@@ -41,17 +36,8 @@ impl Calls {
     }
 
     /// Tells each method that its caller has gone. Those that are queued still start, as later sends will.
-    pub async fn abandon(mut self) {
-        let last_chance = Instant::now() + LONGEST_ORPHAN;
-        loop {
-            let is_late = Instant::now() >= last_chance;
-            let over = self.running.extract_if(|_, call| is_late || call.has_started() || call.is_finished());
-            over.for_each(|(_, call)| call.cancel());
-            if self.running.is_empty() {
-                return;
-            }
-            sleep(RECHECK).await;
-        }
+    pub fn abandon(self) {
+        self.running.values().for_each(|call| call.orphan());
     }
 }
 
