@@ -7,7 +7,7 @@ use std::{
 
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, SetOnce, oneshot};
+use tokio::sync::{Notify, SetOnce, oneshot, watch};
 
 use crate::{
     Batch, Error, MAX_KEY, Member, MemberId, Result, keys,
@@ -55,6 +55,18 @@ struct Inner {
     error: OnceLock<Error>,
     /// Set after that, once the observers have been told.
     ended: SetOnce<Error>,
+    /// Whether a hand-over is due. It waits for the receivers to be dropped.
+    notice: watch::Sender<bool>,
+}
+
+/// A planned hand-over waits until this is dropped, and the lease goes on meanwhile.
+pub struct Notice(watch::Receiver<bool>);
+
+impl Notice {
+    /// Completes when one is due. The leadership then ends, even if no other member takes it.
+    pub async fn given(&mut self) {
+        let _ = self.0.wait_for(|&is_due| is_due).await;
+    }
 }
 
 struct LeaseState {
@@ -114,6 +126,11 @@ impl Leadership {
                 lease.observers.push(Box::new(observer));
             }
         }
+    }
+
+    /// Asks for time to finish work before a planned hand-over.
+    pub fn ask_for_notice(&self) -> Notice {
+        Notice(self.0.notice.subscribe())
     }
 
     /// Waits for the leadership to end, and says why it did.
@@ -199,6 +216,7 @@ impl Leadership {
             queued: Notify::new(),
             error: OnceLock::new(),
             ended: SetOnce::new(),
+            notice: watch::Sender::new(false),
         }));
         tokio::spawn(leadership.clone().commit_writes(raft));
         leadership
@@ -218,6 +236,19 @@ impl Leadership {
             lease.until = time;
             lease.observers.iter().for_each(|observer| observer(until(time)));
         }
+    }
+
+    pub(crate) fn give_notice(&self) {
+        self.0.notice.send_replace(true);
+    }
+
+    pub(crate) fn has_notice(&self) -> bool {
+        *self.0.notice.borrow()
+    }
+
+    /// Whether a hand-over waits for a [`Notice`].
+    pub(crate) fn is_finishing(&self) -> bool {
+        self.has_notice() && !self.0.notice.is_closed()
     }
 
     /// Ends the lease, then lets the work that began under it finish its writes.

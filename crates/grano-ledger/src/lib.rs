@@ -53,7 +53,7 @@ pub use batch::{Batch, MAX_BATCH, MAX_KEY};
 pub use config::{BoxFuture, Config, Member, MemberId, Transport};
 pub use error::{Error, Result};
 pub use folder::Folder;
-pub use leadership::{Commit, Leadership, Lease};
+pub use leadership::{Commit, Leadership, Lease, Notice};
 pub use ledger::Ledger;
 pub use seal::Provenance;
 pub use status::{GroupStatus, Phase};

@@ -142,12 +142,15 @@ impl Node {
 
     pub(crate) async fn drain(&self) -> Result<()> {
         self.set_draining(true);
-        let deadline = self.host.now() + DRAIN_TIMEOUT;
+        let mut deadline = self.host.now() + DRAIN_TIMEOUT;
         let is_held = |group: &Arc<Group>| group.leading_term().is_some() || group.leadership().is_some();
         while self.host.now() < deadline
             && self.groups().iter().any(|group| is_held(group) && !group.is_alone())
         {
             tokio::time::sleep(BUSY_TICK).await;
+            if self.groups().iter().any(|group| group.is_finishing()) {
+                deadline = self.host.now() + DRAIN_TIMEOUT;
+            }
         }
         let Some(group) = self.groups().into_iter().find(is_held) else { return Ok(()) };
         let why = if group.is_alone() { "it has no keepers" } else { "no other member is ready" };

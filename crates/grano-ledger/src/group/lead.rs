@@ -60,11 +60,20 @@ impl Office {
         if self.handed_over.is_some_and(|(handed, time)| handed == term && now < time + LEASE_WAIT) {
             return false;
         }
+        if group.is_finishing() {
+            return false;
+        }
+        let has_notice = group.leadership().is_some_and(|leadership| leadership.has_notice());
         let successors = group.successors(raft, term);
-        if !successors.is_empty() {
-            let Some(successor) = group.first_ready(successors).await else { return false };
-            group.hand_over(raft, successor).await;
-            self.handed_over = Some((term, group.host.now()));
+        if has_notice || !successors.is_empty() {
+            let successor = group.first_ready(successors).await;
+            if successor.is_some() {
+                group.leadership().inspect(Leadership::give_notice);
+            }
+            if (has_notice || successor.is_some()) && !group.is_finishing() {
+                group.hand_over(raft, successor).await;
+                self.handed_over = successor.map(|_| (term, group.host.now()));
+            }
             return false;
         }
         if group.leadership().is_some() {
@@ -237,14 +246,24 @@ impl Group {
         successors.iter().map(|member| member.id).find(is_willing).filter(|_| !self.means_to_stay())
     }
 
-    async fn hand_over(&self, raft: &Raft, successor: MemberId) {
+    pub(crate) fn is_finishing(&self) -> bool {
+        self.leadership().is_some_and(|leadership| leadership.is_finishing())
+    }
+
+    /// A leadership that has stopped its work ends even if its successor has gone meanwhile.
+    async fn hand_over(&self, raft: &Raft, successor: Option<MemberId>) {
         if let Some(leadership) = self.leadership() {
-            let error = Error::Ended(format!("it has handed over to {successor}"));
+            let error = Error::Ended(match successor {
+                Some(successor) => format!("it has handed over to {successor}"),
+                None => "it was about to hand over".into(),
+            });
             let _ = tokio::time::timeout(WIND_DOWN, leadership.wind_down(&error)).await;
             self.resign(error);
             propose(raft, Command::Release { epoch: leadership.term() }).await;
         }
-        let _ = raft.trigger().transfer_leader(successor).await;
+        if let Some(successor) = successor {
+            let _ = raft.trigger().transfer_leader(successor).await;
+        }
     }
 }
 
