@@ -8,7 +8,7 @@ use std::{
 
 use grano::{Any, Peer, Ticket};
 use grano_vat::untyped::IntoCap;
-use grano_vat::{Cap, Responder};
+use grano_vat::{Cap, Resolver, Responder};
 use parking_lot::Mutex;
 use tokio::{runtime, sync::Semaphore, task::JoinHandle};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
@@ -63,8 +63,15 @@ impl Endpoint {
         peer.designator == self.websocket.locator.designator
     }
 
+    /// A promise that a foreign peer is to settle. A stop waits for the one-way messages on it, and on its copies.
+    pub fn promise(&self) -> (Cap, Resolver) {
+        let (promise, resolver) = Cap::promise();
+        resolver.delay_shutdown(self.peer.vat());
+        (promise, resolver)
+    }
+
     /// A responder that settles a promise, with data charged to the session that supplied it.
-    pub fn resolving(&self, resolver: grano_vat::Resolver, budget: &Arc<Budget>) -> Responder {
+    pub fn resolving(&self, resolver: Resolver, budget: &Arc<Budget>) -> Responder {
         let (objects, budget) = (self.objects.clone(), budget.clone());
         Responder::callback(move |outcome| {
             let keep = |value| {

@@ -116,7 +116,7 @@ pub(crate) enum Command {
     ListProxies(oneshot::Sender<Vec<Cap>>),
     CloseIfIdle,
     /// Takes no more calls, and ends once the peer has read those before.
-    Close,
+    Close(&'static str),
     Abort(&'static str),
 }
 

@@ -164,7 +164,7 @@ impl Ocapn {
         if endpoint.is_us(&sturdy.peer) {
             return Promise::from_cap(endpoint.fetch(&sturdy.swiss));
         }
-        let (promise, resolver) = Cap::promise();
+        let (promise, resolver) = endpoint.promise();
         self.endpoint.spawn(self.endpoint.unsent.track_future(async move {
             let ready = async {
                 let session = endpoint.session_with(&sturdy.peer).await?;

@@ -2,6 +2,7 @@
 
 use std::{
     pin::pin,
+    ptr,
     sync::{Arc, atomic::Ordering::SeqCst},
     time::Duration,
 };
@@ -66,10 +67,15 @@ impl Proxy {
     /// The peer's own objects in a message must have had our earlier messages by the time that it arrives.
     async fn follow_earlier_messages(&self, payload: &mut Payload) {
         let Origin { session, awaits_others, .. } = &*self.origin;
+        let was_promise: Vec<_> = payload.caps.iter().map(|cap| !ptr::eq(cap, cap.shortest())).collect();
         let theirs = self.objects.going_home(payload, session);
         awaits_others.store(!theirs.is_empty(), SeqCst);
-        for (index, origin) in theirs.into_iter().filter(|(_, origin)| !Arc::ptr_eq(origin, &self.origin)) {
+        for (index, origin) in theirs {
             let proxy = payload.caps[index].clone();
+            // What waited on a promise for this very object may have joined the queue behind this message.
+            if Arc::ptr_eq(&origin, &self.origin) && (!was_promise[index] || proxy.bytes_ahead() == Some(0)) {
+                continue;
+            }
             let flushed = session.runtime.spawn(async move { after_earlier_messages(&proxy).await });
             if !origin.awaits_others.load(SeqCst) {
                 // If that proxy has broken, there is nothing left to follow.

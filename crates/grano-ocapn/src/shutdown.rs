@@ -3,7 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream};
-use tokio::{sync::oneshot, time::timeout};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
 
 use crate::{endpoint::Endpoint, handle::Command, proxy::after_earlier_messages};
 
@@ -11,6 +14,7 @@ use crate::{endpoint::Endpoint, handle::Command, proxy::after_earlier_messages};
 const LONGEST_STEP: Duration = Duration::from_secs(30);
 /// A call that leaves may have messages piped on its result, which then need another pass.
 const FLUSH_PASSES: usize = 8;
+const PARKED_RETRY: Duration = Duration::from_millis(5);
 const BARRIERS_AT_ONCE: usize = 256;
 
 impl Endpoint {
@@ -41,6 +45,9 @@ impl Endpoint {
         let passes = async {
             for _ in 0..FLUSH_PASSES {
                 self.unsent.wait().await;
+                while self.peer.vat().has_parked_sends() {
+                    sleep(PARKED_RETRY).await;
+                }
                 let sessions: Vec<Arc<_>> = self.directory.lock().sessions.values().cloned().collect();
                 for session in sessions {
                     let (asker, proxies) = oneshot::channel();
@@ -51,7 +58,11 @@ impl Endpoint {
                 }
             }
         };
-        let _ = timeout(LONGEST_STEP, passes).await;
+        if timeout(LONGEST_STEP, passes).await.is_err() {
+            tracing::warn!(
+                "messages still wait on promises that have not settled, and OCapN stops without them"
+            );
+        }
     }
 
     /// Ends each session once its peer has read all that it was sent.

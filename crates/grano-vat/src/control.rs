@@ -44,6 +44,12 @@ impl Control {
 
     /// Cancels the call, and does not wait to hear whether that was in time.
     pub fn give_up(&self) {
+        // Taken first, or a method that hears of the cancellation could answer for it.
+        let mut state = self.state.lock();
+        state.is_cancelled = true;
+        let running = if matches!(state.stage, Stage::Running) { state.responder.take() } else { None };
+        drop(state);
+        running.into_iter().for_each(|responder| responder.reply(Err(timed_out())));
         self.cancel();
         self.finish(Err(timed_out()));
         let stage = std::mem::replace(&mut self.state.lock().stage, Stage::Queued);

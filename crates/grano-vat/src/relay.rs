@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use crate::flat::Section;
-use crate::model::{Cap, Control, Payload, Peer, Responder};
+use crate::model::{Cap, Control, Payload, Peer, Resolver, Responder, Vat};
 use crate::turn::Context;
 
 impl Peer {
@@ -49,6 +49,20 @@ impl Responder {
             let _section = Section::locked();
             !promise.pending.lock().parked.is_empty()
         })
+    }
+}
+
+impl Resolver {
+    /// Has a stopping node go on working while one-way messages wait on the promise, or on a copy of it.
+    pub fn delay_shutdown(&self, vat: &Vat) {
+        self.promise().wait_at_shutdown(Arc::downgrade(&vat.stopping.parked_sends));
+    }
+}
+
+impl Vat {
+    /// Whether any do, on such a promise or on that of a call within this node.
+    pub fn has_parked_sends(&self) -> bool {
+        Arc::strong_count(&self.stopping.parked_sends) > 1
     }
 }
 

@@ -178,11 +178,11 @@ impl Session {
                 reply.is_flushed = true;
                 let session = self.handle.clone();
                 // As a command, since that is the queue in which they now are.
-                self.endpoint.spawn(async move {
+                self.endpoint.spawn(self.endpoint.unsent.track_future(async move {
                     // A proxy that has broken has nothing left to send.
                     join_all(theirs.iter().map(after_earlier_messages)).await;
                     session.command(Command::Answered(reply, outcome));
-                });
+                }));
                 return Ok(());
             }
             let value = outcome.and_then(payload::to_value);
@@ -193,6 +193,10 @@ impl Session {
             let args = self.marshal_all(args.into());
             self.send(Op::Deliver { to: Target::Export(resolver), args, answer: None, resolver: None });
             self.let_go(resolver);
+            // A peer that goes on calling must not put the end off.
+            if self.closing.is_none() {
+                self.releases.note_sent();
+            }
         }
         Ok(())
     }

@@ -93,8 +93,9 @@ impl Session {
         let give = Give::sign(&exporter.key, exporter.id, exporter.location.clone(), receiver, gift.clone());
         let deposit =
             Command::Deposit { gift, to, proxy: proxy.clone(), charge: self.handle.budget.charge(0) };
-        self.endpoint
-            .spawn(async move { after_earlier_messages(&proxy).await.map(|()| exporter.command(deposit)) });
+        let deposit = async move { after_earlier_messages(&proxy).await.map(|()| exporter.command(deposit)) };
+        // Without it the certificate is worthless, so a stop waits for it.
+        self.endpoint.spawn(self.endpoint.unsent.track_future(deposit));
         give
     }
 
@@ -155,7 +156,7 @@ impl Session {
 
     /// Messages wait here until the promise resolves, so none can be overtaken when its path shortens.
     fn import_promise(&mut self, position: Position) -> Cap {
-        let (promise, resolver) = Cap::promise();
+        let (promise, resolver) = self.endpoint.promise();
         let resolver = self.export_resolver(self.endpoint.resolving(resolver, &self.handle.budget), false);
         self.send(Op::Listen { to: Target::Export(position), resolver });
         self.hold(position);
@@ -168,7 +169,7 @@ impl Session {
         if give.receiver != self.handle.key.public() {
             return Cap::broken(refused("the hand-off names another receiver"));
         }
-        let (promise, resolver) = Cap::promise();
+        let (promise, resolver) = self.endpoint.promise();
         let (endpoint, gifter) = (self.endpoint.clone(), self.handle.clone());
         let charge = gifter.budget.charge(give.bytes_kept());
         let responder = endpoint.resolving(resolver, &gifter.budget);

@@ -93,7 +93,8 @@ struct Session {
     next_handoff: u64,
     their_handoffs: UsedCounts,
     pressure: Pressure,
-    is_closing: bool,
+    /// Why it is to end, once the peer has read what it was sent.
+    closing: Option<Violation>,
 }
 
 impl Session {
@@ -140,7 +141,7 @@ impl Session {
             next_handoff: 0,
             their_handoffs: UsedCounts::default(),
             pressure: Pressure::new(),
-            is_closing: false,
+            closing: None,
         };
         if let Some(hello) = reply {
             session.send(Op::Hello(hello.into()));
@@ -199,7 +200,7 @@ impl Session {
         let mut release_timer = pin!(sleep(timer_span));
         loop {
             let step = tokio::select! {
-                message = incoming.next(), if !self.pressure.is_paused() || self.is_closing => match message {
+                message = incoming.next(), if !self.pressure.is_paused() || self.closing.is_some() => match message {
                     Some(Ok(Heard::Message(message, size))) => match Op::from_syrup(message) {
                         Some(Op::Abort(reason)) => return End::ByThem(format!("the peer aborted: {:?}", clip(&reason))),
                         Some(op) => self.receive(op, size),
@@ -218,10 +219,16 @@ impl Session {
                 }
                 Some((reply, outcome)) = self.waits.next() => self.answered(reply, outcome),
                 () = self.pressure.eased() => Ok(()),
-                () = self.opened.broken() => Err("an object has moved or restarted: fetch it again"),
+                () = self.opened.broken() => {
+                    // A stop breaks them too, while messages still wait at proxies.
+                    if !self.handle.flushing.is_cancelled() {
+                        self.handle.command(Command::Close("an object has moved or restarted: fetch it again"));
+                    }
+                    Ok(())
+                }
                 // As a command, so that it follows the calls that are queued.
                 () = &mut closing => {
-                    self.handle.command(Command::Close);
+                    self.handle.command(Command::Close(SHUTTING_DOWN));
                     Ok(())
                 }
                 () = &mut release_timer => {
@@ -235,8 +242,10 @@ impl Session {
             if let Err(violation) = step {
                 return End::ByUs(violation.into());
             }
-            if self.is_closing && self.confirm_sent() {
-                return End::ByUs(SHUTTING_DOWN.into());
+            if let Some(reason) = self.closing
+                && self.confirm_sent()
+            {
+                return End::ByUs(reason.into());
             }
             if self.handle.budget.is_exceeded() {
                 return End::ByUs("the session holds more memory than it is allowed".into());

@@ -59,8 +59,8 @@ impl Session {
                     return Err("the idle connection is needed for another peer");
                 }
             }
-            Command::Close => {
-                self.is_closing = true;
+            Command::Close(reason) => {
+                self.closing.get_or_insert(reason);
                 self.handle.window.close();
                 self.break_proxies(&not_sent());
             }

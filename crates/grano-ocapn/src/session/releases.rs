@@ -28,9 +28,10 @@ pub(super) struct Releases {
     answers: Vec<Position>,
     /// Imports that go once the outstanding ping is answered.
     behind_ping: Option<Vec<(Position, u64)>>,
-    /// Whether messages of ours were written after the latest ping, and before one that is unanswered.
-    sent_after_ping: bool,
-    sent_before_ping: bool,
+    /// The numbers of the latest ping, of the latest that was answered, and of the one behind our last message.
+    pinged: u64,
+    ponged: u64,
+    behind_sent: u64,
     last_keep_alive: Option<Instant>,
 }
 
@@ -40,7 +41,7 @@ impl Releases {
     }
 
     pub fn note_sent(&mut self) {
-        self.sent_after_ping = true;
+        self.behind_sent = self.pinged + 1;
     }
 }
 
@@ -51,15 +52,15 @@ impl Session {
     pub(super) fn confirm_sent(&mut self) -> bool {
         if !self.has_pings {
             return self.handle.window.available_permits() == CALL_WINDOW;
-        } else if self.releases.sent_after_ping && self.releases.behind_ping.is_none() {
+        } else if self.releases.behind_sent > self.releases.pinged && self.releases.behind_ping.is_none() {
             self.flush_releases();
         }
-        !self.releases.sent_after_ping && !self.releases.sent_before_ping
+        self.releases.ponged >= self.releases.behind_sent
     }
 
     /// How soon [`Self::flush_releases`] should run.
     pub(super) fn patience(&self) -> Duration {
-        let is_quiet = self.imports.ripe() == 0 && self.releases.answers.is_empty() && !self.is_closing;
+        let is_quiet = self.imports.ripe() == 0 && self.releases.answers.is_empty() && self.closing.is_none();
         if is_quiet { PING_INTERVAL } else { DELAY }
     }
 
@@ -73,7 +74,7 @@ impl Session {
             self.release_now(&imports);
         } else if self.releases.behind_ping.is_none() {
             self.releases.behind_ping = Some(self.take_dropped());
-            self.releases.sent_before_ping = take(&mut self.releases.sent_after_ping);
+            self.releases.pinged += 1;
             self.writer.ping(Frame::Ping);
         } else if self.pressure.is_paused() && self.releases.last_keep_alive.is_none_or(is_old) {
             // We are reading neither its pings nor its pong, and must not seem silent.
@@ -83,7 +84,7 @@ impl Session {
     }
 
     pub(super) fn ponged(&mut self) {
-        self.releases.sent_before_ping = false;
+        self.releases.ponged = self.releases.pinged;
         let imports = self.releases.behind_ping.take().unwrap_or_default();
         self.release_now(&imports);
     }

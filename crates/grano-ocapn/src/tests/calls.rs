@@ -2,6 +2,8 @@
 
 use futures_util::FutureExt;
 
+use grano_vat::untyped::AsCap;
+
 use super::*;
 use crate::{
     Dialect,
@@ -198,4 +200,24 @@ async fn the_legacy_dialect_differs_in_its_labels() {
         let message = wire.next_raw().await.unwrap();
         assert!(message.fields::<2>(label).is_some() && Op::from_syrup(message).is_some());
     }
+}
+
+#[tokio::test]
+async fn a_promise_that_is_passed_to_its_own_object_does_not_overtake_its_messages() {
+    let (host, site) = (Host::start().await, Site::new("a").await);
+    let mut wire = site.session(&host).await;
+    let (object, (promise, resolver)) =
+        (host.import_from(&site, &mut wire).await, grano::Promise::<Any>::pending());
+    let backlog = object.as_cap().pause();
+    object.as_cap().local_peer().unwrap().enter(|| {
+        crate::send(&promise, vec!["earlier".into()]).unwrap();
+        crate::send(&object, vec![(*promise).clone().into()]).unwrap();
+    });
+    resolver.resolve(Ok(object.clone()));
+    drop(backlog);
+    let Op::Deliver { args, .. } = wire.next_call().await else { panic!("no call") };
+    let promise = op::position(&args[0], op::IMPORT_PROMISE).expect("the object has yet to get a message");
+    wire.listen(Target::Export(promise)).await;
+    assert!(matches!(wire.next_call().await, Op::Deliver { args, .. } if args == [text("earlier")]));
+    assert_eq!(wire.outcome().await, Ok(Target::Export(1).to_syrup()));
 }

@@ -2,8 +2,11 @@
 
 use grano_ocapn::SturdyRef;
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, copy},
-    net::{TcpListener, TcpStream},
+    io::{self, AsyncReadExt, AsyncWriteExt},
+    net::{
+        TcpListener, TcpStream,
+        tcp::{ReadHalf, WriteHalf},
+    },
     sync::watch,
 };
 
@@ -11,6 +14,7 @@ pub struct Line {
     /// Leads over this line, once.
     pub link: SturdyRef,
     is_open: watch::Sender<bool>,
+    is_open_back: watch::Sender<bool>,
 }
 
 impl Line {
@@ -18,28 +22,19 @@ impl Line {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("ws://{}", listener.local_addr().unwrap());
         let host = link.peer.hints.insert("url".into(), url).unwrap();
-        let (is_open, mut state) = watch::channel(true);
+        let ((is_open, forth), (is_open_back, back)) = (watch::channel(true), watch::channel(true));
         tokio::spawn(async move {
             let (mut near, _) = listener.accept().await?;
             let mut far = TcpStream::connect(host.trim_start_matches("ws://")).await?;
-            let ((mut from_near, mut to_near), (mut from_far, mut to_far)) = (near.split(), far.split());
-            let forth = async {
-                let mut buffer = vec![0; 1 << 16];
-                loop {
-                    let count = from_near.read(&mut buffer).await?;
-                    if count == 0 || state.wait_for(|is_open| *is_open).await.is_err() {
-                        return to_far.shutdown().await;
-                    }
-                    to_far.write_all(&buffer[..count]).await?;
-                }
-            };
-            let back = async {
-                copy(&mut from_far, &mut to_near).await?;
-                to_near.shutdown().await
-            };
-            tokio::try_join!(forth, back)
+            let ((from_near, to_near), (from_far, to_far)) = (near.split(), far.split());
+            tokio::try_join!(carry(from_near, to_far, forth), carry(from_far, to_near, back))
         });
-        Self { link, is_open }
+        Self { link, is_open, is_open_back }
+    }
+
+    /// Holds what the host sends, as if its caller were paused.
+    pub fn hold_back(&self) {
+        self.is_open_back.send_replace(false);
     }
 
     pub fn hold(&self) {
@@ -48,5 +43,21 @@ impl Line {
 
     pub fn release(&self) {
         self.is_open.send_replace(true);
+        self.is_open_back.send_replace(true);
+    }
+}
+
+async fn carry(
+    mut from: ReadHalf<'_>,
+    mut to: WriteHalf<'_>,
+    mut state: watch::Receiver<bool>,
+) -> io::Result<()> {
+    let mut buffer = vec![0; 1 << 16];
+    loop {
+        let count = from.read(&mut buffer).await?;
+        if count == 0 || state.wait_for(|is_open| *is_open).await.is_err() {
+            return to.shutdown().await;
+        }
+        to.write_all(&buffer[..count]).await?;
     }
 }

@@ -1,0 +1,119 @@
+//! A clean stop delivers what the endpoint has accepted, wherever it waits and whoever it is for.
+
+mod support;
+
+use std::time::Duration;
+
+use grano::{Promise, Ref};
+use support::{Bot, Doc, Party, eventually, line::Line};
+use tokio::time::sleep;
+
+/// Long enough for a stop that waits for nothing to end.
+const MOMENT: Duration = Duration::from_millis(300);
+
+#[derive(grano::Trace)]
+struct Shelf(Ref<Doc>);
+
+#[grano::object]
+impl Shelf {
+    pub fn list(&self) -> Vec<Ref<Doc>> {
+        vec![self.0.clone()]
+    }
+}
+
+struct Writer;
+
+#[grano::object]
+impl Writer {
+    pub fn write(&self, doc: Ref<Doc>) {
+        doc.oneway().append("by a neighbour").unwrap();
+    }
+}
+
+/// Writes two lines on `promise`, stops, and only then lets it settle.
+async fn write_and_stop(alice: &Party, promise: &Ref<Doc>, whole_node: bool, settle: impl FnOnce()) {
+    promise.oneway().append("by the program").unwrap();
+    alice.node.transient_peer().host(Writer).write(promise).await.unwrap();
+    tokio::join!(stop(alice, whole_node), async {
+        sleep(MOMENT).await;
+        settle();
+    });
+}
+
+async fn stop(party: &Party, whole_node: bool) {
+    if whole_node { party.node.shutdown().await } else { party.ocapn.shutdown().await }
+}
+
+async fn has_two_lines(doc: &Ref<Doc>) {
+    assert_eq!(doc.summary().await.unwrap().lines, 2);
+}
+
+#[tokio::test]
+async fn a_stop_waits_for_a_foreign_promise() {
+    for whole_node in [false, true] {
+        let (alice, carol) = tokio::join!(Party::start(), Party::start());
+        let ((promise, resolver), doc) = (Promise::<Doc>::pending(), carol.peer.host(Doc::default()));
+        let shelf = carol.ocapn.publish(&carol.peer.host(Shelf(promise.into_ref())));
+        let list = alice.ocapn.open::<Shelf>(&shelf).list().await.unwrap();
+        write_and_stop(&alice, &list[0], whole_node, || resolver.resolve(Ok(doc.clone()))).await;
+        has_two_lines(&doc).await;
+    }
+}
+
+#[tokio::test]
+async fn a_stop_waits_for_a_withdrawal() {
+    for whole_node in [false, true] {
+        let (alice, bob, carol) = tokio::join!(Party::start(), Party::start(), Party::start());
+        let (bot, doc) = (alice.peer.host(Bot::default()), carol.peer.host(Doc::default()));
+        // The deposit is what takes time.
+        let line = Line::to(carol.ocapn.publish(&doc)).await;
+        let bobs = bob.ocapn.open::<Doc>(&line.link).await.unwrap();
+        line.hold();
+        bob.ocapn.open::<Bot>(&alice.ocapn.publish(&bot)).keep(&bobs).await.unwrap();
+        let gift = bot.take().await.unwrap().unwrap();
+        write_and_stop(&alice, &gift, whole_node, || line.release()).await;
+        has_two_lines(&doc).await;
+    }
+}
+
+/// More than the sockets take.
+const LARGE: usize = 15 << 20;
+
+/// Stops while the caller reads nothing, for longer than an aborted session gets to write.
+async fn stop_behind(line: &Line, host: &Party) {
+    tokio::join!(host.node.shutdown(), async {
+        sleep(5 * MOMENT).await;
+        line.release();
+    });
+}
+
+#[tokio::test]
+async fn a_stop_delivers_its_sends_to_a_peer_that_has_fetched_a_ticket() {
+    let (alice, carol) = tokio::join!(Party::start(), Party::start());
+    let (bot, doc) = (carol.peer.host(Bot::default()), alice.peer.host(Doc::default()));
+    let tenant = carol.node.peer("tenant").await.unwrap();
+    let own = tenant.host(Doc::default());
+    let grant = tenant.mint_for(&own, "doc").await.unwrap();
+    let line = Line::to(carol.ocapn.publish(&bot)).await;
+    alice.ocapn.open::<Bot>(&line.link).keep(&doc).await.unwrap();
+    alice.ocapn.open::<Doc>(&carol.ocapn.sturdy_ref(grant.ticket())).await.unwrap();
+    let hers = bot.take().await.unwrap().unwrap();
+    line.hold_back();
+    (0..2).for_each(|_| hers.oneway().append("x".repeat(LARGE)).unwrap());
+    stop_behind(&line, &carol).await;
+    has_two_lines(&doc).await;
+}
+
+#[tokio::test]
+async fn a_stop_delivers_the_replies_that_are_ready() {
+    let (alice, carol) = tokio::join!(Party::start(), Party::start());
+    let own = carol.peer.host(Doc::default());
+    own.append("x".repeat(LARGE)).await.unwrap();
+    let line = Line::to(carol.ocapn.publish(&own)).await;
+    let doc = alice.ocapn.open::<Doc>(&line.link).await.unwrap();
+    line.hold_back();
+    let lines = doc.read();
+    eventually("the reply is on its way", || carol.ocapn.stats().bytes > LARGE).await;
+    stop_behind(&line, &carol).await;
+    assert_eq!(lines.await.unwrap()[0].len(), LARGE);
+}
