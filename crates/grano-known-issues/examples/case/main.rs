@@ -48,7 +48,6 @@ mod cases {
     pub mod skipped_field_resets;
     pub mod slow_destructor;
     pub mod slow_link_lapses_gates;
-    pub mod stop_drops_send_on_foreign_promise;
     pub mod swap_moves_fields;
     pub mod task_mint_outlives_share;
     pub mod thread_limit;
@@ -105,9 +104,6 @@ fn main() -> Fallible<()> {
         "skipped_field_resets" => finish(real_time()?, skipped_field_resets::run()),
         "slow_destructor" => finish(real_time()?, slow_destructor::run()),
         "slow_link_lapses_gates" => finish(real_time()?, slow_link_lapses_gates::run()),
-        "stop_drops_send_on_foreign_promise" => {
-            finish(real_time()?, stop_drops_send_on_foreign_promise::run())
-        }
         "swap_moves_fields" => finish(real_time()?, swap_moves_fields::run()),
         "task_mint_outlives_share" => finish(real_time()?, task_mint_outlives_share::run()),
         "thread_limit" => finish(real_time()?, thread_limit::run()),
