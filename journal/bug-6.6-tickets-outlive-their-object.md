@@ -14,18 +14,23 @@ The first plan was to record what each facet stands on in its grants, and to ref
 
 Applying the last rule to all grants made five tests of released data fail: b168c65's folders hold such children, and they must open. So it holds for parents that are minted from now on, which one new field of the record says.
 
-A model that tested these fixes found three more ways, of which two are mended:
+A model that tested these fixes found three more ways:
 
 - A restore function that reworded the refusal of its `load` kept its children, since a deletion went by the text. A failed restore now names what it lacked.
 - A child that was refused for its parent's lost object went on writing through references that were open. Its gate now closes at that refusal, or within 5 s.
-- Open: a facet in memory that was not tied to its object by `load`, because its restore created that, or loaded it in another task or through another object, still passes for restorable.
+- A facet in memory passed for restorable if `load` had not tied it to its object: its restore created that, or loaded it in another task or through another object, or it was minted in hand.
+  A deletion now ends the instance and runs the restore function, and any `Refused` counts. A facet is also tied to what its restore creates or keeps.
+  Running the function beside the old instance would break nobody, but a name has one instance at a time, and the second's `Drop` could overwrite the first's work.
+
+A facet that only an earlier release had opened is in no index. So the first open of a ticket that was minted under it restores it, which enters it there, or refuses the ticket.
 
 **Costs.**
 
 - `delete` takes up to 5 s for a facet whose method is still running.
 - The first open of a facet that is not named after its object makes one small write, which it does not wait for. The entry stays until that object is deleted.
+- A deletion breaks the references to a `restore_with` object with the same key, even if that does without it. Its ticket opens a new instance.
 - A ticket that is minted under the ticket of an unregistered object ends with that object, and does not open at a keeper.
 
-**What is left.** A facet that is not named after its object, and has not been opened since the upgrade, is not found. Its own ticket stops opening, but its older children go on until it is revoked.
+An object with another key, whose restore only asks some other task or object about the saved one and keeps no reference to it, is no facet as far as the node can know.
 
-**Tests.** `crates/grano/tests/durable/facets.rs`.
+**Tests.** `crates/grano/tests/durable/facets.rs`, and `a_deletion_ends_the_children_of_a_facet_that_only_an_earlier_release_opened`.

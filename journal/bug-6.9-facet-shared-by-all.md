@@ -10,6 +10,9 @@
 
 Never taking in what is minted under a grant would be simpler. But a document that is made and shared in one call would then be restored as a second instance, beside the one that its maker holds.
 
-**What is left.** A reference in a `#[trace(skip)]` field cannot be seen.
+A reference in a `#[trace(skip)]` field cannot be seen, and one in a part of the object may belong to either. Both guesses are unsafe, so the derive now reports that it skipped a field, and such a mint fails as `Invalid`.
+If the object was busy, the opens fail for as long as it lives. Asking the compiler whether the skipped type holds a reference would refuse less, but it cannot see into a closure.
 
-**Test.** `a_facet_that_mints_itself_is_no_other_holders`, in `crates/grano/tests/durable/facets.rs`.
+**Cost.** A shared call cannot use `mint_for` to give a restorable object with a skipped field its key. It must mint by key, and open that.
+
+**Tests.** `a_facet_that_mints_itself_is_no_other_holders` and `a_facet_that_may_hide_the_sharers_reference`, in `crates/grano/tests/durable/facets.rs`.

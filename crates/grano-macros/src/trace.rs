@@ -120,7 +120,9 @@ impl Walk {
     fn arm(&mut self, path: TokenStream, fields: &Fields) -> Result<TokenStream> {
         let (mut bindings, mut visits) = (Vec::new(), Vec::new());
         for (position, (field, member)) in fields.iter().zip(fields.members()).enumerate() {
-            if !is_skipped(field)? {
+            if is_skipped(field)? {
+                visits.push(quote!(tracer.skip();));
+            } else {
                 let local = format_ident!("field{position}");
                 bindings.push(quote!(#member: ref #local));
                 visits.push(self.visit(&field.ty, quote!(#local)));

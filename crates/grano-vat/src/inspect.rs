@@ -123,6 +123,12 @@ impl Cap {
         Some(Inspection { type_name, holds })
     }
 
+    /// Whether a hosted local object may hold references that [`Cap::inspect`] does not show, or is too busy to tell.
+    pub fn may_hide_references(&self) -> bool {
+        let servant = self.object().and_then(|object| object.servant.try_read());
+        servant.is_none_or(|servant| servant.as_ref().is_some_and(|it| it.may_hide_references()))
+    }
+
     /// Whether a hosted local object holds a reference that works, or is too busy to tell.
     pub fn may_hold_working_references(&self) -> bool {
         let mut found = false;

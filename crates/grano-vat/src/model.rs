@@ -196,6 +196,11 @@ pub trait Servant: Any + Send + Sync {
     /// Visits each reference that this servant alone owns, once.
     fn trace(&self, _visit: &mut dyn FnMut(&Cap)) {}
 
+    /// Whether it may hold references that [`Servant::trace`] does not visit.
+    fn may_hide_references(&self) -> bool {
+        false
+    }
+
     /// A name for reports.
     fn type_name(&self) -> &'static str {
         std::any::type_name::<Self>()

@@ -93,6 +93,13 @@ impl<O: Object> Servant for Hosted<O> {
         self.0.trace_references(&mut Tracer::new(visit));
     }
 
+    fn may_hide_references(&self) -> bool {
+        let mut ignore = |_: &Cap| {};
+        let mut tracer = Tracer::new(&mut ignore);
+        self.0.trace_references(&mut tracer);
+        tracer.has_skipped
+    }
+
     fn type_name(&self) -> &'static str {
         O::NAME
     }

@@ -13,7 +13,8 @@ use crate::{Hosted, Object, Ref, Result};
 /// A tenant of a [`Node`](crate::Node): an identity with its own objects, sessions and quotas.
 ///
 /// This is a cheap handle. A named peer lives until it is removed or its node stops.
-#[derive(Clone)]
+///
+/// If a call that came through a share clones it, a task that is given the clone mints only outright.
 pub struct Peer {
     raw: Arc<grano_vat::Peer>,
     /// It was taken for a shared call, and says so in tasks that the node knows nothing of.
@@ -89,6 +90,12 @@ impl Peer {
     /// The peer in the untyped runtime.
     pub(crate) fn raw(&self) -> &Arc<grano_vat::Peer> {
         &self.raw
+    }
+}
+
+impl Clone for Peer {
+    fn clone(&self) -> Self {
+        Self { raw: self.raw.clone(), is_for_share: self.works_for_share() }
     }
 }
 

@@ -12,7 +12,6 @@ mod cases {
     pub mod empty_objects_fill_memory;
     pub mod expired_on_promise;
     pub mod expiry_ignores_virtual_time;
-    pub mod facet_shared_by_all;
     pub mod facet_sheds_in_short_outage;
     pub mod forwarded_poll_never_ends;
     pub mod frozen_thread;
@@ -52,7 +51,6 @@ mod cases {
     pub mod task_mint_outlives_share;
     pub mod thread_limit;
     pub mod untagged_twins;
-    pub mod untied_facet_outlives_delete;
 }
 
 use cases::*;
@@ -68,7 +66,6 @@ fn main() -> Fallible<()> {
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "expired_on_promise" => finish(real_time()?, expired_on_promise::run()),
         "expiry_ignores_virtual_time" => finish(virtual_time()?, expiry_ignores_virtual_time::run()),
-        "facet_shared_by_all" => finish(real_time()?, facet_shared_by_all::run()),
         "facet_sheds_in_short_outage" => finish(real_time()?, facet_sheds_in_short_outage::run()),
         "forwarded_poll_never_ends" => finish(virtual_time()?, forwarded_poll_never_ends::run()),
         "frozen_thread" => finish(real_time()?, frozen_thread::run()),
@@ -108,7 +105,6 @@ fn main() -> Fallible<()> {
         "task_mint_outlives_share" => finish(real_time()?, task_mint_outlives_share::run()),
         "thread_limit" => finish(real_time()?, thread_limit::run()),
         "untagged_twins" => finish(real_time()?, untagged_twins::run()),
-        "untied_facet_outlives_delete" => finish(real_time()?, untied_facet_outlives_delete::run()),
         other => Err(format!("no case is called {other}").into()),
     }
 }

@@ -7,6 +7,7 @@ use grano_vat::{Error, ErrorKind, Gate, Gates, PublicKey};
 use parking_lot::Mutex;
 
 use super::grant_record::GrantKey;
+use super::records::ObjectName;
 use super::slots::shrink;
 use crate::tickets::GrantId;
 
@@ -18,6 +19,8 @@ struct Row {
     host: PublicKey,
     /// See [`needed_instance`](super::grant_record::GrantRecord::needed_instance).
     instance: Option<u128>,
+    /// The grant's object, if it is a facet whose foundations an earlier release did not record.
+    unindexed: Option<Box<ObjectName>>,
     gate: Weak<Gate>,
 }
 
@@ -49,7 +52,7 @@ impl GrantGates {
         instance: Option<u128>,
         gate: Arc<Gate>,
     ) -> Arc<Gate> {
-        self.0.lock().insert(id, Row { host, instance, gate: Arc::downgrade(&gate) });
+        self.0.lock().insert(id, Row { host, instance, unindexed: None, gate: Arc::downgrade(&gate) });
         gate
     }
 
@@ -66,6 +69,19 @@ impl GrantGates {
         let (ids, rows) =
             (gates.iter().filter_map(|gate| GrantId::of_gate_tag(gate.spec().tag)), self.0.lock());
         ids.filter_map(|id| rows.get(&id)?.instance).collect()
+    }
+
+    /// Says which facet must be restored before the descendants of this grant open, or that none must.
+    pub fn set_unindexed(&self, id: GrantId, facet: Option<ObjectName>) {
+        self.0.lock().entry(id).and_modify(|row| row.unindexed = facet.map(Box::new));
+    }
+
+    /// Those facets, among the objects of these gates' grants.
+    pub fn unindexed(&self, gates: &Gates) -> Vec<(GrantKey, ObjectName)> {
+        let (ids, rows) =
+            (gates.iter().filter_map(|gate| GrantId::of_gate_tag(gate.spec().tag)), self.0.lock());
+        let facet = |id, row: &Row| Some((GrantKey { host: row.host, id }, *row.unindexed.clone()?));
+        ids.filter_map(|id| facet(id, rows.get(&id)?)).collect()
     }
 
     /// Closes the gates of the grants that were minted under one whose instance `is_lost`.

@@ -207,8 +207,11 @@ impl Group {
         raw.extension().get_or_init(|| Box::new(tenant.clone()));
         bootstrap::install(&raw, tenant);
         let peer = Peer::from_raw(raw);
-        peers.insert(name, peer.clone());
-        self.services.announce(&PeerEvent::Arrived(peer.clone()));
+        // These handles are the peer's own, even if a shared call has asked for it.
+        peer.raw().enter(|| {
+            peers.insert(name, peer.clone());
+            self.services.announce(&PeerEvent::Arrived(peer.clone()));
+        });
         Ok(peer)
     }
 

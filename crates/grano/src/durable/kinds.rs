@@ -38,6 +38,7 @@ struct Registered {
     kind: Kind,
     interface: TypeId,
     path: &'static str,
+    may_be_facet: bool,
 }
 
 impl Default for Kinds {
@@ -49,10 +50,21 @@ impl Default for Kinds {
 impl Kinds {
     pub fn register<O: Object>(&mut self, kind: Kind) {
         let (name, path) = (O::Interface::NAME, type_name::<O>());
-        let registered = Registered { kind, interface: TypeId::of::<O::Interface>(), path };
+        let may_be_facet = matches!(kind, Kind::Restored(_));
+        let registered = Registered { kind, interface: TypeId::of::<O::Interface>(), path, may_be_facet };
         if let Some(other) = self.registered.insert(name, registered) {
             self.conflict = Some(clash(name, other.path, path));
         }
+    }
+
+    /// Says that this type's restore function is given no peer, and so loads no saved object.
+    pub fn set_free_standing<O: Object>(&mut self) {
+        self.registered.entry(O::Interface::NAME).and_modify(|it| it.may_be_facet = false);
+    }
+
+    /// Whether its restore function may load saved objects.
+    pub fn may_be_facet(&self, name: &ObjectName) -> bool {
+        self.registered.get(&*name.type_name).is_some_and(|it| it.may_be_facet)
     }
 
     pub fn check(&self) -> Result<()> {

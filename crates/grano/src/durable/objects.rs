@@ -14,6 +14,7 @@ use super::instances::{Maker, is_fit};
 use super::kinds::{Kind, Load, Restore};
 use super::outbox::Outbox;
 use super::records::ObjectName;
+use super::sharers::{self, Whose};
 use super::term::{LeaderTerm, moved};
 use super::turns::Resident;
 use super::visitors::Visitors;
@@ -198,7 +199,8 @@ impl Tenant {
         // In a task of its own, so that the limit holds even if it blocks its thread.
         let gate = term.gate(0);
         let restoring = Footing::new(gate.clone()).gather({
-            let peer = peer.clone();
+            // A clone would work for whichever shared call is opening it.
+            let peer = self.peer()?;
             async move { restore(peer, key).await }
         });
         let restoring = peer.spawn_own(restoring);
@@ -211,7 +213,8 @@ impl Tenant {
         };
         let restored = restored
             .and_then(|(object, footing)| Ok((object.map_err(|error| footing.explain(error))?, footing)));
-        let (object, footing) = restored.map_err(|error| not_restored(name, &error))?;
+        let (object, mut footing) = restored.map_err(|error| not_restored(name, &error))?;
+        self.add_held(&mut footing, term, &object);
         footing.record(term, self.space, name)?;
         services.instances.enrol(self.space, name, &object, Maker::Node);
         let imports = object.imports_held().into_iter().filter(|(_, is_broken)| !is_broken);
@@ -281,6 +284,9 @@ impl Tenant {
             fill(slot, name, object, own, Origin::Unique(instance));
             return Ok(());
         }
+        if Whose::of(object, &gates) == Some(Whose::Unknown) {
+            return Err(Error::new(ErrorKind::Invalid, sharers::unknown(name)));
+        }
         own.push(term.gate(0));
         instances.enrol(self.space, name, object, Maker::Program);
         fill(slot, name, object, own, Origin::Unseen(gates));
@@ -291,24 +297,42 @@ impl Tenant {
     fn try_looking_into(&self, slot: &mut Slot, term: &LeaderTerm, name: &ObjectName) -> Result<bool> {
         let Some(Loaded { object, gates: own, origin }) = &mut **slot else { return Ok(true) };
         let (Origin::Unseen(gates), Some(object)) = (&*origin, object.upgrade()) else { return Ok(true) };
-        let Some(held) = object.inspect().map(|it| it.holds) else { return Ok(false) };
-        let mut footing = Footing::new(own.last().expect("it was given one").clone());
-        for reference in held.iter().filter(|it| it.host() == Some(self.key)) {
-            let is_saved = |it: &ObjectName| matches!(self.kind(it), Some(Kind::Saved { .. }));
-            if let Some(saved) = serving::name_of(reference).filter(is_saved) {
-                footing.add(term, self.space, &saved, reference);
-            }
+        if own.iter().any(|gate| gate.is_closed()) {
+            return Ok(true);
         }
+        let Some(whose) = Whose::of(&object, gates) else { return Ok(false) };
+        let mut footing = Footing::new(own.last().expect("it was given one").clone());
+        self.add_held(&mut footing, term, &object);
         footing.record(term, self.space, name)?;
-        let is_sharers =
-            |gate: &Arc<Gate>| gate.spec().tag != 0 && gates.iter().any(|it| Arc::ptr_eq(it, gate));
-        if held.iter().any(|it| it.gates().iter().any(is_sharers)) {
-            // It works only while this sharer's access does, so other tickets for its name must not reach it.
-            **slot = None;
-        } else {
-            *origin = Origin::Restorable(BTreeSet::new());
+        match whose {
+            Whose::Anyones => *origin = Origin::Restorable(BTreeSet::new()),
+            Whose::Sharers => **slot = None,
+            Whose::Unknown => return Err(Error::failed(sharers::unknown(name))),
         }
         Ok(true)
+    }
+
+    /// Ties a facet to the saved objects that it holds, however it came by them.
+    fn add_held(&self, footing: &mut Footing, term: &LeaderTerm, facet: &Cap) {
+        let is_saved = |it: &ObjectName| matches!(self.kind(it), Some(Kind::Saved { .. }));
+        for held in facet.inspect().iter().flat_map(|it| &it.holds).filter(|it| it.host() == Some(self.key)) {
+            if let Some(saved) = serving::name_of(held).filter(is_saved) {
+                footing.add(term, self.space, &saved, held);
+            }
+        }
+    }
+
+    /// Runs a facet's restore function again, even if it is in memory. That breaks the references to that instance.
+    pub async fn restore_anew(self: &Arc<Self>, term: &Arc<LeaderTerm>, name: &ObjectName) -> Result<Cap> {
+        let why =
+            Error::not_delivered("an object that this one may stand on was deleted: open its ticket again");
+        // Only the last is the facet's own. One in hand may have a saved object's before that.
+        let own = self.slot(term, name).await.as_ref().and_then(|it| it.gates.last().cloned());
+        if let Some(gate) = own.filter(|_| self.services().kinds.may_be_facet(name)) {
+            gate.close(why);
+            gate.drained().await;
+        }
+        self.object(term, name).await
     }
 
     /// Waits for that. One that stays busy is served only if it cannot be a sharer's own facet.

@@ -41,6 +41,7 @@ impl Peer {
         }
         let term = tenant.serving().await?;
         let services = tenant.group.services.clone();
+        let foundation = (term.clone(), tenant.space, name.clone());
         let creating = async move {
             let mut slot = tenant.slot(&term, &name).await;
             let taken = |why| Err(Error::new(ErrorKind::Invalid, format!("{name} {why}")));
@@ -58,7 +59,9 @@ impl Peer {
             let _held = tenant.settle_in(&mut slot, &name, resident);
             slot.as_mut().and_then(Loaded::reference).ok_or_else(moved)
         };
-        services.finish(creating).await.map(Ref::from_cap)
+        let (object, (term, space, name)) = (services.finish(creating).await?, foundation);
+        build_on(&term, space, &name, &object);
+        Ok(Ref::from_cap(object))
     }
 
     /// A reference to one of this peer's saved objects, or [`ErrorKind::Refused`] if there is none.
@@ -75,7 +78,8 @@ impl Peer {
     /// Deletes a saved object, which ends its tickets and references. Returns whether there was one.
     ///
     /// Its grants are revoked, with all that came from them. So are those of a facet that can no longer be
-    /// restored for want of it, if the facet has been opened, or its key is `key` or starts with `key/`.
+    /// restored, if it was last restored with this object, or its key is `key` or starts with `key/`. To find that
+    /// out, each such facet is restored anew, which breaks the references to it.
     /// After an error some may still stand, so try again.
     ///
     /// Its key cannot be used again, so that no old ticket can ever reach a new object.

@@ -43,6 +43,10 @@ impl Settings {
         })));
     }
 
+    pub fn set_free_standing<O: Object>(&mut self) {
+        self.kinds.set_free_standing::<O>();
+    }
+
     pub fn register_saved<O: Object + Serialize + DeserializeOwned>(&mut self) {
         self.kinds.register::<O>(Kind::Saved { state: std::any::TypeId::of::<O>(), load: turns::load::<O> });
     }

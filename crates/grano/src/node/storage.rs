@@ -52,7 +52,9 @@ impl NodeBuilder {
     /// Says how to rebuild an object from its key, when its ticket is opened and it is not in
     /// memory. `load` runs on a worker thread: put slow work in [`restore_with`](Self::restore_with).
     pub fn restore<O: Object>(self, load: impl Fn(&str) -> Result<O> + Send + Sync + 'static) -> Self {
-        self.restore_with(move |_, key| std::future::ready(load(&key)))
+        let mut builder = self.restore_with(move |_, key| std::future::ready(load(&key)));
+        builder.durable.set_free_standing::<O>();
+        builder
     }
 
     /// Like [`restore`](Self::restore), but `load` is asynchronous and is told the hosting peer.

@@ -8,12 +8,21 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap, HashSet, LinkedL
 use grano_vat::Cap;
 
 /// Is shown each reference that a value holds.
-pub struct Tracer<'a>(&'a mut dyn FnMut(&Cap));
+pub struct Tracer<'a> {
+    visit: &'a mut dyn FnMut(&Cap),
+    pub(crate) has_skipped: bool,
+}
 
 impl<'a> Tracer<'a> {
     /// One that passes each reference to `visit`.
     pub(crate) fn new(visit: &'a mut dyn FnMut(&Cap)) -> Self {
-        Self(visit)
+        Self { visit, has_skipped: false }
+    }
+
+    /// Says that the value has a `#[trace(skip)]` field.
+    #[doc(hidden)]
+    pub fn skip(&mut self) {
+        self.has_skipped = true;
     }
 }
 
@@ -63,7 +72,7 @@ pub trait Trace {
 
 impl Trace for Cap {
     fn trace(&self, tracer: &mut Tracer<'_>) {
-        (tracer.0)(self);
+        (tracer.visit)(self);
     }
 }
 

@@ -39,3 +39,32 @@ fn an_invitation_ends_with_the_inviter() {
         Ok(())
     });
 }
+
+struct Desk(Peer);
+
+#[grano::object]
+impl Desk {
+    pub async fn invite(&self) -> Result<Ticket> {
+        let owner = self.0.clone();
+        let minting = tokio::spawn(async move { owner.mint::<Doc>("plan").await });
+        Ok(minting.await.unwrap()?.into_ticket())
+    }
+
+    pub fn another(&self) -> grano::Ref<Desk> {
+        grano::Ref::outright(&grano::Ref::new(Desk(self.0.clone())))
+    }
+}
+
+#[test]
+fn a_tokio_task_mints_nothing_with_a_handle_that_a_shared_call_cloned() {
+    case(async {
+        let node = start(Node::builder().temporary().restore(|_| Ok(Doc))).await?;
+        let (carol, (_node, alice)) = (node.peer("carol").await?, site().await?);
+        let desk = carol.host(Desk(carol.clone()));
+        let shared = alice.open::<Desk>(carol.mint_for(&desk, "desk").await?.ticket()).await?;
+        assert!(shared.invite().await.unwrap_err().message().contains("mint in the shared method itself"));
+        desk.invite().await?;
+        shared.another().invite().await?;
+        Ok(())
+    });
+}

@@ -64,8 +64,14 @@ impl Role {
     pub async fn linger(&self) {
         sleep(Duration::from_secs(3)).await;
     }
+}
 
-    /// Deletes the plan that has this role's key, and then waits.
+/// It stands on nothing.
+struct Namesake;
+
+#[grano::object]
+impl Namesake {
+    /// Deletes the plan that has its key, and then waits.
     pub async fn delete_and_linger(&self) -> Result<()> {
         host().delete::<Plan>(&grano::key().unwrap()).await?;
         sleep(Duration::from_secs(1)).await;
@@ -256,10 +262,10 @@ async fn a_facet_that_mints_itself_is_no_other_holders() -> Result<()> {
 #[tokio::test]
 async fn deleting_a_namesake_excuses_a_call_from_no_revocation() -> Result<()> {
     let site = Site::new();
-    let (_node, carol, alice) = office(&site).await?;
+    let (_node, carol, alice) = start(with_types(site.builder()).restore(|_| Ok(Namesake)), &site).await?;
     carol.create("draft", Plan).await?;
-    let grant = carol.mint::<Role>("draft").await?;
-    let waiting = alice.open::<Role>(grant.ticket()).delete_and_linger();
+    let grant = carol.mint::<Namesake>("draft").await?;
+    let waiting = alice.open::<Namesake>(grant.ticket()).delete_and_linger();
     eventually("the draft is gone", async || carol.saved_objects().await.is_ok_and(|it| it.len() == 1)).await;
     carol.revoke(grant.id()).await?;
     assert_eq!(waiting.await.unwrap_err().kind(), ErrorKind::Failed);
@@ -347,5 +353,86 @@ async fn a_deletion_ends_a_facet_whose_restore_rewords_the_refusal() -> Result<(
     let child = alice.open::<Role>(carol.mint::<Role>("roof").await?.ticket()).share().await?;
     assert!(carol.delete::<Plan>("roof").await?);
     assert_refused(&alice, &child).await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_deletion_ends_a_facet_in_memory_however_that_came_by_its_object() -> Result<()> {
+    async fn load(peer: Peer, key: String) -> Result<Role> {
+        if key == "creator" && peer.load::<Plan>("roof").await.is_err() {
+            return peer.create("roof", Plan).await.map(|_| Role(None));
+        }
+        let loading = peer.clone().spawn(Role::load(peer, key));
+        loading.await?.map_err(|error| grano::Error::new(error.kind(), "gone"))
+    }
+    let node = Node::builder().temporary().saved::<Plan>().restore_with(load).start().await?;
+    let (carol, alice) = (node.peer("carol").await?, node.transient_peer());
+    let (in_hand, mut roles) = (carol.host(Role(None)), Vec::new());
+    for key in ["creator", "roof/preview", "alice@roof"] {
+        roles.push(alice.open::<Role>(carol.mint::<Role>(key).await?.ticket()).await?);
+    }
+    roles.push(alice.open::<Role>(carol.mint_for(&in_hand, "roof").await?.ticket()).await?);
+
+    assert!(carol.delete::<Plan>("roof").await?);
+    assert!(roles.iter().all(|role| Ref::failure(role).is_some()));
+    assert_eq!(carol.grants().await?, []);
+    Ok(())
+}
+
+/// A facet whose reference the collector is not shown.
+#[derive(Trace)]
+struct Veil(#[trace(skip)] Ref<Plan>);
+
+#[grano::object]
+impl Veil {
+    pub fn serving(&self) -> Reply<(Option<String>, Option<GrantId>)> {
+        self.0.serving()
+    }
+
+    pub async fn share_itself(&mut self) -> Result<Ticket> {
+        Ok(host().mint_for(&grano::this::<Self>(), "roof").await?.into_ticket())
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Tailor;
+
+#[grano::object]
+impl Tailor {
+    pub fn veil(&self) -> Ref<Veil> {
+        Ref::new(Veil(grano::this()))
+    }
+
+    pub async fn share_veil(&self) -> Result<Ticket> {
+        Ok(host().mint_for(&self.veil(), "roof").await?.into_ticket())
+    }
+
+    /// A role in front of a role in front of this.
+    pub async fn share_layers(&self) -> Result<Ticket> {
+        let inner = Ref::new(Role(Some(grano::this())));
+        Ok(host().mint_for(&Ref::new(Role(Some(inner.cast()))), "roof").await?.into_ticket())
+    }
+}
+
+#[tokio::test]
+async fn a_facet_that_may_hide_the_sharers_reference_is_no_other_holders() -> Result<()> {
+    let site = Site::new();
+    let veil = |peer: Peer, key: String| async move { Ok(Veil(peer.load(&key).await?)) };
+    let (_node, carol, alice) =
+        start(with_types(site.builder()).saved::<Tailor>().restore_with(veil), &site).await?;
+    carol.create("tailor", Tailor).await?;
+    let tailor = alice.open::<Tailor>(carol.mint::<Tailor>("tailor").await?.ticket()).await?;
+    for refused in [tailor.share_veil().await, tailor.share_layers().await] {
+        assert!(refused.unwrap_err().message().contains("use `mint` with its key"));
+    }
+
+    // A busy object cannot be looked into until it is opened.
+    let (bobs, hers) = (carol.mint::<Veil>("roof").await?, tailor.veil().await?);
+    hers.share_itself().await?;
+    let refused = alice.open::<Veil>(bobs.ticket()).await.unwrap_err();
+    assert!(refused.message().contains("use `mint` with its key"));
+    drop(hers);
+    let opens = async || alice.open::<Veil>(bobs.ticket()).serving().await.is_ok_and(|it| it.1.is_none());
+    eventually("his ticket restores a facet of its own", opens).await;
     Ok(())
 }

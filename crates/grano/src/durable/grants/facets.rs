@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
 use grano_ledger::Batch;
-use grano_vat::{Error, ErrorKind, PublicKey, Result};
+use grano_vat::{Error, ErrorKind, Gates, PublicKey, Result};
 
 use crate::durable::group::{Group, Tenant};
 use crate::durable::objects::not_saved;
@@ -61,20 +61,40 @@ impl Tenant {
         }
         let tries = stream::iter(facets).map(|facet| async move {
             // It may do without the object, which only its restore function knows.
-            match self.object(term, &facet).await {
-                Err(error) if error.message().contains(not_saved(deleted).message()) => {
-                    self.revoke_all(term, &facet, why).await
-                }
-                Err(error) if error.kind() != ErrorKind::Refused => Err(Error::failed(format!(
+            let is_lost = |error: &Error| {
+                error.kind() == ErrorKind::Refused || error.message().contains(not_saved(deleted).message())
+            };
+            match self.restore_anew(term, &facet).await {
+                Err(error) if is_lost(&error) => self.revoke_all(term, &facet, why).await,
+                Err(error) => Err(Error::failed(format!(
                     "{deleted} is deleted, but the grants of {facet} stand until that is restored or refused: {}",
                     error.message()
                 ))),
-                _ => Ok(()),
+                Ok(_) => Ok(()),
             }
         });
         let outcomes: Vec<_> = tries.buffer_unordered(AT_ONCE).collect().await;
         outcomes.into_iter().collect::<Result<()>>()?;
         finish(term, &self.key, deleted).await
+    }
+
+    /// Restores the facets among a grant's ancestors that an earlier release minted. No deletion could find them
+    /// until then, and one may have come already.
+    pub async fn check_old_facets(&self, term: &Arc<LeaderTerm>, ancestors: &Gates) -> Result<()> {
+        for (grant, facet) in term.gates.unindexed(ancestors) {
+            let Some(host) = self.group.peers().into_iter().find(|it| it.key() == grant.host) else {
+                continue;
+            };
+            match Tenant::of(&host)?.object(term, &facet).await {
+                Ok(_) => term.gates.set_unindexed(grant.id, None),
+                Err(error) if error.kind() == ErrorKind::Refused => {
+                    return Err(Error::refused("this ticket was minted under one whose object is gone"));
+                }
+                // That is no word on this ticket, so the next open asks again.
+                Err(_) => {}
+            }
+        }
+        Ok(())
     }
 
     /// The restorable objects with grants that are [named after](ObjectName::is_named_after) this key.
@@ -93,5 +113,56 @@ impl Tenant {
             }
         }
         Ok(names)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::durable::grant_record::GrantRecord;
+    use crate::{Node, Peer};
+
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct Plan;
+
+    #[crate::object]
+    impl Plan {}
+
+    struct Role;
+
+    #[crate::object]
+    impl Role {}
+
+    #[tokio::test]
+    async fn a_deletion_ends_the_children_of_a_facet_that_only_an_earlier_release_opened() -> Result<()> {
+        for is_opened_first in [false, true] {
+            let role = |peer: Peer, _| async move { peer.load::<Plan>("roof").await.map(|_| Role) };
+            let node = Node::builder().temporary().saved::<Plan>().restore_with(role).start().await?;
+            let carol = node.peer("carol").await?;
+            carol.create("roof", Plan).await?;
+            carol.create("cellar", Plan).await?;
+            let (parent, child) =
+                (carol.mint::<Role>("alice@roof").await?, carol.mint::<Plan>("cellar").await?);
+            let (tenant, mut batch) = (Tenant::of(&carol)?, Batch::new());
+            let term = tenant.serving().await?;
+            for (id, own_parents) in [(parent.id(), vec![]), (child.id(), vec![parent.id().0])] {
+                let key = tenant.grant_key(id);
+                let old = GrantRecord {
+                    own_parents,
+                    ends_descendants: false,
+                    ..term.read(&key.record())?.unwrap()
+                };
+                old.put(key, &mut batch);
+                old.index(key, &mut batch);
+            }
+            term.write(batch)?.await?;
+
+            let open = || carol.open::<Plan>(child.ticket());
+            let held = if is_opened_first { Some(open().await?) } else { None };
+            carol.delete::<Plan>("roof").await?;
+            assert!(held.is_none_or(|held| crate::Ref::failure(&held).is_some()));
+            assert_eq!(open().await.unwrap_err().kind(), ErrorKind::Refused);
+        }
+        Ok(())
     }
 }

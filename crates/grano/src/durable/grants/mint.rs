@@ -54,6 +54,9 @@ impl Peer {
     /// The ticket does not keep the object alive. If `T` has no restore function, the ticket opens
     /// this very object or nothing. If it has one, `key` is the object's identity, and the ticket opens
     /// whichever instance has that key. If `object` came from a ticket, revoking that one revokes this one too.
+    ///
+    /// For a call that came through a ticket, an object cannot become its key's instance if it might hold the
+    /// caller's own reference unseen, as in a `#[trace(skip)]` field. Use [`mint`](Self::mint) there.
     pub fn mint_for<T: Interface + ?Sized>(&self, object: &Ref<T>, key: &str) -> Mint {
         Mint { live: Some(object.as_cap().clone()), ..self.mint::<T>(key) }
     }
@@ -218,7 +221,7 @@ async fn bind(
 ) -> Result<Option<u128>> {
     let mut slot = tenant.slot(term, name).await;
     let named = slot.as_mut().and_then(Loaded::reference);
-    let may_be_facet = || live.inspect().is_none_or(|it| !it.holds.is_empty());
+    let may_be_facet = || live.may_hide_references() || live.inspect().is_none_or(|it| !it.holds.is_empty());
     match (named, tenant.kind(name)) {
         (Some(named), _) if named.identity() == live.identity() => {}
         (_, Some(Kind::Saved { .. })) => return Err(invalid(format!("this object is not the saved {name}"))),

@@ -45,6 +45,7 @@ impl Tenant {
                 "this ticket was minted under one whose object is no longer in memory",
             ));
         }
+        self.check_old_facets(term, &gate.spec().parents).await?;
         self.granted(term, &record).await?.through(&gate)
     }
 
@@ -130,7 +131,11 @@ impl Tenant {
             parents: record.parents(key.host).try_fold(Gates::default(), |set, it| set.with(&made[&it]))?,
             is_membrane: !record.first_contact,
         });
-        Ok(Attempt::Done(term.gates.insert(key, record.needed_instance(), gate)))
+        let gate = term.gates.insert(key, record.needed_instance(), gate);
+        if !record.ends_descendants && self.services().kinds.may_be_facet(&record.object) {
+            term.gates.set_unindexed(key.id, Some(record.object));
+        }
+        Ok(Attempt::Done(gate))
     }
 
     /// A grant's expiry on the node's monotonic clock.
