@@ -269,7 +269,7 @@ impl<'a> ser::Serializer for &'a mut Encoder<'_> {
     #[inline]
     fn serialize_struct(self, name: &'static str, length: usize) -> Result<Items<'a, true>, Fault> {
         let mut fields = self.open(self.nesting, Some(length), || Form::Struct)?;
-        fields.name(name);
+        fields.name_struct(name);
         Ok(fields)
     }
 
@@ -283,7 +283,7 @@ impl<'a> ser::Serializer for &'a mut Encoder<'_> {
     ) -> Result<Items<'a, true>, Fault> {
         let nesting = self.variant(name)?;
         let mut fields = self.open(nesting, Some(length), || Form::Struct)?;
-        fields.name(name);
+        fields.name_struct(name);
         Ok(fields)
     }
 }
@@ -323,6 +323,12 @@ impl<const IS_MAP: bool> Items<'_, IS_MAP> {
     #[inline(always)]
     fn name(&mut self, name: &str) {
         self.encoder.outline.iter_mut().for_each(|outline| outline.name(self.container, name));
+    }
+
+    #[inline(always)]
+    fn name_struct(&mut self, name: &'static str) {
+        self.name(name);
+        self.encoder.outline.iter_mut().for_each(|outline| outline.containers[self.container].name = name);
     }
 
     #[inline(always)]

@@ -15,15 +15,21 @@ pub enum Form {
     Tuple,
     /// A collection that keeps its items in the order given.
     List,
+    /// The same, but made for taking from one end and adding to the other.
+    Queue,
     /// Any other collection.
     Set,
 }
 
 impl Form {
     pub fn of_collection<C>() -> Self {
-        const LISTS: [&str; 3] = ["[", "alloc::vec::Vec<", "alloc::collections::vec_deque::VecDeque<"];
+        const FORMS: [(&str, Form); 3] = [
+            ("[", Form::List),
+            ("alloc::vec::Vec<", Form::List),
+            ("alloc::collections::vec_deque::VecDeque<", Form::Queue),
+        ];
         let name = type_name::<C>().trim_start_matches('&');
-        if LISTS.iter().any(|list| name.starts_with(list)) { Self::List } else { Self::Set }
+        FORMS.iter().find(|(start, _)| name.starts_with(start)).map_or(Self::Set, |(_, form)| *form)
     }
 }
 
@@ -34,6 +40,8 @@ pub struct Container {
     pub is_optional: bool,
     /// The same for structs of one type, and for one variant of a tagged or untagged enum.
     pub kind: u64,
+    /// A struct's name, or its variant's.
+    pub name: &'static str,
 }
 
 #[derive(Default)]
@@ -47,7 +55,7 @@ pub struct Outline {
 impl Outline {
     #[inline(never)]
     pub(super) fn open(&mut self, form: Form) -> usize {
-        self.containers.push(Container { form, is_optional: false, kind: 0 });
+        self.containers.push(Container { form, is_optional: false, kind: 0, name: "" });
         self.containers.len() - 1
     }
 

@@ -7,6 +7,7 @@ mod floats;
 mod keys;
 mod large;
 mod model;
+mod moves;
 mod released;
 mod rollbacks;
 mod saves;

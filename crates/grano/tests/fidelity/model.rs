@@ -5,22 +5,34 @@
 
 use grano::Result;
 use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value as Json, json};
 
 use crate::support::{Disk, Holder};
 
 #[derive(Clone, Copy, Debug)]
-enum Change {
+enum Step {
     Count,
     Edit(Place),
+    SetRole(Place),
+    /// Gives an item another id, so that little or nothing is left to know it by.
+    Renumber(Place),
     Add(Place),
+    /// Puts a new item in another's place.
+    Replace(Place),
     Remove(Place),
     Reverse(Place),
+    /// Moves a list's first item to its end.
+    Rotate(Place),
+    /// Removes the queue's first item, and adds one that the older code takes for equal.
+    Advance,
     Move(Place, Place),
     Swap(Place, Place),
-    SetRole(Place),
 }
+
+/// The least id of an item that the older code has made.
+const FRESH: u32 = 1 << 20;
 
 /// A part of the board, and a number that picks an item or a key in it.
 #[derive(Clone, Copy, Debug)]
@@ -40,11 +52,11 @@ enum Part {
 macro_rules! version {
     ($name:ident, item: {$($item:tt)*}, board: {$($board:tt)*}, roles: {$($roles:tt)*}) => {
         mod $name {
-            use std::collections::{BTreeMap, HashSet};
+            use std::collections::{BTreeMap, HashSet, VecDeque};
 
             use serde::{Deserialize, Serialize};
 
-            use super::{Change, Part, Place};
+            use super::{FRESH, Part, Place, Step};
 
             #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
             pub enum Role {
@@ -82,6 +94,7 @@ macro_rules! version {
                 count: u32,
                 optional: Option<Item>,
                 list: Vec<Item>,
+                queue: VecDeque<Item>,
                 set: HashSet<Item>,
                 map: BTreeMap<String, Item>,
                 rows: grano::Table<String, Item>,
@@ -94,24 +107,44 @@ macro_rules! version {
             }
 
             impl Board {
-                pub fn change(&mut self, change: Change) {
+                /// Makes all of the steps in one save.
+                pub fn change(&mut self, steps: &[Step]) {
+                    steps.iter().for_each(|step| self.step(*step));
+                }
+
+                fn step(&mut self, step: Step) {
                     self.count += 1;
-                    match change {
-                        Change::Count => {}
-                        Change::Edit(at) => self.edit(at, |item| item.size = item.size.xor(Some(1))),
-                        Change::SetRole(at) => self.edit(at, |item| item.role = Role::Reader),
-                        Change::Add(at) if self.is_taken(at) => {}
-                        Change::Add(at) => self.put(at, Item { id: 1000 + self.count, ..Item::default() }),
-                        Change::Remove(at) => _ = self.take(at),
-                        Change::Reverse(Place(part, _)) => self.list(part).reverse(),
-                        // To replace a struct with one that has nothing unknown is to edit it.
-                        Change::Move(from, to) => {
+                    let id = 1000 + self.count;
+                    match step {
+                        Step::Count => {}
+                        Step::Edit(at) => self.edit(at, |item| item.size = item.size.xor(Some(1))),
+                        Step::SetRole(at) => self.edit(at, |item| item.role = Role::Reader),
+                        Step::Renumber(at) => self.edit(at, |item| item.id = id),
+                        Step::Add(at) if self.is_taken(at) => {}
+                        Step::Add(at) => self.put(at, Item { id: FRESH + id, ..Item::default() }),
+                        // To replace a struct is to edit it.
+                        Step::Replace(at) => self.edit(at, |item| {
+                            (item.id, item.size, item.role) = (id, None, Role::Reader);
+                        }),
+                        Step::Remove(at) => _ = self.take(at),
+                        Step::Reverse(Place(part, _)) => self.list(part).reverse(),
+                        Step::Rotate(Place(part, _)) => {
+                            let list = self.list(part);
+                            let first = list.len().min(1);
+                            list.rotate_left(first);
+                        }
+                        Step::Advance => {
+                            let Item { id, size, role, .. } = self.queue.pop_front().unwrap();
+                            self.queue.push_back(Item { id, size, role, ..Item::default() });
+                        }
+                        // So is putting one there that has nothing unknown.
+                        Step::Move(from, to) => {
                             if let Some(item) = self.take(from) {
-                                let is_replacing = self.is_taken(to) && item.id >= 1000;
+                                let is_replacing = self.is_taken(to) && item.id >= FRESH;
                                 self.put(if is_replacing { from } else { to }, item);
                             }
                         }
-                        Change::Swap(one, other) => {
+                        Step::Swap(one, other) => {
                             let items = [(other, self.take(one)), (one, self.take(other))];
                             items.into_iter().for_each(|(at, item)| item.into_iter().for_each(|it| self.put(at, it)));
                         }
@@ -134,7 +167,9 @@ macro_rules! version {
                 }
 
                 fn edit(&mut self, at: Place, edit: impl Fn(&mut Item)) {
-                    if let Some(mut item) = self.take(at) {
+                    if at.0 == Part::Rows && self.count % 2 == 0 {
+                        self.rows.get_mut(&at.1.to_string()).map(edit);
+                    } else if let Some(mut item) = self.take(at) {
                         edit(&mut item);
                         self.put(at, item);
                     }
@@ -197,8 +232,9 @@ fn board(random: &mut StdRng) -> newer::Board {
     let keyed = |items: Vec<Json>| Json::from_iter((0..).map(|key: u8| key.to_string()).zip(items));
     let roles = |random: &mut StdRng| Vec::from_iter((0..5).map(|_| role(random)));
     let members = |random: &mut StdRng| Vec::from_iter((0..).zip(roles(random)));
+    let queue = [items(random), items(random)].concat();
     let board = json!({
-        "count": 0, "optional": items(random)[0], "list": items(random), "set": items(random),
+        "queue": queue, "count": 0, "optional": items(random)[0], "list": items(random), "set": items(random),
         "map": keyed(items(random)), "rows": keyed(items(random)), "flat": keyed(items(random)),
         "roles": roles(random), "members": members(random), "credit": random.random::<u8>(), "invoices": { "1": 2 },
         "tagged": { "type": "Items", "items": items(random), "roles": roles(random), "members": members(random) },
@@ -206,39 +242,54 @@ fn board(random: &mut StdRng) -> newer::Board {
     serde_json::from_value(board).unwrap()
 }
 
-fn change(random: &mut StdRng) -> Change {
+/// One step alone, or a step between an addition and edits of the places that it touches.
+fn change(random: &mut StdRng) -> Vec<Step> {
     use Part::*;
     let mut place = || {
         let part = [Optional, List, Set, Map, Rows, TaggedList, FlatMap][random.random_range(0..7)];
         Place(part, random.random_range(0..3))
     };
     let (at, other) = (place(), place());
-    let changes = [
-        Change::Count,
-        Change::Edit(at),
-        Change::SetRole(at),
-        Change::Add(at),
-        Change::Remove(at),
-        Change::Reverse(at),
-        Change::Move(at, other),
-        Change::Swap(at, other),
+    let other = if random.random() { other } else { Place(at.0, other.1) };
+    let steps = [
+        Step::Move(at, other),
+        Step::Swap(at, other),
+        Step::Remove(at),
+        Step::Replace(at),
+        Step::Count,
+        Step::Edit(at),
+        Step::SetRole(at),
+        Step::Add(at),
+        Step::Reverse(at),
+        Step::Rotate(at),
+        Step::Advance,
     ];
-    changes[random.random_range(0..changes.len())]
+    if random.random() {
+        return vec![*steps.choose(random).unwrap()];
+    }
+    let edit = [Step::Edit, Step::SetRole, Step::Renumber].choose(random).unwrap();
+    let steps = [
+        (Step::Add(at), 0.3),
+        (*steps[..5].choose(random).unwrap(), 1.0),
+        (edit(at), 0.7),
+        (edit(other), 0.7),
+    ];
+    steps.into_iter().filter(|(_, chance)| random.random_bool(*chance)).map(|(step, _)| step).collect()
 }
 
-fn may_be_refused(change: Change) -> bool {
+fn may_be_refused(change: &[Step]) -> bool {
     match change {
-        Change::Count | Change::Add(_) | Change::Remove(_) | Change::Reverse(_) => false,
-        Change::Edit(Place(part, _)) | Change::SetRole(Place(part, _)) => {
+        [Step::Count | Step::Add(_) | Step::Remove(_) | Step::Reverse(_)] => false,
+        [Step::Edit(Place(part, _)) | Step::SetRole(Place(part, _)) | Step::Replace(Place(part, _))] => {
             matches!(part, Part::List | Part::TaggedList | Part::Set)
         }
-        Change::Move(..) | Change::Swap(..) => true,
+        _ => true,
     }
 }
 
 #[tokio::test]
 async fn what_older_code_accepts_comes_back_to_newer_code_as_the_model_has_it() -> Result<()> {
-    const BOARDS: u64 = 60;
+    const BOARDS: u64 = 150;
     let mut disk = Disk::new();
     let carol = disk.start::<Holder<newer::Board>>().await?;
     let mut runs = Vec::new();
@@ -253,13 +304,14 @@ async fn what_older_code_accepts_comes_back_to_newer_code_as_the_model_has_it() 
         let changes = runs.iter_mut().map(async |(key, random, model, made)| {
             for _ in 0..6 {
                 let change = change(random);
-                match Holder::with(&carol, key, move |board: &mut older::Board| board.change(change)).await {
+                let steps = change.clone();
+                match Holder::with(&carol, key, move |board: &mut older::Board| board.change(&steps)).await {
                     Ok(()) => {
-                        model.change(change);
+                        model.change(&change);
                         made.push(change);
                     }
                     Err(error) => assert!(
-                        may_be_refused(change) && error.message().contains("could lose"),
+                        may_be_refused(&change) && error.message().contains("could lose"),
                         "seed {key}: {change:?} after {made:?}: {error}"
                     ),
                 }
@@ -272,5 +324,7 @@ async fn what_older_code_accepts_comes_back_to_newer_code_as_the_model_has_it() 
             assert_eq!(found, *model, "seed {key}, after {made:?}");
         }
     }
+    let long = runs.iter().flat_map(|(.., made)| made).filter(|change| change.len() > 2).count();
+    assert!(long > BOARDS as usize, "only {long} changes of several steps were accepted");
     Ok(())
 }

@@ -32,12 +32,12 @@ async fn roll_back<New: Data + Clone, Old: Data>(
     Ok((outcome, disk.copy::<Counted<New>>().await?.value))
 }
 
-async fn kept<New: Data + Clone, Old: Data>(newer: New, change: fn(&mut Old)) -> Result<New> {
+pub async fn kept<New: Data + Clone, Old: Data>(newer: New, change: fn(&mut Old)) -> Result<New> {
     let (outcome, found) = roll_back(newer, change).await?;
     outcome.map(|()| found)
 }
 
-async fn refused<New: Data + Clone + PartialEq, Old: Data>(
+pub async fn refused<New: Data + Clone + PartialEq, Old: Data>(
     newer: New,
     change: fn(&mut Old),
     name: &str,
@@ -60,8 +60,8 @@ macro_rules! types {
 }
 
 types! {
-    enum OldRole { Reader, #[serde(other)] Other }
-    enum Role { Reader, Owner, Banned, #[serde(other)] Other }
+    pub enum OldRole { Reader, #[serde(other)] Other }
+    pub enum Role { Reader, Owner, Banned, #[serde(other)] Other }
 
     #[derive(Default)]
     struct OldFile { text: u8 }

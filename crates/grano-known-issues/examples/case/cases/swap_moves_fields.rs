@@ -1,4 +1,4 @@
-//! Older code that swaps two values and edits both leaves a newer version's fields with their owners, or is refused.
+//! Older code that swaps two values which it reads as equal leaves a newer version's fields with their owners, or is refused.
 
 use grano::Fallible;
 
@@ -7,9 +7,7 @@ use crate::versions::{create, with};
 
 mod old {
     #[derive(serde::Serialize, serde::Deserialize)]
-    struct Member {
-        name: String,
-    }
+    struct Member {}
 
     #[derive(serde::Serialize, serde::Deserialize)]
     pub struct Team {
@@ -19,10 +17,8 @@ mod old {
 
     #[grano::object]
     impl Team {
-        pub fn swap_and_capitalize(&mut self) {
+        pub fn swap(&mut self) {
             std::mem::swap(&mut self.first, &mut self.second);
-            self.first.name.make_ascii_uppercase();
-            self.second.name.make_ascii_uppercase();
         }
     }
 }
@@ -30,7 +26,6 @@ mod old {
 #[derive(serde::Serialize, serde::Deserialize)]
 struct Member {
     name: String,
-    is_owner: bool,
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -41,16 +36,16 @@ struct Team {
 
 #[grano::object]
 impl Team {
-    pub fn owner(&self) -> String {
-        if self.first.is_owner { &self.first } else { &self.second }.name.to_lowercase()
+    pub fn first(&self) -> String {
+        self.first.name.clone()
     }
 }
 
 pub async fn run() -> Fallible<()> {
-    let member = |name: &str, is_owner| Member { name: name.into(), is_owner };
-    create(Team { first: member("alice", true), second: member("bob", false) }).await?;
-    let _ = with::<old::Team, _>(async |team| team.swap_and_capitalize().await).await?;
-    let owner = with::<Team, _>(async |team| team.owner().await).await??;
-    check!(owner == "alice", "{owner} has become the owner");
+    let member = |name: &str| Member { name: name.into() };
+    create(Team { first: member("alice"), second: member("bob") }).await?;
+    let swapped = with::<old::Team, _>(async |team| team.swap().await).await?;
+    let first = with::<Team, _>(async |team| team.first().await).await??;
+    check!(swapped.is_err() || first == "bob", "{first} is still the first");
     Ok(())
 }

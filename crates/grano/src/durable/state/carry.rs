@@ -2,17 +2,21 @@
 //!
 //! An unknown field stays with the struct that has the same field name, map key or row key, and with the list
 //! item that is otherwise equal. It goes when its struct is removed. But a struct that disappears while
-//! another appears may have been moved or edited, and nothing tells which, so that save is refused.
+//! another appears may have been moved or edited, and nothing tells which, so that save is refused. So is one in
+//! which an edit may really be a move: see [`Rivals`].
 
+use std::any::type_name;
 use std::collections::{HashMap, HashSet};
 
 use grano_vat::{Error, Result};
 
 use super::names::Names;
+use super::order::origins;
 use super::record::Record;
+use super::rivals::Rivals;
 use super::tree::Tree;
 use super::unknown::Unknown;
-use super::was::{Was, origins};
+use super::was::Was;
 use crate::codec::head::Head;
 use crate::codec::outline::Form;
 use crate::durable::records::TableId;
@@ -31,38 +35,68 @@ pub struct Carrier {
     arrived: HashSet<u64>,
     /// The tables that rows are written to.
     filled: HashSet<TableId>,
+    rivals: Rivals,
+    /// The types of the rows that were overwritten, each with the name of an unknown part.
+    overwritten: HashMap<&'static str, String>,
+    /// The types of the rows that were removed, and had nothing unknown. Their values are not kept.
+    vacated: HashSet<&'static str>,
 }
 
 impl Carrier {
     /// It comes after the rows.
     pub fn state(&mut self, old: &Unknown, new: Record) -> Unknown {
-        self.record(old, new, |writer, was, new| writer.carry(was, new))
+        let unknown = self.record(old, new, |writer, was, new| writer.carry(was, new));
+        self.rivals.end_record(false);
+        unknown
     }
 
-    /// `old` is `None` for a row that had nothing unknown, or is new.
-    pub fn row(&mut self, table: TableId, old: Option<&Unknown>, new: Record) -> Unknown {
+    /// `old` is `None` for a row that had nothing unknown, or is new. The row is a `V`.
+    pub fn row<V>(
+        &mut self,
+        table: TableId,
+        old: Option<&Unknown>,
+        new: Record,
+        is_in_place: bool,
+    ) -> Unknown {
         self.filled.insert(table);
         let Some(old) = old else {
             self.arrive(&new.tree());
+            self.rivals.end_record(false);
             return Unknown::none(new);
         };
-        self.record(old, new, |writer, was, new| {
-            let elsewhere = writer.carrier.dropped.take();
+        let unknown = self.record(old, new, |writer, was, new| {
+            let (carrier, value) = (&mut *writer.carrier, was.parts()[1].1);
+            if !is_in_place && value.has_unknown() {
+                carrier.rivals.replace_row(value, Some(&new.parts[1]));
+                carrier.overwritten.insert(type_name::<V>(), value.name());
+            }
+            let elsewhere = carrier.dropped.take();
             // A row is a list of its key and its value, but those keep their places.
             new.head.write(&mut writer.out);
             was.parts().into_iter().zip(&new.parts).for_each(|((_, was), new)| writer.carry(was, new));
             if writer.carrier.dropped.is_none() {
-                new.walk(&mut |part| writer.carrier.added |= part.is_map() && was.known.hash != new.hash);
+                let is_written = !is_in_place || was.known.hash != new.hash;
+                new.walk(&mut |part| writer.carrier.added |= part.is_map() && is_written);
                 writer.carrier.dropped = elsewhere;
             }
-        })
+        });
+        self.rivals.end_record(is_in_place);
+        unknown
     }
 
     pub fn removed_row(&mut self, old: &Unknown) {
-        match &old.stranded {
-            Some(name) => self.dropped = Some(name.clone()),
-            None => self.remove(Was { full: &old.full.tree(), known: &old.known.tree() }),
+        if old.stranded.is_some() {
+            return self.dropped.clone_from(&old.stranded);
         }
+        let was = Was { full: &old.full.tree(), known: &old.known.tree() };
+        self.rivals.replace_row(was.parts()[1].1, None);
+        self.remove(was);
+        self.rivals.end_record(false);
+    }
+
+    /// For a `V` that had nothing unknown.
+    pub fn removed_plain_row<V>(&mut self) {
+        self.vacated.insert(type_name::<V>());
     }
 
     /// Fails if what has been seen so far is enough to refuse the save.
@@ -72,7 +106,9 @@ impl Carrier {
 
     pub fn finish(self) -> Result<()> {
         let moved = self.left.iter().find(|(hash, _)| self.arrived.contains(hash)).map(|(_, name)| name);
-        refuse(self.refused.as_ref().or(moved).or(self.dropped.as_ref().filter(|_| self.added)))
+        let moved = moved.or_else(|| self.vacated.iter().find_map(|row| self.overwritten.get(row)));
+        let dropped = self.dropped.as_ref().filter(|_| self.added);
+        refuse(self.refused.as_ref().or(moved).or(dropped).or_else(|| self.rivals.doubt()))
     }
 
     fn record(
@@ -101,6 +137,9 @@ impl Carrier {
     fn arrive(&mut self, new: &Tree<'_>) {
         new.walk(&mut |part| {
             self.added |= part.is_map();
+            if part.container.is_some() {
+                self.rivals.add(part);
+            }
             if part.is_map() || part.is_float() || part.text().is_some() {
                 self.arrived.insert(part.hash);
             }
@@ -108,6 +147,7 @@ impl Carrier {
     }
 
     fn remove(&mut self, was: Was<'_, '_>) {
+        self.rivals.remove(was);
         if was.has_unknown() {
             let name = was.name();
             self.leave(was, &name);
@@ -148,13 +188,19 @@ impl Writer<'_> {
         match (was.known.head, new.head) {
             _ if is_same && !was.has_unknown() => self.out.extend(new.bytes),
             (Head::Text(_) | Head::F32(_) | Head::F64(_), _) if is_same => self.out.extend(was.full.bytes),
-            (Head::Map(_), Head::Map(_)) if !is_another_variant(was, new) => self.map(was, new),
-            (Head::List(_), Head::List(_)) => self.list(was, new),
+            (Head::Map(_), Head::Map(_)) if !is_another_variant(was, new) => self.edit(was, new, Self::map),
+            (Head::List(_), Head::List(_)) => self.edit(was, new, Self::list),
             _ => {
                 self.carrier.remove(was);
                 self.add(new);
             }
         }
+    }
+
+    fn edit(&mut self, was: Was<'_, '_>, new: &Tree<'_>, write: fn(&mut Self, Was<'_, '_>, &Tree<'_>)) {
+        let changed = (was.known.hash != new.hash).then(|| self.carrier.rivals.open(was, Some(new)));
+        write(self, was, new);
+        changed.into_iter().for_each(|index| self.carrier.rivals.close(index));
     }
 
     fn map(&mut self, was: Was<'_, '_>, new: &Tree<'_>) {
@@ -219,7 +265,7 @@ impl Writer<'_> {
 
     fn list(&mut self, was: Was<'_, '_>, new: &Tree<'_>) {
         let old = Vec::from_iter(was.parts().into_iter().map(|(_, item)| item));
-        let mut origins = origins(&old, &new.parts).unwrap_or_else(|name| {
+        let mut origins = origins(&old, new).unwrap_or_else(|name| {
             self.carrier.refused = Some(name);
             vec![None; new.parts.len()]
         });

@@ -34,7 +34,7 @@ pub fn fates(stored: &Tree<'_>, known: &Tree<'_>, is_unread: &dyn Fn(&Tree<'_>) 
         }
     }
     let [old, new] = identities(stored, known, is_unread);
-    if old == new && known.form() == Some(Form::List) {
+    if old == new && matches!(known.form(), Some(Form::List | Form::Queue)) {
         return (0..count).map(Fate::Became).collect();
     }
     let mut alike = HashMap::<_, [Vec<usize>; 2]>::new();

@@ -30,6 +30,13 @@ pub struct Saving {
     pub(super) changes: Vec<Change>,
 }
 
+/// The row that was saved under a key.
+pub struct Old<'k, K> {
+    pub key: &'k K,
+    /// It has only been borrowed since, and neither taken out nor overwritten.
+    pub is_in_place: bool,
+}
+
 impl Saving {
     /// Whether the ledger holds this table's rows as part of this object.
     pub fn keep_table(&mut self, id: TableId) -> bool {
@@ -42,16 +49,22 @@ impl Saving {
         id
     }
 
-    /// Replaces the row that was saved under the key `old`, if there was one, with `new`, if there is one.
-    pub fn set_row<K, V>(&mut self, table: TableId, old: Option<&K>, new: Option<(&K, &V)>) -> Result<()>
+    /// Replaces the row `old`, if there was one, with `new`, if there is one.
+    pub fn set_row<K, V>(
+        &mut self,
+        table: TableId,
+        old: Option<Old<'_, K>>,
+        new: Option<(&K, &V)>,
+    ) -> Result<()>
     where
         K: Ord + Serialize + DeserializeOwned,
         V: Serialize + DeserializeOwned,
     {
         let odd = self.after.get_mut(&table).expect("the table is new or kept");
         let (mut vacated, mut unknown) = (Vec::new(), None);
+        let is_in_place = old.as_ref().is_some_and(|old| old.is_in_place);
         if let Some(old) = old {
-            let at = place(old, self.depth)?;
+            let at = place(old.key, self.depth)?;
             if odd.merged.contains(&at) {
                 return Err(Error::failed(
                     "another version of this program saved several rows whose keys this one takes for equal",
@@ -73,7 +86,7 @@ impl Saving {
                 let (known, caps) = Record::encode(&row, Unknown::spelling(unknown.as_ref()), self.depth)?;
                 let mut record = known.clone();
                 if let Some(carrier) = carrier {
-                    let unknown = carrier.row(table, unknown.as_ref(), record);
+                    let unknown = carrier.row::<V>(table, unknown.as_ref(), record, is_in_place);
                     carrier.check()?;
                     record = unknown.full.clone();
                     odd.unknown.extend(unknown.is_some().then_some((at, unknown)));
@@ -86,7 +99,8 @@ impl Saving {
                 vacated.retain(|place| *place != at);
             }
             (None, Some(carrier), Some(unknown)) => carrier.removed_row(&unknown),
-            (None, ..) => {}
+            (None, Some(carrier), None) => carrier.removed_plain_row::<V>(),
+            (None, None, _) => {}
         }
         vacated.iter().for_each(|at| change(at, None, Vec::new()));
         Ok(())

@@ -57,6 +57,15 @@ impl<'a> Tree<'a> {
         self.container.map_or(0, |container| container.kind)
     }
 
+    /// The same for all values of one type, and for a struct in any variant of a tagged enum.
+    pub fn family(&self) -> u64 {
+        hash((self.is_struct(), self.is_map(), self.container.map(|container| container.name)))
+    }
+
+    pub fn may_hold_unknown(&self) -> bool {
+        self.container.is_some() || self.is_float() || matches!(self.head, Head::Text(_))
+    }
+
     pub fn is_struct(&self) -> bool {
         matches!(self.form(), Some(Form::Struct | Form::OpenStruct))
     }

@@ -10,13 +10,15 @@ use serde::de::DeserializeOwned;
 use crate::codec::Nesting;
 use crate::durable::records::TableId;
 use crate::durable::state::session::Probing;
-use crate::durable::state::{Saving, fingerprint, sharing};
+use crate::durable::state::{Old, Saving, fingerprint, sharing};
 
 /// What the ledger holds of a row that may have changed.
 enum Was<K> {
     Absent,
     /// It is there, under the very key that the table has.
     Present,
+    /// The same, and the row has been overwritten.
+    Replaced,
     /// The same, and the row has only been lent out.
     Lent,
     /// It is there under this key, which the table has given up. An equal key may encode differently.
@@ -64,10 +66,17 @@ impl<K> Changes<K> {
 }
 
 impl<K: Ord + Clone> Changes<K> {
-    /// Notes a row that is about to be set or changed.
+    /// Notes a row that is about to be set.
     pub fn set(&mut self, key: &K, exists: bool) {
-        let was = self.rows.entry(key.clone()).or_insert(if exists { Was::Present } else { Was::Absent });
-        if let Was::Lent = was {
+        let was = self.rows.entry(key.clone()).or_insert(if exists { Was::Replaced } else { Was::Absent });
+        if let Was::Lent | Was::Present = was {
+            *was = Was::Replaced;
+        }
+    }
+
+    /// Notes a row that is about to be changed in place.
+    pub fn edit(&mut self, key: &K) {
+        if let was @ Was::Lent = self.rows.entry(key.clone()).or_insert(Was::Present) {
             *was = Was::Present;
         }
     }
@@ -78,7 +87,7 @@ impl<K: Ord + Clone> Changes<K> {
             Entry::Vacant(entry) => _ = entry.insert(Was::Removed(key)),
             Entry::Occupied(mut entry) => match entry.get() {
                 Was::Absent => _ = entry.remove(),
-                Was::Present | Was::Lent => _ = entry.insert(Was::Removed(key)),
+                Was::Present | Was::Replaced | Was::Lent => _ = entry.insert(Was::Removed(key)),
                 Was::Removed(_) => {}
             },
         }
@@ -122,14 +131,15 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned> Changes<K> {
             if !self.is_unchanged(&was, row) {
                 let old = match &was {
                     Was::Absent => None,
-                    Was::Present | Was::Lent => row.map(|(key, _)| key),
+                    Was::Present | Was::Replaced | Was::Lent => row.map(|(key, _)| key),
                     Was::Removed(key) => Some(key),
                 };
                 if let Some(Watch { saved, .. }) = &mut self.watch {
                     old.and_then(|key| saved.remove(&print(key)));
                     saved.extend(row.map(|(key, value)| (print(key), print(value))));
                 }
-                saving.set_row(self.table, old, row)?;
+                let is_in_place = matches!(was, Was::Present | Was::Lent);
+                saving.set_row(self.table, old.map(|key| Old { key, is_in_place }), row)?;
             }
             if let Some((key, _)) = row.filter(|_| saving.rows_are_out) {
                 self.lend(key);

@@ -74,7 +74,7 @@ impl<K: Ord + Clone, V> Table<K, V> {
         K: Borrow<Q>,
     {
         if let Some(changes) = self.changes.get_mut() {
-            changes.set(self.rows.get_key_value(key)?.0, true);
+            changes.edit(self.rows.get_key_value(key)?.0);
         }
         self.rows.get_mut(key)
     }

@@ -108,7 +108,7 @@ where
             };
             let (rows, unsaved) = rows.map_err(|error| de::Error::custom(error.message()))?;
             let mut changes = Changes::none(id, &rows);
-            unsaved.iter().for_each(|key| changes.set(key, true));
+            unsaved.iter().for_each(|key| changes.edit(key));
             Ok(Self { rows: Observed::new(rows, was_seen), changes: Mutex::new(Some(changes)) })
         })
     }
