@@ -28,8 +28,6 @@ mod cases {
     pub mod longer_path_crawls;
     pub mod mass_revocation;
     pub mod move_loses_document;
-    pub mod moved_struct_takes_fields;
-    pub mod new_item_takes_removed_fields;
     pub mod ocapn_call_after_deadline;
     pub mod outright_gift_ends;
     pub mod piped_on_dead_home;
@@ -82,8 +80,6 @@ fn main() -> Fallible<()> {
         "longer_path_crawls" => finish(real_time()?, longer_path_crawls::run()),
         "mass_revocation" => finish(real_time()?, mass_revocation::run()),
         "move_loses_document" => finish(virtual_time()?, move_loses_document::run()),
-        "moved_struct_takes_fields" => finish(real_time()?, moved_struct_takes_fields::run()),
-        "new_item_takes_removed_fields" => finish(real_time()?, new_item_takes_removed_fields::run()),
         "ocapn_call_after_deadline" => finish(real_time()?, ocapn_call_after_deadline::run()),
         "outright_gift_ends" => finish(virtual_time()?, outright_gift_ends::run()),
         "piped_on_dead_home" => finish(real_time()?, piped_on_dead_home::run()),
