@@ -25,6 +25,8 @@ const BURST_DATAGRAMS: usize = 12;
 const BURST_TIME: Duration = Duration::from_millis(2);
 /// A queue shorter than this may be nothing but the two nodes' own scheduling.
 const REAL_QUEUE: Duration = Duration::from_millis(5);
+/// A queue this long is cut with no loss. Echoes wait in it too, and a repair takes two such round trips.
+const LONGEST_QUEUE: Duration = Duration::from_millis(500);
 /// How long a path counts as congested after it has shown it.
 const CONGESTION_MEMORY: Duration = Duration::from_secs(2);
 
@@ -110,7 +112,15 @@ impl Congestion {
     }
 
     /// Some `datagrams`, of which the last was sent at `sent`, have arrived.
-    pub fn acknowledged(&mut self, sent: Time, datagrams: u32, bytes: usize, size: usize, rtt: &Rtt) {
+    pub fn acknowledged(
+        &mut self,
+        now: Time,
+        sent: Time,
+        datagrams: u32,
+        bytes: usize,
+        size: usize,
+        rtt: &Rtt,
+    ) {
         self.recent_loss *= (1.0 - 1.0 / 64.0_f32).powi(datagrams as i32);
         if sent <= self.full_until
             && (self.recent_loss > HEAVY_LOSS || rtt.is_queueing() && rtt.queue() > REAL_QUEUE)
@@ -119,6 +129,8 @@ impl Congestion {
         }
         if sent > self.used_until || self.last_cut.is_some_and(|cut| sent <= cut) {
             return;
+        } else if rtt.queue() > LONGEST_QUEUE {
+            return self.cut(now, 0.5, size);
         }
         let growth = match self.last_cut {
             _ if rtt.is_queueing() || self.recent_loss > HEAVY_LOSS => bytes * size / self.window,
@@ -146,6 +158,10 @@ impl Congestion {
             // A little more than drains the queue.
             Some(_) => (1.0 - 1.5 * rtt.queue().div_duration_f32(rtt.latest())).clamp(0.5, 0.85),
         };
+        self.cut(now, kept, size);
+    }
+
+    fn cut(&mut self, now: Time, kept: f32, size: usize) {
         (self.window, self.last_cut) = (((self.window as f32 * kept) as usize).max(2 * size), Some(now));
     }
 

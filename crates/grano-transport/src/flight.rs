@@ -7,7 +7,7 @@ use grano_vat::Time;
 use smallvec::SmallVec;
 
 use crate::datagram::Ack;
-use crate::outbox::Piece;
+use crate::outbox::{Piece, Span};
 use crate::rtt::Rtt;
 
 /// Timers on a busy node are no finer than this.
@@ -24,6 +24,8 @@ pub struct Sent {
     /// What it counts for in the window, with any parity that followed it.
     pub charge: usize,
     pub pieces: SmallVec<[Piece; 1]>,
+    /// The pieces that it has given up to a probe. It may have carried them all the same.
+    pub lent: Vec<Span>,
     /// How long its acknowledgement may be held, and how long it may wait to be rebuilt.
     pub ack_delay: Duration,
     pub parity_delay: Duration,
@@ -116,12 +118,20 @@ impl Flight {
         })
     }
 
-    /// If a probe is due, gives up the pieces of the first datagram that has any, for the probe to carry.
+    /// If a probe is due, gives up the pieces of the datagram that has the oldest, for the probe to carry.
     pub fn start_probe(&mut self, now: Time, rtt: &Rtt) -> Option<SmallVec<[Piece; 1]>> {
         self.probe_time(rtt).filter(|&time| time <= now && self.loss_time(rtt).is_none())?;
         (self.probes, self.last_probe) = (self.probes + 1, now);
-        let first = self.sent.iter_mut().find(|sent| !sent.pieces.is_empty());
-        Some(first.map(|first| std::mem::take(&mut first.pieces)).unwrap_or_default())
+        let first = self.sent.iter_mut().filter(|sent| !sent.pieces.is_empty());
+        let first = first.min_by_key(|sent| sent.pieces.iter().map(Piece::order).min());
+        let Some(first) = first else { return Some(SmallVec::new()) };
+        first.lent = first.pieces.iter().map(Piece::span).collect();
+        Some(std::mem::take(&mut first.pieces))
+    }
+
+    /// Drops the probes' copies of what has arrived. On a slow path they could otherwise take every turn.
+    pub fn drop_copies(&mut self, arrived: &[Span]) {
+        self.sent.iter_mut().for_each(|sent| sent.pieces.retain(|piece| !piece.is_within(arrived)));
     }
 
     /// Gives up the pieces of the probes that are still on their way.

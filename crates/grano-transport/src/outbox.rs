@@ -1,6 +1,7 @@
 //! The parts of batches that wait to be sent, or sent again.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use bytes::Bytes;
 use grano_vat::{Time, Transmit};
@@ -23,7 +24,19 @@ pub struct Piece {
     pub losses: (u32, Time),
 }
 
+/// The bytes of a batch that a piece has.
+pub type Span = (u64, Range<u32>);
+
 impl Piece {
+    pub fn span(&self) -> Span {
+        (self.place.batch, self.place.offset..self.place.offset + self.bytes.len() as u32)
+    }
+
+    pub fn is_within(&self, spans: &[Span]) -> bool {
+        let (batch, own) = self.span();
+        spans.iter().any(|(other, span)| *other == batch && span.start <= own.start && own.end <= span.end)
+    }
+
     pub fn item(&self) -> Item<'_> {
         let bytes = self.bytes[..].into();
         if self.is_whole() {
@@ -31,6 +44,11 @@ impl Piece {
         } else {
             Item::Piece(self.place, bytes)
         }
+    }
+
+    /// The link needs the lowest first, and its goodbye last.
+    pub fn order(&self) -> (u64, u32) {
+        (self.place.batch.wrapping_sub(1), self.place.offset)
     }
 
     fn is_whole(&self) -> bool {
@@ -72,8 +90,7 @@ impl Outbox {
         self.bytes += piece.bytes.len();
         let queue = &mut self.queues[if piece.is_urgent { 0 } else { queue }];
         // The link waits for the oldest, which must not go to the back each time that it is lost.
-        let order = |piece: &Piece| (piece.place.batch.wrapping_sub(1), piece.place.offset);
-        queue.insert(queue.partition_point(|other| order(other) <= order(&piece)), piece);
+        queue.insert(queue.partition_point(|other| other.order() <= piece.order()), piece);
     }
 
     /// Drops the pieces of the batches up to `last`.

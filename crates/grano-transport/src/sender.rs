@@ -203,9 +203,11 @@ impl Sender {
             return;
         }
         let (mut datagrams, mut bytes, mut latest) = (0, 0, None);
+        let mut lent = Vec::new();
         self.flight.acknowledge(ack, |sent| {
             release(&sent, &mut self.congestion, &mut self.express);
             self.stall.arrived(now, sent.size);
+            lent.extend_from_slice(&sent.lent);
             latest = latest.max(Some((sent.number, sent.at)));
             if sent.kind == Kind::MtuProbe {
                 return self.mtu.probe_ended(sent.size, true);
@@ -218,6 +220,9 @@ impl Sender {
             let delay = Duration::from_micros(ack.delay.into());
             (now - sent).checked_sub(delay).into_iter().for_each(|sample| self.rtt.record(sample, now));
         }
+        if !lent.is_empty() {
+            self.flight.drop_copies(&lent);
+        }
         // A queue that is slow and full drops every probe, and the oldest pieces would never travel any other way.
         if self.flight.probes > 1 {
             let pieces = self.flight.recall_probes();
@@ -228,7 +233,7 @@ impl Sender {
             self.congestion.restart();
         }
         (self.flight.probes, self.proven) = (0, self.proven.max((last, sent)));
-        self.congestion.acknowledged(sent, datagrams, bytes, self.mtu.size, &self.rtt);
+        self.congestion.acknowledged(now, sent, datagrams, bytes, self.mtu.size, &self.rtt);
         self.loss.arrived(now, datagrams, &mut shared.pool);
         if number > self.rebuilt.1 {
             let rebuilt =
@@ -374,7 +379,8 @@ impl Sender {
         let (parity_delay, is_at_risk) = self.protection(turn);
         let is_prompt = is_probe || is_at_risk || self.congestion.is_half_full();
         let number = self.begin(turn, parity_delay.is_some(), is_prompt);
-        if turn.now >= self.next_pulse {
+        // Behind a policer, only a late probe may pass.
+        if turn.now >= self.next_pulse || self.is_in_outage() {
             self.next_pulse = turn.now + PULSE_GAP;
             // TCP may have carried a whole window meanwhile, and sending that again could take longer than a lease.
             self.outbox.drop_through(link.acknowledged());
@@ -411,6 +417,7 @@ impl Sender {
             size,
             charge: size,
             pieces,
+            lent: Vec::new(),
             ack_delay,
             parity_delay,
             kind,
@@ -443,6 +450,7 @@ impl Sender {
                 size,
                 charge: 0,
                 pieces,
+                lent: Vec::new(),
                 ack_delay,
                 parity_delay,
                 kind,

@@ -40,6 +40,42 @@ fn a_link_outlives_a_path_that_slows_to_a_crawl() {
 }
 
 #[test]
+fn an_upload_does_not_fill_a_deep_queue_until_its_own_lease_lapses() {
+    for queue in [4, 8, 30] {
+        let mut nodes = Nodes::new(16_000);
+        nodes.queue = Duration::from_secs(queue);
+        nodes.wait_for(nodes.call(100));
+        let took = nodes.wait_for(nodes.call(4_000_000));
+        assert!(!nodes.links_broken(), "with a queue of {queue} s");
+        assert!(took < Duration::from_secs(320), "it took {took:?}");
+    }
+}
+
+#[test]
+fn an_upload_outlives_a_policer_on_a_short_path() {
+    for rate in [4_000, 8_000, 16_000, 50_000, 200_000] {
+        let mut nodes = Nodes::new(rate);
+        (nodes.queue, nodes.is_policed) = (ms(1000), true);
+        nodes.wait_for(nodes.call(100));
+        let took = nodes.wait_for(nodes.call(1_000_000));
+        assert!(!nodes.links_broken(), "at {rate} bytes a second");
+        assert!(took < Duration::from_secs(3_000_000 / rate), "it took {took:?} at {rate} bytes a second");
+    }
+}
+
+/// Only the first datagram after each acknowledgement passes, and a probe's copy must not be that one.
+#[test]
+fn an_upload_outlives_a_slow_path_with_hardly_a_queue() {
+    for (rate, queue) in [(3500, 300), (4000, 300), (5000, 100), (8000, 100)] {
+        let mut nodes = Nodes::new(rate);
+        nodes.queue = ms(queue);
+        let calls: Vec<_> = (0..6).map(|_| nodes.call(30_000)).collect();
+        calls.into_iter().for_each(|call| _ = nodes.wait_for(call));
+        assert!(!nodes.links_broken(), "at {rate} bytes a second");
+    }
+}
+
+#[test]
 fn datagrams_do_not_repeat_what_tcp_carried_past_a_firewall() {
     let mut nodes = Nodes::new(100_000_000);
     nodes.wait_for(nodes.call(8 << 20));

@@ -42,11 +42,15 @@ pub struct Node {
     busy_until: Time,
 }
 
-/// The first node dials the second, over a path of 40 ms with a queue of 100 ms.
+/// The first node dials the second, over a path of 40 ms.
 pub struct Nodes {
     pub ends: [Node; 2],
     /// Bytes a second each way.
     pub rate: u64,
+    /// The longest wait for that.
+    pub queue: Duration,
+    /// The path is short, and passes at once what it does not drop.
+    pub is_policed: bool,
     /// The largest datagram that passes.
     pub mtu: usize,
     /// A connection beside the datagrams, as over TCP, which carries the link at once.
@@ -80,7 +84,18 @@ impl Nodes {
             Node { vat, transport, peer, busy_until: Time(0) }
         });
         let target = ends[0].peer.root_of(&ends[1].vat.contact(), ends[1].peer.key());
-        Self { ends, rate, mtu: 1472, stream: None, clock, travelling: BTreeMap::new(), sent: 0, target }
+        Self {
+            ends,
+            rate,
+            queue: ms(100),
+            is_policed: false,
+            mtu: 1472,
+            stream: None,
+            clock,
+            travelling: BTreeMap::new(),
+            sent: 0,
+            target,
+        }
     }
 
     /// Makes a call with this many bytes. Its answer is that there is no such method.
@@ -146,11 +161,12 @@ impl Nodes {
         transport.send(socket, now);
         while transport.next_changed().is_some() {}
         for datagram in socket.drain(..).filter(|datagram| datagram.len() <= self.mtu) {
-            if *busy_until <= now + ms(100) {
+            if *busy_until <= now + self.queue {
                 *busy_until = now.max(*busy_until)
                     + Duration::from_nanos(datagram.len() as u64 * 1_000_000_000 / self.rate);
                 self.sent += 1;
-                self.travelling.insert((*busy_until + ms(20), self.sent), (1 - end, datagram));
+                let arrival = if self.is_policed { now } else { *busy_until + ms(20) };
+                self.travelling.insert((arrival, self.sent), (1 - end, datagram));
             }
         }
     }
