@@ -195,7 +195,11 @@ impl<H: Host> Endpoint<H> {
 
     /// Presents what [`Self::sign_certificate`] made, as `holder`, whoever it names.
     pub fn present_certificate(&mut self, holder: PeerId, bytes: &[u8]) -> Result<H::Cap> {
-        let (place, redemption) = decode(bytes)?;
+        let (place, redemption): (Place<'_>, _) = decode(bytes)?;
+        if place.0 == self.key {
+            // No refusal, since nobody has judged it. A real hand-off to the host's node needs no certificate.
+            return Err(Error::failed("the certificate's host is on this node"));
+        }
         self.present(holder, place, None, redemption, Promised::Gift(None))
     }
 

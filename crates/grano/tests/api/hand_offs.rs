@@ -173,3 +173,18 @@ async fn a_reference_of_another_node_in_this_process_is_turned_away_with_a_reaso
         assert!(error.message().contains("another node"), "{error}");
     }
 }
+
+/// A keeper that takes a host over can put it on the node of a probe, which then has nothing to present.
+#[tokio::test]
+async fn a_probe_on_the_hosts_own_node_is_not_taken_for_a_refused_certificate() {
+    use grano_vat::untyped::{AsCap, Raw};
+
+    let (alice, carol) = pair().await;
+    let (doc, bob) = (carol.offer(Doc::default(), &alice).await, carol.node.transient_peer());
+    let certificate = grano_vat::probe::certify(doc.as_cap(), bob.key()).unwrap();
+    let probed = Ref::<Doc>::from_cap(grano_vat::probe::redeem(bob.raw(), &certificate));
+    assert_eq!(probed.append("probe").await.unwrap_err().kind(), ErrorKind::Failed);
+
+    let bot = give(&bob, &bob.host(Bot::default()), &alice.peer).await.unwrap();
+    assert_eq!(bot.review(&doc).await.unwrap(), ["approved"]);
+}
