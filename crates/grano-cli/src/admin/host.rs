@@ -1,8 +1,10 @@
 //! A running node as its operator names it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use grano::{Node, Peer, PublicKey};
+use tokio::time::timeout;
 
 use crate::config::NodeConfig;
 use crate::failure::{Exit, Failure, Outcome};
@@ -11,6 +13,8 @@ use crate::monitor::Monitor;
 
 /// How many rows of a listing go in one reply.
 pub(super) const PAGE: usize = 4096;
+/// A node that serves its own ledger lists its tenants with no wait.
+const AT_ONCE: Duration = Duration::from_millis(100);
 
 /// A running node, and what its operator knows of it.
 pub(crate) struct Host {
@@ -30,10 +34,16 @@ impl Host {
     /// tickets must be revocable while their home is down.
     pub(super) async fn tenant(&self, name: &str) -> Outcome<Peer> {
         let has_key = |peer: &Peer| name.len() >= 12 && peer.key().to_string().starts_with(name);
+        let knows_its_own = matches!(timeout(AT_ONCE, self.node.peers()).await, Ok(Ok(_)));
         let mut found = self.node.hosted_peers();
         found.retain(|peer| peer.name() == Some(name) || has_key(peer));
         match &found[..] {
-            [peer] if self.other_home(peer).is_some() => Ok(peer.clone()),
+            [peer] if self.other_home(peer).is_some() && (knows_its_own || has_key(peer)) => Ok(peer.clone()),
+            [peer] if self.other_home(peer).is_some() => Err(bad_input(format!(
+                "this node does not serve its own tenants just now, and one of them may be called `{name}`. \
+                 For the `{name}` that it has taken over, give the key {}",
+                peer.key()
+            ))),
             [_, _, ..] => {
                 Err(bad_input(format!("several tenants here are called `{name}`; give the key of one")))
             }

@@ -1,6 +1,6 @@
 //! A command acts on the node and the tenant that were named, and says what it did.
 
-use grano_cli::stock::Document;
+use grano_cli::stock::{Document, Folder};
 use rustix::process::{Signal, kill_process};
 
 use crate::site::{Site, eventually};
@@ -38,6 +38,51 @@ fn a_keeper_takes_none_of_its_own_tenants_for_one_that_it_has_taken_over() {
     site.run(&format!("-c {keeper} tenant add carol")).fails(65, "is here already");
     site.run(&format!("-c {keeper} ticket reopen --all")).fails(65, "name a tenant");
     (0..3).for_each(|node| drop(site.run(&format!("call log{node}.ticket read")).text()));
+}
+
+#[test]
+fn a_name_means_no_neighbours_tenant_while_the_nodes_own_are_not_loaded() {
+    let mut site = Site::running(4);
+    (0..2).for_each(|node| site.furnish(&format!("node{node}"), "carol", "document", &format!("plan{node}")));
+    let theirs = site.run("tenant list --json").json()[0]["key"].as_str().unwrap().to_owned();
+    // Node 1 comes back to keepers that will not talk about its ledger.
+    site.stop(1, Signal::KILL);
+    for (keeper, other) in [(2, 0), (3, 2)] {
+        let other = site.run(&format!("-c node{other} id")).text();
+        site.stop(keeper, Signal::KILL);
+        site.set(keeper, "keeps_for", &format!("[{:?}]", other.trim()));
+        site.start(keeper);
+        eventually("it answers", || site.run(&format!("-c node{keeper} status")).code == 0);
+    }
+    site.start(1);
+    for node in [2, 0] {
+        eventually("it has drained", || site.run(&format!("-c node{node} drain")).code == 0);
+    }
+    eventually("node 1 has the other carol", || {
+        site.run(&format!("-c node1 ticket list {theirs}")).code == 0
+    });
+
+    site.run("-c node1 object delete carol document plan0").fails(65, &theirs);
+    site.run("call plan0.ticket read").text();
+}
+
+#[test]
+fn a_folders_listing_has_the_tickets_that_spell_it_otherwise() {
+    let mut site = Site::running(1);
+    site.furnish("node0", "carol", "share", "files");
+    site.stop(0, Signal::TERM);
+    let builder =
+        grano::Node::builder().restore(|_| Err::<Folder, _>(grano::Error::failed("it is not opened")));
+    site.with_library(builder, async |node| {
+        for name in ["files/reports/", "files//reports", "files/reports", "files/reports2"] {
+            node.peer("carol").await?.mint::<Folder>(name).await?;
+        }
+        Ok(())
+    });
+    site.start(0);
+    site.await_ready(0);
+    let listed = site.run("ticket list carol folder files/reports --json").json();
+    assert_eq!(listed.as_array().unwrap().len(), 3, "{listed}");
 }
 
 #[test]
