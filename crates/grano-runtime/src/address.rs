@@ -110,18 +110,24 @@ impl Scope {
         let widest = |addresses: Vec<IpAddr>| addresses.into_iter().filter_map(Self::of).max();
         let name = host.trim_end_matches('.').to_ascii_lowercase();
         let is_under = |domain: &str| name.strip_suffix(domain).is_some_and(|rest| rest.ends_with('.'));
+        let is_localhost = name == "localhost" || is_under("localhost");
+        // What a name resolves to here says nothing of what it means to others. Behind NAT it is often private.
+        if !is_localhost && name.contains('.') && !INSIDE_DOMAINS.into_iter().any(is_under) {
+            return Some(Self::Public);
+        }
         match widest(resolve(host)) {
-            Some(Self::Loopback) if name == "localhost" || is_under("localhost") => Some(Self::Loopback),
-            // Many systems map their own name to loopback, which says nothing of what it means to others.
-            Some(Self::Loopback | Self::LinkLocal)
-                if !name.contains('.') || INSIDE_DOMAINS.into_iter().any(is_under) =>
-            {
-                widest(interfaces()).max(Some(Self::Private))
-            }
-            None | Some(Self::Loopback | Self::LinkLocal) => Some(Self::Public),
-            scope => scope,
+            Some(Self::Loopback) if is_localhost => Some(Self::Loopback),
+            // Many systems map their own name to loopback.
+            Some(Self::Loopback | Self::LinkLocal) => widest(interfaces()).max(Some(Self::Private)),
+            scope => scope.or(Some(Self::Public)),
         }
     }
+}
+
+/// Whether packets from `own` could reach `remote`, and be answered. A private address may be behind NAT.
+pub(crate) fn may_reach(own: IpAddr, remote: IpAddr) -> bool {
+    let scopes = Scope::of(own).zip(Scope::of(remote)).filter(|_| own.is_ipv4() == remote.is_ipv4());
+    scopes.is_some_and(|(own, remote)| own >= remote.min(Scope::Private))
 }
 
 /// The hints of a node that listens on `bound`: those that its operator gave, or else its own addresses.
@@ -216,6 +222,13 @@ mod tests {
     }
 
     #[test]
+    fn a_public_name_stays_public_when_it_maps_to_the_inside_address() {
+        for resolved in [&["10.0.0.1"][..], &["10.0.0.1", "127.0.1.1"], &["fd00::1"]] {
+            assert_eq!(scope("a.example.com", resolved, "10.0.0.1"), Scope::Public, "{resolved:?}");
+        }
+    }
+
+    #[test]
     fn a_public_name_stays_public_when_its_own_machine_maps_it_to_loopback() {
         for resolved in
             [&["127.0.1.1"][..], &["127.0.0.1", "::1"], &["127.0.1.1", "fe80::1"], &["0.0.0.0"], &[]]
@@ -233,7 +246,7 @@ mod tests {
             assert_eq!(scope(name, &["127.0.1.1"], "10.0.0.1"), Scope::Private, "{name}");
             assert_eq!(scope(name, &["fe80::1"], "fe80::1"), Scope::Private, "{name}");
         }
-        assert_eq!(scope("a.example.com", &["10.0.0.1", "127.0.1.1"], "10.0.0.1"), Scope::Private);
+        assert_eq!(scope("a.internal", &["10.0.0.1", "127.0.1.1"], "203.0.113.7"), Scope::Private);
         for name in ["localhost", "a.localhost", "127.0.1.1", "[::1]"] {
             assert_eq!(scope(name, &["127.0.0.1"], "203.0.113.7"), Scope::Loopback, "{name}");
         }

@@ -99,7 +99,7 @@ impl Resolver {
     }
 
     /// The addresses of `contact` that are known now. Its names are looked up again meanwhile.
-    pub(crate) fn resolve(&mut self, link: LinkId, contact: Contact) -> Found {
+    pub(crate) fn resolve(&mut self, link: LinkId, contact: Contact, cause: Option<LinkId>) -> Found {
         let (hints, mut known) = (self.book.hints(contact), self.names.remove(&link).unwrap_or_default());
         let mut is_asking = known.values().any(|name| name.state == State::Asked);
         let (mut names, mut outcomes, mut is_partial) = (HashMap::new(), Vec::new(), false);
@@ -118,7 +118,7 @@ impl Resolver {
             };
             name.state = match name.state {
                 State::Asked => State::Asked,
-                State::Stale if self.lookups.start(&text, link, claim) => State::Asked,
+                State::Stale if self.lookups.start(&text, link, claim, cause) => State::Asked,
                 State::Stale | State::Fresh => State::Stale,
             };
             is_asking |= name.state == State::Asked;

@@ -15,6 +15,10 @@ use crate::socket;
 use crate::wakeup::Wakeup;
 
 const MAX_LOOKUPS: usize = 1024;
+/// A look-up holds a socket for each of up to three servers, and all of them get a quarter of the open files at most.
+const FILES_PER_LOOKUP: usize = 16;
+/// One node may cause look-ups up to this part of the room that is left.
+const SHARE: usize = 4;
 
 /// The addresses of a hint, or why there are none.
 pub(crate) type Outcome = Result<Vec<SocketAddr>, String>;
@@ -30,9 +34,14 @@ pub(crate) enum Claim {
     Spare,
 }
 
+struct Lookup {
+    waiting: Vec<LinkId>,
+    /// See [`Lookups::start`].
+    cause: Option<LinkId>,
+}
+
 pub(crate) struct Lookups {
-    /// The links that wait for each hint.
-    running: HashMap<String, Vec<LinkId>>,
+    running: HashMap<String, Lookup>,
     most: usize,
     wakeup: Arc<Wakeup>,
     answer: Sender<(String, Outcome)>,
@@ -41,22 +50,28 @@ pub(crate) struct Lookups {
 
 impl Lookups {
     pub(crate) fn new(wakeup: Arc<Wakeup>) -> Self {
-        let ((answer, answers), most) = (crossbeam_channel::unbounded(), socket::descriptors() / 4);
-        Self { running: HashMap::default(), most: most.min(MAX_LOOKUPS), wakeup, answer, answers }
+        let (answer, answers) = crossbeam_channel::unbounded();
+        let most = MAX_LOOKUPS.min(socket::descriptors() / FILES_PER_LOOKUP);
+        Self { running: HashMap::default(), most, wakeup, answer, answers }
     }
 
     /// Returns whether [`Self::next_answer`] will have one for `link`. If not, ask again later.
-    pub(crate) fn start(&mut self, hint: &str, link: LinkId, claim: Claim) -> bool {
-        if let Some(waiting) = self.running.get_mut(hint) {
-            waiting.push(link);
+    ///
+    /// `cause` is the link of the node that gave the name, unless this node's own program did.
+    pub(crate) fn start(&mut self, hint: &str, link: LinkId, claim: Claim, cause: Option<LinkId>) -> bool {
+        if let Some(lookup) = self.running.get_mut(hint) {
+            lookup.waiting.push(link);
             return true;
         }
-        let room = match claim {
-            Claim::Trusted => usize::MAX,
-            Claim::First => self.most,
-            Claim::Spare => self.most / 2,
+        let room = match (claim, cause) {
+            (Claim::Trusted, _) => usize::MAX,
+            (Claim::First, None) => self.most,
+            (Claim::First, Some(_)) => self.most * 3 / 4,
+            (Claim::Spare, _) => self.most / 2,
         };
-        if self.running.len() >= room {
+        let free = room.saturating_sub(self.running.len());
+        let caused = || self.running.values().filter(|it| it.cause == cause).count();
+        if free == 0 || cause.is_some() && caused() * SHARE >= free {
             return false;
         }
         let (text, answer, wakeup) = (hint.to_owned(), self.answer.clone(), Arc::downgrade(&self.wakeup));
@@ -65,7 +80,7 @@ impl Lookups {
             _ = answer.send((text, outcome));
             wakeup.upgrade().inspect(|wakeup| wakeup.wake());
         });
-        spawned.map(|_| self.running.insert(hint.to_owned(), vec![link])).is_ok()
+        spawned.map(|_| self.running.insert(hint.to_owned(), Lookup { waiting: vec![link], cause })).is_ok()
     }
 
     pub(crate) fn has_answers(&self) -> bool {
@@ -75,7 +90,7 @@ impl Lookups {
     /// A hint, what it led to, and the links that asked.
     pub(crate) fn next_answer(&mut self) -> Option<(String, Outcome, Vec<LinkId>)> {
         let (hint, outcome) = self.answers.try_recv().ok()?;
-        let links = self.running.remove(&hint)?;
+        let links = self.running.remove(&hint)?.waiting;
         Some((hint, outcome, links))
     }
 }

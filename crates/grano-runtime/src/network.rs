@@ -174,7 +174,7 @@ impl Network {
                 true => route.next_step(&status, now, datagrams, self.tcp.dialling()),
                 false => Step::Wait(now),
             };
-            self.dials += usize::from(matches!(step, Step::Dial(_) | Step::FallBack(_)));
+            self.dials += usize::from(matches!(step, Step::Dial(_) | Step::FallBack(..)));
             match step {
                 Step::Wait(due) => {
                     route.due = due;
@@ -183,13 +183,17 @@ impl Network {
                 }
                 Step::Resolve => {
                     let Some(contact) = self.vat.links().contact(link) else { break self.maintain(link) };
-                    route.resolved(self.resolver.resolve(link, contact), now);
+                    // A node that has answered has given names of its own.
+                    let cause = if status.is_bound { Some(link) } else { status.sponsor };
+                    route.resolved(self.resolver.resolve(link, contact, cause), now);
                 }
                 Step::Dial(address) => self.datagrams.dial(&mut self.sockets, now, link, address),
-                Step::FallBack(address) => match self.tcp.dial(link, status.remote, address) {
-                    Ok(token) => route.dialled(token, address, now),
-                    Err(error) => fail(route, &mut self.knocks, now, address, &error),
-                },
+                Step::FallBack(address, source) => {
+                    match self.tcp.dial(link, status.remote, address, source) {
+                        Ok(token) => route.dialled(token, address, now),
+                        Err(error) => fail(route, &mut self.knocks, now, address, &error),
+                    }
+                }
                 Step::Close(streams) => streams.into_iter().for_each(|token| self.tcp.close_needless(token)),
                 Step::GiveUp(refusal) => {
                     debug!(node = %status.remote, refusal, "cannot reach a node");
@@ -231,12 +235,13 @@ fn fail(route: &mut Route, knocks: &mut Knocks, now: Time, address: SocketAddr, 
         | ErrorKind::ConnectionReset
         | ErrorKind::BrokenPipe
         | ErrorKind::UnexpectedEof => route.may_give_up() && knocks.may_listen(now, address),
-        // These say nothing of the node. A pulled cable gives the last three.
+        // These say nothing of the node. A firewall gives the second, and a pulled cable the last three.
         ErrorKind::TimedOut
+        | ErrorKind::PermissionDenied
         | ErrorKind::HostUnreachable
         | ErrorKind::NetworkUnreachable
         | ErrorKind::NetworkDown => true,
         _ => false,
     };
-    route.failed(format!("{address}: {error}"), may_listen);
+    route.failed(address, format!("{address}: {error}"), may_listen);
 }

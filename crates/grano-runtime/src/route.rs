@@ -43,6 +43,8 @@ pub(crate) struct Route {
     attempts: Vec<Attempt>,
     /// Addresses to dial over TCP unless they answer first, and when.
     fallbacks: VecDeque<(Time, SocketAddr)>,
+    /// The addresses that are next dialled from [`Source::Listener`]. Each failure changes the source.
+    from_listener: Vec<SocketAddr>,
     created: Time,
     last_opened: Time,
     /// When a TCP connection was last dialled or opened.
@@ -84,13 +86,21 @@ pub(crate) struct Datagrams {
     pub(crate) busy: Option<SocketAddr>,
 }
 
+/// Which of the machine's addresses a dial over TCP comes from. The network may pass only one of them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Source {
+    /// The one that the kernel picks. It comes first, since datagrams have just tried the other.
+    Default,
+    Listener,
+}
+
 pub(crate) enum Step {
     Wait(Time),
     /// Find the node's addresses, and pass them to [`Route::resolved`].
     Resolve,
     Dial(SocketAddr),
     /// Dial over TCP, and call [`Route::dialled`] or [`Route::failed`].
-    FallBack(SocketAddr),
+    FallBack(SocketAddr, Source),
     Close(Tokens),
     GiveUp(String),
 }
@@ -103,6 +113,7 @@ impl Route {
             due: Time::NEVER,
             attempts: Vec::new(),
             fallbacks: VecDeque::new(),
+            from_listener: Vec::new(),
             created: now,
             last_opened: now,
             last_stream: now,
@@ -168,7 +179,9 @@ impl Route {
         let may_fall_back = dialling < if self.rounds > 2 { max_dialling / 2 } else { max_dialling };
         while let Some((_, address)) = self.fallbacks.pop_front_if(|(time, _)| *time <= now) {
             if may_fall_back && self.attempts.iter().all(|attempt| attempt.address != address) {
-                return Step::FallBack(address);
+                let source =
+                    if self.from_listener.contains(&address) { Source::Listener } else { Source::Default };
+                return Step::FallBack(address, source);
             }
         }
         let probation = self.last_opened + PROBATION;
@@ -271,7 +284,10 @@ impl Route {
     }
 
     /// Notes a failed dial, and whether the node `may_listen` there all the same.
-    pub(crate) fn failed(&mut self, refusal: String, may_listen: bool) {
+    pub(crate) fn failed(&mut self, address: SocketAddr, refusal: String, may_listen: bool) {
+        if self.from_listener.extract_if(.., |other| *other == address).next().is_none() {
+            self.from_listener.push(address);
+        }
         self.is_undecided |= may_listen;
         self.refusal = Some(refusal);
     }

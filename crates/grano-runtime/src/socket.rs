@@ -1,7 +1,8 @@
 //! Sockets, set up for small packets that must not wait.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, Socket, Type};
@@ -67,10 +68,14 @@ pub(crate) fn accept(listener: &Socket) -> io::Result<(Socket, SocketAddr)> {
 }
 
 /// Starts to connect. Writes would block until that succeeds, and fail if it does not.
-pub(crate) fn connect(address: SocketAddr) -> io::Result<Socket> {
+///
+/// The connection fails once something that it sent has gone unacknowledged for `patience`.
+pub(crate) fn connect(address: SocketAddr, from: Option<IpAddr>, patience: Duration) -> io::Result<Socket> {
     let socket = for_stream(address)?;
     // Or the port that the kernel picks could keep a restarting node on this machine from listening.
     socket.set_reuse_address(true)?;
+    socket.set_tcp_user_timeout(Some(patience))?;
+    from.map(|ip| socket.bind(&SocketAddr::new(ip, 0).into())).transpose()?;
     match socket.connect(&address.into()) {
         Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
         _ => Ok(socket),

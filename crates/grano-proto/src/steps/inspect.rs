@@ -21,6 +21,8 @@ pub struct LinkStatus {
     pub is_bound: bool,
     /// The other side dialled and holds nothing here, so the addresses that it gave are not to be dialled.
     pub is_stranger: bool,
+    /// The link whose certificate caused this one, until it has answered.
+    pub sponsor: Option<LinkId>,
     /// The link has ended. It may still have a goodbye to send, and one to hear.
     pub is_closed: bool,
     /// It has ended and needs nothing more from the other side.
@@ -62,6 +64,7 @@ impl<H: Host> Endpoint<H> {
             remote: link.remote,
             is_bound: link.terms.is_some(),
             is_stranger: !link.is_wanted && link.exports.is_empty() && link.gates.len() == 0,
+            sponsor: link.sponsor.map(LinkId),
             is_closed: !link.is_open(),
             is_fenced: link.is_fenced(),
             urgency: link.urgency,

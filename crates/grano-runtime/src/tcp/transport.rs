@@ -16,7 +16,9 @@ use tracing::{debug, warn};
 use super::connection::{Connection, Context, not_needed};
 use super::stream::Stream;
 use super::tls::Tls;
+use crate::address::may_reach;
 use crate::port::{LISTENER, Port};
+use crate::route::Source;
 use crate::socket;
 use crate::stats::Counters;
 
@@ -142,9 +144,19 @@ impl TcpTransport {
         link.filter(|_| has_heard)
     }
 
-    pub(crate) fn dial(&mut self, link: LinkId, remote: PublicKey, address: SocketAddr) -> io::Result<Token> {
+    pub(crate) fn dial(
+        &mut self,
+        link: LinkId,
+        remote: PublicKey,
+        address: SocketAddr,
+        source: Source,
+    ) -> io::Result<Token> {
         self.context.counters.dials.add(1);
-        self.add(socket::connect(address)?, address, Some((link, remote)))
+        let own = self.port.address.ip();
+        let from = (source == Source::Listener && may_reach(own, address.ip())).then_some(own);
+        // After an outage the kernel's own back-off could outlast the lease, so a new connection is made instead.
+        let patience = self.context.vat.config().lease / 4;
+        self.add(socket::connect(address, from, patience)?, address, Some((link, remote)))
     }
 
     /// Sends what a connection's link has for it.

@@ -20,6 +20,7 @@ pub(crate) use self::bound::Inbox;
 use self::bound::{Bound, Train};
 use self::crowd::Crowd;
 pub(crate) use self::knocks::Knocks;
+use crate::address::may_reach;
 use crate::port::{FIRST_CROWD_TOKEN, FIRST_UDP_TOKEN, Port, UDP_SOCKETS};
 use crate::socket;
 use crate::stats::Counters;
@@ -145,10 +146,10 @@ impl UdpSockets {
         self.crowd.tidy(if self.port.is_free() { Time::NEVER } else { now });
     }
 
-    /// The socket to dial from. A listening socket that is bound to one address may have no route elsewhere.
+    /// The socket to dial from. The network may pass nothing from the machine's other addresses.
     fn dialler(&mut self, remote: SocketAddr) -> io::Result<usize> {
         let (ours, theirs) = (self.port.address.ip(), remote.ip());
-        if ours == theirs || ours.is_unspecified() && ours.is_ipv4() == theirs.is_ipv4() {
+        if may_reach(ours, theirs) || ours.is_unspecified() && ours.is_ipv4() == theirs.is_ipv4() {
             return Ok(0);
         }
         let (index, any) = match theirs {

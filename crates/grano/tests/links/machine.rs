@@ -14,8 +14,7 @@ const INSIDE: &str = "GRANO_TEST_MACHINE";
 /// not allowed it says that the test was skipped, or fails if `CI` is `true`.
 pub fn on_own_machine(test: impl Future<Output = grano::Result<()>>) {
     if std::env::var_os(INSIDE).is_some() {
-        let most = getrlimit(Resource::Nofile).maximum;
-        setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).unwrap();
+        limit_open_files(None);
         run("ip link set lo up");
         return crate::support::case(test);
     }
@@ -29,8 +28,12 @@ pub fn on_own_machine(test: impl Future<Output = grano::Result<()>>) {
     };
     let thread = std::thread::current();
     let name = thread.name().expect("a test's thread has its name");
-    if !unshare().args(["ip", "link"]).output().is_ok_and(|output| output.status.success()) {
-        let why = "it needs `unshare`, `ip` and the right to make namespaces";
+    if !unshare()
+        .args(["sh", "-c", "ip link && nft list tables"])
+        .output()
+        .is_ok_and(|output| output.status.success())
+    {
+        let why = "it needs `unshare`, `ip`, `nft` and the right to make namespaces";
         assert!(std::env::var_os("CI").is_none_or(|ci| ci != "true"), "CI may skip no test: {why}");
         // Not `eprintln!`, which the test runner hides when a test passes.
         _ = std::io::stderr().write_all(format!("SKIPPED {name}: {why}\n").as_bytes());
@@ -51,6 +54,17 @@ fn path() -> String {
 pub fn run(command: &str) {
     assert!(std::env::var_os(INSIDE).is_some(), "it would change the real machine");
     assert!(Command::new("sh").args(["-ec", command]).status().unwrap().success(), "`{command}` failed");
+}
+
+/// Sets the limit by which nodes that start from now on size their tables. `None` is the highest.
+pub fn limit_open_files(limit: Option<u64>) {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: limit.or(maximum), maximum }).unwrap();
+}
+
+/// Adds a rule to the firewall that every packet on the test's machine passes.
+pub fn firewall(rule: &str) {
+    run(&format!("nft 'table inet wall {{ chain in {{ type filter hook input priority 0; {rule}; }}; }}'"));
 }
 
 /// Gives the test's machine its own version of a file.

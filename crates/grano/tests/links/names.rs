@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use grano::Node;
 
-use crate::machine::on_own_machine;
+use crate::machine::{limit_open_files, on_own_machine};
 use crate::nameserver::{Answer, configure, serve};
 use crate::support::{Site, nobody_at};
 
@@ -76,6 +76,54 @@ fn servers_and_search_domains_are_tried_in_their_order() {
             let carol = Site::start().await?;
             alice.dial(&carol.contact_at(&[name])).await?;
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_giver_whose_names_never_resolve_leaves_room_for_the_node_and_for_other_givers() {
+    on_own_machine(async {
+        answer_only_for_carol();
+        limit_open_files(Some(256));
+        let bob = Site::start().await?;
+        limit_open_files(None);
+        let named = |port, name: String| async move {
+            Site::at(&format!("127.0.0.1:{port}"), Node::builder().advertise(format!("{name}:{port}"))).await
+        };
+        let hosts = (0..70).map(|index| named(7000 + index, format!("n{index}.example.com")));
+        let hosts = futures_util::future::try_join_all(hosts).await?;
+        let contacts = hosts.iter().map(|host| host.contact_at(&["127.0.0.1"]));
+        let mallory =
+            Site::at("127.0.0.1:0", Node::builder().net(|net| net.trusted.extend(contacts))).await?;
+        let (bobs, mut visits) = (mallory.mirror_at(&bob).await?, Vec::new());
+        for host in &hosts {
+            visits.push(bobs.visit(mallory.mirror_at(host).await?));
+        }
+        bobs.echo(grano::Bytes::new()).await?;
+
+        let (alice, carol) = (Site::start().await?, named(8000, "carol.test".into()).await?);
+        alice.mirror_at(&bob).await?.visit(alice.mirror_at(&carol).await?).await?;
+        bob.dial(&Site::start().await?.contact_at(&["carol.test"])).await
+    });
+}
+
+#[test]
+fn look_ups_leave_most_open_files_to_the_program() {
+    on_own_machine(async {
+        // A look-up keeps a socket for each server that it has asked.
+        let servers = ["127.0.0.53", "127.0.0.54", "127.0.0.55"];
+        servers.into_iter().for_each(|address| serve(address, |_| Answer::Silence));
+        configure(
+            &(servers.map(|it| format!("nameserver {it}\n")).concat() + "search .\noptions timeout:1\n"),
+        );
+        limit_open_files(Some(1024));
+        let (alice, mut most) = (Site::start().await?, 0);
+        let _dials = dial_the_nameless(&alice, 300, 1).await;
+        for _ in 0..30 {
+            most = most.max(std::fs::read_dir("/proc/self/fd")?.count());
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        assert!(most < 256, "{most} files were open");
         Ok(())
     });
 }

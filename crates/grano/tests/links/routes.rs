@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use grano::{Bytes, Node};
 
-use crate::machine::{kernel_count, on_own_machine, run, use_stock_buffers};
+use crate::machine::{firewall, kernel_count, on_own_machine, run, use_stock_buffers};
 use crate::support::{Site, nobody_at};
 
 #[test]
@@ -76,5 +76,61 @@ fn a_route_that_refuses_a_write_does_not_end_segmentation_offload() {
         let (writes, packets) = (kernel_count("Udp", "OutDatagrams"), alice.node.net_stats().packets_sent);
         assert!(writes < packets, "both nodes made {writes} writes, and Alice sent {packets} datagrams");
         Ok(())
+    });
+}
+
+#[test]
+fn a_node_dials_from_the_address_that_it_listens_on() {
+    on_own_machine(async {
+        run("for host in 1 2 3 4; do ip address add 10.7.0.$host/32 dev lo; done");
+        // Left to itself, the kernel picks an address from which nothing passes.
+        run("ip route replace local 10.7.0.2 dev lo src 10.7.0.1 table local");
+        firewall("ip saddr 10.7.0.1 drop");
+        let carol = Site::at("10.7.0.2:0", Node::builder()).await?;
+        let alice = Site::at("10.7.0.3:0", Node::builder()).await?;
+        alice.dial(&carol.node.contact()).await?;
+        firewall("meta l4proto udp drop");
+        Site::at("10.7.0.4:0", Node::builder()).await?.dial(&carol.node.contact()).await
+    });
+}
+
+#[test]
+fn a_node_whose_own_address_leads_nowhere_dials_from_another() {
+    on_own_machine(async {
+        run("for host in 1 2 3; do ip address add 10.7.0.$host/32 dev lo; done");
+        run("ip route replace local 10.7.0.2 dev lo src 10.7.0.1 table local");
+        firewall("ip saddr 10.7.0.3 drop");
+        let carol = Site::at("10.7.0.2:0", Node::builder()).await?;
+        Site::at("10.7.0.3:0", Node::builder()).await?.dial(&carol.node.contact()).await
+    });
+}
+
+#[test]
+fn a_first_dial_outlasts_a_firewall_that_calls_tcp_prohibited() {
+    on_own_machine(async {
+        let carol = Site::at("[::1]:7000", Node::builder()).await?;
+        firewall("tcp dport 7000 reject with icmpx admin-prohibited; udp dport 7000 drop");
+        let alice = Site::start().await?;
+        let dial = alice.dial(&carol.node.contact());
+        tokio::time::sleep(Duration::from_millis(3700)).await;
+        run("nft flush ruleset");
+        dial.await
+    });
+}
+
+/// After a short outage the kernel may not send again for seconds, while heartbeats arrive as usual.
+#[test]
+fn a_tcp_connection_that_hears_and_is_not_heard_is_replaced_within_the_lease() {
+    on_own_machine(async {
+        run("echo 30000 30009 >/proc/sys/net/ipv4/ip_local_port_range");
+        firewall("meta l4proto udp drop; tcp flags == syn tcp dport != 7000 drop");
+        let (alice, carol) = (Site::start().await?, Site::at("127.0.0.1:7000", Node::builder()).await?);
+        let mirror = alice.mirror_at(&carol).await?;
+        mirror.echo(Bytes::new()).await?;
+
+        // Bare acknowledgements still pass.
+        firewall("tcp sport 30000-30009 ip length > 72 drop");
+        run("echo 31000 31999 >/proc/sys/net/ipv4/ip_local_port_range");
+        mirror.echo(Bytes::new()).await.map(drop)
     });
 }

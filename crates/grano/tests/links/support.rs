@@ -13,6 +13,10 @@ impl Mirror {
     pub fn echo(&self, data: Bytes) -> Bytes {
         data
     }
+
+    pub async fn visit(&self, other: Ref<Mirror>) -> Result<()> {
+        other.echo(Bytes::new()).await.map(drop)
+    }
 }
 
 /// Runs one case, which fails if it returns an error or hangs.
