@@ -21,7 +21,6 @@ mod cases {
     pub mod hand_back_drops_sends;
     pub mod hand_off_behind_slow_writes;
     pub mod hidden_arc_unsaved;
-    pub mod idle_over_tcp;
     pub mod late_answers_pass_budget;
     pub mod late_free;
     pub mod listener_hears_late;
@@ -33,7 +32,6 @@ mod cases {
     pub mod piped_on_dead_home;
     pub mod plain_hand_offs;
     pub mod policed_upload;
-    pub mod public_name_dials_private;
     pub mod reader_panic_breaks_others;
     pub mod ready_many_objects;
     pub mod removed_peers_task;
@@ -73,7 +71,6 @@ fn main() -> Fallible<()> {
         "hand_back_drops_sends" => finish(real_time()?, hand_back_drops_sends::run()),
         "hand_off_behind_slow_writes" => finish(real_time()?, hand_off_behind_slow_writes::run()),
         "hidden_arc_unsaved" => finish(real_time()?, hidden_arc_unsaved::run()),
-        "idle_over_tcp" => finish(real_time()?, idle_over_tcp::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
@@ -85,7 +82,6 @@ fn main() -> Fallible<()> {
         "piped_on_dead_home" => finish(real_time()?, piped_on_dead_home::run()),
         "plain_hand_offs" => finish(real_time()?, plain_hand_offs::run()),
         "policed_upload" => finish(real_time()?, policed_upload::run()),
-        "public_name_dials_private" => finish(real_time()?, public_name_dials_private::run()),
         "reader_panic_breaks_others" => finish(real_time()?, reader_panic_breaks_others::run()),
         "ready_many_objects" => finish(real_time()?, ready_many_objects::run()),
         "removed_peers_task" => finish(real_time()?, removed_peers_task::run()),
