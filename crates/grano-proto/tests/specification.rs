@@ -70,6 +70,7 @@ fn the_examples_are_what_a_node_writes() {
     let batch = encode(&Packet::Batch(Batch {
         number: 3,
         history: u64::from_le_bytes([0xaa; 8]),
+        earlier: [0xab; 8][..].into(),
         acknowledgement: Acknowledgement { through: 1, beyond: beyond[..].into(), digest },
         prompt: false,
         stamp: Time(2000),

@@ -98,6 +98,7 @@ impl Mallory {
         let batch = encode(&Packet::Batch(Batch {
             number: self.sent,
             history: self.history,
+            earlier: Default::default(),
             acknowledgement: Acknowledgement { through, beyond, digest },
             prompt: self.sent.is_multiple_of(2),
             stamp: Time(self.sent + 1),

@@ -10,7 +10,7 @@ use crate::error::{Error, Result};
 use crate::time::Time;
 
 /// The protocol version that this build speaks.
-pub const VERSION: u16 = 4;
+pub const VERSION: u16 = 5;
 /// The most bytes in one packet.
 pub const MAX_BATCH: usize = 16 << 20;
 
@@ -74,6 +74,10 @@ pub struct Batch<'a> {
     /// sent one of them.
     #[serde(with = "postcard::fixint::le")]
     pub history: u64,
+    /// The histories of a few batches before it, the latest first, each as eight little-endian bytes.
+    /// They let it run while those are missing.
+    #[serde(borrow)]
+    pub earlier: Bytes<'a>,
     /// What the sender had accepted when it sealed this.
     pub acknowledgement: Acknowledgement<'a>,
     /// Asks for an acknowledgement at once, where one would otherwise ride along with other output.
@@ -127,6 +131,6 @@ mod tests {
     #[test]
     fn another_version_is_refused_by_naming_both() {
         let error = Hello::parse(&[1, 0, 9, 9, 9]).unwrap_err();
-        assert_eq!(error.message(), "the other node speaks protocol version 1, and this one speaks 4");
+        assert_eq!(error.message(), "the other node speaks protocol version 1, and this one speaks 5");
     }
 }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use grano_wire::{After, Run};
 
 use crate::link::lease::Heard;
+use crate::link::lineage::Lineage;
 
 /// An acknowledgement lists every gap, so a batch that would make more is treated as lost.
 const MAX_RUNS: usize = 64;
@@ -40,6 +41,7 @@ pub struct Arrivals {
     /// The later ones whose unordered frames have.
     pub beyond: Vec<Run>,
     pub digest: u64,
+    pub lineage: Lineage,
     early: BTreeMap<u64, Early>,
     /// Those of them in which unordered frames were put off.
     unfinished: BTreeSet<u64>,
@@ -83,6 +85,7 @@ impl Arrivals {
     /// Records that the ordered frames of the next batch have taken effect too.
     pub fn advance(&mut self) {
         self.through += 1;
+        self.lineage.advance();
         self.beyond[0].first += 1;
         if self.beyond[0].first > self.beyond[0].last {
             self.beyond.remove(0);

@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 
 use grano_wire::{Acknowledgement, After, Bytes, Frame, Malformed, Run, each, put};
+use smallvec::SmallVec;
 
+use crate::link::lineage::NAMED_BATCHES;
 use crate::rules::Rule;
 
 /// A batch takes no further frame once it is this long.
@@ -201,6 +203,12 @@ impl Log {
             0 => self.acknowledged_digest,
             later => self.unacknowledged[later as usize - 1].1,
         }
+    }
+
+    /// The histories of the latest batches that the other side may lack, for the next one to name.
+    pub fn latest_histories(&self) -> SmallVec<[u8; 8 * NAMED_BATCHES as usize]> {
+        let before_each = (self.acknowledged..self.sealed).rev().take(NAMED_BATCHES as usize);
+        before_each.flat_map(|number| self.digest_through(number).to_le_bytes()).collect()
     }
 
     /// Forgets the batches that the other side has taken in, after checking that they are the ones we sent.

@@ -6,6 +6,7 @@ pub mod gates;
 pub mod gifts;
 pub mod lanes;
 pub mod lease;
+pub mod lineage;
 pub mod lines;
 pub mod log;
 pub mod names;

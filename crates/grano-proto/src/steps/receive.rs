@@ -101,12 +101,9 @@ impl<H: Host> Endpoint<H> {
             if !has_room || !link.arrivals.has_room_for(batch.number) {
                 return Ok(());
             }
-        } else if link.arrivals.beyond.is_empty()
-            && batch.history != link.arrivals.digest
-            && Rule::CheckDigest.holds()
-        {
-            return Err(Malformed("a batch that follows others than those that arrived"));
         }
+        let hash = hash(packet);
+        let may_run = link.arrivals.lineage.admit(batch, hash)?;
 
         check_weight(batch)?;
         let (was_congested, had_chunk) = (link.is_congested(), self.has_chunk(l));
@@ -116,8 +113,13 @@ impl<H: Host> Endpoint<H> {
         link.lease.renew(batch.echo, self.config.lease);
         self.totals.bytes_received += packet.len();
         self.check_lease(l, now);
-        let resume = self.run_unordered(l, batch, 0)?;
-        self.record(l, batch, packet, is_early, resume, now)?;
+        let resume = if may_run {
+            self.run_unordered(l, batch, 0)?
+        } else {
+            mark("a batch waited behind a long gap");
+            Some(Resume { frame: 0, awaits_vouches: false })
+        };
+        self.record(l, batch, (packet, hash), is_early, resume, now)?;
         self.renew_holds_by(l, batch);
 
         if batch.prompt {
@@ -156,7 +158,7 @@ impl<H: Host> Endpoint<H> {
         &mut self,
         l: u32,
         batch: &Batch<'_>,
-        packet: &[u8],
+        (packet, hash): (&[u8], u64),
         is_early: bool,
         resume: Option<Resume>,
         now: Time,
@@ -171,7 +173,7 @@ impl<H: Host> Endpoint<H> {
         });
         let link = &mut self.links[l];
         self.accounts.add(link.account, Resource::LinkBytes, early.as_ref().map_or(0, Early::cost));
-        link.arrivals.insert(batch.number, hash(packet), early);
+        link.arrivals.insert(batch.number, hash, early);
         if !is_kept || !Rule::StampsInOrder.holds() {
             link.lease.count(heard);
         }
@@ -226,7 +228,10 @@ impl<H: Host> Endpoint<H> {
         let Some(mut early) = self.links[l].arrivals.take(number) else { return Ok(()) };
         let mut outcome = Ok(());
         if let (Some(resume), Ok(Packet::Batch(batch))) = (early.resume, decode(&early.packet)) {
-            outcome = self.run_unordered(l, &batch, resume.frame).map(|resume| early.resume = resume);
+            // One that waited behind a long gap is now the next, so it is either admitted or refused.
+            let admitted = self.links[l].arrivals.lineage.admit(&batch, hash(&early.packet));
+            let ran = admitted.and_then(|_| self.run_unordered(l, &batch, resume.frame));
+            outcome = ran.map(|resume| early.resume = resume);
         }
         self.links[l].arrivals.keep(number, early);
         self.unblock(l, number);

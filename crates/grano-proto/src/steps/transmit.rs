@@ -81,7 +81,7 @@ impl<H: Host> Endpoint<H> {
         let mut beyond = Vec::new();
         link.arrivals.beyond.iter().for_each(|run| put(run, &mut beyond));
         let (through, digest) = (link.arrivals.through, link.arrivals.digest);
-        let history = link.log.digest_through(link.log.sealed);
+        let (history, earlier) = (link.log.digest_through(link.log.sealed), link.log.latest_histories());
         let batch = link.log.seal(link.last_message, |number, draft, is_time| {
             let tree = Tree::new(&draft.certificates).expect("a batch's own certificates parse");
             let signature = tree.root().map(|root| self.host.sign(CERTIFICATE_DOMAIN, root).into());
@@ -89,6 +89,7 @@ impl<H: Host> Endpoint<H> {
             let batch = Batch {
                 number,
                 history,
+                earlier: earlier[..].into(),
                 acknowledgement: Acknowledgement { through, beyond: beyond[..].into(), digest },
                 prompt: wants_prompt || is_time,
                 stamp: now,
@@ -99,7 +100,7 @@ impl<H: Host> Endpoint<H> {
                 frames: draft.frames[..].into(),
                 ordered: draft.ordered[..].into(),
             };
-            let mut packet = Vec::with_capacity(draft.len() + beyond.len() + 128);
+            let mut packet = Vec::with_capacity(draft.len() + beyond.len() + 160);
             put(&Packet::Batch(batch), &mut packet);
             packet
         });

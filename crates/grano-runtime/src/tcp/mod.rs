@@ -1,5 +1,6 @@
 //! Carries links over TLS on TCP, where datagrams do not get through.
 
+mod cipher;
 mod connection;
 mod framing;
 mod randomness;

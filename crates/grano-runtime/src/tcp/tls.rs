@@ -17,6 +17,7 @@ use rustls::{
     Error, PeerIncompatible, ServerConfig, ServerConnection, SignatureScheme,
 };
 
+use super::cipher::AES_256_GCM_SIV_SHA256;
 use super::randomness::{KernelRandom, KernelSeededX25519};
 
 /// It names the framing. The hellos name the protocol's version.
@@ -34,8 +35,9 @@ impl Tls {
     pub(crate) fn new(key: &SecretKey) -> Result<Self, Error> {
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![
+                (&*AES_256_GCM_SIV_SHA256).into(),
+                // Only a node of another version picks this, and its hello is then refused with that reason.
                 cipher_suite::TLS13_AES_128_GCM_SHA256,
-                cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
             ],
             kx_groups: vec![&KernelSeededX25519],
             secure_random: &KernelRandom,
@@ -164,8 +166,9 @@ impl ClientCertVerifier for ProofOfKey {
 
 #[cfg(test)]
 mod tests {
-    use rustls::SignatureAlgorithm;
+    use rustls::crypto::cipher::{AeadKey, OutboundPlainMessage};
     use rustls::sign::{Signer, SigningKey};
+    use rustls::{ContentType, ProtocolVersion, SignatureAlgorithm};
 
     use super::*;
 
@@ -195,7 +198,7 @@ mod tests {
         }
     }
 
-    fn handshake(client: &Tls, server: &Tls) -> Result<(), Error> {
+    fn handshake(client: &Tls, server: &Tls) -> Result<[Connection; 2], Error> {
         let mut ends = [client.client()?, server.server()?];
         while ends.iter().any(|end| end.is_handshaking()) {
             let mut bytes = Vec::new();
@@ -204,7 +207,22 @@ mod tests {
             ends[1].process_new_packets()?;
             ends.reverse();
         }
-        Ok(())
+        Ok(ends)
+    }
+
+    #[test]
+    fn two_records_under_one_nonce_do_not_give_each_other_away() {
+        let tls = Tls::new(&SecretKey::from_seed([1; 32])).unwrap();
+        let [end, _] = handshake(&tls, &tls).unwrap();
+        let cipher = end.negotiated_cipher_suite().unwrap().tls13().unwrap().aead_alg;
+        let key = || AeadKey::from([7; 32]);
+        let seal = |text: [u8; 64]| {
+            let (typ, version) = (ContentType::ApplicationData, ProtocolVersion::TLSv1_2);
+            let plain = OutboundPlainMessage { typ, version, payload: text[..].into() };
+            cipher.encrypter(key(), [9; 12].into()).encrypt(plain, 0).unwrap().payload.as_ref().to_vec()
+        };
+        let (original, copy) = (seal([0; 64]), seal([1; 64]));
+        assert!(original.iter().zip(copy).filter(|(ours, theirs)| **ours ^ theirs == 1).count() < 8);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 //! `node`, `stranger` and `script`.
 
 mod bounds;
+mod copies;
 mod holds;
 mod loans;
 mod node;
