@@ -13,7 +13,7 @@ use tokio::sync::{SetOnce, mpsc};
 
 use crate::{
     Config, Error, Leadership, Member, MemberId, Transport,
-    store::Store,
+    store::{Store, Timed},
     time::{Clock, Time},
 };
 
@@ -37,6 +37,8 @@ pub(crate) struct World {
 pub(crate) struct Host {
     pub config: Config,
     pub store: Arc<dyn Store>,
+    /// The same store.
+    pub disk: Arc<Timed>,
     pub transport: Arc<dyn Transport>,
     pub site: u128,
     pub compact_entries: u64,
@@ -55,13 +57,15 @@ pub(crate) struct Host {
 impl Host {
     pub(crate) fn new(config: Config, world: World, leaderships: mpsc::UnboundedSender<Leadership>) -> Self {
         let World { store, transport, clock, seed, before_joining, folder, site, compact_entries } = world;
+        let disk = Arc::new(Timed::new(store, clock.clone()));
         Self {
             before_joining,
             folder,
             keepers: Mutex::new(config.keepers.clone()),
             failed: SetOnce::new(),
             config,
-            store,
+            store: disk.clone(),
+            disk,
             transport,
             site,
             compact_entries,

@@ -112,6 +112,12 @@ impl Ledger {
         Ok(node.host.config.witness.iter().fold(backup, |backup, witness| backup.without_file(witness)))
     }
 
+    /// Call this just before [`shutdown`](Self::shutdown), while the transport still works. It ends every
+    /// leadership and tells another member how far this one got, so that the next start can do without a dead third.
+    pub async fn leave(&self) {
+        let _ = self.spawn(|node| async move { node.leave().await }).await;
+    }
+
     /// Ends every leadership, syncs, and unlocks the folder.
     pub async fn shutdown(&self) {
         let _ = self.0.shared.stop.set(());

@@ -7,11 +7,12 @@ use std::{
     time::Duration,
 };
 
+use futures_util::future::join_all;
 use tokio::sync::mpsc;
 
 use crate::{
     Config, Error, GroupStatus, Leadership, Member, MemberId, Phase, Result, codec,
-    group::Group,
+    group::{FAREWELL_TIMEOUT, Group},
     history::Doubt,
     host::{Host, World},
     keys,
@@ -163,6 +164,12 @@ impl Node {
 
     pub(crate) async fn force(&self, home: MemberId) -> Result<()> {
         self.group(home)?.force().await
+    }
+
+    /// Stops each running group in a way that lets its next start do without a dead member.
+    pub(crate) async fn leave(&self) {
+        let leaving = join_all(self.groups.values().map(|group| group.ask_to_leave()));
+        let _ = tokio::time::timeout(FAREWELL_TIMEOUT, leaving).await;
     }
 
     /// Ends every leadership. The runtime must not run the groups' tasks after this.

@@ -26,6 +26,10 @@ pub(crate) enum Rule {
     CountVouchers,
     /// Log entries are synced before they are acknowledged.
     SyncLog,
+    /// A member's process is refused once a later one has started.
+    RefuseOldRuns,
+    /// Word of a clean stop counts for the next start alone.
+    OneHeir,
 }
 
 #[cfg(all(test, feature = "sabotage"))]

@@ -65,9 +65,9 @@ struct Stamp {
     /// The witness's token when this one was made, in case a crash comes between the two files.
     previous: Option<u64>,
     stopped: bool,
-    /// A witness existed when it was made.
+    /// A witness existed when it was made. Format 2 does not say.
     #[serde(default)]
-    witnessed: bool,
+    witnessed: Option<bool>,
 }
 
 struct Found {
@@ -95,7 +95,8 @@ impl Found {
     }
 
     fn is_witnessed(&self) -> bool {
-        self.stamp.is_some_and(|stamp| stamp.witnessed)
+        // Without a witness, a seal's token never changes.
+        self.stamp.is_some_and(|stamp| stamp.witnessed.unwrap_or(stamp.previous != Some(stamp.token)))
     }
 
     fn vouches_for(&self, seal: &Self) -> bool {
@@ -195,7 +196,7 @@ impl Seals {
         let previous = last.and_then(|last| last.stamp).map(|stamp| stamp.token);
         // A tool that opens the folder without its witness must not set the two apart.
         let token = previous.filter(|_| self.witness.is_none()).unwrap_or_else(|| fastrand::u64(..));
-        let stamp = Stamp { token, previous, stopped, witnessed };
+        let stamp = Stamp { token, previous, stopped, witnessed: Some(witnessed) };
         for path in self.paths() {
             folder::write_atomically(path, |file| {
                 file.write_all(&count.to_bytes())?;
@@ -204,5 +205,22 @@ impl Seals {
             .map_err(|error| Error::Folder(format!("cannot write {}: {error}", path.display())))?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_seal_of_format_2_misses_its_witness_only_if_it_had_one() {
+        for (previous, expected) in [(1, Provenance::Copied), (2, Provenance::Latest)] {
+            let data = tempfile::tempdir().unwrap();
+            std::fs::create_dir(data.path().join(folder::STORE)).unwrap();
+            let mut seal = File::create(data.path().join(SEAL)).unwrap();
+            let stamp = codec::encode(&((2, Some(previous), true), birth(&seal.metadata().unwrap())));
+            seal.write_all(&[&[0; Count::BYTES][..], &stamp].concat()).unwrap();
+            assert_eq!(Provenance::of(data.path(), Some(&data.path().join("witness"))), Ok(expected));
+        }
     }
 }

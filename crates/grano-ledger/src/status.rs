@@ -1,6 +1,6 @@
 use std::fmt;
 
-use crate::{Error, Member, MemberId};
+use crate::{Error, Member, MemberId, time::HUNG};
 
 /// One group as this node sees it.
 #[derive(Clone, Debug)]
@@ -42,6 +42,8 @@ pub enum Phase {
     Outside,
     /// Its log is behind the best one that it heard of when it started.
     CatchingUp,
+    /// A write to its disk has not ended for 20 s.
+    Hung,
     /// It is not in touch with a majority, so it cannot tell what it lacks.
     CutOff,
     /// It hears from a leader, but is more than a lease behind it or is not heard by it.
@@ -72,6 +74,7 @@ impl fmt::Display for Phase {
                 "its records and another member's are of different histories: \
                  force the ledger on each member whose records should be set aside",
             ),
+            Self::Hung => write!(f, "a write to its disk has not ended for {HUNG:?}"),
             Self::CutOff => f.write_str("waiting for a majority of its members"),
             Self::Behind => f.write_str("behind its leader"),
             Self::Outside => f.write_str("not a member"),

@@ -32,6 +32,8 @@ pub(crate) const LEASE_WAIT: Duration = ms(2600);
 pub(crate) const ELECTION: Duration = ms(3000);
 /// A leadership whose lease has been lapsed this long ends, so that its callers stop waiting.
 pub(crate) const GIVE_UP: Duration = ms(8000);
+/// A disk has hung once a write has taken this long.
+pub(crate) const HUNG: Duration = ms(20_000);
 /// How often a group looks at its state while something is changing, and otherwise.
 pub(crate) const BUSY_TICK: Duration = ms(20);
 pub(crate) const IDLE_TICK: Duration = ms(250);

@@ -19,11 +19,17 @@ pub(crate) const MAX_PART: usize = 256 << 10;
 /// The most that is read from a node that is no member. That is enough to ask for a report.
 pub(crate) const MAX_FROM_STRANGER: usize = 4096;
 
+/// The random name of one start of a member, and of all that it does until the next.
+pub(crate) type Run = u64;
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Envelope {
     pub home: MemberId,
     /// The id of the sender's history. Only a report may be asked of a member of another.
     pub history: Option<u64>,
+    pub run: Run,
+    /// The receiver's latest run, as far as the sender knows. Only a report may be asked of another.
+    pub meant_for: Option<Run>,
     pub is_running: bool,
     pub request: Request,
 }
@@ -36,6 +42,16 @@ pub(crate) enum Request {
     Transfer(TransferLeaderRequest<Types>),
     Snapshot(Box<SnapshotPiece>),
     Part(Part),
+    Farewell(Farewell),
+}
+
+/// All that a member had promised when it stopped.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Farewell {
+    pub history: u64,
+    pub term: u64,
+    pub voted_for: MemberId,
+    pub last_log: Option<LogId>,
 }
 
 /// Some bytes of a large [`Envelope`]. The reply to the last part is the reply to that.
@@ -76,6 +92,9 @@ pub(crate) enum Response {
     /// It waits for the next part.
     Part,
     OtherHistory,
+    /// It has met a later run of the sender.
+    Replaced,
+    Farewell,
 }
 
 /// What a follower must have to be in step.
@@ -93,6 +112,8 @@ pub(crate) struct Stance {
     /// It would serve if it were handed the group.
     pub willing: bool,
     pub is_in_step: bool,
+    /// The home has called it within a lease.
+    pub hears_home: bool,
     /// Its own clock, for the next [`Goal`].
     pub now: Time,
 }
@@ -107,6 +128,11 @@ pub(crate) enum Appended {
 /// A member's account of itself, given to members that are starting or looking for a leader.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Report {
+    pub run: Run,
+    /// The runs that it knows to have been replaced.
+    pub retired: Vec<Run>,
+    /// The farewells that it holds, each with the run that came next.
+    pub bequests: Vec<(Run, Farewell)>,
     pub history: Option<History>,
     pub doubt: Option<Doubt>,
     /// The operator has told it to go on, whatever is lost.
@@ -134,4 +160,15 @@ pub(crate) struct Running {
     pub willing: bool,
     /// The epoch of the leadership that it believes it holds.
     pub serving: Option<u64>,
+    pub ballot: Ballot,
+}
+
+/// Whether a member's disk is holding up an election.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Ballot {
+    Free,
+    /// It cannot vote just now: it is slowly saving its vote for another, or its disk has hung.
+    Busy,
+    /// It is slowly saving its vote for itself.
+    Standing,
 }

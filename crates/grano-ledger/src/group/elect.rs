@@ -13,7 +13,7 @@ use crate::{
     raft::{self, Raft},
     rule::Rule,
     time::{ELECTION, Time, ms},
-    wire::Report,
+    wire::{Ballot, Report},
 };
 
 const ANSWER_TIMEOUT: Duration = ms(1500);
@@ -51,7 +51,7 @@ impl Candidacy {
             return true;
         }
         if self.term.replace(term).is_some_and(|seen| seen != term) {
-            self.next_try = self.next_try.max(now + BALLOT);
+            (self.next_try, self.deferring_since) = (self.next_try.max(now + BALLOT), None);
         }
         if now < self.next_try {
             return false;
@@ -73,6 +73,17 @@ impl Candidacy {
 }
 
 impl Group {
+    /// An election is waited for while it makes progress. The gaps between its syncs are shorter than a ballot.
+    pub(super) fn ballot(&self) -> Ballot {
+        let is_own = self.log.vote().is_some_and(|vote| vote.leader_id.voted_for == self.me());
+        match self.log.has_slow_vote(BALLOT) {
+            _ if self.host.disk.is_hung() => Ballot::Busy,
+            false => Ballot::Free,
+            true if is_own => Ballot::Standing,
+            true => Ballot::Busy,
+        }
+    }
+
     pub(super) fn note_question(&self, from: MemberId) {
         let mut state = self.state.lock();
         if state.heard.is_some_and(|(leader, _)| leader == from) {
@@ -139,9 +150,11 @@ impl Group {
             };
             let rule = if id == self.me() { Rule::StandFloor } else { Rule::VoteFloor };
             let is_free = running.leader.is_none_or(|leader| leader == self.me());
+            let is_free = is_free && running.ballot == Ballot::Free;
             is_free && *last_log <= mine && (running.floor <= mine || !rule.holds())
         };
-        let has_leader = reports.iter().any(|(&id, report)| report.leads(id));
+        let is_standing = |report: &Report| report.running.is_some_and(|it| it.ballot == Ballot::Standing);
+        let has_leader = reports.iter().any(|(&id, report)| report.leads(id) || is_standing(report));
         !has_leader && supports(self.me()) && raft::is_quorum(&self.membership(), supports)
     }
 

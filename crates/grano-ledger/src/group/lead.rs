@@ -4,17 +4,15 @@
 //! out, and lasts until the next such entry. A keeper that wins during a short outage of the home
 //! hands back before then, and the home's leadership carries on.
 
-use std::time::Duration;
-
-use openraft::{LogIdOptionExt, async_runtime::WatchReceiver};
+use std::{pin::pin, time::Duration};
 
 use super::Group;
 use crate::{
-    Error, Leadership, Member, MemberId,
+    Error, Leadership, MemberId,
     leadership::superseded,
     raft::{self, Command, Holder, Outcome, Raft},
     rule::Rule,
-    time::{GIVE_UP, HEARTBEAT, LEASE, LEASE_WAIT, Time, ms},
+    time::{GIVE_UP, LEASE, LEASE_WAIT, Time, ms},
     wire::Stance,
 };
 
@@ -24,11 +22,8 @@ const RENEWAL_STEP: Duration = ms(100);
 const LAST_CALL: Duration = ms(400);
 /// How long a home that answers, but does not catch up, can put off a takeover.
 const HOME_GRACE: Duration = ms(5000);
-/// The longest that a hand-over waits for the writes in flight.
-const WIND_DOWN: Duration = ms(1000);
-const PROPOSAL_TIMEOUT: Duration = ms(2000);
-/// How far behind, in entries, a member may be and still be handed the group.
-const HANDOVER_LAG: u64 = 8;
+/// How often a leader that awaits an entry of its own looks whether that can still commit.
+const PROPOSAL_CHECK: Duration = ms(2000);
 
 /// A member's latest acknowledgement of this one as leader.
 #[derive(Clone, Copy)]
@@ -64,14 +59,14 @@ impl Office {
             return false;
         }
         let has_notice = group.leadership().is_some_and(|leadership| leadership.has_notice());
-        let successors = group.successors(raft, term);
+        let successors = group.successors(raft, term, since);
         if has_notice || !successors.is_empty() {
             let successor = group.first_ready(successors).await;
             if successor.is_some() {
                 group.leadership().inspect(Leadership::give_notice);
             }
             if (has_notice || successor.is_some()) && !group.is_finishing() {
-                group.hand_over(raft, successor).await;
+                group.hand_over(raft, term, successor).await;
                 self.handed_over = successor.map(|_| (term, group.host.now()));
             }
             return false;
@@ -80,8 +75,7 @@ impl Office {
             return !group.host.is_draining() || group.is_alone();
         }
         let tenure = group.machine.tenure();
-        let is_open = tenure.holder.map_or(tenure.epoch > 0, |holder| holder.leased);
-        if !(group.is_home() || is_open) || (group.host.is_draining() && !group.is_alone()) {
+        if !group.may_serve() || (group.host.is_draining() && !group.is_alone()) {
             return true;
         }
         let old_holder =
@@ -121,8 +115,19 @@ impl Group {
 
     /// What `follower` has said of itself within the last lease, as a follower of `term`.
     pub(super) fn recent_stance(&self, follower: MemberId, term: u64) -> Option<Stance> {
+        self.stance_within(LEASE, follower, term)
+    }
+
+    pub(super) fn stance_within(&self, span: Duration, follower: MemberId, term: u64) -> Option<Stance> {
         let ack = *self.state.lock().acks.get(&follower)?;
-        (ack.term == term && self.host.now() < ack.sent + LEASE).then_some(ack.stance)
+        (ack.term == term && self.host.now() < ack.sent + span).then_some(ack.stance)
+    }
+
+    /// The other member that this one has heard from last, as its leader or its follower.
+    pub(super) fn latest_contact(&self) -> Option<MemberId> {
+        let state = self.state.lock();
+        let contacts = state.acks.iter().map(|(&id, ack)| (id, ack.sent)).chain(state.heard);
+        contacts.max_by_key(|&(_, time)| time).map(|(id, _)| id)
     }
 
     pub(crate) fn is_favourite(&self, follower: MemberId) -> bool {
@@ -137,6 +142,12 @@ impl Group {
     /// Any other leader is looking for a successor, who must be kept up to date.
     pub(crate) fn means_to_stay(&self) -> bool {
         self.is_home() && !self.host.is_draining()
+    }
+
+    /// No keeper serves before the home has, or in place of a home whose lease has no end.
+    pub(super) fn may_serve(&self) -> bool {
+        let tenure = self.machine.tenure();
+        self.is_home() || tenure.holder.map_or(tenure.epoch > 0, |holder| holder.leased)
     }
 
     /// The latest time at which a majority is known to have had this member as leader of `term`.
@@ -200,7 +211,7 @@ impl Group {
         let leased = !self.is_home() || (config.takeover && has_keepers);
         let holder = Holder { id: self.me(), site: self.host.site, leased };
         let Some(Outcome::Begun { epoch }) =
-            propose(raft, Command::Begin { term, holder, stale: false }).await
+            self.propose(raft, term, Command::Begin { term, holder, stale: false }).await
         else {
             return;
         };
@@ -220,53 +231,17 @@ impl Group {
         report.is_ok_and(|report| report.running.is_some_and(|running| running.serving == Some(epoch)))
     }
 
-    /// The members that should lead instead of this one and seem ready to, the best first.
-    fn successors(&self, raft: &Raft, term: u64) -> Vec<Member> {
-        if self.means_to_stay() {
-            return Vec::new();
-        }
-        let draining = self.host.is_draining();
-        let progress = raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
-        let (now, end) = (self.host.now(), self.log.last().next_index());
-        let mut members = self.members();
-        let state = self.state.lock();
-        members.retain(|Member { id, .. }| {
-            let is_up = |ack: &Ack| ack.term == term && ack.stance.willing && now < ack.sent + 2 * HEARTBEAT;
-            let is_close = progress.get(id).is_some_and(|matched| matched.next_index() + HANDOVER_LAG >= end);
-            (draining || *id == self.home) && state.acks.get(id).is_some_and(is_up) && is_close
-        });
-        members
-    }
-
-    /// A last acknowledgement may be from before its sender was drained or stopped, and a hand-over cannot be taken back.
-    async fn first_ready(&self, successors: Vec<Member>) -> Option<MemberId> {
-        let reports = self.survey(successors.clone()).await;
-        let is_willing =
-            |id: &MemberId| reports.get(id).and_then(|it| it.running).is_some_and(|it| it.willing);
-        successors.iter().map(|member| member.id).find(is_willing).filter(|_| !self.means_to_stay())
-    }
-
-    pub(crate) fn is_finishing(&self) -> bool {
-        self.leadership().is_some_and(|leadership| leadership.is_finishing())
-    }
-
-    /// A leadership that has stopped its work ends even if its successor has gone meanwhile.
-    async fn hand_over(&self, raft: &Raft, successor: Option<MemberId>) {
-        if let Some(leadership) = self.leadership() {
-            let error = Error::Ended(match successor {
-                Some(successor) => format!("it has handed over to {successor}"),
-                None => "it was about to hand over".into(),
-            });
-            let _ = tokio::time::timeout(WIND_DOWN, leadership.wind_down(&error)).await;
-            self.resign(error);
-            propose(raft, Command::Release { epoch: leadership.term() }).await;
-        }
-        if let Some(successor) = successor {
-            let _ = raft.trigger().transfer_leader(successor).await;
+    /// Waits for as long as a majority follows: a second copy would only queue behind the first.
+    pub(super) async fn propose(&self, raft: &Raft, term: u64, command: Command) -> Option<Outcome> {
+        let mut response = pin!(raft.client_write(command));
+        loop {
+            if let Ok(response) = tokio::time::timeout(PROPOSAL_CHECK, &mut response).await {
+                return Some(response.ok()?.data);
+            }
+            let is_followed = self.leading_term() == Some(term) && self.live_leader() == Some(self.me());
+            if !is_followed || self.host.disk.is_hung() {
+                return None;
+            }
         }
     }
-}
-
-async fn propose(raft: &Raft, command: Command) -> Option<Outcome> {
-    Some(tokio::time::timeout(PROPOSAL_TIMEOUT, raft.client_write(command)).await.ok()?.ok()?.data)
 }

@@ -61,7 +61,12 @@ impl Group {
                 }
             }
             if keepers.len() == 2 && self.is_alone() {
-                let _ = raft.change_membership(ChangeMembers::AddVoters(keepers), false).await;
+                if self.has_named_history() {
+                    let _ = raft.change_membership(ChangeMembers::AddVoters(keepers), false).await;
+                } else {
+                    self.state.lock().needs_name = true;
+                    self.wake();
+                }
             }
         }
         tokio::time::sleep(TRY_AGAIN).await;
@@ -71,7 +76,11 @@ impl Group {
     async fn check_ready(&self, keeper: &Member, must_run: bool) -> Result<(), String> {
         let report = self.ask(keeper, ANSWER_TIMEOUT).await?;
         let history = self.state.lock().history.clone().unwrap_or_default();
-        if report.vouches_for(&history) && (report.running.is_some() || !must_run) {
+        // Records with no name vouch for any others, so a newcomer must have set its own aside.
+        let is_known = history.is_named()
+            || report.last_log.is_none()
+            || self.membership().get_node(&keeper.id).is_some();
+        if is_known && report.vouches_for(&history) && (report.running.is_some() || !must_run) {
             return Ok(());
         }
         Err("it is not ready, and its status says why".into())

@@ -14,11 +14,11 @@ use openraft::{
     },
 };
 
-use super::{Group, feed::Feed};
+use super::{Group, feed::Feed, origin::NOBODY};
 use crate::{
     Batch, Member, MemberId, keys,
     raft::{Image, Snapshot, Types, Vote},
-    time::ms,
+    time::{HUNG, ms},
     wire::{Appended, Request, Response, SnapshotPiece},
 };
 
@@ -79,6 +79,15 @@ impl Client {
         reply.map_err(unreachable)
     }
 
+    /// A later vote for this member was for another of its processes. Raft would lead on it, with the wrong log.
+    fn disown(&self, vote: Vote) -> Vote {
+        if vote.leader_id.voted_for == self.group.me() {
+            Vote::new(vote.leader_id.term, NOBODY)
+        } else {
+            vote
+        }
+    }
+
     /// What was sent to a member while it was down is never answered, so waiting for that only delays its return.
     async fn unless_it_returns<T>(&self, call: impl Future<Output = Result<T, String>>) -> Result<T, String> {
         let mut returning = self.group.returning.subscribe();
@@ -130,7 +139,8 @@ impl Client {
             };
             match rest {
                 Some(rest) if theirs <= vote => (from, number) = (rest, number + 1),
-                _ => return Ok(theirs),
+                _ if theirs == vote => return Ok(vote),
+                _ => return Ok(self.disown(theirs)),
             }
         }
     }
@@ -144,6 +154,9 @@ impl RaftNetworkV2<Types> for Client {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        if self.group.state.lock().silent_in == Some(request.vote.leader_id.term) {
+            return Err(unreachable("this member's disk hangs").into());
+        }
         if self.is_silent && !request.entries.is_empty() {
             self.await_running().await?;
         }
@@ -153,7 +166,7 @@ impl RaftNetworkV2<Types> for Client {
             return Err(mismatch().into());
         };
         let result = match result {
-            Appended::HigherVote(vote) => return Ok(Err(AppendError::HigherVote(vote))),
+            Appended::HigherVote(vote) => return Ok(Err(AppendError::HigherVote(self.disown(vote)))),
             Appended::Upto(matched) => Ok(matched),
             Appended::Conflict { log_id, hint } => {
                 Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
@@ -193,6 +206,8 @@ impl RaftNetworkV2<Types> for Client {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        // The answer waits for the voter's disk, and a late one still counts.
+        self.timeout = HUNG;
         match self.call(Request::Vote(request)).await? {
             Response::Vote(response) => Ok(response),
             _ => Err(mismatch().into()),

@@ -25,6 +25,21 @@ impl Group {
         self.state.lock().history.as_ref().map(History::id)
     }
 
+    pub(super) fn has_named_history(&self) -> bool {
+        self.state.lock().history.as_ref().is_some_and(History::is_named)
+    }
+
+    /// A group of one names its history before it grows. An older disk of its home could not otherwise
+    /// be told from one that an earlier release had forced on alone.
+    pub(super) async fn name_history(&self) -> Result<()> {
+        let is_needed = std::mem::take(&mut self.state.lock().needs_name);
+        if !is_needed || self.has_named_history() || !self.is_alone() || self.doubt().is_some() {
+            return Ok(());
+        }
+        let reports = Reports::from([(self.me(), self.report())]);
+        self.begin_history(&reports, Some(self.members()), true).await
+    }
+
     pub(crate) fn doubt(&self) -> Option<Doubt> {
         let doubt = self.state.lock().doubt?;
         match (doubt, self.last_log()) {
@@ -75,15 +90,15 @@ impl Group {
     }
 
     /// Writes the first entries of a new history straight into the log, with no leader's leave.
-    /// Whoever serves it has them, and so knows that the records may be stale.
+    /// Whoever serves it has them, and so knows that the records may be stale, unless they are `is_whole`.
     pub(super) async fn begin_history(
         &self,
         reports: &Reports,
         members: Option<Vec<Member>>,
-        is_first: bool,
+        is_whole: bool,
     ) -> Result<()> {
         let highest_term = reports.values().map(|report| report.term).max().unwrap_or(0);
-        let term = highest_term + if is_first { 1 } else { SKIPPED_TERMS };
+        let term = highest_term + if is_whole { 1 } else { SKIPPED_TERMS };
         let mark = if Rule::MarkStale.holds() {
             EntryPayload::Normal(Command::MarkStale)
         } else {
@@ -94,11 +109,11 @@ impl Group {
             EntryPayload::Membership(nodes.into())
         });
         let base = self.last_log();
-        let entries: Vec<_> = (membership.into_iter().chain((!is_first).then_some(mark)))
+        let entries: Vec<_> = (membership.into_iter().chain((!is_whole).then_some(mark)))
             .zip(base.next_index()..)
             .map(|(payload, index)| Entry { log_id: LogId::new(term.into(), index), payload })
             .collect();
-        let start = entries.last().expect("a first start has members").log_id;
+        let start = entries.last().expect("whole records come with members").log_id;
 
         // The name comes first. After a crash, a log that ends before the start shows the history to be unfinished.
         let (parent, doubt) = {

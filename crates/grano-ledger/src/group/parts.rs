@@ -74,7 +74,10 @@ impl Group {
             let end = whole.len().min(offset + self.part_size(to));
             let part =
                 Part { transfer, offset, bytes: whole.slice(offset..end), is_last: end == whole.len() };
-            match self.exchange(to, self.seal(None, Request::Part(part)), end < whole.len(), timeout).await {
+            match self
+                .exchange(to, self.seal(to, None, Request::Part(part)), end < whole.len(), timeout)
+                .await
+            {
                 Ok(Ok(Response::Part)) if end < whole.len() => offset = end,
                 // Tenants may have left no room for so much. The next try is small.
                 Err(_) if end - offset > FIRST_PART => {}

@@ -12,12 +12,17 @@ use crate::{
     MemberId, Phase,
     raft::{Raft, Types},
     rule::Rule,
+    time::LEASE,
     wire::{Appended, Envelope, Goal, Reply, Request, Response, Stance},
 };
 
 impl Group {
     pub(crate) async fn serve(self: Arc<Self>, from: MemberId, envelope: Envelope) -> Reply {
-        let Envelope { history, is_running, request, .. } = envelope;
+        let Envelope { history, run, meant_for, is_running, request, .. } = envelope;
+        let is_known = self.has_member(from) || self.state.lock().runs.latest(from).is_some();
+        if is_known && !self.state.lock().runs.meet(from, run) {
+            return Ok(Response::Replaced);
+        }
         if let Some(why) = self.host.store.failure() {
             // A report comes from memory, and the others cannot start without it.
             let is_final = self.raft().is_none() && self.log.is_synced();
@@ -28,7 +33,10 @@ impl Group {
         }
         let raft = self.admit(from);
         let is_foreign = history != self.history_id();
-        self.state.lock().needs_review |= is_foreign || !is_running;
+        // The review's own calls then settle which of this member's runs is the latest.
+        let is_astray =
+            is_known && meant_for.is_some_and(|it| it != self.own_run()) && Rule::RefuseOldRuns.holds();
+        self.state.lock().needs_review |= is_foreign || is_astray || !is_running;
         if !is_running {
             let _ = self.returning.send(from);
         }
@@ -40,6 +48,12 @@ impl Group {
             }
             Request::Report => Err("it is starting".into()),
             _ if is_foreign && self.history_id().is_some() => Ok(Response::OtherHistory),
+            _ if is_astray => Err("the request was meant for another of its processes".into()),
+            Request::Farewell(farewell) => {
+                raft?;
+                self.state.lock().runs.keep(from, farewell);
+                Ok(Response::Farewell)
+            }
             Request::Append { request, goal } => self.append(&raft?, request, goal).await,
             Request::Vote(request) if request.last_log_id < self.floor() && Rule::VoteFloor.holds() => {
                 Err("the candidate's log is behind one that this member may have acknowledged".into())
@@ -76,6 +90,9 @@ impl Group {
         if is_member || is_keeper {
             state.called = Some((from, self.host.now()));
         }
+        if from == self.home {
+            state.home_called = Some(self.host.now());
+        }
         match &state.stage {
             Stage::Running(raft) if is_member => Ok(raft.clone()),
             Stage::Running(_) => Err(format!("{from} is not a member of the group")),
@@ -105,9 +122,8 @@ impl Group {
             state.heard = Some((leader, now));
             state.standing.hear(goal, held.max(applied), applied, now);
         }
-        Ok(Response::Append {
-            result,
-            stance: Stance { willing, is_in_step: state.standing.is_in_step(now), now },
-        })
+        let is_in_step = state.standing.is_in_step(now);
+        let hears_home = state.home_called.is_some_and(|time| now < time + LEASE);
+        Ok(Response::Append { result, stance: Stance { willing, is_in_step, hears_home, now } })
     }
 }

@@ -90,6 +90,7 @@ impl Group {
         let is_recent = state.standing.is_in_step(now) || led_until.is_some_and(|time| now < time + LEASE);
         match &state.stage {
             Stage::Stopped(phase) => phase.clone(),
+            Stage::Running(_) if self.host.disk.is_hung() => Phase::Hung,
             Stage::Running(_) if has_floor => Phase::CatchingUp,
             Stage::Running(_) if is_recent && state.leadership.is_some() => Phase::Leading,
             Stage::Running(_) if is_recent => Phase::Following,

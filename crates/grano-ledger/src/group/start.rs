@@ -40,13 +40,17 @@ const REVIEW: Duration = ms(1000);
 #[derive(Default)]
 pub(super) struct Start {
     reports: Reports,
-    /// It has been running, so it has forgotten nothing and need not hear everyone.
+    /// It has been running or has stopped cleanly, so it has forgotten nothing and need not hear everyone.
     has_run: bool,
     /// A force that has yet to be answered, and when it came.
     force: Option<(Force, Time)>,
 }
 
 impl Start {
+    pub(super) fn after_running() -> Self {
+        Self { has_run: true, ..Self::default() }
+    }
+
     fn answer(&mut self, outcome: Result<()>) {
         self.force.take().into_iter().for_each(|(force, _)| drop(force.done.send(outcome.clone())));
     }
@@ -85,6 +89,9 @@ impl Group {
         let (mut asking, mut answers) = (BTreeSet::new(), FuturesUnordered::new());
         let mut known = BTreeMap::new();
         loop {
+            if self.renew_run() {
+                (start.reports, start.has_run, asking, answers) = Default::default();
+            }
             if let Some(force) = self.state.lock().force.take() {
                 // Members that answered long ago may be among those that are gone.
                 start.reports.retain(|_, _| force.gives_way);
@@ -137,6 +144,8 @@ impl Group {
                 biased;
                 Some((id, report)) = answers.next() => {
                     asking.remove(&id);
+                    report.retired.iter().for_each(|&run| self.state.lock().runs.retire(run));
+                    start.has_run |= self.is_vouched_for_by(&report);
                     start.reports.insert(id, report);
                 }
                 () = self.pause(ASK_AGAIN) => {}

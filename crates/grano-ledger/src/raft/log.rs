@@ -4,6 +4,7 @@ use std::{
     io,
     ops::{Bound, Range, RangeBounds},
     sync::Arc,
+    time::Duration,
 };
 
 use openraft::{
@@ -11,18 +12,22 @@ use openraft::{
     storage::{IOFlushed, RaftLogStorage},
 };
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::{Command, Entry, LogId, Membership, Types, Vote};
 use crate::{
     MemberId, codec, keys,
     rule::Rule,
     store::{self, Put, Store, Until},
+    time::ms,
 };
 
 /// One message carries entries up to this size, or a single larger one.
 const MESSAGE_BYTES: usize = 1 << 20;
 /// How much of the synced log stays in memory, since it is about to be applied or sent.
 const RECENT_BYTES: usize = 32 << 10;
+/// A vote that takes longer than this to save is slow.
+const QUICK_VOTE: Duration = ms(100);
 
 /// A group's Raft log and vote.
 #[derive(Clone)]
@@ -35,6 +40,8 @@ pub(crate) struct Log {
 #[derive(Default)]
 struct State {
     vote: Option<Vote>,
+    saving_vote_since: Option<Instant>,
+    slow_vote_saved: Option<Instant>,
     purged: Option<LogId>,
     last: Option<LogId>,
     last_synced: Option<LogId>,
@@ -103,6 +110,13 @@ impl Log {
 
     pub(crate) fn vote(&self) -> Option<Vote> {
         self.state.lock().vote
+    }
+
+    /// Whether a vote is slow to save, or was within the last `span`.
+    pub(crate) fn has_slow_vote(&self, span: Duration) -> bool {
+        let state = self.state.lock();
+        state.saving_vote_since.is_some_and(|since| since.elapsed() > QUICK_VOTE)
+            || state.slow_vote_saved.is_some_and(|time| time.elapsed() < span)
     }
 
     pub(crate) fn term(&self) -> u64 {
@@ -233,8 +247,17 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.state.lock().vote = Some(*vote);
-        self.store.write(vec![(keys::vote(self.home), Some(codec::encode(vote)))], Until::Synced).await
+        let since = Instant::now();
+        {
+            let mut state = self.state.lock();
+            (state.vote, state.saving_vote_since) = (Some(*vote), Some(since));
+        }
+        let puts = vec![(keys::vote(self.home), Some(codec::encode(vote)))];
+        let saved = self.store.write(puts, Until::Synced).await;
+        let mut state = self.state.lock();
+        state.saving_vote_since = None;
+        state.slow_vote_saved = (since.elapsed() > QUICK_VOTE).then(Instant::now);
+        saved
     }
 
     async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
@@ -275,6 +298,7 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn purge(&mut self, upto: LogId) -> io::Result<()> {
+        let keeps_some = self.last().index() > Some(upto.index);
         let mut puts = {
             let mut state = self.state.lock();
             let removals =
@@ -285,6 +309,11 @@ impl RaftLogStorage<Types> for Log {
             removals
         };
         puts.push((keys::purged(self.home), Some(codec::encode(&upto))));
+        if keeps_some {
+            // Raft sends and answers no heartbeat while it waits here. A crash only brings the entries back.
+            drop(self.store.write(puts, Until::Visible));
+            return Ok(());
+        }
         self.remove(puts).await
     }
 }

@@ -39,6 +39,8 @@ pub(super) struct Checker {
     votes: BTreeMap<(usize, u64), usize>,
     leaders: BTreeMap<u64, usize>,
     pub writing: bool,
+    /// It writes whenever it has room.
+    pub is_eager: bool,
     pub leaderships: u64,
     pub failed_writes: u64,
     /// How many leaderships began with records that may be stale, and how many the script allows.
@@ -69,6 +71,7 @@ impl Checker {
             votes: BTreeMap::new(),
             leaders: BTreeMap::new(),
             writing: true,
+            is_eager: false,
             leaderships: 0,
             failed_writes: 0,
             stale_starts: 0,
@@ -162,7 +165,11 @@ impl Checker {
                 tenant.commits.pop_front();
             }
             let is_open = matches!(*tenant.lease.lock(), Lease::Until(_));
-            if self.writing && is_open && tenant.commits.len() < WRITES_IN_FLIGHT && self.rng.u8(0..25) == 0 {
+            if self.writing
+                && is_open
+                && tenant.commits.len() < WRITES_IN_FLIGHT
+                && (self.is_eager || self.rng.u8(0..25) == 0)
+            {
                 (tenant.counter, self.proposed) = (tenant.counter + 1, self.proposed + 1);
                 let mut batch = Batch::new();
                 batch.put(COUNTER, &tenant.counter.to_be_bytes());

@@ -58,13 +58,21 @@ fn second_vote_after_a_wipe(seed: u64) -> Verdict {
     sim.run(100);
     sim.start(1);
     let history = sim.history(HOME);
+    let run = sim.node(2).unwrap().group(id(HOME)).unwrap().own_run();
     let rival = Port { from: 2, outbox: sim.net.outbox() };
     for _ in 0..10 {
         let request =
             Request::Vote(VoteRequest::new(Vote::new(term, id(2)), Some(LogId::new(term.into(), 1000))));
         drop(rival.call(
             &member(1),
-            codec::encode(&Envelope { home: id(HOME), history, is_running: true, request }),
+            codec::encode(&Envelope {
+                home: id(HOME),
+                history,
+                run,
+                meant_for: None,
+                is_running: true,
+                request,
+            }),
         ));
         sim.run(200);
     }
@@ -164,6 +172,41 @@ fn rollback_under_a_deposed_leader(seed: u64) -> Verdict {
     sim.finish()
 }
 
+/// A member is paused, and another process takes its place, acknowledges writes and dies. Then the first goes on.
+fn older_process_resumes(seed: u64) -> Verdict {
+    [HOME, 1].into_iter().try_for_each(|node| {
+        let mut sim = Sim::new(seed, true);
+        let older = sim.set_process_aside(node);
+        sim.start(node);
+        sim.settle();
+        commit_without_node_2(&mut sim);
+        sim.put_process_back(node, older);
+        sim.net.heal();
+        sim.net.isolate(HOME + 1 - node);
+        sim.run(15_000);
+        sim.finish()
+    })
+}
+
+/// The home stops cleanly, runs again, and is put back to the disk of that stop. Only the keeper that lagged is up.
+fn rollback_to_a_clean_stop(seed: u64) -> Verdict {
+    let mut sim = Sim::new(seed, true);
+    sim.net.isolate(1);
+    sim.run(1000);
+    sim.stop(HOME);
+    let old = sim.copy_disk(HOME);
+    sim.net.heal();
+    sim.net.allow_only_reports_to(2);
+    sim.start(HOME);
+    sim.expect_write(10_000, &[HOME]);
+    sim.swap_disk(HOME, old);
+    sim.net.heal();
+    sim.net.isolate(1);
+    sim.start(HOME);
+    sim.run(15_000);
+    sim.finish()
+}
+
 const SEEDS: std::ops::Range<u64> = 0..5;
 
 macro_rules! counterexamples {
@@ -201,4 +244,6 @@ counterexamples! {
     leading_again_after_a_takeover: FenceLeadership => "node 0";
     rollback_across_a_change_of_keepers: FollowMembership => "is lost";
     rollback_under_a_deposed_leader: AdoptTerm => "holds a lease after";
+    older_process_resumes: RefuseOldRuns => "is lost";
+    rollback_to_a_clean_stop: OneHeir => "is lost";
 }

@@ -1,9 +1,10 @@
-use std::{collections::VecDeque, io, sync::Arc};
+use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 
+use super::STEP;
 use crate::{
-    MemberId, backup, keys,
+    MemberId, backup, codec, keys,
     store::{Done, MemoryStore, Put, Read, Store, Until, Visit},
 };
 
@@ -22,6 +23,12 @@ impl Image {
     /// The same contents, as a release from before histories had names would have left them.
     pub(super) fn unnamed(self, home: MemberId) -> Self {
         self.0.apply(vec![(keys::history(home), None)]);
+        self
+    }
+
+    /// The same records, as another member would hold them.
+    pub(super) fn owned_by(self, member: MemberId) -> Self {
+        self.0.apply(vec![(keys::OWNER.to_vec(), Some(codec::encode(&member)))]);
         self
     }
 
@@ -45,6 +52,8 @@ struct State {
     unsynced: Vec<Vec<Put>>,
     awaiting_sync: Vec<Done>,
     stalled_steps: u32,
+    /// What each sync takes on top.
+    sync_steps: u32,
     doomed: bool,
     failure: Option<String>,
 }
@@ -68,7 +77,11 @@ impl Disk {
     /// What the process had handed to the kernel stays, still unsynced.
     pub(super) fn forget_process(&self) {
         let mut state = self.state.lock();
-        *state = State { unsynced: std::mem::take(&mut state.unsynced), ..State::default() };
+        *state = State {
+            unsynced: std::mem::take(&mut state.unsynced),
+            sync_steps: state.sync_steps,
+            ..State::default()
+        };
     }
 
     /// The next write or sync fails, as on a full or dying disk.
@@ -82,6 +95,13 @@ impl Disk {
 
     pub(super) fn stall(&self, steps: u32) {
         self.state.lock().stalled_steps = steps;
+    }
+
+    /// A sync that is under way takes no longer either.
+    pub(super) fn set_sync_time(&self, time: Duration) {
+        let mut state = self.state.lock();
+        state.sync_steps = time.div_duration_f64(STEP) as u32;
+        state.stalled_steps = state.stalled_steps.min(state.sync_steps);
     }
 
     pub(super) fn is_syncing(&self) -> bool {
@@ -112,7 +132,7 @@ impl Disk {
             if until == Until::Synced { state.awaiting_sync.push(done) } else { finished.push(done) }
         }
         if !state.awaiting_sync.is_empty() {
-            state.stalled_steps = rng.u32(0..3);
+            state.stalled_steps = state.sync_steps + rng.u32(0..3);
         }
         drop(state);
         finished.into_iter().for_each(|done| done(Ok(())));

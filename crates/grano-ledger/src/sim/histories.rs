@@ -269,3 +269,67 @@ fn two_members_with_backups_of_an_earlier_history_go_on_from_the_third() {
         expect_whole(sim);
     });
 }
+
+fn forget_names(sim: &mut Sim, nodes: &[usize]) {
+    let disks: Vec<_> = nodes.iter().map(|&node| (node, sim.copy_disk(node).unnamed(id(HOME)))).collect();
+    put(sim, disks);
+}
+
+#[test]
+fn a_former_keeper_with_records_of_no_name_keeps_none_when_it_replaces_another() {
+    for_each_seed(true, |sim| {
+        let backup = sim.copy_disk(HOME);
+        write_for(sim, 2000);
+        let abandoned = sim.copy_disk(2).unnamed(id(HOME));
+        // An earlier release went on from the backup, with the same terms, and replaced that keeper.
+        sim.checker.forget_terms();
+        sim.checker.acknowledged.clear();
+        put(sim, (0..3).map(|node| (node, backup.clone().owned_by(id(node)).unnamed(id(HOME)))));
+        sim.settle();
+        let replace = |sim: &mut Sim, old, new| {
+            let command =
+                sim.command(HOME, |node| async move { node.replace_keeper(id(old), member(new)).await });
+            assert_eq!(sim.outcome(command), Ok(()));
+        };
+        replace(sim, 2, 3);
+        put(sim, [(2, abandoned)]);
+        expect_phase(sim, 2, Phase::Outside);
+        sim.net.allow_only_reports_to(2);
+        let command = sim.command(HOME, |node| async move { node.replace_keeper(id(3), member(2)).await });
+        sim.expect_within(5000, "it is added", |sim| sim.status(HOME).unwrap().members.contains(&member(2)));
+        sim.expect(sim.status(2).unwrap().applied == 0, "it holds nothing");
+        sim.net.heal();
+        assert_eq!(sim.outcome(command), Ok(()));
+    });
+}
+
+#[test]
+fn a_home_catches_up_from_a_disk_with_no_name_from_before_it_had_keepers() {
+    for seed in 0..4 {
+        let mut sim = Sim::cold(seed, true, &[]);
+        sim.settle();
+        forget_names(&mut sim, &[HOME]);
+        sim.settle();
+        let snapshot = sim.copy_disk(HOME);
+        sim.keepers = vec![1, 2];
+        sim.restart(HOME);
+        expect_whole(&mut sim);
+        write_for(&mut sim, 2000);
+        put(&mut sim, [(HOME, snapshot)]);
+        expect_whole(&mut sim);
+        assert_eq!(sim.finish(), Ok(()));
+    }
+}
+
+#[test]
+fn a_force_that_is_refused_leaves_a_member_able_to_go_on() {
+    for_each_seed(true, |sim| {
+        sim.kill(HOME);
+        sim.pause(2);
+        sim.run(4000);
+        assert!(sim.force(1).is_err());
+        sim.resume(2, false);
+        sim.checker.writing = true;
+        sim.expect_write(9000, &[1, 2]);
+    });
+}

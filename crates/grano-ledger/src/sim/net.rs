@@ -4,7 +4,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{NODES, Process, app::Checker, id, index};
+use super::{HOME, NODES, Process, app::Checker, id, index};
 use crate::{
     BoxFuture, Member, Transport, codec,
     time::ms,
@@ -50,6 +50,9 @@ pub(super) struct Net {
     blocks: Vec<Filter>,
     sent: u64,
     pub longest_delay: u64,
+    /// What every packet takes on top, and what those to and from the home do.
+    pub least_delay: u64,
+    pub home_delay: u64,
     /// The share of packets that are lost, and likewise repeated and delayed by seconds.
     pub trouble_percent: u64,
     /// What each piece of a snapshot takes on top.
@@ -71,6 +74,8 @@ impl Net {
             blocks,
             sent: 0,
             longest_delay: 20,
+            least_delay: 0,
+            home_delay: 0,
             trouble_percent: 0,
             snapshot_delay: Duration::ZERO,
             trace: 0,
@@ -140,6 +145,8 @@ impl Net {
                 self.inboxes[to].insert((now + ms(rng.u64(0..8000)), !hash, self.sent), copy);
             }
             let delay = ms(rng.u64(0..=if late { 4000 } else { self.longest_delay }));
+            let delay =
+                delay + ms(self.least_delay + if [from, to].contains(&HOME) { self.home_delay } else { 0 });
             let delay = if matches!(request, Some(Request::Snapshot(_))) {
                 delay + self.snapshot_delay
             } else {

@@ -408,3 +408,37 @@ fn a_drain_passes_over_a_keeper_that_has_just_stopped() {
         expect_write(sim, 2000, &[2]);
     });
 }
+
+#[test]
+fn with_takeover_off_an_older_process_stops_serving_once_it_reaches_a_keeper() {
+    for_each_seed(false, |sim| {
+        let leadership = sim.node(HOME).and_then(|node| node.own_leadership()).unwrap();
+        let older = sim.set_process_aside(HOME);
+        sim.start(HOME);
+        expect_write(sim, 10_000, &[HOME]);
+        // The keepers' own calls would go to the newer one.
+        sim.net.block(|_, to, request| to == HOME && request.is_some());
+        sim.put_process_back(HOME, older);
+        sim.expect_within(1000, "its leadership ends", |_| leadership.is_ended());
+    });
+}
+
+#[test]
+fn beside_a_dead_keeper_either_other_member_comes_back_from_a_clean_stop() {
+    for (takeover, drains) in [(true, true), (true, false), (false, true), (false, false)] {
+        for_each_seed(takeover, |sim| {
+            sim.kill(2);
+            sim.run(1000);
+            for node in [HOME, 1, HOME, HOME] {
+                if drains {
+                    let drain = sim.command(node, |node| async move { node.drain().await });
+                    let _ = sim.outcome(drain);
+                }
+                sim.stop(node);
+                sim.run(if drains { 12_000 } else { 100 });
+                sim.start(node);
+                expect_write(sim, 8000, &[HOME]);
+            }
+        });
+    }
+}

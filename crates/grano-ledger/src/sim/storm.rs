@@ -11,6 +11,8 @@ struct Storm {
     /// A member that has lost data and is not whole again. The ledger survives one at a time.
     amnesiac: Option<usize>,
     has_replaced: bool,
+    /// Processes are asked to stop before they are killed.
+    stops_cleanly: bool,
 }
 
 impl Storm {
@@ -19,7 +21,12 @@ impl Storm {
         let node = [HOME, HOME, 1, 1, 2, 3][sim.rng.usize(..6)];
         let other = (node + sim.rng.usize(1..NODES)) % NODES;
         self.backups[node].push(sim.copy_disk(node));
-        match sim.rng.u8(0..22) {
+        let fault = sim.rng.u8(0..22);
+        if self.stops_cleanly && matches!(fault, 0..=2 | 14) {
+            sim.stop(node);
+            self.backups[node].push(sim.copy_disk(node));
+        }
+        match fault {
             0 => sim.kill(node),
             1 => sim.restart(node),
             2 => sim.cut_power(node),
@@ -77,10 +84,11 @@ impl Storm {
 }
 
 /// Returns the verdict and a hash of all the traffic.
-fn storm(seed: u64) -> (Verdict, u64) {
+fn storm(seed: u64, stops_cleanly: bool) -> (Verdict, u64) {
     let mut sim = Sim::new(seed, !seed.is_multiple_of(4));
     sim.net.longest_delay = [5, 20, 100][sim.rng.usize(..3)];
-    let mut storm = Storm { sim, backups: Default::default(), amnesiac: None, has_replaced: false };
+    let mut storm =
+        Storm { sim, backups: Default::default(), amnesiac: None, has_replaced: false, stops_cleanly };
     for _ in 0..FAULTS {
         storm.strike();
         storm.wait();
@@ -98,11 +106,18 @@ pub(super) fn seeds() -> std::ops::Range<u64> {
 #[test]
 fn random_faults_lose_nothing_and_the_home_recovers() {
     let failures: Vec<_> =
-        seeds().filter_map(|seed| Some(format!("seed {seed} {}", storm(seed).0.err()?))).collect();
+        seeds().filter_map(|seed| Some(format!("seed {seed} {}", storm(seed, false).0.err()?))).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn random_faults_among_clean_stops_lose_nothing() {
+    let failures: Vec<_> =
+        seeds().filter_map(|seed| Some(format!("seed {seed} {}", storm(seed, true).0.err()?))).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    seeds().take(12).for_each(|seed| assert_eq!(storm(seed), storm(seed), "seed {seed}"));
+    seeds().take(12).for_each(|seed| assert_eq!(storm(seed, false), storm(seed, false), "seed {seed}"));
 }

@@ -2,6 +2,7 @@
 
 mod file;
 mod memory;
+mod timed;
 
 use std::io;
 
@@ -10,6 +11,7 @@ use tokio::sync::oneshot;
 
 pub(crate) use file::{Count, Fault, FileStore, OnDamage};
 pub(crate) use memory::MemoryStore;
+pub(crate) use timed::Timed;
 
 use crate::codec;
 

@@ -67,6 +67,11 @@ impl Durable {
         all
     }
 
+    /// See [`Ledger::leave`]. The node's own peer must still be there to carry that.
+    pub async fn leave(&self) {
+        self.services.ledger.leave().await;
+    }
+
     pub async fn ledger_failure(&self) -> Error {
         Error::failed(self.services.ledger.failed().await.to_string())
     }

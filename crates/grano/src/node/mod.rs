@@ -313,7 +313,11 @@ impl Node {
         {
             // As blocking work, so that a test's paused clock does not use up the time for the steps after it.
             let (durable, runtime) = (self.0.durable.clone(), tokio::runtime::Handle::current());
-            let _ = tokio::task::spawn_blocking(move || runtime.block_on(durable.shutdown())).await;
+            let closing = async move {
+                durable.leave().await;
+                durable.shutdown().await;
+            };
+            let _ = tokio::task::spawn_blocking(move || runtime.block_on(closing)).await;
         }
         // A method that blocks its thread must not keep the node up for ever.
         let _ = tokio::time::timeout(self.raw().config().lease, self.raw().stop_turns()).await;

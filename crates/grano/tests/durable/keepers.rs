@@ -279,3 +279,13 @@ async fn a_ticket_finds_a_keeper_that_came_after_it() -> Result<()> {
     cluster.node(0).drain().await?;
     facts.check(&cluster, 1).await
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_home_that_was_stopped_beside_a_dead_keeper_comes_back() -> Result<()> {
+    let mut cluster = Cluster::on_sockets().await;
+    cluster.close(2).await;
+    let facts = Facts::establish(&cluster).await?;
+    cluster.close(0).await;
+    cluster.start(0).await;
+    facts.check(&cluster, 1).await
+}

@@ -1,0 +1,107 @@
+//! When a leader makes way, and for whom.
+
+use std::time::Duration;
+
+use openraft::{LogIdOptionExt, async_runtime::WatchReceiver};
+
+use super::Group;
+use crate::{
+    Error, Member, MemberId,
+    raft::{self, Command, Raft},
+    time::{BUSY_TICK, ELECTION, HEARTBEAT, HUNG, LEASE, Time, ms},
+    wire::Stance,
+};
+
+/// The longest that a hand-over waits for the writes in flight.
+const WIND_DOWN: Duration = ms(1000);
+/// How far behind, in entries, a member may be and be handed the group before it knows itself to be in step.
+const CLOSE: u64 = 8;
+
+impl Group {
+    /// The members that should lead instead of this one, which won at `since`, and seem ready to. The best is first.
+    pub(super) fn successors(&self, raft: &Raft, term: u64, since: Time) -> Vec<Member> {
+        if self.means_to_stay() {
+            return Vec::new();
+        }
+        let draining = self.host.is_draining();
+        // Nothing is written while it leads, and the other keeper may be able to hand the group back.
+        let is_in_the_way = !self.may_serve()
+            && self.recent_stance(self.home, term).is_none()
+            && self.host.now() > since + ELECTION;
+        let end = self.log.last().next_index();
+        let is_close = |id| matched(raft, id).is_some_and(|matched| matched + CLOSE >= end);
+        let mut members = self.members();
+        members.retain(|&Member { id, .. }| {
+            self.stance_within(2 * HEARTBEAT, id, term).is_some_and(|stance| {
+                let is_wanted = draining || id == self.home || (is_in_the_way && stance.hears_home);
+                is_wanted && stance.willing && (stance.is_in_step || is_close(id))
+            })
+        });
+        members.sort_by_key(|member| !is_close(member.id));
+        members
+    }
+
+    /// A last acknowledgement may be from before its sender was drained or stopped, and a hand-over cannot be taken back.
+    pub(super) async fn first_ready(&self, successors: Vec<Member>) -> Option<MemberId> {
+        let reports = self.survey(successors.clone()).await;
+        let is_willing =
+            |id: &MemberId| reports.get(id).and_then(|it| it.running).is_some_and(|it| it.willing);
+        let ready = successors.iter().map(|member| member.id).find(is_willing)?;
+        // A home that is only slow to sync acknowledges nothing for a while, but does report.
+        if let Some(home) = self.host.find(self.home).filter(|it| it.id != ready && !self.host.is_draining())
+            && self.ask(&home, LEASE).await.is_ok()
+        {
+            return None;
+        }
+        Some(ready).filter(|_| !self.means_to_stay())
+    }
+
+    pub(crate) fn is_finishing(&self) -> bool {
+        self.leadership().is_some_and(|leadership| leadership.is_finishing())
+    }
+
+    /// A leadership that has stopped its work ends even if its successor has gone meanwhile.
+    pub(super) async fn hand_over(&self, raft: &Raft, term: u64, successor: Option<MemberId>) {
+        if let Some(leadership) = self.leadership() {
+            let error = Error::Ended(match successor {
+                Some(successor) => format!("it has handed over to {successor}"),
+                None => "it was about to hand over".into(),
+            });
+            let _ = tokio::time::timeout(WIND_DOWN, leadership.wind_down(&error)).await;
+            self.resign(error);
+            self.propose(raft, term, Command::Release { epoch: leadership.term() }).await;
+        }
+        let Some(successor) = successor else { return };
+        // It can win only with the whole log, and openraft gives it little time to get that.
+        let catching_up = async {
+            while matched(raft, successor) < Some(self.log.last().next_index())
+                && self.recent_stance(successor, term).is_some()
+            {
+                tokio::time::sleep(BUSY_TICK / 4).await;
+            }
+        };
+        let _ = tokio::time::timeout(HUNG, catching_up).await;
+        let _ = raft.trigger().transfer_leader(successor).await;
+    }
+
+    /// A leader whose disk hangs can hand nothing over. It falls silent instead, if the others can go on without it.
+    pub(super) fn check_disk(&self) {
+        self.host.disk.probe();
+        if !self.host.disk.is_hung() {
+            self.state.lock().silent_in = None;
+        } else if let Some(term) = self.leading_term()
+            && (self.host.config.takeover || !self.is_home())
+            && raft::is_quorum(&self.membership(), |id| {
+                matches!(self.recent_stance(id, term), Some(Stance { willing: true, .. }))
+            })
+            && self.state.lock().silent_in.replace(term).is_none()
+        {
+            tracing::error!(home = %self.home, "a write has not ended for {HUNG:?}, so the other members take over");
+        }
+    }
+}
+
+/// How many entries a follower is known to hold.
+fn matched(raft: &Raft, follower: MemberId) -> Option<u64> {
+    Some(raft.metrics().borrow_watched().replication.as_ref()?.get(&follower)?.next_index())
+}

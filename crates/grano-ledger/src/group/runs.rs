@@ -1,0 +1,142 @@
+//! Telling a member's processes apart.
+//!
+//! A process that was paused or cut off may come back after another has started under its key. It has then
+//! forgotten what that one promised, just as if its disk were old. So each start begins a *run* with a random
+//! name, and the other members refuse a run once they have met a later one.
+//!
+//! A run that stops cleanly leaves word of all that it has promised with one member, for the next run alone.
+//! Every later start must hear that member, so it cannot be passed over.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use super::Group;
+use crate::{
+    Error, MemberId, Phase,
+    rule::Rule,
+    time::ms,
+    wire::{Farewell, Report, Request, Run},
+};
+
+const REMEMBERED: usize = 64;
+/// The longest that a stop waits to leave word.
+pub(crate) const FAREWELL_TIMEOUT: Duration = ms(500);
+
+pub(super) struct Runs {
+    pub own: Run,
+    /// A member has refused this one.
+    pub is_refused: bool,
+    latest: BTreeMap<MemberId, Run>,
+    retired: VecDeque<Run>,
+    /// Each with the run that came next, once one has.
+    farewells: BTreeMap<MemberId, (Farewell, Option<Run>)>,
+}
+
+impl Runs {
+    pub(super) fn new(own: Run) -> Self {
+        let (latest, retired, farewells) = Default::default();
+        Self { own, is_refused: false, latest, retired, farewells }
+    }
+
+    pub(super) fn latest(&self, member: MemberId) -> Option<Run> {
+        self.latest.get(&member).copied()
+    }
+
+    /// Takes a run that it has not met before for the member's latest. Returns false for one that was replaced.
+    pub(super) fn meet(&mut self, member: MemberId, run: Run) -> bool {
+        if self.retired.contains(&run) {
+            return !Rule::RefuseOldRuns.holds();
+        }
+        if let Some(earlier) = self.latest.insert(member, run).filter(|&earlier| earlier != run) {
+            self.retire(earlier);
+            if let Some((farewell, heir)) = self.farewells.remove(&member)
+                && (heir.is_none() || !Rule::OneHeir.holds())
+            {
+                self.farewells.insert(member, (farewell, Some(run)));
+            }
+        }
+        true
+    }
+
+    pub(super) fn retire(&mut self, run: Run) {
+        if !self.retired.contains(&run) {
+            self.retired.push_front(run);
+            self.retired.truncate(REMEMBERED);
+        }
+    }
+
+    /// The oldest first.
+    pub(super) fn retired(&self) -> Vec<Run> {
+        self.retired.iter().rev().copied().collect()
+    }
+
+    pub(super) fn keep(&mut self, member: MemberId, farewell: Farewell) {
+        self.farewells.insert(member, (farewell, None));
+    }
+
+    pub(super) fn bequests(&self) -> Vec<(Run, Farewell)> {
+        self.farewells.values().filter_map(|&(farewell, heir)| Some((heir?, farewell))).collect()
+    }
+}
+
+impl Group {
+    pub(crate) fn own_run(&self) -> Run {
+        self.state.lock().runs.own
+    }
+
+    pub(super) fn note_refusal(&self, run: Run) {
+        let mut state = self.state.lock();
+        if run == state.runs.own && !std::mem::replace(&mut state.runs.is_refused, true) {
+            drop(state);
+            tracing::error!(home = %self.home, "another process has started with this node's key: stop one of the two");
+            self.resign(replaced());
+            self.wake();
+        }
+    }
+
+    /// Returns whether it had to begin a new run, which has heard nobody.
+    pub(super) fn renew_run(&self) -> bool {
+        let runs = &mut self.state.lock().runs;
+        if runs.is_refused {
+            runs.own = self.host.random();
+        }
+        std::mem::take(&mut runs.is_refused)
+    }
+
+    /// What this member has promised, unless it may have forgotten some of that.
+    fn farewell(&self) -> Option<Farewell> {
+        let (history, vote) = (self.history_id()?, self.log.vote()?.leader_id);
+        let farewell =
+            Farewell { history, term: vote.term, voted_for: vote.voted_for, last_log: self.last_log() };
+        (self.floor().is_none() && self.doubt().is_none()).then_some(farewell)
+    }
+
+    /// Whether the report shows that this member's disk is as its last run left it.
+    pub(super) fn is_vouched_for_by(&self, report: &Report) -> bool {
+        self.farewell().is_some_and(|farewell| report.bequests.contains(&(self.own_run(), farewell)))
+    }
+
+    /// Stops Raft for good, and leaves word with the member that was heard from last.
+    pub(super) async fn leave(&self) {
+        let contact = self.latest_contact();
+        self.halt(Error::shut_down(), Phase::CutOff).await;
+        let holder = self.members().into_iter().find(|member| Some(member.id) == contact);
+        if let Some((holder, farewell)) = holder.zip(self.farewell()) {
+            let _ = self.call(&holder, Request::Farewell(farewell), FAREWELL_TIMEOUT).await;
+        }
+    }
+
+    /// Returns once a running member has left.
+    pub(crate) async fn ask_to_leave(&self) {
+        if self.raft().is_some() && !self.is_alone() {
+            let _ = self.leaving.set(());
+            self.left.wait().await;
+        }
+    }
+}
+
+pub(super) fn replaced() -> Error {
+    Error::Ended("another process has started with this node's key".into())
+}

@@ -1,0 +1,12 @@
+# 8.5 A hung disk at the home caused no takeover
+
+**Found by** a model trying other systems' public bug reports.
+
+**How it showed.** The home's sync did not return. No write ended, and all three nodes said ready.
+
+**Cause.** Heartbeats need no disk, and nothing timed a write.
+
+**Fix.** Every write is timed. After 20 s the member is not ready, and neither stands nor is handed a group until a sync has been quicker. If it leads and both others can serve, it stops its heartbeats, so they take over as from a dead node. It cannot hand over, since that takes a write.
+With `takeover` off, or a keeper down, it keeps its lease and its readers.
+
+**Test.** `grano-ledger/src/sim/sluggish.rs`: `keepers_take_over_from_a_hung_disk_and_hand_back_once_it_works` and `a_home_whose_disk_hangs_keeps_its_lease_if_nobody_can_take_over`.
