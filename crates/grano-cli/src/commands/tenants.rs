@@ -76,7 +76,7 @@ pub(super) async fn ticket(command: TicketCommand, admin: &Ref<Admin>, output: O
                     Some(object) => answer(admin.grants_of(object, after)).await?,
                     None => answer(admin.grants(&tenant, after)).await?,
                 };
-                after = page.last().map(|grant| grant_id(&grant.id)).transpose()?;
+                after = page.last().map(|grant| grant.id.parse()).transpose()?;
                 Ok(page)
             };
             let row = |GrantRow { id, kind, name, expires, state, first_contact, label, .. }: &GrantRow| {
@@ -89,7 +89,9 @@ pub(super) async fn ticket(command: TicketCommand, admin: &Ref<Admin>, output: O
                 .await
         }
         TicketCommand::Tree { tenant, grant } => {
-            let rows = answer(admin.grant_tree(tenant, grant.as_deref().map(grant_id).transpose()?)).await?;
+            let root =
+                futures_util::future::OptionFuture::from(grant.as_deref().map(grant_id)).await.transpose()?;
+            let rows = answer(admin.grant_tree(tenant, root)).await?;
             let row = |TreeRow { depth, tenant, grant }: &TreeRow| {
                 let id = "  ".repeat(MAX_INDENT.min(*depth)) + &grant.id;
                 [&depth.to_string(), &id, tenant, &grant.kind, &grant.name, &grant.label].map(String::from)
@@ -98,14 +100,15 @@ pub(super) async fn ticket(command: TicketCommand, admin: &Ref<Admin>, output: O
             output.show_pages(heading, row, async || Ok(rows.next().await?)).await
         }
         TicketCommand::Revoke { tenant, grant } => {
-            let id = grant_id(&grant)?;
+            let id = grant_id(&grant).await?;
             answer(admin.revoke(tenant, id)).await?;
             output.show(&json!({ "revoked": id.to_string() }), |_| {
                 format!("Revoked {id}. Nothing more gets through it.")
             })
         }
         TicketCommand::Reopen { tenant, grants, all } => {
-            let grants = grants.iter().map(|grant| grant_id(grant)).collect::<Outcome<Vec<_>>>()?;
+            let grants =
+                futures_util::future::try_join_all(grants.iter().map(|grant| grant_id(grant))).await?;
             let count = match tenant {
                 Some(tenant) if !all => answer(admin.reopen(tenant, grants)).await?,
                 tenant => answer(admin.reopen_all(tenant)).await?,
@@ -116,8 +119,11 @@ pub(super) async fn ticket(command: TicketCommand, admin: &Ref<Admin>, output: O
 }
 
 /// A grant is named by its id, or by its ticket in any form.
-fn grant_id(argument: &str) -> Outcome<GrantId> {
-    argument.parse().or_else(|_| ticket::read(argument).map(|ticket| ticket.grant_id()))
+async fn grant_id(argument: &str) -> Outcome<GrantId> {
+    match argument.parse() {
+        Ok(id) => Ok(id),
+        Err(_) => Ok(ticket::read(argument).await?.grant_id()),
+    }
 }
 
 async fn ocapn_locator(admin: &Ref<Admin>) -> Outcome<Locator> {

@@ -87,8 +87,8 @@ async fn read(client: &Peer, parameter: Parameter, word: &str) -> Outcome<Value>
     let json = serde_json::from_str::<Json>(word);
     match (parameter.reading, json) {
         (_, Ok(Json::Null)) if parameter.optional => Ok(Value::Null),
-        (Reading::Reference, _) => Ok(open(client, &ticket::read(word)?).await?.into()),
-        (Reading::Ticket, _) => Ok(Value::of(&ticket::read(word)?)?),
+        (Reading::Reference, _) => Ok(open(client, &ticket::read(word).await?).await?.into()),
+        (Reading::Ticket, _) => Ok(Value::of(&ticket::read(word).await?)?),
         // Written into a document by a slip, a ticket would give its authority to every reader.
         (Reading::Text | Reading::Bytes, _) if ticket::is_within(word) => {
             Err(bad("a ticket is passed as a reference, and this parameter takes none".to_owned()))
@@ -98,8 +98,10 @@ async fn read(client: &Peer, parameter: Parameter, word: &str) -> Outcome<Value>
         (Reading::Bytes, Ok(Json::String(text))) => Ok(Value::Bytes(text.into())),
         (Reading::Bytes, Ok(json)) if json.get(BYTES_KEY).is_some() => from_json(client, word.trim()).await,
         (Reading::Bytes, _) => {
-            let bytes =
-                word.strip_prefix('@').map_or_else(|| Ok(word.as_bytes().to_vec()), ticket::read_input)?;
+            let bytes = match word.strip_prefix('@') {
+                Some(name) => ticket::read_input(name).await?,
+                None => word.as_bytes().to_vec(),
+            };
             Ok(Value::Bytes(bytes.into()))
         }
         (Reading::Json, Ok(_)) => from_json(client, word.trim()).await,

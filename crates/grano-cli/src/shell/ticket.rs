@@ -1,12 +1,12 @@
 //! Tickets as people supply them: pasted, in a file, or on standard input.
 
-use std::io::Read;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use grano::Ticket;
 use grano::internals::redact;
 use grano_ocapn::SturdyRef;
+use tokio::io::AsyncReadExt;
 
 use super::TICKET_PREFIX;
 use crate::failure::{Exit, Failure, Outcome};
@@ -33,7 +33,7 @@ pub(super) fn parse(text: &str) -> Outcome<Ticket> {
 }
 
 /// Reads a ticket from the argument itself, or from the file that it names.
-pub(crate) fn read(argument: &str) -> Outcome<Ticket> {
+pub(crate) async fn read(argument: &str) -> Outcome<Ticket> {
     if is_meant(argument) || argument.parse::<SturdyRef>().is_ok() {
         return parse(argument);
     }
@@ -45,21 +45,21 @@ pub(crate) fn read(argument: &str) -> Outcome<Ticket> {
         return Err(Failure::new(Exit::BadInput, message));
     }
     let source = if name == "-" { "standard input" } else { name };
-    let text = String::from_utf8(read_input(name)?);
+    let text = String::from_utf8(read_input(name).await?);
     let text = text.map_err(|_| Failure::new(Exit::BadInput, "not UTF-8 text; save the ticket as UTF-8"));
     text.and_then(|text| parse(&text)).map_err(|failure| failure.context(source))
 }
 
 /// The content of a file, or of standard input for `-`.
-pub(super) fn read_input(name: &str) -> Outcome<Vec<u8>> {
+pub(super) async fn read_input(name: &str) -> Outcome<Vec<u8>> {
     static STDIN_READ: AtomicBool = AtomicBool::new(false);
     if name != "-" {
-        return std::fs::read(name).map_err(Failure::io("read", Path::new(name)));
+        return tokio::fs::read(name).await.map_err(Failure::io("read", Path::new(name)));
     }
     if STDIN_READ.swap(true, Ordering::Relaxed) {
         return Err(Failure::new(Exit::Usage, "only one argument can come from standard input"));
     }
     let mut content = Vec::new();
-    std::io::stdin().read_to_end(&mut content)?;
+    tokio::io::stdin().read_to_end(&mut content).await?;
     Ok(content)
 }

@@ -43,7 +43,8 @@ fn the_timeout_covers_the_whole_command() {
     let mut input = slow.stdin.take().unwrap();
     input.write_all(&vec![b' '; 100_000]).unwrap();
     sleep(Duration::from_millis(1100));
-    input.write_all(site.read("plan.ticket").as_bytes()).unwrap();
+    // It may have given up already.
+    _ = input.write_all(site.read("plan.ticket").as_bytes());
     drop(input);
     assert_eq!(slow.wait().unwrap().code(), Some(69));
     assert_eq!(site.run("call plan.ticket read").text(), "");
@@ -52,4 +53,16 @@ fn the_timeout_covers_the_whole_command() {
     let began = Instant::now();
     site.run("call plan.ticket read --timeout 200ms").fails(69, "no answer within");
     assert!(began.elapsed() < Duration::from_secs(5), "it waited for the silent node");
+}
+
+#[test]
+fn the_timeout_ends_a_wait_for_standard_input() {
+    let site = Site::running(1);
+    site.furnish("node0", "carol", "share", "files");
+    for line in ["call - list --timeout 500ms", "call files.ticket put a @- --timeout 500ms"] {
+        let mut waiting = site.command(line).spawn().unwrap();
+        let _open = waiting.stdin.take();
+        crate::site::eventually("it has given up", || waiting.try_wait().unwrap().is_some());
+        assert_eq!(waiting.wait().unwrap().code(), Some(69));
+    }
 }
