@@ -9,7 +9,7 @@ use socket2::{Domain, Socket, Type};
 
 /// Unsent bytes that the kernel may hold. Beyond this, output waits in the vat, where small frames can
 /// pass large ones.
-const UNSENT_LIMIT: u32 = 32 * 1024;
+const UNSENT_LIMIT: usize = 32 * 1024;
 const BACKLOG: i32 = 4096;
 /// The kernel gives as much of this as its limits allow. One buffer serves all links.
 pub(crate) const BUFFER_BYTES: usize = 4 << 20;
@@ -49,8 +49,12 @@ fn for_stream(address: SocketAddr) -> io::Result<Socket> {
     socket.set_tcp_nodelay(true)?;
     // The others take random loss for congestion, and a busy link then collapses. A kernel may not offer it.
     let _ = socket.set_tcp_congestion(b"bbr");
-    socket.set_tcp_notsent_lowat(UNSENT_LIMIT)?;
     Ok(socket)
+}
+
+/// The socket reports room only while it holds fewer unsent bytes than this.
+pub(crate) fn limit_unsent(socket: &Socket, bytes: usize) -> io::Result<()> {
+    socket.set_tcp_notsent_lowat(bytes.min(UNSENT_LIMIT) as u32)
 }
 
 /// Accepted sockets inherit the listener's options.

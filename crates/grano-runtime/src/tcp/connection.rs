@@ -15,7 +15,9 @@ use mio::{Interest, Registry, Token};
 use smallvec::SmallVec;
 
 use super::framing;
+use super::portion::Portion;
 use super::stream::Stream;
+use crate::socket;
 use crate::stats::Counters;
 
 /// A fresh socket follows sooner than TCP's own back-off would try a third time.
@@ -25,9 +27,8 @@ const HANDSHAKE_DEADLINE: Duration = Duration::from_secs(5);
 const CLOSE_DEADLINE: Duration = Duration::from_secs(2);
 /// What a connection may make us keep before it has a link.
 const MAX_HELLO: usize = 8 * 1024;
-/// What is taken from a link for one write, and what one connection may write before the others get their turn.
+/// The most that is taken from a link for one write.
 const WRITE_SIZE: usize = 32 * 1024;
-const WRITE_SHARE: usize = 128 * 1024;
 const INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
 
 type Batches = SmallVec<[Transmit; 2]>;
@@ -51,6 +52,7 @@ pub(super) struct Connection {
     phase: Phase,
     /// Output is waiting for the socket to report room.
     backlogged: bool,
+    portion: Portion,
 }
 
 enum Phase {
@@ -76,7 +78,10 @@ impl Connection {
         dialled_for: Option<(LinkId, PublicKey)>,
     ) -> io::Result<Self> {
         context.registry.register(&mut SourceFd(&stream.socket().as_raw_fd()), token, INTEREST)?;
+        let portion = Portion::default();
+        socket::limit_unsent(stream.socket(), portion.bytes())?;
         Ok(Self {
+            portion,
             token,
             address,
             dialled: dialled_for.is_some(),
@@ -103,7 +108,11 @@ impl Connection {
 
     /// Whether it may have something to write though its link reports nothing new.
     pub(super) fn wants_write(&self) -> bool {
-        self.backlogged || !matches!(self.phase, Phase::Open(..))
+        self.backlogged && !self.portion.is_leaving() || !matches!(self.phase, Phase::Open(..))
+    }
+
+    pub(super) fn note_room(&mut self) -> io::Result<()> {
+        self.portion.has_left().map_or(Ok(()), |bytes| socket::limit_unsent(self.stream.socket(), bytes))
     }
 
     /// Reads once. Returns whether anything came.
@@ -147,10 +156,13 @@ impl Connection {
 
     /// Writes what is queued, and then more for as long as the socket has room.
     pub(super) fn write(&mut self, context: &Context) -> io::Result<()> {
-        let (mut written, mut has_more) = (0, true);
+        let (mut written, mut has_more, portion) = (0, true, self.portion.bytes());
         loop {
             self.backlogged = !self.stream.write(&context.counters)?;
             if self.backlogged || !has_more {
+                if self.backlogged && written > 0 {
+                    self.portion.give();
+                }
                 return Ok(());
             }
             let (link, cursor) = match &mut self.phase {
@@ -162,13 +174,15 @@ impl Connection {
                 }
                 _ => return Ok(()),
             };
-            if written >= WRITE_SHARE {
+            if written >= portion {
                 self.backlogged = true;
+                self.portion.give();
                 return self.requeue(context);
             }
-            let (mut batches, mut links, limit) = (Batches::new(), context.vat.links(), written + WRITE_SIZE);
+            let (mut batches, mut links, limit) =
+                (Batches::new(), context.vat.links(), portion.min(written + WRITE_SIZE));
             while written < limit
-                && let Some(batch) = links.transmit(link, cursor)
+                && let Some(batch) = links.transmit_chunked(link, cursor, portion)
             {
                 written += batch.bytes.len();
                 batches.push(batch);

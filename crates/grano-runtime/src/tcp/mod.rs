@@ -3,6 +3,7 @@
 mod cipher;
 mod connection;
 mod framing;
+mod portion;
 mod randomness;
 mod stream;
 mod tls;

@@ -91,6 +91,9 @@ impl TcpTransport {
         if token == LISTENER {
             self.accept();
         } else if self.connections.get(&token)?.has_opened {
+            if event.is_writable() {
+                self.with(token, |connection, _| connection.note_room());
+            }
             return self.read_and_write(token, hung_up);
         } else {
             self.handshakes.push_back((token, hung_up));

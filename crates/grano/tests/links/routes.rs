@@ -134,3 +134,19 @@ fn a_tcp_connection_that_hears_and_is_not_heard_is_replaced_within_the_lease() {
         mirror.echo(Bytes::new()).await.map(drop)
     });
 }
+
+#[test]
+fn an_upload_over_a_slow_tcp_path_outlives_its_lease() {
+    on_own_machine(async {
+        run("ip link set lo mtu 1500 gso_max_segs 1");
+        // Only what goes to Carol is slow: 16 kB/s, with a queue of 2 s.
+        run(
+            "tc qdisc add dev lo root handle 1: htb; tc class add dev lo parent 1: classid 1:1 htb rate 128kbit burst 3000",
+        );
+        run("tc qdisc add dev lo parent 1:1 bfifo limit 32000");
+        run("tc filter add dev lo parent 1: u32 match ip dport 7000 0xffff flowid 1:1");
+        firewall("meta l4proto udp drop; tcp flags == syn tcp dport != 7000 drop");
+        let (alice, carol) = (Site::start().await?, Site::at("127.0.0.1:7000", Node::builder()).await?);
+        alice.mirror_at(&carol).await?.echo(Bytes::from(vec![7; 300_000])).await.map(drop)
+    });
+}
