@@ -8,6 +8,7 @@ mod cases {
     pub mod blocked_threads;
     pub mod compared_values;
     pub mod cycle_through_shared_state;
+    pub mod dead_giver_blocks_object;
     pub mod dead_listeners;
     pub mod empty_objects_fill_memory;
     pub mod expired_on_promise;
@@ -31,7 +32,6 @@ mod cases {
     pub mod outright_gift_ends;
     pub mod piped_on_dead_home;
     pub mod plain_hand_offs;
-    pub mod policed_upload;
     pub mod reader_panic_breaks_others;
     pub mod ready_many_objects;
     pub mod removed_peers_task;
@@ -43,6 +43,7 @@ mod cases {
     pub mod skipped_field_resets;
     pub mod slow_destructor;
     pub mod slow_link_lapses_gates;
+    pub mod slow_tcp_backlog;
     pub mod swap_moves_fields;
     pub mod task_mint_outlives_share;
     pub mod thread_limit;
@@ -58,6 +59,7 @@ fn main() -> Fallible<()> {
         "blocked_threads" => finish(real_time()?, blocked_threads::run()),
         "compared_values" => finish(real_time()?, compared_values::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
+        "dead_giver_blocks_object" => finish(virtual_time()?, dead_giver_blocks_object::run()),
         "dead_listeners" => finish(virtual_time()?, dead_listeners::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "expired_on_promise" => finish(real_time()?, expired_on_promise::run()),
@@ -81,7 +83,6 @@ fn main() -> Fallible<()> {
         "outright_gift_ends" => finish(virtual_time()?, outright_gift_ends::run()),
         "piped_on_dead_home" => finish(real_time()?, piped_on_dead_home::run()),
         "plain_hand_offs" => finish(real_time()?, plain_hand_offs::run()),
-        "policed_upload" => finish(real_time()?, policed_upload::run()),
         "reader_panic_breaks_others" => finish(real_time()?, reader_panic_breaks_others::run()),
         "ready_many_objects" => finish(real_time()?, ready_many_objects::run()),
         "removed_peers_task" => finish(real_time()?, removed_peers_task::run()),
@@ -92,6 +93,7 @@ fn main() -> Fallible<()> {
         "shutdown_abandons_late_answer" => finish(real_time()?, shutdown_abandons_late_answer::run()),
         "skipped_field_resets" => finish(real_time()?, skipped_field_resets::run()),
         "slow_destructor" => finish(real_time()?, slow_destructor::run()),
+        "slow_tcp_backlog" => finish(real_time()?, slow_tcp_backlog::run()),
         "slow_link_lapses_gates" => finish(real_time()?, slow_link_lapses_gates::run()),
         "swap_moves_fields" => finish(real_time()?, swap_moves_fields::run()),
         "task_mint_outlives_share" => finish(real_time()?, task_mint_outlives_share::run()),
