@@ -7,4 +7,5 @@ but those that it closed itself. That also reaches async methods, and facets tha
 
 `a_long_poll_ends_when_its_object_is_deleted_or_unloaded_or_moves` and `a_late_answer_that_deletes_its_own_object_goes_on` show it.
 
-A promise whose `Resolver` is in the old instance still waits until that instance is dropped.
+A promise whose `Resolver` was in the old instance went on waiting, for as long as anyone kept a broken reference to that. An object that has made a promise now has its state dropped once its gate has closed.
+Breaking the promises themselves would also have hit those that a task is about to resolve. The first test covers it.

@@ -31,6 +31,8 @@ pub(super) struct Deferral {
     /// Of the rest.
     bytes: usize,
     lanes: Lanes,
+    /// Whether any of it is a one-way message's work.
+    pub has_one_way: bool,
     parked: VecDeque<Parked>,
     /// Whether another method has got halfway since this was last looked at.
     is_prolonged: bool,
@@ -60,6 +62,7 @@ impl Deferral {
     pub fn hold(&mut self, parcel: Parcel, is_waiting: bool) {
         self.lanes.add(&parcel.output);
         self.bytes += parcel.output.bytes();
+        self.has_one_way |= parcel.is_of_one_way();
         self.held.push(Held { parcel, since: Instant::now(), is_waiting });
         if self.bytes > MAX_BYTES && self.while_full.is_none() {
             self.while_full = self.pause_object();

@@ -56,7 +56,11 @@ fn step(
         let mut output = Output::default();
         output.late = slot.take();
         let parcel = Parcel::new(output, Some(stake.clone()));
-        turn.send(if has_failed { parcel } else { parcel.undone_by_a_panic() });
+        if has_failed {
+            turn.send(parcel)
+        } else {
+            turn.send_undone(parcel)
+        }
         return Poll::Ready(());
     }
     // A message of its would be held, and would hold up any that the halfway method awaits on that reference.

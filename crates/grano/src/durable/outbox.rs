@@ -4,13 +4,17 @@
 //! that did. While a save waits for room in the ledger the object is paused, which slows its senders.
 
 use std::collections::VecDeque;
+use std::future::pending;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::Shared;
 use grano_ledger::Batch;
 use grano_vat::turn::{self, WeakPromise};
-use grano_vat::{Call, Errand, Error, ErrorKind, Gate, Pause, Payload, Responder, Result};
+use grano_vat::{
+    Call, Cap, Errand, Error, ErrorKind, Gate, Pause, Payload, Responder, Result, Task, WeakCap,
+};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
 
@@ -19,6 +23,7 @@ use super::group::Tenant;
 use super::parcel::{Parcel, Stake};
 use super::records::ObjectName;
 use super::term::{Commit, LeaderTerm};
+use super::within;
 use crate::Peer;
 
 pub(super) struct Outbox {
@@ -46,6 +51,9 @@ struct State {
     waiting: VecDeque<(Write, oneshot::Sender<Commit>)>,
     admitting: bool,
     promises: Vec<WeakPromise>,
+    object: WeakCap,
+    /// Present once it has made a promise. See [`Outbox::drop_state_at_the_end`].
+    undertaker: Option<Task<()>>,
     /// Present once the object is being deleted. It succeeds when that has committed.
     deletion: Option<Shared<oneshot::Receiver<()>>>,
     /// A save failed, so memory is ahead of the ledger and nothing more may leave.
@@ -98,8 +106,28 @@ impl Outbox {
 
     pub fn owe(&self, promises: Vec<WeakPromise>) {
         if !promises.is_empty() {
-            self.state.lock().promises.extend(promises);
+            let mut state = self.state.lock();
+            state.promises.extend(promises);
+            if state.undertaker.is_none() {
+                state.undertaker = self.drop_state_at_the_end(state.object.clone());
+            }
         }
+    }
+
+    pub fn belong_to(&self, object: &Cap) {
+        self.state.lock().object = object.downgrade().unwrap_or_default();
+    }
+
+    /// Once the gate has closed no method can use a `Resolver` in the state, and only its drop fails the promise.
+    fn drop_state_at_the_end(&self, object: WeakCap) -> Option<Task<()>> {
+        let end = object.upgrade()?.through(&self.gate).ok()?.when_broken();
+        let runtime = self.tenant.services().runtime.clone();
+        Some(self.peer.raw().spawn(async move {
+            end.await;
+            while object.upgrade().and_then(|it| it.pause()).is_some_and(|paused| !paused.empty()) {
+                within(&runtime, Duration::from_millis(20), pending::<()>()).await;
+            }
+        }))
     }
 
     /// Waits until the ledger holds every save made so far.

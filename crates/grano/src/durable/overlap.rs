@@ -36,6 +36,8 @@ pub(super) struct State {
     pub halfway: usize,
     /// A panic left a half change in memory, which is read again once the waiting methods have ended.
     pub is_spoiled: bool,
+    /// That undoes the work of a one-way message, whose sender only a break can tell.
+    pub has_lost_one_way: bool,
     pub deferral: Option<Box<Deferral>>,
     /// Whether a task keeps the deferral's time limit.
     pub is_timed: bool,
@@ -63,6 +65,10 @@ impl Overlap {
             loss.await;
         }
         Box::pin(within(&self.outbox.tenant.services().runtime, LAST_STEPS, pending::<()>())).await;
+    }
+
+    pub fn has_lost_one_way(&self) -> bool {
+        self.state.lock().has_lost_one_way
     }
 
     pub fn enter(self: &Arc<Self>) -> Turn<'_> {
@@ -116,6 +122,12 @@ impl Turn<'_> {
         self.deferral().hold(parcel, is_waiting);
     }
 
+    /// Fails the call of a method or late answer that overlapped a panic.
+    pub fn send_undone(&mut self, parcel: Parcel) {
+        self.has_lost_one_way |= parcel.is_of_one_way();
+        self.send(parcel.undone_by_a_panic());
+    }
+
     pub fn deferral(&mut self) -> &mut Deferral {
         self.state.deferral.get_or_insert_default()
     }
@@ -133,6 +145,7 @@ impl Turn<'_> {
     /// All that is not saved is being undone.
     pub fn spoil(&mut self) {
         self.is_spoiled = true;
+        self.has_lost_one_way |= self.deferral.as_ref().is_some_and(|deferral| deferral.has_one_way);
         self.end_deferral(Parcel::undone_by_a_panic);
         self.overlap.outbox.loss.notify_waiters();
     }

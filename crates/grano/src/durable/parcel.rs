@@ -17,6 +17,8 @@ pub(super) struct Stake {
     caller: Mutex<Option<(Responder, Arc<()>)>>,
     /// Alive while its caller is a waiting method of the same object.
     waiter: Weak<()>,
+    /// Nobody would hear that it had been undone.
+    is_one_way: bool,
     has_changed: AtomicBool,
     /// What its method sent at its end waits for another method's change to be whole.
     pub is_deferred: AtomicBool,
@@ -31,7 +33,7 @@ pub(super) struct Stake {
 impl Stake {
     pub fn of(call: &mut Call, owed: &Arc<()>) -> Arc<Self> {
         let waiter = call.responder.waiter().cloned().unwrap_or_default();
-        let stake = Arc::new(Self { waiter, ..Self::default() });
+        let stake = Arc::new(Self { waiter, is_one_way: !call.responder.wants_reply(), ..Self::default() });
         if call.responder.wants_reply() {
             let relay = stake.clone();
             let caller = call.responder.intercept(move |result| relay.answer(result));
@@ -115,6 +117,10 @@ impl Parcel {
         self.output.is_empty() && self.stake.is_none()
     }
 
+    pub fn is_of_one_way(&self) -> bool {
+        self.stake.as_ref().is_some_and(|stake| stake.is_one_way)
+    }
+
     pub fn is_refused(&self) -> bool {
         self.refusal.is_some()
     }
@@ -160,5 +166,43 @@ impl Parcel {
         };
         self.stake.inspect(|stake| stake.answer(Err(for_caller.clone())));
         self.output.fail(&for_caller, &for_promises, &for_calls);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use grano_vat::{Cap, Gate, GateSpec, Method, Servant, turn};
+
+    use super::*;
+    use crate::testing::Network;
+
+    /// Answers each call with itself, and lets that out during the next call.
+    struct Slow(Peer, Mutex<Option<Parcel>>);
+
+    impl Servant for Slow {
+        fn method(&self, _: &str) -> Option<Method> {
+            Some(Method { index: 0, exclusive: false, is_async: false })
+        }
+
+        fn call(&self, mut call: Call) {
+            let stake = Stake::of(&mut call, &Arc::default());
+            let answer = || call.responder.reply(Ok(Payload::of_cap(turn::this().unwrap())));
+            let earlier = self.1.lock().replace(Parcel::new(turn::hold_output(answer).1, Some(stake)));
+            earlier.into_iter().for_each(|parcel| parcel.let_out(&self.0, None));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_reply_that_leaves_during_another_call_takes_no_gate_from_it() -> Result<()> {
+        let network = Network::new();
+        let carol = network.peer().await;
+        let object = carol.raw().host(Box::new(Slow(carol.clone(), Mutex::default())));
+        let [alices, bobs] =
+            [(); 2].map(|()| Gate::new(GateSpec { is_membrane: true, ..GateSpec::default() }));
+        let found = object.through(&alices)?.call(Payload::call("itself"));
+        object.through(&bobs)?.send(Payload::call("itself"))?;
+        let found: Cap = found.await?.into_cap()?;
+        assert!(found.gates().iter().map(Arc::as_ptr).eq([Arc::as_ptr(&alices)]));
+        Ok(())
     }
 }

@@ -48,7 +48,9 @@ pub(super) fn host<O: Savable>(outbox: Arc<Outbox>, name: ObjectName, object: O,
     let warmth = Warmth::default();
     let visitors = O::holds_references().then(|| Visitors::new(&outbox));
     let home = Home { name, outbox: outbox.clone(), warmer: warmth.warmer(), visitors: visitors.clone() };
-    Resident { object: outbox.peer.raw().host(Saved::boxed(object, image, home)), outbox, warmth, visitors }
+    let object = outbox.peer.raw().host(Saved::boxed(object, image, home));
+    outbox.belong_to(&object);
+    Resident { object, outbox, warmth, visitors }
 }
 
 fn read<O: Savable>(outbox: &Outbox, name: &ObjectName, references: References) -> Result<(O, Image)> {
@@ -133,7 +135,7 @@ impl<O: Savable> Saved<O> {
         match progress {
             Poll::Pending if turn.is_spoiled => turn.send(Parcel::new(output, None).undone_by_a_panic()),
             Poll::Pending => turn.wait(output, sharer.waiter.get_or_insert_default()),
-            _ if turn.is_spoiled => turn.send(parcel(output).of_its_method().undone_by_a_panic()),
+            _ if turn.is_spoiled => turn.send_undone(parcel(output).of_its_method()),
             Poll::Ready(Err(_)) if stake.has_changed() => {
                 let mut image = self.image.lock();
                 let references = image.references.clone();
@@ -198,6 +200,7 @@ impl<O: Savable> Saved<O> {
         turn.spoil();
         self.home.outbox.peer.spawn(roll_back::<O>(
             self.home.clone(),
+            self.overlap.clone(),
             references,
             loses_references,
             pause_this(),
@@ -217,12 +220,21 @@ fn are_exactly(one: &References, other: &References) -> bool {
 }
 
 /// Replaces the state with the last one saved. The references that were saved in it go on working.
-async fn roll_back<O: Savable>(home: Home, references: References, loses_references: bool, pause: Pause) {
+async fn roll_back<O: Savable>(
+    home: Home,
+    spoiled: Arc<Overlap>,
+    references: References,
+    loses_references: bool,
+    pause: Pause,
+) {
     let (outbox, pause) = (home.outbox.clone(), Arc::new(pause));
     let (paused, dismissed) = (pause.clone(), home.visitors.clone().filter(|_| loses_references));
     let reloading = move || {
         if !evict(&paused) {
             return Err(Error::failed("a method panicked, and another would not end"));
+        }
+        if spoiled.has_lost_one_way() {
+            return Err(Error::failed("a method panicked, which undid a one-way message that ran beside it"));
         }
         let (object, image) = read::<O>(&home.outbox, &home.name, references)?;
         paused.fill(Saved::boxed(object, image, home));

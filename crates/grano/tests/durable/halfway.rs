@@ -374,6 +374,7 @@ async fn a_half_change_outlasts_idling_unsaved() -> Result<()> {
     let is_loaded = |key| bank.carol.loaded_objects().iter().any(|(name, _)| name.key == key);
     eventually("an idle object leaves memory", async || !is_loaded("used last")).await;
     assert!(lending.finish(false).await.is_err());
+    eventually("the undone visit unloads it", async || !is_loaded("idle")).await;
     assert_eq!(bank.carol.load::<Vault>("idle").await?.contents().await?, (WHOLE, 0));
     Ok(())
 }
@@ -462,5 +463,26 @@ async fn a_stream_of_overlapping_changes_is_saved_while_it_lasts() -> Result<()>
     stream.abort();
     let (money, visits) = bank.saved().await?;
     assert!(money == WHOLE && visits >= 20, "{money} and {visits} visits");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_panic_that_undoes_anothers_one_way_message_breaks_its_reference() -> Result<()> {
+    for ends_first in [true, false] {
+        let bank = Bank::new().await?;
+        let panics = bank.lend(Place::Atomic).await;
+        let other = Waiting::<()>::at_door(&bank.carol, |door| {
+            bank.vault.oneway().lend(Place::Locked, door).unwrap();
+            Reply::now(())
+        })
+        .await;
+        if ends_first {
+            other.1.send(true).await.unwrap();
+            bank.until_visited(1).await;
+        }
+        assert!(panics.finish(false).await.is_err());
+        assert!(bank.vault.visit().await.unwrap_err().is_broken(), "it would follow a gap");
+        assert_eq!(bank.saved().await?, (WHOLE, 0));
+    }
     Ok(())
 }

@@ -392,7 +392,7 @@ async fn a_long_poll_ends_when_its_object_is_deleted_or_unloaded_or_moves() -> R
     let bank = Bank::with_takeover(true).await?;
     for fate in ["deleted", "unloaded", "moved"] {
         let account = bank.carol.create(fate, Account::default()).await?;
-        let poll = account.next_balance(&bank.till);
+        let (poll, promise) = (account.next_balance(&bank.till), account.next_payee());
         account.balance().await?;
         match fate {
             "deleted" => assert!(bank.carol.delete::<Account>(fate).await?),
@@ -400,6 +400,7 @@ async fn a_long_poll_ends_when_its_object_is_deleted_or_unloaded_or_moves() -> R
             _ => eventually("a keeper takes over", async || bank.nodes[0].drain().await.is_ok()).await,
         }
         assert!(timeout(Duration::from_secs(30), poll).await.expect(fate).is_err());
+        assert!(timeout(Duration::from_secs(30), promise).await.expect(fate).is_err());
     }
     Ok(())
 }
