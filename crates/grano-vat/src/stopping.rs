@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use grano_proto::{LONGEST_LEAVE, PeerId, Resource, shutting_down};
+use grano_proto::{Host, LONGEST_LEAVE, PeerId, Resource, shutting_down};
 use grano_wire::{Result, Time};
 
 use crate::model::{Delivery, Intake, Object, Promise, Resolver, Source, State, Tables, Tenant, Vat};
@@ -156,7 +156,12 @@ impl Vat {
             }
         };
         let tenants = state.host.other_tenants().map(|(id, tenant)| of_tenant(id, tenant));
+        // Its promise may settle on an object of this node's, or be behind a gate that ends with the ledger.
+        let hosts_objects = |it: &Tenant| it.peer.upgrade().is_some_and(|it| it.objects.load(Relaxed) > 0);
+        let may_come_back =
+            state.host.has_unsent() && state.host.other_tenants().any(|(_, it)| hosts_objects(it));
         let others = [
+            (may_come_back, FOR_ACCEPTED),
             (Arc::strong_count(&self.stopping.parked_sends) > 1, FOR_ACCEPTED),
             (self.has_errands(), FOR_SAVES),
             (!state.host.effects.is_empty(), FOR_POLLS),

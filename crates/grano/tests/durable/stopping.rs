@@ -40,6 +40,11 @@ impl Account {
         wallet.oneway().credit(Bytes::new()).expect("it is passed on");
     }
 
+    pub async fn find(&self, wallet: Ref<Wallet>) -> Ref<Wallet> {
+        tokio::time::sleep(Duration::from_secs(6)).await;
+        wallet
+    }
+
     pub fn count(&mut self) {
         self.paid += 1;
     }
@@ -272,6 +277,18 @@ async fn a_send_on_the_result_of_a_slow_call_within_the_node_arrives() -> Result
     let node = network.node(Node::builder()).await?;
     let carol = node.transient_peer();
     carol.host(Account::default()).itself_slowly().oneway().tip(carol.host(wallet.clone()))?;
+    node.shutdown().await;
+    assert_eq!(wallet.0.load(SeqCst), 1);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_arrives_on_another_nodes_answer_that_names_an_object_of_this_node() -> Result<()> {
+    let (network, wallet) = (Network::new(), Wallet::default());
+    let (node, carol) = (network.node(Node::builder()).await?, network.peer().await);
+    let alice = node.transient_peer();
+    let directory = give(&carol, &carol.host(Account::default()), &alice).await?;
+    directory.find(alice.host(wallet.clone())).oneway().credit(Bytes::new())?;
     node.shutdown().await;
     assert_eq!(wallet.0.load(SeqCst), 1);
     Ok(())
