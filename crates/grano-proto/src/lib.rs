@@ -45,6 +45,6 @@ pub use steps::checks::Check;
 pub use steps::delivery::Verdict;
 pub use steps::handshake::Accepted;
 pub use steps::inspect::{Holding, LinkStatus};
-pub use steps::leave::LONGEST_LEAVE;
+pub use steps::leave::{LONGEST_LEAVE, Start};
 pub use steps::watch::WatchId;
 pub use tab::{Charge, Tab};

@@ -121,7 +121,8 @@ impl Shard {
         let due = network.deadline().min(output.deadline().unwrap_or(Time::NEVER));
         let deadlines = [env.timers.first_deadline(), Some(now + (due - time).min(TICK))];
         let deadline = deadlines.into_iter().flatten().fold(self.next_upkeep, Instant::min);
-        if deadline <= now || network.has_work() || vat.has_jobs() && env.pool.has_room() {
+        let has_jobs = || if env.pool.has_room() { vat.has_jobs() } else { vat.has_protocol_jobs() };
+        if deadline <= now || network.has_work() || has_jobs() {
             return poll(events, false);
         }
         if let Some(period) = output.poll_interval(time) {

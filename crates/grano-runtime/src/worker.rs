@@ -21,7 +21,6 @@ const SHORTEST_SLICE: Duration = Duration::from_micros(30);
 const LONGEST_SLICE: Duration = Duration::from_micros(500);
 /// On a machine that cannot keep up, packets take milliseconds of each turn, and must not starve the jobs.
 const LONGEST_STRETCHED_SLICE: Duration = Duration::from_millis(32);
-const JOBS_PER_CLOCK_CHECK: usize = 32;
 const URGENT_JOBS_PER_TURN: usize = 64;
 /// How long a backlog lasts before the owner calls a helper.
 const BACKLOG: Duration = Duration::from_millis(1);
@@ -73,15 +72,10 @@ impl Runtime {
     }
 
     /// Runs jobs until none is left or `slice` has passed. Returns how many, and whether some are left.
-    fn run_jobs(&self, slice: Duration) -> (usize, bool) {
-        let (end, mut total) = (Instant::now() + slice, 0);
-        loop {
-            let jobs = self.vat.run(JOBS_PER_CLOCK_CHECK);
-            total += jobs;
-            if jobs < JOBS_PER_CLOCK_CHECK || Instant::now() >= end {
-                return (total, jobs >= JOBS_PER_CLOCK_CHECK);
-            }
-        }
+    pub(crate) fn run_jobs(&self, slice: Duration) -> (usize, bool) {
+        let end = self.vat.now() + slice;
+        let jobs = self.vat.run_until(end);
+        (jobs, jobs > 0 && self.vat.now() >= end && self.vat.has_jobs())
     }
 }
 
@@ -109,6 +103,9 @@ impl Work for Worker<'_> {
         // A thread that is held up only for want of a core is not worth replacing.
         let patience = PATIENCE.max(4 * stretch);
 
+        if !env.pool.has_room() {
+            vat.run_protocol(URGENT_JOBS_PER_TURN);
+        }
         if vat.has_urgent_jobs() {
             if env.pool.run_as_owner(me, patience, || _ = vat.run_urgent(URGENT_JOBS_PER_TURN)) != Role::Owner
             {

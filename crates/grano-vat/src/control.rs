@@ -104,14 +104,23 @@ impl Control {
         }
     }
 
+    /// Why a call that waits will never start, if that can be seen without waiting for a lock.
+    pub(crate) fn withdrawal(&self, now: Option<Instant>) -> Option<Error> {
+        self.obstacle(self.state.try_lock()?.is_cancelled, now)
+    }
+
+    fn obstacle(&self, is_cancelled: bool, now: Option<Instant>) -> Option<Error> {
+        let is_late = self.deadline.zip(now).is_some_and(|(deadline, now)| now >= deadline);
+        is_cancelled
+            .then(cancelled)
+            .or_else(|| is_late.then(too_late))
+            .filter(|_| Rule::CheckCancelled.holds())
+    }
+
     /// For a call to a local object, which is about to start.
     pub(crate) fn begin(&self, now: Instant) -> Result<()> {
         let mut state = self.state.lock();
-        if state.is_cancelled && Rule::CheckCancelled.holds() {
-            return Err(cancelled());
-        } else if self.deadline.is_some_and(|deadline| now >= deadline) && Rule::CheckCancelled.holds() {
-            return Err(too_late());
-        }
+        self.obstacle(state.is_cancelled, Some(now)).map_or(Ok(()), Err)?;
         state.stage = Stage::Running;
         Ok(())
     }

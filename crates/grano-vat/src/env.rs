@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use async_task::Runnable;
 use grano_wire::Time;
 
 /// The clock, randomness and threads of a driver. Each method may be called under the vat's lock.
@@ -18,6 +19,10 @@ pub trait Env: Send + Sync + 'static {
     fn wake_at(&self, _time: Time) {}
     /// This thread is about to run a job of a peer whose last job was slow, so another should mind the node.
     fn expect_slow_job(&self) {}
+    /// Polls a peer's task, on this thread and without the lock.
+    fn poll(&self, task: Runnable) {
+        task.run();
+    }
     /// Drops a task that was woken after the node had halted. Its waker may hold a lock that the task's own
     /// `Drop` needs, so a driver with threads does this on another.
     fn discard(&self, task: Box<dyn Send>) {

@@ -192,6 +192,6 @@ fn start_async(context: Context, object: &Arc<Object>, method: Method, call: Cal
         .await;
     });
     task.detach();
-    first_poll.run();
+    peer.vat.env.poll(first_poll);
     method.exclusive
 }

@@ -32,6 +32,7 @@ mod holding;
 mod host;
 mod inspect;
 mod invoke;
+mod last_check;
 mod lending;
 mod mailbox;
 mod membrane;
@@ -50,6 +51,7 @@ mod schedule;
 mod send;
 mod stall;
 mod stopping;
+mod sweep;
 mod tasks;
 mod tenure;
 mod term;
@@ -60,7 +62,7 @@ mod vat;
 mod wait;
 mod watch;
 
-pub use async_task::Task;
+pub use async_task::{Runnable, Task};
 pub use env::Env;
 pub use gate::{Gate, GateSpec, Gates, MAX_GATES};
 pub use grano_proto::{
@@ -73,6 +75,7 @@ pub use grano_wire::{
     TraceContext,
 };
 pub use inspect::{Holding, Inspection, PeerStats};
+pub use last_check::last_check;
 pub use model::{BoxFuture, Call, Cap, Control, Method, Payload, Peer, Resolver, Responder, Servant, Vat};
 pub use object::{Pause, WeakCap};
 pub use reply::Reply;

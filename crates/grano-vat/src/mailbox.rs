@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use grano_proto::effort::touch;
 use grano_proto::rules::{Rule, mark};
-use grano_proto::{JAM_DEPTH, LinkId, PeerId, Resource, Verdict, WINDOW, absent};
+use grano_proto::{JAM_DEPTH, PeerId, Resource, Start, Verdict, WINDOW, absent};
 use grano_wire::{Error, ObjectId, Result, Time, TraceContext};
 
 use crate::gate::Entered;
@@ -28,8 +28,8 @@ pub(crate) struct Cleared {
     pub payload: Payload,
     pub responder: Responder,
     pub _entered: Entered,
-    /// The link that it came on.
-    pub link: Option<LinkId>,
+    /// Present if it came from another node.
+    pub start: Option<Start>,
 }
 
 impl Source {
@@ -44,8 +44,13 @@ impl Source {
 
 impl Delivery {
     #[inline]
-    fn object(&self) -> &Arc<Object> {
+    pub(crate) fn object(&self) -> &Arc<Object> {
         self.target.object().expect("only local objects have messages queued")
+    }
+
+    #[inline]
+    fn has_object_of(&self, other: &Delivery) -> bool {
+        Arc::ptr_eq(self.object(), other.object())
     }
 
     fn lane(&self) -> (Sender, ObjectId) {
@@ -82,8 +87,12 @@ impl Delivery {
 /// Nobody would hear that a one-way message was shed, so those are held back at the sender.
 #[inline]
 fn is_jammed(queue: &VecDeque<Delivery>, newcomer: &Delivery, limit: Duration) -> bool {
-    queue.get(JAM_DEPTH).is_some_and(|old| newcomer.arrived.saturating_sub(old.arrived) > limit)
-        && newcomer.may_be_shed()
+    is_slow(queue, newcomer.arrived, limit) && newcomer.may_be_shed()
+}
+
+#[inline]
+pub(crate) fn is_slow(queue: &VecDeque<Delivery>, now: Duration, limit: Duration) -> bool {
+    queue.get(JAM_DEPTH).is_some_and(|old| now.saturating_sub(old.arrived) > limit)
 }
 
 fn jammed() -> Error {
@@ -101,7 +110,7 @@ fn count_down(counts: &mut BTreeMap<ObjectId, usize>, object: ObjectId) -> bool 
 impl Mailbox {
     #[inline]
     pub fn has_work(&self) -> bool {
-        !self.queue.is_empty() || !self.resumed.is_empty() || self.is_putting_back
+        !self.queue.is_empty() || !self.resumed.is_empty() || self.is_putting_back || self.is_sweep_due
     }
 
     pub fn len(&self) -> usize {
@@ -121,6 +130,12 @@ impl Mailbox {
         self.queue_bytes < WINDOW && self.backlogs.get(&object).is_none_or(|backlog| backlog.bytes < WINDOW)
     }
 
+    /// Whether a call to this object is at risk of being shed.
+    pub fn is_slow(&self, object: ObjectId, now: Duration, limit: Duration) -> bool {
+        let backlog = self.backlogs.get(&object).filter(|backlog| !backlog.was_paused);
+        backlog.map(|it| &it.messages).into_iter().chain([&self.queue]).any(|it| is_slow(it, now, limit / 2))
+    }
+
     /// Clears a flag that held the object's messages back.
     #[inline]
     pub fn release(&mut self, object: &Object, flag: u64) {
@@ -137,7 +152,7 @@ impl Mailbox {
         }
     }
 
-    fn list(&mut self, object: ObjectId) {
+    pub fn list(&mut self, object: ObjectId) {
         if self
             .backlogs
             .get_mut(&object)
@@ -162,6 +177,7 @@ impl Mailbox {
         let delivery = self.queue.pop_front()?;
         self.queue_bytes -= delivery.payload.cost();
         self.urgent -= usize::from(delivery.is_urgent);
+        self.changes -= usize::from(self.queue.front().is_some_and(|next| !next.has_object_of(&delivery)));
         Some(delivery)
     }
 
@@ -234,6 +250,8 @@ impl Tables {
         }
         mailbox.queue_bytes += delivery.payload.cost();
         mailbox.urgent += usize::from(delivery.is_urgent);
+        mailbox.changes +=
+            usize::from(mailbox.queue.back().is_some_and(|last| !last.has_object_of(&delivery)));
         mailbox.queue.push_back(delivery);
         self.list(peer);
     }
@@ -248,7 +266,7 @@ impl Tables {
         }
     }
 
-    fn offer_room(&mut self, peer: PeerId) {
+    pub(crate) fn offer_room(&mut self, peer: PeerId) {
         let tenant = self.tenant(peer);
         tenant.mailbox.wants_room = false;
         if let Some(peer) = tenant.peer.upgrade() {
@@ -296,8 +314,8 @@ impl Deliver for State {
                 }
                 object.set(BUSY, true);
                 let Delivery { target, payload, source, .. } = delivery;
-                let link = match &source {
-                    Source::Remote(session, _) => self.begin_start(session.id),
+                let start = match &source {
+                    Source::Remote(_, receipt) => Some(self.begin_start(receipt)),
                     Source::Local { .. } => None,
                 };
                 let tally = Tally::new(source.is_for_share());
@@ -307,7 +325,7 @@ impl Deliver for State {
                     payload,
                     responder,
                     _entered: entered,
-                    link,
+                    start,
                 });
             }
             Ok(false) => {
@@ -385,7 +403,6 @@ impl Deliver for State {
 /// The next message if its object is free, and how many are behind it. If not, it joins the object's backlog.
 #[inline]
 fn next_free(state: &mut State, peer: PeerId) -> Option<(Delivery, usize)> {
-    let limit = state.host.queue_delay;
     let mailbox = &mut state.host.tenant(peer).mailbox;
     if mailbox.is_putting_back {
         mailbox.put_back();
@@ -395,13 +412,33 @@ fn next_free(state: &mut State, peer: PeerId) -> Option<(Delivery, usize)> {
     if !mailbox.resumed.is_empty() && (mailbox.backlog_next || mailbox.queue.is_empty()) {
         return mailbox.pop_backlog();
     }
+    // Joining a backlog is far quicker than a method.
+    for _ in 0..JAM_DEPTH {
+        if let Some(free) = next_in_queue(state, peer) {
+            return Some(free);
+        }
+        state.host.tenant(peer).mailbox.queue.front().filter(|next| next.object().has(BACKLOGGED))?;
+    }
+    None
+}
+
+#[inline]
+fn next_in_queue(state: &mut State, peer: PeerId) -> Option<(Delivery, usize)> {
+    let limit = state.host.queue_delay;
+    let mailbox = &mut state.host.tenant(peer).mailbox;
     let mut delivery = mailbox.pop_queue()?;
     if mailbox.queue.is_empty() {
         let queue = std::mem::take(&mut mailbox.queue);
         state.host.keep_spare(queue);
     }
     let mailbox = &mut state.host.tenant(peer).mailbox;
-    if !delivery.object().has(BACKLOGGED) && delivery.can_start() {
+    let is_free = !delivery.object().has(BACKLOGGED) && delivery.can_start();
+    // On one thread no object is ever found busy, so a burst for one would keep all others waiting.
+    let is_burst = mailbox.changes > 0
+        && [0, JAM_DEPTH]
+            .iter()
+            .all(|&place| mailbox.queue.get(place).is_some_and(|it| it.has_object_of(&delivery)));
+    if is_free && !is_burst {
         return Some((delivery, mailbox.queue.len()));
     }
     let backlog = mailbox.backlogs.get(&delivery.object().id()).filter(|backlog| !backlog.was_paused);
@@ -415,7 +452,11 @@ fn next_free(state: &mut State, peer: PeerId) -> Option<(Delivery, usize)> {
     if let Source::Remote(_, receipt) = &mut delivery.source {
         state.set_aside(receipt);
     }
-    state.host.tenant(peer).mailbox.backlog_for(&delivery).messages.push_back(delivery);
+    let (mailbox, object) = (&mut state.host.tenant(peer).mailbox, delivery.object().id());
+    mailbox.backlog_for(&delivery).messages.push_back(delivery);
+    if is_free {
+        mailbox.list(object);
+    }
     None
 }
 

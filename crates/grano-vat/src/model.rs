@@ -276,6 +276,8 @@ pub(crate) struct Offer {
 pub(crate) struct Pending {
     pub parked: VecDeque<Message>,
     pub parked_bytes: usize,
+    /// The same, when all the calls that had been withdrawn were last taken out.
+    pub swept_bytes: usize,
     /// What all its messages cost so far. Piped ones are kept too, until the answer says whether they ran.
     pub sent_bytes: usize,
     pub charges: Vec<Charge>,
@@ -489,6 +491,8 @@ pub(crate) struct Backlog {
     pub is_listed: bool,
     /// A pause is there to slow the senders down, so the delay is no reason to refuse them.
     pub was_paused: bool,
+    /// How far the last sweep got among its messages.
+    pub swept: usize,
 }
 
 /// A peer's undelivered messages.
@@ -496,6 +500,8 @@ pub(crate) struct Backlog {
 pub(crate) struct Mailbox {
     pub queue: VecDeque<Delivery>,
     pub queue_bytes: usize,
+    /// How many in the queue are for another object than the one before them.
+    pub changes: usize,
     /// How many in the queue are steps of hand-offs.
     pub urgent: usize,
     pub backlogs: BTreeMap<ObjectId, Backlog>,
@@ -521,6 +527,9 @@ pub(crate) struct Mailbox {
     /// How many messages in a row have waited long.
     pub late: usize,
     pub delivered: u64,
+    /// See `sweep`. It goes on from this object's backlog.
+    pub is_sweep_due: bool,
+    pub sweep_from: u64,
     /// Somebody waits in [`Cap::ready`].
     pub wants_room: bool,
 }
@@ -537,6 +546,8 @@ pub(crate) struct Tenant {
     pub is_listed: [bool; 2],
     /// Takes its kinds of work in turn.
     pub rotation: u8,
+    /// How many more polls come before its next message.
+    pub polls_due: usize,
     /// Threads that are running its jobs, and how many of those jobs are turns.
     pub running: usize,
     pub starting: usize,

@@ -3,6 +3,7 @@
 //! Messages on a promise are *piped* to the host that owes the answer when that is possible, and otherwise
 //! parked here until it resolves. No third party ever forwards one.
 
+use std::collections::VecDeque;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::fence;
 use std::sync::{Arc, OnceLock};
@@ -49,7 +50,9 @@ impl Promise {
     }
 
     pub fn is_congested(&self) -> bool {
-        self.pending.lock().parked_bytes >= WINDOW
+        let (_section, mut pending) = (Section::locked(), self.pending.lock());
+        pending.sweep();
+        pending.parked_bytes >= WINDOW
     }
 
     /// Waits until `holds`, which is asked again whenever the promise changes.
@@ -84,7 +87,9 @@ impl Promise {
         if let Some(target) = self.resolution() {
             drop((pending, _section));
             return target.dispatch(message);
-        } else if let Err(error) = pending.charge(&message) {
+        }
+        pending.sweep();
+        if let Err(error) = pending.charge(&message) {
             return message.responder.refuse(error);
         }
         pending.parked_bytes += message.payload.cost();
@@ -205,6 +210,33 @@ impl Pending {
             true => Err(Error::overloaded("too many messages wait on this promise")),
             false => Ok(()),
         }
+    }
+
+    /// Takes out the calls that have been cancelled or have timed out: those at the ends, or all if the rest has doubled.
+    pub(crate) fn sweep(&mut self) {
+        let is_dead = |it: &Message| it.responder.control().is_some_and(|it| it.withdrawal(None).is_some());
+        let (parked, mut dead) = (&mut self.parked, Vec::new());
+        let is_whole = self.parked_bytes >= WINDOW.max(2 * self.swept_bytes);
+        if is_whole {
+            let (gone, kept): (VecDeque<_>, _) = std::mem::take(parked).into_iter().partition(is_dead);
+            (dead, *parked) = (gone.into(), kept);
+        }
+        dead.extend(std::iter::from_fn(|| {
+            parked.pop_front_if(|it| is_dead(it)).or_else(|| parked.pop_back_if(|it| is_dead(it)))
+        }));
+        for message in dead {
+            let cost = message.payload.cost();
+            self.parked_bytes -= cost;
+            self.sent_bytes = self.sent_bytes.saturating_sub(cost);
+            let is_its =
+                |it: &&mut Charge| message.sender.as_ref().is_some_and(|sender| Arc::ptr_eq(sender, &it.0));
+            if let Some(charge) = self.charges.iter_mut().filter(is_its).find(|it| it.1 >= cost) {
+                charge.1 -= cost;
+                drop(Charge(charge.0.clone(), cost));
+            }
+            flat::run(move || drop(message));
+        }
+        self.swept_bytes = if is_whole { self.parked_bytes } else { self.swept_bytes.min(self.parked_bytes) };
     }
 
     /// Charges a message to its sender until the promise resolves, which whoever made it can put off for ever.

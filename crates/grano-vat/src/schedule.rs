@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_task::Runnable;
-use grano_proto::{Check, LinkId, PeerId, Resource, TICK};
+use grano_proto::{Check, PeerId, Resource, Start, TICK};
 use grano_wire::Time;
 
 use crate::flat::contain_panic;
 use crate::mailbox::{Cleared, Deliver};
 use crate::model::{Command, Effect, Object, State, Tables, Tenant, Vat};
 use crate::object::{BUSY, PAUSED, READ};
+use crate::sweep::sweep;
 use crate::vat::Links;
 
 const URGENT: usize = 0;
@@ -21,6 +22,8 @@ const VISIT: Duration = Duration::from_micros(100);
 const SLOW: Duration = Duration::from_millis(2);
 const EFFECTS_PER_JOB: usize = 16;
 const REMAINS_PER_JOB: usize = 64;
+/// Each method that can go on does so before the next begins, or under overload none would end. This bounds that.
+const POLLS_PER_MESSAGE: usize = 256;
 const COMMANDS_PER_STEP: usize = 256;
 /// However busy a node is, slow work gets a job after this many others, and one for each [`SLOW_JOB_GAP`].
 const STEPS_PER_SLOW_JOB: usize = 128;
@@ -33,7 +36,7 @@ const HEAVY_JOB: usize = 8;
 enum Work {
     Turn(Cleared),
     Task(Runnable),
-    Dispose(Vec<Box<dyn Send>>),
+    Dispose(Box<dyn Send>),
 }
 
 enum Job {
@@ -53,7 +56,7 @@ enum Finished {
         peer: PeerId,
         began: Time,
         turn: Option<Option<Arc<Object>>>,
-        link: Option<LinkId>,
+        start: Option<Start>,
     },
     Check(Box<Check>, bool),
 }
@@ -62,12 +65,30 @@ impl Vat {
     /// Runs about `max_jobs` deliveries, polls and chores, and returns how many. Fewer means that none is left
     /// which could start now. Any number of threads may do this at once.
     pub fn run(&self, max_jobs: usize) -> usize {
-        self.run_jobs(max_jobs, next_job)
+        self.run_jobs(|done, _| done < max_jobs, next_job)
+    }
+
+    /// The same until `end`. A thread that is short of CPU still runs one.
+    pub fn run_until(&self, end: Time) -> usize {
+        self.run_jobs(|done, now| done == 0 || now < end, next_job)
+    }
+
+    /// Like [`Vat::run`], but only for the protocol's own work, which keeps links alive and cannot block.
+    pub fn run_protocol(&self, max_jobs: usize) -> usize {
+        self.run_jobs(
+            |done, _| done < max_jobs,
+            |state, now| next_check(state).or_else(|| next_slow_job(state, now)),
+        )
+    }
+
+    /// Whether it may have anything to do.
+    pub fn has_protocol_jobs(&self) -> bool {
+        has_protocol_jobs(&self.state.lock())
     }
 
     /// Like [`Vat::run`], but only for the steps of hand-offs.
     pub fn run_urgent(&self, max_jobs: usize) -> usize {
-        self.run_jobs(max_jobs, next_urgent_job)
+        self.run_jobs(|done, _| done < max_jobs, next_urgent_job)
     }
 
     /// Whether [`Vat::run`] may have anything to do.
@@ -80,9 +101,7 @@ impl Vat {
         runnable.iter().any(|peers| !peers.is_empty())
             || !effects.is_empty()
             || !refused.is_empty()
-            || state.has_checks()
-            || state.has_chores()
-            || state.has_slow_checks()
+            || has_protocol_jobs(&state)
             || *next_wake != Time::NEVER && self.now() >= *next_wake
     }
 
@@ -92,7 +111,11 @@ impl Vat {
         state.has_checks() || !state.host.runnable[URGENT].is_empty()
     }
 
-    fn run_jobs(&self, max_jobs: usize, next: impl Fn(&mut State, Time) -> Option<Job>) -> usize {
+    fn run_jobs(
+        &self,
+        goes_on: impl Fn(usize, Time) -> bool,
+        next: impl Fn(&mut State, Time) -> Option<Job>,
+    ) -> usize {
         let (mut done, mut finished, mut effects) = (0, None, Vec::new());
         loop {
             let mut state = self.lock();
@@ -100,9 +123,9 @@ impl Vat {
             let now = self.now();
             state.host.advance(now);
             match finished.take() {
-                Some(Finished::Tenant { peer, began, turn, link }) => {
+                Some(Finished::Tenant { peer, began, turn, start }) => {
                     state.host.finish(peer, now - began, turn);
-                    link.into_iter().for_each(|link| state.end_start(link));
+                    start.into_iter().for_each(|start| state.end_start(start));
                 }
                 Some(Finished::Check(check, is_signed)) => state.checked(*check, is_signed),
                 None => {}
@@ -111,7 +134,7 @@ impl Vat {
             if now >= state.host.next_wake {
                 state.host.wake_sleepers(false);
             }
-            let job = if done < max_jobs { next(&mut state, now) } else { return done };
+            let job = if goes_on(done, now) { next(&mut state, now) } else { return done };
             let Some(job) = job.or(has_more.then_some(Job::Done)) else { return done };
             done += 1;
             match job {
@@ -123,8 +146,8 @@ impl Vat {
                     if was_slow {
                         self.env.expect_slow_job();
                     }
-                    let link = if let Work::Turn(cleared) = &work { cleared.link } else { None };
-                    finished = Some(Finished::Tenant { peer, began: now, turn: work.run(), link });
+                    let start = if let Work::Turn(cleared) = &work { cleared.start } else { None };
+                    finished = Some(Finished::Tenant { peer, began: now, turn: work.run(self, peer), start });
                 }
                 Job::Effects => {
                     let count = state.host.effects.len().min(EFFECTS_PER_JOB);
@@ -145,11 +168,18 @@ impl Vat {
 
 impl Work {
     #[inline]
-    fn run(self) -> Option<Option<Arc<Object>>> {
+    fn run(self, vat: &Vat, peer: PeerId) -> Option<Option<Arc<Object>>> {
         match self {
             Work::Turn(cleared) => return Some(cleared.start()),
-            Work::Task(task) => contain_panic(|| _ = task.run()),
-            Work::Dispose(remains) => remains.into_iter().for_each(|remains| contain_panic(|| drop(remains))),
+            Work::Task(task) => contain_panic(|| vat.env.poll(task)),
+            // One at a time, so that other threads can take the rest if one is slow.
+            Work::Dispose(first) => {
+                let rest = std::iter::from_fn(|| vat.lock().host.tenant(peer).remains.pop());
+                std::iter::once(first)
+                    .chain(rest)
+                    .take(REMAINS_PER_JOB)
+                    .for_each(|it| contain_panic(|| drop(it)));
+            }
         }
         None
     }
@@ -165,12 +195,18 @@ impl Effect {
     }
 }
 
+fn has_protocol_jobs(state: &State) -> bool {
+    state.has_checks() || state.has_chores() || state.has_slow_checks()
+}
+
+#[inline]
+fn next_check(state: &mut State) -> Option<Job> {
+    state.has_checks().then(|| state.next_check().map(Box::new).map_or(Job::Done, Job::Check))
+}
+
 #[inline]
 fn next_urgent_job(state: &mut State, now: Time) -> Option<Job> {
-    if state.has_checks() {
-        return Some(state.next_check().map(Box::new).map_or(Job::Done, Job::Check));
-    }
-    next_tenant_job(state, URGENT, now)
+    next_check(state).or_else(|| next_tenant_job(state, URGENT, now))
 }
 
 /// Hand-offs go first, but every kind of work gets its share of the steps.
@@ -242,7 +278,11 @@ fn next_tenant_job(state: &mut State, line: usize, now: Time) -> Option<Job> {
         let has_mail = tenant.ending.is_none() && tenant.mailbox.has_work();
         let is_ready = match line {
             URGENT => [has_mail && throttled.is_none() && tenant.mailbox.urgent > 0, false, false],
-            _ => [has_mail && throttled.is_none(), !tenant.tasks.is_empty(), !tenant.remains.is_empty()],
+            _ => {
+                let has_tasks = !tenant.tasks.is_empty();
+                let must_poll = has_tasks && tenant.polls_due > 0;
+                [has_mail && throttled.is_none() && !must_poll, has_tasks, !tenant.remains.is_empty()]
+            }
         };
         // A peer takes a thread only while it has fewer than are spare. Its next job to end lists it again.
         let may_run = tenant.running == 0 || tenant.running < spare_threads;
@@ -262,18 +302,25 @@ fn next_tenant_job(state: &mut State, line: usize, now: Time) -> Option<Job> {
         };
         tenant.rotation = kind;
         let work = match kind {
+            0 if tenant.mailbox.is_sweep_due => {
+                sweep(state, peer, now);
+                return Some(Job::Done);
+            }
             0 => {
                 let Some(cleared) = state.clear_next(peer, now) else { return Some(Job::Done) };
+                let methods = state.accounts.used(peer, Resource::RunningMethods);
                 let tenant = state.host.tenant(peer);
+                tenant.polls_due = tenant.tasks.len().min(methods).min(POLLS_PER_MESSAGE);
                 tenant.starting += 1;
                 tenant.mailbox.delivered += 1;
                 tenant.mailbox.throttle.iter_mut().for_each(|(gap, due)| *due = now + *gap);
                 Work::Turn(cleared)
             }
-            1 => Work::Task(tenant.tasks.pop_front().expect("just seen")),
-            _ => {
-                Work::Dispose(tenant.remains.split_off(tenant.remains.len().saturating_sub(REMAINS_PER_JOB)))
+            1 => {
+                tenant.polls_due = tenant.polls_due.saturating_sub(1);
+                Work::Task(tenant.tasks.pop_front().expect("just seen"))
             }
+            _ => Work::Dispose(tenant.remains.pop().expect("just seen")),
         };
         state.host.tenant(peer).running += 1;
         state.host.running += 1;

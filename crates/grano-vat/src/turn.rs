@@ -241,7 +241,7 @@ fn with<R>(read: impl FnOnce(Option<&Context>) -> R) -> R {
 }
 
 #[inline]
-fn with_turn<R>(read: impl FnOnce(&Turn) -> Option<R>) -> Option<R> {
+pub(crate) fn with_turn<R>(read: impl FnOnce(&Turn) -> Option<R>) -> Option<R> {
     with(|context| read(context?.turn()?))
 }
 

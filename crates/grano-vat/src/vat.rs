@@ -222,6 +222,7 @@ impl Vat {
         state.obey(self);
         state.tick();
         state.host.wake_sleepers(true);
+        state.host.schedule_sweeps();
         self.is_short_of_reply_room.store(state.accounts.is_short_of_reply_room(), Relaxed);
         drop(state);
         self.collect_cycles();

@@ -140,8 +140,16 @@ impl Cap {
                     promise.until(|| promise.resolution().is_some()).await;
                 }
                 (Kind::Remote(remote), _) => {
-                    let has_room = || remote.session.vat.lock().has_room(remote.import());
-                    return until(&remote.session.room, has_room).await;
+                    let (vat, import) = (&remote.session.vat, remote.import());
+                    until(&remote.session.room, || vat.lock().has_room(import)).await;
+                    if remote.session.local.is_removed() || vat.lock().has_shared_room(import) {
+                        return;
+                    }
+                    either(
+                        until(&vat.ticked, || vat.lock().has_shared_room(import)),
+                        remote.session.local.removed(),
+                    )
+                    .await;
                 }
                 (_, Some((object, host))) => {
                     let has_room = || {
@@ -154,7 +162,13 @@ impl Cap {
                         mailbox.wants_room |= !has_room;
                         has_room
                     };
-                    return until(&host.room, has_room).await;
+                    until(&host.room, has_room).await;
+                    let is_quick = || {
+                        let mut state = host.vat.lock();
+                        let (now, limit) = (state.host.refresh(), state.host.queue_delay);
+                        !state.host.tenant(host.id).mailbox.is_slow(object.id(), now, limit)
+                    };
+                    return either(until(&host.vat.ticked, is_quick), host.removed()).await;
                 }
                 _ => return,
             }

@@ -5,17 +5,14 @@ mod stage;
 mod versions;
 
 mod cases {
-    pub mod blocked_threads;
     pub mod compared_values;
     pub mod cycle_through_shared_state;
     pub mod dead_giver_blocks_object;
     pub mod dead_listeners;
     pub mod empty_objects_fill_memory;
-    pub mod expired_on_promise;
     pub mod expiry_ignores_virtual_time;
     pub mod facet_sheds_in_short_outage;
     pub mod forwarded_poll_never_ends;
-    pub mod frozen_thread;
     pub mod generated_id_changes;
     pub mod goodbye_crosses_share;
     pub mod guarded_argument_refused;
@@ -33,7 +30,6 @@ mod cases {
     pub mod piped_on_dead_home;
     pub mod plain_hand_offs;
     pub mod reader_panic_breaks_others;
-    pub mod ready_many_objects;
     pub mod removed_peers_task;
     pub mod renamed_option_never_loads;
     pub mod revoke_waits_for_method;
@@ -41,12 +37,11 @@ mod cases {
     pub mod role_queued_writes;
     pub mod shutdown_abandons_late_answer;
     pub mod skipped_field_resets;
-    pub mod slow_destructor;
     pub mod slow_link_lapses_gates;
+    pub mod slow_path_backlog;
     pub mod slow_tcp_backlog;
     pub mod swap_moves_fields;
     pub mod task_mint_outlives_share;
-    pub mod thread_limit;
     pub mod untagged_twins;
 }
 
@@ -56,17 +51,14 @@ use tokio::runtime::{Builder, Runtime};
 
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
-        "blocked_threads" => finish(real_time()?, blocked_threads::run()),
         "compared_values" => finish(real_time()?, compared_values::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "dead_giver_blocks_object" => finish(virtual_time()?, dead_giver_blocks_object::run()),
         "dead_listeners" => finish(virtual_time()?, dead_listeners::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
-        "expired_on_promise" => finish(real_time()?, expired_on_promise::run()),
         "expiry_ignores_virtual_time" => finish(virtual_time()?, expiry_ignores_virtual_time::run()),
         "facet_sheds_in_short_outage" => finish(real_time()?, facet_sheds_in_short_outage::run()),
         "forwarded_poll_never_ends" => finish(virtual_time()?, forwarded_poll_never_ends::run()),
-        "frozen_thread" => finish(real_time()?, frozen_thread::run()),
         "generated_id_changes" => finish(real_time()?, generated_id_changes::run()),
         "goodbye_crosses_share" => finish(virtual_time()?, goodbye_crosses_share::run()),
         "guarded_argument_refused" => finish(real_time()?, guarded_argument_refused::run()),
@@ -84,7 +76,6 @@ fn main() -> Fallible<()> {
         "piped_on_dead_home" => finish(real_time()?, piped_on_dead_home::run()),
         "plain_hand_offs" => finish(real_time()?, plain_hand_offs::run()),
         "reader_panic_breaks_others" => finish(real_time()?, reader_panic_breaks_others::run()),
-        "ready_many_objects" => finish(real_time()?, ready_many_objects::run()),
         "removed_peers_task" => finish(real_time()?, removed_peers_task::run()),
         "renamed_option_never_loads" => finish(real_time()?, renamed_option_never_loads::run()),
         "revoke_waits_for_method" => finish(real_time()?, revoke_waits_for_method::run()),
@@ -92,12 +83,11 @@ fn main() -> Fallible<()> {
         "role_queued_writes" => finish(real_time()?, role_queued_writes::run()),
         "shutdown_abandons_late_answer" => finish(real_time()?, shutdown_abandons_late_answer::run()),
         "skipped_field_resets" => finish(real_time()?, skipped_field_resets::run()),
-        "slow_destructor" => finish(real_time()?, slow_destructor::run()),
         "slow_tcp_backlog" => finish(real_time()?, slow_tcp_backlog::run()),
         "slow_link_lapses_gates" => finish(real_time()?, slow_link_lapses_gates::run()),
         "swap_moves_fields" => finish(real_time()?, swap_moves_fields::run()),
         "task_mint_outlives_share" => finish(real_time()?, task_mint_outlives_share::run()),
-        "thread_limit" => finish(real_time()?, thread_limit::run()),
+        "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "untagged_twins" => finish(real_time()?, untagged_twins::run()),
         other => Err(format!("no case is called {other}").into()),
     }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use grano_wire::{Error, Frame, ObjectId, Payload, Result};
+use grano_wire::{Error, Frame, MAX_MESSAGE, ObjectId, Payload, Result};
 
 use crate::accounts::Resource;
 use crate::config::{JAM_DEPTH, TICK, WINDOW};
@@ -125,7 +125,21 @@ impl<H: Host> Endpoint<H> {
         let Some(s) = self.sessions.find(import.session.0) else { return true };
         let (session, lane) = (&self.sessions[s], Lane { session: s, object: import.object });
         let flows = !self.queue(lane).is_some_and(Queue::is_waiting) && !self.is_behind(lane);
-        session.reported().is_some() || session.is_live() && flows
+        // Each of many lanes may have just one message waiting. The last quarter is for senders that wake together.
+        let rotation = self.links[session.link].rotations.get(&s);
+        let has_spare = session.waiting <= self.config.quotas.waiting_bytes_per_session / 4 * 3
+            && rotation.is_none_or(|rotation| rotation.len() < JAM_DEPTH);
+        session.reported().is_some() || session.is_live() && flows && has_spare
+    }
+
+    /// The same for what all the peer's sessions share. The host is not told when this changes.
+    pub fn has_shared_room(&self, import: Import) -> bool {
+        let Some(session) = self.live_session(import.session).map(|s| &self.sessions[s]) else { return true };
+        let (peer, resource) = (session.peer, Resource::WaitingBytes);
+        let waiting = self.accounts.used(peer, resource);
+        waiting == 0
+            || waiting <= self.config.quotas.waiting_bytes / 4 * 3
+                && self.accounts.admit_many(peer, resource, waiting.min(MAX_MESSAGE), session.waiting).is_ok()
     }
 
     pub(crate) fn wait(&mut self, lane: Lane, mut message: Outgoing<H>, target: H::Cap) {

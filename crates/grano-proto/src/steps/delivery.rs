@@ -14,7 +14,7 @@ use crate::accounts::Resource;
 use crate::endpoint::{Chore, Endpoint};
 use crate::errors::{cancelled, too_late};
 use crate::host::{Host, Incoming, Receipt};
-use crate::ids::{Lane, LinkId};
+use crate::ids::{Lane, LinkId, SessionId};
 use crate::link::lines::{Arrived, Item, Line, Passing, Spot};
 use crate::link::log::Urgency;
 use crate::link::uploads::Download;
@@ -65,6 +65,13 @@ pub(crate) fn may_lead_elsewhere(references: &[u8]) -> bool {
                 | Descriptor::ReceiverHosted { crossing: Crossing::None, .. })
         )
     })
+}
+
+impl Receipt {
+    #[inline]
+    fn is_late(&self, now: Time) -> bool {
+        self.options.as_ref().and_then(|options| options.deadline).is_some_and(|end| now >= end.at)
+    }
 }
 
 /// Arrival.
@@ -540,8 +547,6 @@ impl<H: Host> Endpoint<H> {
         } else if !receipt.is_call {
             return Verdict::Run;
         }
-        let is_late =
-            receipt.options.as_ref().and_then(|options| options.deadline).is_some_and(|end| now >= end.at);
         let is_choked = self.is_choked(lane) && !self.is_exempt(lane, receipt.number);
         let must_yield = !is_choked
             && !self.sessions[s].running.has_room(now, idles)
@@ -550,7 +555,7 @@ impl<H: Host> Endpoint<H> {
             _ if !Rule::CheckCancelled.holds() => return Verdict::Run,
             None => return Verdict::Drop,
             Some(Answer { progress: Progress::Cancelled, .. }) => cancelled(),
-            Some(_) if is_late => too_late(),
+            Some(_) if receipt.is_late(now) => too_late(),
             Some(_) if is_choked => {
                 mark("a call waited for its session's replies to leave");
                 self.links[l].choked.insert(receipt.peer);
@@ -572,6 +577,27 @@ impl<H: Host> Endpoint<H> {
         mark("a cancelled or late call was dropped");
         self.answer(receipt.session, receipt.number, Err(error));
         Verdict::Drop
+    }
+
+    /// If a queued message will never run, whatever it waits for, what its caller has yet to be told.
+    pub fn fate(&self, receipt: &Receipt, now: Time) -> Option<Option<Error>> {
+        let Some(s) = self.live_session(receipt.session) else {
+            return Rule::PurgeQueues.holds().then_some(None);
+        };
+        match self.links[self.sessions[s].link].answers.get(receipt.number) {
+            _ if !receipt.is_call || !Rule::CheckCancelled.holds() => None,
+            None => Some(None),
+            Some(_) => receipt.is_late(now).then(|| Some(too_late())),
+        }
+    }
+
+    /// Whether a session still delivers, for a message that has been cleared and has yet to reach its method.
+    #[inline]
+    pub fn still_delivers(&mut self, session: SessionId, now: Time) -> bool {
+        let Some(s) = self.sessions.find(session.0) else { return false };
+        let l = self.sessions[s].link;
+        self.check_lease(l, now);
+        self.sessions[s].is_live() && self.links[l].is_open()
     }
 
     /// A message has started, or never will.

@@ -5,8 +5,8 @@ use std::time::Duration;
 use grano_wire::{Frame, Time};
 
 use crate::endpoint::Endpoint;
-use crate::host::Host;
-use crate::ids::{LinkId, SessionId};
+use crate::host::{Host, Receipt};
+use crate::ids::SessionId;
 use crate::link::log::Urgency;
 use crate::link::state::{Leaving, Link};
 use crate::rules::mark;
@@ -18,6 +18,12 @@ const OUTAGE: Duration = Duration::from_secs(5);
 const STALL: Duration = Duration::from_secs(5);
 /// The longest that a node goes on delivering after it has begun to stop.
 pub const LONGEST_LEAVE: Duration = Duration::from_secs(60);
+
+/// See [`Endpoint::begin_start`].
+#[derive(Clone, Copy)]
+pub struct Start {
+    session: SessionId,
+}
 
 /// Whether anything that was accepted has yet to be written, or might be declined and written again.
 fn has_unwritten<H: Host>(host: &H, link: &Link<H>) -> bool {
@@ -112,17 +118,21 @@ impl<H: Host> Endpoint<H> {
     /// A message has been cleared. A leaver waits for it until [`Self::end_start`], so as not to report a break
     /// before the method's first line.
     #[inline]
-    pub fn begin_start(&mut self, session: SessionId) -> Option<LinkId> {
-        let l = self.sessions[self.sessions.find(session.0)?].link;
-        self.links[l].undelivered += 1;
-        Some(self.link_id(l))
+    pub fn begin_start(&mut self, receipt: &Receipt) -> Start {
+        if let Some(s) = self.sessions.find(receipt.session.0) {
+            self.hold(s);
+            self.links[self.sessions[s].link].undelivered += 1;
+        }
+        Start { session: receipt.session }
     }
 
     /// The method has returned, or has come to its first wait.
     #[inline]
-    pub fn end_start(&mut self, link: LinkId) {
-        let Some(l) = self.links.find(link.0) else { return };
+    pub fn end_start(&mut self, Start { session }: Start) {
+        let Some(s) = self.sessions.find(session.0) else { return };
+        let l = self.sessions[s].link;
         self.links[l].undelivered -= 1;
+        self.let_go(s);
         if self.links[l].draining.is_some() {
             self.note_drained(l);
         }

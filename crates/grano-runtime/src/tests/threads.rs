@@ -97,10 +97,61 @@ async fn links_outlive_the_lease_while_every_worker_is_blocked() {
         tenant.spawn(async move { entering.enter() }).detach();
     }
     eventually("every thread was blocked", || latch.entered.load(SeqCst) > STAND_INS as u64).await;
+    // Its signature has to be checked before any later batch counts.
+    let newcomer = alice.driver.vat().add_peer(new_key());
+    let first = echo(&newcomer.root_of(&carol.contact(), carol.peer.key()), b"");
     tokio::time::sleep(lease * 3 / 2).await;
     assert_eq!(latch.entered.load(SeqCst), 1 + STAND_INS as u64, "the stand-ins are bounded");
     latch.open();
-    assert_eq!(echo(&cap, b"").await.unwrap(), 1);
+    assert_eq!(first.await.unwrap(), 1);
+    assert_eq!(echo(&cap, b"").await.unwrap(), 2);
+}
+
+#[tokio::test]
+async fn a_slice_of_jobs_ends_on_time() {
+    let node = Node::start();
+    let (vat, peer) = (node.driver.vat(), node.peer.clone());
+    node.driver.runtime.stop();
+    eventually("its threads ended", || node.driver.runtime.env.pool.threads() == 0).await;
+    for _ in 0..64 {
+        peer.spawn(async { std::thread::sleep(Duration::from_millis(1)) }).detach();
+    }
+    // More would look like a blocked thread, and bring in another.
+    assert_eq!(node.driver.runtime.run_jobs(Duration::from_micros(500)), (1, true));
+    vat.halt();
+}
+
+#[tokio::test]
+async fn a_task_that_always_has_work_gives_way_and_may_still_block() {
+    let node = Node::start();
+    let task = node.peer.spawn(async {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        sender.send(()).unwrap();
+        receiver.blocking_recv().unwrap();
+        let work = async {
+            for _ in 0..100_000 {
+                tokio::task::coop::consume_budget().await;
+            }
+        };
+        tokio::select! { biased; () = work => false, () = async {} => true }
+    });
+    assert!(task.await);
+}
+
+#[tokio::test]
+async fn a_slow_drop_holds_up_no_other() {
+    let (node, latch) = (Node::start(), Arc::new(Latch::default()));
+    let host = |_| {
+        let slow = scopeguard::guard(latch.clone(), |latch| latch.enter());
+        node.peer.host(object(move || _ = &slow))
+    };
+    let objects: Vec<_> = (0..8).map(host).collect();
+    // Under the lock, so that one job finds them all.
+    let links = node.driver.vat().links();
+    drop(objects);
+    drop(links);
+    eventually("all are being dropped", || latch.entered.load(SeqCst) == 8).await;
+    latch.open();
 }
 
 #[tokio::test]

@@ -2,6 +2,8 @@
 
 use std::borrow::Cow;
 use std::fmt::Write;
+use std::task::Poll;
+use std::time::Duration;
 
 use bumpalo::Bump;
 use grano_vat::{Call, Error, ErrorKind, Payload, Responder, turn};
@@ -76,7 +78,14 @@ impl Request {
             }),
             _ => Err(invalid("the arguments are not an array".into())),
         };
-        arguments.map_err(|error| invalid(format!("{}: {}", self.label, error.message())))
+        let arguments = arguments.map_err(|error| invalid(format!("{}: {}", self.label, error.message())))?;
+        loop {
+            match grano_vat::last_check() {
+                Poll::Ready(verdict) => return verdict.map(|()| arguments),
+                // The message cannot go back to its queue.
+                Poll::Pending => std::thread::sleep(Duration::from_millis(1)),
+            }
+        }
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Barrier};
+use std::task::Poll;
 use std::time::Duration;
 
 use grano::testing::{Network, give};
@@ -28,6 +29,21 @@ impl Room {
         self.log.push(guest);
         sleep(Duration::from_millis(5)).await;
         self.log.push(guest);
+    }
+
+    /// Returns how many were under way at its end.
+    pub async fn stroll(&self) -> usize {
+        static STROLLING: AtomicUsize = AtomicUsize::new(0);
+        STROLLING.fetch_add(1, SeqCst);
+        for _ in 0..10 {
+            let mut has_waited = false;
+            std::future::poll_fn(|context| {
+                context.waker().wake_by_ref();
+                if std::mem::replace(&mut has_waited, true) { Poll::Ready(()) } else { Poll::Pending }
+            })
+            .await;
+        }
+        STROLLING.fetch_sub(1, SeqCst)
     }
 
     pub fn log(&self) -> &[u32] {
@@ -172,4 +188,29 @@ async fn a_revocation_wakes_only_its_own_watchers() {
     assert_eq!(watcher.await.unwrap().kind(), ErrorKind::Revoked);
     sleep(Duration::from_secs(1)).await;
     assert_eq!(polls.load(SeqCst), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn started_methods_go_on_before_new_ones_pile_up() {
+    let network = Network::new();
+    let room = network.peer().await.host(Room { meeting: tokio::sync::Barrier::new(1), log: Vec::new() });
+    for stroll in Vec::from_iter((0..1000).map(|_| room.stroll())) {
+        assert!(stroll.await.unwrap() < 50);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_to_a_quiet_object_passes_a_burst_of_short_calls() {
+    let network = Network::new();
+    let carol = network.peer().await;
+    let (busy, quiet) = (carol.host(Doc::default()), carol.host(Doc::default()));
+    let before = carol.raw().stats().delivered;
+    let burst = Vec::from_iter((0..3000).map(|_| busy.append("line")));
+    let (seen, delivered) = tokio::sync::oneshot::channel();
+    let host = carol.clone();
+    quiet.read().on_reply(move |_| _ = seen.send(host.raw().stats().delivered));
+    assert!(delivered.await.unwrap() - before < 300);
+    for (count, append) in (1..).zip(burst) {
+        assert_eq!(append.await, Ok(count));
+    }
 }

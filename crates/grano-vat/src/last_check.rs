@@ -1,0 +1,53 @@
+//! The check that comes between a method's arguments and its first line.
+//!
+//! A thread can be held up for any time after its message has been cleared: by a lock, by the program's own
+//! `Deserialize`, or by the machine. The message's reference may have broken meanwhile, and its holder been told.
+
+use std::task::Poll;
+use std::time::Duration;
+
+use grano_proto::absent;
+use grano_wire::{Error, Result, Time};
+
+use crate::turn::{self, Origin, Turn};
+
+/// A ledger's lease may have lapsed by this much, which is far less than a successor waits beyond it. So only a
+/// thread that has been held up has to wait here.
+const SLACK: Duration = Duration::from_millis(20);
+
+/// Whether the running turn may call its method. It is pending while that depends on a ledger's lease.
+#[inline]
+pub fn last_check() -> Poll<Result<()>> {
+    turn::with_turn(|turn| Some(turn.last_check())).unwrap_or(Poll::Ready(Ok(())))
+}
+
+impl Turn {
+    #[inline]
+    fn last_check(&self) -> Poll<Result<()>> {
+        let (gates, (_, host)) = (self.target.gates(), self.target.hosted().expect("it is hosted"));
+        if gates.is_empty() && host.kept_for.get().is_none() && matches!(self.origin, Origin::Local(..)) {
+            return Poll::Ready(Ok(()));
+        }
+        let (now, has_broken) = match &self.origin {
+            Origin::Remote(session, ..) => {
+                let mut state = session.vat.lock();
+                let now = session.vat.now();
+                (now, !state.still_delivers(session.id, now))
+            }
+            Origin::Local(..) => (host.vat.now(), false),
+        };
+        let lately = Time(now.0.saturating_sub(SLACK.as_nanos() as u64));
+        let has_outstayed = host.has_outstayed(lately);
+        if has_broken {
+            Poll::Ready(Err(Error::not_delivered("the caller's session has broken")))
+        } else if let Some(error) = gates.failure(now) {
+            Poll::Ready(Err(error))
+        } else if has_outstayed && host.kept_for.get().is_some_and(|tenure| tenure.is_ended()) {
+            Poll::Ready(Err(absent()))
+        } else if has_outstayed || gates.awaits_lease(lately) {
+            Poll::Pending
+        } else {
+            Poll::Ready(Ok(()))
+        }
+    }
+}
