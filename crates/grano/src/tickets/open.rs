@@ -1,25 +1,25 @@
 //! Opening a ticket, wherever its host is being served.
 //!
 //! An open can be repeated anywhere without harm, but a call pipelined behind it cannot. So calls
-//! go behind an open only on a link that is known to work, and follow the search to another node
-//! only if the first has answered that it ran none of them.
+//! travel behind an open only if no keeper could serve in that node's place. Otherwise they wait
+//! here until a node has opened the ticket.
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures_util::future::select_all;
+use futures_util::future::{join_all, select_all};
 use grano_vat::{Cap, Contact, Error, ErrorKind, LinkId, LinkStatus, Payload, PublicKey, Result};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Ticket;
 use super::requests::{is_removed_call, open_call, served_by_call};
 use crate::{Peer, Promise, codec};
 
-/// How long after an open began its search ends. A keeper takes over in about half of this.
+/// How long after an open began its search ends, unless a node serves the host. A keeper takes over in about half of this.
 const SEARCH_FOR: Duration = Duration::from_secs(15);
 
 /// What a search gets though the first attempt took all of that time, as a slow restore may.
@@ -28,7 +28,8 @@ const SHORTEST_SEARCH: Duration = Duration::from_secs(3);
 /// How long the likeliest node has to answer before the others are asked too.
 const HEAD_START: Duration = Duration::from_millis(500);
 
-/// How long a keeper that the ticket does not name has to answer, before the node that named it is asked again.
+/// How long a keeper that the ticket does not name has to answer or say that it serves, before the node that
+/// named it is asked again.
 const REFERRAL: Duration = Duration::from_secs(5);
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
@@ -39,6 +40,9 @@ const MAX_ROUTES: usize = 4096;
 #[derive(Default)]
 struct Routes(RwLock<HashMap<PublicKey, PublicKey>>);
 
+/// The nodes that have yet to answer an open. One may be restoring the object, which can outlast the search.
+type Pending = Mutex<Vec<Arc<Contact>>>;
+
 pub(crate) fn install_routes(system: &grano_vat::Peer) {
     system.extension().get_or_init(|| Box::new(Routes::default()));
 }
@@ -46,8 +50,8 @@ pub(crate) fn install_routes(system: &grano_vat::Peer) {
 impl Peer {
     /// Opens a ticket, which gives a new live reference. Calls on the promise need not wait for it.
     ///
-    /// If the host's home node does not serve it, this asks the keepers too, for up to 15 s. A
-    /// ticket that is revoked, expired or unknown fails with [`ErrorKind::Refused`].
+    /// If the host's home node does not serve it, this asks the keepers too, until 15 s have passed and
+    /// none serves it. A ticket that is revoked, expired or unknown fails with [`ErrorKind::Refused`].
     pub fn open<T: ?Sized>(&self, ticket: &Ticket) -> Promise<T> {
         let opening = Opening {
             peer: self.clone(),
@@ -77,9 +81,7 @@ impl Opening {
         let node = self.likeliest();
         let (bootstrap, link) = self.bootstrap(node);
         let has_keepers = self.ticket.nodes().len() > 1;
-        if has_keepers
-            && link.is_some_and(|link| self.link_is(link, |it| !it.is_bound || it.until_overdue.is_zero()))
-        {
+        if has_keepers && self.is_silent(link) {
             return self.search();
         }
         let first = bootstrap.call_for_cap_or(open_call(self.ticket.secret()), {
@@ -96,7 +98,7 @@ impl Opening {
             let target = tokio::select! {
                 biased;
                 _ = first.resolved() => first.clone(),
-                () = resolver.wanted() => first.clone(),
+                () = resolver.wanted(), if !has_keepers => first.clone(),
                 () = until(|| self.link_is(link, |it| it.is_closed || has_keepers && it.until_overdue.is_zero())) => self.search(),
             };
             resolver.resolve(target);
@@ -115,6 +117,10 @@ impl Opening {
     fn link_is(&self, link: LinkId, test: impl FnOnce(LinkStatus) -> bool) -> bool {
         let status = self.peer.raw().vat().links().status(link);
         status.is_some_and(test)
+    }
+
+    fn is_silent(&self, link: Option<LinkId>) -> bool {
+        link.is_some_and(|link| self.link_is(link, |it| !it.is_bound || it.until_overdue.is_zero()))
     }
 
     fn with_routes<R>(&self, work: impl FnOnce(&Routes) -> R) -> Option<R> {
@@ -165,15 +171,16 @@ impl Opening {
         let likeliest = self.likeliest().key;
         let unreachable: Vec<_> = nodes.iter().map(|_| AtomicBool::new(false)).collect();
         let missed = watch::Sender::new(false);
+        let pending = Pending::default();
         let ask = async |node: &Contact, is_unreachable: &AtomicBool| {
             if node.key != likeliest {
                 let _ = timeout(HEAD_START, missed.subscribe().wait_for(|missed| *missed)).await;
             }
             loop {
-                let answer = match self.ask(node).await {
+                let answer = match self.ask(node, &pending).await {
                     Ok(None) => {
                         missed.send_replace(true);
-                        Ok(self.ask_whom_it_names(node).await)
+                        Ok(self.ask_whom_it_names(node, &pending).await)
                     }
                     answer => answer,
                 };
@@ -194,26 +201,66 @@ impl Opening {
         };
         let askers = nodes.iter().zip(&unreachable).map(|(node, flag)| Box::pin(ask(node, flag)));
         let end = (self.began + SEARCH_FOR).max(Instant::now() + SHORTEST_SEARCH);
-        match timeout_at(end, select_all(askers)).await {
-            Ok((verdict, ..)) => verdict,
-            Err(_) => Err(not_opened(format!("no node has served the ticket's host for {SEARCH_FOR:?}"))),
+        let nobody_serves = async {
+            sleep_until(end).await;
+            // Later opens do not count, or a node that keeps declining could prolong the search.
+            let asked = pending.lock().clone();
+            let is_pending = |node| pending.lock().iter().any(|it| Arc::ptr_eq(it, node));
+            join_all(asked.iter().map(async |node| {
+                while is_pending(node) && self.serves(node).await {
+                    sleep(RETRY_AFTER).await;
+                }
+            }))
+            .await;
+        };
+        tokio::select! {
+            biased;
+            (verdict, ..) = select_all(askers) => verdict,
+            () = nobody_serves => Err(not_opened(format!("no node has served the ticket's host for {SEARCH_FOR:?}"))),
+        }
+    }
+
+    /// Who serves the ticket's host, as far as `node` knows.
+    async fn server_named_by(&self, node: &Contact) -> Option<Contact> {
+        let named = self.peer.raw().root_of(node, node.key).call(served_by_call(&self.ticket)).await;
+        let (key, hints) = named.and_then(codec::decode::<Option<_>>).ok()??;
+        Some(Contact { key: PublicKey(key), hints })
+    }
+
+    async fn serves(&self, node: &Contact) -> bool {
+        let link = || self.peer.raw().vat().links().open_link(&node.key);
+        tokio::select! {
+            named = self.server_named_by(node) => named.is_some_and(|server| server.key == node.key),
+            () = until(|| self.is_silent(link())) => false,
+            () = sleep(SEARCH_FOR) => false,
         }
     }
 
     /// The verdict of the keeper that serves the host, if `node` knows one that came after the ticket was minted.
     /// The ticket's own nodes are trusted with its secret, and so with naming who else is.
-    async fn ask_whom_it_names(&self, node: &Contact) -> Option<Result<Cap>> {
-        let named = self.peer.raw().root_of(node, node.key).call(served_by_call(&self.ticket)).await;
-        let (key, hints) = named.and_then(codec::decode::<Option<_>>).ok()??;
-        let server = Contact { key: PublicKey(key), hints };
+    async fn ask_whom_it_names(&self, node: &Contact, pending: &Pending) -> Option<Result<Cap>> {
+        let server = self.server_named_by(node).await?;
         if self.ticket.nodes().iter().any(|known| known.key == server.key) {
             return None;
         }
-        timeout(REFERRAL, self.ask(&server)).await.ok()?.ok()?
+        let has_not_served = async {
+            sleep(REFERRAL).await;
+            while self.serves(&server).await {
+                sleep(RETRY_AFTER).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            answer = self.ask(&server, pending) => answer.ok()?,
+            () = has_not_served => None,
+        }
     }
 
     /// The node's verdict, or `None` if it is not serving the host. An error means no answer.
-    async fn ask(&self, node: &Contact) -> Result<Option<Result<Cap>>> {
+    async fn ask(&self, node: &Contact, pending: &Pending) -> Result<Option<Result<Cap>>> {
+        let asked = Arc::new(node.clone());
+        pending.lock().push(asked.clone());
+        scopeguard::defer!(pending.lock().retain(|it| !Arc::ptr_eq(it, &asked)));
         let (bootstrap, link) = self.bootstrap(node);
         let asking = async {
             let opened = bootstrap.call(open_call(self.ticket.secret())).await;
@@ -248,9 +295,10 @@ fn not_opened(why: String) -> Error {
 
 #[cfg(test)]
 mod tests {
+    use super::*;
+    use crate::Ref;
     use crate::testing::Network;
     use crate::tickets::ticket::Secret;
-    use crate::{Ref, Ticket};
 
     /// Stands in for a host with a ledger, so that this also runs in a build without one.
     struct Host;
@@ -279,5 +327,66 @@ mod tests {
 
         let opened = client.open::<Host>(&ticket.to_string().parse().unwrap());
         assert_eq!(opened.call_back(client.host(Host)).await, Ok(42));
+    }
+
+    /// Takes this many seconds to restore its object.
+    struct SlowHost(u64);
+
+    #[crate::object]
+    impl SlowHost {
+        pub async fn open(&self, _secret: bytes::Bytes) -> Ref<Host> {
+            sleep(Duration::from_secs(self.0)).await;
+            Ref::new(Host)
+        }
+    }
+
+    /// The root of a node that takes this one to be serving.
+    struct Member(Contact);
+
+    #[crate::object]
+    impl Member {
+        pub fn served_by(&self, _home: &[u8]) -> Option<([u8; 32], Vec<String>)> {
+            Some((self.0.key.0, self.0.hints.clone()))
+        }
+
+        pub fn is_removed(&self, _home: &[u8], _peer: &[u8]) -> bool {
+            false
+        }
+    }
+
+    /// A ticket that names the first two of these. The last hosts its peer, and all say that `server` does.
+    fn ticket_of(members: &[Peer], server: usize, restore: u64) -> Ticket {
+        let contact = |index: usize| members[index].raw().vat().contact();
+        for member in members {
+            let system = member.raw().vat().peer(&member.raw().vat().key()).unwrap();
+            system.set_root(member.host(Member(contact(server))).into_cap());
+        }
+        let host = members.last().unwrap();
+        host.raw().set_root(host.host(SlowHost(restore)).into_cap());
+        Ticket::new(host.key(), Secret([7; 32]), contact(0), [contact(1)].into_iter())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_search_waits_for_a_slow_restore_at_the_node_that_serves() {
+        for (members, server, opens) in [(2, 1, true), (3, 2, true), (2, 0, false)] {
+            let network = Network::new();
+            let (client, members) =
+                (network.peer().await, join_all((0..members).map(|_| network.peer())).await);
+            let began = Instant::now();
+            let answer = client.open::<Host>(&ticket_of(&members, server, 24)).answer().await;
+            assert_eq!(answer.is_ok(), opens, "{answer:?}");
+            assert_eq!(began.elapsed().as_secs(), if opens { 24 } else { 15 });
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_on_an_open_finds_the_keeper_of_a_home_that_has_just_died() {
+        let network = Network::new();
+        let (client, members) = (network.peer().await, [network.peer().await, network.peer().await]);
+        let ticket = ticket_of(&members, 1, 0);
+        let _link = crate::testing::give(&members[0], &members[0].host(Host), &client).await.unwrap();
+
+        network.isolate(&members[0]);
+        assert_eq!(client.open::<Host>(&ticket).answer().await, Ok(42));
     }
 }
