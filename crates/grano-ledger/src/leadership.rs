@@ -154,10 +154,19 @@ impl Leadership {
     /// `Ok` means synced on a majority and visible to reads. After [`Error::Ended`] or
     /// [`Error::Storage`] the outcome is unknown and every later write fails too.
     pub fn write(&self, batch: Batch) -> Commit {
+        self.queue(batch, QUEUE_BYTES)
+    }
+
+    /// Like [`Self::write`], but never [`Error::Busy`]. The caller bounds how much of this may wait.
+    pub fn write_admitted(&self, batch: Batch) -> Commit {
+        self.queue(batch, usize::MAX)
+    }
+
+    fn queue(&self, batch: Batch, room: usize) -> Commit {
         let (waiter, outcome) = oneshot::channel();
         let mut queue = self.0.queue.lock();
         match self.check().and_then(|()| batch.into_bytes()) {
-            Ok(bytes) if queue.bytes + bytes.len() > QUEUE_BYTES => drop(waiter.send(Err(Error::Busy))),
+            Ok(bytes) if queue.bytes + bytes.len() > room => drop(waiter.send(Err(Error::Busy))),
             Ok(bytes) => {
                 queue.bytes += bytes.len() + BATCH_OVERHEAD;
                 queue.batches.push_back((bytes, waiter));
@@ -167,6 +176,11 @@ impl Leadership {
             Err(error) => drop(waiter.send(Err(error))),
         }
         Commit(outcome)
+    }
+
+    /// Reads saw one state of the records if this is the same before and after them. It is `None` during a change.
+    pub fn version(&self) -> Option<u64> {
+        self.0.machine.version()
     }
 
     /// The committed value of `key`. It is current if the lease still holds after the read.

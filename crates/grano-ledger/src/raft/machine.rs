@@ -1,6 +1,12 @@
 //! The state machine: a group's records, and who may change them.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+};
 
 use futures_util::{Stream, StreamExt};
 use openraft::{
@@ -106,6 +112,8 @@ pub(crate) struct Machine {
     home: MemberId,
     store: Arc<dyn Store>,
     state: Arc<RwLock<State>>,
+    /// Grows as each write to the store begins, and again once it has ended.
+    version: Arc<AtomicU64>,
     /// Told of everything but plain writes.
     changed: Arc<Notify>,
     lender: Arc<Mutex<()>>,
@@ -120,6 +128,7 @@ impl Machine {
             home,
             store,
             state: Arc::new(RwLock::new(state)),
+            version: Arc::default(),
             changed,
             lender: Arc::default(),
             loan: None,
@@ -158,6 +167,10 @@ impl Machine {
         self.state.read().generation
     }
 
+    pub(crate) fn version(&self) -> Option<u64> {
+        Some(self.version.load(SeqCst)).filter(|version| version % 2 == 0)
+    }
+
     /// Runs `read` on the records' prefix, again if a snapshot replaced them meanwhile.
     pub(crate) fn read<T>(&self, read: impl Fn(&dyn Read, &[u8]) -> io::Result<T>) -> io::Result<T> {
         loop {
@@ -171,7 +184,9 @@ impl Machine {
 
     async fn save(&self, state: State, mut puts: Vec<Put>, until: Until) -> io::Result<()> {
         puts.push((keys::machine(self.home), Some(codec::encode(&state))));
+        self.version.fetch_add(1, SeqCst);
         self.store.write(puts, until).await?;
+        self.version.fetch_add(1, SeqCst);
         *self.state.write() = state;
         Ok(())
     }

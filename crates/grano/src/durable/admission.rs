@@ -2,7 +2,8 @@
 //!
 //! Writers take turns: first within their tenant, then among tenants. Small writes have a lane of
 //! their own, so they never wait for large ones that have yet to be admitted. Both lanes together
-//! leave room in the queue for revocations and housekeeping, which go straight in.
+//! leave room in the queue for revocations and housekeeping, which go straight in, and are refused if it is full.
+//! A write that has been admitted never is.
 
 use std::sync::Arc;
 

@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
+use futures_util::future::Shared;
 use grano_vat::{Cap, Error, ErrorKind, Gate, Gates, Result, WeakCap};
 use tokio::sync::{OwnedMutexGuard, oneshot};
 
@@ -15,7 +17,7 @@ use super::kinds::{Kind, Load, Restore};
 use super::outbox::Outbox;
 use super::records::ObjectName;
 use super::sharers::{self, Whose};
-use super::term::{LeaderTerm, moved};
+use super::term::{Commit, LeaderTerm, moved};
 use super::turns::Resident;
 use super::visitors::Visitors;
 use super::warmth::Warmth;
@@ -45,6 +47,9 @@ enum Origin {
 
 /// How long an open waits to look into an object that was minted in hand.
 const LOOKING: Duration = Duration::from_secs(5);
+
+/// How long a load waits for the last instance's saves, before it serves readers without them.
+const SETTLING: Duration = Duration::from_secs(3);
 
 pub(super) type Slot = OwnedMutexGuard<Option<Loaded>>;
 
@@ -89,7 +94,7 @@ impl Loaded {
 
     /// Whether it is a saved object with output under way.
     fn is_busy(&self) -> bool {
-        matches!(&self.origin, Origin::Saved(outbox, ..) if !outbox.is_idle())
+        matches!(&self.origin, Origin::Saved(outbox, ..) if !is_settled(outbox))
     }
 
     fn is_fit(&self) -> bool {
@@ -113,7 +118,7 @@ impl Loaded {
             } else if !outbox.owes_replies() {
                 warmth.age();
             }
-            loaded.object.is_alive() || !outbox.is_idle()
+            loaded.object.is_alive() || !is_settled(outbox)
         })
     }
 }
@@ -236,7 +241,14 @@ impl Tenant {
             let unloaded = Error::new(ErrorKind::NotDelivered, "the saved object was unloaded");
             // One that has only idled out takes no facet with it.
             slot.take_if(|it| !it.object.is_alive() && !Loaded::is_busy(it));
-            discard(&mut slot, &term, unloaded).await?;
+            if let Some(settled) = shut_out(&slot, &term, unloaded).await? {
+                if let Some(resident) = tenant.load_still(&slot, &term, &name, load, &settled).await {
+                    let object = tenant.settle_in(&mut slot, &name, resident);
+                    return Ok((slot, object));
+                }
+                tenant.services().patiently(settled).await?;
+            }
+            *slot = None;
             tenant.await_last_instance(&term, &name).await?;
             let (outbox, loaded) = (Outbox::new(tenant.clone(), term.clone(), name.clone())?, name.clone());
             let resident = tenant.services().blocking(move || load(outbox, loaded)).await;
@@ -245,6 +257,37 @@ impl Tenant {
             Ok((slot, object))
         });
         loading.await.map_err(task_error)?
+    }
+
+    /// The object as it was last committed, for its readers, if a save that was given up on stays in the queue.
+    /// It can save nothing, and ends when that queue has moved.
+    async fn load_still(
+        self: &Arc<Self>,
+        slot: &Slot,
+        term: &Arc<LeaderTerm>,
+        name: &ObjectName,
+        load: Load,
+        settled: &Shared<Commit>,
+    ) -> Option<Resident> {
+        let (services, has_waited) = (self.services(), still_in(slot).is_some());
+        let patience = if has_waited { Duration::ZERO } else { SETTLING };
+        if within(&services.runtime, patience, settled.clone()).await.is_some() {
+            return None;
+        }
+        self.await_last_instance(term, name).await.ok()?;
+        let outbox = Outbox::new(self.clone(), term.still(settled.clone())?, name.clone()).ok()?;
+        let loaded = name.clone();
+        let resident = services.blocking(move || load(outbox, loaded)).await.ok()?;
+        if !has_waited {
+            let (tenant, term, name, settled) = (self.clone(), term.clone(), name.clone(), settled.clone());
+            services.runtime.spawn(async move {
+                let _ = settled.await;
+                if let Some(outbox) = still_in(&tenant.slot(&term, &name).await) {
+                    outbox.close(Error::not_delivered("a save has stopped waiting: open the ticket again"));
+                }
+            });
+        }
+        Some(resident)
     }
 
     async fn await_last_instance(&self, term: &LeaderTerm, name: &ObjectName) -> Result<()> {
@@ -368,15 +411,37 @@ fn fill<'a>(
 
 /// Shuts out the saved object in this slot, if any, and waits until its last saves can be read.
 pub(super) async fn discard(slot: &mut Slot, term: &LeaderTerm, why: Error) -> Result<()> {
-    if let Some(Loaded { origin: Origin::Saved(outbox, ..), .. }) = &**slot {
-        outbox.close(why);
-        outbox.gate.drained().await;
-        if !outbox.is_idle() {
-            term.settle().await?;
-        }
+    if let Some(settled) = shut_out(slot, term, why).await? {
+        settled.await?;
     }
     **slot = None;
     Ok(())
+}
+
+/// The first half of that. If a save may be under way, the result completes when it can be read.
+async fn shut_out(slot: &Slot, term: &LeaderTerm, why: Error) -> Result<Option<Shared<Commit>>> {
+    if let Some(Loaded { origin: Origin::Saved(outbox, ..), .. }) = &**slot {
+        outbox.close(why);
+        outbox.gate.drained().await;
+        if !is_settled(outbox) {
+            let earlier = outbox.term.still.as_ref().map(|still| Ok(still.settled.clone()));
+            return earlier.unwrap_or_else(|| term.settling().map(FutureExt::shared)).map(Some);
+        }
+    }
+    Ok(None)
+}
+
+/// The object in this slot, if it was loaded from a [still](LeaderTerm::still).
+fn still_in(slot: &Slot) -> Option<&Outbox> {
+    match &slot.as_ref()?.origin {
+        Origin::Saved(outbox, ..) if outbox.term.still.is_some() => Some(outbox),
+        _ => None,
+    }
+}
+
+/// Whether the ledger is known to hold every save that was made under this object's name.
+fn is_settled(outbox: &Outbox) -> bool {
+    outbox.is_idle() && outbox.term.still.is_none()
 }
 
 pub(super) fn not_saved(name: &ObjectName) -> Error {

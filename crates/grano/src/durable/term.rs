@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, Shared};
 use grano_ledger::{Batch, Leadership, Lease};
 use grano_vat::{Error, ErrorKind, Gate, GateSpec, PublicKey, Result, Tenure, Time, Vat};
 use parking_lot::{Mutex, RwLock};
@@ -50,8 +50,19 @@ pub(super) struct LeaderTerm {
     budget: Budget,
     /// The peers whose removal has been queued. Nothing would sweep away a record that was written after that.
     removed: RwLock<HashSet<Space>>,
+    /// Present in a [still](Self::still).
+    pub still: Option<Still>,
     /// `None` after the end, because loaded objects hold their term.
-    memories: RwLock<Option<HashMap<Space, Arc<Memory>>>>,
+    memories: Arc<RwLock<Option<Memories>>>,
+}
+
+type Memories = HashMap<Space, Arc<Memory>>;
+
+/// What has committed, while later writes wait for the keepers.
+pub(super) struct Still {
+    version: u64,
+    /// Completes when those writes can be read.
+    pub settled: Shared<Commit>,
 }
 
 /// What one peer has in memory. Nothing here keeps an object alive for long.
@@ -94,7 +105,8 @@ impl LeaderTerm {
             cluttered: Notify::new(),
             budget: Budget::of_a_ledger(),
             removed: RwLock::default(),
-            memories: RwLock::new(Some(HashMap::new())),
+            still: None,
+            memories: Arc::new(RwLock::new(Some(HashMap::new()))),
         };
         term.generation = term.read(records::GENERATION)?.unwrap_or(0);
         term.closing = term.read(records::CLOSING)?;
@@ -119,6 +131,23 @@ impl LeaderTerm {
             term.write(batch)?.await?;
         }
         Ok(term)
+    }
+
+    /// This term for an object that may still have a save in the queue. It writes nothing, and reads only until
+    /// the records change. `None` if they are changing now.
+    pub fn still(&self, settled: Shared<Commit>) -> Option<Arc<Self>> {
+        Some(Arc::new(Self {
+            still: Some(Still { version: self.leadership.version()?, settled }),
+            leadership: self.leadership.clone(),
+            tenure: self.tenure.clone(),
+            gates: GrantGates::default(),
+            findings: Findings::default(),
+            cluttered: Notify::new(),
+            budget: self.budget.clone(),
+            removed: RwLock::default(),
+            memories: self.memories.clone(),
+            ..*self
+        }))
     }
 
     /// For a batch that mints or reopens a grant.
@@ -174,8 +203,16 @@ impl LeaderTerm {
 
     /// Queues a write behind all earlier ones. After an error here, nothing will be written.
     pub fn write(&self, batch: Batch) -> Result<Commit> {
+        self.queue(batch, Leadership::write)
+    }
+
+    fn queue(&self, batch: Batch, write: fn(&Leadership, Batch) -> grano_ledger::Commit) -> Result<Commit> {
+        if self.still.is_some() {
+            return Err(Error::failed("an earlier save still waits for the ledger: are its keepers up?"));
+        }
         // The locks that order writes live in the memories, so none may be made without them.
-        let commit = self.memories.read().as_ref().map(|_| self.leadership.write(batch)).ok_or_else(moved)?;
+        let commit =
+            self.memories.read().as_ref().map(|_| write(&self.leadership, batch)).ok_or_else(moved)?;
         let commit = commit.map(|outcome| outcome.map_err(ledger_error));
         // Unconstrained, or tokio could hide a refusal that is ready.
         let mut commit = tokio::task::unconstrained(commit).boxed();
@@ -195,13 +232,13 @@ impl LeaderTerm {
         self.write(batch).inspect(|_| _ = removed.insert(space))
     }
 
-    /// Like [`Self::write`], for a peer's write that has been admitted.
+    /// Like [`Self::write`], for a peer's write that has been admitted. A full queue does not refuse it.
     pub fn write_in(&self, space: Space, place: Place, batch: Batch) -> Result<Commit> {
         let removed = self.removed.read();
         if removed.contains(&space) {
             return Err(Error::not_delivered("the peer has been removed"));
         }
-        Ok(self.write(batch)?.inspect(move |_| drop(place)).boxed())
+        Ok(self.queue(batch, Leadership::write_admitted)?.inspect(move |_| drop(place)).boxed())
     }
 
     /// Waits for a tenant's turn, and then for its write to commit. Run it in a task of its own: a
@@ -213,11 +250,20 @@ impl LeaderTerm {
 
     /// Waits until every write queued so far can be read.
     pub async fn settle(&self) -> Result<()> {
-        self.write(self.generation_record())?.await
+        self.settling()?.await
+    }
+
+    pub fn settling(&self) -> Result<Commit> {
+        self.write(self.generation_record())
     }
 
     pub fn read<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
-        self.leadership.get(key).map_err(ledger_error)?.map(|bytes| records::from_bytes(&bytes)).transpose()
+        let value = checked(&self.leadership, self.version(), self.leadership.get(key))?;
+        value.map(|bytes| records::from_bytes(&bytes)).transpose()
+    }
+
+    fn version(&self) -> Option<u64> {
+        self.still.as_ref().map(|still| still.version)
     }
 
     /// Whether the ledger has recorded the removal of this peer.
@@ -242,16 +288,17 @@ impl LeaderTerm {
         after: Option<&[u8]>,
         wanted: usize,
     ) -> impl Iterator<Item = Result<(Vec<u8>, Vec<u8>)>> + use<> {
-        let leadership = self.leadership.clone();
+        let (leadership, version) = (self.leadership.clone(), self.version());
         let mut page = Vec::new().into_iter();
         let (mut last, mut more) = (after.map(|after| [&prefix, after].concat()), true);
         let mut size = wanted.clamp(1, PAGE);
         std::iter::from_fn(move || {
             if page.len() == 0 && std::mem::take(&mut more) {
-                let records = match leadership.scan(&prefix, last.as_deref(), size) {
-                    Ok(records) => records,
-                    Err(error) => return Some(Err(ledger_error(error))),
-                };
+                let records =
+                    match checked(&leadership, version, leadership.scan(&prefix, last.as_deref(), size)) {
+                        Ok(records) => records,
+                        Err(error) => return Some(Err(error)),
+                    };
                 more = !records.is_empty();
                 size = PAGE.min(2 * size);
                 last = records.last().map(|(key, _)| key.clone());
@@ -260,6 +307,14 @@ impl LeaderTerm {
             page.next().map(|(key, value)| Ok((key[prefix.len()..].to_vec(), value)))
         })
     }
+}
+
+/// What a read found, unless it was for a `version` of the records that has passed.
+fn checked<T>(leadership: &Leadership, version: Option<u64>, found: grano_ledger::Result<T>) -> Result<T> {
+    if version.is_some() && leadership.version() != version {
+        return Err(Error::failed("the ledger changed while it was being read"));
+    }
+    found.map_err(ledger_error)
 }
 
 /// The error of a call that met the end of a term before it started.

@@ -13,6 +13,7 @@ mod membranes;
 mod moves;
 mod names;
 mod objects;
+mod outages;
 mod output;
 mod panics;
 mod peers;

@@ -1,0 +1,17 @@
+# 8.7 One write during the keepers' outage shut out the object's readers
+
+**Found by** a model testing the guards.
+
+**How it showed.** With `takeover` off and both keepers down, an append gave up after 30 s. No open of that document worked after that.
+
+**Cause.** A save that is given up on unloads its object, but stays in the ledger's queue and may yet commit. The next load waited for it, without bound.
+
+**Fix.** After 3 s the load reads what has committed, through a copy of the term that cannot write and that reads only while the records do not change.
+That instance serves readers until the queue moves. It is then closed, before anybody can load the newer state. A write to it is undone at once, and unloads it.
+An object whose load must itself write, to finish a large save or to record a migration's defaults, still fails until the keepers return.
+
+**Rejected.** Keeping the old instance: its memory has the unsaved change. Withdrawing the save: it may be in Raft's log already.
+
+**Test.** `readers_are_served_while_an_unloaded_objects_save_waits`, in `grano/tests/durable/outages.rs`.
+
+**Cost.** Those readers open the ticket again after each refused write, and when the keepers return. Reads still wait behind the first write until it gives up.
