@@ -23,11 +23,9 @@ mod cases {
     pub mod late_free;
     pub mod listener_hears_late;
     pub mod longer_path_crawls;
-    pub mod mass_revocation;
     pub mod move_loses_document;
     pub mod ocapn_call_after_deadline;
     pub mod outright_gift_ends;
-    pub mod piped_on_dead_home;
     pub mod plain_hand_offs;
     pub mod reader_panic_breaks_others;
     pub mod removed_peers_task;
@@ -69,11 +67,9 @@ fn main() -> Fallible<()> {
         "late_free" => finish(real_time()?, late_free::run()),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
         "longer_path_crawls" => finish(real_time()?, longer_path_crawls::run()),
-        "mass_revocation" => finish(real_time()?, mass_revocation::run()),
         "move_loses_document" => finish(virtual_time()?, move_loses_document::run()),
         "ocapn_call_after_deadline" => finish(real_time()?, ocapn_call_after_deadline::run()),
         "outright_gift_ends" => finish(virtual_time()?, outright_gift_ends::run()),
-        "piped_on_dead_home" => finish(real_time()?, piped_on_dead_home::run()),
         "plain_hand_offs" => finish(real_time()?, plain_hand_offs::run()),
         "reader_panic_breaks_others" => finish(real_time()?, reader_panic_breaks_others::run()),
         "removed_peers_task" => finish(real_time()?, removed_peers_task::run()),
