@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 
 use event_listener::Event;
 use grano_proto::rules::{Rule, mark};
-use grano_proto::{Resource, WINDOW};
+use grano_proto::{Resource, WINDOW, cancelled};
 use grano_wire::{Error, MAX_MESSAGE, Result};
 use parking_lot::Mutex;
 
@@ -234,7 +234,8 @@ impl Pending {
                 charge.1 -= cost;
                 drop(Charge(charge.0.clone(), cost));
             }
-            flat::run(move || drop(message));
+            // One that was cancelled on its way, and then declined, has yet to be told.
+            let _ = message.responder.refuse(cancelled());
         }
         self.swept_bytes = if is_whole { self.parked_bytes } else { self.swept_bytes.min(self.parked_bytes) };
     }
