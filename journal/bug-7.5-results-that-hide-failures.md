@@ -9,5 +9,14 @@
 
 **Cost.** A program that awaits a returned promise, and only then causes it to be settled, now waits for ever. It must use the promise without awaiting it.
 
-**Still open.** Two `Value`s that hold one object compare unequal while a hand-off of it is pending. Its certificate names the object, but only the host's word makes that an identity, so trusting it would let a giver forge equality.
-`==` cannot wait or say that it does not know. The fix in 832e36d replaces it with `Value::equals`, which breaks every program that compares values. It has not been carried over.
+## Equal values that were unequal
+
+Two `Value`s that held one object compared unequal while a hand-off of it was pending. Its certificate names the object, but only the host's word makes that
+an identity, so trusting it would let a giver forge equality. No message waits for its arguments, and `==` can neither wait nor say that it does not know.
+
+**Fix.** `Value::equals`, from 832e36d, says `None` then, and `==` panics with a pointer to it, which fails the call. 832e36d removed `==`. That breaks every
+program that compares plain data, which is most of its use, so it stays. A difference anywhere else in the values still gives `false`.
+
+**Cost.** A method that compares an unsettled reference with `==` now fails, also where `false` would have been right.
+
+**Test.** `fidelity/calls.rs`: `values_that_may_hold_one_object_are_not_said_to_differ`.

@@ -1,6 +1,7 @@
 //! Calls whose method and types are only known at run time.
 
 use std::fmt;
+use std::iter::zip;
 
 use bytes::Bytes;
 use num_bigint::BigInt;
@@ -19,8 +20,9 @@ pub enum Any {}
 
 /// Any value that a call can carry, on the native wire or over OCapN. Structs are maps with text keys.
 ///
-/// Two references in values are equal if both have settled on one object, or they are copies of one promise. To
-/// compare any other, wait for its [identity](Ref::identity).
+/// Two references in values are equal if both have settled on one object, or they are copies of one promise.
+/// **`==` panics if its answer depends on a reference that has not settled**, such as one that a third party has just
+/// handed on. Use [`Value::equals`] there, or first wait for the reference's [identity](Ref::identity).
 #[derive(Clone, Debug, Default, Trace)]
 #[non_exhaustive]
 pub enum Value {
@@ -59,9 +61,20 @@ pub enum Value {
 
 impl PartialEq for Value {
     fn eq(&self, other: &Self) -> bool {
-        match (self, other) {
+        self.equals(other).expect(
+            "a reference in these values has not settled, so they may or may not be equal: use `Value::equals`",
+        )
+    }
+}
+
+impl Value {
+    /// Whether both are the same data, and their references lead to the same objects.
+    ///
+    /// It is `None` if that depends on a reference that has yet to settle.
+    pub fn equals(&self, other: &Self) -> Option<bool> {
+        Some(match (self, other) {
             (Self::Null, Self::Null) => true,
-            (Self::Some(one), Self::Some(other)) => one == other,
+            (Self::Some(one), Self::Some(other)) => one.equals(other)?,
             (Self::Bool(one), Self::Bool(other)) => one == other,
             (Self::Int(one), Self::Int(other)) => one == other,
             (Self::BigInt(one), Self::BigInt(other)) => one == other,
@@ -70,18 +83,40 @@ impl PartialEq for Value {
             | (Self::Symbol(one), Self::Symbol(other))
             | (Self::Error(one), Self::Error(other)) => one == other,
             (Self::Bytes(one), Self::Bytes(other)) => one == other,
-            (Self::List(one), Self::List(other)) => one == other,
-            (Self::Map(one), Self::Map(other)) => one == other,
-            (Self::Tagged(tag, one), Self::Tagged(other_tag, other)) => (tag, one) == (other_tag, other),
+            (Self::List(one), Self::List(other)) => one.len() == other.len() && all_equal(zip(one, other))?,
+            (Self::Map(one), Self::Map(other)) => {
+                let pairs = zip(one, other).flat_map(|(one, other)| [(&one.0, &other.0), (&one.1, &other.1)]);
+                one.len() == other.len() && all_equal(pairs)?
+            }
+            (Self::Tagged(tag, one), Self::Tagged(other_tag, other)) => {
+                tag == other_tag && one.equals(other)?
+            }
             (Self::Sturdy(one), Self::Sturdy(other)) => one == other,
             (Self::Ref(one), Self::Ref(other)) => {
-                let (one, other) = (one.as_cap(), other.as_cap());
-                one.address() == other.address()
-                    || one.identity().is_some_and(|it| Some(it) == other.identity())
+                let identities = [one, other].map(Ref::try_identity);
+                one.as_cap().address() == other.as_cap().address()
+                    || match identities {
+                        [Ok(one), Ok(other)] => one? == other?,
+                        // It has failed or has no host, so only its own copies lead where it does.
+                        _ => false,
+                    }
             }
             _ => false,
+        })
+    }
+}
+
+/// One pair that differs settles it, whatever is unknown about the others.
+fn all_equal<'a>(pairs: impl Iterator<Item = (&'a Value, &'a Value)>) -> Option<bool> {
+    let mut all = Some(true);
+    for (one, other) in pairs {
+        match one.equals(other) {
+            Some(true) => {}
+            Some(false) => return Some(false),
+            None => all = None,
         }
     }
+    all
 }
 
 /// An OCapN sturdy reference in its encoding, which `grano_ocapn::SturdyRef` reads and writes.

@@ -176,3 +176,34 @@ async fn bytes_in_a_late_answer_are_one_byte_string() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn values_that_may_hold_one_object_are_not_said_to_differ() -> Result<()> {
+    use grano::testing::{Network, give};
+
+    #[derive(grano::Trace)]
+    struct Bag(Value);
+
+    #[grano::object]
+    impl Bag {
+        pub fn has(&self, value: Value) -> bool {
+            self.0 == value
+        }
+
+        pub async fn compare(&self, value: Value) -> Result<[Option<bool>; 3]> {
+            let beside = |number: i32, value: &Value| Value::List(vec![value.clone(), number.into()]);
+            let early = [self.0.equals(&value), beside(1, &self.0).equals(&beside(2, &value))];
+            grano::Ref::identity(&value.to::<grano::Ref<grano::Any>>()?).await?;
+            Ok([early[0], early[1], self.0.equals(&value)])
+        }
+    }
+
+    let network = Network::new();
+    let (alice, bob, carol) = (network.peer().await, network.peer().await, network.peer().await);
+    let doc = carol.host(Bag(Value::Null));
+    let bag = give(&bob, &bob.host(Bag(give(&carol, &doc, &bob).await?.into())), &alice).await?;
+    let doc = Value::from(give(&carol, &doc, &alice).await?);
+    assert_ne!(bag.has(&doc).await, Ok(false));
+    assert_eq!(bag.compare(&doc).await?, [None, Some(false), Some(true)]);
+    Ok(())
+}
