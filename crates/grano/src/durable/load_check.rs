@@ -14,7 +14,7 @@ use super::group::Tenant;
 use super::kinds::Kind;
 use super::records::{self, ObjectName, ObjectRecord, Space};
 use super::term::LeaderTerm;
-use super::{Durable, ledger_error};
+use super::{Durable, ledger_error, orphans};
 
 /// How long the check runs at full speed, and counts as pending.
 const FIRST_LOOK: Duration = Duration::from_secs(2);
@@ -119,9 +119,13 @@ struct Walk {
 /// Never returns.
 pub(super) async fn run(tenants: impl Iterator<Item = Arc<Tenant>>, term: &Arc<LeaderTerm>) {
     let had_first_look = &term.findings.had_first_look;
+    let tenants = Vec::from_iter(tenants);
     let checking = async {
-        let mut walks: VecDeque<_> =
-            tenants.map(|tenant| Walk { tenant, type_name: None, after: None, suspicion: None }).collect();
+        let mut walks: VecDeque<_> = tenants
+            .iter()
+            .cloned()
+            .map(|tenant| Walk { tenant, type_name: None, after: None, suspicion: None })
+            .collect();
         let mut rest = Duration::ZERO;
         let mut stopped = VecDeque::new();
         loop {
@@ -148,7 +152,12 @@ pub(super) async fn run(tenants: impl Iterator<Item = Arc<Tenant>>, term: &Arc<L
             }
         }
     };
-    tokio::join!(checking, async {
+    let orphans = async {
+        for tenant in &tenants {
+            orphans::report(tenant, term).await;
+        }
+    };
+    tokio::join!(checking, orphans, async {
         tokio::time::sleep(FIRST_LOOK).await;
         had_first_look.store(true, SeqCst);
     });

@@ -100,9 +100,13 @@ impl Space {
         [self.grants_of_keys_from(name), vec![END_OF_KEY]].concat()
     }
 
+    pub fn grants_by_object(&self) -> Vec<u8> {
+        [self.all(), b"i"].concat()
+    }
+
     /// The prefix of the grants of each object of that type whose key starts with that key.
     pub fn grants_of_keys_from(&self, name: &ObjectName) -> Vec<u8> {
-        [self.all(), b"i", name.type_name.as_bytes(), b"\0", name.key.as_bytes()].concat()
+        [&self.grants_by_object(), name.type_name.as_bytes(), b"\0", name.key.as_bytes()].concat()
     }
 
     pub fn children_of(&self, parent: GrantId) -> Vec<u8> {
