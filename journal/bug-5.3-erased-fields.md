@@ -24,9 +24,14 @@ Comparing values with their unsteady parts masked was rejected on paper: an age 
 **Cost.** A migration that reshapes a struct which has a field that nothing reads cannot save until the field is declared.
 Nor can code that filters such a struct out of a set as it loads. Both used to drop the field.
 
-**What is left.** Inside a buffered type that a migration reshapes, only 16 to 256 kinds of part are tried, by the size of
-the record. An unknown part beyond those is dropped.
+**A second cause.** Inside a buffered type, only 16 to 256 kinds of part were tried, and the rest counted as read. A flattened map of 400
+fields lost 144 of them. Trying all is quadratic, and no one load can show that a single part among many read ones is unread. So now:
+
+- All suspects are first spoiled together, however many.
+- A large map is tried as a whole, by giving it one more key. A struct passes over that. A collection does not, so its entries need no tries.
+- If there are still too many, the record cannot be changed. That costs a migration which alters thousands of small maps with different keys inside a buffered type.
 
 **Tests.** `fidelity/rollbacks.rs`: `a_table_that_newer_code_has_removed_or_renamed_erases_nothing`,
 `a_value_that_is_written_differently_each_time_erases_nothing` and
 `a_struct_that_is_skipped_at_its_default_keeps_its_new_fields`. `fidelity/model.rs` moves random data between two versions.
+For the second cause, `unknown_fields_are_kept_however_many_a_flattened_type_has` and `a_migration_of_a_large_map_in_a_tagged_type_drops_no_unknown_field`.

@@ -10,11 +10,16 @@ methods showed the new value and a restart brought back the old.
 **Fix.** A table keeps each row's hash from its last save, and compares a lent row with that. Whatever a method can see
 is now saved before its reply leaves, as it already was outside tables.
 
-**What is left.** A change that a task makes, and that no method ever sees, is not saved. Nobody has been told of it
-through the object. Refusing the type is not possible: `transparent`, `flatten` and `untagged` call the inner
-`Serialize` directly, as `Arc` and `Mutex` do, so a serializer or a deserializer gets exactly the calls that a `u64`
-makes, and `Arc<Mutex<_>>` has the auto traits of `Box<Mutex<_>>`.
+A change that no method saw was still lost, so the type is now refused. `transparent` calls the inner `Serialize` directly, as `Arc` and `Mutex` do, so
+serde shows only a `u64`. But the wrapper's layout shows: it is one pointer wide, has a destructor, and never gives its name (`codec/types.rs`,
+`state/sharing.rs`). A serializer gets a collection's items by reference, so their layout is noted while the copy is decoded.
 
-**Cost.** By its layout, 35 to 75 bytes of memory for each row that is not plain data, and one hash of it at a load and at a save.
+Saving at each sweep and at shutdown was rejected on paper. Once the object has idled out, the task's `Arc` is no longer the object's, and the loss is back.
 
-**Test.** `fidelity/cells.rs`: `a_change_that_came_through_a_hidden_arc_is_saved_before_it_is_shown`.
+**What is left.** An `Arc` behind `flatten` or `serialize_with`, or in a larger type that is untagged or written by hand. A serializer then gets
+exactly the calls that a plain field makes, from a type whose layout a `String` could have, and `Arc<Mutex<_>>` has the auto traits of `Box<Mutex<_>>`.
+
+**Cost.** A transparent wrapper around a `Box` or a harmless `Arc` is refused as well, and so is another crate's pointer-sized string. By its layout,
+35 to 75 bytes of memory for each row that is not plain data, and one hash of it at a load and at a save.
+
+**Tests.** `fidelity/cells.rs`: `a_lock_in_an_arc_is_refused_behind_a_transparent_type` and `a_change_that_came_through_a_hidden_arc_is_saved_before_it_is_shown`.

@@ -5,7 +5,6 @@ mod stage;
 mod versions;
 
 mod cases {
-    pub mod compared_values;
     pub mod cycle_through_shared_state;
     pub mod dead_giver_blocks_object;
     pub mod dead_listeners;
@@ -13,7 +12,6 @@ mod cases {
     pub mod expiry_ignores_virtual_time;
     pub mod facet_sheds_in_short_outage;
     pub mod forwarded_poll_never_ends;
-    pub mod generated_id_changes;
     pub mod goodbye_crosses_share;
     pub mod guarded_argument_refused;
     pub mod hand_back_drops_sends;
@@ -49,7 +47,6 @@ use tokio::runtime::{Builder, Runtime};
 
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
-        "compared_values" => finish(real_time()?, compared_values::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "dead_giver_blocks_object" => finish(virtual_time()?, dead_giver_blocks_object::run()),
         "dead_listeners" => finish(virtual_time()?, dead_listeners::run()),
@@ -57,7 +54,6 @@ fn main() -> Fallible<()> {
         "expiry_ignores_virtual_time" => finish(virtual_time()?, expiry_ignores_virtual_time::run()),
         "facet_sheds_in_short_outage" => finish(real_time()?, facet_sheds_in_short_outage::run()),
         "forwarded_poll_never_ends" => finish(virtual_time()?, forwarded_poll_never_ends::run()),
-        "generated_id_changes" => finish(real_time()?, generated_id_changes::run()),
         "goodbye_crosses_share" => finish(virtual_time()?, goodbye_crosses_share::run()),
         "guarded_argument_refused" => finish(real_time()?, guarded_argument_refused::run()),
         "hand_back_drops_sends" => finish(real_time()?, hand_back_drops_sends::run()),

@@ -43,6 +43,17 @@ impl<'de> Decoder<'de> {
         }
     }
 
+    /// Reads a field or an item.
+    #[inline(always)]
+    fn part<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, Fault> {
+        #[cfg(feature = "ledger")]
+        let start = self.input.as_ptr().addr();
+        let value = seed.deserialize(&mut *self);
+        #[cfg(feature = "ledger")]
+        self.note(|survey, _| survey.part::<S::Value>(start));
+        value
+    }
+
     #[inline(always)]
     fn nested<T>(&mut self, nesting: Nesting, read: impl FnOnce(&mut Self) -> T) -> T {
         let outer = std::mem::replace(&mut self.nesting, nesting);
@@ -316,7 +327,7 @@ impl<'de> de::SeqAccess<'de> for Items<'_, 'de> {
     fn next_element_seed<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<Option<T::Value>, Fault> {
         let Some(left) = self.left.checked_sub(1) else { return Ok(None) };
         self.left = left;
-        seed.deserialize(&mut *self.decoder).map(Some)
+        self.decoder.part(seed).map(Some)
     }
 
     /// The count is the sender's word, but each item takes at least a byte.
@@ -336,7 +347,7 @@ impl<'de> de::MapAccess<'de> for Items<'_, 'de> {
 
     #[inline]
     fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, seed: V) -> Result<V::Value, Fault> {
-        seed.deserialize(&mut *self.decoder)
+        self.decoder.part(seed)
     }
 
     #[inline]
@@ -378,7 +389,7 @@ impl<'de> de::VariantAccess<'de> for Variant<'_, 'de> {
 
     #[inline]
     fn newtype_variant_seed<T: DeserializeSeed<'de>>(self, seed: T) -> Result<T::Value, Fault> {
-        seed.deserialize(self.content()?)
+        self.content()?.part(seed)
     }
 
     #[inline]

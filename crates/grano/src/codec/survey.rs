@@ -17,9 +17,19 @@ pub struct Survey {
     pub structs: Vec<(usize, &'static [&'static str])>,
     /// How many errors the type met, and got over by trying something else.
     pub faults: usize,
+    #[cfg(feature = "ledger")]
+    pub types: super::types::Types,
 }
 
 impl Survey {
+    /// Notes a `T` that has been read from this address.
+    #[cfg(feature = "ledger")]
+    #[cold]
+    pub(crate) fn part<T>(&mut self, start: usize) {
+        let is_buffered = self.buffered.last() >= Some(&start) && self.buffered.binary_search(&start).is_ok();
+        self.types.note::<T>(is_buffered);
+    }
+
     #[cold]
     pub(super) fn variant(&mut self, input: &[u8], variants: &[&str]) {
         if let Ok(Head::Text(name)) = Head::read(&mut { input })

@@ -203,9 +203,15 @@ async fn a_later_panic_does_not_bring_back_a_reference_that_was_replaced() -> Re
 
 #[tokio::test]
 async fn a_change_that_came_through_a_hidden_arc_is_saved_before_it_is_shown() -> Result<()> {
+    /// Its second field keeps it from being refused.
     #[derive(Clone, Default, Serialize, Deserialize)]
     #[serde(transparent)]
-    struct Shared(Arc<Mutex<u64>>);
+    struct Shared(
+        Arc<Mutex<u64>>,
+        #[serde(skip)]
+        #[expect(dead_code)]
+        u8,
+    );
 
     #[derive(Serialize, Deserialize)]
     struct Meter(Shared, Table<u8, Shared>);
@@ -222,5 +228,32 @@ async fn a_change_that_came_through_a_hidden_arc_is_saved_before_it_is_shown() -
     *shared.0.lock().unwrap() = 7;
     assert_eq!(meter.read().await?, [7, 7]);
     assert_eq!(disk.restart::<Meter>().await?.read().await?, [7, 7]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_lock_in_an_arc_is_refused_behind_a_transparent_type() -> Result<()> {
+    #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+    #[serde(transparent)]
+    struct Shared(Arc<Mutex<u64>>);
+    #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+    struct Boxed(Box<u64>);
+    #[derive(Debug, Serialize, Deserialize)]
+    enum Place {
+        Field { shared: Shared },
+        Optional(Option<Shared>),
+        List(Vec<Shared>),
+        Row(Table<u8, Shared>),
+        Named(Boxed, Vec<Boxed>, Box<u8>),
+    }
+    let shared = Shared::default;
+    let places = [
+        Place::Field { shared: shared() },
+        Place::Optional(Some(shared())),
+        Place::List(vec![shared()]),
+        Place::Row(Table::from_iter([(0, shared())])),
+        Place::Named(Boxed::default(), vec![Boxed::default()], Box::default()),
+    ];
+    assert_eq!(accepted(places).await?, [false, false, false, false, true]);
     Ok(())
 }

@@ -202,8 +202,20 @@ async fn a_renamed_field_survives_and_its_former_name_is_not_written() -> Result
     refused(Table::from_iter([(0u8, contact(0))]), set_mail, "email").await?;
 
     let unset = Contact { email: None, visits: 0 };
-    assert_eq!(kept(unset, |it: &mut OldContact| it.mail = Some("ann".into())).await?, contact(0));
-    Ok(())
+    refused(unset, |it: &mut OldContact| it.mail = Some(String::new()), "email").await
+}
+
+#[tokio::test]
+async fn a_field_that_changed_its_type_with_its_name_is_not_written_under_both() -> Result<()> {
+    types! {
+        struct Old { #[serde(default)] tag: u8 }
+        #[serde(untagged)]
+        enum Tags { One(u8), Many(Vec<u8>) }
+        struct New { #[serde(alias = "tag")] tags: Tags }
+    }
+    let newer = || New { tags: Tags::Many(vec![1, 2]) };
+    assert_eq!(kept(newer(), |_: &mut Old| ()).await?, newer());
+    refused(newer(), |it: &mut Old| it.tag = 3, "tags").await
 }
 
 #[tokio::test]
@@ -242,6 +254,12 @@ async fn a_field_that_is_stored_under_both_names_loads_if_one_is_only_its_defaul
             (found, _) => panic!("{limit} and {most} gave {found:?}"),
         }
     }
+
+    let mut disk = Disk::new();
+    let stored = BTreeMap::from([("mail".to_owned(), Some(0)), ("email".to_owned(), None)]);
+    types! { struct Optional { #[serde(alias = "mail")] email: Option<u8> } }
+    disk.create(Holder { value: stored }).await?;
+    assert_eq!(disk.copy::<Optional>().await?.email, Some(0));
     Ok(())
 }
 
@@ -255,6 +273,92 @@ async fn a_default_that_was_made_up_is_saved_before_it_is_shown() -> Result<()> 
     let shown = disk.restart::<New>().await?.show().await?;
     assert_eq!(disk.restart::<New>().await?.show().await?, shown);
     Ok(())
+}
+
+#[tokio::test]
+async fn what_a_tuple_gains_or_a_migration_makes_up_is_saved_before_it_is_shown() -> Result<()> {
+    types! {
+        struct Longer(u8, u8, #[serde(default = "rand::random")] u64);
+        #[serde(from = "Stored")]
+        struct Migrated { id: u64 }
+        #[serde(untagged)]
+        enum Stored { Old(u8), New { id: u64 } }
+    }
+    impl From<Stored> for Migrated {
+        fn from(stored: Stored) -> Self {
+            Self { id: if let Stored::New { id } = stored { id } else { rand::random() } }
+        }
+    }
+    type New = Holder<(Table<u8, Longer>, Table<u8, Migrated>)>;
+    let mut disk = Disk::new();
+    disk.create(Holder { value: (Table::from_iter([(1u8, (2u8, 3u8))]), Table::from_iter([(1u8, 2u8)])) })
+        .await?;
+    let shown = disk.restart::<New>().await?.show().await?;
+    assert_eq!(disk.restart::<New>().await?.show().await?, shown);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_default_that_was_made_up_and_cannot_be_saved_is_not_shown() -> Result<()> {
+    types! {
+        struct Numbered { text: u8, #[serde(default = "rand::random")] id: u64 }
+        struct Declared {
+            text: u8,
+            #[serde(default = "rand::random")] id: u64,
+            #[serde(default, skip_serializing)] readers: u8,
+        }
+    }
+    type Rows<T> = Holder<Table<u8, Tagged<T>>>;
+    let mut disk = Disk::new();
+    disk.create(Holder { value: Table::from_iter([(1u8, Tagged::It { it: file(1, 0) })]) }).await?;
+    let error = disk.restart::<Rows<Numbered>>().await.expect_err("the id may be `readers` by an older name");
+    assert!(error.message().contains("\"readers\""), "{error}");
+    let shown = disk.restart::<Rows<Declared>>().await?.show().await?;
+    assert_eq!(disk.restart::<Rows<Declared>>().await?.show().await?, shown);
+    Ok(())
+}
+
+#[tokio::test]
+async fn unknown_fields_are_kept_however_many_a_flattened_type_has() -> Result<()> {
+    types! {
+        struct Open<T> { #[serde(flatten)] rest: T }
+        struct Old { #[serde(alias = "field0")] first: u32 }
+    }
+    let newer = Open { rest: BTreeMap::from_iter((0..400).map(|at| (format!("field{at}"), at))) };
+    let mut found = kept(newer.clone(), |_: &mut Open<Old>| ()).await?;
+    found.rest.remove("first").map(|first| found.rest.insert("field0".into(), first));
+    assert_eq!(found, newer);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_migration_of_a_large_map_in_a_tagged_type_drops_no_unknown_field() -> Result<()> {
+    types! {
+        #[serde(untagged)]
+        enum Stored<T> { Old(BTreeMap<String, T>), New(Vec<T>) }
+        #[serde(from = "Stored<OldFile>")]
+        struct Listed(Vec<OldFile>);
+    }
+    impl From<Stored<OldFile>> for Listed {
+        fn from(stored: Stored<OldFile>) -> Self {
+            Self(match stored {
+                Stored::Old(map) => map.into_values().collect(),
+                Stored::New(list) => list,
+            })
+        }
+    }
+    let files = |last| {
+        let fields = |at| {
+            BTreeMap::from_iter(
+                [("text".to_owned(), 1u8)].into_iter().chain((at == 2999).then(|| (String::from(last), 1))),
+            )
+        };
+        Stored::Old((0..3000).map(|at| (format!("{at:04}"), fields(at))).collect())
+    };
+    assert!(
+        matches!(kept(files("text"), |_: &mut Listed| ()).await?, Stored::New(list) if list.len() == 3000)
+    );
+    refused(files("readers"), |_: &mut Listed| (), "readers").await
 }
 
 #[tokio::test]

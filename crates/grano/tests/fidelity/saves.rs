@@ -196,3 +196,32 @@ async fn a_change_to_another_value_with_the_same_bytes_is_refused() -> Result<()
     assert!(error.message().contains("another value"), "{error}");
     Ok(())
 }
+
+#[tokio::test]
+async fn the_second_of_two_untagged_variants_of_one_type_is_refused() -> Result<()> {
+    #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Entry {
+        Credit(u64),
+        Debit(u64),
+    }
+    #[derive(Debug, Serialize, Deserialize)]
+    enum Place {
+        Field { entry: Entry },
+        List(Vec<Entry>),
+        Map(std::collections::BTreeMap<u8, Entry>),
+        Row(Table<u8, Entry>),
+    }
+    let places = |entry| {
+        let row = [(0, entry)];
+        [
+            Place::Field { entry },
+            Place::List(vec![entry]),
+            Place::Map(row.into()),
+            Place::Row(Table::from_iter(row)),
+        ]
+    };
+    let saved = accepted([Entry::Credit(5), Entry::Debit(5)].into_iter().flat_map(places)).await?;
+    assert_eq!(saved, [[true; 4], [false; 4]].concat());
+    Ok(())
+}

@@ -1,4 +1,4 @@
-//! State that a task shares through an `Arc` is refused or saved, also behind `#[serde(transparent)]`.
+//! State that a task shares through an `Arc` is refused or saved, also behind `#[serde(flatten)]`.
 
 use std::sync::{Arc, Mutex};
 
@@ -7,27 +7,34 @@ use serde::{Deserialize, Serialize};
 
 use crate::stage::{check, is_control, pause};
 
-#[derive(Clone, Default, Serialize, Deserialize)]
-#[serde(transparent)]
-struct Shared(Arc<Mutex<u64>>);
+#[derive(Default, Serialize, Deserialize)]
+struct Reading {
+    units: u64,
+}
 
 #[derive(Serialize, Deserialize)]
-struct Meter(Shared);
+struct Meter {
+    number: u32,
+    #[serde(flatten)]
+    reading: Arc<Mutex<Reading>>,
+}
 
 #[grano::object]
 impl Meter {
     pub fn read(&self) -> u64 {
-        *self.0.0.lock().unwrap()
+        self.reading.lock().unwrap().units
     }
 }
 
 pub async fn run() -> Fallible<()> {
     let start = || Node::builder().data_dir("data").saved::<Meter>().start();
-    let (node, shared) = (start().await?, Shared::default());
-    let Ok(meter) = node.peer("carol").await?.create("meter", Meter(shared.clone())).await else {
+    let (node, shared) = (start().await?, Arc::<Mutex<Reading>>::default());
+    let Ok(meter) =
+        node.peer("carol").await?.create("meter", Meter { number: 1, reading: shared.clone() }).await
+    else {
         return Ok(());
     };
-    *shared.0.lock().unwrap() = 7;
+    shared.lock().unwrap().units = 7;
     if is_control() {
         meter.read().await?;
     }

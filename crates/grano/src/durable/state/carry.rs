@@ -7,6 +7,7 @@
 
 use std::any::type_name;
 use std::collections::{HashMap, HashSet};
+use std::mem::discriminant;
 
 use grano_vat::{Error, Result};
 
@@ -35,6 +36,8 @@ pub struct Carrier {
     arrived: HashSet<u64>,
     /// The tables that rows are written to.
     filled: HashSet<TableId>,
+    /// The name of an unknown part for whose sake a default was left out.
+    left_out: Option<String>,
     rivals: Rivals,
     /// The types of the rows that were overwritten, each with the name of an unknown part.
     overwritten: HashMap<&'static str, String>,
@@ -104,11 +107,19 @@ impl Carrier {
         refuse(self.refused.as_ref())
     }
 
-    pub fn finish(self) -> Result<()> {
+    pub fn finish(&self) -> Result<()> {
         let moved = self.left.iter().find(|(hash, _)| self.arrived.contains(hash)).map(|(_, name)| name);
         let moved = moved.or_else(|| self.vacated.iter().find_map(|row| self.overwritten.get(row)));
         let dropped = self.dropped.as_ref().filter(|_| self.added);
         refuse(self.refused.as_ref().or(moved).or(dropped).or_else(|| self.rivals.doubt()))
+    }
+
+    /// For a record that would not load as it is. A default that was left out may be another each time.
+    pub fn explain(&self, error: Error) -> Error {
+        match refuse(self.left_out.as_ref()) {
+            Ok(()) => error,
+            Err(cause) => Error::failed(format!("{}; or else {}", error.message(), cause.message())),
+        }
     }
 
     fn record(
@@ -219,7 +230,11 @@ impl Writer<'_> {
         let is_buffered = extra.iter().any(|(key, _)| self.old.buffered_fields.contains(&key.hash));
         let mut entries = Vec::from_iter(new.entries());
         entries.retain(|(key, value)| {
-            let renamed = || extra.iter().find(|extra| self.may_be_renamed((key, value), extra));
+            let renamed = || {
+                let names = extra.iter().filter(|(name, _)| self.may_be_renamed(key, name));
+                // The error names one that looks the part, if any does.
+                names.min_by_key(|(_, kept)| discriminant(&kept.head) != discriminant(&value.head))
+            };
             let Some((name, _)) = (!stored.contains_key(&key.hash)).then(renamed).flatten() else {
                 return true;
             };
@@ -228,9 +243,8 @@ impl Writer<'_> {
             value.walk(&mut |part| {
                 is_default &= !matches!(part.head, Head::Unsigned(id) if self.carrier.filled.contains(&id))
             });
-            if !is_default {
-                self.carrier.refused = Some(name.name());
-            }
+            *if is_default { &mut self.carrier.left_out } else { &mut self.carrier.refused } =
+                Some(name.name());
             false
         });
         Head::Map(entries.len() + extra.len()).write(&mut self.out);
@@ -257,10 +271,11 @@ impl Writer<'_> {
     }
 
     /// Whether a field that the stored struct lacks may be an unknown one of it, under a former name.
-    fn may_be_renamed(&self, field: (&Tree<'_>, &Tree<'_>), unknown: &(&Tree<'_>, &Tree<'_>)) -> bool {
-        let (name, Names { former, skipped }) = (field.0.name(), &self.names);
-        let is_unlisted = self.old.buffered_fields.contains(&unknown.0.hash) && !skipped.contains(&name);
-        (former.contains(&name) || is_unlisted) && field.1.could_hold(unknown.1)
+    ///
+    /// Their values say nothing: a field can be `None`, or change its type along with its name.
+    fn may_be_renamed(&self, field: &Tree<'_>, unknown: &Tree<'_>) -> bool {
+        let (name, Names { former, skipped }) = (field.name(), &self.names);
+        former.contains(&name) || self.old.buffered_fields.contains(&unknown.hash) && !skipped.contains(&name)
     }
 
     fn list(&mut self, was: Was<'_, '_>, new: &Tree<'_>) {

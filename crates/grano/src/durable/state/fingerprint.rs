@@ -3,6 +3,7 @@
 //! They see more than the encoding does: a `u8` differs from a `u64`, and a struct has its name.
 
 use std::any::type_name;
+use std::cell::Cell;
 use std::hash::{BuildHasher, Hash};
 use std::sync::LazyLock;
 
@@ -11,6 +12,7 @@ use serde::ser::{self, Serialize};
 
 use super::sharing;
 use crate::codec::head::EXTENSION;
+use crate::codec::types::Types;
 use crate::codec::{Fault, Nesting, table};
 
 type Hashed = Result<u64, Fault>;
@@ -24,17 +26,23 @@ pub fn hash(value: impl Hash) -> u64 {
 
 /// For comparing a value with itself at another time. It also sees which reference is which.
 pub fn exact<T: Serialize>(value: &T, nesting: Nesting) -> Hashed {
-    Print { of: Of::Same, nesting }.start(value)
+    Print::new(Of::Same, nesting).start(value)
 }
 
 /// For comparing a value with a copy. It ignores the order of lists, as any of them may be a `HashSet`.
 pub fn comparable<T: Serialize>(value: &T, nesting: Nesting) -> Hashed {
-    Print { of: Of::Copy, nesting }.start(value)
+    Print::new(Of::Copy, nesting).start(value)
 }
 
 /// The same, but it refuses a value with a part that can change where no save would notice.
 pub fn comparable_and_unshared<T: Serialize>(value: &T, nesting: Nesting) -> Hashed {
-    Print { of: Of::Original { in_arc: false }, nesting }.start(value)
+    Print { types: Some(&Types::default()), ..Print::new(Of::Original { in_arc: false }, nesting) }
+        .start(value)
+}
+
+/// A [`comparable`] hash that also sees which variant an untagged enum is, and refuses items that may hide an `Arc`.
+pub fn comparable_with<T: Serialize>(types: &Types, value: &T, nesting: Nesting) -> Hashed {
+    Print { types: Some(types), ..Print::new(Of::Copy, nesting) }.start(value)
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -45,12 +53,19 @@ enum Of {
 }
 
 #[derive(Clone, Copy)]
-struct Print {
+struct Print<'a> {
     of: Of,
     nesting: Nesting,
+    types: Option<&'a Types>,
+    /// Where the name goes that this very part gives itself, if that is wanted.
+    name: Option<&'a Cell<&'static str>>,
 }
 
-impl Print {
+impl<'a> Print<'a> {
+    fn new(of: Of, nesting: Nesting) -> Self {
+        Self { of, nesting, types: None, name: None }
+    }
+
     fn start<T: Serialize>(self, value: &T) -> Hashed {
         let mut caps = Vec::new();
         let print = table::lend(&mut caps, || self.part(self.nesting, value))?;
@@ -63,11 +78,20 @@ impl Print {
             Of::Original { in_arc } => Of::Original { in_arc: sharing::check(type_name::<T>(), in_arc)? },
             other => other,
         };
-        value.serialize(Self { of, nesting })
+        let name = self.types.filter(|types| types.is_pointer(value)).map(|_| Cell::new(""));
+        let print = value.serialize(Print { of, nesting, types: self.types, name: name.as_ref() })?;
+        name.map_or(Ok(()), |name| sharing::check_pointer(type_name::<T>(), name.get()))?;
+        Ok(self.types.and_then(|types| types.variant(value)).map_or(print, |variant| hash((variant, print))))
     }
 
     #[inline]
-    fn parts(self, label: impl Hash, is_collection: bool) -> Result<Parts, Fault> {
+    fn named(self, name: &'static str) -> &'static str {
+        self.name.into_iter().for_each(|cell| cell.set(name));
+        name
+    }
+
+    #[inline]
+    fn parts(self, label: impl Hash, is_collection: bool) -> Result<Parts<'a>, Fault> {
         let is_ordered = !is_collection || self.of == Of::Same;
         Ok(Parts { print: self, is_ordered, sum: hash(label), key: 0 })
     }
@@ -82,16 +106,16 @@ macro_rules! scalars {
     )*};
 }
 
-impl ser::Serializer for Print {
+impl<'a> ser::Serializer for Print<'a> {
     type Ok = u64;
     type Error = Fault;
-    type SerializeSeq = Parts;
-    type SerializeTuple = Parts;
-    type SerializeTupleStruct = Parts;
-    type SerializeTupleVariant = Parts;
-    type SerializeMap = Parts;
-    type SerializeStruct = Parts;
-    type SerializeStructVariant = Parts;
+    type SerializeSeq = Parts<'a>;
+    type SerializeTuple = Parts<'a>;
+    type SerializeTupleStruct = Parts<'a>;
+    type SerializeTupleVariant = Parts<'a>;
+    type SerializeMap = Parts<'a>;
+    type SerializeStruct = Parts<'a>;
+    type SerializeStructVariant = Parts<'a>;
 
     scalars! {
         serialize_bool(bool);
@@ -125,15 +149,15 @@ impl ser::Serializer for Print {
     }
 
     fn serialize_unit_struct(self, name: &'static str) -> Hashed {
-        Ok(hash(name))
+        Ok(hash(self.named(name)))
     }
 
     fn serialize_unit_variant(self, name: &'static str, _: u32, variant: &'static str) -> Hashed {
-        Ok(hash((name, variant)))
+        Ok(hash((self.named(name), variant)))
     }
 
     fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: &'static str, value: &T) -> Hashed {
-        if name != EXTENSION {
+        if self.named(name) != EXTENSION {
             return Ok(hash((name, self.part(self.nesting.wrapped()?, value)?)));
         }
         // A reference is written as its number among the others, which a copy may have in another order.
@@ -148,19 +172,19 @@ impl ser::Serializer for Print {
         variant: &'static str,
         value: &T,
     ) -> Hashed {
-        Ok(hash((name, variant, self.part(self.nesting.within(false)?, value)?)))
+        Ok(hash((self.named(name), variant, self.part(self.nesting.within(false)?, value)?)))
     }
 
-    fn serialize_seq(self, _: Option<usize>) -> Result<Parts, Fault> {
+    fn serialize_seq(self, _: Option<usize>) -> Result<Parts<'a>, Fault> {
         self.parts("list", true)
     }
 
-    fn serialize_tuple(self, _: usize) -> Result<Parts, Fault> {
+    fn serialize_tuple(self, _: usize) -> Result<Parts<'a>, Fault> {
         self.parts("tuple", false)
     }
 
-    fn serialize_tuple_struct(self, name: &'static str, _: usize) -> Result<Parts, Fault> {
-        self.parts(name, false)
+    fn serialize_tuple_struct(self, name: &'static str, _: usize) -> Result<Parts<'a>, Fault> {
+        self.parts(self.named(name), false)
     }
 
     fn serialize_tuple_variant(
@@ -169,16 +193,16 @@ impl ser::Serializer for Print {
         _: u32,
         variant: &'static str,
         _: usize,
-    ) -> Result<Parts, Fault> {
-        self.parts((name, variant), false)
+    ) -> Result<Parts<'a>, Fault> {
+        self.parts((self.named(name), variant), false)
     }
 
-    fn serialize_map(self, _: Option<usize>) -> Result<Parts, Fault> {
+    fn serialize_map(self, _: Option<usize>) -> Result<Parts<'a>, Fault> {
         self.parts("map", true)
     }
 
-    fn serialize_struct(self, name: &'static str, _: usize) -> Result<Parts, Fault> {
-        self.parts(name, false)
+    fn serialize_struct(self, name: &'static str, _: usize) -> Result<Parts<'a>, Fault> {
+        self.parts(self.named(name), false)
     }
 
     fn serialize_struct_variant(
@@ -187,20 +211,20 @@ impl ser::Serializer for Print {
         _: u32,
         variant: &'static str,
         _: usize,
-    ) -> Result<Parts, Fault> {
-        self.parts((name, variant), false)
+    ) -> Result<Parts<'a>, Fault> {
+        self.parts((self.named(name), variant), false)
     }
 }
 
-struct Parts {
-    print: Print,
+struct Parts<'a> {
+    print: Print<'a>,
     is_ordered: bool,
     sum: u64,
     /// Of the map's entry that is half done.
     key: u64,
 }
 
-impl Parts {
+impl Parts<'_> {
     #[inline]
     fn inner<T: Serialize + ?Sized>(&self, value: &T) -> Hashed {
         self.print.part(self.print.nesting.within(false)?, value)
@@ -220,7 +244,7 @@ impl Parts {
 
 macro_rules! parts {
     ($($kind:ident::$method:ident($($name:ident)?);)*) => {$(
-        impl ser::$kind for Parts {
+        impl ser::$kind for Parts<'_> {
             type Ok = u64;
             type Error = Fault;
 
@@ -249,7 +273,7 @@ parts! {
     SerializeStructVariant::serialize_field(name);
 }
 
-impl ser::SerializeMap for Parts {
+impl ser::SerializeMap for Parts<'_> {
     type Ok = u64;
     type Error = Fault;
 

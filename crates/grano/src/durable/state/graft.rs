@@ -37,6 +37,8 @@ pub struct Graft {
     /// The keys of unread fields in what serde buffers.
     pub buffered_fields: HashSet<u64>,
     pub added: Added,
+    /// Whether loading has turned some part into another, as a migration does.
+    pub is_reshaped: bool,
     /// An unread part in an [`Unwritten`] field. Only loading the graft shows whether that was taken rightly.
     pub to_confirm: Option<String>,
 }
@@ -73,6 +75,7 @@ impl Grafter<'_> {
             }
             _ => {
                 self.give_up(stored)?;
+                self.graft.is_reshaped = true;
                 if stored.is_blank() && !known.is_blank() {
                     self.graft.added = Added::Values;
                 }
@@ -81,6 +84,10 @@ impl Grafter<'_> {
         };
         self.graft.bytes.extend(bytes);
         Ok(())
+    }
+
+    fn add(&mut self, value: &Tree<'_>) {
+        self.graft.added = self.graft.added.max(if value.is_blank() { Added::Blanks } else { Added::Values });
     }
 
     fn give_up(&self, stored: &Tree<'_>) -> Result<(), String> {
@@ -115,8 +122,7 @@ impl Grafter<'_> {
             self.graft.to_confirm = self.graft.to_confirm.take().or(unread);
         }
         for (_, value) in new.iter().filter(|(_, value)| !read.contains(&value.hash)) {
-            self.graft.added =
-                self.graft.added.max(if value.is_blank() { Added::Blanks } else { Added::Values });
+            self.add(value);
         }
         // A field that has only its default may be a kept one under an older name. Each save decides.
         let are_defaults = !kept.is_empty() && read.is_empty();
@@ -144,6 +150,10 @@ impl Grafter<'_> {
                 Fate::Filtered if known.form() != Some(Form::Set) => {}
                 Fate::Filtered | Fate::Unclear => self.give_up(value)?,
             }
+        }
+        self.graft.is_reshaped |= origins.len() < known.members().len();
+        if known.form() == Some(Form::Tuple) {
+            known.parts.iter().skip(stored.parts.len()).for_each(|field| self.add(field));
         }
         known.head.write(&mut self.graft.bytes);
         for (index, member) in known.members().enumerate() {

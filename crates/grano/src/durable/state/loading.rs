@@ -28,6 +28,8 @@ pub struct Loading {
     pub(super) failure: Option<Error>,
     /// Whether the rows that loading has added to are to be saved again. `None` if none may be.
     pub(super) has_added: Option<bool>,
+    /// The state has been loaded. Rows that are read from now on are for copies, whose defaults may be others.
+    pub(super) has_state: bool,
 }
 
 impl Loading {
@@ -71,6 +73,9 @@ impl Loading {
             odd.elsewhere.extend((places != [at]).then_some((at, places)));
             odd.unknown.extend(unknown.map(|unknown| (at, unknown)));
             self.depth = depth;
+        }
+        if self.has_state {
+            return Ok((rows, Vec::new()));
         }
         let must_save = self.has_added.is_some() && (has_values || filled_in.len() < ENOUGH_BLANKS);
         filled_in.retain(|(at, _)| must_save && !odd.merged.contains(at));

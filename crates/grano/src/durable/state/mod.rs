@@ -95,14 +95,19 @@ impl Image {
     ) -> Result<Option<(T, Self)>> {
         let read = |may_save| Self::read::<T>(term.clone(), space, name, references.clone(), may_save);
         let Some((state, mut image, has_added)) = read(true)? else { return Ok(None) };
-        if has_added {
-            match image.save(&state) {
-                Ok(batches) => image.owed = batches,
-                // A state that cannot be saved can still be read.
-                Err(_) => return Ok(read(false)?.map(|(state, image, _)| (state, image))),
-            }
+        let refusal = match if has_added { image.save(&state) } else { Ok(Vec::new()) } {
+            Ok(owed) => return Ok(Some((state, Self { owed, ..image }))),
+            Err(refusal) => refusal,
+        };
+        // A state that cannot be saved can still be read, if it is the same at each load.
+        let Some((again, image, _)) = read(false)? else { return Ok(None) };
+        if !image.depth.with_stack(|| image.depth.are_alike(&state, &again)) {
+            return Err(Error::failed(format!(
+                "loading {name} makes up a value that cannot be saved: {}",
+                refusal.message()
+            )));
         }
-        Ok(Some((state, image)))
+        Ok(Some((again, image)))
     }
 
     /// Also says whether loading has added something that must be saved.
@@ -122,7 +127,8 @@ impl Image {
         image.hash = (record.spelling == Spelling::Readable).then(|| blake3::hash(&record.bytes));
         let tables = tables.into_iter().map(|id| (id, Oddities::default())).collect();
         let (depth, has_added) = (record.depth, may_save.then_some(false));
-        let loading = Loading { term, space, tables, references, depth, failure: None, has_added };
+        let loading =
+            Loading { term, space, tables, references, depth, failure: None, has_added, has_state: false };
         let (read, loading) = during!(Loading(loading), || record.read::<T>(&live));
         loading.failure.map_or(Ok(()), Err)?;
         let Read { value: state, known, unknown, added } = read.map_err(|error| {
@@ -204,7 +210,7 @@ impl Image {
                 }
             });
         }
-        if let Some(mut carrier) = carrier {
+        if let Some(carrier) = &mut carrier {
             dropped.values().flat_map(|odd| odd.unknown.values()).for_each(|row| carrier.removed_row(row));
             carrier.finish()?;
         }
@@ -212,7 +218,8 @@ impl Image {
         let is_new = hash != self.hash || !dropped.is_empty();
         // Two values can have the same bytes, and only one of them comes back.
         if is_new || fingerprint != self.fingerprint || self.reads_rows && !changes.is_empty() {
-            self.check(state, &known, &mut record, &tables)?;
+            self.check(state, &known, &mut record, &tables)
+                .map_err(|error| carrier.iter().fold(error, |error, it| it.explain(error)))?;
         }
         if is_new {
             let record =

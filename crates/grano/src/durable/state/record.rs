@@ -10,11 +10,13 @@ use serde::de::DeserializeOwned;
 
 use super::graft::Added;
 use super::names::Names;
+use super::session::Session;
 use super::tree::Tree;
 use super::unknown::Unknown;
 use super::{fingerprint, renamed, salvage, session, tree};
 use crate::codec::outline::Outline;
 use crate::codec::survey::Survey;
+use crate::codec::types::Types;
 use crate::codec::{self, Decoder, Encoder, Fault, MAX_DEPTH, Nesting, Spelling, table};
 use crate::durable::records::{self, Encoded, unreadable};
 
@@ -37,6 +39,17 @@ impl Depth {
     pub fn with_stack<R>(self, work: impl FnOnce() -> R) -> R {
         const BYTES_PER_LEVEL: usize = 16 << 10;
         if self == Self::USUAL { work() } else { stacker::grow(self.0 as usize * BYTES_PER_LEVEL, work) }
+    }
+
+    pub(super) fn are_alike(self, value: &impl Serialize, copy: &impl Serialize) -> bool {
+        let print = fingerprint::comparable(value, self.nesting());
+        print.and_then(|print| self.is_copy(copy, value, print)).unwrap_or(false)
+    }
+
+    fn is_copy(self, copy: &impl Serialize, value: &impl Serialize, print: u64) -> Result<bool, Fault> {
+        // A value that is written differently each time, such as an age, cannot be held to any one copy.
+        let is_steady = || fingerprint::comparable(value, self.nesting()).is_ok_and(|again| again == print);
+        Ok(fingerprint::comparable(copy, self.nesting())? == print || !is_steady())
     }
 }
 
@@ -110,7 +123,9 @@ impl Record {
         let (mut caps, survey) = (caps.take(self.references as usize).collect(), RefCell::default());
         let decoder = &mut Decoder::new(&self.bytes, self.spelling, self.depth.nesting()).surveyed(&survey);
         let (value, faults) = Fault::count(|| codec::decode_with(decoder, &mut caps));
-        Ok((value?, Survey { faults, ..survey.into_inner() }))
+        let mut survey = Survey { faults, ..survey.into_inner() };
+        survey.part::<T>(self.bytes.as_ptr().addr());
+        Ok((value?, survey))
     }
 
     /// Decodes it, and finds what a `T` has no place for.
@@ -124,6 +139,11 @@ impl Record {
                 self.survey(live)
             })?;
             let (known, _) = Self::encode(&value, self.spelling, self.depth)?;
+            session::with(|session| {
+                if let Some(Session::Loading(loading)) = session {
+                    loading.has_state = true;
+                }
+            });
             let (unknown, added) = Unknown::find(&self, survey, &known, &value);
             Ok(Read { value, known, unknown, added })
         })
@@ -132,7 +152,7 @@ impl Record {
     /// Whether it loads as this value, with the same rows in its tables.
     pub(super) fn loads_as<T: Serialize + DeserializeOwned>(&self, value: &T) -> bool {
         let copy = self.decode::<T>(&[]);
-        copy.is_ok_and(|copy| session::with(|_| self.are_alike(value, &copy).unwrap_or(false)))
+        copy.is_ok_and(|copy| session::with(|_| self.depth.are_alike(value, &copy)))
     }
 
     /// Loads a copy from this record, which is about to be saved, and refuses if that is not `value` again.
@@ -150,24 +170,36 @@ impl Record {
         loaded();
         let (copy, survey) =
             copy.map_err(|error| Error::failed(format!("it would not load again: {}", error.message())))?;
-        if !self.is_copy(&copy, value, original).map_err(failed)? {
+        if !self.depth.is_copy(&copy, value, original).map_err(failed)? {
             return Err(Error::failed(format!(
                 "it would load as another value: `Deserialize` does not undo `Serialize` somewhere in `{}`",
                 std::any::type_name::<T>()
             )));
         }
+        if !survey.types.is_empty() {
+            self.check_types(&survey.types, value, &copy).map_err(failed)?;
+        }
         self.names = Names::of(self, known, &survey).map_err(failed)?;
         Ok(copy)
     }
 
-    fn are_alike(&self, value: &impl Serialize, copy: &impl Serialize) -> Result<bool, Fault> {
-        self.is_copy(copy, value, fingerprint::comparable(value, self.depth.nesting())?)
-    }
-
-    fn is_copy(&self, copy: &impl Serialize, value: &impl Serialize, print: u64) -> Result<bool, Fault> {
-        // A value that is written differently each time, such as an age, cannot be held to any one copy.
-        let is_steady =
-            || fingerprint::comparable(value, self.depth.nesting()).is_ok_and(|again| again == print);
-        Ok(fingerprint::comparable(copy, self.depth.nesting())? == print || !is_steady())
+    /// Compares them again, with what the copy's load has shown of their types.
+    fn check_types<T: Serialize>(
+        &self,
+        types: &Types,
+        value: &impl Serialize,
+        copy: &T,
+    ) -> Result<(), Fault> {
+        let print = || fingerprint::comparable_with(types, value, self.depth.nesting());
+        let original = print()?;
+        if fingerprint::comparable_with(types, copy, self.depth.nesting())? == original
+            || print()? != original
+        {
+            return Ok(());
+        }
+        Err(Fault::new(format_args!(
+            "it would load as another value: an untagged enum in `{}` has an earlier variant that looks the same",
+            std::any::type_name::<T>()
+        )))
     }
 }

@@ -33,7 +33,9 @@ pub fn attempt<T: Serialize + DeserializeOwned>(record: &Record) -> Option<Recor
     let fields = doubled(&tree, |fields| rewrite(fields, &mut |_| [false, true]).decode::<T>(&[]).map(drop))?;
     [true, false].into_iter().find_map(|spares_values| {
         let choice = |[former, present]: [&Tree<'_>; 2]| {
-            let keeps_former = spares_values && present.is_blank() && !former.is_blank();
+            // `Some(0)` is blank too, and yet more than `None`.
+            let worth = |value: &Tree<'_>| (value.head != Head::Nil, !value.is_blank());
+            let keeps_former = spares_values && present.is_blank() && worth(former) > worth(present);
             [keeps_former, !keeps_former]
         };
         let are_equal = |[former, present]: [&Tree<'_>; 2]| former.bytes == present.bytes;

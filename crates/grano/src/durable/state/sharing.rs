@@ -1,6 +1,7 @@
 //! What a type's name tells of whether it can change behind a shared borrow. Stable Rust has no trait to ask.
 
 use crate::codec::Fault;
+use crate::codec::head::EXTENSION;
 
 const ARC: &str = "alloc::sync::Arc<";
 const CELLS: [&str; 3] = ["::Mutex<", "::RwLock<", "::atomic::Atomic"];
@@ -38,6 +39,22 @@ pub fn check(name: &str, in_arc: bool) -> Result<bool, Fault> {
         )));
     }
     Ok(in_arc || name.trim_start_matches('&').starts_with(ARC))
+}
+
+/// Refuses a type that is laid out as an `Arc` is, unless it gave its own name to serde, which then shows its fields.
+///
+/// Otherwise it has passed the call on to what it points to, and serde hears of no `Arc` or lock on the way.
+pub fn check_pointer(type_name: &str, serde_name: &str) -> Result<(), Fault> {
+    let type_name = type_name.trim_start_matches('&');
+    if serde_name == EXTENSION
+        || type_name.split('<').next().and_then(|path| path.rsplit("::").next()) == Some(serde_name)
+    {
+        return Ok(());
+    }
+    Err(Fault::new(format_args!(
+        "`{type_name}` may hide a lock in an `Arc`, which could change unnoticed: derive `Serialize` for it with no \
+         `transparent` or `rename`, or save what it points to"
+    )))
 }
 
 /// Up to the `>` that closes a `<` just before this text.

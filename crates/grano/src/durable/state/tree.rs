@@ -80,20 +80,6 @@ impl<'a> Tree<'a> {
         }
     }
 
-    /// Whether a field with this value could also have `other`, which is not `None`.
-    pub fn could_hold(&self, other: &Tree<'_>) -> bool {
-        // An enum's variant is text, or a map.
-        let sort = |head| match head {
-            Head::Bool(_) => 0,
-            Head::Unsigned(_) | Head::Signed(_) | Head::F32(_) | Head::F64(_) => 1,
-            Head::Text(_) | Head::Map(_) => 2,
-            _ => 3,
-        };
-        let is_any = |head| matches!(head, Head::Nil | Head::Extension(..));
-        other.head != Head::Nil
-            && (is_any(self.head) || is_any(other.head) || sort(self.head) == sort(other.head))
-    }
-
     pub fn is_map(&self) -> bool {
         matches!(self.head, Head::Map(_))
     }

@@ -48,9 +48,13 @@ impl Unknown {
             }
         };
         let unread = Unread::find(&trees.0, &trees.1, survey, &load);
+        // A migration is saved with the next change, unless it makes something up.
+        let made_up = || if stored.loads_as(value) { Added::Nothing } else { Added::Values };
         let graft = |unwritten| {
-            let Graft { bytes, buffered_fields, added, to_confirm } =
-                Graft::of(&trees.0, &trees.1, &unread, unwritten)?;
+            let unread = unread.as_ref().map_err(Clone::clone)?;
+            let Graft { bytes, buffered_fields, added, is_reshaped, to_confirm } =
+                Graft::of(&trees.0, &trees.1, unread, unwritten)?;
+            let added = if is_reshaped && added < Added::Values { added.max(made_up()) } else { added };
             let full =
                 Record { references: stored.references.max(known.references), ..stored.with_bytes(bytes) };
             match to_confirm {
@@ -65,7 +69,7 @@ impl Unknown {
             Ok((unknown, added)) => (Some(unknown), added),
             Err(name) => (
                 Some(Self { full: stored.clone(), stranded: Some(name), ..Self::none(known.clone()) }),
-                Added::Nothing,
+                made_up(),
             ),
         }
     }

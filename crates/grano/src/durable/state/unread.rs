@@ -2,7 +2,8 @@
 //!
 //! The decoder sees most of them go by. It cannot see into what serde buffers, nor a name that a hand-written type
 //! falls back from. There, each part that is not written again is spoiled, and was not read if that makes no difference.
-//! Parts of one field of one type are tried together, so the number of tries does not grow with the data.
+//! Parts of one field of one type are tried together, so the number of tries seldom grows with the data. If there
+//! are too many all the same, the record cannot be changed.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -22,8 +23,12 @@ const NAMES: [&[u8]; 2] = [b"\xc4\x01\xff", b"\x81\xc4\x01\xff\xc0"];
 
 /// A type falls back on one name, so a field that gives many others is being migrated.
 const MOST_NAMES_PER_FIELD: usize = 16;
-/// How much may be loaded again for parts whose type is not known. Those left over count as read.
-const LOOSE_BYTES: usize = 32 << 20;
+/// How much may be loaded again for fields whose type is not known, and how many may be tried in any case.
+const LOOSE_BYTES: usize = 128 << 20;
+const LEAST_LOOSE: usize = 64;
+/// A map with more entries is first tried as a whole, since it may be a collection.
+const MOST_FIELDS: usize = 16;
+const TOO_MANY: &str = "one of the very many fields that loading reshapes";
 
 /// Parts by their addresses, in order.
 pub struct Unread {
@@ -37,24 +42,34 @@ pub struct Unread {
 pub type Load<'l> = &'l dyn Fn(Vec<u8>, bool) -> Option<bytes::Bytes>;
 
 impl Unread {
-    pub fn find(stored: &Tree<'_>, known: &Tree<'_>, survey: Survey, load: Load<'_>) -> Self {
+    /// It fails with what an error should call the parts that it could not try.
+    pub fn find(stored: &Tree<'_>, known: &Tree<'_>, survey: Survey, load: Load<'_>) -> Result<Self, String> {
         let mut unread =
             Self { values: survey.ignored, names: survey.strange_names, buffered: survey.buffered };
-        let mut suspects = Suspects { unread: &unread, groups: HashMap::new() };
+        let (trial, tries) =
+            (Trial { stored, known, load }, (LOOSE_BYTES / stored.bytes.len()).max(LEAST_LOOSE));
+        let mut suspects = Suspects {
+            unread: &unread,
+            trial: &trial,
+            tries,
+            groups: HashMap::new(),
+            collections: HashMap::new(),
+        };
         suspects.compare(stored, known, Site::default());
-        let mut groups = suspects.worth_trying(stored.bytes.len());
-        let trial = Trial { stored, known, load };
-        let values = groups.iter().filter(|(test, _)| *test == Test::Value).flat_map(|(_, parts)| parts);
-        let values = Vec::from_iter(values.copied());
+        let values = suspects.groups.iter().filter(|(group, _)| group.test == Test::Value);
+        let values = Vec::from_iter(values.flat_map(|(_, parts)| parts).copied());
         let all_values = !values.is_empty() && trial.is_unread(Test::Value, &values);
-        groups.retain(|(test, parts)| *test == Test::Value && all_values || trial.is_unread(*test, parts));
+        suspects.groups.retain(|group, _| !all_values || group.test != Test::Value);
+        let mut groups = suspects.worth_trying()?;
+        groups.retain(|(test, parts)| trial.is_unread(*test, parts));
+        groups.extend(all_values.then_some((Test::Value, values)));
         for (test, parts) in groups {
             let found = if test == Test::Value { &mut unread.values } else { &mut unread.names };
             found.extend(parts.iter().map(|part| part.as_ptr().addr()));
         }
         unread.values.sort_unstable();
         unread.names.sort_unstable();
-        unread
+        Ok(unread)
     }
 
     /// Whether this is the value of a field that the type does not have.
@@ -107,6 +122,11 @@ impl Site {
     fn field(self, kind: u64, key: &Tree<'_>) -> Self {
         Self { key: key.hash, field: hash((self.key, kind, key.hash)), in_tuple: 0, ..self }
     }
+
+    /// Of any value in a map that is a collection.
+    fn entry(self) -> Self {
+        Self { field: hash(self.field), in_tuple: 0, ..self }
+    }
 }
 
 /// Suspects that are all read or all unread.
@@ -117,11 +137,19 @@ struct Group {
     text: Option<u64>,
     /// Whether there may be as many such groups as the data has parts.
     is_loose: bool,
+    is_buffered: bool,
 }
+
+type Parts<'a> = Vec<&'a [u8]>;
 
 struct Suspects<'u, 'a> {
     unread: &'u Unread,
-    groups: HashMap<Group, Vec<&'a [u8]>>,
+    trial: &'u Trial<'u, 'a>,
+    /// How many more loose fields may be tried.
+    tries: usize,
+    groups: HashMap<Group, Parts<'a>>,
+    /// Whether the large maps at one site, with one set of keys, are collections.
+    collections: HashMap<(u64, u64), bool>,
 }
 
 impl<'a> Suspects<'_, 'a> {
@@ -134,15 +162,19 @@ impl<'a> Suspects<'_, 'a> {
         match (stored.head, known.head) {
             _ if stored.hash == known.hash || self.unread.is(stored) => {}
             (Head::Map(_), Head::Map(_)) if known.is_struct() => {
-                let values = known.by_key();
+                let (values, is_open) = (known.by_key(), known.form() == Some(Form::OpenStruct));
+                let unwritten = stored.entries().filter(|(key, _)| !values.contains_key(&key.hash));
+                let is_collection =
+                    is_open && unwritten.count() > MOST_FIELDS && self.is_collection(stored, site);
                 for (key, value) in stored.entries() {
-                    let site = site.field(known.kind(), key);
+                    let field = site.field(known.kind(), key);
                     match values.get(&key.hash) {
-                        Some(known) => self.compare(value, known, site),
+                        Some(known) => self.compare(value, known, field),
                         None if self.unread.is(value) => {}
+                        None if is_collection => search(self, value, site.entry(), Test::Name),
                         None => {
-                            self.note_value(value, site, known.form() == Some(Form::OpenStruct));
-                            search(self, value, site, Test::Name);
+                            self.note_value(value, field, is_open);
+                            search(self, value, field, Test::Name);
                         }
                     }
                 }
@@ -174,8 +206,11 @@ impl<'a> Suspects<'_, 'a> {
         site.is_buffered |= self.unread.is_buffered(part);
         match part.head {
             _ if written.contains(&part.hash) || self.unread.is(part) => {}
+            Head::Map(count) if count > MOST_FIELDS && site.is_buffered && self.is_collection(part, site) => {
+                part.entries().for_each(|(_, value)| self.search(value, site.entry(), texts, written));
+            }
             Head::Map(_) => {
-                let shape = part.entries().fold(0u64, |sum, (key, _)| sum.wrapping_add(key.hash));
+                let shape = shape(part);
                 for (key, value) in part.entries() {
                     let site = site.field(shape, key);
                     self.note_value(value, site, true);
@@ -189,6 +224,20 @@ impl<'a> Suspects<'_, 'a> {
         }
     }
 
+    /// Whether the type reads every entry of this map. A struct passes over one that it has no name for.
+    fn is_collection(&mut self, map: &Tree<'a>, site: Site) -> bool {
+        *self.collections.entry((site.field, shape(map))).or_insert_with(|| {
+            let mut longer = Vec::new();
+            Head::Map(map.members().len() + 1).write(&mut longer);
+            [TEXT, VALUE]
+                .into_iter()
+                .chain(map.parts.iter().map(|part| part.bytes))
+                .for_each(|it| longer.extend(it));
+            self.tries = self.tries.saturating_sub(1);
+            self.tries > 0 && (self.trial.load)(self.trial.spoil(&[map.bytes], &longer), false).is_none()
+        })
+    }
+
     fn note_value(&mut self, value: &Tree<'a>, site: Site, is_loose: bool) {
         if site.is_buffered || self.unread.is_buffered(value) {
             self.note(Test::Value, value, site, None, is_loose);
@@ -196,21 +245,27 @@ impl<'a> Suspects<'_, 'a> {
     }
 
     fn note(&mut self, test: Test, part: &Tree<'a>, site: Site, text: Option<u64>, is_loose: bool) {
-        let group = Group { test, field: (site.field, site.in_tuple), text, is_loose };
+        let is_buffered = site.is_buffered || test == Test::Value;
+        let group = Group { test, field: (site.field, site.in_tuple), text, is_loose, is_buffered };
         self.groups.entry(group).or_default().push(part.bytes);
     }
 
-    fn worth_trying(self, record_size: usize) -> Vec<(Test, Vec<&'a [u8]>)> {
+    fn worth_trying(self) -> Result<Vec<(Test, Parts<'a>)>, String> {
         let mut groups = Vec::from_iter(self.groups);
-        groups.sort_by_key(|(group, parts)| {
-            (group.test != Test::Value, Reverse(parts.len()), parts[0].as_ptr())
-        });
-        let (mut per_field, mut loose) = (HashMap::new(), 0..(LOOSE_BYTES / record_size).clamp(16, 256));
-        groups.retain(|(group, _)| {
+        groups.sort_by_key(|(group, parts)| (!group.is_buffered, Reverse(parts.len()), parts[0].as_ptr()));
+        let (mut per_field, mut tries, mut chosen) = (HashMap::new(), 0..self.tries, Vec::new());
+        for (group, parts) in groups {
             let room = per_field.entry((group.test, group.field)).or_insert(0..MOST_NAMES_PER_FIELD);
-            room.next().is_some() && (!group.is_loose || loose.next().is_some())
-        });
-        groups.into_iter().map(|(group, parts)| (group.test, parts)).collect()
+            let Some(rank) = room.next() else { continue };
+            // Outside what serde buffers, the decoder has seen all that a derived type passes over.
+            let is_charged = group.is_loose && (rank == 0 || !group.is_buffered);
+            if !is_charged || tries.next().is_some() {
+                chosen.push((group.test, parts));
+            } else if group.is_buffered {
+                return Err(TOO_MANY.to_owned());
+            }
+        }
+        Ok(chosen)
     }
 }
 
@@ -254,6 +309,10 @@ impl Trial<'_, '_> {
         out.extend(&self.stored.bytes[copied..]);
         out
     }
+}
+
+fn shape(map: &Tree<'_>) -> u64 {
+    map.entries().fold(0, |sum, (key, _)| sum.wrapping_add(key.hash))
 }
 
 /// How often each text occurs.
