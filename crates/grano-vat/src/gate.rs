@@ -389,7 +389,8 @@ impl Gates {
             rest.children.lock().insert(row.serial, Arc::downgrade(&row));
         }
         // Either a closer finds the row, or this finds the reason. The lock keeps it from others until then.
-        if let Some(why) = gate.closing.get().map(|(why, _)| why).or_else(|| self.row()?.reason.get()) {
+        let inherited = || self.row().filter(|row| row.is_closed())?.reason.get();
+        if let Some(why) = gate.closing.get().map(|(why, _)| why).or_else(inherited) {
             row.close(why);
         }
         Ok(Gates(Some(row)))
@@ -432,17 +433,19 @@ impl Gates {
     }
 
     /// Why no message may pass, if one of the gates has closed, expired, lapsed or lost its ledger.
+    /// The first reason that is found stands, so what has broken does not later say that it was revoked.
     #[inline]
     pub(crate) fn failure(&self, now: Time) -> Option<Error> {
         let row = self.row()?;
-        if row.is_closed() {
-            row.reason.get().cloned()
+        let why = if row.is_closed() {
+            return row.reason.get().cloned();
         } else if now >= row.expires {
-            Some(expired())
+            expired()
         } else {
             let lapse = || row.terms.iter().find_map(|term| term.failure(now));
-            row.tenures().find_map(|tenure| tenure.failure()).or_else(lapse)
-        }
+            row.tenures().find_map(|tenure| tenure.failure()).or_else(lapse)?
+        };
+        Some(row.reason.get_or_init(|| why).clone())
     }
 
     /// Whether any of its gates gives access that can be taken back, as opposed to keeping an object in order.

@@ -181,6 +181,7 @@ impl Cap {
     #[cold]
     pub(crate) fn behind_ended(&self, guard: &Membrane, why: Error) -> Cap {
         match &self.shortest().0 {
+            Kind::Wrapped(wrapped) if let Some(fence) = wrapped.fence.get() => fence.clone(),
             _ if !why.is_broken() => {
                 let what = "this reference came through a grant that has ended";
                 Cap::broken(Error::new(why.kind(), format_args!("{what}: {}", why.message())))

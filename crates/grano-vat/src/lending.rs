@@ -26,11 +26,11 @@ impl Vat {
         let _lent = match opened {
             Ok((gates, (lent, _counted))) => {
                 let why = self.keep_open(&gates, hold).await;
-                self.lock().close_loan(hold, why);
+                self.lock().close_loan(hold, gate, why);
                 Rule::AwaitHolders.holds().then_some(lent)
             }
             Err(why) => {
-                self.lock().close_loan(hold, why);
+                self.lock().close_loan(hold, gate, why);
                 None
             }
         };

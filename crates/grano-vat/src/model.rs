@@ -282,6 +282,8 @@ pub(crate) struct Pending {
     pub sent_bytes: usize,
     pub charges: Vec<Charge>,
     pub route: Option<Route>,
+    /// By its address, each promise that has gone ahead in place of an argument, and that argument. See `passing`.
+    pub stand_ins: BTreeMap<usize, (Arc<Promise>, Cap)>,
     /// Messages have gone ahead on the route, and have not been declined.
     pub has_piped: bool,
     pub is_resolving: bool,

@@ -156,25 +156,36 @@ impl Cap {
 }
 
 impl Route {
-    /// Whether a message on `promise` may go ahead this way, as far as its arguments go.
+    /// Readies a message on `promise` to go ahead this way. Returns the arguments that it has replaced, with their
+    /// places: if the message comes back it needs them again, since its target may then be this peer's own.
     ///
     /// One with a guarded argument waits instead, so that it can still fail. No promise's lock is taken here.
-    pub(crate) fn takes_arguments(&self, message: &mut Message, promise: &Arc<Promise>) -> bool {
-        for argument in message.payload.caps.iter_mut().filter(|_| Rule::KeepGuardedArguments.holds()) {
+    pub(crate) fn take_arguments(
+        &self,
+        message: &mut Message,
+        promise: &Arc<Promise>,
+    ) -> Option<Vec<(usize, Cap)>> {
+        let mut replaced = Vec::new();
+        for (place, argument) in
+            message.payload.caps.iter().enumerate().filter(|_| Rule::KeepGuardedArguments.holds())
+        {
             // In this order, so that a promise which settles meanwhile is caught by one or the other.
             let may_become_guarded = argument.may_become_guarded();
             if argument.is_guarded() {
-                return false;
+                return None;
             } else if may_become_guarded {
-                let judge = match self {
-                    Route::Question(session, ..) => Some(session.local.clone()),
-                    Route::Object(via) => message.sender.clone().or_else(|| via.local_peer()),
-                };
-                let Some(judge) = judge else { return false };
-                *argument = judge.pass_later(argument, Cap(Kind::Promise(promise.clone())), false);
+                replaced.push((place, argument.clone()));
             }
         }
-        true
+        for (place, argument) in &replaced {
+            let judge = match self {
+                Route::Question(session, ..) => session.local.clone(),
+                Route::Object(via) => message.sender.clone().or_else(|| via.local_peer())?,
+            };
+            message.payload.caps[*place] =
+                judge.pass_later(argument, Cap(Kind::Promise(promise.clone())), false);
+        }
+        Some(replaced)
     }
 }
 

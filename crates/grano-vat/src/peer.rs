@@ -160,8 +160,10 @@ impl Peer {
     /// Why a reference to one of this peer's objects, through `gates`, is broken.
     #[inline]
     pub(crate) fn failure_through(&self, gates: &Gates) -> Option<Error> {
-        let closed = if gates.is_empty() { None } else { gates.visible_failure(self.vat.now()) };
-        closed.or_else(|| self.is_removed().then(absent))
+        if self.is_removed() {
+            return Some(absent());
+        }
+        if gates.is_empty() { None } else { gates.visible_failure(self.vat.now()) }
     }
 
     /// Clears no more turns, and runs `then` once those already cleared have started. A holder who heard

@@ -147,11 +147,18 @@ impl Promise {
     }
 
     /// Takes back piped messages that the host declined. They are older than anything parked.
-    pub fn take_back(&self, declined: Vec<Message>) {
+    pub fn take_back(&self, mut declined: Vec<Message>) {
+        let _section = Section::locked();
         let mut pending = self.pending.lock();
+        for argument in declined.iter_mut().flat_map(|message| &mut message.payload.caps) {
+            let stand_in = argument.own_promise().map_or(0, |it| Arc::as_ptr(it).addr());
+            if let Some((_, original)) = pending.stand_ins.remove(&stand_in) {
+                *argument = original;
+            }
+        }
         if let Some(target) = self.resolution() {
             // Its caller gave up on it.
-            drop(pending);
+            drop((pending, _section));
             return declined.into_iter().for_each(|message| _ = target.dispatch(message));
         }
         pending.parked_bytes += declined.iter().map(|message| message.payload.cost()).sum::<usize>();
@@ -266,11 +273,13 @@ impl Pending {
         if self.has_one_way && self.unsent.is_none() {
             self.unsent = self.shutdown.upgrade();
         }
-        let Pending { parked, parked_bytes, has_piped, route: Some(route), .. } = self else { return };
+        let Pending { parked, parked_bytes, has_piped, stand_ins, route: Some(route), .. } = self else {
+            return;
+        };
         while let Some(mut message) = parked.pop_front() {
-            if !route.takes_arguments(&mut message, promise) {
+            let Some(replaced) = route.take_arguments(&mut message, promise) else {
                 return parked.push_front(message);
-            }
+            };
             let cost = message.payload.cost();
             let sent = match route {
                 Route::Question(_, _, Some(guard)) if !guard.is_clear() => Err((message, ())),
@@ -279,6 +288,10 @@ impl Pending {
                         Some(guard) => guard.carry_out(message, None),
                         None => message,
                     };
+                    stand_ins.extend(replaced.iter().filter_map(|(place, original)| {
+                        let sent = message.payload.caps[*place].own_promise()?;
+                        Some((Arc::as_ptr(sent).addr(), (sent.clone(), original.clone())))
+                    }));
                     let pipe = |message| session.vat.lock().pipe(session.id, *question, message);
                     session.ask(message, |message| pipe(message).map_err(|message| (message, ())))
                 }
@@ -289,7 +302,11 @@ impl Pending {
                     Ok(())
                 }
             };
-            if let Err((unsent, ())) = sent {
+            if let Err((mut unsent, ())) = sent {
+                for (place, original) in replaced {
+                    let stand_in = std::mem::replace(&mut unsent.payload.caps[place], original);
+                    stand_ins.remove(&stand_in.own_promise().map_or(0, |it| Arc::as_ptr(it).addr()));
+                }
                 return parked.push_front(unsent);
             }
             (*parked_bytes, *has_piped) = (*parked_bytes - cost, true);

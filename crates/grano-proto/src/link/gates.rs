@@ -45,7 +45,8 @@ pub struct Gates<G: Gatekeeper> {
     pub loans: Loans<G>,
     /// Gates that were named on this link, until when they may be asked for, and the session that pays.
     pub kept: Deque<(Time, G::Gate, u32)>,
-    /// Gates that are held on the other side's word, which its next certificates are likely to name too.
+    /// Gates that are held on the other side's word, which its next certificates are likely to name too, and
+    /// revoked ones that it held.
     pub named: Deque<(Time, G::Gate)>,
     pub tab: Tab,
 }

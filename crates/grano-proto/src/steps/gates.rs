@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use grano_wire::{Batch, Error, Frame, GateId, GateName, Malformed, NamedGate, Result, Time};
+use grano_wire::{Batch, Error, ErrorKind, Frame, GateId, GateName, Malformed, NamedGate, Result, Time};
 
 use crate::accounts::Resource;
 use crate::config::drift;
@@ -197,9 +197,14 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Tells the holder that the gate has closed. The loan is dropped when it answers, or else after a term.
-    pub fn close_loan(&mut self, loan: HoldId, why: Error) {
+    pub fn close_loan(&mut self, loan: HoldId, gate: H::Gate, why: Error) {
         let Some(l) = self.lent_on(loan) else { return };
         let until = self.loans_end(l);
+        // The holder may have named it to a node that has yet to ask, and that too should hear of a revocation.
+        if why.kind() == ErrorKind::Revoked {
+            self.links[l].gates.named.push_back((until + self.config.cert_ttl, gate));
+            self.charge_link(l);
+        }
         let loans = &mut self.links[l].gates.loans;
         loans.unwritten.push_back((loan.1, why));
         loans.closing.push_back((until, loan.1));

@@ -49,16 +49,8 @@ impl Sharing {
         let mut model = self.books.model.lock();
         let is_ticket = is_leased || is_first_contact;
         model.family.add(id, holder.0, parent, !is_first_contact, is_ticket);
-        let (clock, (revoked_at, is_acknowledged, is_forgotten)) = (machine.env.clone(), Default::default());
-        model.gates.push(model::Gate {
-            peer: holder,
-            clock,
-            ledger,
-            expires,
-            revoked_at,
-            is_acknowledged,
-            is_forgotten,
-        });
+        let (clock, (revoked_at, is_acknowledged)) = (machine.env.clone(), Default::default());
+        model.gates.push(model::Gate { peer: holder, clock, ledger, expires, revoked_at, is_acknowledged });
         let tenure = ledger.map(|ledger| model.ledgers[ledger].tenure.clone());
         drop(model);
 
@@ -113,7 +105,6 @@ impl Sharing {
     /// Its maker drops a gate, as a ledger does with one that nothing uses.
     pub fn forget(&mut self, gate: GateId) {
         self.books.log(format_args!("{gate:?} is forgotten"));
-        self.books.model.lock()[gate].is_forgotten = true;
         self.gates[gate.0].kept = None;
     }
 

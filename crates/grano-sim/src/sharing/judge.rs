@@ -11,6 +11,10 @@ use crate::shadow::{DEADLINE_SLACK, GateId, HandleId, MessageId, Shadow};
 /// How early a holder's clock can take a grant to have expired.
 const EXPIRY_SLACK: Duration = Duration::from_millis(500);
 
+fn is_about_passing_on(error: &Error) -> bool {
+    error.message().contains("cannot be passed on to another peer")
+}
+
 impl Gate {
     /// Whether anybody may yet have been told that it is revoked.
     fn may_be_revoked(&self) -> bool {
@@ -122,7 +126,7 @@ impl Model {
             deadline.is_some_and(|deadline| shadow.clock.now() + Duration::from_millis(40) >= deadline);
         let is_its_own = match error.kind() {
             ErrorKind::Cancelled => is_cancelled || is_due,
-            ErrorKind::Invalid => self.may_be_refused(id),
+            ErrorKind::Invalid => is_about_passing_on(&error) && self.may_be_refused(id),
             ErrorKind::Failed => self.may_be_withheld(id),
             ErrorKind::Revoked => {
                 let paths = self.targets(id);
@@ -141,16 +145,11 @@ impl Model {
             // Not even a fault makes a reference depend on a gate that it never crossed.
             ErrorKind::Revoked => self.may_depend_on(handle).iter().any(|&it| self[it].may_be_revoked()),
             _ if self.is_troubled(handle, shadow) => true,
-            ErrorKind::Invalid => self.may_rest_on_refusal(handle),
+            ErrorKind::Invalid => is_about_passing_on(error) && self.may_rest_on_refusal(handle),
             ErrorKind::Refused => matches!(self[handle].origin, Origin::Forged(_)),
             ErrorKind::Failed => makers.into_iter().any(|maker| match self[maker].origin {
                 Origin::ResultOf(call) => self.may_be_withheld(call),
                 _ => false,
-            }),
-            // A maker need not remember a gate that has been revoked, or whose ancestor has.
-            ErrorKind::NotDelivered => self.may_depend_on(handle).iter().any(|gate| {
-                self[*gate].is_forgotten
-                    && self.family.with_ancestors([gate]).iter().any(|&it| self[it].may_be_revoked())
             }),
             _ => false,
         };

@@ -23,8 +23,6 @@ pub struct Gate {
     pub revoked_at: Option<Duration>,
     /// Its revocation, or its peer's removal, has been acknowledged.
     pub is_acknowledged: bool,
-    /// Its maker keeps it only for as long as references do.
-    pub is_forgotten: bool,
 }
 
 impl Gate {
@@ -199,24 +197,23 @@ impl Model {
         arrived
     }
 
-    /// Whether a message may fail for a guarded argument, or arrive with that broken.
+    /// Whether a message may fail for a guarded argument.
     pub fn may_be_refused(&mut self, message: MessageId) -> bool {
-        let was_target_pending = self[message].was_target_pending;
-        self[message].arguments.clone().iter().any(|given| {
-            let from = self[given.handle].holder;
-            // A promise that has gone ahead to another node does not come back guarded.
-            let may_have_left = was_target_pending && given.was_pending;
-            self.pairs(message, given).into_iter().any(|(target, path)| {
-                !path.may_be_passed(from, target.host)
-                    || may_have_left && target.host == from && !path.guards.is_empty()
-            })
-        })
+        (0..self[message].arguments.len()).any(|place| self.may_be_kept_back(message, place))
+    }
+
+    /// Whether that argument may be the cause, or arrive broken.
+    fn may_be_kept_back(&mut self, message: MessageId, place: usize) -> bool {
+        let given = self[message].arguments[place].clone();
+        let from = self[given.handle].holder;
+        self.pairs(message, &given).into_iter().any(|(target, path)| !path.may_be_passed(from, target.host))
     }
 
     /// Whether that may have befallen a message that had a part in making a handle.
     pub fn may_rest_on_refusal(&mut self, handle: HandleId) -> bool {
         self.makers(handle, |_, _| false).into_iter().any(|maker| match self[maker].origin {
-            Origin::Argument(message, ..) | Origin::ResultOf(message) => self.may_be_refused(message),
+            Origin::Argument(message, place, _) => self.may_be_kept_back(message, place),
+            Origin::ResultOf(message) => self.may_be_refused(message) && !self[message].is_delivered,
             Origin::Object(..) | Origin::Gated(..) | Origin::Forged(_) => false,
         })
     }
