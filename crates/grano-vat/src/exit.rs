@@ -76,7 +76,7 @@ impl Turn {
         };
         Responder(Recipient::Outside(Box::new(Exit {
             gates: self.target.gates().clone(),
-            object: object.id(),
+            object: if self.target.gates().has_membrane() { object.giver() } else { object.id() },
             peer: peer.clone(),
             is_local: matches!(self.origin, Origin::Local(..)),
             caller,

@@ -18,18 +18,19 @@ impl Membrane {
     #[inline]
     pub fn of(target: &Cap) -> Option<Membrane> {
         let (object, peer) = target.hosted()?;
-        Some(Membrane::new(peer, target.gates().membranes().clone()).at(Some(object.id())))
+        let membrane = Membrane::new(peer, target.gates().membranes().clone()).at(Some(object.giver()));
+        Some(Membrane { formerly: Some(object.id()).filter(|&id| Some(id) != membrane.object), ..membrane })
     }
 
     #[inline]
     pub fn new(peer: &Arc<Peer>, gates: Gates) -> Membrane {
-        Membrane { peer: peer.clone(), gates, object: None, borrowing: None }
+        Membrane { peer: peer.clone(), gates, object: None, formerly: None, borrowing: None }
     }
 
     /// The same gates, as references cross them on their way from or to `object`.
     #[inline]
     pub fn at(self, object: Option<ObjectId>) -> Membrane {
-        Membrane { object, borrowing: None, ..self }
+        Membrane { object, formerly: None, borrowing: None, ..self }
     }
 
     pub fn and(&self, other: &Membrane) -> Result<Membrane> {

@@ -101,8 +101,10 @@ pub(crate) enum Role {
 pub(crate) struct Membrane {
     pub peer: Arc<Peer>,
     pub gates: Gates,
-    /// The object that hands references out through them, or takes them in. A guard at rest has none.
+    /// The [giver](Object::giver) that hands references out through them, or takes them in. A guard at rest has none.
     pub object: Option<ObjectId>,
+    /// What that went by before it was named.
+    pub formerly: Option<ObjectId>,
     /// Present on the guard of a borrowed reference.
     pub borrowing: Option<Arc<Borrowing>>,
 }
@@ -343,7 +345,7 @@ pub(crate) enum Recipient {
 pub(crate) struct Exit {
     /// Those that the call came through.
     pub gates: Gates,
-    /// The object that was called, and its host.
+    /// The object that was called, as a [giver](Object::giver), and its host.
     pub object: ObjectId,
     pub peer: Arc<Peer>,
     /// Whether the caller is on this node, and which peer it is if not the host.
@@ -402,7 +404,7 @@ pub(crate) struct Message {
     pub responder: Responder,
     /// The peer whose method or task sent it, if that may matter.
     pub sender: Option<Arc<Peer>>,
-    /// The object whose call sent it.
+    /// The object whose call sent it, as a [giver](Object::giver).
     pub from: Option<ObjectId>,
     pub trace: Option<Box<TraceContext>>,
     /// See [`turn::is_for_share`](crate::turn::is_for_share).

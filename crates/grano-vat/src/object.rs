@@ -75,6 +75,11 @@ impl Object {
         self.owner.get().expect("just set")
     }
 
+    #[inline]
+    pub fn keepsake<T: Any + Clone>(&self) -> Option<T> {
+        self.owner().filter(|_| self.has(KEEPSAKES))?.keepsake(self.id())
+    }
+
     /// Where the servant is, as a hint for the cache.
     #[inline]
     pub fn state_address(&self) -> Option<*const ()> {
@@ -134,8 +139,7 @@ impl Cap {
 
     /// The latest such value of this type.
     pub fn keepsake<T: Any + Clone>(&self) -> Option<T> {
-        let (object, host) = self.hosted()?;
-        host.keepsake(object.id())
+        self.object()?.keepsake()
     }
 
     /// Pauses a hosted local object.

@@ -27,7 +27,7 @@ pub fn as_peer<R>(peer: &Arc<Peer>, work: impl FnOnce() -> R) -> R {
 pub fn as_object<R>(peer: &Arc<Peer>, object: Option<ObjectId>, work: impl FnOnce() -> R) -> R {
     let Some(object) = object else { return as_peer(peer, work) };
     let (gates, tally, caller) = Default::default();
-    Context::Late(Late { peer: peer.clone(), object, gates, tally, caller }).enter(work)
+    Context::Late(Late { peer: peer.clone(), object, giver: object, gates, tally, caller }).enter(work)
 }
 
 /// The number by which this reference is known on the wire.

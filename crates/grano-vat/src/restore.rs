@@ -12,10 +12,32 @@ use grano_proto::{Change, Charge, Tab};
 use grano_wire::{Error, GateName, Identity, Note, ObjectId, Result, encode};
 
 use crate::gate::{Gate, Gates};
-use crate::model::{Awaits, Caller, Cap, Kind, Membrane, Past, Place, Promise, Record};
+use crate::model::{Awaits, Caller, Cap, Kind, Membrane, Object, Past, Place, Promise, Record};
 
 /// A seal starts with a hash of this length that says which membrane it is of. That decides only on borrowing.
 const MEMBRANE_SEAL: usize = 4;
+
+/// What all the instances of one saved or restored object go by.
+#[derive(Clone)]
+struct LastingName(ObjectId);
+
+impl Cap {
+    /// Makes this hosted object the same giver as all others of its peer that have this `name`.
+    pub fn set_lasting_name(&self, name: &[u8]) {
+        let Some((_, host)) = self.hosted() else { return };
+        let hash = blake3::keyed_hash(&host.derive_secret("grano/5/giver"), name);
+        let number = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"));
+        self.keep_until_dropped(LastingName(ObjectId(number)));
+    }
+}
+
+impl Object {
+    /// What it goes by as the giver of a reference. That may come back after this instance has left memory.
+    #[inline]
+    pub(crate) fn giver(&self) -> ObjectId {
+        self.keepsake().map_or(self.id(), |LastingName(name)| name)
+    }
+}
 
 impl Past {
     #[inline]
@@ -146,7 +168,8 @@ impl Membrane {
     }
 
     fn is_giver(&self, by: Option<ObjectId>) -> bool {
-        self.object.is_some() && (by == self.object || !Rule::RestoreToGiverOnly.holds())
+        let is_it = by == self.object || by.is_some() && by == self.formerly;
+        self.object.is_some() && (is_it || !Rule::RestoreToGiverOnly.holds())
     }
 
     /// `None` unless this peer let `cap`, which has no guard, out through this membrane.
@@ -174,8 +197,10 @@ impl Membrane {
                 name_of(self.gates.iter().next()?)?;
                 let note = remote.session.vat.lock().note_of(remote.import())?;
                 let seal = self.own_seal(cap.identity()?, note)?;
-                let is_giver =
-                    self.object.is_some() && u128::from_le_bytes(seal) == u128::from_le_bytes(note.seal);
+                let former =
+                    self.formerly.and_then(|id| self.clone().at(Some(id)).own_seal(cap.identity()?, note));
+                let is_noted = |seal| u128::from_le_bytes(seal) == u128::from_le_bytes(note.seal);
+                let is_giver = self.object.is_some() && (is_noted(seal) || former.is_some_and(is_noted));
                 match is_giver {
                     true => {
                         let guard = self.noted_guard(note)?;

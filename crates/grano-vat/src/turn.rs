@@ -40,6 +40,7 @@ pub(crate) enum Context {
 pub(crate) struct Late {
     pub peer: Arc<Peer>,
     pub object: ObjectId,
+    pub giver: ObjectId,
     pub gates: Gates,
     pub tally: Tally,
     pub caller: Option<Caller>,
@@ -255,6 +256,15 @@ pub(crate) fn with_peer<R>(read: impl FnOnce(Option<&Arc<Peer>>) -> R) -> R {
     with(|context| read(context.and_then(Context::peer)))
 }
 
+/// The object being served, as the giver of what it sends.
+#[inline]
+fn giver() -> Option<ObjectId> {
+    with(|context| match context? {
+        Context::Late(late) => Some(late.giver),
+        context => Some(context.turn()?.target.object()?.giver()),
+    })
+}
+
 /// Whether a method of another object than this is running, and has yet to wait for anything.
 pub(crate) fn is_passing_on_to(object: ObjectId) -> bool {
     with_call(|call| call.object != object && !call.tally.is_late.load(Relaxed)) == Some(true)
@@ -372,6 +382,7 @@ pub(crate) fn as_late(future: impl Future<Output = ()> + Send) -> impl Future<Ou
     let late = with_call(|Serving { object, gates, tally }| Late {
         peer: peer.clone(),
         object,
+        giver: giver().unwrap_or(object),
         gates: gates.clone(),
         tally: tally.for_later(),
         caller: caller(),
@@ -532,7 +543,7 @@ pub(crate) fn new_message(mut payload: Payload, mut responder: Responder, needs_
         let sender = context.filter(|_| needs_sender).and_then(Context::peer).cloned();
         (sender, context.and_then(Context::turn).and_then(|turn| turn.trace.clone()))
     });
-    let (from, is_for_share) = (with_call(|call| call.object), is_for_share());
+    let (from, is_for_share) = (giver(), is_for_share());
     if OPTIONS.is_set() {
         OPTIONS.with(|(options, calls)| {
             trace = options.trace.map(Box::new).or(trace.take());

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use grano_vat::{Cap, turn};
 
-use super::records::ObjectName;
+use super::records::{self, ObjectName};
 use crate::GrantId;
 
 #[derive(Clone)]
@@ -17,6 +17,9 @@ struct Name {
 /// Lets the object's methods learn their key, unless it has an identity already.
 pub(super) fn name(object: &Cap, name: &ObjectName, is_registered: bool) {
     if object.keepsake::<Name>().is_none_or(|old| old.type_name.is_none()) {
+        if is_registered {
+            object.set_lasting_name(&records::to_bytes(name));
+        }
         let type_name = is_registered.then(|| name.type_name.as_str().into());
         object.keep_until_dropped(Name { key: name.key.as_str().into(), type_name });
     }

@@ -71,3 +71,59 @@ async fn references_and_late_answers_outlast_idling() -> Result<()> {
     assert!(heard.await?);
     Ok(())
 }
+
+/// It keeps its items where they outlast it, as a facet of some store does.
+#[derive(grano::Trace)]
+struct Tray(Ref<Store>);
+
+#[derive(grano::Trace)]
+struct Store(Vec<Ref<Tally>>);
+
+#[grano::object]
+impl Store {
+    pub fn take(&mut self) -> Ref<Tally> {
+        self.0.remove(0)
+    }
+
+    pub fn put(&mut self, item: Ref<Tally>) {
+        self.0.push(item);
+    }
+}
+
+#[grano::object]
+impl Tray {
+    pub fn take(&self) -> grano::Promise<Tally> {
+        self.0.take()
+    }
+
+    pub fn put(&self, item: Ref<Tally>) -> Reply<()> {
+        self.0.put(item)
+    }
+}
+
+#[tokio::test]
+async fn what_one_instance_handed_out_comes_back_to_the_next() -> Result<()> {
+    let store = std::sync::Arc::new(std::sync::OnceLock::<Ref<Store>>::new());
+    let restore = {
+        let store = store.clone();
+        move |_: &str| Ok(Tray(store.get().unwrap().clone()))
+    };
+    let start = async |builder: grano::NodeBuilder| builder.temporary().listen("127.0.0.1:0").await;
+    let (node, far) = (start(Node::builder().restore(restore)).await?, start(Node::builder()).await?);
+    let (carol, alice, dave) = (node.peer("carol").await?, node.transient_peer(), far.transient_peer());
+    let daves = grano::testing::give(&dave, &dave.host(Tally::default()), &carol).await?;
+    let store = store.get_or_init(|| carol.host(Store(vec![carol.host(Tally::default()), daves])));
+    let grant = carol.mint::<Tray>("tray").await?;
+
+    for _ in 0..2 {
+        let item = alice.open::<Tray>(grant.ticket()).take().resolved().await?;
+        eventually("the tray leaves memory", async || carol.loaded_objects().is_empty()).await;
+        alice.open::<Tray>(grant.ticket()).put(item).await?;
+    }
+    let items = [store.take().resolved().await?, store.take().resolved().await?];
+    carol.revoke(grant.id()).await?;
+    for item in items {
+        assert_eq!(item.add().await?, 1);
+    }
+    Ok(())
+}
