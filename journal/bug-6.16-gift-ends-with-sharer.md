@@ -1,9 +1,14 @@
 # 6.16: an outright gift ends with its sharer, if code that runs as no peer fetched it
 
-**Open.** Found by a model that checked a record of clients' requests.
+**Found by** a model that checked a record of clients' requests.
 
 **How it shows.** A tokio task calls a tenant of its own node, and is given a third node's object outright. When that tenant leaves the node, the gift breaks.
 
 **Cause.** A reference to another node lives in some peer's session. The task has none, so it goes on using the sharer's.
 
-**Options.** None has been built. The node could hand such a result to a peer of its own, which would change whom the object's host sees as its caller. Or a reference could know its holder, as [6.8](bug-6.8-removed-peer.md) also needs. The audit still allows for this, in `is_held_by_a_leaver`.
+**Fix.** A reference to a neighbour's object [knows its holder](bug-6.8-removed-peer.md), and code that runs as no peer calls on it as that peer. So the result is handed to her, as it would be on another node.
+The audit no longer allows for such a break.
+
+**Cost.** Another node's object in such a result arrives as a hand-off, a round trip later, and its host's `caller()` names the holder.
+
+**Test.** `an_outright_gift_outlasts_a_removed_neighbour_whatever_code_fetched_it`.

@@ -10,8 +10,10 @@
 
 **What failed.** Two fixes made it a break, with `broken()` to match, and the second also dropped what was queued. The audit refused both, with 112 and 63 messages that came after a break. A reference within a node does not know its holder, so one that had "broken" for a peer's method went on working in a tokio task.
 
-**What is left.** For that reason a plain tokio task, which runs as no peer, can still use such a reference, and `broken()` does not complete. A fix must put the holder into the reference, and take it out again wherever that is passed on.
+**The rest.** A reference to a neighbour's object now has a holder: the peer that it was last passed to, from this node or another. Passing it on replaces that.
+It breaks when its holder is removed, in any code's hands. The break shows once the holder's earlier messages have started, and until then a send fails with `Invalid`.
+Dropping those messages would show it sooner, but a keeper's hand-back removes peers too, and would lose what they had sent.
 
-**Cost.** One more allocation for each call within a node.
+**Cost.** One more allocation for each call within a node, and for each reference that is passed to a neighbour or sent on.
 
-**Tests.** `a_removed_peer_reaches_no_neighbour` and `a_removed_neighbour_hears_that_its_callers_are_gone_and_answers_none`, in `crates/grano/tests/cases/removed_peers.rs`.
+**Tests.** `a_removed_peer_reaches_no_neighbour`, `a_removed_peers_references_break_in_any_hands` and `a_removed_neighbour_hears_that_its_callers_are_gone_and_answers_none`, in `crates/grano/tests/cases/removed_peers.rs`.

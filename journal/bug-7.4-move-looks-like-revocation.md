@@ -10,7 +10,9 @@
 
 **Test.** `a_late_answer_that_a_move_cuts_off_is_a_break`.
 
-**Left as they are.** Two records were listed with this bug. Each kind is true of the call that gets it.
+Two more cases were in the project's records.
 
-- A host that first asks about a gate after its revocation is told `NotDelivered`. The maker has forgotten the gate, and remembering every revoked gate would grow without bound.
-- A reference that has broken may say `Revoked` once its grant has really been revoked. It stays broken either way.
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A host that first asked about a gate after its revocation was told `NotDelivered`. | Another holder had named the gate to it, and the maker had forgotten that. | The maker keeps a revoked gate that was held, for a lease and a certificate's life, at the link's charge. The sharing model no longer excuses this. | `a_host_that_first_asks_after_a_revocation` |
+| A reference that had broken later said `Revoked`. | A closed gate was looked at before a lost lease or a removed host. | A set of gates keeps the first reason that anyone has found, and a removal comes first. | `a_reference_that_has_broken_does_not_later_say_revoked` |

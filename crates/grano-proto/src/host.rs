@@ -45,6 +45,8 @@ pub trait Host: Gatekeeper + Sized {
 
     /// What a reference is, now that the session's local peer sends it.
     fn describe(&mut self, cap: &Self::Cap, sender: &Self::Session) -> Described<Self>;
+    /// An object of another local peer's, or a promise for one, as the session's local peer holds it.
+    fn pass_to_neighbour(&mut self, cap: Self::Cap, recipient: &Self::Session) -> Self::Cap;
     fn pack(cap: Self::Cap) -> Self::Packed;
     /// Hints that these will soon be needed.
     fn prefetch_target(packed: &Self::Packed);

@@ -136,7 +136,10 @@ impl Cap {
             self.behind_ended(&guard, why).failure()
         });
         ended.or_else(|| match &cap.0 {
-            Kind::Object(_) | Kind::Gated(_) => cap.hosted()?.1.failure_through(cap.gates()),
+            Kind::Object(_) | Kind::Gated(_) => cap
+                .holder()
+                .and_then(|it| it.absence())
+                .or_else(|| cap.hosted()?.1.failure_through(cap.gates())),
             Kind::Remote(remote) => remote.failure(),
             Kind::Promise(_) | Kind::Wrapped(_) => None,
             Kind::Broken(error) => Some(error.clone()),
@@ -219,13 +222,13 @@ impl Cap {
         let not_here = || Error::new(ErrorKind::Invalid, "only an object's host can put a gate on it");
         let (object, gates) = (self.object().ok_or_else(not_here)?, self.gates().union(added)?);
         let is_new = gates.len() > self.gates().len();
-        Ok(if is_new { Cap::behind(object, past(), gates) } else { self.clone() })
+        Ok(if is_new { Cap::behind(object, past(), gates).held_by(self.holder()) } else { self.clone() })
     }
 
     pub(crate) fn behind(object: &Arc<Object>, past: Past, gates: Gates) -> Cap {
         match gates.is_empty() {
             true => Cap(Kind::Object(object.clone())),
-            false => Cap(Kind::Gated(Arc::new(Gated { object: object.clone(), gates, past }))),
+            false => Cap(Kind::Gated(Arc::new(Gated { object: object.clone(), gates, past, holder: None }))),
         }
     }
 

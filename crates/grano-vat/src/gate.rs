@@ -652,6 +652,17 @@ impl Drop for Entered {
     }
 }
 
+/// A holder's message that has yet to start. Its references do not show a break until none is left.
+pub(crate) struct OnItsWay(pub Option<Entered>);
+
+impl Drop for OnItsWay {
+    fn drop(&mut self) {
+        // It may go under the lock, and wakes the watchers.
+        let entered = self.0.take();
+        flat::run(move || drop(entered));
+    }
+}
+
 /// Another node's place in a gate, from before that is checked until the node can start nothing through it.
 pub(crate) struct Lent(Gates);
 

@@ -187,7 +187,7 @@ impl Cap {
                 Cap::broken(Error::new(why.kind(), format_args!("{what}: {}", why.message())))
             }
             Kind::Wrapped(wrapped) if Rule::GuardBreaksLast.holds() => {
-                wrapped.fence.get_or_init(|| guard.fence(self.end().clone(), why)).clone()
+                wrapped.fence.get_or_init(|| guard.fence(self.end().held_by(None), why)).clone()
             }
             _ => Cap::broken(why),
         }

@@ -115,8 +115,11 @@ impl Host for Tables {
                 if !Arc::ptr_eq(&host.vat, &sender.vat) {
                     return Described::Broken(foreign());
                 }
+                if let Some(why) = cap.holder().and_then(|holder| holder.absence()) {
+                    return Described::Broken(why);
+                }
                 let (path, note) = (cap.path_hash(), cap.note());
-                Described::Object { cap: cap.clone(), host: host.id, object: object.id(), path, note }
+                Described::Object { cap: cap.held_by(None), host: host.id, object: object.id(), path, note }
             }
             (Kind::Remote(remote), _) if !Arc::ptr_eq(&remote.session.vat, &sender.vat) => {
                 Described::Broken(foreign())
@@ -136,6 +139,15 @@ impl Host for Tables {
                 Described::Promise { cap: cap.clone(), path: Arc::as_ptr(promise).addr() as u64 }
             }
             (_, None) => Described::Broken(cap.failure().expect("nothing else is left")),
+        }
+    }
+
+    fn pass_to_neighbour(&mut self, cap: Cap, recipient: &Arc<Session>) -> Cap {
+        let holder = &recipient.local;
+        if cap.is_pending() {
+            holder.take_over_promise(&cap, Some(holder))
+        } else {
+            holder.hold(&cap).unwrap_or(cap)
         }
     }
 

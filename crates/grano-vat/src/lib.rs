@@ -28,6 +28,7 @@ mod follow;
 mod gate;
 mod guard;
 mod held;
+mod holder;
 mod holding;
 mod host;
 mod inspect;

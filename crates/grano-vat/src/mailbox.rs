@@ -9,7 +9,7 @@ use grano_proto::rules::{Rule, mark};
 use grano_proto::{JAM_DEPTH, PeerId, Resource, Start, Verdict, WINDOW, absent};
 use grano_wire::{Error, ObjectId, Result, Time, TraceContext};
 
-use crate::gate::Entered;
+use crate::gate::{Entered, OnItsWay};
 use crate::model::{
     Backlog, Delivery, Effect, Intake, Mailbox, Object, Payload, Recipient, Responder, Sender, Source, State,
     Tables,
@@ -27,7 +27,7 @@ pub(crate) struct Cleared {
     pub turn: Turn,
     pub payload: Payload,
     pub responder: Responder,
-    pub _entered: Entered,
+    pub _entered: (Entered, Option<OnItsWay>),
     /// Present if it came from another node.
     pub start: Option<Start>,
 }
@@ -313,10 +313,10 @@ impl Deliver for State {
                     self.warn_behind(receipt);
                 }
                 object.set(BUSY, true);
-                let Delivery { target, payload, source, .. } = delivery;
-                let start = match &source {
-                    Source::Remote(_, receipt) => Some(self.begin_start(receipt)),
-                    Source::Local { .. } => None,
+                let Delivery { target, payload, mut source, .. } = delivery;
+                let (start, on_its_way) = match &mut source {
+                    Source::Remote(_, receipt) => (Some(self.begin_start(receipt)), None),
+                    Source::Local { on_its_way, .. } => (None, on_its_way.take()),
                 };
                 let tally = Tally::new(source.is_for_share());
                 let (responder, origin, trace) = self.open(peer, source, payload.cost());
@@ -324,7 +324,7 @@ impl Deliver for State {
                     turn: Turn { target, origin, trace, tally },
                     payload,
                     responder,
-                    _entered: entered,
+                    _entered: (entered, on_its_way),
                     start,
                 });
             }

@@ -22,7 +22,7 @@ use grano_wire::{
 use parking_lot::{Mutex, RwLock};
 
 use crate::env::Env;
-use crate::gate::{Excused, Gate, Gates};
+use crate::gate::{Excused, Gate, Gates, OnItsWay};
 use crate::once_arc::OnceArc;
 use crate::tasks::Tasks;
 use crate::tenure::Tenure;
@@ -52,6 +52,8 @@ pub(crate) struct Gated {
     pub object: Arc<Object>,
     pub gates: Gates,
     pub past: Past,
+    /// The neighbour of its host that it was passed to. See `holder`.
+    pub holder: Option<Arc<Peer>>,
 }
 
 /// What a local reference was before its gates last changed.
@@ -424,6 +426,8 @@ pub struct Peer {
     pub(crate) vouch: Signature,
     pub(crate) is_removed: AtomicBool,
     pub(crate) removal: Event,
+    /// See `holder`.
+    pub(crate) presence: Gates,
     /// See [`Peer::keep_for`].
     pub(crate) kept_for: OnceLock<Arc<Tenure>>,
     pub(crate) room: Event,
@@ -474,6 +478,7 @@ pub(crate) enum Source {
         relay: Option<Arc<Peer>>,
         trace: Option<Box<TraceContext>>,
         is_for_share: bool,
+        on_its_way: Option<OnItsWay>,
     },
 }
 

@@ -139,7 +139,8 @@ impl Peer {
     /// The root object of peer `host` on `node`, which is dialled if need be. Calls to it carry no references.
     pub fn root_of(self: &Arc<Self>, node: &Contact, host: PublicKey) -> Cap {
         let root = if node.key == self.vat.key() {
-            self.vat.peer(&host).ok_or_else(absent).and_then(|host| host.root())
+            let root = self.vat.peer(&host).ok_or_else(absent).and_then(|host| host.root());
+            root.map(|root| self.hold(&root).unwrap_or(root))
         } else {
             self.vat.lock().root_of(self.id, node, host)
         };
@@ -198,6 +199,7 @@ impl Peer {
         self.is_removed.store(true, SeqCst);
         state.remove_peer(self.id);
         drop(state);
+        self.end_presence();
         self.clear_root();
         self.close_gates();
         notify_all(&self.removal);

@@ -213,6 +213,7 @@ impl Membrane {
         };
         Some(was.map_or(Comeback::ToAnother, |(was, guard)| {
             mark("a reference was restored");
+            let was = self.peer.hold(&was).unwrap_or(was);
             Comeback::Restored(if Rule::RestoreGuard.holds() {
                 was.guarded_for_good(&self.peer, guard)
             } else {

@@ -9,6 +9,7 @@ use grano_wire::{CallOptions, Deadline, Error, ErrorKind, Result};
 use crate::flat;
 use crate::gate::Gate;
 use crate::held::{self, Held};
+use crate::holder::sender_removed;
 use crate::model::{
     Cap, Delivery, Kind, Message, Payload, Peer, Recipient, Responder, Route, Session, Source, Stage, Tables,
 };
@@ -66,9 +67,9 @@ impl Cap {
             return responder.refuse(error);
         }
         let may_stay_here = !matches!(self.end().0, Kind::Remote(_));
-        // No break, since the reference does not know its holder, and goes on working for other code that has it.
+        // No break, since a reference that has another holder, or none, goes on working for other code.
         if may_stay_here && turn::is_peer_removed() && !self.is_guarded() && self.failure().is_none() {
-            return responder.refuse(Error::new(ErrorKind::Invalid, "the sending peer has been removed"));
+            return responder.refuse(sender_removed());
         }
         let message = turn::new_message(payload, responder, may_stay_here);
         if !held::is_holding() {
@@ -92,6 +93,9 @@ impl Cap {
     #[inline]
     pub(crate) fn dispatch(&self, mut message: Message) -> Result<()> {
         let target = self.shortest();
+        if message.sender.is_none() {
+            message.sender = target.holder().cloned();
+        }
         if let Err(error) = target.pass_arguments(&mut message) {
             return message.responder.refuse(error);
         }
@@ -179,6 +183,10 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
         let why = "the object has no host yet: make it with `peer.host`, or pass it in a message first";
         return responder.refuse(Error::new(ErrorKind::Invalid, why));
     };
+    let on_its_way = match target.holder().map(|holder| holder.set_out()).transpose() {
+        Ok(on_its_way) => on_its_way,
+        Err(error) => return responder.refuse(error),
+    };
     if let Some(error) = host.failure_through(target.gates()) {
         return responder.refuse(error);
     }
@@ -216,9 +224,9 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
         return responder.refuse(error);
     }
     state.accounts.add(host.id, Resource::InboxBytes, payload.cost());
-    let source = Source::Local { responder, sender: id, relay, trace, is_for_share };
+    let source = Source::Local { responder, sender: id, relay, trace, is_for_share, on_its_way };
     let arrived = state.host.refresh();
-    state.host.post(host.id, Delivery { target: target.clone(), payload, source, is_urgent, arrived });
+    state.host.post(host.id, Delivery { target: target.held_by(None), payload, source, is_urgent, arrived });
     Ok(())
 }
 
@@ -245,7 +253,7 @@ impl Peer {
                 }
                 _ => {
                     end.object().map(|object| object.adopt(sender.unwrap_or(self)));
-                    None
+                    self.hold(end)
                 }
             };
             // A guard is its holder's own affair, so another peer gets the reference as it came.
@@ -277,7 +285,7 @@ impl Peer {
     }
 
     /// A promise may settle on an import of its sender's, which is then handed off like any other.
-    fn take_over_promise(self: &Arc<Self>, theirs: &Cap, sender: Option<&Arc<Peer>>) -> Cap {
+    pub(crate) fn take_over_promise(self: &Arc<Self>, theirs: &Cap, sender: Option<&Arc<Peer>>) -> Cap {
         let holder = self.clone();
         let copy = self.copy_promise(
             theirs,

@@ -170,6 +170,7 @@ impl Vat {
             vouch,
             is_removed: false.into(),
             removal: Event::new(),
+            presence: crate::holder::presence(),
             kept_for: OnceLock::new(),
             room: Event::new(),
             root: Mutex::default(),

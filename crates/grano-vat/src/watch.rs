@@ -39,6 +39,10 @@ impl Watch {
 
     fn of_end(cap: &Cap) -> Watch {
         match &cap.0 {
+            Kind::Gated(gated) if let Some(holder) = &gated.holder => {
+                let own = local_failure(cap.local_peer(), gated.gates.clone());
+                Watch::Waiting(Box::pin(either(holder.clone().when_absent(), own)))
+            }
             Kind::Object(_) | Kind::Gated(_) => Watch::Local(cap.local_peer(), cap.gates().clone()),
             Kind::Remote(remote) => match remote.session.failure.get() {
                 Some(error) => Watch::Broken(error.clone()),

@@ -229,24 +229,6 @@ pub fn is_undisturbed(history: &History, handle: &Handle, at: Time) -> bool {
     handle.proven().is_some_and(|proven| proven < first_failure)
         && object.host.is_settled
         && holder.is_settled
-        && !is_held_by_a_leaver(history, handle, object.host.process, first_failure)
         && !history.was_disturbed(&[holder.process.node, object.host.process.node], first_failure)
         && !history.was_disturbed(&history.gatekeepers(&handle.authority), first_failure)
-}
-
-/// The load's tasks run as no peer, so another node's object that a local one returns to them is held by the local
-/// one's tenant, and so is what that returns. This says whether such a tenant was away from home, or being removed.
-fn is_held_by_a_leaver(history: &History, handle: &Handle, host: Process, at: Time) -> bool {
-    let here = handle.holders[0].process;
-    let call_of =
-        |handle: &Handle| if let Origin::Returned(call) = handle.origin { Some(call) } else { None };
-    let is_local = |call: &Stamp| {
-        history.message(*call).is_some_and(|it| it.deliveries.iter().any(|delivery| delivery.host == here))
-    };
-    let mut calls = successors(call_of(handle), |call| call_of(&history.handles[&call.handle]));
-    calls.find(is_local).filter(|_| host != here).is_some_and(|call| {
-        let tenant = history.handles[&call.handle].authority.tenant;
-        history.homes.get(&tenant).is_some_and(|&home| home != here.node)
-            || history.gates.get(&tenant).and_then(|fate| fate.closing).is_some_and(|closing| closing <= at)
-    })
 }

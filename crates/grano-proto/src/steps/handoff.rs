@@ -362,18 +362,16 @@ impl<H: Host> Endpoint<H> {
             exported.ok_or_else(|| refuse("a reference that was passed back names no export"))?;
         let is_for_host = self.sessions[lane.session].peer == self.sessions[s].peer;
         let arrival = self.read_crossing(lane.session, crossing, is_for_host)?;
-        if self.pass_barrier(lane, barrier)? {
-            return self.cross(cap, arrival);
-        }
-        self.admit_promise(lane.session)?;
-        let (promise, resolver) = self.host.promise(Promised::Barrier);
-        let expiry = self.barrier_expiry();
-        self.await_barrier(
-            lane,
-            barrier,
-            Passing { cap, arrival, recipient: Recipient::Home(resolver), expiry },
-        );
-        Ok(promise)
+        let cap = if self.pass_barrier(lane, barrier)? {
+            self.cross(cap, arrival)?
+        } else {
+            self.admit_promise(lane.session)?;
+            let (promise, resolver) = self.host.promise(Promised::Barrier);
+            let (recipient, expiry) = (Recipient::Home(resolver), self.barrier_expiry());
+            self.await_barrier(lane, barrier, Passing { cap, arrival, recipient, expiry });
+            promise
+        };
+        Ok(if is_for_host { cap } else { self.host.pass_to_neighbour(cap, &self.sessions[s].shared) })
     }
 
     #[inline]

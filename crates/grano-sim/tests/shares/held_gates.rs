@@ -199,6 +199,22 @@ fn c70_a_gate_that_nothing_uses_lasts_while_a_certificate_names_it() {
 }
 
 #[test]
+fn a_host_that_first_asks_after_a_revocation_is_told_of_it() {
+    stage(REVOCABLE, |s, folder| {
+        let (gate, document, daves) = (s.gate, s.document(DAVE), s.object(DAVE, EVE));
+        s.release(folder);
+        s.wait(35.0);
+        s.world().set_delay(ALICE.0, EVE.0, secs(1.0));
+        let attachment = s.fetch(document, daves);
+        s.revoke(gate);
+        s.forget(gate);
+        let call = s.call(attachment);
+        s.wait(10.0);
+        assert_eq!(s.outcome(call), Some(Err(Revoked)));
+    });
+}
+
+#[test]
 fn c71_a_document_is_behind_the_gate_wherever_its_host_and_its_holder_are() {
     let [beside_alice, beside_carol] = [Tenant(ALICE.0, 1), Tenant(CAROL.0, 1)];
     for holder in [ALICE, beside_carol, CAROL] {

@@ -102,3 +102,41 @@ fn a_ticket_that_came_through_the_role_ends_with_it() {
         Ok(())
     });
 }
+
+#[derive(Default, grano::Trace)]
+struct Hook(Option<Ref<Hook>>);
+
+#[grano::object]
+impl Hook {
+    pub fn echo(&self, other: Ref<Hook>) -> Ref<Hook> {
+        other
+    }
+
+    pub fn fresh(&self) -> Ref<Hook> {
+        Ref::new(Hook(None))
+    }
+
+    pub fn hang(&mut self, other: Ref<Hook>) {
+        self.0 = Some(other);
+    }
+
+    pub fn ring(&self) -> grano::Promise<Hook> {
+        self.0.as_ref().unwrap().fresh()
+    }
+
+    /// The message goes ahead to the hook that this one holds, and comes back for one of this peer's own.
+    pub async fn hang_by_way_of_another(&self, visitor: Ref<Hook>) -> grano::Result<()> {
+        let own = Ref::new(Hook(None));
+        self.0.as_ref().unwrap().echo(&own).hang(visitor.fresh().into_ref()).await?;
+        own.ring().resolved().await.map(drop)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_came_in_may_go_on_a_promise_that_settles_at_its_holder() -> grano::Result<()> {
+    use grano::testing::{Network, give};
+    let network = Network::new();
+    let (alice, carol, dave) = (network.peer().await, network.peer().await, network.peer().await);
+    let hook = carol.host(Hook(Some(give(&dave, &dave.host(Hook(None)), &carol).await?)));
+    give(&carol, &hook.revocable()?.0, &alice).await?.hang_by_way_of_another(alice.host(Hook(None))).await
+}

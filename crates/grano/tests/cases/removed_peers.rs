@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use grano::ErrorKind::NotDelivered;
 use grano::Ref;
 use grano::testing::{Network, give};
 use grano_vat::probe;
@@ -112,7 +113,7 @@ async fn a_kept_peer_starts_nothing_once_its_lease_has_long_lapsed() -> grano::R
     let late = listener.hear();
     sleep(Duration::from_secs(1)).await;
     node.remove_transient_peer(&carol).await?;
-    assert_eq!((late.await.unwrap_err().kind(), heard.load(SeqCst)), (grano::ErrorKind::NotDelivered, 1));
+    assert_eq!((late.await.unwrap_err().kind(), heard.load(SeqCst)), (NotDelivered, 1));
     Ok(())
 }
 
@@ -125,12 +126,88 @@ async fn a_removed_peer_reaches_no_neighbour() -> grano::Result<()> {
     let task = alice.spawn(async move {
         listener.hear().await.unwrap();
         sleep(Duration::from_secs(2)).await;
-        [listener.hear().await, listener.oneway().hear()].map(|sent| sent.unwrap_err().kind())
+        let sent = [listener.hear().await, listener.oneway().hear()].map(Result::unwrap_err);
+        (sent.map(|error| error.kind()), listener.broken().await.kind())
     });
     sleep(Duration::from_secs(1)).await;
 
     node.remove_transient_peer(&alice).await?;
     let outcomes = tokio::time::timeout(Duration::from_secs(60), task).await.expect("it still waits")?;
-    assert_eq!((outcomes, heard.load(SeqCst)), ([grano::ErrorKind::Invalid; 2], 1));
+    assert_eq!((outcomes, heard.load(SeqCst)), (([NotDelivered; 2], NotDelivered), 1));
+    Ok(())
+}
+
+#[derive(grano::Trace)]
+struct Shelf(Ref<Listener>);
+
+#[grano::object]
+impl Shelf {
+    pub fn get(&self) -> Ref<Listener> {
+        self.0.clone()
+    }
+
+    pub fn give_for_good(&self) -> Ref<Listener> {
+        Ref::outright(&self.0)
+    }
+}
+
+// Code that runs as no peer has Alice's references: from her neighbour, from a call, and by way of another node.
+#[tokio::test(start_paused = true)]
+async fn a_removed_peers_references_break_in_any_hands_after_their_last_delivery() -> grano::Result<()> {
+    let (network, heard) = (Network::new(), Arc::<AtomicUsize>::default());
+    let (node, dave) = (network.node(grano::Node::builder()).await?, network.peer().await);
+    let (alice, bob, carol) = (node.transient_peer(), node.transient_peer(), node.transient_peer());
+    let listener = carol.host(Listener(heard.clone()));
+    let shelves = [(&carol, listener.clone()), (&dave, give(&carol, &listener, &dave).await?)];
+    let mut hers = vec![give(&carol, &listener, &alice).await?];
+    for (host, item) in shelves {
+        hers.push(give(host, &host.host(Shelf(item)), &alice).await?.get().resolved().await?);
+    }
+    let passed_on = [give(&alice, &hers[0], &bob).await?, give(&alice, &hers[0], &dave).await?];
+    (0..10).try_for_each(|_| hers[0].oneway().hear())?;
+
+    node.remove_transient_peer(&alice).await?;
+    for reference in hers {
+        assert!(reference.oneway().hear().is_err());
+        let broken = tokio::time::timeout(Duration::from_secs(60), reference.broken());
+        assert!(broken.await.expect("it never breaks").is_broken());
+        assert_eq!((heard.load(SeqCst), reference.hear().await.unwrap_err().kind()), (10, NotDelivered));
+    }
+    for reference in passed_on {
+        reference.hear().await?;
+    }
+    Ok(())
+}
+
+// Code that runs as no peer fetches Dave's listener from Carol, with the reference that her neighbour Alice was given.
+#[tokio::test(start_paused = true)]
+async fn an_outright_gift_outlasts_a_removed_neighbour_whatever_code_fetched_it() -> grano::Result<()> {
+    let network = Network::new();
+    let (node, dave) = (network.node(grano::Node::builder()).await?, network.peer().await);
+    let (alice, carol) = (node.transient_peer(), node.transient_peer());
+    let shelf = carol.host(Shelf(give(&dave, &dave.host(Listener(Arc::default())), &carol).await?));
+    let gift = give(&carol, &shelf.revocable()?.0, &alice).await?.give_for_good().resolved().await?;
+    node.remove_transient_peer(&carol).await?;
+    gift.hear().await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reference_that_has_broken_does_not_later_say_revoked() -> grano::Result<()> {
+    let node = Network::new().node(grano::Node::builder()).await?;
+    let (carol, tenure) = (node.transient_peer(), grano_vat::Tenure::new());
+    let leased =
+        grano_vat::Gate::new(grano_vat::GateSpec { tenure: Some(tenure.clone()), ..Default::default() });
+    let listener = carol.host(Listener(Arc::default()));
+    let moved = Ref::<Listener>::from_cap(listener.as_cap().through(&leased)?);
+    let [(moved, first), (removed, second)] = [moved.revocable()?, listener.revocable()?];
+
+    tenure.end(grano::Error::not_delivered("the ledger has moved"));
+    assert_eq!(moved.broken().await.kind(), NotDelivered);
+    first.revoke().await;
+    assert_eq!(moved.hear().await.unwrap_err().kind(), NotDelivered);
+
+    node.remove_transient_peer(&carol).await?;
+    second.revoke().await;
+    assert_eq!(removed.hear().await.unwrap_err().kind(), NotDelivered);
     Ok(())
 }

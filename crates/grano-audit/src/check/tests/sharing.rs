@@ -161,7 +161,7 @@ fn a_gift_that_ends_with_a_sharer_who_is_not_its_holder() {
         story.add(Event::Storm).add(Event::Closing { gate: TENANT + 5 });
         story.add(Event::Broke { handle: OTHER, failure: failure(ErrorKind::NotDelivered) }).breaches()
     };
-    assert_eq!(broken_when_shared_from(CLIENT), []);
+    assert_eq!(broken_when_shared_from(CLIENT), [Rule::NeedlessFailure]);
     assert_eq!(broken_when_shared_from(Process { node: 2, life: 0 }), [Rule::NeedlessFailure]);
 }
 
