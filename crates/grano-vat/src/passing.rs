@@ -31,6 +31,8 @@ enum Verdict {
     /// It is guarded, and the message is for its own host.
     GoesHome,
     Refused,
+    /// It would be refused, but leads nowhere any more, and goes as a broken reference.
+    Dead(Error),
     /// It, or the message's target, is a promise that may settle either way.
     Unknown,
 }
@@ -94,7 +96,7 @@ impl Cap {
             (Some(to), _) if to == holder.home() => Verdict::Passes,
             (Some(_), None) if is_pending => Verdict::Unknown,
             (to, from) if to == from => Verdict::GoesHome,
-            _ => Verdict::Refused,
+            _ => self.end().failure().map_or(Verdict::Refused, Verdict::Dead),
         }
     }
 
@@ -130,6 +132,7 @@ impl Cap {
             match argument.verdict(self) {
                 Verdict::Passes => {}
                 Verdict::GoesHome => *argument = argument.sent_home(self),
+                Verdict::Dead(why) => *argument = Cap::broken(why),
                 Verdict::Refused if must_go => *argument = Cap::broken(came_in()),
                 Verdict::Refused => return Err(came_in()),
                 Verdict::Unknown => {
@@ -204,6 +207,7 @@ impl Peer {
             let judge = move |target: Cap| match settled.verdict(&target) {
                 Verdict::Passes if may_stay || target.home() != Some(own) => settled,
                 Verdict::GoesHome => settled.sent_home(&target),
+                Verdict::Dead(why) => Cap::broken(why),
                 _ => Cap::broken(came_in()),
             };
             match target.is_pending() {

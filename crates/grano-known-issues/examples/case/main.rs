@@ -13,7 +13,6 @@ mod cases {
     pub mod facet_sheds_in_short_outage;
     pub mod forwarded_poll_never_ends;
     pub mod goodbye_crosses_share;
-    pub mod guarded_argument_refused;
     pub mod hand_back_drops_sends;
     pub mod hand_off_behind_slow_writes;
     pub mod hidden_arc_unsaved;
@@ -23,10 +22,8 @@ mod cases {
     pub mod longer_path_crawls;
     pub mod move_loses_document;
     pub mod ocapn_call_after_deadline;
-    pub mod outright_gift_ends;
     pub mod plain_hand_offs;
     pub mod reader_panic_breaks_others;
-    pub mod removed_peers_task;
     pub mod renamed_option_never_loads;
     pub mod revoke_waits_for_method;
     pub mod revoked_holders;
@@ -55,7 +52,6 @@ fn main() -> Fallible<()> {
         "facet_sheds_in_short_outage" => finish(real_time()?, facet_sheds_in_short_outage::run()),
         "forwarded_poll_never_ends" => finish(virtual_time()?, forwarded_poll_never_ends::run()),
         "goodbye_crosses_share" => finish(virtual_time()?, goodbye_crosses_share::run()),
-        "guarded_argument_refused" => finish(real_time()?, guarded_argument_refused::run()),
         "hand_back_drops_sends" => finish(real_time()?, hand_back_drops_sends::run()),
         "hand_off_behind_slow_writes" => finish(real_time()?, hand_off_behind_slow_writes::run()),
         "hidden_arc_unsaved" => finish(real_time()?, hidden_arc_unsaved::run()),
@@ -65,10 +61,8 @@ fn main() -> Fallible<()> {
         "longer_path_crawls" => finish(real_time()?, longer_path_crawls::run()),
         "move_loses_document" => finish(virtual_time()?, move_loses_document::run()),
         "ocapn_call_after_deadline" => finish(real_time()?, ocapn_call_after_deadline::run()),
-        "outright_gift_ends" => finish(virtual_time()?, outright_gift_ends::run()),
         "plain_hand_offs" => finish(real_time()?, plain_hand_offs::run()),
         "reader_panic_breaks_others" => finish(real_time()?, reader_panic_breaks_others::run()),
-        "removed_peers_task" => finish(real_time()?, removed_peers_task::run()),
         "renamed_option_never_loads" => finish(real_time()?, renamed_option_never_loads::run()),
         "revoke_waits_for_method" => finish(real_time()?, revoke_waits_for_method::run()),
         "revoked_holders" => finish(virtual_time()?, revoked_holders::run()),

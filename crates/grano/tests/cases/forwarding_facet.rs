@@ -140,3 +140,30 @@ async fn what_came_in_may_go_on_a_promise_that_settles_at_its_holder() -> grano:
     let hook = carol.host(Hook(Some(give(&dave, &dave.host(Hook(None)), &carol).await?)));
     give(&carol, &hook.revocable()?.0, &alice).await?.hang_by_way_of_another(alice.host(Hook(None))).await
 }
+
+#[derive(grano::Trace)]
+struct Porter(#[trace(skip)] tokio::sync::mpsc::UnboundedSender<Ref<Hook>>);
+
+#[grano::object]
+impl Porter {
+    pub fn take(&self, hook: Ref<Hook>) {
+        self.0.send(hook).unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_reference_that_came_in_fails_no_call() -> grano::Result<()> {
+    use grano::testing::{Network, give};
+    let (network, (porter, mut taken)) = (Network::new(), tokio::sync::mpsc::unbounded_channel());
+    let (node, carol, dave) =
+        (network.node(Node::builder()).await?, network.peer().await, network.peer().await);
+    let (alice, daves) = (node.transient_peer(), give(&dave, &dave.host(Hook(None)), &carol).await?);
+    give(&carol, &carol.host(Porter(porter)).revocable()?.0, &alice)
+        .await?
+        .take(alice.host(Hook(None)))
+        .await?;
+    let hers = taken.recv().await.unwrap();
+    node.remove_transient_peer(&alice).await?;
+    hers.broken().await;
+    daves.hang(&hers).await
+}
