@@ -39,6 +39,7 @@ enum Work {
     Dispose(Box<dyn Send>),
 }
 
+#[allow(clippy::large_enum_variant, reason = "nearly every job is a turn, and a box would cost each one")]
 enum Job {
     Tenant(PeerId, Work),
     Effects,
