@@ -9,6 +9,8 @@
 **Fix.** A member reports that it is slowly saving a vote, and for whom. Nobody stands against a candidate that says so, or counts on a voter that does. An answer is awaited for 20 s, and a leader's own entry for as long as a majority follows.
 Dropping old entries no longer waits for a sync, during which openraft sent and answered no heartbeat. No lease has changed.
 
+My first version still had a livelock, which another seed showed: two keepers waited equally long for the home, stood together, and split the vote each time. The third in rank now waits a second longer.
+
 The plan was to back off. That would also have slowed every election after a cut, and would have needed several failures to learn what the members already know.
 
 **Cost.** A home with a slow disk is still preferred, so its election takes about three of its syncs. Protocol 5.

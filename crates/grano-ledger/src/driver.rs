@@ -87,6 +87,7 @@ impl Driver {
             Some(disk) => disk.clone(),
             None => Arc::new(MemoryStore::default()),
         };
+        let opened = disk.clone();
         let run = || -> Result<Run, Fault> {
             let sealing = self.seals.clone().zip(disk.clone());
             sealing.iter().try_for_each(|(seals, disk)| seals.lock().start(disk, &self.config))?;
@@ -97,8 +98,9 @@ impl Driver {
                 clock: Arc::new(BootClock),
                 seed: fastrand::u64(..),
                 folder: self.folder.as_ref().map(|folder| folder.path().to_owned()),
-                before_joining: Box::new(move || {
-                    sealing.iter().try_for_each(|(seals, disk)| seals.lock().take_over(disk.count()))
+                left: self.seals.iter().flat_map(|seals| seals.lock().left.clone()).collect(),
+                before_joining: Box::new(move |left| {
+                    sealing.iter().try_for_each(|(seals, disk)| seals.lock().take_over(disk.count(), left))
                 }),
                 site: self.site,
                 compact_entries: COMPACT_ENTRIES,
@@ -120,7 +122,13 @@ impl Driver {
                 }
             }
         };
-        run().inspect_err(|_| store.close())
+        let started = run().inspect_err(|_| store.close());
+        // The check in the background may find damage before the start has written. The next open sets that store aside.
+        if started.is_err() && opened.is_some_and(|disk| disk.is_repairable()) {
+            drop(store);
+            return self.start();
+        }
+        started
     }
 
     fn refusal(&self, fault: Fault) -> Error {

@@ -54,6 +54,12 @@ impl History {
         self.root == other.root
     }
 
+    /// The ids of the histories that it descends from.
+    pub(crate) fn ancestors(&self) -> Vec<u64> {
+        let line = [self.root].into_iter().chain(self.branches.iter().map(|branch| branch.id));
+        line.take(self.branches.len()).collect()
+    }
+
     /// If this descends from `ancestor`, the last entry that it has of that one.
     pub(crate) fn inherits_from(&self, ancestor: &Self) -> Option<LogId> {
         let later =

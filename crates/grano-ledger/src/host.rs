@@ -17,15 +17,17 @@ use crate::{
     time::{Clock, Time},
 };
 
-type Hook = Box<dyn Fn() -> crate::Result<()> + Send + Sync>;
+type Hook = Box<dyn Fn(&[u64]) -> crate::Result<()> + Send + Sync>;
 
 pub(crate) struct World {
     pub store: Arc<dyn Store>,
     pub transport: Arc<dyn Transport>,
     pub clock: Arc<dyn Clock>,
     pub seed: u64,
-    /// Called before the store first takes part in a group.
+    /// Called before the store takes part in a group, with the latest of `left`.
     pub before_joining: Hook,
+    /// The histories that the node's own group has gone on from, as its witness has them.
+    pub left: Vec<u64>,
     /// Where records are set aside.
     pub folder: Option<PathBuf>,
     /// See [`Folder::site`](crate::Folder::site).
@@ -43,6 +45,7 @@ pub(crate) struct Host {
     pub site: u128,
     pub compact_entries: u64,
     pub before_joining: Hook,
+    pub left: Mutex<Vec<u64>>,
     pub folder: Option<PathBuf>,
     /// Why the first group to stop for good did so.
     pub failed: SetOnce<Error>,
@@ -56,10 +59,12 @@ pub(crate) struct Host {
 
 impl Host {
     pub(crate) fn new(config: Config, world: World, leaderships: mpsc::UnboundedSender<Leadership>) -> Self {
-        let World { store, transport, clock, seed, before_joining, folder, site, compact_entries } = world;
+        let World { store, transport, clock, seed, before_joining, left, folder, site, compact_entries } =
+            world;
         let disk = Arc::new(Timed::new(store, clock.clone()));
         Self {
             before_joining,
+            left: Mutex::new(left),
             folder,
             keepers: Mutex::new(config.keepers.clone()),
             failed: SetOnce::new(),

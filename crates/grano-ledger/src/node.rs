@@ -144,7 +144,7 @@ impl Node {
     pub(crate) async fn drain(&self) -> Result<()> {
         self.set_draining(true);
         let mut deadline = self.host.now() + DRAIN_TIMEOUT;
-        let is_held = |group: &Arc<Group>| group.leading_term().is_some() || group.leadership().is_some();
+        let is_held = |group: &Arc<Group>| group.is_held();
         while self.host.now() < deadline
             && self.groups().iter().any(|group| is_held(group) && !group.is_alone())
         {

@@ -59,7 +59,7 @@ impl Provenance {
     }
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Stamp {
     token: u64,
     /// The witness's token when this one was made, in case a crash comes between the two files.
@@ -68,6 +68,9 @@ struct Stamp {
     /// A witness existed when it was made. Format 2 does not say.
     #[serde(default)]
     witnessed: Option<bool>,
+    /// The histories that the node's own group has gone on from. Keepers that were forced out still hold one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    left: Vec<u64>,
 }
 
 struct Found {
@@ -96,11 +99,13 @@ impl Found {
 
     fn is_witnessed(&self) -> bool {
         // Without a witness, a seal's token never changes.
-        self.stamp.is_some_and(|stamp| stamp.witnessed.unwrap_or(stamp.previous != Some(stamp.token)))
+        self.stamp
+            .as_ref()
+            .is_some_and(|stamp| stamp.witnessed.unwrap_or(stamp.previous != Some(stamp.token)))
     }
 
     fn vouches_for(&self, seal: &Self) -> bool {
-        let Some((witness, stamp)) = self.stamp.zip(seal.stamp) else { return false };
+        let Some((witness, stamp)) = self.stamp.as_ref().zip(seal.stamp.as_ref()) else { return false };
         if seal.is_original {
             return witness.token == stamp.token || Some(witness.token) == stamp.previous;
         }
@@ -123,13 +128,16 @@ pub(crate) struct Seals {
     provenance: Provenance,
     /// The token and the time of birth of the seal that this run made.
     made: Option<(u64, u64)>,
+    pub left: Vec<u64>,
 }
 
 impl Seals {
     /// Call this before the store is opened, which creates one where there was none.
     pub(crate) fn inspect(folder: &Path, config: &Config) -> Result<Self> {
         let provenance = Provenance::of(folder, config.witness.as_deref())?;
-        Ok(Self { seal: folder.join(SEAL), witness: config.witness.clone(), provenance, made: None })
+        let witness = config.witness.as_deref().map(Found::read).transpose()?.flatten();
+        let left = witness.and_then(|found| found.stamp).map_or_else(Vec::new, |stamp| stamp.left);
+        Ok(Self { seal: folder.join(SEAL), witness: config.witness.clone(), provenance, made: None, left })
     }
 
     /// Casts doubt on records that may be old, and only then replaces the evidence.
@@ -152,14 +160,15 @@ impl Seals {
         if has_witness && backup::doubt_every_group(store)?.is_empty() && !self.seal.exists() {
             return Ok(());
         }
-        self.take_over(disk.count())
+        self.take_over(disk.count(), &self.left.clone())
     }
 
     /// Makes the seal and the witness those of the open store, unless they are already.
-    pub(crate) fn take_over(&mut self, count: &Count) -> Result<()> {
-        if self.made.is_some() {
+    pub(crate) fn take_over(&mut self, count: &Count, left: &[u64]) -> Result<()> {
+        if self.made.is_some() && self.left == left {
             return Ok(());
         }
+        self.left = left.to_vec();
         if self.witness.as_deref().is_some_and(|witness| !witness.exists()) {
             self.renew(count, false)?;
         }
@@ -196,11 +205,11 @@ impl Seals {
         let previous = last.and_then(|last| last.stamp).map(|stamp| stamp.token);
         // A tool that opens the folder without its witness must not set the two apart.
         let token = previous.filter(|_| self.witness.is_none()).unwrap_or_else(|| fastrand::u64(..));
-        let stamp = Stamp { token, previous, stopped, witnessed: Some(witnessed) };
+        let stamp = Stamp { token, previous, stopped, witnessed: Some(witnessed), left: self.left.clone() };
         for path in self.paths() {
             folder::write_atomically(path, |file| {
                 file.write_all(&count.to_bytes())?;
-                file.write_all(&codec::encode(&(stamp, birth(&file.metadata()?))))
+                file.write_all(&codec::encode(&(&stamp, birth(&file.metadata()?))))
             })
             .map_err(|error| Error::Folder(format!("cannot write {}: {error}", path.display())))?;
         }

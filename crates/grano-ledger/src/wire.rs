@@ -135,6 +135,8 @@ pub(crate) struct Report {
     pub bequests: Vec<(Run, Farewell)>,
     pub history: Option<History>,
     pub doubt: Option<Doubt>,
+    /// From the home: the histories that its group has gone on from, even if it has since lost its records.
+    pub left: Vec<u64>,
     /// The operator has told it to go on, whatever is lost.
     pub is_forced: bool,
     pub term: u64,

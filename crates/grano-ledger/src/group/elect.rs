@@ -20,8 +20,9 @@ const ANSWER_TIMEOUT: Duration = ms(1500);
 /// How long to wait for the other answers once one has come.
 const STRAGGLERS: Duration = ms(200);
 const ASK_AGAIN: Duration = ms(100);
-/// How long a better candidate gets to stand first.
-const DEFERENCE: Duration = ms(2000);
+/// How long a member waits for better candidates to stand, by how many there are. Two that waited equally
+/// long would split the vote each time.
+const DEFERENCE: [Duration; 3] = [ms(0), ms(2000), ms(3000)];
 /// The least time that an election gets to finish. It grows with each that does not.
 const BALLOT: Duration = ms(500);
 
@@ -61,9 +62,10 @@ impl Candidacy {
         self.next_try = now + ASK_AGAIN * if reports.len() > 1 { 1 } else { 3 };
         if group.log.vote() != vote || !group.would_win(&reports) {
             self.deferring_since = None;
-        } else if !group.has_better_rival(&reports)
-            || now > *self.deferring_since.get_or_insert(now) + DEFERENCE
+        } else if now
+            >= *self.deferring_since.get_or_insert(now) + DEFERENCE[group.better_rivals(&reports).min(2)]
         {
+            self.deferring_since = None;
             self.attempts = (self.attempts + 1).min(8);
             self.next_try = now + BALLOT * self.attempts + ms(group.host.random() % 250);
             let _ = raft.trigger().elect(false).await;
@@ -158,7 +160,7 @@ impl Group {
         !has_leader && supports(self.me()) && raft::is_quorum(&self.membership(), supports)
     }
 
-    fn has_better_rival(&self, reports: &Reports) -> bool {
+    fn better_rivals(&self, reports: &Reports) -> usize {
         let rank = |(&id, report): (&MemberId, &Report)| {
             (
                 report.last_log,
@@ -168,6 +170,7 @@ impl Group {
             )
         };
         let rivals = reports.iter().filter(|&(&id, report)| report.running.is_some() || id == self.home);
-        rivals.max_by_key(|&rival| rank(rival)).is_some_and(|(&id, _)| id != self.me())
+        let own = rank((&self.me(), &reports[&self.me()]));
+        rivals.filter(|&rival| rank(rival) > own).count()
     }
 }

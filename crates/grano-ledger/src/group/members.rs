@@ -27,6 +27,8 @@ const COPY_TIMEOUT: Duration = ms(120_000);
 pub(super) struct Force {
     /// The member's records clashed with the others', so this says to take theirs.
     pub gives_way: bool,
+    /// The member is a home that went on alone, so it is only the others that have stopped.
+    pub is_opposed: bool,
     pub done: oneshot::Sender<Result<()>>,
 }
 
@@ -170,17 +172,29 @@ impl Group {
         membership.get_joint_config().len() == 1 && membership.voter_ids().all(holds_it)
     }
 
+    /// Whether this is a home that serves alone, and both its keepers hold later records of the history that it left.
+    async fn is_opposed(&self) -> bool {
+        let keepers = self.host.keepers();
+        if !(self.is_home() && self.is_alone() && self.raft().is_some()) || keepers.is_empty() {
+            return false;
+        }
+        let reports = self.survey(keepers.clone()).await;
+        keepers.iter().all(|keeper| self.hearing(&reports).is_clashing(keeper.id))
+    }
+
     pub(crate) async fn force(&self) -> Result<()> {
         let phase = self.phase();
         if let Phase::Failed(error) = phase {
             return Err(error);
         }
+        let is_opposed = self.is_opposed().await;
         // A force ends the leadership and may mark the records stale, so a working group refuses it.
-        if self.raft().is_some() && self.live_leader().is_some() {
+        if self.raft().is_some() && self.live_leader().is_some() && !is_opposed {
             return Err(Error::Config("the group has a leader, so it needs no force".into()));
         }
         let (done, outcome) = oneshot::channel();
-        self.state.lock().force = Some(Force { gives_way: phase == Phase::Clash, done });
+        self.state.lock().force =
+            Some(Force { gives_way: phase == Phase::Clash || is_opposed, is_opposed, done });
         self.wake();
         outcome
             .await

@@ -77,7 +77,10 @@ impl Group {
             let state = self.state.lock();
             (state.history.as_ref() == Some(&history), state.doubt)
         };
-        (self.host.before_joining)()?;
+        if self.is_home() {
+            *self.host.left.lock() = history.ancestors();
+        }
+        (self.host.before_joining)(&self.host.left.lock())?;
         if is_same && doubt == old_doubt {
             return Ok(());
         }

@@ -158,11 +158,12 @@ impl Group {
         let reports = start.reports.clone();
         let hearing = self.hearing(&reports);
         let gives_way = start.force.as_ref().is_some_and(|(force, _)| force.gives_way);
+        let is_opposed = start.force.as_ref().is_some_and(|(force, _)| force.is_opposed);
         // A restore is the operator's leave to go on, even if its records give way to better ones.
         let doubt = self.doubt().filter(|&doubt| doubt == Doubt::Copied).or(Some(Doubt::Refilling(None)));
         let refusal = |why: &str| Err(Error::Config(why.to_owned()));
         let (phase, answer) = match hearing.verdict(members, is_forced || start.has_run) {
-            Verdict::Clash if gives_way => {
+            verdict if gives_way && (verdict == Verdict::Clash || is_opposed) => {
                 let outcome = self.set_aside(Some(Doubt::Refilling(None))).await;
                 start.answer(outcome);
                 return Ok(Step::Again);
@@ -247,9 +248,10 @@ impl Group {
             if unheard.iter().any(|other| members.iter().all(|member| member.id != other.id)) {
                 reports.extend(self.survey(unheard).await);
             }
-            let must_stop = match self.hearing(&reports).verdict(&self.roll(&reports), true) {
+            let hearing = self.hearing(&reports);
+            let must_stop = match hearing.verdict(&self.roll(&reports), true) {
                 Verdict::Join { history, .. } => Some(history.id()) != self.history_id(),
-                Verdict::Wait(_) | Verdict::Lost | Verdict::Stranded => false,
+                Verdict::Wait(_) | Verdict::Lost | Verdict::Stranded => hearing.is_left(),
                 _ => true,
             };
             if must_stop {

@@ -70,7 +70,8 @@ impl<'a> Hearing<'a> {
         if !has_quorum {
             return Verdict::Stranded;
         }
-        if let Some(history) = history.filter(|history| self.is_whole(history)) {
+        let is_left = self.is_left();
+        if let Some(history) = history.filter(|history| self.is_whole(history) && !is_left) {
             return Verdict::Join { history: history.clone(), is_new: self.is_new(history) };
         }
         // Old records may name old keepers, and two sets of members must not each go on from their own.
@@ -78,12 +79,19 @@ impl<'a> Hearing<'a> {
         if !(unheard.is_empty() || excused) {
             return Verdict::Wait(unheard);
         }
+        // The best log is not known until the members that were going on in it have stopped.
+        let running = self.holders().filter(|(_, report)| is_left && report.running.is_some());
+        let running: Vec<_> = running.map(|(id, _)| id).collect();
+        if !running.is_empty() {
+            return Verdict::Wait(running);
+        }
         let is_first = silent.is_empty() && self.is_first_start();
         let is_restored = self
             .reports
             .iter()
             .any(|(&id, it)| it.doubt == Some(Doubt::Copied) && self.dispute(id).is_none());
-        let is_meant = self.reports.values().any(|report| report.is_forced)
+        let is_meant = is_left
+            || self.reports.values().any(|report| report.is_forced)
             || (silent.is_empty() && history.is_some() && is_restored);
         // While there is a leader, the members that are catching up may yet make the group whole.
         let leader = history.and_then(|history| self.within(history).find(|(id, it)| it.leads(*id)));
@@ -101,6 +109,17 @@ impl<'a> Hearing<'a> {
             best if best == self.me => Verdict::Begin { is_first },
             best => Verdict::Wait(vec![best]),
         }
+    }
+
+    /// Whether the only records are of a history that the home has gone on from, and so lack what it wrote since.
+    pub(super) fn is_left(&self) -> bool {
+        let is_left = |history: &History| self.reports.values().any(|it| it.left.contains(&history.id()));
+        self.prevailing().is_some_and(is_left)
+    }
+
+    /// Whether `id` has stopped until an operator chooses between its records and others'.
+    pub(super) fn is_clashing(&self, id: MemberId) -> bool {
+        self.reports.contains_key(&id) && self.dispute(id) == Some(Verdict::Clash)
     }
 
     /// Those that any report names, and that have given none.

@@ -333,3 +333,51 @@ fn a_force_that_is_refused_leaves_a_member_able_to_go_on() {
         sim.expect_write(9000, &[1, 2]);
     });
 }
+
+#[test]
+fn keepers_that_were_forced_out_do_not_vouch_for_a_home_that_has_since_lost_its_disk() {
+    for (is_restored, have_restarted) in [(true, true), (true, false), (false, true), (false, false)] {
+        for_each_seed(false, |sim| {
+            sim.computers[HOME].witness = Some(Default::default());
+            sim.restart(HOME);
+            sim.settle();
+            let backup = sim.copy_disk(HOME).restored();
+            sim.net.isolate(HOME);
+            sim.run(4000);
+            sim.checker.stale_starts_allowed = 2;
+            assert_eq!(sim.force(HOME), Ok(()));
+            sim.expect_write(3000, &[HOME]);
+            put(sim, [(HOME, if is_restored { backup } else { Image::default() })]);
+            [1, 2].into_iter().filter(|_| have_restarted).for_each(|node| sim.restart(node));
+            sim.checker.forget_terms();
+            sim.net.heal();
+            expect_whole(sim);
+            sim.expect(sim.checker.stale_starts == 2, "the records are marked stale again");
+            sim.run(1000);
+            sim.restart(HOME);
+        });
+    }
+}
+
+#[test]
+fn a_home_that_was_forced_on_alone_can_give_way_to_its_keepers() {
+    for_each_seed(true, |sim| {
+        let monday = sim.copy_disk(HOME);
+        write_for(sim, 3000);
+        let tuesday = sim.checker.acknowledged.clone();
+        [1, 2].into_iter().for_each(|node| sim.kill(node));
+        put(sim, [(HOME, monday.restored())]);
+        sim.checker.stale_starts_allowed = 2;
+        assert_eq!(sim.force(HOME), Ok(()));
+        sim.expect_write(3000, &[HOME]);
+        assert!(sim.force(HOME).is_err());
+        [1, 2].into_iter().for_each(|node| sim.start(node));
+        [1, 2].into_iter().for_each(|node| expect_phase(sim, node, Phase::Clash));
+        assert_eq!(sim.force(HOME), Ok(()));
+        sim.checker.forget_terms();
+        expect_whole(sim);
+        let has_tuesday =
+            tuesday.iter().all(|(number, tag)| sim.checker.acknowledged.get(number) == Some(tag));
+        sim.expect(has_tuesday && sim.checker.stale_starts == 2, "it has their records, marked stale");
+    });
+}

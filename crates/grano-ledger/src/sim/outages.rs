@@ -442,3 +442,25 @@ fn beside_a_dead_keeper_either_other_member_comes_back_from_a_clean_stop() {
         });
     }
 }
+
+#[test]
+fn a_keeper_that_died_while_it_led_and_was_replaced_holds_nothing_to_drain() {
+    for_each_seed(true, |sim| {
+        sim.node(1).into_iter().for_each(|node| node.set_draining(true));
+        sim.command(HOME, |node| async move { node.drain().await });
+        expect_write(sim, 3000, &[2]);
+        sim.kill(2);
+        sim.undrain(HOME);
+        expect_write(sim, 9000, &[HOME]);
+        let replace = sim.command(HOME, |node| async move { node.replace_keeper(id(2), member(3)).await });
+        assert_eq!(sim.outcome(replace), Ok(()));
+        sim.start(2);
+        sim.expect_within(6000, "it is outside", |sim| sim.phase(2) == Some(Phase::Outside));
+        sim.run(1000);
+        // Its own group has nobody to go to, and comes second.
+        let drain = sim.command(2, |node| async move { node.drain().await });
+        assert!(
+            matches!(sim.outcome(drain), Err(Error::Unavailable(why)) if why.contains(&id(2).to_string()))
+        );
+    });
+}

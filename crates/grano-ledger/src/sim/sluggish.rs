@@ -17,13 +17,15 @@ fn a_home_serves_after_a_restart_however_slow_the_syncs() {
     for (keepers, millis) in
         [&[1, 2][..], &[]].into_iter().flat_map(|it| [700, 2200, 6000].map(|ms| (it, ms)))
     {
-        let mut sim = Sim::cold(millis, true, keepers);
-        sim.settle();
-        slow_down(&sim, &[HOME, 1, 2], millis);
-        sim.restart(HOME);
-        sim.expect_write(8000 + 25 * millis, &[HOME]);
-        speed_up(&mut sim);
-        assert_eq!(sim.finish(), Ok(()), "{keepers:?}, {millis} ms");
+        for seed in 0..8 {
+            let mut sim = Sim::cold(millis + seed, true, keepers);
+            sim.settle();
+            slow_down(&sim, &[HOME, 1, 2], millis);
+            sim.restart(HOME);
+            sim.expect_write(8000 + 25 * millis, &[HOME]);
+            speed_up(&mut sim);
+            assert_eq!(sim.finish(), Ok(()), "{keepers:?}, {millis} ms, seed {seed}");
+        }
     }
 }
 

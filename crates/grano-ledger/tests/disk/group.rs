@@ -80,3 +80,19 @@ async fn a_drained_home_hands_over_and_takes_back() {
     assert!(second.is_ended() && first.term() < second.term() && second.term() < third.term());
     assert_eq!(get(&third, "doc").unwrap(), "two");
 }
+
+#[tokio::test]
+async fn the_witness_remembers_that_the_keepers_were_forced_out() {
+    let (cluster, _) = Cluster::of_three().await;
+    let (keepers, witness) = (vec![member(1), member(2)], Some(cluster.path("witness")));
+    let config = Config { keepers, witness, takeover: false, ..Config::new(member(0)) };
+    for node in 0..3 {
+        cluster.stop(node).await;
+    }
+    cluster.open(0, config.clone()).unwrap().force(member(0).id).await.unwrap();
+    cluster.leadership(0).await.write(put("grant", "revoked")).await.unwrap();
+    cluster.wipe(0).await;
+    cluster.open(0, config).unwrap();
+    (1..3).for_each(|node| drop(cluster.start(node)));
+    assert!(cluster.leadership(0).await.may_be_stale());
+}

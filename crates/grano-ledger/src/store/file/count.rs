@@ -8,10 +8,7 @@ use std::{
     io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::{
-        OnceLock,
-        atomic::{AtomicU64, Ordering::SeqCst},
-    },
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
 };
 
 use parking_lot::Mutex;
@@ -63,7 +60,7 @@ pub(crate) struct Count {
     inside: File,
     beside: File,
     /// A copy outside the data folder, which a rollback of the folder leaves ahead.
-    witness: OnceLock<File>,
+    witness: Mutex<Option<File>>,
     at_open: u64,
     latest: AtomicU64,
     is_condemned: Mutex<bool>,
@@ -78,7 +75,7 @@ impl Count {
         Ok(Self {
             inside,
             beside,
-            witness: OnceLock::new(),
+            witness: Mutex::default(),
             at_open: number,
             latest: number.into(),
             is_condemned: false.into(),
@@ -97,8 +94,8 @@ impl Count {
 
     /// Keeps a copy there from now on.
     pub(crate) fn copy_to(&self, witness: &Path) -> io::Result<()> {
-        let _ = self.witness.set(File::options().write(true).open(witness)?);
-        Ok(())
+        let (file, mut kept) = (File::options().write(true).open(witness)?, self.witness.lock());
+        overwrite(kept.insert(file), self.latest.load(SeqCst))
     }
 
     /// After a power cut a copy that is not synced may be low, but it is never high.
@@ -106,8 +103,10 @@ impl Count {
     pub(super) fn set(&self, number: u64, is_kept: bool) -> io::Result<()> {
         let is_condemned = self.is_condemned.lock();
         overwrite(&self.beside, if *is_condemned { CONDEMNED } else { number })?;
-        [&self.inside].into_iter().chain(self.witness.get()).try_for_each(|file| overwrite(file, number))?;
+        let witness = self.witness.lock();
+        [&self.inside].into_iter().chain(&*witness).try_for_each(|file| overwrite(file, number))?;
         self.latest.store(number, SeqCst);
+        drop(witness);
         if is_kept { Ok(()) } else { self.inside.sync_data() }
     }
 

@@ -115,6 +115,11 @@ impl FileStore {
         &self.health.count
     }
 
+    /// Whether it has stopped for damage that the next open sets aside.
+    pub(crate) fn is_repairable(&self) -> bool {
+        self.health.failure.get().is_some_and(|failure| failure.repairable)
+    }
+
     /// Waits for the store to stop.
     pub(crate) async fn failed(&self) -> &Failure {
         self.health.failure.wait().await

@@ -44,7 +44,9 @@ impl Tenant {
     async fn reopen(&self, ids: &[GrantId], latest_only: bool) -> Result<usize> {
         let term = self.serving().await?;
         let memory = term.memory(self.space);
-        let oldest = term.closing.filter(|_| latest_only).map_or(0, |closing| closing.from);
+        // An earlier release did not record what was granted between its closings.
+        let latest = term.closing.map_or(term.generation.saturating_sub(1), |closing| closing.from);
+        let oldest = if latest_only { latest } else { 0 };
         let mut reopened = 0;
         for page in ids.chunks(PAGE) {
             // Locked until the write is queued, so that it cannot undo a revocation under way.
@@ -71,5 +73,35 @@ impl Tenant {
             self.services().patiently(commit).await?;
         }
         Ok(reopened)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Node;
+    use crate::durable::records;
+
+    struct Thing;
+
+    #[crate::object]
+    impl Thing {}
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn reopening_all_spans_only_the_last_of_an_earlier_releases_closings() -> Result<()> {
+        let data = tempfile::tempdir().unwrap();
+        let start = || Node::builder().data_dir(data.path()).restore(|_| Ok(Thing)).start();
+        for generation in [1u64, 2] {
+            let node = start().await?;
+            let carol = node.peer("carol").await?;
+            carol.mint::<Thing>("thing").await?;
+            // A closing was once only this.
+            let mut batch = Batch::new();
+            batch.put(records::GENERATION, &records::to_bytes(&generation));
+            Tenant::of(&carol)?.serving().await?.write(batch)?.await?;
+            node.close().await;
+        }
+        assert_eq!(start().await?.reopen_grants().await?, 1);
+        Ok(())
     }
 }
