@@ -67,6 +67,8 @@ impl Cluster {
         let cluster = Self::new(&[1, 2]);
         (0..3).for_each(|node| drop(cluster.start(node)));
         let leadership = cluster.leadership(0).await;
+        // It serves once one keeper has joined, but only both can vouch for it.
+        until(|| cluster.ledger(0).status()[0].absent.is_empty()).await;
         (cluster, leadership)
     }
 
