@@ -8,4 +8,8 @@
 
 **Fix.** A session watches the tickets that it has opened, and is aborted when one breaks. A revocation does not abort it. Watching every export was rejected: one client could then end another's session by handing it an object and leaving. The watch outlasts the export, since JavaScript may collect the document and keep listening. The cost: the client's other references break too.
 
-**Tests.** `a_session_ends_when_a_ticket_s_object_breaks_but_not_when_it_is_revoked` in `crates/grano-ocapn/tests/callers.rs`.
+Two more models found holes. A subscriber that got another node's document from a method was not watched at all, and nor was any ticket after a session's first 4,096.
+
+A session now watches each object to which its peer has given one of its own, once that message has worked, for as long as anything holds the listener. Those watches outlast the export, so a ticket's need not, and has no cap. The cost is the one that was rejected above, in a smaller form: whoever keeps a client's object can end her session by leaving. A subscriber that is deaf without knowing it is worse. A watch does not keep its object, so if the client has released another node's, only the end of that node's session is seen, and not a drain there.
+
+**Tests.** Those in `crates/grano-ocapn/tests/subscribers.rs`, and `a_session_ends_when_a_ticket_s_object_breaks_but_not_when_it_is_revoked` in `crates/grano-ocapn/tests/callers.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** Incoming ones are always sends, which are refused at once or never. A backlog of them is charged to the session. An unsendable one breaks its reference, for which each proxy now has its own gate. Aborting the session would have let anyone who holds one proxy break everybody's.
 
-**Tests.** `one_way_messages_to_a_stuck_object_are_not_shed` and `a_backlog_of_one_way_messages_counts_against_its_session` in `crates/grano-ocapn/src/tests/pressure.rs`, and `an_unreadable_one_way_message_breaks_its_reference_and_no_other`, which replaces a test that asserted the gap.
+**Tests.** `one_way_messages_to_a_stuck_object_are_not_shed` and `a_backlog_of_one_way_messages_counts_against_its_session` in `crates/grano-ocapn/src/tests/pressure.rs`. [11.11](bug-11.11-one-holder-breaks-all.md) has those for a message that cannot be sent.

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, atomic::AtomicUsize};
 
-use grano_vat::{Cap, Error, ErrorKind, Payload, Resolver, Responder, Result};
+use grano_vat::{Cap, Error, ErrorKind, Passage, Payload, Resolver, Responder, Result};
 use tokio::{
     runtime,
     sync::{OwnedSemaphorePermit, Semaphore, mpsc::UnboundedSender, oneshot, watch},
@@ -89,9 +89,12 @@ pub(crate) enum Command {
         args: Vec<Value>,
         responder: Responder,
         room: Room,
+        passage: Option<Passage>,
     },
     /// One of their calls has its outcome.
     Answered(Reply, Result<Payload>),
+    /// Follows the refusal of one of their calls.
+    ConfirmRefusal,
     /// Asks again for the result of one of our calls.
     Listen {
         answer: Position,
@@ -116,7 +119,7 @@ pub(crate) enum Command {
     ListProxies(oneshot::Sender<Vec<Cap>>),
     CloseIfIdle,
     /// Takes no more calls, and ends once the peer has read those before.
-    Close(&'static str),
+    Close(String),
     Abort(&'static str),
 }
 

@@ -97,6 +97,12 @@ impl Objects {
         payload.caps.iter_mut().enumerate().filter_map(own).collect()
     }
 
+    /// The objects in a payload that are exports of that session's peer.
+    pub fn hosted_by(&self, payload: &Payload, session: &Handle) -> Vec<Arc<Origin>> {
+        let origins = payload.caps.iter().filter(|cap| !cap.is_pending()).filter_map(|cap| self.origin(cap));
+        origins.filter(|origin| origin.session.id == session.id).collect()
+    }
+
     /// Whether `cap` leads straight to an export of that session's peer.
     pub fn is_from(&self, cap: &Cap, session: &Handle) -> bool {
         self.origin(cap).is_some_and(|origin| origin.session.id == session.id)

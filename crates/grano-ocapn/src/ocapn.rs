@@ -176,7 +176,7 @@ impl Ocapn {
                 Ok((room, session)) => {
                     let args = vec![Value::symbol("fetch"), Value::Bytes(sturdy.swiss.into())];
                     let (to, responder) = (Target::Export(BOOTSTRAP), resolver.into());
-                    session.command(Command::Call { to, args, responder, room });
+                    session.command(Command::Call { to, args, responder, room, passage: None });
                 }
                 Err(error) => resolver.resolve(Cap::broken(error)),
             }

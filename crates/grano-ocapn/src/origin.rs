@@ -3,6 +3,7 @@
 use std::sync::{Arc, atomic::AtomicBool};
 
 use grano_vat::{Cap, Gate, GateSpec};
+use tokio_util::sync::CancellationToken;
 
 use crate::{handle::Handle, op::Target};
 
@@ -14,11 +15,14 @@ pub(crate) struct Origin {
     pub gate: Arc<Gate>,
     /// The proxy is holding a message back for other proxies' earlier ones.
     pub awaits_others: AtomicBool,
+    /// Nothing holds the proxy any more.
+    pub dropped: CancellationToken,
 }
 
 impl Origin {
     pub fn new(session: Arc<Handle>, to: Target) -> Arc<Self> {
-        Arc::new(Self { session, to, gate: Gate::new(GateSpec::default()), awaits_others: false.into() })
+        let (awaits_others, dropped) = Default::default();
+        Arc::new(Self { session, to, gate: Gate::new(GateSpec::default()), awaits_others, dropped })
     }
 
     pub fn behind_gate(&self, proxy: Cap) -> Cap {

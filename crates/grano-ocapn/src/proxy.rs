@@ -7,8 +7,11 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{FutureExt, future::BoxFuture};
-use grano_vat::{Call, Cap, Error, ErrorKind, Method, Payload, Result, Servant, turn};
+use futures_util::{
+    FutureExt,
+    future::{BoxFuture, OptionFuture},
+};
+use grano_vat::{Call, Cap, Error, ErrorKind, Method, Passage, Payload, Result, Screen, Servant, turn};
 use tokio::sync::Semaphore;
 
 use crate::{
@@ -33,6 +36,7 @@ impl Objects {
             _registration: Some(registration),
         });
         proxy.keep_until_dropped(SessionId(origin.session.id));
+        proxy.keep_until_dropped(Screen(|payload| sendable(payload.clone()).map(drop)));
         origin.behind_gate(proxy)
     }
 
@@ -93,16 +97,23 @@ impl Proxy {
         self.follow_earlier_messages(&mut payload).await;
         self.origin.awaits_others.store(false, SeqCst);
         let room = self.origin.session.room(payload.bytes.len()).await?;
-        let args = payload::to_args(payload)?;
-        args.iter().try_for_each(portable::check)?;
-        Ok((args, room))
+        Ok((sendable(payload)?, room))
     }
 }
 
-/// Completes if the caller gives up, or loses its access. After a break, the call must still go before later sends.
-async fn unwanted() -> Error {
-    let why = turn::caller_gone().await;
-    if why.is_broken() { std::future::pending().await } else { why }
+fn sendable(payload: Payload) -> Result<Vec<Value>> {
+    let args = payload::to_args(payload)?;
+    args.iter().try_for_each(portable::check).map(|()| args)
+}
+
+/// Completes if the caller gives up, or the sender loses its access. After the sender's own break, the call must
+/// still go before any later sends.
+async fn unwanted(passage: Option<&Passage>) -> Error {
+    tokio::select! {
+        Some(why) = OptionFuture::from(passage.map(Passage::closed)) => why,
+        Some(why) = turn::caller_gone().map(|why| (!why.is_broken()).then_some(why)) => why,
+        else => std::future::pending().await,
+    }
 }
 
 impl Servant for Proxy {
@@ -117,7 +128,7 @@ impl Servant for Proxy {
                 return responder.reply(Ok(payload::null()));
             }
             self.sent.iter().for_each(|sent| sent.add_permits(payload.cost()));
-            let mut prepared = pin!(self.prepare(payload));
+            let (passage, mut prepared) = (Passage::of_turn(), pin!(self.prepare(payload)));
             let prepared = match prepared.as_mut().now_or_never() {
                 Some(prepared) => prepared,
                 None => {
@@ -125,24 +136,26 @@ impl Servant for Proxy {
                     let _pause = turn::this().and_then(|this| this.pause());
                     tokio::select! {
                         biased;
-                        why = unwanted() => Err(why),
+                        why = unwanted(passage.as_ref()) => Err(why),
                         prepared = prepared => prepared,
                     }
                 }
             };
-            let Origin { session, to, gate, awaits_others } = &*self.origin;
+            let Origin { session, to, gate, awaits_others, .. } = &*self.origin;
             awaits_others.store(false, SeqCst);
             match prepared {
-                Ok((args, room)) => session.command(Command::Call { to: *to, args, responder, room }),
+                Ok((args, room)) => {
+                    session.command(Command::Call { to: *to, args, responder, room, passage })
+                }
                 Err(error) if responder.wants_reply() => responder.reply(Err(error)),
-                Err(error) if error.is_broken() => {}
-                // There is nobody to tell, and sending later messages would hide the gap.
+                Err(error) if error.is_broken() || error.kind() == ErrorKind::Revoked => {}
+                // No screen has seen it. There is nobody to tell, and sending later messages would hide the gap.
                 Err(error) => {
                     tracing::warn!(peer = %session.locator, %error, "a one-way message broke its reference");
-                    let why = error.message();
-                    gate.close(Error::not_delivered(format_args!(
-                        "a one-way message could not be sent: {why}"
-                    )));
+                    let why = format!("a one-way message could not be sent: {}", error.message());
+                    if !turn::break_session(&why) {
+                        gate.close(Error::not_delivered(why));
+                    }
                 }
             }
         })
@@ -155,6 +168,7 @@ impl Servant for Proxy {
 
 impl Drop for Proxy {
     fn drop(&mut self) {
+        self.origin.dropped.cancel();
         self.origin.session.command(Command::ProxyDropped(self.origin.to));
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures_util::{FutureExt, future::join_all};
 use grano::{CallOptions, ErrorKind, Node, Ref, Result};
 use grano_ocapn::Config;
+use grano_vat::untyped::AsCap;
 use support::{Doc, Party, eventually, line::Line, listening};
 use tokio::time::sleep;
 
@@ -190,4 +191,44 @@ async fn two_objects_that_are_passed_to_each_other_do_not_wait_for_ever() {
     let (one, other) = (open().await.unwrap(), open().await.unwrap());
     let calls = (0..100).flat_map(|_| [one.meet(&other), other.meet(&one), one.meet(&one)]);
     assert!(join_all(calls.map(IntoFuture::into_future)).await.iter().all(Result::is_ok));
+}
+
+#[tokio::test]
+async fn a_revocation_waits_until_a_foreign_host_has_read_what_passed_it() {
+    let (alice, bob) = tokio::join!(Party::start(), Party::start());
+    let line = Line::to(bob.ocapn.publish(&bob.peer.host(Doc::default()))).await;
+    let doc = alice.ocapn.open::<Doc>(&line.link).await.unwrap();
+    let (lent, revoker) = doc.revocable().unwrap();
+    line.hold();
+    // Two fill the connection, and the third waits at the proxy.
+    (0..3).for_each(|_| lent.oneway().append("x".repeat(15 << 20)).unwrap());
+    eventually("all have passed the gate", || alice.peer.stats().inbox_messages == 0).await;
+    let mut revocation = Box::pin(revoker.revoke());
+    assert!(tokio::time::timeout(MOMENT, &mut revocation).await.is_err());
+    line.release();
+    revocation.await;
+    has_lines(&doc, 2).await;
+}
+
+#[tokio::test]
+async fn no_call_passes_one_that_was_refused_until_its_foreign_sender_has_heard() {
+    let small =
+        Node::builder().temporary().quotas(grano::Quotas { inbox_bytes: 500_000, ..Default::default() });
+    let (alice, bob) = tokio::join!(Party::start(), Party::with(small, listening()));
+    let bobs = bob.peer.host(Doc::default());
+    let line = Line::to(bob.ocapn.publish(&bobs)).await;
+    let doc = alice.ocapn.open::<Doc>(&line.link).await.unwrap();
+    line.hold_back();
+    let busy = bobs.as_cap().pause();
+    let (_first, refused) = (doc.append("x".repeat(600_000)), doc.append("refused"));
+    eventually("the first waits", || bob.peer.stats().inbox_messages > 0).await;
+    sleep(MOMENT).await;
+    drop(busy);
+    eventually("it has started", || bob.peer.stats().inbox_messages == 0).await;
+    let later = doc.append("later");
+    sleep(MOMENT).await;
+    has_lines(&bobs, 1).await;
+    line.release();
+    assert!(refused.await.unwrap_err().message().contains("overloaded"));
+    later.await.unwrap();
 }

@@ -5,6 +5,7 @@ mod support;
 use std::time::Duration;
 
 use grano::{Promise, Ref};
+use grano_vat::untyped::Raw;
 use support::{Bot, Doc, Party, eventually, line::Line};
 use tokio::time::sleep;
 
@@ -116,4 +117,21 @@ async fn a_stop_delivers_the_replies_that_are_ready() {
     eventually("the reply is on its way", || carol.ocapn.stats().bytes > LARGE).await;
     stop_behind(&line, &carol).await;
     assert_eq!(lines.await.unwrap()[0].len(), LARGE);
+}
+
+#[tokio::test]
+async fn a_stop_delivers_its_sends_to_a_peer_that_goes_on_talking() {
+    let (alice, carol) = tokio::join!(Party::start(), Party::start());
+    let (own, doc) = (carol.peer.host(Bot::default()), alice.peer.host(Doc::default()));
+    let line = Line::to(carol.ocapn.publish(&own)).await;
+    let bot = alice.ocapn.open::<Bot>(&line.link).await.unwrap();
+    bot.keep(&doc).await.unwrap();
+    let hers = own.take().await.unwrap().unwrap();
+    line.hold_back();
+    (0..2).for_each(|_| hers.oneway().append("x".repeat(LARGE)).unwrap());
+    tokio::join!(stop_behind(&line, &carol), async {
+        carol.peer.raw().vat().until_work_stopped().await;
+        bot.oneway().take().unwrap();
+    });
+    has_two_lines(&doc).await;
 }

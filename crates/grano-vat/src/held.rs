@@ -119,6 +119,7 @@ impl Cap {
         }
         if !is_call {
             self.check_arguments(&payload.caps)?;
+            self.screen(message)?;
         }
         let (end, cost) = (self.end(), payload.cost());
         if let Kind::Remote(remote) = &end.0 {

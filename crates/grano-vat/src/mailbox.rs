@@ -63,8 +63,12 @@ impl Delivery {
 
     fn may_be_shed(&self) -> bool {
         match &self.source {
-            Source::Remote(_, receipt) => receipt.is_call && !receipt.was_parked,
-            Source::Local { responder, .. } => responder.wants_reply(),
+            Source::Remote(_, receipt) => {
+                receipt.is_call
+                    && !receipt.was_parked
+                    && !receipt.options.as_ref().is_some_and(|it| it.is_relayed)
+            }
+            Source::Local { responder, slip, .. } => responder.wants_reply() && slip.is_none(),
         }
     }
 
@@ -485,7 +489,10 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
             }
             verdict => verdict == Verdict::Run,
         },
-        Source::Local { .. } => intake != Intake::Nothing,
+        Source::Local { slip, .. } => {
+            slip.as_ref().map_or(Ok(()), |slip| slip.admit())?;
+            intake != Intake::Nothing
+        }
     };
     let gates = delivery.target.gates();
     if gates.awaits_lease(now) || delivery.object().owner().is_some_and(|host| host.has_outstayed(now)) {

@@ -24,6 +24,7 @@ use parking_lot::{Mutex, RwLock};
 use crate::env::Env;
 use crate::gate::{Excused, Gate, Gates, OnItsWay};
 use crate::once_arc::OnceArc;
+use crate::party::Slip;
 use crate::tasks::Tasks;
 use crate::tenure::Tenure;
 use crate::timers::Timers;
@@ -413,6 +414,8 @@ pub(crate) struct Message {
     pub is_for_share: bool,
     /// Its sender was told that it is queued, so a busy host is no reason to refuse it now.
     pub accepted: bool,
+    /// Present if it is a [party's](crate::Party).
+    pub slip: Option<Box<Slip>>,
 }
 
 // Peers and their work: see `peer`, `mailbox` and `schedule`.
@@ -479,6 +482,7 @@ pub(crate) enum Source {
         trace: Option<Box<TraceContext>>,
         is_for_share: bool,
         on_its_way: Option<OnItsWay>,
+        slip: Option<Box<Slip>>,
     },
 }
 

@@ -192,6 +192,10 @@ impl Promise {
                 target = Cap::broken(Error::failed("a promise was resolved to itself"));
             }
             for message in parked {
+                // Its sender cannot be told any more, so the reference that it was sent on breaks.
+                if let Err(why) = target.screen(&message) {
+                    target = Cap::broken(Error::not_delivered(why.message()));
+                }
                 let _ = target.dispatch(message);
             }
             // If those wait for a lease, so must whoever else follows this promise.

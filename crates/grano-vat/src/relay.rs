@@ -3,9 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
+use grano_wire::{Error, Result};
+
 use crate::flat::Section;
-use crate::model::{Cap, Control, Payload, Peer, Resolver, Responder, Vat};
-use crate::turn::Context;
+use crate::gate::{Gates, Lent};
+use crate::model::{Cap, Control, Message, Payload, Peer, Resolver, Responder, Stage, Vat};
+use crate::party::Party;
+use crate::turn::{self, Context};
 
 impl Peer {
     /// Says that its objects stand for other parties' objects, so that it has no right to them of its own. What it
@@ -32,7 +36,55 @@ impl Peer {
     }
 }
 
+/// A [keepsake](Cap::keep_until_dropped) of a relay's object, which says what its wire cannot carry.
+#[derive(Clone, Copy)]
+pub struct Screen(pub fn(&Payload) -> Result<()>);
+
+/// A message that has passed its gates at a relay, and has yet to reach its object. A revocation waits for it.
+pub struct Passage {
+    peer: Arc<Peer>,
+    gates: Gates,
+    _lent: Lent,
+}
+
+impl Passage {
+    /// For the message whose method is starting, if its sender's access can be taken back.
+    pub fn of_turn() -> Option<Passage> {
+        let (peer, gates) = (turn::peer()?, turn::gates());
+        gates.is_revocable().then(|| Passage { peer, _lent: Lent::new(&gates), gates })
+    }
+
+    /// Those gates.
+    pub fn gates(&self) -> &Gates {
+        &self.gates
+    }
+
+    /// Completes when one of them closes.
+    pub async fn closed(&self) -> Error {
+        self.peer.when_closed(self.gates.clone()).await
+    }
+}
+
+impl Party {
+    /// Sends its next message. An error, which also goes to `responder`, means that it was not queued.
+    pub fn send(self: &Arc<Self>, target: &Cap, payload: Payload, responder: Responder) -> Result<()> {
+        let slip = self.slip(!responder.wants_reply());
+        target.post(payload, responder, Some(slip))
+    }
+}
+
 impl Cap {
+    /// Refuses a one-way message that its object's [`Screen`] would not let by, while that harms only its sender.
+    #[inline]
+    pub(crate) fn screen(&self, message: &Message) -> Result<()> {
+        let is_relayed = || self.hosted().is_some_and(|(_, host)| host.is_relay.load(SeqCst));
+        if message.responder.wants_reply() || !is_relayed() {
+            return Ok(());
+        }
+        let verdict = self.keepsake().map_or(Ok(()), |Screen(check)| check(&message.payload));
+        verdict.inspect_err(|why| message.slip.iter().for_each(|slip| slip.leave_gap(why)))
+    }
+
     /// The bytes that a message sent now would wait behind, if the object is on this node.
     pub fn bytes_ahead(&self) -> Option<usize> {
         let (object, host) = self.hosted()?;
@@ -67,7 +119,12 @@ impl Vat {
 }
 
 impl Control {
-    /// Tells a method on this node that its caller's session has broken. The call still runs, as later sends will.
+    /// Whether the call has left for another node.
+    pub fn is_sent(&self) -> bool {
+        matches!(self.state.lock().stage, Stage::Sent(..))
+    }
+
+    /// Tells a method on this node that its caller's session has ended. Whether it starts is up to its [`Party`].
     pub fn orphan(&self) {
         self.state.lock().is_orphan = true;
         crate::wait::notify_all(&self.changed);

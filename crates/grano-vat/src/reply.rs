@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 
 use grano_proto::Declined;
-use grano_wire::{Error, Result};
+use grano_wire::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
 
 use crate::flat;
@@ -57,7 +57,9 @@ impl Responder {
     /// For a result that whoever is running did not make.
     #[inline]
     pub fn pass_on(mut self, mut result: Result<Payload>) {
-        if self.wants_reply() && held::is_holding() {
+        // A refusal shows no state, and later calls must not start before it has left.
+        let is_refusal = || result.as_ref().is_err_and(|error| error.kind() == ErrorKind::Invalid);
+        if self.wants_reply() && held::is_holding() && !is_refusal() {
             return held::hold(Held::Reply(self, result));
         } else if !matches!(self.0, Recipient::Outside(_)) {
             result.iter_mut().flat_map(|payload| &mut payload.caps).for_each(Cap::wait_for_stalled);
@@ -176,8 +178,16 @@ impl Responder {
                 let (payload, trace, sender) =
                     (message.payload, message.options.trace.map(Box::new), sender.clone());
                 let (from, is_for_share) = (message.from, message.options.is_for_share);
-                let message =
-                    Message { payload, responder, sender, from, trace, is_for_share, accepted: true };
+                let message = Message {
+                    payload,
+                    responder,
+                    sender,
+                    from,
+                    trace,
+                    is_for_share,
+                    accepted: true,
+                    slip: None,
+                };
                 piped[parent.map_or(0, |index| index + 1)].push(message);
             }
             self.take_back(piped.pop().expect("the first list is this call's"));

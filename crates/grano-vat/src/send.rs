@@ -13,6 +13,7 @@ use crate::holder::sender_removed;
 use crate::model::{
     Cap, Delivery, Kind, Message, Payload, Peer, Recipient, Responder, Route, Session, Source, Stage, Tables,
 };
+use crate::party::Slip;
 use crate::reply::Reply;
 use crate::turn;
 
@@ -20,7 +21,7 @@ impl Cap {
     /// Sends a one-way message. An error means that it was not queued.
     #[inline]
     pub fn send(&self, payload: Payload) -> Result<()> {
-        self.post(payload, Responder::none())
+        self.post(payload, Responder::none(), None)
     }
 
     /// Sends a call now, and returns its result later.
@@ -55,11 +56,11 @@ impl Cap {
     /// Sends a call whose result, or failure to be queued, goes to `responder`.
     #[inline]
     pub fn deliver(&self, payload: Payload, responder: Responder) {
-        let _ = self.post(payload, responder);
+        let _ = self.post(payload, responder, None);
     }
 
     #[inline]
-    fn post(&self, payload: Payload, responder: Responder) -> Result<()> {
+    pub(crate) fn post(&self, payload: Payload, responder: Responder, slip: Option<Box<Slip>>) -> Result<()> {
         if let Err(error) = payload.check_size() {
             return responder.refuse(error);
         }
@@ -71,7 +72,7 @@ impl Cap {
         if may_stay_here && turn::is_peer_removed() && !self.is_guarded() && self.failure().is_none() {
             return responder.refuse(sender_removed());
         }
-        let message = turn::new_message(payload, responder, may_stay_here);
+        let message = Message { slip, ..turn::new_message(payload, responder, may_stay_here) };
         if !held::is_holding() {
             return self.dispatch_new(message);
         }
@@ -128,7 +129,7 @@ impl Session {
         message: Message,
         send: impl FnOnce(Outgoing) -> Result<u64, (Outgoing, E)>,
     ) -> Result<(), (Message, E)> {
-        let Message { payload, responder, sender, from, trace, is_for_share, accepted } = message;
+        let Message { payload, responder, sender, from, trace, is_for_share, accepted, slip } = message;
         let (control, promise) = (responder.control().cloned(), responder.promise().cloned());
         let guard = promise.as_ref().and_then(|_| responder.guard()).cloned().map(Box::new);
         // Held throughout, so that a cancellation finds the call either still here or already sent.
@@ -139,6 +140,11 @@ impl Session {
             let _ = responder.refuse(cancelled());
             return Ok(());
         }
+        if let Some(Err(error)) = slip.as_ref().map(|slip| slip.admit_out()) {
+            drop(controlled);
+            let _ = responder.refuse(error);
+            return Ok(());
+        }
         let env = &self.vat.env;
         let deadline = control.as_ref().and_then(|control| control.deadline);
         let deadline = deadline.map(|deadline| env.now() + deadline.saturating_duration_since(env.instant()));
@@ -146,6 +152,7 @@ impl Session {
             deadline: deadline.map(Deadline::at),
             trace: trace.as_deref().copied(),
             is_for_share,
+            is_relayed: slip.is_some(),
         };
         let (caller, pipelined) = (responder.wants_reply().then_some(responder), promise.is_some());
         match send(Outgoing { payload, caller, pipelined, accepted, options, from }) {
@@ -168,6 +175,7 @@ impl Session {
                     trace,
                     is_for_share,
                     accepted,
+                    slip,
                 },
                 why,
             )),
@@ -177,7 +185,10 @@ impl Session {
 
 /// Queues a message from this node for a local object.
 fn post_local(target: &Cap, message: Message) -> Result<()> {
-    let Message { mut payload, mut responder, sender, from, trace, is_for_share, accepted } = message;
+    if !message.accepted {
+        target.screen(&message)?;
+    }
+    let Message { mut payload, mut responder, sender, from, trace, is_for_share, accepted, slip } = message;
     let object = target.object().expect("the target is local");
     let Some(host) = sender.as_ref().map(|sender| object.adopt(sender)).or_else(|| object.owner()) else {
         let why = "the object has no host yet: make it with `peer.host`, or pass it in a message first";
@@ -224,7 +235,7 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
         return responder.refuse(error);
     }
     state.accounts.add(host.id, Resource::InboxBytes, payload.cost());
-    let source = Source::Local { responder, sender: id, relay, trace, is_for_share, on_its_way };
+    let source = Source::Local { responder, sender: id, relay, trace, is_for_share, on_its_way, slip };
     let arrived = state.host.refresh();
     state.host.post(host.id, Delivery { target: target.held_by(None), payload, source, is_urgent, arrived });
     Ok(())

@@ -421,6 +421,16 @@ pub fn caller() -> Option<Caller> {
     })
 }
 
+/// Breaks the session that the message being served came on. Returns false if its sender is on this node.
+pub fn break_session(why: &str) -> bool {
+    with_turn(|turn| match &turn.origin {
+        Origin::Remote(session, ..) => Some(session.clone()),
+        Origin::Local(..) => None,
+    })
+    .map(|session| session.vat.lock().break_session(session.id, why))
+    .is_some()
+}
+
 /// Completes if the caller of the running method cancels it, is removed, is cut off or loses its access or its reference before it has its answer.
 /// For a one-way message, or outside a method, it never does.
 pub fn caller_gone() -> impl Future<Output = Error> + Send + use<> {
@@ -561,5 +571,5 @@ pub(crate) fn new_message(mut payload: Payload, mut responder: Responder, needs_
     {
         responder = Responder(Recipient::Serving(Box::new((gates, responder))));
     }
-    Message { payload, responder, sender, from, trace, is_for_share, accepted: false }
+    Message { payload, responder, sender, from, trace, is_for_share, accepted: false, slip: None }
 }

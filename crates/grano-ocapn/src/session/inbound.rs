@@ -1,13 +1,13 @@
 //! Carrying out the other side's operations, and answering them.
 
 use futures_util::{FutureExt, future::join_all};
-use grano_vat::{Cap, ErrorKind, Payload, Responder, Result};
+use grano_vat::{Cap, Payload, Responder, Result};
 
 use super::{Command, Session, Violation, references::Exported};
 use crate::{
     Value,
     handle::{Asked, Reply},
-    op::{BOOTSTRAP, Op, Position, Selector, Target},
+    op::{self, BOOTSTRAP, IMPORT_OBJECT, Op, Position, Selector, Target},
     payload, portable,
     proxy::after_earlier_messages,
     syrup::Syrup,
@@ -97,23 +97,31 @@ impl Session {
         }
         let target = self.target(to)?;
         let mut reply = self.expect(answer, resolver, size)?;
-        match args.and_then(payload::from_args) {
-            // The core sheds no message that has nobody to hear of it, so this one is refused now or never.
-            Ok(call) if reply.is_unwanted() => match target.send(call) {
-                // Delivering later messages would hide the gap.
-                Err(error) if error.kind() == ErrorKind::Overloaded => {
-                    return Err("a one-way message found its object overloaded");
-                }
-                Err(_) => {}
-                Ok(()) => self.pressure.delivered(target, Some(reply.charge)),
-            },
-            Ok(call) => {
-                reply.asked = Asked::Call(self.calls.next_number());
-                let responder = self.responder(reply);
-                self.calls.deliver(&target, call, responder);
-                self.pressure.delivered(target, None);
+        let (call, number) = (args.and_then(payload::from_args), self.calls.party.next_number());
+        let (is_one_way, budget) = (reply.is_unwanted(), &self.handle.budget);
+        if let Ok(call) = &call {
+            let listeners = self.endpoint.objects.hosted_by(call, &self.handle);
+            self.watches.passed((!is_one_way).then_some(number), &target, listeners, budget);
+        }
+        let (queued, charge) = match call {
+            // The core sheds no message that has nobody to hear of it.
+            call if is_one_way => {
+                let send = |call| self.calls.party.send(&target, call, Responder::none());
+                (call.and_then(send), Some(reply.charge))
             }
-            Err(error) => return self.answered(reply, Err(error)),
+            Ok(call) => {
+                reply.asked = Asked::Call(number);
+                let responder = self.responder(reply);
+                (self.calls.deliver(&target, call, responder), None)
+            }
+            Err(error) => (self.answered(reply, Err(error.clone())).map(|()| Err(error))?, None),
+        };
+        match queued {
+            Ok(()) => self.pressure.delivered(target, charge),
+            // On a reference that has failed, no later message could hide the gap.
+            Err(_) if target.failure().is_some() => {}
+            Err(why) if is_one_way => self.calls.party.leave_gap(number, &why),
+            Err(_) => self.refused(),
         }
         Ok(())
     }
@@ -139,18 +147,17 @@ impl Session {
     ) -> Result<(), Violation> {
         if let Asked::Call(number) = reply.asked {
             self.calls.finish(number);
+            self.watches.answered(number, outcome.is_ok(), &self.handle.budget);
         }
         if reply.is_unwanted() {
             return Ok(());
         }
         let (objects, budget) = (&self.endpoint.objects, &self.handle.budget);
-        if let Some(cap) = outcome.as_ref().ok().and_then(Payload::as_cap) {
-            if objects.as_object(cap).is_none() {
-                self.waits.push(objects.clone().settle(cap.clone()).map(|outcome| (reply, outcome)).boxed());
-                return Ok(());
-            } else if reply.asked == Asked::Fetch && !objects.is_stand_in(cap) {
-                self.opened.watch(cap, budget);
-            }
+        if let Some(cap) = outcome.as_ref().ok().and_then(Payload::as_cap)
+            && objects.as_object(cap).is_none()
+        {
+            self.waits.push(objects.clone().settle(cap.clone()).map(|outcome| (reply, outcome)).boxed());
+            return Ok(());
         }
         if matches!(reply.asked, Asked::Fetch | Asked::Withdrawal) && outcome.is_ok() {
             self.handle.admit(true);
@@ -191,6 +198,13 @@ impl Session {
                 Err(error) => [Value::symbol("break"), value::reason(&error)],
             };
             let args = self.marshal_all(args.into());
+            if reply.asked == Asked::Fetch
+                && let Some(position) = op::position(&args[1], IMPORT_OBJECT)
+                && let Some(object) = self.exported(position)?.cap().cloned()
+                && !self.endpoint.objects.is_stand_in(&object)
+            {
+                self.watches.fetched(position, &object, &self.handle.budget);
+            }
             self.send(Op::Deliver { to: Target::Export(resolver), args, answer: None, resolver: None });
             self.let_go(resolver);
             // A peer that goes on calling must not put the end off.

@@ -12,8 +12,10 @@ mod outbound;
 mod pipeline;
 mod pressure;
 mod references;
+mod refusals;
 mod releases;
 mod serving;
+mod watches;
 mod writer;
 
 use std::{
@@ -23,9 +25,9 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures_util::{FutureExt, StreamExt};
 use grano_proto::{Exports, Imports};
-use grano_vat::{Error, ErrorKind, Payload, Result, WeakCap};
+use grano_vat::{Error, ErrorKind, Result, WeakCap};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch},
     time::sleep,
@@ -37,8 +39,10 @@ use self::{
     bootstrap::UsedCounts,
     pressure::Pressure,
     references::Exported,
+    refusals::Refusals,
     releases::Releases,
-    serving::{Calls, Opened},
+    serving::{Calls, Waits},
+    watches::Watches,
     writer::Writer,
 };
 use crate::{
@@ -46,11 +50,12 @@ use crate::{
     budget::{Budget, Charge},
     directory::Directory,
     endpoint::Endpoint,
-    handle::{self, Command, Handle, Reply},
+    handle::{self, Command, Handle},
     keys::{KeyPair, session_id},
     netlayer::{Connection, Heard, Incoming},
     op::{Hello, Op, Position},
     origin::Origin,
+    syrup::Syrup,
     value::clip,
 };
 
@@ -71,6 +76,7 @@ struct Handshake {
 }
 
 enum End {
+    /// The peer has said goodbye, with `op:abort` or by closing in good order.
     ByThem(String),
     ByUs(String),
 }
@@ -85,16 +91,16 @@ struct Session {
     proxies: HashMap<Position, (WeakCap, Arc<Origin>, Charge)>,
     answers: Answers,
     calls: Calls,
-    opened: Opened,
-    /// Their calls and listens whose outcome is a promise that has not settled.
-    waits: FuturesUnordered<BoxFuture<'static, (Reply, Result<Payload>)>>,
+    refusals: Refusals,
+    watches: Watches,
+    waits: Waits,
     releases: Releases,
     has_pings: bool,
     next_handoff: u64,
     their_handoffs: UsedCounts,
     pressure: Pressure,
     /// Why it is to end, once the peer has read what it was sent.
-    closing: Option<Violation>,
+    closing: Option<String>,
 }
 
 impl Session {
@@ -134,8 +140,9 @@ impl Session {
             proxies: HashMap::new(),
             answers: Answers::default(),
             calls: Calls::default(),
-            opened: Opened::default(),
-            waits: FuturesUnordered::new(),
+            refusals: Refusals::default(),
+            watches: Watches::default(),
+            waits: Waits::new(),
             releases: Releases::default(),
             has_pings,
             next_handoff: 0,
@@ -158,6 +165,13 @@ impl Session {
             End::ByThem(why) => (why, None),
             End::ByUs(why) => (why.clone(), Some(why)),
         };
+        // First, so that nothing starts once anyone has heard of the end.
+        let said_goodbye = reason.is_none() && self.take_last_words().is_ok();
+        if said_goodbye {
+            self.calls.party.leave()
+        } else {
+            self.calls.party.cut_off()
+        }
         let why = grano::internals::redact(&why);
         tracing::info!(peer = %self.handle.locator, by_us = reason.is_some(), ?why, "an OCapN session has ended");
 
@@ -172,11 +186,7 @@ impl Session {
         for resolver in self.all_exported().filter_map(Exported::resolver) {
             resolver.finish(Err(unknown.clone()));
         }
-        std::mem::take(&mut self.calls).abandon();
-        queue.close();
-        while let Some(command) = queue.recv().await {
-            command.refuse();
-        }
+        self.wind_up(queue, said_goodbye);
         let has_pings = self.has_pings;
         if let Some(outgoing) = self.into_writer().stop().await {
             Connection { incoming, outgoing, has_pings }.close(reason).await;
@@ -196,19 +206,30 @@ impl Session {
         let mut commands = Vec::new();
         let mut stop = pin!(self.endpoint.stop.clone().cancelled_owned());
         let mut closing = pin!(self.endpoint.closing.clone().cancelled_owned().fuse());
+        let (party, lag) = (self.calls.party.clone(), self.endpoint.peer.vat().config().lease * 5 / 4);
+        let mut gap = pin!(party.gap().fuse());
         let mut timer_span = self.patience();
         let mut release_timer = pin!(sleep(timer_span));
         loop {
             let step = tokio::select! {
                 message = incoming.next(), if !self.pressure.is_paused() || self.closing.is_some() => match message {
-                    Some(Ok(Heard::Message(message, size))) => match Op::from_syrup(message) {
-                        Some(Op::Abort(reason)) => return End::ByThem(format!("the peer aborted: {:?}", clip(&reason))),
-                        Some(op) => self.receive(op, size),
-                        None => Err("unknown or malformed operation"),
-                    },
+                    Some(Ok(Heard::Message(message, size))) => {
+                        let kept = self.refusals.is_holding().then(|| size + message.parts() * size_of::<Syrup>());
+                        match (Op::from_syrup(message), kept) {
+                            (Some(Op::Abort(reason)), _) => {
+                                return End::ByThem(format!("the peer aborted: {:?}", clip(&reason)));
+                            }
+                            (Some(op), Some(kept)) => {
+                                self.refusals.hold(op, size, self.handle.budget.charge(kept));
+                                Ok(())
+                            }
+                            (Some(op), None) => self.receive(op, size),
+                            (None, _) => Err("unknown or malformed operation"),
+                        }
+                    }
                     Some(Ok(Heard::Pong)) => {
                         self.ponged();
-                        Ok(())
+                        self.resume()
                     }
                     Some(Err(error)) => return End::ByUs(error.to_string()),
                     None => return End::ByThem("the peer closed the connection".into()),
@@ -219,16 +240,13 @@ impl Session {
                 }
                 Some((reply, outcome)) = self.waits.next() => self.answered(reply, outcome),
                 () = self.pressure.eased() => Ok(()),
-                () = self.opened.broken() => {
-                    // A stop breaks them too, while messages still wait at proxies.
-                    if !self.handle.flushing.is_cancelled() {
-                        self.handle.command(Command::Close("an object has moved or restarted: fetch it again"));
-                    }
-                    Ok(())
+                why = &mut gap => self.close_for(format!("a one-way message was refused: {}", why.message())),
+                () = self.watches.broken(lag, &self.handle.budget) => {
+                    self.close_for("an object has moved or restarted: fetch it again".into())
                 }
                 // As a command, so that it follows the calls that are queued.
                 () = &mut closing => {
-                    self.handle.command(Command::Close(SHUTTING_DOWN));
+                    self.handle.command(Command::Close(SHUTTING_DOWN.into()));
                     Ok(())
                 }
                 () = &mut release_timer => {
@@ -242,10 +260,8 @@ impl Session {
             if let Err(violation) = step {
                 return End::ByUs(violation.into());
             }
-            if let Some(reason) = self.closing
-                && self.confirm_sent()
-            {
-                return End::ByUs(reason.into());
+            if self.closing.is_some() && self.confirm_sent() {
+                return End::ByUs(self.closing.take().expect("just seen"));
             }
             if self.handle.budget.is_exceeded() {
                 return End::ByUs("the session holds more memory than it is allowed".into());
@@ -259,6 +275,14 @@ impl Session {
             sizes.imports.store(self.proxies.len(), Relaxed);
             sizes.answers.store(self.answers.len(), Relaxed);
         }
+    }
+
+    /// Ends the session in good order. A stop refuses and breaks much by itself, and ends it when its time has come.
+    fn close_for(&self, reason: String) -> Result<(), Violation> {
+        if !self.handle.flushing.is_cancelled() {
+            self.handle.command(Command::Close(reason));
+        }
+        Ok(())
     }
 
     fn encode(&self, op: Op) -> Vec<u8> {

@@ -19,11 +19,13 @@ const OWNERS: usize = 2;
 impl Session {
     pub(super) fn obey(&mut self, command: Command) -> Result<(), Violation> {
         match command {
-            Command::Call { to, args, responder, room } => {
+            Command::Call { to, args, responder, room, passage } => {
                 let args = self.marshal_all(args);
                 self.ask(to, args, responder, room);
+                passage.into_iter().for_each(|passage| self.keep_until_read(passage));
             }
             Command::Answered(reply, outcome) => self.answered(reply, outcome)?,
+            Command::ConfirmRefusal => self.confirm_refusal(),
             Command::Listen { answer, responder } => {
                 let resolver = self.export_resolver(responder, false);
                 self.send(Op::Listen { to: Target::Answer(answer), resolver });
@@ -74,6 +76,7 @@ impl Session {
         self.all_exported().all(|exported| exported.resolver().is_some_and(ResolverObject::is_finished))
             && self.proxies.is_empty()
             && self.answers.len() == 0
+            && !self.calls.party.has_waiting_sends()
             && Arc::strong_count(&self.handle) <= OWNERS
     }
 

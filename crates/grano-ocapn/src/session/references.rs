@@ -85,13 +85,14 @@ impl Session {
     pub(super) fn released(&mut self, position: Position, mentions: u64) -> Result<(), Violation> {
         let (id, mentions) =
             (ExportId(position), mentions.try_into().or(Err("released more than was sent"))?);
-        if position != BOOTSTRAP
-            && self.exports.release(id, mentions).map_err(|malformed| malformed.0)?
+        if position != BOOTSTRAP && self.exports.release(id, mentions).map_err(|malformed| malformed.0)? {
+            self.watches.released(position);
             // A resolver that is let go unused fails its call as it drops.
-            && let Some((Exported::Resolver { has_answer, .. }, _)) = self.exports.remove(id)
-            && has_answer.get()
-        {
-            self.releases.answer(position);
+            if let Some((Exported::Resolver { has_answer, .. }, _)) = self.exports.remove(id)
+                && has_answer.get()
+            {
+                self.releases.answer(position);
+            }
         }
         Ok(())
     }

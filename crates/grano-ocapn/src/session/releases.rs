@@ -4,12 +4,20 @@
 //! loop, it exports the object afresh, to nobody, and keeps it until the session ends. So an import is
 //! released only once a ping, sent after everything addressed to it, has been answered.
 
-use std::{iter::from_fn, mem::take, time::Duration};
+use std::{
+    collections::{HashMap, hash_map::Entry},
+    iter::from_fn,
+    mem::take,
+    time::Duration,
+};
 
-use tokio::time::Instant;
+use grano_vat::{Gates, Passage};
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::Session;
 use crate::{
+    budget::Charge,
     handle::CALL_WINDOW,
     netlayer::Frame,
     op::{BOOTSTRAP, Op, Position},
@@ -32,6 +40,8 @@ pub(super) struct Releases {
     pinged: u64,
     ponged: u64,
     behind_sent: u64,
+    /// The gates of the messages before the outstanding ping, and of those after it.
+    unread: [HashMap<Gates, (AbortOnDropHandle<()>, Charge)>; 2],
     last_keep_alive: Option<Instant>,
 }
 
@@ -40,8 +50,14 @@ impl Releases {
         self.answers.push(position);
     }
 
-    pub fn note_sent(&mut self) {
+    /// Returns the ping that will follow what has been written.
+    pub fn note_sent(&mut self) -> u64 {
         self.behind_sent = self.pinged + 1;
+        self.behind_sent
+    }
+
+    pub fn is_answered(&self, ping: u64) -> bool {
+        self.ponged >= ping
     }
 }
 
@@ -55,13 +71,31 @@ impl Session {
         } else if self.releases.behind_sent > self.releases.pinged && self.releases.behind_ping.is_none() {
             self.flush_releases();
         }
-        self.releases.ponged >= self.releases.behind_sent
+        self.releases.is_answered(self.releases.behind_sent)
+    }
+
+    /// Has a revocation wait until the peer has read the message that was just written, or for half a lease.
+    pub(super) fn keep_until_read(&mut self, passage: Passage) {
+        if self.has_pings
+            && let Entry::Vacant(entry) = self.releases.unread[1].entry(passage.gates().clone())
+        {
+            let patience = self.endpoint.peer.vat().config().lease / 2;
+            let task = self.endpoint.runtime.spawn(async move {
+                passage.closed().await;
+                sleep(patience).await;
+            });
+            entry.insert((AbortOnDropHandle::new(task), self.handle.budget.charge(0)));
+        }
     }
 
     /// How soon [`Self::flush_releases`] should run.
     pub(super) fn patience(&self) -> Duration {
         let is_quiet = self.imports.ripe() == 0 && self.releases.answers.is_empty() && self.closing.is_none();
-        if is_quiet { PING_INTERVAL } else { DELAY }
+        if is_quiet && self.releases.unread[1].is_empty() && !self.refusals.is_holding() {
+            PING_INTERVAL
+        } else {
+            DELAY
+        }
     }
 
     pub(super) fn flush_releases(&mut self) {
@@ -75,6 +109,7 @@ impl Session {
         } else if self.releases.behind_ping.is_none() {
             self.releases.behind_ping = Some(self.take_dropped());
             self.releases.pinged += 1;
+            self.releases.unread.swap(0, 1);
             self.writer.ping(Frame::Ping);
         } else if self.pressure.is_paused() && self.releases.last_keep_alive.is_none_or(is_old) {
             // We are reading neither its pings nor its pong, and must not seem silent.
@@ -85,6 +120,7 @@ impl Session {
 
     pub(super) fn ponged(&mut self) {
         self.releases.ponged = self.releases.pinged;
+        self.releases.unread[0].clear();
         let imports = self.releases.behind_ping.take().unwrap_or_default();
         self.release_now(&imports);
     }

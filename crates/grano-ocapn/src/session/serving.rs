@@ -1,77 +1,106 @@
-//! What a session watches on the other side's behalf, since OCapN has no message for either.
+//! The other side's messages once they have been passed on, and their end with the session.
 
-use std::{
-    collections::{HashMap, HashSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use grano_vat::{Cap, Control, Gates, Payload, Responder, turn};
+use grano_vat::{Cap, Control, ErrorKind, Party, Payload, Responder, Result, turn};
+use tokio::{
+    sync::mpsc::UnboundedReceiver,
+    time::{sleep, timeout},
+};
 
-use crate::budget::Budget;
+use super::Session;
+use crate::{
+    handle::{Command, Reply},
+    value::broken,
+};
 
-/// A tenant's tickets break together, so a sample of a peer's is enough.
-const MOST_WATCHED: usize = 4096;
+/// How long the one-way messages of a peer that has said goodbye may wait for the results that they were sent to.
+const LINGER: Duration = Duration::from_secs(30);
+const BARRIER_RETRY: Duration = Duration::from_millis(50);
 
-/// Their calls that have no outcome yet.
+/// Their calls and listens whose outcome is a promise that has not settled.
+pub(super) type Waits = FuturesUnordered<BoxFuture<'static, (Reply, Result<Payload>)>>;
+
 #[derive(Default)]
 pub(super) struct Calls {
-    running: HashMap<u64, Arc<Control>>,
-    next: u64,
+    pub party: Arc<Party>,
+    /// Those with no outcome yet, by their numbers, each with its target if that may be on another node.
+    running: BTreeMap<u64, (Arc<Control>, Option<Cap>)>,
 }
 
 impl Calls {
-    pub fn next_number(&self) -> u64 {
-        self.next
-    }
-
-    pub fn deliver(&mut self, target: &Cap, call: Payload, responder: Responder) {
-        let ((), controls) = turn::with_options(turn::Options::default(), || target.deliver(call, responder));
-        self.running.extend(controls.into_iter().next().map(|control| (self.next, control)));
-        self.next += 1;
+    pub fn deliver(&mut self, target: &Cap, call: Payload, responder: Responder) -> Result<()> {
+        let (number, send) = (self.party.next_number(), || self.party.send(target, call, responder));
+        let (queued, controls) = turn::with_options(turn::Options::default(), send);
+        let far = target.local_peer().is_none().then(|| target.clone());
+        self.running.extend(controls.into_iter().next().map(|control| (number, (control, far))));
+        queued
     }
 
     pub fn finish(&mut self, number: u64) {
         self.running.remove(&number);
     }
 
-    /// Tells each method that its caller has gone. Those that are queued still start, as later sends will.
-    pub fn abandon(self) {
-        self.running.values().for_each(|call| call.orphan());
-    }
-}
-
-/// The tickets that they have opened.
-///
-/// When a tenant moves, a native holder sees its reference break and opens the ticket again. A foreign one that only
-/// listens would never find out, unless its session ends.
-#[derive(Default)]
-pub(super) struct Opened {
-    gates: HashSet<Gates>,
-    /// Each ends with whether that was a break.
-    ends: FuturesUnordered<BoxFuture<'static, (Gates, bool)>>,
-}
-
-impl Opened {
-    pub fn watch(&mut self, object: &Cap, budget: &Arc<Budget>) {
-        let gates = object.gates().clone();
-        if self.gates.len() < MOST_WATCHED && !gates.is_empty() && self.gates.insert(gates.clone()) {
-            let (end, charge) = (object.when_broken(), budget.charge(0));
-            self.ends.push(Box::pin(async move {
-                let _charge = charge;
-                (gates, end.await.is_broken())
-            }));
-        }
-    }
-
-    /// Completes when one breaks. A revocation is no reason to open anything again.
-    pub async fn broken(&mut self) {
-        while let Some((gates, is_break)) = self.ends.next().await {
-            self.gates.remove(&gates);
-            if is_break {
-                return;
+    /// Tells each method that its caller has gone. Another node hears of that only as a cancellation, which must
+    /// leave no gap: so the last call goes first, and one with a one-way message behind it goes once it has started.
+    async fn abandon(self) {
+        let followed = FuturesUnordered::new();
+        for (number, (call, far)) in self.running.into_iter().rev() {
+            match far.filter(|_| call.is_sent()) {
+                None => call.orphan(),
+                Some(target) if self.party.has_sent_out_after(number) => followed.push(async move {
+                    after_earlier_starts(&target).await;
+                    call.cancel();
+                }),
+                Some(_) => call.cancel(),
             }
         }
-        std::future::pending().await
+        followed.collect().await
+    }
+}
+
+/// A call that names no method is refused when its turn comes.
+async fn after_earlier_starts(target: &Cap) {
+    while target.call(Payload::default()).await.is_err_and(|error| error.kind() == ErrorKind::Overloaded)
+        && target.failure().is_none()
+    {
+        sleep(BARRIER_RETRY).await;
+    }
+}
+
+impl Session {
+    /// Sees the other side's messages out, once the session is over.
+    pub(super) fn wind_up(&mut self, mut queue: UnboundedReceiver<Command>, said_goodbye: bool) {
+        let (calls, mut waits) = (std::mem::take(&mut self.calls), std::mem::take(&mut self.waits));
+        let objects = self.endpoint.objects.clone();
+        let resolve = move |(reply, outcome): (Reply, Result<Payload>)| {
+            if let Some((_, answer)) = reply.answer {
+                let keep = |value| objects.promised(value, Some(reply.charge));
+                answer.resolve(outcome.map_or_else(|error| broken(&error), keep));
+            }
+        };
+        // Not among the endpoint's tasks, since a stop would drop the commands unanswered.
+        self.endpoint.runtime.spawn(async move {
+            let linger = async {
+                loop {
+                    tokio::select! {
+                        () = calls.party.sends_started() => break,
+                        Some(settled) = waits.next() => resolve(settled),
+                        Some(command) = queue.recv() => match command {
+                            Command::Answered(reply, outcome) => resolve((reply, outcome)),
+                            other => other.refuse(),
+                        },
+                    }
+                }
+            };
+            let _ = timeout(if said_goodbye { LINGER } else { Duration::ZERO }, linger).await;
+            queue.close();
+            while let Some(command) = queue.recv().await {
+                command.refuse();
+            }
+            drop(waits);
+            calls.abandon().await;
+        });
     }
 }

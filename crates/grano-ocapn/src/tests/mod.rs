@@ -1,6 +1,7 @@
 //! The protocol, message by message, against a scripted peer on the testing netlayer.
 
 mod calls;
+mod ends;
 mod handoffs;
 mod hellos;
 mod payloads;
@@ -29,6 +30,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 struct Host {
     ocapn: Ocapn,
     node: Node,
+    peer: grano::Peer,
 }
 
 impl Host {
@@ -45,14 +47,15 @@ impl Host {
         let node = node.listen("127.0.0.1:0").await.unwrap();
         let testing_tcp = "127.0.0.1:0".parse().ok();
         let config = Config { testing_tcp, testing_framing: Framing::Bare, ..config };
-        let ocapn = Ocapn::start(&node.transient_peer(), config).await.unwrap();
+        let peer = node.transient_peer();
+        let ocapn = Ocapn::start(&peer, config).await.unwrap();
         ocapn.publish_as("echo", &ocapn.function(|args| Ok(Value::List(args))));
         let greet = |args: Vec<Value>| {
             let [Value::Ref(guest)] = &args[..] else { panic!("greet takes a reference") };
             crate::send(guest, vec!["Hello".into()]).map(|()| Value::Null)
         };
         ocapn.publish_as("greet", &ocapn.function(greet));
-        Self { ocapn, node }
+        Self { ocapn, node, peer }
     }
 
     async fn reaches(&self, wanted: impl Fn(Stats) -> bool) {

@@ -56,18 +56,45 @@ async fn an_unreadable_argument_fails_only_its_call() {
 }
 
 #[tokio::test]
-async fn an_unreadable_one_way_message_breaks_its_reference_and_no_other() {
+async fn an_unreadable_one_way_message_is_refused_at_its_sender() {
     let (host, site) = (Host::start().await, Site::new("a").await);
     let mut wire = site.session(&host).await;
     let object = host.import_from(&site, &mut wire).await;
-    crate::send(&object, vec![map_with("constructor")]).unwrap();
-    let _ = crate::send(&object, vec!["after the gap".into()]);
-    let error = crate::call(&object, vec![map_with("constructor")]).await.unwrap_err();
-    assert_eq!(error.kind(), ErrorKind::NotDelivered);
-    assert!(grano::Ref::failure(&object).unwrap().message().contains("constructor"));
+    let error = crate::send(&object, vec![map_with("constructor")]).unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::Invalid);
+    crate::send(&object, vec!["sound".into()]).unwrap();
+    assert!(matches!(wire.next_call().await, Op::Deliver { args, .. } if args == [text("sound")]));
+}
 
-    crate::send(&host.import_from(&site, &mut wire).await, vec!["afresh".into()]).unwrap();
-    assert!(matches!(wire.next_call().await, Op::Deliver { args, .. } if args == [text("afresh")]));
+#[tokio::test]
+async fn an_unreadable_one_way_message_that_was_accepted_breaks_only_its_sender_s_reference() {
+    let (host, site, native) = (Host::start().await, Site::new("a").await, Host::start().await);
+    let mut wire = site.session(&host).await;
+    let object = host.import_from(&site, &mut wire).await;
+    let spoil = |reference: &Ref<Any>| {
+        crate::send(reference, vec![map_with("constructor")]).unwrap();
+        let _ = crate::send(reference, vec!["after the gap".into()]);
+    };
+
+    let (promise, resolver) = grano::Promise::<Any>::pending();
+    spoil(&promise);
+    resolver.resolve(Ok(object.clone()));
+    assert!(promise.broken().await.message().contains("constructor"));
+
+    let (giver, holder) = (host.node.transient_peer(), native.node.transient_peer());
+    let far = grano::testing::give(&giver, &object, &holder).await.unwrap();
+    spoil(&far);
+    assert!(far.broken().await.message().contains("constructor"));
+
+    host.ocapn.publish_as("relayed", &object.revocable().unwrap().0);
+    let mut foreign = Site::new("b").await.session(&host).await;
+    let relayed = foreign.fetch("relayed").await;
+    foreign.tell(relayed, vec![Syrup::structure([("constructor".into(), text(""))])]).await;
+    foreign.tell(relayed, vec![text("after the gap")]).await;
+    foreign.expect_abort("constructor").await;
+
+    crate::send(&object, vec!["sound".into()]).unwrap();
+    assert!(matches!(wire.next_call().await, Op::Deliver { args, .. } if args == [text("sound")]));
 }
 
 #[tokio::test]

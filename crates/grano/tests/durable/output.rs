@@ -238,6 +238,20 @@ async fn a_late_answer_sends_after_the_save_and_behind_its_method() -> Result<()
 }
 
 #[tokio::test]
+async fn a_refusal_does_not_wait_for_a_save_while_later_calls_start() -> Result<()> {
+    let mut bank = Bank::new().await?;
+    bank.hold_saves();
+    let _first = bank.account.deposit(1);
+    let mut refused =
+        grano_vat::untyped::AsCap::as_cap(&bank.account).call(grano_vat::Payload::call("deposit"));
+    let _later = bank.account.deposit(1);
+    bank.until_balance(2).await;
+    let refusal = timeout(Duration::ZERO, &mut refused).await.expect("it is still held");
+    assert_eq!(refusal.unwrap_err().kind(), ErrorKind::Invalid);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_promise_and_a_long_poll_wait_for_the_save() -> Result<()> {
     let mut bank = Bank::new().await?;
     let (payee, mut poll) = (bank.account.next_payee().into_ref(), bank.account.next_balance(&bank.till));

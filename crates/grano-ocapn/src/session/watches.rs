@@ -1,0 +1,155 @@
+//! The objects that a peer listens to.
+//!
+//! When one moves or restarts, a native holder sees its reference break and opens it again. A foreign one that only
+//! listens would never find out, unless its session ends. A revocation is no reason to open anything again.
+
+use std::{
+    collections::{HashMap, HashSet},
+    future::pending,
+    sync::Arc,
+    time::Duration,
+};
+
+use futures_util::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use grano_vat::{Cap, Error, Gates, Identity, PublicKey};
+use tokio::time::sleep;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::{budget::Budget, op::Position, origin::Origin};
+
+/// Beyond so many, one watch stands for all of a host's objects.
+const MOST_SUBSCRIPTIONS: usize = 1 << 16;
+/// How late a break on this node may be told.
+const LOCAL_LAG: Duration = Duration::from_secs(1);
+/// What waiting for a break takes.
+const WATCH_BYTES: usize = 1024;
+
+/// The address of a listener's origin, and what breaks together.
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Key {
+    Local(usize, Option<PublicKey>, Gates),
+    Remote(usize, Option<PublicKey>, Option<Identity>),
+}
+
+/// A message that gave an object one of the peer's own.
+pub(super) struct Subscription {
+    target: Cap,
+    listeners: Vec<Arc<Origin>>,
+}
+
+#[derive(Default)]
+pub(super) struct Watches {
+    keys: HashSet<Key>,
+    /// The exports that it has fetched by a ticket. Each is watched until it is released.
+    tickets: HashMap<Position, DropGuard>,
+    /// By the numbers of their calls. One that fails has told its caller.
+    unanswered: HashMap<u64, Subscription>,
+    settling: FuturesUnordered<BoxFuture<'static, Option<Subscription>>>,
+    /// Each ends with whether that was a break.
+    ends: FuturesUnordered<BoxFuture<'static, (Option<Key>, bool)>>,
+}
+
+impl Watches {
+    pub fn fetched(&mut self, position: Position, object: &Cap, budget: &Arc<Budget>) {
+        if !object.gates().is_empty() && !self.tickets.contains_key(&position) {
+            let released = CancellationToken::new();
+            self.tickets.insert(position, released.clone().drop_guard());
+            self.push(None, object.when_broken(), released.cancelled_owned(), budget);
+        }
+    }
+
+    pub fn released(&mut self, position: Position) {
+        self.tickets.remove(&position);
+    }
+
+    /// For the call with that `number`, or else for a one-way message.
+    pub fn passed(
+        &mut self,
+        number: Option<u64>,
+        target: &Cap,
+        listeners: Vec<Arc<Origin>>,
+        budget: &Arc<Budget>,
+    ) {
+        if listeners.is_empty() || target.failure().is_some() {
+            return;
+        }
+        let subscription = Subscription { target: target.clone(), listeners };
+        match number {
+            Some(number) => drop(self.unanswered.insert(number, subscription)),
+            None => self.settle(subscription, budget),
+        }
+    }
+
+    pub fn answered(&mut self, number: u64, is_ok: bool, budget: &Arc<Budget>) {
+        if let Some(subscription) = self.unanswered.remove(&number).filter(|_| is_ok) {
+            self.settle(subscription, budget);
+        }
+    }
+
+    fn settle(&mut self, Subscription { target, listeners }: Subscription, budget: &Arc<Budget>) {
+        let charge = budget.charge(size_of_val(&listeners[..]));
+        self.settling.push(Box::pin(async move {
+            let _charge = charge;
+            Some(Subscription { target: target.settled().await.ok()?, listeners })
+        }));
+    }
+
+    /// It lasts while anything holds the listener, and for `lag` more, since a break may be told after its effect.
+    fn watch(
+        &mut self,
+        Subscription { target, listeners }: Subscription,
+        lag: Duration,
+        budget: &Arc<Budget>,
+    ) {
+        for listener in listeners {
+            let (address, host) = (Arc::as_ptr(&listener).addr(), target.host());
+            let key = match target.local_peer() {
+                _ if self.keys.len() >= MOST_SUBSCRIPTIONS => Key::Remote(address, host, None),
+                Some(_) => Key::Local(address, host, target.gates().clone()),
+                None => Key::Remote(address, host, target.identity()),
+            };
+            if self.keys.insert(key.clone()) {
+                let lag = if target.local_peer().is_some() { LOCAL_LAG } else { lag };
+                let unheard = async move {
+                    listener.dropped.cancelled().await;
+                    sleep(lag).await;
+                };
+                self.push(Some(key), target.when_broken(), unheard, budget);
+            }
+        }
+    }
+
+    fn push(
+        &mut self,
+        key: Option<Key>,
+        broken: impl Future<Output = Error> + Send + 'static,
+        over: impl Future<Output = ()> + Send + 'static,
+        budget: &Arc<Budget>,
+    ) {
+        let charge = budget.charge(WATCH_BYTES);
+        self.ends.push(Box::pin(async move {
+            let _charge = charge;
+            tokio::select! {
+                biased;
+                () = over => (key, false),
+                why = broken => (key, why.is_broken()),
+            }
+        }));
+    }
+
+    /// Completes when one breaks. `lag` is how late another node's break may be told.
+    pub async fn broken(&mut self, lag: Duration, budget: &Arc<Budget>) {
+        loop {
+            tokio::select! {
+                Some(settled) = self.settling.next() => settled.into_iter().for_each(|it| self.watch(it, lag, budget)),
+                Some((key, is_break)) = self.ends.next() => {
+                    key.map(|key| self.keys.remove(&key));
+                    if is_break {
+                        return;
+                    }
+                }
+                else => pending().await,
+            }
+        }
+    }
+}

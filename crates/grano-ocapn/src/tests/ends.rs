@@ -1,0 +1,176 @@
+//! What becomes of a peer's queued messages when its session ends, on this node and on a third.
+
+use std::sync::Arc;
+
+use grano::{Reply, testing::give};
+use tokio::sync::{Semaphore, watch};
+
+use super::*;
+
+/// Takes one note for each permit.
+#[derive(grano::Trace)]
+struct Log {
+    #[trace(skip)]
+    permits: Arc<Semaphore>,
+    #[trace(skip)]
+    started: watch::Sender<Vec<u64>>,
+    /// Each poll holds a copy.
+    #[trace(skip)]
+    polls: Arc<()>,
+}
+
+#[grano::object]
+impl Log {
+    pub async fn note(&mut self, number: u64) {
+        self.started.send_modify(|started| started.push(number));
+        self.permits.acquire().await.unwrap().forget();
+    }
+
+    pub fn notes(&self) -> Vec<u64> {
+        self.started.borrow().clone()
+    }
+
+    pub fn same(&self) -> Ref<Log> {
+        grano::this()
+    }
+
+    pub fn poll(&self) -> Reply<()> {
+        let poll = self.polls.clone();
+        Reply::later(async move {
+            let _poll = poll;
+            std::future::pending().await
+        })
+    }
+}
+
+struct Scene {
+    host: Host,
+    _far: Host,
+    wire: Wire,
+    position: Position,
+    /// The endpoint's own reference, whose calls follow the peer's.
+    log: Ref<Log>,
+    owner: grano::Peer,
+    permits: Arc<Semaphore>,
+    started: watch::Receiver<Vec<u64>>,
+    polls: Arc<()>,
+}
+
+fn note(number: u64) -> Vec<Syrup> {
+    vec![Syrup::symbol("note"), Syrup::int(number)]
+}
+
+async fn until(holds: impl Fn() -> bool) {
+    let wait = async {
+        while !holds() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    timeout(PATIENCE, wait).await.unwrap();
+}
+
+impl Scene {
+    /// The log is busy with the peer's note 0.
+    async fn start(is_far: bool) -> Self {
+        let quotas = grano::Quotas { queue_delay: Duration::from_millis(100), ..Default::default() };
+        let start = || Host::on(Node::builder().threads(1).quotas(quotas.clone()), Config::default());
+        let (host, far) = tokio::join!(start(), start());
+        let (permits, (notes, mut started), polls) =
+            (Arc::new(Semaphore::new(0)), watch::channel(Vec::new()), Arc::new(()));
+        let owner = if is_far { &far } else { &host }.node.transient_peer();
+        let own = owner.host(Log { permits: permits.clone(), started: notes, polls: polls.clone() });
+        host.ocapn.publish_as("log", &give(&owner, &own, &host.node.transient_peer()).await.unwrap());
+        let sturdy = SturdyRef { peer: host.ocapn.locator().clone(), swiss: b"log".into() };
+        let log = host.ocapn.open::<Log>(&sturdy).await.unwrap().same().await.unwrap();
+        let mut wire = Site::new("a").await.session(&host).await;
+        let position = wire.fetch("log").await;
+        wire.ask(Target::Export(position), note(0)).await;
+        started.changed().await.unwrap();
+        Self { host, _far: far, wire, position, log, owner, permits, started, polls }
+    }
+
+    async fn ask(&mut self, args: Vec<Syrup>) {
+        self.wire.ask(Target::Export(self.position), args).await;
+    }
+
+    async fn end(&mut self, op: Op) {
+        self.wire.send(op).await;
+        self.host.reaches(|stats| stats.sessions == 0).await;
+    }
+
+    async fn notes(&self) -> Vec<u64> {
+        self.permits.add_permits(1000);
+        self.log.notes().await.unwrap()
+    }
+}
+
+fn goodbye() -> Op {
+    Op::Abort("goodbye".into())
+}
+
+#[tokio::test]
+async fn nothing_starts_after_a_break() {
+    let mut scene = Scene::start(false).await;
+    scene.ask(note(1)).await;
+    scene.wire.tell(scene.position, note(2)).await;
+    scene.end(Op::GcAnswers(vec![404])).await;
+    assert_eq!(scene.notes().await, [0]);
+}
+
+#[tokio::test]
+async fn after_a_goodbye_only_one_way_messages_and_the_calls_ahead_of_them_start() {
+    for is_far in [false, true] {
+        let mut scene = Scene::start(is_far).await;
+        scene.ask(note(1)).await;
+        scene.wire.tell(scene.position, note(2)).await;
+        scene.ask(note(3)).await;
+        scene.end(goodbye()).await;
+        if is_far {
+            // Two calls remain, and a barrier behind each.
+            until(|| scene.owner.stats().inbox_messages >= 4 && scene.host.peer.stats().questions == 4).await;
+        }
+        assert_eq!(scene.notes().await, [0, 1, 2]);
+    }
+}
+
+#[tokio::test]
+async fn a_one_way_message_on_a_result_outlasts_a_goodbye() {
+    let mut scene = Scene::start(false).await;
+    let result = scene.wire.pipeline(Target::Export(scene.position), vec![Syrup::symbol("same")], 1).await;
+    scene.wire.send(Op::Deliver { to: result, args: note(1), answer: None, resolver: None }).await;
+    scene.end(goodbye()).await;
+    scene.permits.add_permits(2);
+    timeout(PATIENCE, scene.started.wait_for(|notes| *notes == [0, 1])).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn a_long_poll_at_a_third_node_ends_with_the_session() {
+    for is_followed in [false, true] {
+        let mut scene = Scene::start(true).await;
+        scene.permits.add_permits(2);
+        scene.ask(vec![Syrup::symbol("poll")]).await;
+        if is_followed {
+            scene.wire.tell(scene.position, note(1)).await;
+        }
+        until(|| Arc::strong_count(&scene.polls) == 3).await;
+        scene.end(goodbye()).await;
+        until(|| Arc::strong_count(&scene.polls) == 2).await;
+    }
+}
+
+#[tokio::test]
+async fn a_foreign_peer_s_calls_are_not_shed() {
+    for is_far in [false, true] {
+        let mut scene = Scene::start(is_far).await;
+        for number in 1..=100 {
+            scene.ask(note(number)).await;
+        }
+        until(|| scene.owner.stats().inbox_messages == 100).await;
+        tokio::time::sleep(Duration::from_millis(400)).await;
+        scene.ask(note(101)).await;
+        scene.wire.tell(scene.position, note(102)).await;
+        scene.permits.add_permits(1000);
+        let last = scene.started.wait_for(|notes| notes.last() == Some(&102));
+        assert!(timeout(PATIENCE, last).await.unwrap().unwrap().iter().copied().eq(0..=102));
+    }
+}

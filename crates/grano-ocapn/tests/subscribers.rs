@@ -1,0 +1,84 @@
+//! A foreign peer that only listens is told, by the end of its session, when what it listens to has broken.
+
+mod support;
+
+use grano::testing::give;
+use grano::{Node, Ref};
+use grano_ocapn::Config;
+use grano_vat::untyped::Raw;
+use support::{Bot, Doc, Party, eventually};
+
+#[derive(grano::Trace)]
+struct Desk(Vec<Ref<Bot>>);
+
+#[grano::object]
+impl Desk {
+    pub fn bot(&self, index: usize) -> Ref<Bot> {
+        self.0[index].clone()
+    }
+
+    pub fn ping(&self) {}
+}
+
+async fn client() -> Party {
+    Party::with(Node::builder().temporary(), Config::default()).await
+}
+
+#[tokio::test]
+async fn a_session_ends_when_a_third_node_s_object_that_keeps_its_listener_breaks() {
+    for is_one_way in [false, true] {
+        let (alice, bob, carol, dave) = tokio::join!(client(), client(), Party::start(), Party::start());
+        let daves = dave.peer.host(Bot::default());
+        let shared = give(&dave.peer, &daves, &carol.peer).await.unwrap();
+        let link = carol.ocapn.publish(&carol.peer.host(Desk(vec![shared.clone()])));
+        let (hers, his) = (alice.ocapn.open::<Desk>(&link), bob.ocapn.open::<Desk>(&link));
+        let (listener, _only_held) = (alice.peer.host(Doc::default()), his.bot(0).await.unwrap());
+        let bot = hers.bot(0);
+        if is_one_way {
+            bot.oneway().keep(&listener).unwrap();
+        } else {
+            bot.keep(&listener).await.unwrap();
+        }
+        // It follows the first, and has no effect.
+        bot.await.unwrap().cast::<Desk>().ping().await.unwrap_err();
+
+        dave.node.shutdown().await;
+        eventually("Alice is told", || Ref::failure(&hers).is_some()).await;
+        his.ping().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_session_outlasts_an_object_whose_call_failed_or_that_was_revoked() {
+    let (alice, carol) = tokio::join!(client(), Party::start());
+    let tenant = carol.node.peer("tenant").await.unwrap();
+    let (lent, revoker) = carol.peer.host(Bot::default()).revocable().unwrap();
+    let no_bot = tenant.host(Doc::default()).cast::<Bot>();
+    let desk = carol.peer.host(Desk(vec![lent, no_bot.clone()]));
+    let (desk, listener) =
+        (alice.ocapn.open::<Desk>(&carol.ocapn.publish(&desk)), alice.peer.host(Doc::default()));
+    desk.bot(0).keep(&listener).await.unwrap();
+    desk.bot(1).keep(&listener).await.unwrap_err();
+    revoker.revoke().await;
+    tenant.raw().vat().remove_peer(tenant.raw());
+    no_bot.broken().await;
+    for _ in 0..10 {
+        desk.ping().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_ticket_is_watched_only_while_it_is_held() {
+    let (alice, carol) = tokio::join!(client(), Party::start());
+    let desk = alice.ocapn.open::<Desk>(&carol.ocapn.publish(&carol.peer.host(Desk(vec![])))).await.unwrap();
+    let tenant = carol.node.peer("tenant").await.unwrap();
+    let own = tenant.host(Doc::default());
+    let grant = tenant.mint_for(&own, "doc").await.unwrap();
+    alice.ocapn.open::<Doc>(&carol.ocapn.sturdy_ref(grant.ticket())).await.unwrap();
+    eventually("it is released", || carol.ocapn.stats().exports == 1).await;
+    tenant.raw().vat().remove_peer(tenant.raw());
+    own.broken().await;
+    for _ in 0..10 {
+        desk.ping().await.unwrap();
+    }
+}
