@@ -115,7 +115,7 @@ fn answer(output: &Output) -> TokenStream {
     let span = proc_macro2::Span::call_site().located_at(output.value.span());
     let result = quote_spanned!(span=> result);
     let success = if output.later {
-        quote!(answer.later(#result))
+        quote!(answer.later(#result, &request))
     } else if types::is_bytes(&output.value) {
         quote!(answer.bytes(&#result))
     } else {

@@ -21,6 +21,8 @@ impl Bot {
                 text.lines().count(),
                 text.split_whitespace().count()
             );
+            // Nothing charges for it, and the document's host decides how long the wait is.
+            drop(text);
             document.append(&verdict).await?;
             Ok(verdict)
         })
@@ -29,9 +31,10 @@ impl Bot {
     /// Copies a document or a reader into a share or a folder, and returns the number of bytes.
     pub fn archive(&self, document: Ref<Document>, share: Ref<Share>, path: String) -> Reply<u64> {
         Reply::later(async move {
-            let text = document.read().await?;
-            share.put(path, text.as_bytes()).await?;
-            Ok(text.len() as u64)
+            let (saving, bytes) =
+                document.read().await.map(|text| (share.put(path, text.as_bytes()), text.len()))?;
+            saving.await?;
+            Ok(bytes as u64)
         })
     }
 

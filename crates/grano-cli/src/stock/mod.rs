@@ -4,6 +4,7 @@ mod bot;
 mod document;
 mod feed;
 mod pace;
+mod paths;
 mod room;
 mod share;
 

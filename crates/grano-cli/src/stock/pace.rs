@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use grano::{Reply, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// The bytes of replies that a facet may expect at once.
 const WINDOW: usize = 16 << 20;
@@ -32,6 +32,15 @@ impl Default for Pace {
     }
 }
 
+/// Takes room for a facet's method. The wait is there to slow its senders, so the calls behind it are not shed.
+pub(super) async fn wait_for(room: &Arc<Semaphore>, bytes: usize) -> OwnedSemaphorePermit {
+    if let Ok(room) = room.clone().try_acquire_many_owned(bytes as u32) {
+        return room;
+    }
+    let _pause = grano_vat::turn::this().and_then(|this| this.pause());
+    room.clone().acquire_many_owned(bytes as u32).await.expect("it is never closed")
+}
+
 impl Pace {
     /// Makes the call once there is room for its reply.
     pub async fn forward<R>(&self, call: impl FnOnce() -> Reply<R>, bytes: fn(&R) -> usize) -> Reply<R>
@@ -40,7 +49,7 @@ impl Pace {
     {
         let window = self.0.clone();
         let expected = Some(window.expected.load(Relaxed)).filter(|&bytes| bytes > 0).unwrap_or(WINDOW);
-        let room = window.room.clone().acquire_many_owned(expected as u32).await;
+        let room = wait_for(&window.room, expected).await;
         let reply = call();
         Reply::later(async move {
             let _until_answered = room;

@@ -2,10 +2,11 @@ use std::sync::Arc;
 
 use grano::{Bytes, Error, Peer, Ref, Reply, Result, Table, Trace};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::for_caller;
-use super::pace::Pace;
+use super::pace::{Pace, wait_for};
+use super::paths::{self, check_new, checked};
 use super::room::Room;
 
 /// Files under paths such as `reports/may.txt`, saved in the ledger.
@@ -14,8 +15,36 @@ pub struct Share {
     files: Table<String, Bytes>,
     #[serde(skip)]
     room: Option<Room>,
+    /// What a listing of every file takes. It is added up again when the share is loaded.
     #[serde(skip)]
+    listing_bytes: Option<usize>,
+    #[serde(skip)]
+    family: Family,
+}
+
+/// A listing must fit in one message.
+const MAX_LISTING: usize = grano::MAX_MESSAGE - (1 << 20);
+
+fn entry_bytes(path: &str) -> usize {
+    path.len() + 24
+}
+
+/// What the folders that come from one share, or from one folder's tickets, have in common.
+#[derive(Clone)]
+struct Family {
     pace: Pace,
+    /// The memory that they may take, since a caller can ask for any number of them.
+    room: Arc<Semaphore>,
+}
+
+const FAMILY_BYTES: usize = 64 << 20;
+/// What a folder takes besides its path.
+const FOLDER_OVERHEAD: usize = 256;
+
+impl Default for Family {
+    fn default() -> Self {
+        Self { pace: Pace::default(), room: Arc::new(Semaphore::new(FAMILY_BYTES)) }
+    }
 }
 
 fn size(path: &str, content: &Bytes) -> usize {
@@ -34,27 +63,53 @@ pub struct Entry {
 /// Files under paths such as `reports/may.txt`, saved in the ledger.
 #[grano::object]
 impl Share {
+    /// The path under which a file is stored, given that or its stand-in.
+    fn find(&self, path: &str) -> Result<Option<String>> {
+        let path = checked(path)?;
+        if self.files.get(path).is_some() {
+            return Ok(Some(path.to_owned()));
+        }
+        let Some((stem, is_it)) = paths::stood_for(path) else { return Ok(None) };
+        Ok(self.starting_with(stem).map(|(path, _)| path).find(|path| is_it(path)).cloned())
+    }
+
+    fn starting_with(&self, start: &str) -> impl Iterator<Item = (&String, &Bytes)> {
+        self.files.range(start.to_owned()..).take_while(move |(path, _)| path.starts_with(start))
+    }
+
     /// Stores a file, in place of any under that path.
     pub fn put(&mut self, path: String, content: Bytes) -> Result<()> {
-        let path = checked(&path)?;
+        let path = match self.find(&path)? {
+            Some(stored) => stored,
+            None => check_new(checked(&path)?).and(checked(&path))?.to_owned(),
+        };
+        let old = self.files.get(&path).map(|old| size(&path, old));
+        let entries = self.files.iter().map(|(path, _)| entry_bytes(path));
+        let listing_bytes = self.listing_bytes.get_or_insert_with(|| entries.sum());
+        let added = if old.is_none() { entry_bytes(&path) } else { 0 };
+        if added > MAX_LISTING.saturating_sub(*listing_bytes) {
+            return Err(Error::failed(format!("the share is full: its listing can be {MAX_LISTING} bytes")));
+        }
         let sizes = self.files.iter().map(|(path, content)| size(path, content));
-        let old = self.files.get(path).map(|old| size(path, old));
-        self.room.get_or_insert_with(|| Room::taken_by(sizes)).put(old, size(path, &content))?;
-        self.files.insert(path.to_owned(), content);
+        self.room.get_or_insert_with(|| Room::taken_by(sizes)).put(old, size(&path, &content))?;
+        *listing_bytes += added;
+        self.files.insert(path, content);
         Ok(())
     }
 
     /// A file's content.
     pub fn get(&self, path: String) -> Result<Bytes> {
         // The path stays out of the error: it would show a folder's holder where the folder lies.
-        self.files.get(checked(&path)?).cloned().ok_or_else(|| Error::failed("no such file"))
+        let content = self.find(&path)?.and_then(|path| self.files.get(&path));
+        content.cloned().ok_or_else(|| Error::failed("no such file"))
     }
 
     /// Removes a file, and says whether it was there.
     pub fn remove(&mut self, path: String) -> Result<bool> {
-        let path = checked(&path)?;
-        let Some(content) = self.files.remove(path) else { return Ok(false) };
-        self.room = self.room.map(|room| room.without(size(path, &content)));
+        let Some(path) = self.find(&path)? else { return Ok(false) };
+        let content = self.files.remove(&path).expect("just found");
+        self.room = self.room.map(|room| room.without(size(&path, &content)));
+        self.listing_bytes = self.listing_bytes.map(|bytes| bytes - entry_bytes(&path));
         Ok(true)
     }
 
@@ -62,15 +117,24 @@ impl Share {
     pub fn list(&self, folder: Option<String>) -> Result<Vec<Entry>> {
         let prefix =
             folder.as_deref().map(checked).transpose()?.map(|path| format!("{path}/")).unwrap_or_default();
-        let entry = |(path, content): (&String, &Bytes)| {
-            Some(Entry { path: path.strip_prefix(&prefix)?.to_owned(), bytes: content.len() as u64 })
+        let [whole, capped, shortest] = paths::LENGTHS;
+        let fits = |longest: &usize| {
+            let names = self.starting_with(&prefix).map(|(path, _)| &path[prefix.len()..]);
+            let bytes =
+                |name: &str| entry_bytes("") + if name.len() > *longest { shortest } else { name.len() };
+            names.map(bytes).sum::<usize>() <= MAX_LISTING
         };
-        Ok(self.files.range(prefix.clone()..).map_while(entry).collect())
+        let longest = [whole, capped].into_iter().find(fits).unwrap_or(shortest);
+        let entry = |(path, content): (&String, &Bytes)| Entry {
+            path: paths::listed(path, prefix.len(), longest),
+            bytes: content.len() as u64,
+        };
+        Ok(self.starting_with(&prefix).map(entry).collect())
     }
 
     /// A reference to one folder, which reaches nothing outside it.
     pub fn folder(&self, path: String) -> Result<Ref<Folder>> {
-        Ok(Ref::new(Folder::new(grano::this::<Self>(), checked(&path)?.to_owned(), self.pace.clone())))
+        Folder::new(grano::this::<Self>(), checked(&path)?, self.family.clone()).map(Ref::new)
     }
 }
 
@@ -85,22 +149,28 @@ pub struct Folder {
     #[trace(skip)]
     unsaved: Arc<Semaphore>,
     #[trace(skip)]
-    pace: Pace,
+    family: Family,
+    #[trace(skip)]
+    _room: OwnedSemaphorePermit,
 }
 
 /// One folder of a storage share.
 #[grano::object]
 impl Folder {
-    fn new(share: Ref<Share>, path: String, pace: Pace) -> Self {
-        Self { share, path, unsaved: Arc::new(Semaphore::new(UNSAVED_BYTES)), pace }
+    fn new(share: Ref<Share>, path: &str, family: Family) -> Result<Self> {
+        paths::check_length(path)?;
+        let room = family.room.clone().try_acquire_many_owned((path.len() + FOLDER_OVERHEAD) as u32);
+        let _room = room.map_err(|_| Error::failed("too many folders are held: let go of some"))?;
+        let unsaved = Arc::new(Semaphore::new(UNSAVED_BYTES));
+        Ok(Self { share, path: path.to_owned(), unsaved, family, _room })
     }
 
     /// `name` is the share's name, then the folder's path: `files/reports`.
     pub(super) async fn restore(peer: Peer, name: String) -> Result<Self> {
         let (share, path) =
             name.split_once('/').ok_or_else(|| Error::failed("a folder is named SHARE/PATH"))?;
-        let path = checked(path)?.to_owned();
-        Ok(Self::new(peer.load::<Share>(share).await?, path, Pace::default()))
+        let path = checked(path)?;
+        Self::new(peer.load::<Share>(share).await?, path, Family::default())
     }
 
     fn within(&self, path: &str) -> Result<String> {
@@ -110,8 +180,7 @@ impl Folder {
     /// Stores a file, in place of any under that path.
     pub async fn put(&mut self, path: String, content: Bytes) -> Result<Reply<()>> {
         // Waiting here slows the sender. Its files would otherwise pile up in the tenant's inbox.
-        let bytes = size(&path, &content).min(UNSAVED_BYTES) as u32;
-        let room = self.unsaved.clone().acquire_many_owned(bytes).await.expect("it is never closed");
+        let room = wait_for(&self.unsaved, size(&path, &content).min(UNSAVED_BYTES)).await;
         let saving = for_caller(&self.share)?.put(self.within(&path)?, content);
         Ok(Reply::later(async move {
             let _until_saved = room;
@@ -122,7 +191,7 @@ impl Folder {
     /// A file's content.
     pub async fn get(&mut self, path: String) -> Result<Reply<Bytes>> {
         let (share, path) = (for_caller(&self.share)?, self.within(&path)?);
-        Ok(self.pace.forward(|| share.get(path), Bytes::len).await)
+        Ok(self.family.pace.forward(|| share.get(path), Bytes::len).await)
     }
 
     /// Removes a file, and says whether it was there.
@@ -136,20 +205,11 @@ impl Folder {
         let bytes =
             |entries: &Vec<Entry>| entries.iter().map(|entry| entry.path.len() + size_of::<Entry>()).sum();
         let share = for_caller(&self.share)?;
-        Ok(self.pace.forward(|| share.list(Some(folder)), bytes).await)
+        Ok(self.family.pace.forward(|| share.list(Some(folder)), bytes).await)
     }
 
     /// A reference to one folder, which reaches nothing outside it.
     pub fn folder(&self, path: String) -> Result<Ref<Folder>> {
-        Ok(Ref::new(Folder::new(self.share.clone(), self.within(&path)?, self.pace.clone())))
+        Folder::new(self.share.clone(), &self.within(&path)?, self.family.clone()).map(Ref::new)
     }
-}
-
-/// The one spelling of a path: no slash at either end, and no part that seems to lead elsewhere.
-fn checked(path: &str) -> Result<&str> {
-    let path = path.trim_matches('/');
-    if path.split('/').any(|part| matches!(part, "" | "." | "..")) {
-        return Err(Error::failed("a path is names joined by `/`, none of them empty, `.` or `..`"));
-    }
-    Ok(path)
 }

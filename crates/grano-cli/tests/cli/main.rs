@@ -13,6 +13,7 @@ mod ocapn;
 mod operations;
 mod released;
 mod retention;
+mod shares;
 mod sharing;
 mod shell;
 mod shortages;

@@ -66,7 +66,7 @@ fn line(number: u64, bytes: usize) -> String {
 static HEAVY: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
 
 #[track_caller]
-fn assert_peak_below(site: &Site, limit: usize) {
+pub fn assert_peak_below(site: &Site, limit: usize) {
     let status = std::fs::read_to_string(format!("/proc/{}/status", site.pid(0).as_raw_nonzero())).unwrap();
     let kibibytes = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB")).unwrap();
     let peak = kibibytes.trim().parse::<usize>().unwrap() * 1024;

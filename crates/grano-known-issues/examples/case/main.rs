@@ -10,7 +10,6 @@ mod cases {
     pub mod dead_listeners;
     pub mod empty_objects_fill_memory;
     pub mod expiry_ignores_virtual_time;
-    pub mod facet_sheds_in_short_outage;
     pub mod forwarded_poll_never_ends;
     pub mod goodbye_crosses_share;
     pub mod hand_back_drops_sends;
@@ -49,7 +48,6 @@ fn main() -> Fallible<()> {
         "dead_listeners" => finish(virtual_time()?, dead_listeners::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "expiry_ignores_virtual_time" => finish(virtual_time()?, expiry_ignores_virtual_time::run()),
-        "facet_sheds_in_short_outage" => finish(real_time()?, facet_sheds_in_short_outage::run()),
         "forwarded_poll_never_ends" => finish(virtual_time()?, forwarded_poll_never_ends::run()),
         "goodbye_crosses_share" => finish(virtual_time()?, goodbye_crosses_share::run()),
         "hand_back_drops_sends" => finish(real_time()?, hand_back_drops_sends::run()),

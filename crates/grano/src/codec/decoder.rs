@@ -18,12 +18,35 @@ pub struct Decoder<'de> {
     survey: Option<&'de RefCell<Survey>>,
     /// Where a list of numbers is put for a type that can only borrow bytes.
     spare: Option<&'de Bump>,
+    /// About what the items that it has read take in memory, besides their text and bytes, and the most that they may.
+    taken: usize,
+    limit: usize,
 }
+
+/// One byte of a message can become dozens, so a message's own limit is no bound.
+const MAX_DECODED: usize = 4 * grano_vat::wire::MAX_MESSAGE;
 
 impl<'de> Decoder<'de> {
     #[inline]
     pub(crate) fn new(input: &'de [u8], spelling: Spelling, nesting: Nesting) -> Self {
-        Self { input, spelling, nesting, survey: None, spare: None }
+        Self { input, spelling, nesting, survey: None, spare: None, taken: 0, limit: usize::MAX }
+    }
+
+    /// For what another peer has sent. Saved state has no such limit, since it must always load.
+    #[inline]
+    pub(crate) fn for_message(input: &'de [u8], nesting: Nesting) -> Self {
+        Self { limit: MAX_DECODED, ..Self::new(input, Spelling::Readable, nesting) }
+    }
+
+    #[inline]
+    pub(crate) fn taken(&self) -> usize {
+        self.taken
+    }
+
+    #[inline(always)]
+    fn take_room(&mut self, bytes: usize) -> Result<(), Fault> {
+        self.taken = self.taken.saturating_add(bytes);
+        if self.taken > self.limit { Err(too_large()) } else { Ok(()) }
     }
 
     #[inline]
@@ -90,7 +113,9 @@ impl<'de> Decoder<'de> {
             Head::List(count) => self.items(count, |items| visitor.visit_seq(items)),
             Head::Map(count) => self.items(count, |pairs| visitor.visit_map(pairs)),
             Head::Extension(SOME, inner) => {
-                visitor.visit_some(&mut Self::new(inner, self.spelling, self.nesting.wrapped()?))
+                let nested = Self::new(inner, self.spelling, self.nesting.wrapped()?);
+                let mut nested = Self { taken: self.taken, limit: self.limit, ..nested };
+                visitor.visit_some(&mut nested).inspect(|_| self.taken = nested.taken)
             }
             Head::Extension(BIG_INTEGER, digits) => big_integer(digits, visitor),
             Head::Extension(kind, data) => extension(kind, data, visitor),
@@ -113,6 +138,11 @@ impl<'de> Decoder<'de> {
     fn sixteen_bytes(&mut self) -> Result<Option<[u8; 16]>, Fault> {
         self.take(|head| if let Head::Bytes(bytes) = head { bytes.try_into().ok() } else { None })
     }
+}
+
+#[cold]
+fn too_large() -> Fault {
+    Fault::new(format_args!("it has so many items that it would take over {MAX_DECODED} bytes of memory"))
 }
 
 #[cold]
@@ -275,7 +305,9 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
         if let Some(Marker::Bin8 | Marker::Bin16 | Marker::Bin32) = self.marker()
             && let Head::Bytes(bytes) = Head::read(&mut self.input)?
         {
-            return SeqDeserializer::new(bytes.iter().copied()).deserialize_any(visitor);
+            let mut items = ByteItems { decoder: self, bytes: SeqDeserializer::new(bytes.iter().copied()) };
+            let value = visitor.visit_seq(&mut items)?;
+            return items.bytes.end().map(|()| value);
         }
         self.any(visitor)
     }
@@ -327,6 +359,7 @@ impl<'de> de::SeqAccess<'de> for Items<'_, 'de> {
     fn next_element_seed<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<Option<T::Value>, Fault> {
         let Some(left) = self.left.checked_sub(1) else { return Ok(None) };
         self.left = left;
+        self.decoder.take_room(size_of::<T::Value>())?;
         self.decoder.part(seed).map(Some)
     }
 
@@ -347,12 +380,34 @@ impl<'de> de::MapAccess<'de> for Items<'_, 'de> {
 
     #[inline]
     fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, seed: V) -> Result<V::Value, Fault> {
+        self.decoder.take_room(size_of::<V::Value>())?;
         self.decoder.part(seed)
     }
 
     #[inline]
     fn size_hint(&self) -> Option<usize> {
         de::SeqAccess::size_hint(self)
+    }
+}
+
+/// A byte string that is read as a list.
+struct ByteItems<'a, 'de, I> {
+    decoder: &'a mut Decoder<'de>,
+    bytes: SeqDeserializer<I, Fault>,
+}
+
+impl<'de, I: Iterator<Item = u8>> de::SeqAccess<'de> for ByteItems<'_, 'de, I> {
+    type Error = Fault;
+
+    #[inline]
+    fn next_element_seed<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<Option<T::Value>, Fault> {
+        self.decoder.take_room(size_of::<T::Value>())?;
+        self.bytes.next_element_seed(seed)
+    }
+
+    #[inline]
+    fn size_hint(&self) -> Option<usize> {
+        de::SeqAccess::size_hint(&self.bytes)
     }
 }
 

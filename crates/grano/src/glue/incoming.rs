@@ -11,11 +11,13 @@ use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::head::Head;
-use crate::codec::{self, Decoder, Nesting, Spelling, invalid, table};
+use crate::codec::{self, Decoder, Nesting, invalid, table};
 use crate::{Reply, Result, options};
 
 /// What waiting for a late answer takes, beyond what any running method does.
 const LATE_ANSWER_BYTES: usize = 768;
+/// Arguments that take more than this, and more than their message did, are charged for by themselves.
+const USUAL_ARGUMENTS: usize = 1024;
 
 /// A `Vec<u8>` or `&[u8]` argument, read in one piece.
 #[derive(Deserialize)]
@@ -36,6 +38,9 @@ pub struct Request {
     payload: Payload,
     /// Holds what an argument borrows, if that is not in the payload as it stands.
     spare: Bump,
+    /// About what the arguments take, which a method may keep until it has answered.
+    bytes: usize,
+    _charge: Option<Box<dyn Send>>,
     /// `Type.method`, for errors.
     label: &'static str,
 }
@@ -54,7 +59,7 @@ impl Request {
     #[inline]
     pub fn open(Incoming(call): Incoming, label: &'static str) -> (Self, Answer) {
         (
-            Self { payload: call.payload, spare: Bump::new(), label },
+            Self { payload: call.payload, spare: Bump::new(), bytes: 0, _charge: None, label },
             Answer { responder: call.responder, label },
         )
     }
@@ -65,10 +70,14 @@ impl Request {
         let mut items = self.payload.split_call().map_or(&[][..], |(_, array)| array);
         let arguments = match Head::read(&mut items) {
             Ok(Head::List(given)) => table::lend(&mut caps, || {
-                let decoder =
-                    &mut Decoder::new(items, Spelling::Readable, Nesting::ARGUMENT).with_spare(&self.spare);
+                let decoder = &mut Decoder::for_message(items, Nesting::ARGUMENT).with_spare(&self.spare);
                 let mut arguments = Arguments { decoder, left: given };
                 let values = read(&mut arguments)?;
+                let (taken, sent) = (arguments.decoder.taken(), self.payload.bytes.len());
+                self.bytes = taken + sent;
+                if taken > USUAL_ARGUMENTS.max(sent) {
+                    self._charge = turn::peer().map(|peer| Box::new(peer.count_late_answer(taken)) as _);
+                }
                 match arguments.left {
                     0 => Ok(values),
                     extra => {
@@ -114,10 +123,11 @@ impl Answer {
         self.value(serde_bytes::Bytes::new(bytes));
     }
 
-    pub fn later<R: 'static>(self, mut reply: Reply<R>) {
+    pub fn later<R: 'static>(self, mut reply: Reply<R>, request: &Request) {
         let peer = turn::peer().expect("methods run as their peer");
-        let counted = peer.count_late_answer(LATE_ANSWER_BYTES + reply.size());
         let is_work = reply.is_work();
+        let kept = if is_work { request.bytes } else { 0 };
+        let counted = peer.count_late_answer(LATE_ANSWER_BYTES + reply.size() + kept);
         let caller_gone = is_work.then(turn::caller_gone);
         let forward = async move {
             let answer = match caller_gone {

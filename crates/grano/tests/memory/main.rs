@@ -1,5 +1,6 @@
 //! What others can make a node allocate is bounded. These tests count the whole process's heap.
 
+mod arguments;
 mod budget;
 mod charges;
 mod heap;

@@ -1,0 +1,139 @@
+//! What the holder of a folder can make a share keep, and that its owner can always list it.
+
+use futures_util::future::join_all;
+use grano::testing::Network;
+use grano::{Bytes, Node, Result, Table};
+use grano_cli::stock::{Bot, Document, Share};
+use rustix::process::Signal;
+
+use crate::site::Site;
+use crate::stock::open;
+
+fn is_refused<T>(outcome: Result<T>, words: &str) -> bool {
+    outcome.is_err_and(|error| error.message().contains(words))
+}
+
+#[tokio::test]
+async fn paths_folders_and_listings_have_limits() -> Result<()> {
+    let network = Network::new();
+    let carol = network.peer().await;
+    let share = carol.host(Share::default());
+    let folder = share.folder("x".repeat(4000)).await?;
+    assert!(is_refused(folder.folder("y".repeat(100)).await, "4096 bytes"));
+    assert!(is_refused(folder.put("y".repeat(100), Bytes::new()).await, "4096 bytes"));
+    assert!(is_refused(folder.put("a/\u{feff}b", Bytes::new()).await, "byte-order mark"));
+
+    let mut held = Vec::new();
+    while held.len() < 20_000
+        && let Ok(inner) = folder.folder("a").await
+    {
+        held.push(inner);
+    }
+    assert!((15_000..20_000).contains(&held.len()), "{} folders", held.len());
+
+    let mut stored = 0;
+    while stored < 20_000 && folder.put(stored.to_string(), Bytes::new()).await.is_ok() {
+        stored += 1;
+    }
+    assert!(is_refused(folder.put("one more", Bytes::new()).await, "listing"));
+    let listing = share.list(None::<String>).await?;
+    assert!(listing.len() == stored && listing.iter().all(|entry| entry.path.len() > 4000));
+    assert!(folder.remove("100").await?);
+    folder.put("new", Bytes::new()).await
+}
+
+/// A share as earlier releases saved it, which took any path.
+mod earlier {
+    use super::*;
+
+    #[derive(Default, serde::Serialize, serde::Deserialize)]
+    pub struct Share {
+        files: Table<String, Bytes>,
+    }
+
+    #[grano::object]
+    impl Share {
+        pub fn put(&mut self, path: String) {
+            self.files.insert(path, "kept".into());
+        }
+    }
+}
+
+#[test]
+fn paths_that_no_listing_can_carry_are_listed_by_stand_ins() {
+    let mut site = Site::running(1);
+    site.run("tenant add carol").text();
+    site.stop(0, Signal::TERM);
+    site.with_library(Node::builder().saved::<earlier::Share>(), async |node| {
+        let share = node.peer("carol").await?.create("files", earlier::Share::default()).await?;
+        for number in 0..9 {
+            share.put(format!("inbox/{}{number}", "x".repeat(8_000_000))).await?;
+        }
+        share.put("inbox/\u{feff}marked").await?;
+        share.put("the owner's own, whose name is of a usual length").await
+    });
+    site.start(0);
+    site.await_ready(0);
+    site.run("ticket mint carol share files --out files.ticket").text();
+    let check = async {
+        let client = Node::builder().threads(1).start().await?;
+        let share = open::<Share>(&client.transient_peer(), &site, "files").await?;
+        assert_eq!(share.list(None::<String>).await?.len(), 11);
+        let inbox = share.folder("inbox");
+        for entry in inbox.list(None::<String>).await? {
+            assert!(entry.path.len() < 40 && !entry.path.starts_with('\u{feff}'));
+            assert_eq!(inbox.get(&entry.path).await?, "kept");
+            assert!(inbox.remove(entry.path).await?);
+        }
+        share.list(None::<String>).await
+    };
+    let left = tokio::runtime::Runtime::new().unwrap().block_on(check).unwrap();
+    assert!(matches!(&left[..], [own] if own.path.ends_with("usual length")));
+}
+
+/// Has a large text, and takes no line.
+struct Tome(String);
+
+#[grano::object]
+impl Tome {
+    pub fn read(&self) -> &str {
+        &self.0
+    }
+
+    pub fn append(&self, _line: String) -> grano::Reply<u64> {
+        grano::Reply::later(std::future::pending())
+    }
+}
+
+#[tokio::test]
+async fn a_bot_keeps_no_text_while_it_waits() -> Result<()> {
+    let site = Site::running(1);
+    site.furnish("node0", "bob", "bot", "bot");
+    let client = Node::builder().threads(1).start().await?;
+    let peer = client.transient_peer();
+    let (bot, tome) = (open::<Bot>(&peer, &site, "bot").await?, peer.host(Tome("x".repeat(10_000_000))));
+    for waiting in 1..=40 {
+        drop(bot.review(tome.clone().cast::<Document>()));
+        while peer.stats().running_methods < waiting {
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        }
+    }
+    crate::memory::assert_peak_below(&site, 300_000_000);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_facet_that_waits_for_its_object_sheds_no_call() -> Result<()> {
+    let network = Network::new();
+    let (carol, alice) = (network.peer().await, network.peer().await);
+    let document = carol.host(Document::default());
+    let reader = grano::testing::give(&carol, &document.read_only().await?, &alice).await?;
+    // As a saved one is, while its keepers are silent.
+    let (outage, mut reads) = (grano_vat::untyped::AsCap::as_cap(&document).pause(), Vec::new());
+    for _ in 0..1000 {
+        reads.push(reader.read());
+        tokio::time::sleep(std::time::Duration::from_millis(4)).await;
+    }
+    drop(outage);
+    join_all(reads).await.into_iter().try_for_each(|read| read.map(drop))
+}
