@@ -15,9 +15,14 @@ Parts of a fixed size were too slow on a long path or too long on a slow one.
 
 My first parts were of 32 KiB to 1 MiB, and their size was remembered for ever. A model that tried to break the fix showed two holes: a path that had been fast and fell to 2 Mbit/s
 still cost the home its ledger, and at 300 kbit/s even the smallest part missed its time limit, which was worse than before. Now a measure is believed for a second, and parts can be much smaller.
-A path that falls below about 2 Mbit/s in the middle of a large request can still cause a takeover, since one part is then on its way to each keeper.
+
+That left a path that falls in the middle of a request, with a large part on its way to each keeper. Calls on one object keep their order, so heartbeats waited behind that part.
+Large messages now go to a second object of the keeper's, and the link lets heartbeats pass them. Smaller parts would have cost every long path its speed.
+On three processes, with the home's line cut from 30 Mbit/s to 300 kbit/s during a save of 7 MB, the home lost its ledger in 7 of 8 runs before, and in none of 8 after.
+It still did in one run that fell to 250 kbit/s behind a queue of 50 ms. My reading is that what the transport had already sent then takes longer than a lease to send again, which is an outage like any other.
 
 **Tests.** `sim/slow.rs` in grano-ledger: writes at 0.2 to 10 Mbit/s with no election, syncs of 6 s, and parts that are lost, late or repeated. The simulated network gained an uplink for this.
+`a_heartbeat_passes_a_part_that_is_on_its_way`, in `grano/src/durable/node_bootstrap.rs`, shows the second object.
 My first version of the test demanded that the second keeper catch up faster than the line allows.
 
 **Cost.** A request of over 8 KiB can take several round trips, so a path of 100 ms carries at most about 2.5 MB a second to each keeper. Earlier releases cannot read parts.

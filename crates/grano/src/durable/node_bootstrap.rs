@@ -5,7 +5,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use grano_ledger::{Ledger, Member, MemberId, Transport};
-use grano_vat::{BoxFuture, Call, Error, ErrorKind, Method, Payload, Peer, PublicKey, Result, Servant, turn};
+use grano_vat::{
+    BoxFuture, Call, Cap, Error, ErrorKind, Method, Payload, Peer, PublicKey, Result, Servant, turn,
+};
 
 use super::group::Group;
 use super::{contact, peers};
@@ -14,10 +16,17 @@ use crate::tickets::requests::{IS_REMOVED, SERVED_BY, request};
 
 const LEDGER: &str = "ledger";
 const ADDRESSES: &str = "addresses";
-const METHODS: [&str; 4] = [LEDGER, IS_REMOVED, ADDRESSES, SERVED_BY];
+const BULK: &str = "bulk";
+const METHODS: [&str; 5] = [LEDGER, IS_REMOVED, ADDRESSES, SERVED_BY, BULK];
+
+/// A longer message of the ledger goes to a second object. Messages to one object keep their order,
+/// so a heartbeat would wait behind it if the path had just become slow.
+const LONGEST_AT_ROOT: usize = 16 << 10;
 
 pub(super) fn install(system: &Arc<Peer>, ledger: Ledger, groups: Arc<HashMap<PublicKey, Arc<Group>>>) {
-    system.set_root(system.host(Box::new(NodeBootstrap { ledger, groups })));
+    let host =
+        |bulk| system.host(Box::new(NodeBootstrap { ledger: ledger.clone(), groups: groups.clone(), bulk }));
+    system.set_root(host(Some(host(None))));
 }
 
 /// Asks a node where it dials a member of its ledgers. Replies a `Vec<String>`.
@@ -28,6 +37,8 @@ pub(crate) fn addresses_call(member: PublicKey) -> Payload {
 struct NodeBootstrap {
     ledger: Ledger,
     groups: Arc<HashMap<PublicKey, Arc<Group>>>,
+    /// In the root: another of the same.
+    bulk: Option<Cap>,
 }
 
 impl NodeBootstrap {
@@ -85,6 +96,7 @@ impl Servant for NodeBootstrap {
             call.responder.reply(match METHODS[call.method as usize] {
                 LEDGER => self.ledger(from, call.payload).await,
                 ADDRESSES => self.addresses(&call.payload),
+                BULK => self.bulk.clone().map(Payload::of_cap).ok_or_else(malformed),
                 SERVED_BY => self.served_by(&call.payload),
                 _ => self.is_removed(&call.payload),
             });
@@ -106,7 +118,10 @@ impl Transport for Links {
         message: Vec<u8>,
     ) -> grano_ledger::BoxFuture<'static, Result<Vec<u8>, String>> {
         let node = contact(to.clone());
-        let reply = self.0.root_of(&node, node.key).call(request(LEDGER, &[&message]));
+        let root = self.0.root_of(&node, node.key);
+        let target =
+            if message.len() > LONGEST_AT_ROOT { root.call_for_cap(request(BULK, &[])) } else { root };
+        let reply = target.call(request(LEDGER, &[&message]));
         Box::pin(async move {
             reply
                 .await
@@ -131,4 +146,43 @@ pub(super) fn fixed(argument: &[u8]) -> Result<[u8; 32]> {
 
 fn malformed() -> Error {
     Error::new(ErrorKind::Invalid, "the arguments are not the byte strings that this method takes")
+}
+
+#[cfg(test)]
+mod tests {
+    use parking_lot::Mutex;
+
+    use super::*;
+    use crate::Ref;
+    use crate::durable::member;
+    use crate::testing::Network;
+
+    /// The length of each message, as it arrives.
+    static ARRIVED: Mutex<Vec<usize>> = Mutex::new(Vec::new());
+
+    struct Keeper;
+
+    #[crate::object]
+    impl Keeper {
+        pub fn ledger(&self, message: &[u8]) -> bytes::Bytes {
+            ARRIVED.lock().push(message.len());
+            bytes::Bytes::new()
+        }
+
+        pub fn bulk(&self) -> Ref<Keeper> {
+            Ref::new(Keeper)
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_heartbeat_passes_a_part_that_is_on_its_way() {
+        let network = Network::new();
+        let (home, keeper) = (network.peer().await, network.peer().await);
+        let vat = keeper.raw().vat();
+        vat.peer(&vat.key()).unwrap().set_root(keeper.host(Keeper).into_cap());
+        let send = |length| Links(home.raw().clone()).call(&member(vat.contact()), vec![0; length]);
+        send(1).await.unwrap();
+        tokio::try_join!(send(256 << 10), send(2)).unwrap();
+        assert_eq!(*ARRIVED.lock(), [1, 2, 256 << 10]);
+    }
 }
