@@ -1,8 +1,9 @@
 //! Who is charged for each row and byte.
 //!
-//! An account may grow only while it holds less of a pool than is free. So the greediest stop first, and
-//! however many there are, they leave room for a newcomer. Within a pool each *kind* of thing is judged by itself, so a
-//! tenant that is at its limit of references still takes calls.
+//! An account may grow only while it holds less of a pool than is free. So the greediest stop first. Those that fill
+//! up in turn would halve what is free each time, so the last of a pool is only for accounts that hold very little.
+//! Within a pool each *kind* of thing is judged by itself, so a tenant that is at its limit of references, or whose
+//! output waits for a dead node, still takes calls.
 
 use grano_wire::{Error, Result};
 
@@ -29,13 +30,17 @@ pub enum Resource {
     RunningMethods,
     /// A link's names and spent certificates, in bytes.
     LinkRows,
+    /// The gates that the two sides of a link hold of each other, in bytes.
+    LinkGates,
     InboxBytes,
     WaitingBytes,
     /// Large replies that have yet to leave.
     ReplyBytes,
     /// The arguments and state of its running methods.
     RunningBytes,
-    /// A link's early batches, unfinished uploads and unacknowledged output.
+    /// A link's unacknowledged output.
+    LinkOutput,
+    /// A link's early batches and unfinished uploads.
     LinkBytes,
 }
 
@@ -51,18 +56,24 @@ enum Pool {
 enum Kind {
     References,
     Calls,
+    Gates,
     Messages,
+    Waiting,
+    Output,
     Replies,
 }
 
-const KINDS: [Kind; 4] = [Kind::References, Kind::Calls, Kind::Messages, Kind::Replies];
+const KINDS: usize = Kind::Replies as usize + 1;
+
+/// In a reserve, an account may hold one part in this many of what is free. So thousands of them leave some.
+const SMALL_SHARE: usize = 256;
 
 impl Kind {
     #[inline]
     const fn pool(self) -> Pool {
         match self {
-            Kind::References | Kind::Calls => Pool::Tables,
-            Kind::Messages | Kind::Replies => Pool::Messages,
+            Kind::References | Kind::Calls | Kind::Gates => Pool::Tables,
+            Kind::Messages | Kind::Waiting | Kind::Output | Kind::Replies => Pool::Messages,
         }
     }
 }
@@ -83,7 +94,10 @@ impl Resource {
             Promises => (Kind::Calls, 640),
             RunningMethods => (Kind::Calls, 512),
             LinkRows => (Kind::Calls, 1),
-            InboxBytes | WaitingBytes | RunningBytes | LinkBytes => (Kind::Messages, 1),
+            LinkGates => (Kind::Gates, 1),
+            InboxBytes | RunningBytes | LinkBytes => (Kind::Messages, 1),
+            WaitingBytes => (Kind::Waiting, 1),
+            LinkOutput => (Kind::Output, 1),
             ReplyBytes => (Kind::Replies, 1),
         }
     }
@@ -111,7 +125,8 @@ impl Resource {
             ReplyBytes => (usize::MAX, "replies"),
             Promises => (usize::MAX, "references that have yet to resolve"),
             Answers => (usize::MAX, "calls to answer"),
-            LinkRows | LinkBytes => (usize::MAX, "a link's state"),
+            LinkGates => (usize::MAX, "other nodes' gates"),
+            LinkRows | LinkOutput | LinkBytes => (usize::MAX, "a link's state"),
         }
     }
 }
@@ -119,7 +134,7 @@ impl Resource {
 #[derive(Default)]
 struct Account {
     used: [usize; RESOURCES],
-    kinds: [usize; KINDS.len()],
+    kinds: [usize; KINDS],
     /// The quotas that were set for tenants bind it only where they are above the defaults.
     is_the_nodes: bool,
 }
@@ -127,8 +142,7 @@ struct Account {
 /// What each peer and link of a node uses.
 pub struct Accounts {
     accounts: Slab<Account>,
-    total: [usize; 2],
-    replies: usize,
+    kinds: [usize; KINDS],
     pool_size: usize,
     quotas: Quotas,
 }
@@ -136,7 +150,7 @@ pub struct Accounts {
 impl Accounts {
     pub(crate) fn new(config: &Config) -> Accounts {
         let (pool_size, quotas) = (config.memory_budget / 2, config.quotas.clone());
-        Accounts { accounts: Slab::default(), total: [0; 2], replies: 0, pool_size, quotas }
+        Accounts { accounts: Slab::default(), kinds: [0; KINDS], pool_size, quotas }
     }
 
     pub(crate) fn open(&mut self) -> PeerId {
@@ -150,8 +164,7 @@ impl Accounts {
 
     pub(crate) fn close(&mut self, owner: PeerId) {
         let Account { kinds, .. } = self.accounts.remove(owner.0);
-        KINDS.into_iter().for_each(|kind| self.total[kind.pool() as usize] -= kinds[kind as usize]);
-        self.replies -= kinds[Kind::Replies as usize];
+        self.kinds.iter_mut().zip(kinds).for_each(|(total, own)| *total -= own);
     }
 
     #[inline]
@@ -165,7 +178,23 @@ impl Accounts {
 
     /// The bytes that everyone uses.
     pub fn total(&self) -> usize {
-        self.total.iter().sum()
+        self.kinds.iter().sum()
+    }
+
+    #[inline]
+    fn of(&self, kind: Kind) -> usize {
+        self.kinds[kind as usize]
+    }
+
+    /// Messages that have yet to reach other nodes, which may be dead.
+    #[inline]
+    fn outgoing(&self) -> usize {
+        self.of(Kind::Waiting) + self.of(Kind::Output)
+    }
+
+    #[inline]
+    fn sixteenths(&self, count: usize) -> usize {
+        self.pool_size / 16 * count
     }
 
     #[inline]
@@ -173,10 +202,7 @@ impl Accounts {
         let (account, (kind, price)) = (&mut self.accounts[owner.0], resource.price());
         account.used[resource as usize] += count;
         account.kinds[kind as usize] += count * price;
-        self.total[kind.pool() as usize] += count * price;
-        if kind == Kind::Replies {
-            self.replies += count;
-        }
+        self.kinds[kind as usize] += count * price;
     }
 
     #[inline]
@@ -184,10 +210,7 @@ impl Accounts {
         let (account, (kind, price)) = (&mut self.accounts[owner.0], resource.price());
         account.used[resource as usize] -= count;
         account.kinds[kind as usize] -= count * price;
-        self.total[kind.pool() as usize] -= count * price;
-        if kind == Kind::Replies {
-            self.replies -= count;
-        }
+        self.kinds[kind as usize] -= count * price;
     }
 
     /// Whether `owner` may take a little more.
@@ -209,14 +232,39 @@ impl Accounts {
         }
         // One holder may have most of a tenant's references, as an indexer does.
         let culprit = if kind == Kind::References { culprit.min(self.pool_size / 16) } else { culprit };
-        let used = account.kinds[kind as usize] + self.taken(kind.pool()) + 2 * count * price;
+        let (own, more) = (account.kinds[kind as usize], count * price);
+        let used = own + self.taken(kind.pool()) + 2 * more;
         if account.used[resource as usize] >= quota {
             Err(Error::overloaded(format_args!("the peer has reached its quota of {quota} {what}")))
-        } else if used.saturating_add(culprit) >= self.pool_size {
+        } else if used.saturating_add(culprit) >= self.pool_size
+            || !account.is_the_nodes && !self.spares_reserves(kind, own + more, more)
+        {
             Err(no_room(what))
         } else {
             Ok(())
         }
+    }
+
+    /// Whether an account that would hold `own` bytes of a kind may take the last `more` of them.
+    #[inline]
+    fn spares_reserves(&self, kind: Kind, own: usize, more: usize) -> bool {
+        let spares = |taken: usize, start, end| {
+            taken + more < self.sixteenths(start)
+                || taken + own.saturating_mul(SMALL_SHARE) < self.sixteenths(end)
+        };
+        // No tenant answers for a link's gates, and a dead node's messages stay for a whole lease.
+        let spares_other_kinds = match kind {
+            Kind::Gates => spares(self.of(Kind::Gates), 8, 10),
+            Kind::Waiting => spares(self.outgoing(), 12, 14),
+            _ => true,
+        };
+        spares_other_kinds && spares(self.taken(kind.pool()), 15, 16)
+    }
+
+    /// How much unacknowledged output a link may have. All links together stop at half of their pool.
+    pub(crate) fn output_room(&self) -> usize {
+        let left = |limit, taken| self.sixteenths(limit).saturating_sub(taken);
+        left(8, self.of(Kind::Output)).min(left(12, self.outgoing()))
     }
 
     /// Whether `bytes` of a resource, which have been charged, are by themselves as much as is free.
@@ -224,13 +272,16 @@ impl Accounts {
         bytes + self.taken(resource.price().0.pool()) >= self.pool_size
     }
 
-    /// Replies never keep others from the last eighth.
+    /// Replies and links' output never keep others from the last eighth.
     #[inline]
     fn taken(&self, pool: Pool) -> usize {
-        match (pool, self.total[pool as usize]) {
-            (Pool::Tables, total) => total,
-            (Pool::Messages, total) => {
-                total.min(self.pool_size - self.pool_size / 8).max(total - self.replies)
+        match pool {
+            Pool::Tables => self.of(Kind::References) + self.of(Kind::Calls) + self.of(Kind::Gates),
+            Pool::Messages => {
+                let admitted = self.of(Kind::Messages) + self.of(Kind::Waiting);
+                (admitted + self.of(Kind::Output) + self.of(Kind::Replies))
+                    .min(self.sixteenths(14))
+                    .max(admitted)
             }
         }
     }
@@ -238,20 +289,20 @@ impl Accounts {
     /// Methods that run side by side may all make large replies before [`Self::has_reply_room`] knows. That memory
     /// has been taken already, so their replies are kept even beyond the pool.
     pub(crate) fn admit_reply(&self, bytes: usize) -> Result<()> {
-        if self.replies + bytes <= 2 * self.pool_size { Ok(()) } else { Err(no_room("replies")) }
+        if self.of(Kind::Replies) + bytes <= 2 * self.pool_size { Ok(()) } else { Err(no_room("replies")) }
     }
 
     /// Whether any method may have to wait for replies to leave.
     #[inline]
     pub fn is_short_of_reply_room(&self) -> bool {
-        self.replies >= self.pool_size / 4
+        self.of(Kind::Replies) >= self.pool_size / 4
     }
 
     /// Whether to run more methods of `peer` for a link on which `unsent` bytes of replies wait. A reply's size is
     /// not known beforehand, so this stops well short of [`Self::admit_reply`].
     pub(crate) fn has_reply_room(&self, peer: PeerId, unsent: usize) -> bool {
         let (room, own) = (self.pool_size / 4 * 3, self.used(peer, Resource::ReplyBytes));
-        [own, 2 * unsent].into_iter().all(|held| held == 0 || held + self.replies < room)
+        [own, 2 * unsent].into_iter().all(|held| held == 0 || held + self.of(Kind::Replies) < room)
     }
 }
 
@@ -280,5 +331,22 @@ mod tests {
         assert!(accounts.total() < config.memory_budget / 2);
         let newcomer = accounts.open();
         assert_eq!(accounts.admit(newcomer, Resource::InboxBytes, 0), Ok(()));
+    }
+
+    #[test]
+    fn a_thousand_peers_that_fill_up_in_turn_leave_room() {
+        for resource in [Resource::InboxBytes, Resource::WaitingBytes, Resource::LinkRows] {
+            let mut accounts = Accounts::new(&Config::default());
+            for _ in 0..1000 {
+                let peer = accounts.open();
+                for size in [1 << 20, 1 << 10, 1] {
+                    while accounts.admit_many(peer, resource, size, 0).is_ok() {
+                        accounts.add(peer, resource, size);
+                    }
+                }
+            }
+            let newcomer = accounts.open();
+            assert_eq!(accounts.admit_many(newcomer, resource, 1000, 0), Ok(()), "{resource:?}");
+        }
     }
 }

@@ -2,8 +2,8 @@
 
 use std::ops::BitXorAssign;
 
-use grano_vat::wire::{Bytes, each};
-use grano_vat::{PublicKey, Time};
+use grano_vat::PublicKey;
+use grano_vat::wire::{Bytes, Pulse, each};
 use serde::{Deserialize, Serialize};
 
 /// What every path must carry: the payload of IPv6's smallest packet. A handshake is padded to it.
@@ -167,7 +167,7 @@ pub enum Item<'a> {
     Proof([u8; 8]),
     Piece(Place, #[serde(borrow)] Bytes<'a>),
     /// The link's stamp and echo, which would otherwise wait behind its batches.
-    Pulse((Time, Time)),
+    Pulse(Pulse),
 }
 
 /// Where a piece belongs.

@@ -1,6 +1,7 @@
 //! What a connection carries.
 
-use grano_vat::{Cursor, LinkId, Time, Transmit, Vat};
+use grano_vat::wire::Pulse;
+use grano_vat::{Cursor, LinkId, Transmit, Vat};
 
 /// The number that a goodbye has in place of a batch's.
 pub const GOODBYE: u64 = 0;
@@ -20,9 +21,9 @@ pub trait Link {
     fn has(&self, number: u64) -> bool;
     /// Takes a whole batch. Returns false if it must come again.
     fn take(&mut self, number: u64, batch: &[u8]) -> bool;
-    fn pulse(&mut self) -> Option<(Time, Time)>;
+    fn pulse(&mut self) -> Option<Pulse>;
     /// `part` is [`crate::reassembly::Reassembly::oldest`].
-    fn take_pulse(&mut self, pulse: (Time, Time), part: (u64, usize));
+    fn take_pulse(&mut self, pulse: Pulse, part: (u64, usize));
 }
 
 impl Link for (&Vat, LinkId) {
@@ -56,11 +57,11 @@ impl Link for (&Vat, LinkId) {
         links.receive(self.1, batch).is_err() || links.has_batch(self.1, number)
     }
 
-    fn pulse(&mut self) -> Option<(Time, Time)> {
+    fn pulse(&mut self) -> Option<Pulse> {
         self.0.links().pulse(self.1)
     }
 
-    fn take_pulse(&mut self, pulse: (Time, Time), part: (u64, usize)) {
+    fn take_pulse(&mut self, pulse: Pulse, part: (u64, usize)) {
         self.0.links().take_pulse(self.1, pulse, part);
     }
 }

@@ -79,14 +79,22 @@ impl Vat {
     /// Returns why the gate has closed.
     async fn keep_open(&self, gates: &Gates, hold: HoldId) -> Error {
         let expiry = gates.expiry();
+        let tenures = || gates.tenures().filter(|_| Rule::RenewWhileLeading.holds());
         loop {
             let (mut changes, now): (Vec<_>, _) = (gates.changes().collect(), self.now());
             if let Some(why) = gates.failure(now) {
                 return why;
             }
+            // No loan of the node's is renewed until this one has closed, and a ledger that is stuck will not close it.
+            let long_lapse = tenures().map(|tenure| tenure.long_lapse()).min().unwrap_or(Time::NEVER);
+            if now >= long_lapse {
+                return Error::not_delivered(
+                    "the node that shared this reference has lost touch with its keepers",
+                );
+            }
             let is_far = expiry != Time::NEVER && expiry - now > LAST_NOTICE;
             let next = if is_far { now + (expiry - now) / 2 } else { expiry };
-            either(any(&mut changes), self.timers.until(next)).await;
+            either(any(&mut changes), self.timers.until(next.min(long_lapse))).await;
             if is_far && gates.failure(self.now()).is_none() {
                 self.lock().open_loan(hold, expiry);
             }

@@ -123,6 +123,11 @@ impl Tenure {
     }
 
     pub(crate) fn has_long_lapsed(&self, now: Time) -> bool {
-        now >= Time(self.until.load(SeqCst)) + LONGEST_LAPSE
+        now >= self.long_lapse()
+    }
+
+    /// When it will have lapsed for too long, unless it is extended.
+    pub(crate) fn long_lapse(&self) -> Time {
+        Time(self.until.load(SeqCst)) + LONGEST_LAPSE
     }
 }

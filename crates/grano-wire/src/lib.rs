@@ -16,6 +16,7 @@ mod key_table;
 mod keys;
 mod payload;
 pub mod prefetch;
+mod pulse;
 #[cfg(feature = "ed25519")]
 mod signers;
 mod time;
@@ -33,4 +34,5 @@ pub use frame::{
 pub use gate::{Crossing, GateId, GateName, MAX_MAKER_HINTS, MAX_NAMED_GATES, NamedGate, Note};
 pub use keys::{Contact, PublicKey, Signature};
 pub use payload::{MAX_MESSAGE, MAX_REFERENCES, Payload, buffer, cost};
+pub use pulse::Pulse;
 pub use time::Time;

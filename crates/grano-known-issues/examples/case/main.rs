@@ -7,7 +7,6 @@ mod versions;
 mod cases {
     pub mod cycle_through_shared_state;
     pub mod dead_giver_blocks_object;
-    pub mod dead_listeners;
     pub mod empty_objects_fill_memory;
     pub mod expiry_ignores_virtual_time;
     pub mod forwarded_poll_never_ends;
@@ -20,8 +19,8 @@ mod cases {
     pub mod listener_hears_late;
     pub mod longer_path_crawls;
     pub mod move_loses_document;
+    pub mod neighbours_share;
     pub mod ocapn_call_after_deadline;
-    pub mod plain_hand_offs;
     pub mod reader_panic_breaks_others;
     pub mod renamed_option_never_loads;
     pub mod revoke_waits_for_method;
@@ -29,7 +28,6 @@ mod cases {
     pub mod role_queued_writes;
     pub mod shutdown_abandons_late_answer;
     pub mod skipped_field_resets;
-    pub mod slow_link_lapses_gates;
     pub mod slow_path_backlog;
     pub mod slow_tcp_backlog;
     pub mod swap_moves_fields;
@@ -45,7 +43,6 @@ fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "dead_giver_blocks_object" => finish(virtual_time()?, dead_giver_blocks_object::run()),
-        "dead_listeners" => finish(virtual_time()?, dead_listeners::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "expiry_ignores_virtual_time" => finish(virtual_time()?, expiry_ignores_virtual_time::run()),
         "forwarded_poll_never_ends" => finish(virtual_time()?, forwarded_poll_never_ends::run()),
@@ -59,7 +56,7 @@ fn main() -> Fallible<()> {
         "longer_path_crawls" => finish(real_time()?, longer_path_crawls::run()),
         "move_loses_document" => finish(virtual_time()?, move_loses_document::run()),
         "ocapn_call_after_deadline" => finish(real_time()?, ocapn_call_after_deadline::run()),
-        "plain_hand_offs" => finish(real_time()?, plain_hand_offs::run()),
+        "neighbours_share" => finish(real_time()?, neighbours_share::run()),
         "reader_panic_breaks_others" => finish(real_time()?, reader_panic_breaks_others::run()),
         "renamed_option_never_loads" => finish(real_time()?, renamed_option_never_loads::run()),
         "revoke_waits_for_method" => finish(real_time()?, revoke_waits_for_method::run()),
@@ -68,7 +65,6 @@ fn main() -> Fallible<()> {
         "shutdown_abandons_late_answer" => finish(real_time()?, shutdown_abandons_late_answer::run()),
         "skipped_field_resets" => finish(real_time()?, skipped_field_resets::run()),
         "slow_tcp_backlog" => finish(real_time()?, slow_tcp_backlog::run()),
-        "slow_link_lapses_gates" => finish(real_time()?, slow_link_lapses_gates::run()),
         "swap_moves_fields" => finish(real_time()?, swap_moves_fields::run()),
         "task_mint_outlives_share" => finish(real_time()?, task_mint_outlives_share::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),

@@ -38,6 +38,8 @@ const MAX_HINTS: usize = 8;
 const MAX_HINT_BYTES: usize = 120;
 /// With this much output unacknowledged, new messages wait, and so do calls that would add replies.
 const CONGESTED_BYTES: usize = 16 << 20;
+/// The same when the node is short of room. It is still enough to ask for a prompt acknowledgement.
+const LEAST_OUTPUT: usize = 320 << 10;
 
 /// The hints that are kept. They fit a hello into one datagram.
 pub fn usable_hints<'a>(hints: impl Iterator<Item = &'a str>) -> Vec<&'a str> {
@@ -94,7 +96,9 @@ pub struct Link<H: Host> {
     pub lease: Lease,
     /// What the link itself is charged to, and how much of that is rows and output.
     pub account: PeerId,
-    pub charged: (usize, usize),
+    pub charged: [usize; 3],
+    /// What the node's budget leaves for its output. It grows only as a batch arrives, which then ends the congestion.
+    pub output_room: usize,
     /// The link whose certificate made us dial this one, until it has answered.
     pub sponsor: Option<Id>,
     /// Such links that this one has caused.
@@ -205,7 +209,8 @@ impl<H: Host> Link<H> {
             empty_since: lease.last_heard,
             lease,
             account,
-            charged: (0, 0),
+            charged: [0; 3],
+            output_room: usize::MAX,
             sponsor: None,
             dials: 0,
             log: Log::default(),
@@ -302,7 +307,7 @@ impl<H: Host> Link<H> {
 
     #[inline]
     pub fn is_congested(&self) -> bool {
-        self.log.backlog >= CONGESTED_BYTES
+        self.log.backlog >= self.output_room.clamp(LEAST_OUTPUT, CONGESTED_BYTES)
     }
 
     #[inline]

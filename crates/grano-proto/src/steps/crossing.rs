@@ -86,7 +86,7 @@ impl<H: Host> Endpoint<H> {
             return Err(Error::refused("a hand-off names too many gates"));
         }
         self.count_link(l);
-        self.accounts.admit(self.links[l].account, Resource::LinkRows, 0)?;
+        self.accounts.admit(self.links[l].account, Resource::LinkGates, 0)?;
         named.into_iter().map(|named| Ok((named.name, self.named_gate(l, named)?))).collect()
     }
 }

@@ -1,11 +1,11 @@
 //! Gates that another node enforces: holding theirs, and lending ours.
 //!
 //! A held gate lives on the link's echoes, for one term. An echo renews it only behind every Close that was
-//! known when its batch was sealed. So a term after the maker has closed a gate, no holder has it open.
+//! known when it was sent. So a term after the maker has closed a gate, no holder has it open.
 
 use std::time::Duration;
 
-use grano_wire::{Batch, Error, ErrorKind, Frame, GateId, GateName, Malformed, NamedGate, Result, Time};
+use grano_wire::{Error, ErrorKind, Frame, GateId, GateName, Malformed, NamedGate, Result, Time};
 
 use crate::accounts::Resource;
 use crate::config::drift;
@@ -86,7 +86,7 @@ impl<H: Host> Endpoint<H> {
         if let Some(gate) = found {
             return Ok(gate);
         }
-        self.accounts.admit(self.links[l].account, Resource::LinkRows, 0)?;
+        self.accounts.admit(self.links[l].account, Resource::LinkGates, 0)?;
         let (gate, until) = (self.hold_gate(l, name), self.host.now() + self.config.cert_ttl);
         self.links[giver].gates.named.push_back((until, gate.clone()));
         Ok(gate)
@@ -118,10 +118,10 @@ impl<H: Host> Endpoint<H> {
     }
 
     #[inline]
-    pub(crate) fn renew_holds_by(&mut self, l: u32, batch: &Batch<'_>) {
+    pub(crate) fn renew_holds_by(&mut self, l: u32, renews_after: Option<u64>, echo: Time) {
         let has_arrived = |close| close <= self.links[l].arrivals.through || !Rule::RenewAfterCloses.holds();
-        if batch.renews_after.is_some_and(has_arrived) {
-            self.renew_holds(l, batch.echo);
+        if renews_after.is_some_and(has_arrived) {
+            self.renew_holds(l, echo);
         }
     }
 
@@ -165,7 +165,7 @@ impl<H: Host> Endpoint<H> {
         if link.gates.loans.rows.contains_key(&hold) && Rule::DropDuplicateBatches.holds() {
             return Err(Malformed("a hold that was made twice"));
         }
-        let admitted = self.accounts.admit(link.account, Resource::LinkRows, 0);
+        let admitted = self.accounts.admit(link.account, Resource::LinkGates, 0);
         self.links[l].gates.loans.first_term_ends = self.loans_end(l);
         match admitted.and(gate) {
             Ok(gate) => _ = self.links[l].gates.loans.rows.insert(hold, self.host.lend(gate, id)),
@@ -225,6 +225,13 @@ impl<H: Host> Endpoint<H> {
         for (hold, why) in std::iter::from_fn(|| loans.unwritten.pop_front()).take(CLOSES_PER_BATCH) {
             loans.last_close = link.log.write_first(&Frame::Close { hold, fault: (&why).into() });
         }
+        self.renews_after(l, now)
+    }
+
+    /// The batch behind which an echo that is sent now renews the other side's gates, if it may.
+    #[inline]
+    pub(crate) fn renews_after(&mut self, l: u32, now: Time) -> Option<u64> {
+        let loans = &self.links[l].gates.loans;
         let is_current = !loans.rows.is_empty() && loans.unwritten.is_empty();
         (is_current && self.host.may_renew_loans(now)).then_some(loans.last_close)
     }

@@ -1,6 +1,6 @@
-//! A stamp and an echo that travel outside the batches, so that a slow path does not end a link.
+//! A stamp and an echo that travel outside the batches, so that a slow path ends neither a link nor its held gates.
 
-use grano_wire::Time;
+use grano_wire::{Pulse, Time};
 
 use crate::endpoint::Endpoint;
 use crate::host::Host;
@@ -8,13 +8,22 @@ use crate::ids::LinkId;
 
 impl<H: Host> Endpoint<H> {
     /// A stamp and an echo, for a connection that is behind with the link's batches.
-    pub fn pulse(&mut self, link: LinkId) -> Option<(Time, Time)> {
+    pub fn pulse(&mut self, link: LinkId) -> Option<Pulse> {
         let (l, now) = self.leased(link)?;
-        Some((now, self.links[l].lease.pulse(now)))
+        Some(Pulse {
+            stamp: now,
+            echo: self.links[l].lease.pulse(now),
+            renews_after: self.renews_after(l, now),
+        })
     }
 
     /// `part` is the number of the oldest batch that the connection has in part, and how far it has that.
-    pub fn take_pulse(&mut self, link: LinkId, (stamp, echo): (Time, Time), part: (u64, usize)) {
+    pub fn take_pulse(
+        &mut self,
+        link: LinkId,
+        Pulse { stamp, echo, renews_after }: Pulse,
+        part: (u64, usize),
+    ) {
         let Some((l, now)) = self.leased(link) else { return };
         let it = &mut self.links[l];
         if echo > it.lease.last_stamp {
@@ -23,6 +32,7 @@ impl<H: Host> Endpoint<H> {
         it.lease.take_pulse(stamp, now, (part.0 == it.arrivals.through + 1).then_some(part));
         it.lease.renew(echo, self.config.lease);
         self.check_lease(l, now);
+        self.renew_holds_by(l, renews_after, echo);
     }
 
     /// The link and the time, unless it has yet to begin or has lapsed.

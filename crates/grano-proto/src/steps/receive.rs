@@ -109,6 +109,7 @@ impl<H: Host> Endpoint<H> {
         let (was_congested, had_chunk) = (link.is_congested(), self.has_chunk(l));
         let link = &mut self.links[l];
         link.log.acknowledge(&batch.acknowledgement)?;
+        link.output_room = self.accounts.output_room();
         link.lease.hear(batch.stamp, now);
         link.lease.renew(batch.echo, self.config.lease);
         self.totals.bytes_received += packet.len();
@@ -120,7 +121,7 @@ impl<H: Host> Endpoint<H> {
             Some(Resume { frame: 0, awaits_vouches: false })
         };
         self.record(l, batch, (packet, hash), is_early, resume, now)?;
-        self.renew_holds_by(l, batch);
+        self.renew_holds_by(l, batch.renews_after, batch.echo);
 
         if batch.prompt {
             self.links[l].prompted = self.links[l].prompted.max(Some(batch.number));
@@ -214,7 +215,7 @@ impl<H: Host> Endpoint<H> {
                 self.run_ordered(l, batch)?;
             }
             self.links[l].arrivals.advance();
-            kept.into_iter().for_each(|batch| self.renew_holds_by(l, &batch));
+            kept.into_iter().for_each(|batch| self.renew_holds_by(l, batch.renews_after, batch.echo));
         }
         if bytes > 0 {
             self.unblock(l, 0);

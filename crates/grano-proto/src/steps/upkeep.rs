@@ -189,14 +189,15 @@ impl<H: Host> Endpoint<H> {
     /// Brings a link's own account up to date.
     pub(crate) fn count_link(&mut self, l: u32) {
         let link = &mut self.links[l];
-        let now = (link.imposed_bytes() + link.spent.bytes() + link.gates.bytes(), link.log.backlog);
-        let (account, before) = (link.account, std::mem::replace(&mut link.charged, now));
-        for (resource, now, before) in
-            [(Resource::LinkRows, now.0, before.0), (Resource::LinkBytes, now.1, before.1)]
+        let now = [link.imposed_bytes() + link.spent.bytes(), link.gates.bytes(), link.log.backlog];
+        let before = std::mem::replace(&mut link.charged, now);
+        for (index, resource) in
+            [Resource::LinkRows, Resource::LinkGates, Resource::LinkOutput].into_iter().enumerate()
         {
-            self.accounts.add(account, resource, now);
-            self.accounts.sub(account, resource, before);
+            self.accounts.add(link.account, resource, now[index]);
+            self.accounts.sub(link.account, resource, before[index]);
         }
+        link.output_room = link.output_room.min(self.accounts.output_room());
     }
 
     /// Does that, and ends the link if what cannot be refused has outgrown its share.
@@ -207,7 +208,7 @@ impl<H: Host> Endpoint<H> {
             |resource, bytes, modest| bytes > modest && self.accounts.outweighs_what_is_free(resource, bytes);
         if is_over(Resource::LinkRows, link.imposed_bytes(), MODEST_ROWS) {
             self.sever(l, "the other node has named too many peers or sessions");
-        } else if is_over(Resource::LinkBytes, link.log.backlog, MODEST_OUTPUT) {
+        } else if is_over(Resource::LinkOutput, link.log.backlog, MODEST_OUTPUT) {
             self.sever(l, "the other node is not reading");
         }
     }

@@ -66,24 +66,15 @@ fn c68_nor_does_it_open_a_gate_for_a_new_holder() {
 }
 
 #[test]
-fn a_gate_that_is_first_held_over_a_new_link_lapses_even_if_it_is_never_renewed() {
-    stage_with(
-        |it| lengthen_lease(it, DAVE),
-        TICKET,
-        |s, _| {
-            let (_lent, own) = (s.document(BOB), s.own);
-            (s.gate, s.folder) = s.share(own, REVOCABLE, ALICE);
-            let (subfolder, daves) = (s.document(EVE), s.object(EVE, DAVE));
-            // While a ledger of hers that has lent gates is stuck, Carol renews none.
-            s.take_over(CAROL.0, false);
-            s.wait(8.5);
-            let document = s.fetch(subfolder, daves);
-            assert_eq!(s.try_out(document), Ok(()));
-            s.world().cut(CAROL.0, DAVE.0, secs(100.0));
-            assert!(s.revoke_under(&[document]) < 10.3);
-            assert_eq!(s.try_out(document), Err(NotDelivered));
-        },
-    );
+fn a_ledger_that_is_stuck_ends_only_its_own_gates() {
+    stage(TICKET, |s, _| {
+        let (lent, own) = (s.document(DAVE), s.own);
+        (s.gate, s.folder) = s.share(own, REVOCABLE, ALICE);
+        let other = s.document(DAVE);
+        s.take_over(CAROL.0, false);
+        s.wait(40.0);
+        assert_eq!((s.try_out(lent), s.try_out(other)), (Err(NotDelivered), Ok(())));
+    });
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use grano_vat::wire::Pulse;
 use grano_vat::{Cursor, Time, Transmit};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -64,11 +65,11 @@ impl Link for Batches {
         !self.is_full
     }
 
-    fn pulse(&mut self) -> Option<(Time, Time)> {
-        Some((self.now, self.now))
+    fn pulse(&mut self) -> Option<Pulse> {
+        Some(Pulse { stamp: self.now, echo: self.now, renews_after: None })
     }
 
-    fn take_pulse(&mut self, _: (Time, Time), _: (u64, usize)) {}
+    fn take_pulse(&mut self, _: Pulse, _: (u64, usize)) {}
 }
 
 pub struct End {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use grano_vat::wire::{After, Crossing, Fault, Frame, GateId, GateName, MAX_NAMED_GATES, Target};
+use grano_vat::wire::{After, Crossing, Fault, Frame, GateId, GateName, MAX_NAMED_GATES, Pulse, Target};
 use grano_vat::{Cap, ErrorKind, Payload};
 
 use crate::node::Node;
@@ -100,6 +100,37 @@ fn a_close_holds_although_no_job_has_run_since() {
         }
         node.run();
         assert!(node.kept().notes.is_empty(), "a method started after the revocation");
+    }
+}
+
+#[test]
+fn a_gate_that_is_first_held_over_a_new_link_lapses_even_if_it_is_never_renewed() {
+    let node = default_node();
+    let (mut giver, held) = meet(&node, 0);
+    let gated = pass_behind(&node, &mut giver, held, &[gate_of(20, 1)]);
+    let (mut maker, _) = meet(&node, 20);
+    maker.open(maker.heard.holds[0]);
+    assert!(maker.send(&node) && !gated.is_pending() && failure(&gated).is_none());
+    outlast(node.vat.config().lease, &node, &mut [&mut maker, &mut giver]);
+    assert_eq!((failure(&gated), maker.is_open(&node)), (Some(ErrorKind::NotDelivered), true));
+}
+
+#[test]
+fn a_pulse_renews_a_gate_unless_it_has_passed_a_close() {
+    for has_passed in [false, true] {
+        let node = default_node();
+        let ((mut maker, _, gated), term) = (hold(&node), node.vat.config().lease);
+        let renews_after = Some(if has_passed { maker.batch } else { 0 });
+        for _ in 0..20 {
+            node.wait(term / 10);
+            maker.listen(&node);
+            let pulse = Pulse { stamp: node.vat.now(), echo: maker.echo, renews_after };
+            node.vat.links().take_pulse(maker.link, pulse, (0, 0));
+        }
+        assert_eq!(
+            (failure(&gated), maker.is_open(&node)),
+            (has_passed.then_some(ErrorKind::NotDelivered), true)
+        );
     }
 }
 

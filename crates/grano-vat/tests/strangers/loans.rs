@@ -55,6 +55,19 @@ fn a_revocation_returns_when_the_holder_has_answered() {
 }
 
 #[test]
+fn a_pulse_renews_nothing_ahead_of_a_close() {
+    let node = default_node();
+    let (mut holder, _) = lend(&node);
+    let link = holder.link;
+    let renews_after = || node.vat.links().pulse(link).unwrap().renews_after;
+    assert_eq!(renews_after(), Some(0));
+    let _revocation = Revocation::begin(&node);
+    assert_eq!(renews_after(), None);
+    holder.listen(&node);
+    assert_eq!(renews_after(), Some(holder.heard.through));
+}
+
+#[test]
 fn a_holder_that_never_answers_and_keeps_asking_costs_one_term() {
     let node = default_node();
     let ((mut holder, gate), term) = (lend(&node), node.vat.config().lease);

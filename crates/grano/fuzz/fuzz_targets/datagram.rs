@@ -70,7 +70,7 @@ enum Item<'a> {
     Piece { batch: Count, version: bool, offset: Count, is_last: bool, bytes: &'a [u8] },
     Ping,
     Proof([u8; 8]),
-    Pulse(u64, u64),
+    Pulse(u64, u64, Option<u64>),
 }
 
 #[derive(Arbitrary, Clone, Copy, Debug)]
@@ -108,7 +108,7 @@ impl Body<'_> {
                         encode(&(4_u8, batch.get(), [version; 8], offset.get(), is_last, Bytes::from(bytes)))
                     }
                     Item::Ping => vec![2],
-                    Item::Pulse(stamp, echo) => encode(&(5_u8, stamp, echo)),
+                    Item::Pulse(stamp, echo, after) => encode(&(5_u8, stamp, echo, after)),
                     Item::Proof(token) => encode(&(3_u8, token)),
                 });
                 encode(&(0_u8, group, floor.get(), is_prompt, ack)).into_iter().chain(items).collect()

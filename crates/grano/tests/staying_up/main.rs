@@ -2,8 +2,10 @@
 //!
 //! That none makes the others wait is tested on counted rows, in `grano-vat`'s `short_steps`.
 
+mod dead_nodes;
 mod full_tables;
 mod large_replies;
+mod many_shares;
 mod slow_paths;
 #[expect(dead_code)]
 #[path = "../cases/support.rs"]

@@ -1,4 +1,4 @@
-//! One tenant's shares of another node's object do not get a neighbour's plain hand-offs refused.
+//! One tenant's shares of another node's object do not get a neighbour's share refused.
 
 use grano::{Fallible, Node, Ref, Result};
 
@@ -39,8 +39,8 @@ pub async fn run() -> Fallible<()> {
         for doc in docs {
             held.extend(doc.resolved().await);
         }
-        let read = async { plain.doc().await?.read().await }.await;
-        check!(read.is_ok(), "beside {} shares, a neighbour's hand-off failed: {read:?}", held.len());
+        let read = async { plain.share().doc().await?.read().await }.await;
+        check!(read.is_ok(), "beside {} shares, a neighbour's share failed: {read:?}", held.len());
     }
     Ok(())
 }
