@@ -1,6 +1,7 @@
 //! Older code changes an object that newer code has saved, in shapes where it could misplace what it does not know.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::mem::replace;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -299,22 +300,47 @@ async fn what_a_tuple_gains_or_a_migration_makes_up_is_saved_before_it_is_shown(
 }
 
 #[tokio::test]
-async fn a_default_that_was_made_up_and_cannot_be_saved_is_not_shown() -> Result<()> {
-    types! {
-        struct Numbered { text: u8, #[serde(default = "rand::random")] id: u64 }
-        struct Declared {
-            text: u8,
-            #[serde(default = "rand::random")] id: u64,
-            #[serde(default, skip_serializing)] readers: u8,
-        }
+async fn an_id_is_kept_beside_a_field_that_may_be_its_new_name() -> Result<()> {
+    /// As with a clock, the default is the same throughout one load.
+    static STARTS: AtomicUsize = AtomicUsize::new(0);
+    fn starts() -> usize {
+        STARTS.load(Relaxed)
     }
-    type Rows<T> = Holder<Table<u8, Tagged<T>>>;
+    types! {
+        struct Numbered { text: u8, #[serde(default = "starts")] id: usize }
+        struct Renamed { text: u8, #[serde(alias = "id")] readers: usize }
+        struct Declared { text: u8, id: usize, #[serde(default, skip_serializing)] readers: u8 }
+    }
+    type Rows<T> = Table<u8, Tagged<T>>;
     let mut disk = Disk::new();
-    disk.create(Holder { value: Table::from_iter([(1u8, Tagged::It { it: file(1, 0) })]) }).await?;
-    let error = disk.restart::<Rows<Numbered>>().await.expect_err("the id may be `readers` by an older name");
-    assert!(error.message().contains("\"readers\""), "{error}");
-    let shown = disk.restart::<Rows<Declared>>().await?.show().await?;
-    assert_eq!(disk.restart::<Rows<Declared>>().await?.show().await?, shown);
+    disk.create(Holder { value: Table::from_iter([(1u8, Tagged::It { it: file(1, 70) })]) }).await?;
+    for start in 1..4 {
+        STARTS.store(start, Relaxed);
+        let edit = |rows: &mut Rows<Numbered>| {
+            rows.get_mut(&1).map(|Tagged::It { it }| {
+                it.text += 1;
+                it.id
+            })
+        };
+        assert_eq!(disk.with(edit).await?, Some(1));
+    }
+    let renumber = |rows: &mut Rows<Numbered>| _ = rows.get_mut(&1).map(|Tagged::It { it }| it.id = 9);
+    assert!(disk.with(renumber).await.unwrap_err().message().contains("\"readers\""));
+    assert_eq!(disk.copy::<Rows<Renamed>>().await?[&1], Tagged::It { it: Renamed { text: 4, readers: 70 } });
+    let renumber =
+        |rows: &mut Rows<Declared>| rows.get_mut(&1).map(|Tagged::It { it }| replace(&mut it.id, 9));
+    assert_eq!(disk.with(renumber).await?, Some(1));
+    assert_eq!(disk.with(renumber).await?, Some(9));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_default_that_was_made_up_and_cannot_be_saved_is_not_shown() -> Result<()> {
+    types! { struct Numbered { text: u8, #[serde(default = "rand::random")] id: u64 } }
+    let mut disk = Disk::new();
+    disk.create(Holder { value: (BTreeMap::from([(file(1, 7), 0u8)]), OldFile::default()) }).await?;
+    let loaded = disk.restart::<Holder<(BTreeMap<OldFile, u8>, Numbered)>>().await;
+    assert!(loaded.expect_err("the key cannot be carried").message().contains("makes up a value"));
     Ok(())
 }
 

@@ -13,6 +13,7 @@ use grano_vat::{Error, Result};
 
 use super::names::Names;
 use super::order::origins;
+use super::parked;
 use super::record::Record;
 use super::rivals::Rivals;
 use super::tree::Tree;
@@ -36,8 +37,6 @@ pub struct Carrier {
     arrived: HashSet<u64>,
     /// The tables that rows are written to.
     filled: HashSet<TableId>,
-    /// The name of an unknown part for whose sake a default was left out.
-    left_out: Option<String>,
     rivals: Rivals,
     /// The types of the rows that were overwritten, each with the name of an unknown part.
     overwritten: HashMap<&'static str, String>,
@@ -112,14 +111,6 @@ impl Carrier {
         let moved = moved.or_else(|| self.vacated.iter().find_map(|row| self.overwritten.get(row)));
         let dropped = self.dropped.as_ref().filter(|_| self.added);
         refuse(self.refused.as_ref().or(moved).or(dropped).or_else(|| self.rivals.doubt()))
-    }
-
-    /// For a record that would not load as it is. A default that was left out may be another each time.
-    pub fn explain(&self, error: Error) -> Error {
-        match refuse(self.left_out.as_ref()) {
-            Ok(()) => error,
-            Err(cause) => Error::failed(format!("{}; or else {}", error.message(), cause.message())),
-        }
     }
 
     fn record(
@@ -228,14 +219,18 @@ impl Writer<'_> {
             }
         }
         let is_buffered = extra.iter().any(|(key, _)| self.old.buffered_fields.contains(&key.hash));
-        let mut entries = Vec::from_iter(new.entries());
-        entries.retain(|(key, value)| {
+        let (mut entries, mut to_park) = (Vec::from_iter(new.entries()), Vec::new());
+        entries.retain(|&(key, value)| {
+            let is_parked =
+                extra.iter().any(|(it, _)| parked::field(it).is_some_and(|it| Some(it) == key.text()));
             let renamed = || {
-                let names = extra.iter().filter(|(name, _)| self.may_be_renamed(key, name));
+                let names = extra.iter().filter(|(name, _)| parked::field(name).is_none());
+                let names = names.filter(|(name, _)| is_parked || self.may_be_renamed(key, name));
                 // The error names one that looks the part, if any does.
                 names.min_by_key(|(_, kept)| discriminant(&kept.head) != discriminant(&value.head))
             };
-            let Some((name, _)) = (!stored.contains_key(&key.hash)).then(renamed).flatten() else {
+            let Some((name, _)) = (is_parked || !stored.contains_key(&key.hash)).then(renamed).flatten()
+            else {
                 return true;
             };
             // The other version could not load both names, so this one is left out while it has its default.
@@ -243,11 +238,15 @@ impl Writer<'_> {
             value.walk(&mut |part| {
                 is_default &= !matches!(part.head, Head::Unsigned(id) if self.carrier.filled.contains(&id))
             });
-            *if is_default { &mut self.carrier.left_out } else { &mut self.carrier.refused } =
-                Some(name.name());
+            if !is_default {
+                self.carrier.refused = Some(name.name());
+            }
+            to_park.extend(
+                key.text().filter(|_| !is_parked && !value.is_blank()).map(|it| (parked::key(it), value)),
+            );
             false
         });
-        Head::Map(entries.len() + extra.len()).write(&mut self.out);
+        Head::Map(entries.len() + extra.len() + to_park.len()).write(&mut self.out);
         for (key, value) in entries {
             self.out.extend(key.bytes);
             match values.remove(&key.hash) {
@@ -256,6 +255,11 @@ impl Writer<'_> {
             }
         }
         extra.into_iter().for_each(|(key, value)| self.out.extend([key.bytes, value.bytes].concat()));
+        for (key, value) in to_park {
+            Head::Text(key.as_bytes()).write(&mut self.out);
+            self.out.extend(value.bytes);
+            self.names.former.insert(key);
+        }
         for (key, _) in was.known.entries() {
             let Some(gone) = values.remove(&key.hash) else { continue };
             // The other version has stored it under this name, so it may come back.

@@ -7,6 +7,7 @@ use std::collections::{HashMap, HashSet};
 use std::mem::discriminant;
 
 use super::pairing::{Fate, fates, holds_all_of};
+use super::parked;
 use super::tree::Tree;
 use super::unread::Unread;
 use crate::codec::head::Head;
@@ -120,6 +121,9 @@ impl Grafter<'_> {
                 _ => kept.extend(unread.is_some().then_some([key, value])),
             }
             self.graft.to_confirm = self.graft.to_confirm.take().or(unread);
+        }
+        if kept.iter().all(|[key, _]| parked::field(key).is_some()) {
+            kept.clear();
         }
         for (_, value) in new.iter().filter(|(_, value)| !read.contains(&value.hash)) {
             self.add(value);

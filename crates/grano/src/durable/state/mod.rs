@@ -7,6 +7,7 @@ mod loading;
 mod names;
 mod order;
 mod pairing;
+mod parked;
 mod record;
 mod redo;
 mod renamed;
@@ -218,8 +219,7 @@ impl Image {
         let is_new = hash != self.hash || !dropped.is_empty();
         // Two values can have the same bytes, and only one of them comes back.
         if is_new || fingerprint != self.fingerprint || self.reads_rows && !changes.is_empty() {
-            self.check(state, &known, &mut record, &tables)
-                .map_err(|error| carrier.iter().fold(error, |error, it| it.explain(error)))?;
+            self.check(state, &known, &mut record, &tables)?;
         }
         if is_new {
             let record =

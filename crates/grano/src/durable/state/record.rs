@@ -13,7 +13,7 @@ use super::names::Names;
 use super::session::Session;
 use super::tree::Tree;
 use super::unknown::Unknown;
-use super::{fingerprint, renamed, salvage, session, tree};
+use super::{fingerprint, parked, renamed, salvage, session, tree};
 use crate::codec::outline::Outline;
 use crate::codec::survey::Survey;
 use crate::codec::types::Types;
@@ -131,6 +131,7 @@ impl Record {
     /// Decodes it, and finds what a `T` has no place for.
     pub fn read<T: Serialize + DeserializeOwned>(mut self, live: &[Cap]) -> Result<Read<T>> {
         self.depth.with_stack(|| {
+            self = parked::restore::<T>(&self);
             let (value, survey) = self.survey(live).or_else(|error| {
                 let is_doubled = error.message().contains(renamed::SYMPTOM);
                 let mended =
@@ -166,7 +167,8 @@ impl Record {
     ) -> Result<T> {
         let failed = |fault: Fault| Error::failed(fault.to_string());
         let original = fingerprint::comparable_and_unshared(value, self.depth.nesting()).map_err(failed)?;
-        let copy = self.survey::<T>(&[]);
+        let restored = parked::restore::<T>(self);
+        let copy = restored.survey::<T>(&[]);
         loaded();
         let (copy, survey) =
             copy.map_err(|error| Error::failed(format!("it would not load again: {}", error.message())))?;
@@ -179,7 +181,7 @@ impl Record {
         if !survey.types.is_empty() {
             self.check_types(&survey.types, value, &copy).map_err(failed)?;
         }
-        self.names = Names::of(self, known, &survey).map_err(failed)?;
+        self.names = Names::of(&restored, known, &survey).map_err(failed)?;
         Ok(copy)
     }
 

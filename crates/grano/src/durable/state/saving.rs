@@ -91,11 +91,8 @@ impl Saving {
                     record = unknown.full.clone();
                     odd.unknown.extend(unknown.is_some().then_some((at, unknown)));
                 }
-                let copy = record.check::<(K, V)>(&row, &known, || ());
-                let (key, _) =
-                    copy.map_err(|error| carrier.iter().fold(error, |error, it| it.explain(error)))?;
                 // Two keys that differ only in what is not saved would share one place.
-                if key.cmp(row.0).is_ne() {
+                if record.check::<(K, V)>(&row, &known, || ())?.0.cmp(row.0).is_ne() {
                     return Err(Error::failed("a table's key would load as one that is not equal to it"));
                 }
                 change(&at, Some(&record), caps);
