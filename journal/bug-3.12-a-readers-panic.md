@@ -6,3 +6,5 @@ A poisoned lock fails `Serialize`, so the panic counts as a half change and the 
 They are now stopped after 2 s, since their calls have failed already, and no reference breaks. `a_reader_that_would_hold_up_a_rollback_is_stopped_and_no_reference_breaks` shows it.
 
 **Still open:** those calls fail, though nothing was changed. serde gives no way to look inside a poisoned lock, so I could not tell this from a panic halfway through a change, which they may have seen.
+
+A second look found no way round. The guard poisons the lock as it unwinds, and a panic hook runs while it is still held. Only code that names the field can clear that, and the state need derive no more than serde. The other calls cannot be run again, since they may have sent messages.

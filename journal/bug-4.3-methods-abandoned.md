@@ -5,10 +5,11 @@ A model writing programs as a user found both. A method that had stamped a docum
 ## Finishing work
 
 832e36d served on for 4 s, hoping for a quiet moment, and then held other nodes' calls for 1 s. That begins jobs which it cannot finish, and makes every stop under load take 5 s.
-Here other nodes' calls are held at once, and started methods get 4 s. A `Reply::later` cannot be told from a long poll, so it gets 1 s, or 4 s while its peer has calls out.
-`tests/cases/shutdown_mid_job.rs` and `a_long_poll_is_given_a_second_and_an_object_that_keeps_itself_busy_four` show it.
+Here other nodes' calls are held at once, and started methods get 4 s. A `Reply::later` first got 1 s, for the sake of long polls, and a job of 3 s was abandoned. The two cannot be told apart, so both get 4 s.
+A job that needed a call back was abandoned too. Other nodes may now call what an unfinished call has passed as an argument (`callbacks.rs`). Serving all calls meanwhile would begin jobs that cannot end.
+`tests/cases/shutdown_mid_job.rs` and `a_late_answer_ends_and_so_does_a_job_that_needs_a_call_back` show it.
 
-Cost: that wait comes before the hand-over, so a long poll holds other nodes' calls for a second, or for four if it is an async method. A job that needs a call back from another node is still abandoned.
+Cost: that wait comes before the hand-over, so a long poll holds other nodes' calls for four seconds. A method that passes a local object takes a lock to note it.
 
 ## Dropping objects
 

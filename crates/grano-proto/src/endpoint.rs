@@ -1,6 +1,6 @@
 //! A node's tables, and the rules for making and dropping their rows.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use grano_wire::{After, Error, ExportId, Frame, Pair, PublicKey, Result, Time};
 
@@ -68,6 +68,9 @@ pub struct Endpoint<H: Host> {
     pub(crate) sessions_of: Vec<List>,
     /// Peers that have been removed, and still have live sessions.
     pub(crate) removing: Vec<PeerId>,
+    /// Peers that have moved away, and when each of their remaining sessions is given up.
+    pub(crate) moved: BTreeSet<PeerId>,
+    pub(crate) flushes: VecDeque<(Time, SessionId)>,
     /// Links that the transport should look at.
     pub(crate) ready: VecDeque<LinkId>,
     /// Lines whose first message may be able to go on. Empty between calls of the endpoint.
@@ -104,6 +107,8 @@ impl<H: Host> Endpoint<H> {
             sessions: Slab::default(),
             sessions_of: Vec::new(),
             removing: Vec::new(),
+            moved: BTreeSet::new(),
+            flushes: VecDeque::new(),
             ready: VecDeque::new(),
             lines: VecDeque::new(),
             redemptions: VecDeque::new(),
@@ -140,6 +145,7 @@ impl<H: Host> Endpoint<H> {
     /// Frees the number of a peer that has no session left.
     pub fn forget_peer(&mut self, peer: PeerId) {
         self.unlist_peer(peer);
+        self.moved.remove(&peer);
         self.accounts.close(peer);
     }
 
@@ -173,7 +179,8 @@ impl<H: Host> Endpoint<H> {
         if let Some(&s) = self.links[l].sessions.get(&parties)
             && !self.break_if_removed(s)
         {
-            return Ok(s);
+            // The peer may be back already, but must not share the session of its earlier self.
+            return if self.sessions[s].is_flushing { Err(absent()) } else { Ok(s) };
         }
         let id = self.link_id(l);
         let link = &mut self.links[l];

@@ -27,6 +27,11 @@ pub fn shutting_down() -> Error {
     Error::overloaded("this node is shutting down")
 }
 
+/// Nor is this.
+pub fn moving() -> Error {
+    Error::overloaded("the peer is moving to another node")
+}
+
 /// For a call whose caller stopped waiting.
 pub fn timed_out() -> Error {
     Error::new(ErrorKind::TimedOut, "no answer came by the deadline")

@@ -262,6 +262,8 @@ impl Mallory {
             },
             21 => Frame::Close { hold: question % 8, fault: LIE },
             26 => Frame::Full { session },
+            27 => Frame::Flush { session },
+            28 => Frame::Flushed { session },
             22..26 => Frame::Hold { hold: question, gate: self.gate(rng).id },
             _ => {
                 let asked = (rng.u8(..3) > 0).then(|| Asked { pipelined: rng.bool() });

@@ -134,9 +134,9 @@ impl Cap {
             });
         } else if let Kind::Promise(promise) = &end.0 {
             promise.pending.lock().check_room()?;
-        } else if let Some((object, host)) = end.hosted() {
+        } else if let Some((_, host)) = end.hosted() {
             let state = host.vat.lock();
-            state.host.admit_local(host.id, object, false)?;
+            state.host.admit_local(host.id, end, &message.responder, false)?;
             state.accounts.admit_many(host.id, Resource::InboxBytes, cost, 0)?;
         }
         let Some(sender) = turn::peer() else { return Ok(Room { charge: None, session: None }) };

@@ -77,7 +77,6 @@ impl Peer {
     ) -> Running {
         state.accounts.add(self.id, Resource::RunningMethods, 1);
         state.accounts.add(self.id, Resource::RunningBytes, bytes);
-        state.host.tenant(self.id).methods += usize::from(method.is_some());
         if let Some((object, Method { exclusive: false, .. })) = &method {
             *state.host.tenant(self.id).mailbox.readers.entry(object.id()).or_default() += 1;
             object.set(READ, true);

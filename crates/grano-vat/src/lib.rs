@@ -18,6 +18,7 @@
 
 mod borrow;
 mod brake;
+mod callbacks;
 mod cap;
 mod control;
 mod cycles;
@@ -38,6 +39,7 @@ mod lending;
 mod mailbox;
 mod membrane;
 mod model;
+mod moving;
 mod object;
 mod offer;
 mod once_arc;
@@ -83,6 +85,5 @@ pub use object::{Pause, WeakCap};
 pub use party::Party;
 pub use relay::{Passage, Screen};
 pub use reply::Reply;
-pub use stopping::Errand;
-pub use tenure::{LONGEST_LAPSE, Tenure};
+pub use tenure::{Errand, LONGEST_LAPSE, Tenure};
 pub use vat::Links;

@@ -1,6 +1,6 @@
 //! A peer's undelivered messages, and the choice of the next.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,12 +9,14 @@ use grano_proto::rules::{Rule, mark};
 use grano_proto::{JAM_DEPTH, PeerId, Resource, Start, Verdict, WINDOW, absent};
 use grano_wire::{Error, ObjectId, Result, Time, TraceContext};
 
+use crate::callbacks::count_down;
 use crate::gate::{Entered, OnItsWay};
 use crate::model::{
-    Backlog, Delivery, Effect, Intake, Mailbox, Object, Payload, Recipient, Responder, Sender, Source, State,
-    Tables,
+    Backlog, Delivery, Effect, Mailbox, Object, Payload, Recipient, Responder, Sender, Source, State, Tables,
 };
+use crate::moving::note_local_start;
 use crate::object::{BACKLOGGED, BUSY, PAUSED, READ};
+use crate::tenure::Intake;
 use crate::turn::{Origin, Tally, Turn};
 use crate::wait::notify_all;
 
@@ -102,13 +104,6 @@ pub(crate) fn is_slow(queue: &VecDeque<Delivery>, now: Duration, limit: Duration
 fn jammed() -> Error {
     mark("a jammed queue refused a call");
     Error::overloaded("the host is too far behind with its messages")
-}
-
-/// Counts down, and returns whether that was the last.
-fn count_down(counts: &mut BTreeMap<ObjectId, usize>, object: ObjectId) -> bool {
-    let count = counts.get_mut(&object).expect("it was counted up");
-    *count -= 1;
-    *count == 0 && counts.remove(&object).is_some()
 }
 
 impl Mailbox {
@@ -318,11 +313,14 @@ impl Deliver for State {
                 }
                 object.set(BUSY, true);
                 let Delivery { target, payload, mut source, .. } = delivery;
+                let mut tally = Tally::new(source.is_for_share());
                 let (start, on_its_way) = match &mut source {
                     Source::Remote(_, receipt) => (Some(self.begin_start(receipt)), None),
-                    Source::Local { on_its_way, .. } => (None, on_its_way.take()),
+                    Source::Local { on_its_way, responder, .. } => {
+                        tally.errand = note_local_start(&target, responder);
+                        (None, on_its_way.take())
+                    }
                 };
-                let tally = Tally::new(source.is_for_share());
                 let (responder, origin, trace) = self.open(peer, source, payload.cost());
                 return Some(Cleared {
                     turn: Turn { target, origin, trace, tally },
@@ -474,9 +472,10 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
     };
     let follows_aside = !mailbox.aside.is_empty() && is_held(delivery.lane());
     let idles = mailbox.idles;
-    let intake = state.host.intake(peer);
+    let of_move = delivery.target.intake_of_move();
+    let intake = state.host.intake(peer).max(of_move);
     let may_start = match &delivery.source {
-        Source::Remote(..) if intake != Intake::Open => false,
+        Source::Remote(session, _) if !session.vat.takes_remote(intake, delivery.object()) => false,
         Source::Remote(_, receipt) => match state.clear(receipt, now, idles) {
             Verdict::Drop => return Err(None),
             Verdict::Yield => {
@@ -507,7 +506,13 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
         state.host.sleepers.insert(peer);
         return Ok(false);
     } else if follows_aside || !may_start {
-        state.host.tenant(peer).mailbox.aside_lanes.insert(delivery.lane());
+        let mailbox = &mut state.host.tenant(peer).mailbox;
+        mailbox.aside_lanes.insert(delivery.lane());
+        // It fails once the ledger has moved.
+        if of_move != Intake::Open {
+            mailbox.awaits_lease = true;
+            state.host.sleepers.insert(peer);
+        }
         return Ok(false);
     }
     match gates.failure(now).filter(|_| Rule::GateAtDelivery.holds()) {

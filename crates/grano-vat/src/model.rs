@@ -21,12 +21,13 @@ use grano_wire::{
 };
 use parking_lot::{Mutex, RwLock};
 
+use crate::callbacks::Callbacks;
 use crate::env::Env;
 use crate::gate::{Excused, Gate, Gates, OnItsWay};
 use crate::once_arc::OnceArc;
 use crate::party::Slip;
 use crate::tasks::Tasks;
-use crate::tenure::Tenure;
+use crate::tenure::{Intake, Tenure};
 use crate::timers::Timers;
 
 // References: see `cap` and `send`, and for membranes `membrane`, `guard`, `offer`, `restore`, `borrow` and `passing`.
@@ -301,6 +302,8 @@ pub(crate) struct Pending {
     pub shutdown: Weak<()>,
     /// A copy of that, once it also has a one-way message.
     pub unsent: Option<Arc<()>>,
+    /// The [`Peer::unsent`] of those messages' senders, and a copy of each once there is one of that.
+    pub senders: Vec<(Weak<()>, Option<Arc<()>>)>,
     /// See [`Cap::call_for_cap_or`].
     pub recover: Option<Box<dyn FnOnce(Error) -> Cap + Send>>,
 }
@@ -433,6 +436,8 @@ pub struct Peer {
     pub(crate) presence: Gates,
     /// See [`Peer::keep_for`].
     pub(crate) kept_for: OnceLock<Arc<Tenure>>,
+    /// Each promise on which one of its one-way messages waits has a copy.
+    pub(crate) unsent: Arc<()>,
     pub(crate) room: Event,
     pub(crate) root: Mutex<Option<Cap>>,
     pub(crate) extension: OnceLock<Box<dyn Any + Send + Sync>>,
@@ -564,8 +569,6 @@ pub(crate) struct Tenant {
     /// Threads that are running its jobs, and how many of those jobs are turns.
     pub running: usize,
     pub starting: usize,
-    /// Its async methods that have started and not ended.
-    pub methods: usize,
     pub was_slow: bool,
     /// Set when no more turns are cleared: what waits for the last ones to start.
     pub ending: Option<Vec<Box<dyn FnOnce() + Send>>>,
@@ -607,20 +610,9 @@ pub(crate) struct Stopping {
     /// Like [`Vat::unsent`], for the promises of calls within the node.
     pub parked_sends: Arc<()>,
     pub other_wires: Arc<()>,
+    pub callbacks: Arc<Callbacks>,
     /// The stop has begun, or its work is over.
     pub changed: Event,
-}
-
-/// Which messages a node still takes, as it stops.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Intake {
-    Open,
-    FromThisNode,
-    /// Or the program could keep the node busy until its time is up.
-    FromMethods,
-    /// What saved objects and promises still hold, and what methods pass on as they start. Or a loop could.
-    Accepted,
-    Nothing,
 }
 
 pub(crate) type State = Endpoint<Tables>;

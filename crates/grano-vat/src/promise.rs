@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use crate::flat::{self, Section};
 use crate::gate;
 use crate::held::{self, Held};
-use crate::model::{Awaits, Cap, Charge, Command, Kind, Message, Pending, Promise, Resolver, Route};
+use crate::model::{Awaits, Cap, Charge, Command, Kind, Message, Peer, Pending, Promise, Resolver, Route};
 use crate::wait::{notify_all, until};
 
 const MAX_PARKED_BYTES: usize = 2 * MAX_MESSAGE;
@@ -96,7 +96,15 @@ impl Promise {
         if pending.follower.is_some() {
             pending.kept.get_or_insert_with(|| self.clone());
         }
-        pending.has_one_way |= !message.responder.wants_reply();
+        if !message.responder.wants_reply() {
+            pending.has_one_way = true;
+            let is_new = |it: &&Arc<Peer>| {
+                pending.senders.last().is_none_or(|last| last.0.as_ptr() != Arc::as_ptr(&it.unsent))
+            };
+            let unsent =
+                message.sender.as_ref().filter(is_new).map(|sender| (Arc::downgrade(&sender.unsent), None));
+            pending.senders.extend(unsent);
+        }
         // The call's own promise waits for whatever this one does.
         if let Some(next) = message.responder.promise().filter(|_| pending.shutdown.strong_count() > 0) {
             let (next, unsent) = (next.clone(), pending.shutdown.clone());
@@ -272,11 +280,20 @@ impl Pending {
         Ok(())
     }
 
-    /// Sends parked messages ahead on the route, for as long as it takes them.
-    fn pipe(&mut self, promise: &Arc<Promise>) {
+    /// Has a shutdown, and a move of their senders, wait for its one-way messages if it waits for another call or node.
+    pub(crate) fn count_unsent(&mut self) {
         if self.has_one_way && self.unsent.is_none() {
             self.unsent = self.shutdown.upgrade();
         }
+        if self.unsent.is_some() {
+            let new = self.senders.iter_mut().rev().take_while(|(_, copy)| copy.is_none());
+            new.for_each(|(sender, copy)| *copy = sender.upgrade());
+        }
+    }
+
+    /// Sends parked messages ahead on the route, for as long as it takes them.
+    fn pipe(&mut self, promise: &Arc<Promise>) {
+        self.count_unsent();
         let Pending { parked, parked_bytes, has_piped, stand_ins, route: Some(route), .. } = self else {
             return;
         };

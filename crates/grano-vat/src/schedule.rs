@@ -33,6 +33,7 @@ const SLOW_JOB_ARREARS: Duration = Duration::from_millis(50);
 /// What a signature or a slice counts as in a budget, so that a run of them does not keep output waiting.
 const HEAVY_JOB: usize = 8;
 
+#[expect(clippy::large_enum_variant, reason = "a box would cost each message an allocation")]
 enum Work {
     Turn(Cleared),
     Task(Runnable),
@@ -463,7 +464,6 @@ impl Links<'_> {
                     self.accounts.sub(peer.id, Resource::RunningMethods, 1);
                     self.accounts.sub(peer.id, Resource::RunningBytes, bytes);
                     if let Some((object, method)) = method {
-                        self.host.tenant(peer.id).methods -= 1;
                         self.host.release(&object, if method.exclusive { BUSY } else { READ });
                     }
                 }

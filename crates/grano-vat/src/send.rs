@@ -222,7 +222,7 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
     let mut state = host.vat.lock();
     let admitted = if host.is_removed() {
         Err(absent())
-    } else if let Err(error) = state.host.admit_local(host.id, object, accepted) {
+    } else if let Err(error) = state.host.admit_local(host.id, target, &responder, accepted) {
         Err(error)
     } else {
         state

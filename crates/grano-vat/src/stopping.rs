@@ -4,27 +4,69 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use grano_proto::{Host, LONGEST_LEAVE, PeerId, Resource, shutting_down};
+use grano_proto::{Host, LONGEST_LEAVE, PeerId, Resource, moving, shutting_down};
 use grano_wire::{Result, Time};
 
-use crate::model::{Delivery, Intake, Object, Promise, Resolver, Source, State, Tables, Tenant, Vat};
+use crate::model::{Cap, Delivery, Object, Promise, Resolver, Responder, Source, State, Tables, Tenant, Vat};
+use crate::tenure::{Errand, Intake};
 use crate::turn;
 use crate::wait::{notify_all, until};
 
-/// How long a stopping node waits for tasks and for late answers, which may be long polls.
-const FOR_POLLS: Duration = Duration::from_secs(1);
-/// For methods that have started, and for calls within the node.
+/// How long a stopping node waits for tasks.
+const FOR_TASKS: Duration = Duration::from_secs(1);
+/// For methods that have started, their late answers, and calls within the node.
 const FOR_METHODS: Duration = Duration::from_secs(4);
-const FOR_SAVES: Duration = Duration::from_secs(10);
+pub(crate) const FOR_SAVES: Duration = Duration::from_secs(10);
 /// For one-way messages within the node, whose senders would not hear of a loss. And for all of these together.
-const FOR_ACCEPTED: Duration = Duration::from_secs(40);
+pub(crate) const FOR_ACCEPTED: Duration = Duration::from_secs(40);
 /// How long the tasks of a node that has closed have to tell of its breaks.
 const FOR_BREAKS: Duration = Duration::from_millis(250);
 /// The longest that a node spends on dropping its objects.
 const LONGEST_CLEARANCE: Duration = Duration::from_secs(20);
 
-/// Work outside any method that a shutdown should let finish. It lasts until this is dropped.
-pub struct Errand(#[expect(dead_code, reason = "it is counted")] Arc<()>);
+impl Intake {
+    /// The stage that is reached after this long.
+    pub(crate) fn after(waited: Duration) -> Intake {
+        match waited {
+            _ if waited >= FOR_METHODS => Intake::Accepted,
+            _ if waited >= FOR_TASKS => Intake::FromMethods,
+            _ => Intake::FromThisNode,
+        }
+    }
+
+    /// Whether it takes a new message from the running code, which is on this node.
+    #[inline]
+    fn takes_local(self, object: &Object, is_accepted: bool) -> bool {
+        match self {
+            Intake::Open | Intake::FromThisNode => true,
+            Intake::FromMethods => is_accepted || turn::is_serving(),
+            Intake::Accepted => is_accepted || turn::is_passing_on_to(object.id()),
+            Intake::Nothing => false,
+        }
+    }
+}
+
+impl Delivery {
+    /// How long it is waited for, from when the last message started.
+    fn patience(&self) -> Duration {
+        match &self.source {
+            Source::Local { responder, .. } if responder.wants_reply() => FOR_METHODS,
+            Source::Local { .. } => FOR_ACCEPTED,
+            Source::Remote(..) => Duration::ZERO,
+        }
+    }
+}
+
+pub(crate) fn longest_wait<'a>(messages: impl Iterator<Item = &'a Delivery>) -> Duration {
+    let mut longest = Duration::ZERO;
+    for message in messages {
+        longest = longest.max(message.patience());
+        if longest == FOR_ACCEPTED {
+            break;
+        }
+    }
+    longest
+}
 
 impl Tables {
     /// What a peer takes now. The node's own carries the ledger's traffic, which saves and the hand-over need.
@@ -35,14 +77,23 @@ impl Tables {
 
     /// Whether a peer takes a new message from the running code, which is on this node.
     #[inline]
-    pub(crate) fn admit_local(&self, peer: PeerId, object: &Object, is_accepted: bool) -> Result<()> {
-        let is_taken = match self.intake(peer) {
-            Intake::Open | Intake::FromThisNode => true,
-            Intake::FromMethods => is_accepted || turn::is_serving(),
-            Intake::Accepted => is_accepted || turn::is_passing_on_to(object.id()),
-            Intake::Nothing => false,
-        };
-        if is_taken { Ok(()) } else { Err(shutting_down()) }
+    pub(crate) fn admit_local(
+        &self,
+        peer: PeerId,
+        target: &Cap,
+        responder: &Responder,
+        is_accepted: bool,
+    ) -> Result<()> {
+        let object = target.object().expect("the target is local");
+        if !self.intake(peer).takes_local(object, is_accepted) {
+            return Err(shutting_down());
+        }
+        match target.intake_of_move() {
+            // It fails with the break in a moment, and its caller then looks for the peer's new place.
+            Intake::Nothing if responder.wants_reply() => Ok(()),
+            intake if intake.takes_local(object, is_accepted) => Ok(()),
+            _ => Err(moving()),
+        }
     }
 
     fn other_tenants(&self) -> impl Iterator<Item = (PeerId, &Tenant)> {
@@ -65,14 +116,19 @@ impl Promise {
     pub(crate) fn wait_at_shutdown(&self, unsent: Weak<()>) {
         let mut pending = self.pending.lock();
         if self.resolution().is_none() {
-            pending.unsent =
-                pending.unsent.take().or_else(|| unsent.upgrade().filter(|_| pending.has_one_way));
             pending.shutdown = unsent;
+            pending.count_unsent();
         }
     }
 }
 
 impl Vat {
+    /// Whether a message from another node may start. A method that has begun may need a call back to end.
+    #[inline]
+    pub(crate) fn takes_remote(&self, intake: Intake, object: &Object) -> bool {
+        intake == Intake::Open || intake < Intake::Accepted && self.stopping.callbacks.has(object.id())
+    }
+
     /// See [`Errand`].
     pub fn errand(&self) -> Errand {
         Errand(self.stopping.errands.clone())
@@ -123,12 +179,7 @@ impl Vat {
                 || now - progress.1 >= vat.patience(&state)
                 || now - began >= FOR_ACCEPTED;
             vat.stopping.has_stopped_work.store(is_over, SeqCst);
-            state.host.intake = match now - began {
-                _ if is_over => Intake::Nothing,
-                waited if waited >= FOR_METHODS => Intake::Accepted,
-                waited if waited >= FOR_POLLS => Intake::FromMethods,
-                _ => Intake::FromThisNode,
-            };
+            state.host.intake = if is_over { Intake::Nothing } else { Intake::after(now - began) };
             drop(state);
             notify_all(&vat.stopping.changed);
             is_over
@@ -138,22 +189,14 @@ impl Vat {
     /// How long what is under way deserves to be waited for, from when the last message started.
     fn patience(&self, state: &State) -> Duration {
         let of_tenant = |id: PeerId, tenant: &Tenant| {
-            let is_send = |it: &Delivery| matches!(&it.source, Source::Local { responder, .. } if !responder.wants_reply());
-            let is_local = |it: &Delivery| matches!(it.source, Source::Local { .. });
-            let used = |resource| state.accounts.used(id, resource);
-            let answers_later = used(Resource::RunningMethods) > 0;
-            // A late answer that waits for a call is at work.
-            let is_working =
-                tenant.starting + tenant.methods > 0 || answers_later && used(Resource::Questions) > 0;
-            if tenant.mailbox.startable().any(is_send) {
-                FOR_ACCEPTED
-            } else if is_working || tenant.mailbox.startable().any(is_local) {
+            let of_work = if tenant.starting + state.accounts.used(id, Resource::RunningMethods) > 0 {
                 FOR_METHODS
-            } else if answers_later || tenant.running > 0 || !tenant.tasks.is_empty() {
-                FOR_POLLS
+            } else if tenant.running > 0 || !tenant.tasks.is_empty() {
+                FOR_TASKS
             } else {
                 Duration::ZERO
-            }
+            };
+            of_work.max(longest_wait(tenant.mailbox.startable()))
         };
         let tenants = state.host.other_tenants().map(|(id, tenant)| of_tenant(id, tenant));
         // Its promise may settle on an object of this node's, or be behind a gate that ends with the ledger.
@@ -164,7 +207,7 @@ impl Vat {
             (may_come_back, FOR_ACCEPTED),
             (Arc::strong_count(&self.stopping.parked_sends) > 1, FOR_ACCEPTED),
             (self.has_errands(), FOR_SAVES),
-            (!state.host.effects.is_empty(), FOR_POLLS),
+            (!state.host.effects.is_empty(), FOR_TASKS),
         ];
         tenants
             .chain(others.into_iter().filter_map(|(is_so, time)| is_so.then_some(time)))

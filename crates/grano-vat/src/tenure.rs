@@ -1,7 +1,7 @@
 //! The lease that a ledger's gates depend on.
 
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -26,7 +26,27 @@ pub struct Tenure {
     pub(crate) changed: Event,
     loans: Mutex<Loans>,
     pub(crate) loans_changed: Event,
+    /// See `moving`.
+    intake: AtomicU8,
+    pub(crate) errands: Arc<()>,
+    pub(crate) local_starts: AtomicU64,
 }
+
+/// Which messages a node still takes as it stops, or a ledger's objects before it moves.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Intake {
+    Open,
+    FromThisNode,
+    /// Or the program could keep the node busy until its time is up.
+    FromMethods,
+    /// What saved objects and promises still hold, and what methods pass on as they start. Or a loop could.
+    Accepted,
+    Nothing,
+}
+
+/// Work that a shutdown or a move should let finish. It lasts until this is dropped.
+#[derive(Clone)]
+pub struct Errand(#[expect(dead_code, reason = "it is counted")] pub(crate) Arc<()>);
 
 /// Its gates that other nodes hold.
 #[derive(Debug, Default)]
@@ -63,6 +83,16 @@ impl Tenure {
     #[inline]
     pub(crate) fn is_ended(&self) -> bool {
         self.ended.load(SeqCst)
+    }
+
+    #[inline]
+    pub(crate) fn intake(&self) -> Intake {
+        use Intake::*;
+        [Open, FromThisNode, FromMethods, Accepted, Nothing][usize::from(self.intake.load(SeqCst))]
+    }
+
+    pub(crate) fn set_intake(&self, intake: Intake) {
+        self.intake.store(intake as u8, SeqCst);
     }
 
     /// Whether the lease covers `now`.

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 
 use crate::borrow::Borrowed;
 use crate::brake::Brake;
+use crate::callbacks::Given;
 use crate::gate::{Excused, Gate, Gates};
 pub use crate::held::{Lanes, LateAnswer, Output, WeakPromise, hold_output, spawn_late};
 pub use crate::model::Caller;
@@ -26,6 +27,7 @@ use crate::model::{
     Borrowing, Cap, Control, Kind, Membrane, Message, Payload, Peer, Promise, Recipient, Responder, Session,
 };
 use crate::once_arc::OnceArc;
+use crate::tenure::Errand;
 use crate::wait::{either, notify_all, until};
 
 pub(crate) enum Context {
@@ -61,6 +63,8 @@ pub(crate) struct Tally {
     pub wants_reply: bool,
     /// Its synchronous part is over.
     is_late: AtomicBool,
+    /// Present if a move of the ledger should wait for its end.
+    pub errand: Option<Errand>,
 }
 
 /// What few calls have.
@@ -70,6 +74,7 @@ struct Rare {
     borrowed: Borrowed,
     /// The errors with which it has closed gates that it came through.
     closings: Vec<Error>,
+    callbacks: Given,
 }
 
 /// The arguments that were promises, and might have been coming back.
@@ -132,6 +137,7 @@ impl Tally {
             has_exit: self.has_exit,
             wants_reply: self.wants_reply,
             is_late: true.into(),
+            errand: self.errand.clone(),
         }
     }
 }
@@ -528,6 +534,18 @@ pub(crate) fn prepare(payload: &mut Payload) {
     }
 }
 
+/// The running call may be about to wait for a message to one of these.
+#[inline]
+fn note_callbacks(payload: &Payload) {
+    for object in payload.caps.iter().filter_map(|cap| cap.end().object()) {
+        with(|context| {
+            if let Some((tally, peer)) = context.and_then(|context| context.tally().zip(context.peer())) {
+                tally.rare().lock().callbacks.add(&peer.vat.stopping.callbacks, object.id());
+            }
+        });
+    }
+}
+
 /// What [`with_options`] puts on messages.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
@@ -549,6 +567,7 @@ pub fn with_options<R>(options: Options, work: impl FnOnce() -> R) -> (R, Vec<Ar
 #[inline]
 pub(crate) fn new_message(mut payload: Payload, mut responder: Responder, needs_sender: bool) -> Message {
     prepare(&mut payload);
+    note_callbacks(&payload);
     let (sender, mut trace) = with(|context| {
         let sender = context.filter(|_| needs_sender).and_then(Context::peer).cloned();
         (sender, context.and_then(Context::turn).and_then(|turn| turn.trace.clone()))

@@ -15,7 +15,8 @@ use parking_lot::{Mutex, MutexGuard};
 use crate::env::Env;
 use crate::flat::{self, Section, contain_panic};
 use crate::mailbox::Deliver;
-use crate::model::{Command, Effect, Intake, Payload, Peer, Responder, State, Tables, Tenant, Vat};
+use crate::model::{Command, Effect, Payload, Peer, Responder, State, Tables, Tenant, Vat};
+use crate::tenure::Intake;
 use crate::wait::notify_all;
 
 /// A vat's tables, held by this thread. A transport moves packets through it. Hold it for no system call.
@@ -172,6 +173,7 @@ impl Vat {
             removal: Event::new(),
             presence: crate::holder::presence(),
             kept_for: OnceLock::new(),
+            unsent: Arc::default(),
             room: Event::new(),
             root: Mutex::default(),
             extension: OnceLock::new(),

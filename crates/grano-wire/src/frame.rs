@@ -83,6 +83,10 @@ pub enum Frame<'a> {
     Unhold { hold: u64 },
     /// For one more tick, half a window of a session's messages has waited for its host.
     Full { session: Pair },
+    /// Asks for [`Frame::Flushed`], before the sender drops or breaks the session. Ordered.
+    Flush { session: Pair },
+    /// Every one-way message of the session that came before Flush has started or been refused. Ordered.
+    Flushed { session: Pair },
 }
 
 impl Frame<'_> {

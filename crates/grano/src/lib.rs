@@ -71,6 +71,7 @@ pub mod testing;
 mod tickets;
 mod trace;
 mod value;
+mod wait;
 
 pub use bytes::Bytes;
 #[cfg(feature = "ledger")]

@@ -11,7 +11,6 @@ mod cases {
     pub mod expiry_ignores_virtual_time;
     pub mod forwarded_poll_never_ends;
     pub mod goodbye_crosses_share;
-    pub mod hand_back_drops_sends;
     pub mod hand_off_behind_slow_writes;
     pub mod hidden_arc_unsaved;
     pub mod late_answers_pass_budget;
@@ -26,7 +25,6 @@ mod cases {
     pub mod revoke_waits_for_method;
     pub mod revoked_holders;
     pub mod role_queued_writes;
-    pub mod shutdown_abandons_late_answer;
     pub mod skipped_field_resets;
     pub mod slow_path_backlog;
     pub mod slow_tcp_backlog;
@@ -47,7 +45,6 @@ fn main() -> Fallible<()> {
         "expiry_ignores_virtual_time" => finish(virtual_time()?, expiry_ignores_virtual_time::run()),
         "forwarded_poll_never_ends" => finish(virtual_time()?, forwarded_poll_never_ends::run()),
         "goodbye_crosses_share" => finish(virtual_time()?, goodbye_crosses_share::run()),
-        "hand_back_drops_sends" => finish(real_time()?, hand_back_drops_sends::run()),
         "hand_off_behind_slow_writes" => finish(real_time()?, hand_off_behind_slow_writes::run()),
         "hidden_arc_unsaved" => finish(real_time()?, hidden_arc_unsaved::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
@@ -62,7 +59,6 @@ fn main() -> Fallible<()> {
         "revoke_waits_for_method" => finish(real_time()?, revoke_waits_for_method::run()),
         "revoked_holders" => finish(virtual_time()?, revoked_holders::run()),
         "role_queued_writes" => finish(real_time()?, role_queued_writes::run()),
-        "shutdown_abandons_late_answer" => finish(real_time()?, shutdown_abandons_late_answer::run()),
         "skipped_field_resets" => finish(real_time()?, skipped_field_resets::run()),
         "slow_tcp_backlog" => finish(real_time()?, slow_tcp_backlog::run()),
         "swap_moves_fields" => finish(real_time()?, swap_moves_fields::run()),

@@ -115,6 +115,8 @@ pub struct Link<H: Host> {
     pub lazy_ticks: u8,
     /// The last batch with a message or a reply in it.
     pub last_message: u64,
+    /// Whether it has ever carried a one-way message. An acknowledgement does not say that one has started.
+    pub has_sent_one_way: bool,
     pub next_number: u64,
     pub uploads: Uploads<H>,
 
@@ -220,6 +222,7 @@ impl<H: Host> Link<H> {
             prompted: None,
             lazy_ticks: 0,
             last_message: 0,
+            has_sent_one_way: false,
             next_number: 0,
             uploads: Uploads::default(),
             names: Names::new(hasher),

@@ -273,7 +273,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// The live session that one of their frames is about.
-    fn named_session(&self, l: u32, parties: Parties) -> Option<u32> {
+    pub(crate) fn named_session(&self, l: u32, parties: Parties) -> Option<u32> {
         let link = &self.links[l];
         link.sessions.get(&parties).copied().filter(|_| !link.is_stale(parties))
     }

@@ -23,6 +23,7 @@ pub const LONGEST_LEAVE: Duration = Duration::from_secs(60);
 #[derive(Clone, Copy)]
 pub struct Start {
     session: SessionId,
+    is_call: bool,
 }
 
 /// Whether anything that was accepted has yet to be written, or might be declined and written again.
@@ -101,8 +102,10 @@ impl<H: Host> Endpoint<H> {
         let Some(Leaving { since, announced }) = link.leaving else { return };
         // A node that has heard us and not said Drained still has messages to start.
         let is_draining = announced.is_some_and(|batch| batch <= link.log.acknowledged);
-        let is_at_stake =
-            is_draining || link.last_message > link.log.acknowledged || has_unwritten(&self.host, link);
+        let is_at_stake = is_draining
+            || link.has_sent_one_way
+            || link.last_message > link.log.acknowledged
+            || has_unwritten(&self.host, link);
         let patience = if is_at_stake { OUTAGE } else { BRIEF_SILENCE };
         if now - since.max(link.lease.last_heard) > patience || now - since > LONGEST_LEAVE {
             return self.sever(l, "the node shut down");
@@ -121,17 +124,21 @@ impl<H: Host> Endpoint<H> {
     pub fn begin_start(&mut self, receipt: &Receipt) -> Start {
         if let Some(s) = self.sessions.find(receipt.session.0) {
             self.hold(s);
+            self.sessions[s].unstarted_sends += u32::from(!receipt.is_call);
             self.links[self.sessions[s].link].undelivered += 1;
         }
-        Start { session: receipt.session }
+        Start { session: receipt.session, is_call: receipt.is_call }
     }
 
     /// The method has returned, or has come to its first wait.
     #[inline]
-    pub fn end_start(&mut self, Start { session }: Start) {
+    pub fn end_start(&mut self, Start { session, is_call }: Start) {
         let Some(s) = self.sessions.find(session.0) else { return };
         let l = self.sessions[s].link;
         self.links[l].undelivered -= 1;
+        if !is_call {
+            self.count_started_send(s);
+        }
         self.let_go(s);
         if self.links[l].draining.is_some() {
             self.note_drained(l);

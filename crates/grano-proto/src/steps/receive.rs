@@ -363,6 +363,8 @@ impl<H: Host> Endpoint<H> {
             Frame::Close { hold, fault } => self.on_close(l, hold, fault.into()),
             Frame::Unhold { hold } => self.on_unhold(l, hold),
             Frame::Full { session } => self.on_full(l, parties(session)?),
+            Frame::Flush { session } => self.on_flush(l, parties(session)?),
+            Frame::Flushed { session } => self.on_flushed(l, parties(session)?),
         }
         Ok(ControlFlow::Continue(()))
     }

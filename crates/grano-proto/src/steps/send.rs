@@ -9,7 +9,7 @@ use grano_wire::{
 
 use crate::accounts::Resource;
 use crate::endpoint::Endpoint;
-use crate::errors::{cancelled, shutting_down, timed_out};
+use crate::errors::{cancelled, moving, shutting_down, timed_out};
 use crate::host::{Declined, Described, Host, Message};
 use crate::ids::{Import, Lane, PeerId, SessionId};
 use crate::link::lanes::Outgoing;
@@ -118,6 +118,8 @@ impl<H: Host> Endpoint<H> {
             return Err(error.clone());
         } else if self.is_closing && !accepted {
             return Err(shutting_down());
+        } else if session.is_flushing && !accepted {
+            return Err(moving());
         } else if is_call {
             self.accounts.admit(session.peer, Resource::Questions, 0)?;
         }
@@ -130,6 +132,10 @@ impl<H: Host> Endpoint<H> {
     fn number(&mut self, s: u32, to: Import, message: Message<H>) -> Outgoing<H> {
         let Message { payload, caller, pipelined, options, .. } = message;
         let (number, is_call) = (self.links[self.sessions[s].link].take_number(), caller.is_some());
+        if !is_call {
+            self.sessions[s].has_sent_one_way = true;
+            self.links[self.sessions[s].link].has_sent_one_way = true;
+        }
         if let Some(caller) = caller {
             self.ask(s, number, caller, to.object, pipelined.then(|| Pipe::new(false)));
         }

@@ -14,7 +14,7 @@ use crate::link::log::Urgency;
 use crate::link::state::Ending;
 use crate::list::Listed;
 use crate::rules::{Rule, mark};
-use crate::session::{Parties, State};
+use crate::session::{Parties, Session, State};
 use crate::steps::chores::{Slice, Unfinished};
 use crate::table::Table;
 
@@ -39,23 +39,32 @@ impl<H: Host> Endpoint<H> {
             self.sessions_of[peer.0 as usize].first().filter(|_| !self.peer_keys.contains_key(&peer))
         {
             slice.row()?;
-            self.break_one(s, REMOVED);
+            self.end_for_removal(s);
         }
         self.removing.retain(|other| *other != peer);
         Ok(())
     }
 
-    /// Breaks a session that is about to be used, if its turn to be broken has yet to come. Returns whether it did.
+    fn end_for_removal(&mut self, s: u32) {
+        let session = &self.sessions[s];
+        if (session.has_sent_one_way || session.awaits_flushed) && self.moved.contains(&session.peer) {
+            self.begin_flush(s);
+        } else {
+            self.break_one(s, REMOVED);
+        }
+    }
+
+    /// Ends a session that is about to be used, if its turn for that has yet to come. Returns whether it broke.
     #[inline]
     pub(crate) fn break_if_removed(&mut self, s: u32) -> bool {
         let is_removed = !self.removing.is_empty() && self.sessions[s].is_live() && {
-            let peer = self.sessions[s].peer;
-            self.removing.contains(&peer) && !self.peer_keys.contains_key(&peer)
+            let Session { peer, is_flushing, .. } = self.sessions[s];
+            !is_flushing && self.removing.contains(&peer) && !self.peer_keys.contains_key(&peer)
         };
         if is_removed {
-            self.break_one(s, REMOVED);
+            self.end_for_removal(s);
         }
-        is_removed
+        is_removed && !self.sessions[s].is_flushing
     }
 
     /// Breaks one session, and leaves its link alone.
@@ -82,11 +91,14 @@ impl<H: Host> Endpoint<H> {
         let session = &mut self.sessions[s];
         self.links[session.link].sessions.remove(&session.parties);
         let (peer, place) = (session.peer, *session.place());
-        self.sessions_of[peer.0 as usize].remove(&mut self.sessions, s, place);
+        if !session.is_flushing {
+            self.sessions_of[peer.0 as usize].remove(&mut self.sessions, s, place);
+        }
     }
 
     fn end_session(&mut self, s: u32, error: Error) {
         self.unlist_session(s);
+        self.stop_awaiting_flushed(s);
         self.sessions[s].state = State::Breaking(error);
         self.links[self.sessions[s].link].ended.insert(s);
         self.begin_winding_down(s);

@@ -26,6 +26,7 @@ impl<H: Host> Endpoint<H> {
         if is_new_second {
             self.offers.retain(|_, (_, until)| now < *until);
         }
+        self.expire_flushes(now);
         for l in self.links.slots() {
             self.check_lease(l, now);
             self.expire(l, now);
@@ -140,6 +141,10 @@ impl<H: Host> Endpoint<H> {
             } else if session.is_live() {
                 self.pay(s, None);
                 if self.sessions[s].outstanding > 0 {
+                    continue;
+                } else if self.sessions[s].has_sent_one_way {
+                    // Its credit comes back when a message is set aside. A break or a goodbye must still find it.
+                    self.ask_for_flush(s, None);
                     continue;
                 }
                 mark("an empty session was dropped");

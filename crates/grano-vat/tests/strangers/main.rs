@@ -119,9 +119,10 @@ fn any_frames_leave_a_node_whole() {
         play(&limits, steps.map(|(_, step)| step), &mut reach);
         assert!(!HAS_PANICKED.load(SeqCst), "a job panicked");
     }
-    // A node says that it is behind or full only under a long queue.
+    // A node says that it is behind or full only under a long queue, and asks for a flush only once it holds nothing.
     let missed = |kind: &&&str| {
-        !reach.taken.contains(*kind) || !reach.heard.contains(*kind) && !["Behind", "Full"].contains(kind)
+        !reach.taken.contains(*kind)
+            || !reach.heard.contains(*kind) && !["Behind", "Full", "Flush"].contains(kind)
     };
     assert_eq!(KINDS.iter().filter(missed).collect::<Vec<_>>(), [&""; 0]);
     for part in ["ThirdPartyHosted", "ReceiverHosted", "SenderPromise", "a crossing out", "a crossing back"] {

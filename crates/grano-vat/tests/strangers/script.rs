@@ -167,6 +167,8 @@ pub enum Step<'a> {
     Backlog(Session, Own, i32),
     Behind(Session, Option<Own>),
     Full(Session),
+    Flush(Session),
+    Flushed(Session),
     Chunk {
         upload: u8,
         first: bool,
@@ -473,6 +475,8 @@ impl Play<'_> {
                 Frame::Backlog { session: session.pair(), object: own.object(), change: change.into() }
             }
             Step::Full(session) => Frame::Full { session: session.pair() },
+            Step::Flush(session) => Frame::Flush { session: session.pair() },
+            Step::Flushed(session) => Frame::Flushed { session: session.pair() },
             Step::Behind(session, own) => {
                 Frame::Behind { session: session.pair(), object: own.map(Own::object) }
             }

@@ -149,9 +149,10 @@ impl Deferral {
 
 /// Starts the task that looks after the object's deferrals, for as long as it has one.
 pub(super) fn keep_time(overlap: &Arc<Overlap>) {
-    let peer = overlap.outbox.peer.clone();
+    let (peer, errand) = (overlap.outbox.peer.clone(), overlap.outbox.term.tenure.errand());
     let overlap = scopeguard::guard(overlap.clone(), abandon);
     peer.spawn(async move {
+        let _errand = errand;
         while tick(&overlap) {
             within(&overlap.outbox.tenant.services().runtime, SLICE, pending::<()>()).await;
         }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use grano_vat::{Error, ErrorKind, PublicKey, Result, SecretKey};
+use grano_vat::{Error, ErrorKind, PublicKey, Result, SecretKey, Vat};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -150,12 +150,8 @@ impl Group {
         Ok(())
     }
 
-    /// Stops serving. At home the peers stay, because their other objects need no ledger.
-    pub fn retire(&self) {
+    pub fn stop_serving(&self) {
         self.leave(Serving::No);
-        if !self.is_own() {
-            self.evict(|_, _| true);
-        }
     }
 
     pub fn stop(&self) {
@@ -215,12 +211,21 @@ impl Group {
         Ok(peer)
     }
 
-    pub fn evict(&self, mut leaves: impl FnMut(&str, &Peer) -> bool) {
+    /// For peers that have been removed.
+    pub fn evict(&self, leaves: impl FnMut(&str, &Peer) -> bool) {
+        self.let_go(leaves, Vat::remove_peer);
+    }
+
+    pub fn evict_moved(&self, leaves: impl Fn(&Peer) -> bool) {
+        self.let_go(|_, peer| leaves(peer), Vat::remove_moved_peer);
+    }
+
+    fn let_go(&self, mut leaves: impl FnMut(&str, &Peer) -> bool, remove: fn(&Vat, &Arc<grano_vat::Peer>)) {
         let left: Vec<_> = self.peers.lock().extract_if(|name, peer| leaves(name, peer)).collect();
         for (_, peer) in left {
             // A node that is stopping starts none of its methods, and has yet to deliver what it has sent.
             if !self.services.core.has_stopped_work() {
-                self.services.core.remove_peer(peer.raw());
+                remove(&self.services.core, peer.raw());
             }
             self.services.announce(&PeerEvent::Left(peer));
         }

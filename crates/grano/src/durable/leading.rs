@@ -2,14 +2,19 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use grano_ledger::{Leadership, Ledger};
+use grano_ledger::{Leadership, Ledger, Notice};
 use grano_vat::{PublicKey, Result};
 use tokio::task::JoinSet;
 
 use super::group::Group;
 use super::term::LeaderTerm;
 use super::{grants, sweep};
+use crate::wait::{LAST_SAVES, until};
+
+/// How long peers that a keeper has handed on stay for one-way messages that wait on promises.
+const FOR_PROMISES: Duration = Duration::from_secs(30);
 
 pub(super) async fn run(ledger: Ledger, groups: Arc<HashMap<PublicKey, Arc<Group>>>) {
     let mut serving = JoinSet::new();
@@ -30,7 +35,30 @@ async fn serve(group: Arc<Group>, leadership: Leadership) {
         reason = leadership.ended() => tracing::info!(%home, term = number, %reason, "stopped serving a ledger"),
         Err(error) = host_peers(&group, &leadership) => tracing::error!(%home, term = number, %error, "cannot serve a ledger"),
     }
-    group.retire();
+    group.stop_serving();
+    if !group.is_own() {
+        see_off(&group).await;
+    }
+}
+
+/// At home the peers stay, because their other objects need no ledger.
+async fn see_off(group: &Group) {
+    let peers = group.peers();
+    let has_unsent = |peer: &crate::Peer| peer.raw().has_unsent() && peer.raw().was_handed_on();
+    group.evict_moved(|peer| !has_unsent(peer));
+    peers.iter().filter(|peer| has_unsent(peer)).for_each(|peer| peer.raw().stop_serving());
+    let _ = tokio::time::timeout(FOR_PROMISES, until(|| !peers.iter().any(has_unsent))).await;
+    group.evict_moved(|_| true);
+}
+
+/// Lets the term's objects finish their work before a planned hand-over.
+async fn finish_in_time(group: &Group, term: &LeaderTerm, mut notice: Notice) {
+    notice.given().await;
+    let peers = group.peers().iter().map(|peer| peer.raw().clone()).collect();
+    until(group.services.core.finish_work_under(term.tenure.clone(), peers)).await;
+    if !group.services.core.has_stopped_work() {
+        let _ = tokio::time::timeout(LAST_SAVES, until(|| !term.tenure.has_errands())).await;
+    }
 }
 
 /// Returns only if it cannot begin.
@@ -44,8 +72,9 @@ async fn host_peers(group: &Arc<Group>, leadership: &Leadership) -> Result<()> {
     }
     let term = Arc::new(LeaderTerm::begin(leadership.clone(), &group.services.core).await?);
     grants::index_old_grants(&group.services, &term).await?;
+    let notice = leadership.ask_for_notice();
     group.install(term.clone())?;
     tracing::info!(home = %group.home, term = leadership.term(), "serving a ledger");
-    sweep::run(group, &term).await;
+    tokio::join!(sweep::run(group, &term), finish_in_time(group, &term, notice));
     Ok(())
 }

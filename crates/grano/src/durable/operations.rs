@@ -91,7 +91,8 @@ impl Durable {
             // A drain that has failed must not take effect later.
             drained.await.inspect_err(|_| ledger.undrain())
         };
-        self.services.finish(draining).await
+        // No limit: the ledger's objects first work off what they have accepted.
+        self.services.runtime.spawn(draining).await.map_err(super::task_error)?
     }
 
     pub fn undrain(&self) {

@@ -45,8 +45,8 @@ pub(super) struct Outbox {
 struct State {
     steps: VecDeque<Step>,
     flushing: bool,
-    /// Present while there are steps to take.
-    errand: Option<Errand>,
+    /// Present while there are steps to take, for a shutdown and for a move.
+    errand: Option<[Errand; 2]>,
     /// Writes that wait for room in the ledger, and where each one's commit is awaited.
     waiting: VecDeque<(Write, oneshot::Sender<Commit>)>,
     admitting: bool,
@@ -175,8 +175,12 @@ impl Outbox {
         }
         let mut state = self.lock_for_work();
         // The node would no longer wait for the commit, and so could keep the change and drop its messages.
-        let is_too_late = self.peer.raw().vat().has_stopped_work();
-        match if is_too_late { Err(Error::failed("the node is stopping")) } else { changes } {
+        let is_too_late = self.peer.raw().vat().has_stopped_work() || self.term.tenure.has_stopped_work();
+        match if is_too_late {
+            Err(Error::failed("the node is stopping, or the peer is moving"))
+        } else {
+            changes
+        } {
             Ok(batches) => {
                 for (index, batch) in batches.into_iter().enumerate() {
                     self.admit(&mut state, Write { batch, is_first: index == 0 });
@@ -188,7 +192,7 @@ impl Outbox {
 
     fn lock_for_work(&self) -> MutexGuard<'_, State> {
         let mut state = self.state.lock();
-        state.errand.get_or_insert_with(|| self.peer.raw().vat().errand());
+        state.errand.get_or_insert_with(|| [self.peer.raw().vat().errand(), self.term.tenure.errand()]);
         state
     }
 

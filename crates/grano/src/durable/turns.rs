@@ -296,6 +296,7 @@ impl<O: Savable> Servant for Saved<O> {
     fn call_async_mut(&mut self, mut call: Call) -> BoxFuture<'_> {
         let stake = self.receive(&mut call);
         Box::pin(async move {
+            let _errand = self.home.outbox.term.tenure.errand();
             let method = async { self.object.call_async_mut(call).await };
             let (outcome, output) = drive(&self.overlap, &stake, method).await;
             let mut turn = self.overlap.enter();

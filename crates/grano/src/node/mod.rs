@@ -13,7 +13,9 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::panic::{RefUnwindSafe, UnwindSafe};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+#[cfg(feature = "ledger")]
+use std::time::Duration;
+use std::time::Instant;
 
 use grano_runtime::{DialPolicy, Driver, NetConfig, NetStats};
 use grano_vat::{Config, Contact, Error, ErrorKind, LinkStats, PublicKey, Quotas, SecretKey, Stats, Vat};
@@ -22,10 +24,8 @@ use tokio::net::ToSocketAddrs;
 #[cfg(feature = "ledger")]
 use crate::durable::{Durable, Folder, Settings};
 use crate::memory::Port;
+use crate::wait::{LAST_SAVES, until};
 use crate::{Peer, Result, tickets};
-
-/// How long a node that starts no more methods waits for the saves that are still under way.
-const LAST_SAVES: Duration = Duration::from_secs(2);
 
 /// The longest that dropping a node blocks.
 #[cfg(feature = "ledger")]
@@ -362,12 +362,6 @@ impl fmt::Debug for Node {
 // An object may hold a node without deriving `Trace`.
 impl UnwindSafe for Node {}
 impl RefUnwindSafe for Node {}
-
-async fn until(mut holds: impl FnMut() -> bool) {
-    while !holds() {
-        tokio::time::sleep(Duration::from_millis(1)).await;
-    }
-}
 
 pub(crate) fn random_key() -> SecretKey {
     SecretKey::from_seed(rand::random())

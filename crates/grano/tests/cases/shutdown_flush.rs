@@ -91,3 +91,44 @@ async fn sends_behind_a_long_method_arrive_and_calls_are_not_waited_for() -> gra
     }
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn sends_that_wait_at_their_host_outlast_its_short_pause() -> grano::Result<()> {
+    let (network, arrived) = (Network::new(), Arc::new(AtomicUsize::new(0)));
+    let (client, carol) = (network.node(Node::builder()).await?, network.peer().await);
+    let store = give(&carol, &carol.host(Store(arrived.clone())), &client.transient_peer()).await?;
+    store.oneway().compact()?;
+    store.oneway().put("a record")?;
+    tokio::time::sleep(secs(5)).await;
+    network.pause(&carol);
+    tokio::join!(client.shutdown(), async {
+        tokio::time::sleep(secs(3)).await;
+        network.heal();
+    });
+    assert_eq!(arrived.load(SeqCst), 1);
+    Ok(())
+}
+
+/// Their host has given all their credit back, so only they can keep their session.
+#[tokio::test(start_paused = true)]
+async fn sends_on_a_dropped_reference_arrive_at_a_shutdown_and_end_with_their_sender() -> grano::Result<()> {
+    for is_removed in [false, true] {
+        let (network, arrived) = (Network::new(), Arc::new(AtomicUsize::new(0)));
+        let (client, carol) = (network.node(Node::builder()).await?, network.peer().await);
+        let alice = client.transient_peer();
+        let store = give(&carol, &carol.host(Store(arrived.clone())), &alice).await?;
+        store.oneway().put("x".repeat(30_000))?;
+        store.oneway().compact()?;
+        (0..4).try_for_each(|_| store.oneway().put("x".repeat(30_000)))?;
+        drop(store);
+        tokio::time::sleep(secs(10)).await;
+        if is_removed {
+            client.remove_transient_peer(&alice).await?;
+        } else {
+            client.shutdown().await;
+        }
+        tokio::time::sleep(secs(30)).await;
+        assert_eq!(arrived.load(SeqCst), if is_removed { 1 } else { 5 });
+    }
+    Ok(())
+}

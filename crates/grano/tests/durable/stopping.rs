@@ -73,6 +73,33 @@ impl Account {
         next
     }
 
+    pub async fn pay_often(&mut self, payee: Ref<Account>, times: u32) -> Result<()> {
+        let payee = payee.resolved().await?;
+        (0..times).try_for_each(|_| payee.oneway().count_slowly())
+    }
+
+    pub async fn count_slowly(&mut self) {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        self.paid += 1;
+    }
+
+    pub fn print(&self) -> Reply<()> {
+        Reply::later(async {
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            Ok(())
+        })
+    }
+
+    pub async fn ask(&self, other: Ref<Account>, wallet: Ref<Wallet>) -> Result<()> {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        other.call_back(grano::this::<Self>()).await?;
+        wallet.credit(Bytes::new()).await
+    }
+
+    pub async fn call_back(&self, asker: Ref<Account>) -> Result<u32> {
+        asker.paid().await
+    }
+
     pub fn poll(&self) -> Reply<()> {
         Reply::later(std::future::pending())
     }
@@ -209,15 +236,15 @@ async fn a_keeper_delivers_what_it_has_accepted_for_a_peer_that_it_had_taken_ove
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_long_poll_is_given_a_second_and_an_object_that_keeps_itself_busy_four() -> Result<()> {
-    for (is_busy, seconds) in [(false, 1), (true, 4)] {
+async fn a_long_poll_or_an_object_that_keeps_itself_busy_is_given_four_seconds() -> Result<()> {
+    for is_busy in [false, true] {
         let network = Network::new();
         let carol = network.peer().await;
         let account = carol.host(Account::default());
         let _answer = if is_busy { account.tick() } else { account.poll() };
         let (began, mut is_over) = (tokio::time::Instant::now(), carol.raw().vat().finish_work());
         eventually("the work is over", async || is_over()).await;
-        assert_eq!(began.elapsed().as_secs(), seconds);
+        assert_eq!(began.elapsed().as_secs(), 4);
     }
     Ok(())
 }
@@ -291,5 +318,71 @@ async fn a_send_arrives_on_another_nodes_answer_that_names_an_object_of_this_nod
     directory.find(alice.host(wallet.clone())).oneway().credit(Bytes::new())?;
     node.shutdown().await;
     assert_eq!(wallet.0.load(SeqCst), 1);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_answer_ends_and_so_does_a_job_that_needs_a_call_back() -> Result<()> {
+    for is_late in [true, false] {
+        let (network, wallet) = (Network::new(), Wallet::default());
+        let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+        let carol = node.transient_peer();
+        let account = give(&carol, &carol.host(Account::default()), &alice).await?;
+        let job = if is_late {
+            account.print()
+        } else {
+            account.ask(alice.host(Account::default()), alice.host(wallet))
+        };
+        account.paid().await?;
+        node.shutdown().await;
+        assert_eq!(job.await, Ok(()), "late: {is_late}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_keeper_that_hands_a_peer_back_delivers_what_it_had_sent() -> Result<()> {
+    let (bank, wallet) = (Bank::new().await?, Wallet::default());
+    bank.nodes[0].drain().await?;
+    let alice = bank.network.peer().await;
+    let account = alice.open::<Account>(&bank.ticket).await?;
+    let payee = alice.host(wallet.clone());
+    account.set_payee(&payee).await?;
+    // Some wait at the wallet and the rest at the keeper, until the peer has left that.
+    let closed = grano_vat::untyped::AsCap::as_cap(&payee).pause();
+    for paid in join_all((0..200).map(|_| account.pay(16 << 10))).await {
+        paid?;
+    }
+    bank.nodes[0].undrain();
+    let has_left = async || bank.nodes[1..].iter().all(|node| node.hosted_peers().is_empty());
+    eventually("the keeper has handed back", has_left).await;
+    assert_eq!(bank.paid().await?, 200);
+    // It may even come back meanwhile.
+    eventually("a keeper serves again", async || bank.nodes[0].drain().await.is_ok()).await;
+    assert_eq!(bank.paid().await?, 200);
+    drop(closed);
+    eventually("every payment arrives", async || wallet.0.load(SeqCst) == 200).await;
+    eventually("the old session ends", async || alice.open::<Account>(&bank.ticket).paid().await == Ok(200))
+        .await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_move_either_way_first_works_off_the_messages_between_saved_objects() -> Result<()> {
+    let bank = Bank::new().await?;
+    let carol = bank.nodes[0].peer("carol").await?;
+    carol.create("payer", Account::default()).await?;
+    let payer = carol.mint::<Account>("payer").first_contact().await?.into_ticket();
+    for round in 1..=2 {
+        let alice = bank.network.peer().await;
+        alice.open::<Account>(&payer).pay_often(alice.open::<Account>(&bank.ticket).await?, 50u32).await?;
+        if round == 1 {
+            bank.nodes[0].drain().await?;
+        } else {
+            bank.nodes[0].undrain();
+            eventually("the home serves", async || bank.nodes[0].ledger_status()[0].is_serving).await;
+        }
+        assert_eq!(bank.paid().await?, 50 * round);
+    }
     Ok(())
 }

@@ -1,0 +1,107 @@
+//! Learning that a session's one-way messages have started, which neither an acknowledgement nor credit says.
+//!
+//! An empty session stays until then. So does each session of a peer that has moved to another node.
+
+use std::time::Duration;
+
+use grano_wire::{Frame, Time};
+
+use crate::endpoint::Endpoint;
+use crate::host::Host;
+use crate::ids::PeerId;
+use crate::link::log::Urgency;
+use crate::list::Listed;
+use crate::rules::mark;
+use crate::session::Parties;
+use crate::steps::chores::Slice;
+
+/// How long such a session waits for a host that does not start its messages.
+const LONGEST_FLUSH: Duration = Duration::from_secs(600);
+const MOVED: &str = "the peer has moved to another node";
+
+/// The sender.
+impl<H: Host> Endpoint<H> {
+    /// Says that the peer's removal is a move, which drops none of the one-way messages that it has sent.
+    pub fn mark_moved(&mut self, peer: PeerId) {
+        self.moved.insert(peer);
+    }
+
+    pub(crate) fn begin_flush(&mut self, s: u32) {
+        let session = &mut self.sessions[s];
+        let (peer, place) = (session.peer, *session.place());
+        session.is_flushing = true;
+        self.sessions_of[peer.0 as usize].remove(&mut self.sessions, s, place);
+        self.flushes.push_back((self.host.now() + LONGEST_FLUSH, self.session_id(s)));
+        self.ask_for_flush(s, Some(Urgency::Normal));
+    }
+
+    /// The question is a row of the session until it is answered.
+    pub(crate) fn ask_for_flush(&mut self, s: u32, urgency: Option<Urgency>) {
+        let session = &mut self.sessions[s];
+        if !std::mem::replace(&mut session.awaits_flushed, true) {
+            // The answer says nothing of what is written later.
+            session.has_sent_one_way = session.waiting > 0;
+            let (l, parties) = (session.link, session.parties);
+            self.hold(s);
+            self.write_about(l, parties, urgency, |session| Frame::Flush { session });
+        }
+    }
+
+    /// Returns whether it was waiting.
+    pub(crate) fn stop_awaiting_flushed(&mut self, s: u32) -> bool {
+        let was_waiting = std::mem::take(&mut self.sessions[s].awaits_flushed);
+        if was_waiting {
+            self.let_go(s);
+        }
+        was_waiting
+    }
+
+    pub(crate) fn on_flushed(&mut self, l: u32, parties: Parties) {
+        let Some(s) = self.named_session(l, parties) else { return };
+        if !self.stop_awaiting_flushed(s) || !self.sessions[s].is_flushing {
+            return;
+        }
+        if self.sessions[s].has_sent_one_way {
+            self.ask_for_flush(s, None);
+        } else {
+            mark("a session was flushed");
+            self.break_one(s, MOVED);
+        }
+    }
+
+    pub(crate) fn expire_flushes(&mut self, now: Time) {
+        let slice = &mut Slice::new();
+        while slice.waiter().is_ok()
+            && let Some((_, session)) = self.flushes.pop_front_if(|(end, _)| now >= *end)
+        {
+            self.break_session(session, MOVED);
+        }
+    }
+}
+
+/// The node that hosts its messages' objects.
+impl<H: Host> Endpoint<H> {
+    pub(crate) fn on_flush(&mut self, l: u32, parties: Parties) {
+        match self.named_session(l, parties) {
+            Some(s) if self.sessions[s].unstarted_sends > 0 => self.sessions[s].owes_flushed = true,
+            // The answer could be taken for that of the next session.
+            None if self.links[l].is_stale(parties) => {}
+            _ => self.say_flushed(l, parties),
+        }
+    }
+
+    /// A one-way message has started, or never will.
+    #[inline]
+    pub(crate) fn count_started_send(&mut self, s: u32) {
+        let session = &mut self.sessions[s];
+        session.unstarted_sends -= 1;
+        if session.unstarted_sends == 0 && std::mem::take(&mut session.owes_flushed) && session.is_live() {
+            let (l, parties) = (session.link, session.parties);
+            self.say_flushed(l, parties);
+        }
+    }
+
+    fn say_flushed(&mut self, l: u32, parties: Parties) {
+        self.write_about(l, parties, Some(Urgency::Normal), |session| Frame::Flushed { session });
+    }
+}
