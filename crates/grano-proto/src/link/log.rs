@@ -2,16 +2,19 @@
 
 use std::collections::VecDeque;
 
-use grano_wire::{Acknowledgement, After, Bytes, Frame, Malformed, Run, each, put};
+use grano_wire::{Acknowledgement, After, Bytes, ExportId, Frame, Malformed, Run, Target, each, put};
 use smallvec::SmallVec;
 
 use crate::link::lineage::NAMED_BATCHES;
+use crate::effort::Sorted;
 use crate::rules::Rule;
 
 /// A batch takes no further frame once it is this long.
 const BATCH_BYTES: usize = 60 << 10;
 /// Or once it has this many frames and references. One more message keeps it within [`grano_wire::MAX_WEIGHT`].
 const BATCH_WEIGHT: usize = 4096;
+/// A full batch takes releases until it weighs this much.
+const WEIGHT_WITH_RELEASES: usize = 4 * BATCH_WEIGHT;
 /// A prompt acknowledgement is asked for each time this much has been sealed.
 const PROMPT_BYTES: usize = 256 << 10;
 
@@ -56,6 +59,8 @@ pub struct Draft {
     pub certificate_count: u32,
     pub weight: usize,
     pub is_hand_off: bool,
+    /// The imports that it has put in [`Log::uses`].
+    uses: Vec<ExportId>,
 }
 
 impl Draft {
@@ -77,6 +82,8 @@ pub struct Log {
     /// The bytes in `full` and `unacknowledged`.
     pub backlog: usize,
     unprompted: usize,
+    /// The last unsealed batch that names each import, where that was written behind a full one.
+    uses: Sorted<ExportId, u64>,
 }
 
 impl Log {
@@ -123,6 +130,27 @@ impl Log {
         self.sealed + 1
     }
 
+    /// Notes that the frame which is written next names an import.
+    #[inline]
+    pub fn note_use(&mut self, export: ExportId) {
+        let number = self.open_number();
+        if self.has_full() && self.uses.insert(export, number) != Some(number) {
+            self.open.uses.push(export);
+        }
+    }
+
+    /// Puts a Release in the first full batch that it may be in, so that it waits for no unrelated backlog.
+    fn release_early(&mut self, export: ExportId, frame: &Frame<'_>) -> Option<After> {
+        let first = self.uses.get(&export).map_or(self.sealed + 1, |&last_use| last_use);
+        let mut drafts = (self.sealed + 1..).zip(&mut self.full).skip((first - self.sealed - 1) as usize);
+        let (number, draft) = drafts.find(|(_, draft)| draft.weight < WEIGHT_WITH_RELEASES)?;
+        self.backlog -= draft.len();
+        put(frame, &mut draft.ordered);
+        draft.weight += 1;
+        self.backlog += draft.len();
+        Some(After::Through(number))
+    }
+
     /// Returns its index in the open batch.
     pub fn add_certificate(&mut self, certificate: &[u8]) -> u32 {
         put(&Bytes::from(certificate), &mut self.open.certificates);
@@ -133,6 +161,15 @@ impl Log {
     /// Returns where the frame is.
     #[inline]
     pub fn write(&mut self, frame: &Frame<'_>, is_ordered: bool) -> After {
+        match *frame {
+            Frame::Call { target: Target::Export(export), .. } | Frame::Watch { export } => self.note_use(export),
+            Frame::Release { export, .. } if self.has_full() => {
+                if let Some(place) = self.release_early(export, frame) {
+                    return place;
+                }
+            }
+            _ => {}
+        }
         let number = self.open_number();
         put(frame, if is_ordered { &mut self.open.ordered } else { &mut self.open.frames });
         self.weigh(1);
@@ -163,7 +200,12 @@ impl Log {
 
     /// Seals the next batch. `header` is given its number, and whether it is time to ask for an acknowledgement.
     pub fn seal(&mut self, last_message: u64, header: impl FnOnce(u64, &Draft, bool) -> Vec<u8>) -> Transmit {
-        let full = self.full.pop_front();
+        let mut full = self.full.pop_front();
+        for export in std::mem::take(&mut full.as_mut().unwrap_or(&mut self.open).uses) {
+            if self.uses.get(&export) == Some(&(self.sealed + 1)) {
+                self.uses.remove(&export);
+            }
+        }
         self.backlog -= full.as_ref().map_or(0, Draft::len);
         let draft = full.as_ref().unwrap_or(&self.open);
         self.sealed += 1;
@@ -178,7 +220,7 @@ impl Log {
             self.unprompted = 0;
         }
         if full.is_none() {
-            let Draft { frames, ordered, certificates, certificate_count, weight, is_hand_off } =
+            let Draft { frames, ordered, certificates, certificate_count, weight, is_hand_off, .. } =
                 &mut self.open;
             for buffer in [frames, ordered, certificates] {
                 buffer.clear();

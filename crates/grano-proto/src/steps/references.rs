@@ -177,6 +177,7 @@ impl<H: Host> Endpoint<H> {
             let (after, is_ordered) = self.links[l].log.follow(barrier.after);
             out.is_ordered |= is_ordered;
             let barrier = Barrier { after, ..barrier };
+            self.links[l].log.note_use(import.export);
             put(&Descriptor::ReceiverHosted { export: import.export, barrier, crossing }, &mut out.bytes);
         } else {
             let recipient = *self.links[l].names.key(self.sessions[s].parties.remote);

@@ -8,6 +8,7 @@ mod hand_offs;
 mod identity;
 mod links;
 mod promises;
+mod slow_paths;
 mod tables;
 
 use std::time::Duration;
