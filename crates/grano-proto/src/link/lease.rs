@@ -44,6 +44,8 @@ pub struct Lease {
     /// The stamp that was least delayed, which says most about their clock.
     quickest: Option<Heard>,
     pub last_heard: Time,
+    /// When a batch that may have been full last arrived, or more of one. Others may have been waiting behind it.
+    pub last_bulk: Time,
     /// The latest of our stamps that can have left.
     pub last_stamp: Time,
     last_batch: Time,
@@ -106,7 +108,7 @@ impl Lease {
             self.pulse = Heard { stamp, at: now };
         }
         if let Some(part) = part.filter(|part| *part > self.progress) {
-            self.progress = part;
+            (self.progress, self.last_bulk) = (part, now);
             self.earn(self.pulse);
         }
     }

@@ -48,7 +48,7 @@ pub struct Passing<H: Host> {
     pub cap: H::Cap,
     pub arrival: Option<Box<Arrival<H::Gate>>>,
     pub recipient: Recipient<H>,
-    /// It fails then, since the giver can put its messages off for ever.
+    /// It fails then, unless a backlog is still arriving, since the giver can put its messages off for ever.
     pub expiry: Time,
 }
 

@@ -13,6 +13,8 @@ use crate::rules::Rule;
 const BATCH_BYTES: usize = 60 << 10;
 /// Or once it has this many frames and references. One more message keeps it within [`grano_wire::MAX_WEIGHT`].
 const BATCH_WEIGHT: usize = 4096;
+/// No full batch is shorter, since each frame and reference takes a byte.
+pub const SHORTEST_FULL_BATCH: usize = BATCH_WEIGHT;
 /// A full batch takes releases until it weighs this much.
 const WEIGHT_WITH_RELEASES: usize = 4 * BATCH_WEIGHT;
 /// A prompt acknowledgement is asked for each time this much has been sealed.

@@ -337,7 +337,7 @@ impl<H: Host> Endpoint<H> {
             let result = self.cross(cap, arrival);
             self.give(recipient, result);
         } else {
-            let expiry = self.barrier_expiry();
+            let expiry = self.barrier_expiry(self.host.now());
             self.await_barrier(lane, barrier, Passing { cap, arrival, recipient, expiry });
         }
         Ok(())
@@ -345,8 +345,8 @@ impl<H: Host> Endpoint<H> {
 
     /// An honest message may wait for a lost batch for as long as the link lasts, however little of its certificate's
     /// life is left.
-    fn barrier_expiry(&self) -> Time {
-        self.host.now() + self.config.lease + self.config.cert_ttl
+    pub(crate) fn barrier_expiry(&self, since: Time) -> Time {
+        since + self.config.lease + self.config.cert_ttl
     }
 
     /// One of our objects has been passed back to the local peer of session `s`.
@@ -367,7 +367,7 @@ impl<H: Host> Endpoint<H> {
         } else {
             self.admit_promise(lane.session)?;
             let (promise, resolver) = self.host.promise(Promised::Barrier);
-            let (recipient, expiry) = (Recipient::Home(resolver), self.barrier_expiry());
+            let (recipient, expiry) = (Recipient::Home(resolver), self.barrier_expiry(self.host.now()));
             self.await_barrier(lane, barrier, Passing { cap, arrival, recipient, expiry });
             promise
         };

@@ -14,7 +14,7 @@ use crate::host::Host;
 use crate::ids::LinkId;
 use crate::link::arrivals::{Early, Resume};
 use crate::link::lease::Heard;
-use crate::link::log::{Urgency, hash};
+use crate::link::log::{SHORTEST_FULL_BATCH, Urgency, hash};
 use crate::link::names::Vouch;
 use crate::link::state::Arrears;
 use crate::link::uploads::Download;
@@ -111,6 +111,9 @@ impl<H: Host> Endpoint<H> {
         link.log.acknowledge(&batch.acknowledgement)?;
         link.output_room = self.accounts.output_room();
         link.lease.hear(batch.stamp, now);
+        if packet.len() >= SHORTEST_FULL_BATCH {
+            link.lease.last_bulk = now;
+        }
         link.lease.renew(batch.echo, self.config.lease);
         self.totals.bytes_received += packet.len();
         self.check_lease(l, now);

@@ -102,7 +102,10 @@ impl<H: Host> Endpoint<H> {
             return self.end_holds(l, holds_end, slice);
         }
         self.end_holds(l, now, slice)?;
-        self.expire_barriers(l, now, slice)?;
+        // What a barrier waits for may be anywhere in the giver's backlog, and a slow path only delays.
+        if now >= self.barrier_expiry(self.links[l].lease.last_bulk) {
+            self.expire_barriers(l, now, slice)?;
+        }
         self.forget_breaks(l, now, slice)?;
         self.drop_empty_sessions(l, now, slice)?;
         self.release_forgotten_promises(l, slice)?;

@@ -130,6 +130,23 @@ fn a_certificate_that_was_redeemed_in_time_waits_for_a_slow_write_past_its_expir
 }
 
 #[test]
+fn a_copy_that_waits_at_its_barrier_holds_up_no_share_of_an_equal_reference() {
+    stage(|s, object| {
+        let (settled, dave) = (s.share(), s.open(BOB, DAVE));
+        s.wait(1.0);
+        s.lose(7.0, |s| s.send(object, Op::Echo, &[], 0));
+        let waiting = s.share();
+        let stuck = s.echo(waiting);
+        s.wait(0.1);
+        s.send(dave, Op::Echo, &[settled], 0);
+        s.wait(0.1);
+        let daves = s.copy_of(settled).unwrap();
+        assert_eq!(s.try_out(daves), Ok(()));
+        assert_eq!(s.outcome(stuck), None);
+    });
+}
+
+#[test]
 fn a_share_hurries_the_calls_that_its_recipient_must_wait_for() {
     stage(|s, object| {
         let vat = s.peer(ALICE).unwrap().vat().clone();

@@ -49,3 +49,16 @@ fn a_release_follows_the_frames_that_name_its_import_and_no_later_ones() {
         s.wait(40.0);
     });
 }
+
+#[test]
+fn a_hand_off_waits_for_its_giver_s_writes_for_as_long_as_they_keep_arriving() {
+    slow_path(0, |s, _| {
+        let last = flood(s, 50);
+        let copy = s.share();
+        let read = s.echo(copy);
+        s.wait(45.0);
+        assert!(!s.delivered(last), "the path was not slow enough");
+        s.wait(25.0);
+        assert_eq!(s.outcome(read), Some(Ok(())));
+    });
+}
