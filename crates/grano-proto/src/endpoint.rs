@@ -151,7 +151,13 @@ impl<H: Host> Endpoint<H> {
 
     #[inline]
     pub(crate) fn link_id(&self, l: u32) -> LinkId {
-        LinkId(self.links.id(l))
+        LinkId(self.links.id(l), self.links[l].life)
+    }
+
+    /// The row of a link that a connection serves, unless that has since begun again as a new link.
+    #[inline]
+    pub(crate) fn served(&self, link: LinkId) -> Option<u32> {
+        self.links.find(link.0).filter(|&l| self.links[l].life == link.1)
     }
 
     #[inline]

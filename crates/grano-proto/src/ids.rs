@@ -6,9 +6,9 @@ use grano_wire::{ExportId, ObjectId};
 
 use crate::slab::Id;
 
-/// A link. The name is never used again.
+/// A link: its row, and how often that had begun again as a new link. The name is never used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct LinkId(pub(crate) Id);
+pub struct LinkId(pub(crate) Id, pub(crate) u32);
 
 /// A session. The name is never used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

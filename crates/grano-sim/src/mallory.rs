@@ -264,6 +264,7 @@ impl Mallory {
             26 => Frame::Full { session },
             27 => Frame::Flush { session },
             28 => Frame::Flushed { session },
+            29 => [Frame::Idle { through: question }, Frame::Stay, Frame::Start][rng.usize(..3)].clone(),
             22..26 => Frame::Hold { hold: question, gate: self.gate(rng).id },
             _ => {
                 let asked = (rng.u8(..3) > 0).then(|| Asked { pipelined: rng.bool() });

@@ -140,6 +140,10 @@ impl Run {
                     config.lease = Duration::from_millis(rng.u64(2000..3000));
                     config.cert_ttl = Duration::from_millis(rng.u64(2500..4000));
                 }
+                // Without a draw, so that a seed keeps the rest of its world.
+                if seed.is_multiple_of(3) {
+                    config.idle_link = Duration::from_millis(seed % 7 * 50);
+                }
                 if tight {
                     let (count, bytes) = (rng.usize(3..30), rng.usize(200..200_000));
                     config.memory_budget >>= rng.u32(..16);

@@ -87,6 +87,12 @@ pub enum Frame<'a> {
     Flush { session: Pair },
     /// Every one-way message of the session that came before Flush has started or been refused. Ordered.
     Flushed { session: Pair },
+    /// Proposes to end the link. The sender had taken in the batches up to this one. Ordered.
+    Idle { through: u64 },
+    /// Turns that down, as any other frame in a later batch does.
+    Stay,
+    /// This is the link's first batch, whatever its number.
+    Start,
 }
 
 impl Frame<'_> {
@@ -107,6 +113,8 @@ impl Frame<'_> {
                 | Open { .. }
                 | Close { .. }
                 | Full { .. }
+                | Stay
+                | Start
         )
     }
 }

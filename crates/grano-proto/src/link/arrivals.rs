@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use grano_wire::{After, Run};
+use grano_wire::{After, Malformed, Run};
 
 use crate::link::lease::Heard;
 use crate::link::lineage::Lineage;
@@ -11,6 +11,8 @@ use crate::link::lineage::Lineage;
 const MAX_RUNS: usize = 64;
 /// What the record of an early batch takes, besides its bytes.
 const EARLY_COST: usize = 64;
+/// So that a link's numbers cannot run out.
+const LATEST_START: u64 = 1 << 62;
 
 /// What is left to do for a batch that came before an earlier one, or that waits for its vouches to be checked.
 pub struct Early {
@@ -42,6 +44,8 @@ pub struct Arrivals {
     pub beyond: Vec<Run>,
     pub digest: u64,
     pub lineage: Lineage,
+    /// The batch that began with Start, or zero.
+    pub start: u64,
     early: BTreeMap<u64, Early>,
     /// Those of them in which unordered frames were put off.
     unfinished: BTreeSet<u64>,
@@ -65,6 +69,21 @@ impl Arrivals {
     pub fn has_room_for(&self, number: u64) -> bool {
         let adjoins = |run: &Run| run.last + 1 == number || run.first - 1 == number;
         number < u64::MAX && (self.beyond.len() < MAX_RUNS || self.beyond.iter().any(adjoins))
+    }
+
+    /// Takes a batch that begins with Start for the link's first.
+    pub fn start_at(&mut self, number: u64) -> Result<(), Malformed> {
+        let follows_another = self.beyond.first().is_some_and(|run| run.first < number);
+        if follows_another || !self.lineage.is_blank() || number > LATEST_START {
+            return Err(Malformed("a first batch that is not the first"));
+        }
+        (self.through, self.start, self.lineage) = (number - 1, number, Lineage::after(number - 1));
+        Ok(())
+    }
+
+    /// What its early batches are charged.
+    pub fn cost(&self) -> usize {
+        self.early.values().map(Early::cost).sum()
     }
 
     /// Records a batch whose unordered frames have taken effect.

@@ -20,6 +20,16 @@ pub struct Lineage {
 }
 
 impl Lineage {
+    /// For a link that has no batches up to `through`.
+    pub fn after(through: u64) -> Lineage {
+        Lineage { through, ..Lineage::default() }
+    }
+
+    /// Whether no batch has been admitted.
+    pub fn is_blank(&self) -> bool {
+        self.through == 0 && self.later.is_empty()
+    }
+
     /// Whether a batch that has not been taken in is known to be of one line with all that have run.
     /// If so, it may run.
     pub fn admit(&mut self, batch: &Batch<'_>, hash: u64) -> Result<bool, Malformed> {

@@ -2,11 +2,11 @@
 
 use std::collections::VecDeque;
 
-use grano_wire::{Acknowledgement, After, Bytes, ExportId, Frame, Malformed, Run, Target, each, put};
+use grano_wire::{Acknowledgement, After, Bytes, ExportId, Frame, Malformed, Run, Target, each, encode, put};
 use smallvec::SmallVec;
 
-use crate::link::lineage::NAMED_BATCHES;
 use crate::effort::Sorted;
+use crate::link::lineage::NAMED_BATCHES;
 use crate::rules::Rule;
 
 /// A batch takes no further frame once it is this long.
@@ -81,6 +81,8 @@ pub struct Log {
     pub acknowledged: u64,
     acknowledged_digest: u64,
     pub sealed: u64,
+    /// The last sealed batch that has a frame.
+    pub last_frame: u64,
     /// The bytes in `full` and `unacknowledged`.
     pub backlog: usize,
     unprompted: usize,
@@ -164,7 +166,9 @@ impl Log {
     #[inline]
     pub fn write(&mut self, frame: &Frame<'_>, is_ordered: bool) -> After {
         match *frame {
-            Frame::Call { target: Target::Export(export), .. } | Frame::Watch { export } => self.note_use(export),
+            Frame::Call { target: Target::Export(export), .. } | Frame::Watch { export } => {
+                self.note_use(export)
+            }
             Frame::Release { export, .. } if self.has_full() => {
                 if let Some(place) = self.release_early(export, frame) {
                     return place;
@@ -211,6 +215,9 @@ impl Log {
         self.backlog -= full.as_ref().map_or(0, Draft::len);
         let draft = full.as_ref().unwrap_or(&self.open);
         self.sealed += 1;
+        if draft.len() > 0 {
+            self.last_frame = self.sealed;
+        }
         self.unprompted += draft.len();
         let prompt = self.unprompted >= PROMPT_BYTES;
         let bytes = header(self.sealed, draft, prompt);
@@ -282,6 +289,14 @@ impl Log {
         }
         self.acknowledged = ack.through;
         Ok(())
+    }
+
+    /// Makes the unsealed batches the first of a new link. They keep their numbers, which other tables name.
+    pub fn begin_again(&mut self) {
+        self.unacknowledged.clear();
+        (self.acknowledged, self.acknowledged_digest) = (self.sealed, 0);
+        self.full.front_mut().unwrap_or(&mut self.open).frames.splice(..0, encode(&Frame::Start));
+        self.backlog = self.full.iter().map(Draft::len).sum();
     }
 
     /// Frees the output of a link that has ended.

@@ -51,6 +51,8 @@ pub struct Names {
     theirs: Table<u32, u32>,
     idle: VecDeque<(Time, Id)>,
     next_name: u32,
+    /// Definitions in earlier batches than this count for nothing.
+    first_batch: u64,
     /// Forgotten names, each with the batch that must be acknowledged before it is used again.
     forgotten: VecDeque<(u64, u32)>,
 }
@@ -63,6 +65,7 @@ impl Names {
             theirs: Table::new(hasher),
             idle: VecDeque::new(),
             next_name: 0,
+            first_batch: 0,
             forgotten: VecDeque::new(),
         }
     }
@@ -139,8 +142,8 @@ impl Names {
             self.next_name += u32::from(reusable.is_none());
             OurName { name, defined: open, repeated: 0, has_vouch: false }
         });
-        if vouch.is_some() && !ours.has_vouch {
-            (ours.defined, ours.repeated, ours.has_vouch) = (open, 0, true);
+        if vouch.is_some() && !ours.has_vouch || ours.defined < self.first_batch {
+            (ours.defined, ours.repeated, ours.has_vouch) = (open, 0, vouch.is_some());
         }
         let is_due = ours.repeated < open && (ours.repeated == 0 || Rule::RepeatNames.holds());
         if ours.defined > log.acknowledged && is_due {
@@ -152,6 +155,11 @@ impl Names {
             log.prepare(&Frame::Name { name: ours.name, key: party.key, vouch });
         }
         ours.name
+    }
+
+    /// Makes the batches from this one on need no name from an earlier one.
+    pub fn define_again_from(&mut self, batch: u64) {
+        self.first_batch = batch;
     }
 
     /// Whether our names for a session's peers need no more repeating.
@@ -200,6 +208,14 @@ impl Names {
 
     pub fn unlearn(&mut self, name: u32, now: Time) {
         if let Some(party) = self.theirs.remove(&name) {
+            self.parties[party].theirs -= 1;
+            self.review(party, now);
+        }
+    }
+
+    /// Drops all the other side's names.
+    pub fn unlearn_all(&mut self, hasher: &Hasher, now: Time) {
+        for (_, party) in std::mem::replace(&mut self.theirs, Table::new(hasher)).into_rows() {
             self.parties[party].theirs -= 1;
             self.review(party, now);
         }

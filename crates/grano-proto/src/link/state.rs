@@ -90,6 +90,10 @@ pub struct Link<H: Host> {
     /// Known once the other side has answered.
     pub terms: Option<Terms>,
     pub ending: Option<Ending>,
+    /// We have proposed to end it, and seal nothing until we know whether it has.
+    pub is_parting: bool,
+    /// How often this row has begun again as a new link.
+    pub life: u32,
     pub leaving: Option<Leaving>,
     /// The other side is leaving. This is when one of its messages was last delivered.
     pub draining: Option<Time>,
@@ -206,6 +210,8 @@ impl<H: Host> Link<H> {
             is_wanted: false,
             terms: None,
             ending: None,
+            is_parting: false,
+            life: 0,
             leaving: None,
             draining: None,
             empty_since: lease.last_heard,
@@ -291,6 +297,15 @@ impl<H: Host> Link<H> {
     /// Whether no session or gate needs it.
     pub fn is_idle(&self) -> bool {
         self.session_count() == 0 && self.gates.len() == 0
+    }
+
+    /// Whether it has begun, no batch is missing, and no frame or proposal is on its way to the other side.
+    pub fn is_at_rest(&self) -> bool {
+        self.terms.is_some()
+            && !self.is_parting
+            && self.arrivals.beyond.is_empty()
+            && !self.log.has_full()
+            && self.log.last_frame <= self.log.acknowledged
     }
 
     /// Whether it has ended, and nothing is left to tell, linger or keep.

@@ -15,7 +15,7 @@ use crate::rules::mark;
 use crate::steps::chores::Slice;
 
 /// Links, live or lingering, beyond which an idle one must make room.
-const MAX_LINKS: usize = 16_384;
+pub(crate) const MAX_LINKS: usize = 16_384;
 /// One node's certificates may cause unanswered dials up to this part of the room that is left.
 const DIAL_SHARE: usize = 8;
 /// More than a transport can make in a lease.
@@ -63,7 +63,7 @@ impl<H: Host> Endpoint<H> {
             mark("a giver named too many nodes that have not answered");
             return Err(Error::overloaded("the giver has named too many nodes that have not answered"));
         }
-        let nonce = self.offers.remove(&node).map_or_else(|| self.new_nonce(), |(nonce, _)| nonce);
+        let nonce = self.nonce_for(node);
         let lease = Lease::new(self.host.now(), self.config.lease);
         let mut link = Link::new(node, nonce, self.accounts.open(), lease, &self.hasher);
         link.learn_hints(hints);
@@ -77,6 +77,11 @@ impl<H: Host> Endpoint<H> {
         self.by_nonce.insert(nonce, l);
         self.announce(l);
         Ok(l)
+    }
+
+    /// The nonce of a new link to `node`.
+    pub(crate) fn nonce_for(&mut self, node: PublicKey) -> u128 {
+        self.offers.remove(&node).map_or_else(|| self.new_nonce(), |(nonce, _)| nonce)
     }
 
     fn new_nonce(&mut self) -> u128 {
@@ -104,7 +109,7 @@ impl<H: Host> Endpoint<H> {
 
     /// What to send first on a connection that we dialled.
     pub fn hello(&mut self, link: LinkId) -> Option<Vec<u8>> {
-        let l = self.links.find(link.0)?;
+        let l = self.served(link)?;
         if self.links[l].is_open() {
             self.links[l].lease.last_stamp = self.host.now();
         }
@@ -199,7 +204,9 @@ impl<H: Host> Endpoint<H> {
     }
 
     fn attach(&mut self, remote: PublicKey, hello: &Hello<'_>) -> Result<(LinkId, Cursor)> {
-        if let (None, Some(&old)) = (self.link_meant(remote, hello)?, self.current.get(&remote)) {
+        if let (None, Some(&old)) = (self.link_meant(remote, hello)?, self.current.get(&remote))
+            && !self.carry_over(old)
+        {
             mark("a fresh hello replaced a link");
             self.sever(old, "the other node started afresh");
         }
@@ -209,7 +216,7 @@ impl<H: Host> Endpoint<H> {
 
     /// Takes the reply to our hello. After an error, drop the connection.
     pub fn confirm(&mut self, link: LinkId, reply: &[u8]) -> Result<Cursor> {
-        let l = self.links.find(link.0).ok_or_else(|| Error::not_delivered("the link is over"))?;
+        let l = self.served(link).ok_or_else(|| Error::not_delivered("the link is over"))?;
         let hello = parse(reply).inspect_err(|error| self.abandon(link, error.message()))?;
         if hello.nonce == 0 && self.links[l].terms.is_none() {
             return Err(Error::not_delivered("the other node takes no link just now"));
@@ -217,7 +224,9 @@ impl<H: Host> Endpoint<H> {
             // No proof that the old process is gone, so the fence still applies.
             mark("a redial found the link forgotten");
             let why = "the other node has restarted, or given this link up";
-            self.abandon(link, why);
+            if !self.carry_over(l) {
+                self.abandon(link, why);
+            }
             return Err(Error::not_delivered(why));
         }
         let cursor = self.bind(l, &hello);

@@ -58,13 +58,13 @@ impl<H: Host> Endpoint<H> {
     }
 
     pub fn status(&self, link: LinkId) -> Option<LinkStatus> {
-        let link = &self.links[self.links.find(link.0)?];
+        let link = &self.links[self.served(link)?];
         let silence = self.host.now() - link.lease.last_heard;
         Some(LinkStatus {
             remote: link.remote,
             is_bound: link.terms.is_some(),
             is_stranger: !link.is_wanted && link.exports.is_empty() && link.gates.len() == 0,
-            sponsor: link.sponsor.map(LinkId),
+            sponsor: link.sponsor.map(|id| LinkId(id, self.links.find(id).map_or(0, |l| self.links[l].life))),
             is_closed: !link.is_open(),
             is_fenced: link.is_fenced(),
             urgency: link.urgency,
@@ -81,13 +81,13 @@ impl<H: Host> Endpoint<H> {
 
     /// The last batch through which the other side has acknowledged everything, and the last that was sealed.
     pub fn progress(&self, link: LinkId) -> Option<(u64, u64)> {
-        let log = &self.links[self.links.find(link.0)?].log;
+        let log = &self.links[self.served(link)?].log;
         Some((log.acknowledged, log.sealed))
     }
 
     /// Whether a batch of the other side's is needed no more. One that came too early may have been ignored.
     pub fn has_batch(&self, link: LinkId, number: u64) -> bool {
-        let link = self.links.find(link.0).map(|l| &self.links[l]);
+        let link = self.served(link).map(|l| &self.links[l]);
         link.is_none_or(|link| !link.is_open() || link.arrivals.has(number))
     }
 

@@ -37,7 +37,7 @@ impl<H: Host> Endpoint<H> {
 
     /// The link and the time, unless it has yet to begin or has lapsed.
     fn leased(&mut self, link: LinkId) -> Option<(u32, Time)> {
-        let (l, now) = (self.links.find(link.0).filter(|&l| self.links[l].terms.is_some())?, self.host.now());
+        let (l, now) = (self.served(link).filter(|&l| self.links[l].terms.is_some())?, self.host.now());
         self.check_lease(l, now);
         self.links[l].is_open().then_some((l, now))
     }

@@ -55,7 +55,7 @@ fn check_weight(batch: &Batch<'_>) -> Result<(), Malformed> {
 impl<H: Host> Endpoint<H> {
     /// Takes a packet from the node at the other end of a link. An error means that it has ended the link.
     pub fn receive(&mut self, link: LinkId, packet: &[u8]) -> Result<()> {
-        let l = self.links.find(link.0).ok_or_else(|| Error::not_delivered("the link is over"))?;
+        let l = self.served(link).ok_or_else(|| Error::not_delivered("the link is over"))?;
         let outcome = decode(packet).and_then(|decoded| match decoded {
             Packet::Batch(batch) => self.on_batch(l, &batch, packet),
             Packet::Goodbye { reason } => {
@@ -93,6 +93,9 @@ impl<H: Host> Endpoint<H> {
                 self.run_unordered(l, batch, 0).map(drop)
             };
         }
+        if link.arrivals.through == 0 && matches!(each(batch.frames).next(), Some(Ok(Frame::Start))) {
+            link.arrivals.start_at(batch.number)?;
+        }
         let is_early = batch.number - 1 > link.arrivals.through;
         if is_early {
             mark("a batch came early");
@@ -107,6 +110,9 @@ impl<H: Host> Endpoint<H> {
 
         check_weight(batch)?;
         let (was_congested, had_chunk) = (link.is_congested(), self.has_chunk(l));
+        if self.links[l].is_parting && batch.frames.len() + batch.ordered.len() > 0 {
+            self.stay(l);
+        }
         let link = &mut self.links[l];
         link.log.acknowledge(&batch.acknowledgement)?;
         link.output_room = self.accounts.output_room();
@@ -368,6 +374,10 @@ impl<H: Host> Endpoint<H> {
             Frame::Full { session } => self.on_full(l, parties(session)?),
             Frame::Flush { session } => self.on_flush(l, parties(session)?),
             Frame::Flushed { session } => self.on_flushed(l, parties(session)?),
+            Frame::Idle { through } => self.on_idle(l, through),
+            Frame::Stay => {}
+            Frame::Start if context.batch == self.links[l].arrivals.start => {}
+            Frame::Start => return Err(Malformed("a Start in another batch than the first")),
         }
         Ok(ControlFlow::Continue(()))
     }

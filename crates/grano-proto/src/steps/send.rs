@@ -187,6 +187,8 @@ impl<H: Host> Endpoint<H> {
         let l = self.sessions[s].link;
         // The host could not tell how long the call took to arrive, and so would let it start late.
         if let Some(deadline) = &mut options.deadline
+            // The call may go on a new link, to a process with another clock.
+            && !self.links[l].is_parting
             && let Some(at) = self.links[l].lease.their_time(deadline.at, self.host.now())
         {
             *deadline = Deadline { at, is_on_hosts_clock: true };

@@ -268,7 +268,7 @@ impl<H: Host> Endpoint<H> {
     /// Ends a link, as when the transport has given up on it.
     #[cold]
     pub fn abandon(&mut self, link: LinkId, why: &str) {
-        if let Some(l) = self.links.find(link.0) {
+        if let Some(l) = self.served(link) {
             self.sever(l, why);
             self.settle();
         }
@@ -298,6 +298,9 @@ impl<H: Host> Endpoint<H> {
     }
 
     pub(crate) fn on_goodbye(&mut self, l: u32, reason: &str) {
+        if self.carry_over(l) {
+            return;
+        }
         mark("a goodbye ended a link");
         self.sever(l, &format!("the other node ended the link: {reason}"));
         self.links[l].gates.loans.all_end = Time(0);

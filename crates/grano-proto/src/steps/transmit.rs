@@ -35,9 +35,9 @@ impl<H: Host> Endpoint<H> {
         cursor: &mut Cursor,
         chunk_bytes: usize,
     ) -> Option<Transmit> {
-        let l = self.links.find(link.0).filter(|&l| self.links[l].terms.is_some())?;
+        let l = self.served(link).filter(|&l| self.links[l].terms.is_some())?;
         let link = &self.links[l];
-        let is_due = link.urgency.is_some() || self.has_chunk(l);
+        let is_due = !link.is_parting && (link.urgency.is_some() || self.has_chunk(l));
         if link.is_open() && link.log.after(cursor.sent).is_none() && is_due {
             let now = self.host.now();
             // An echo after a lapse would revive the other side's lease.
@@ -63,7 +63,7 @@ impl<H: Host> Endpoint<H> {
         Some(batch.clone())
     }
 
-    fn seal(&mut self, l: u32, now: Time, chunk_bytes: usize) {
+    pub(crate) fn seal(&mut self, l: u32, now: Time, chunk_bytes: usize) {
         let link = &mut self.links[l];
         let (is_lazy, was_empty) = (link.lazy_ticks > 1, !link.log.has_unsealed());
         // Chunks and other frames take turns, so that neither waits long for the other. A hand-off stays small.

@@ -165,12 +165,8 @@ impl<H: Host> Endpoint<H> {
     }
 
     fn keep_alive(&mut self, l: u32, now: Time) {
+        self.part_if_idle(l, now);
         let link = &mut self.links[l];
-        if !link.is_idle() {
-            link.empty_since = now;
-        } else if now - link.empty_since > self.config.idle_link {
-            return self.sever(l, "the link was idle");
-        }
         link.lazy_ticks =
             link.lazy_ticks.saturating_add((link.log.has_unsealed() || link.imports.ripe() > 0).into());
         let heartbeat = link.lease.next_heartbeat(link.heartbeat(self.config.lease));

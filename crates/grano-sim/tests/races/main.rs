@@ -6,6 +6,7 @@ mod datagrams;
 mod gates;
 mod hand_offs;
 mod identity;
+mod idle_links;
 mod links;
 mod promises;
 mod slow_paths;

@@ -19,7 +19,8 @@ fn slow_path(count: usize, script: impl FnOnce(&mut Stage, Vec<HandleId>)) {
 
 /// Writes to the stage's object for as many seconds as the path takes over it. Returns the last write.
 fn flood(s: &mut Stage, seconds: usize) -> MessageId {
-    let (object, manner) = (s.object, Manner { wants: Wants::Nothing, padding: RATE as usize, ..Manner::default() });
+    let (object, manner) =
+        (s.object, Manner { wants: Wants::Nothing, padding: RATE as usize, ..Manner::default() });
     (0..seconds).map(|_| s.post(object, Op::Echo, &[], manner).0).last().unwrap()
 }
 
@@ -58,7 +59,7 @@ fn a_hand_off_waits_for_its_giver_s_writes_for_as_long_as_they_keep_arriving() {
         let read = s.echo(copy);
         s.wait(45.0);
         assert!(!s.delivered(last), "the path was not slow enough");
-        s.wait(25.0);
+        s.wait(45.0);
         assert_eq!(s.outcome(read), Some(Ok(())));
     });
 }

@@ -112,7 +112,7 @@ fn any_frames_leave_a_node_whole() {
             Step::Raw(_) | Step::Damage(..) | Step::Goodbye | Step::Forget(_) | Step::RemovePeer => {
                 *draw < 16
             }
-            Step::Idle => *draw < 16,
+            Step::Idle | Step::Start => *draw < 16,
             Step::Leave => *draw < 4,
             _ => *draw < 64,
         });
@@ -124,7 +124,8 @@ fn any_frames_leave_a_node_whole() {
         !reach.taken.contains(*kind)
             || !reach.heard.contains(*kind) && !["Behind", "Full", "Flush"].contains(kind)
     };
-    assert_eq!(KINDS.iter().filter(missed).collect::<Vec<_>>(), [&""; 0]);
+    // Start is a violation in any batch but the first.
+    assert_eq!(KINDS.iter().filter(missed).collect::<Vec<_>>(), [&"Start"]);
     for part in ["ThirdPartyHosted", "ReceiverHosted", "SenderPromise", "a crossing out", "a crossing back"] {
         assert!(reach.heard.contains(part), "the node never sent {part}");
     }

@@ -183,6 +183,10 @@ pub enum Step<'a> {
     Broken,
     Leaving,
     Drained,
+    /// Proposes to end the link, perhaps having taken in all that the node has sent.
+    Part(bool),
+    Stay,
+    Start,
     Hold(u8, Named),
     Open(Recent, Option<u16>),
     Close(Recent, bool),
@@ -218,7 +222,7 @@ pub enum Limits {
 
 impl Limits {
     fn config(&self) -> Config {
-        let config = Config::default();
+        let config = Config { idle_link: Duration::from_secs(5), ..Config::default() };
         match *self {
             Limits::Default => config,
             Limits::Budget(size) => Config { memory_budget: usize::from(size) << 3, ..config },
@@ -495,6 +499,11 @@ impl Play<'_> {
             },
             Step::Leaving => Frame::Leaving,
             Step::Drained => Frame::Drained,
+            Step::Part(is_current) => {
+                Frame::Idle { through: side.stranger.heard.through * u64::from(is_current) }
+            }
+            Step::Stay => Frame::Stay,
+            Step::Start => Frame::Start,
             Step::Hold(hold, gate) => Frame::Hold { hold: hold.into(), gate: self.gate(gate).id },
             Step::Open(recent, ms) => {
                 let until = ms.map(|ms| side.stranger.echo + Duration::from_millis(ms.into()));
