@@ -54,6 +54,8 @@ pub struct Flight {
     /// Probes since anything arrived, and when the last was sent.
     pub probes: u32,
     last_probe: Time,
+    /// See [`crate::lag::Lag::patience`].
+    pub patience: Duration,
 }
 
 impl Flight {
@@ -111,7 +113,7 @@ impl Flight {
 
     /// When to stop waiting in silence, and send something that must be acknowledged.
     fn probe_time(&self, rtt: &Rtt) -> Option<Time> {
-        let wait = rtt.smoothed + (4 * rtt.variation).max(2 * GRANULARITY);
+        let wait = (rtt.smoothed + (4 * rtt.variation).max(2 * GRANULARITY)).max(self.patience);
         Some(match self.probes {
             0 => self.oldest().map(|oldest| oldest.at + wait + oldest.ack_delay + oldest.parity_delay)?,
             probes => self.last_probe + (wait * (1 << probes.min(8))).min(LONGEST_PROBE_GAP.max(wait)),

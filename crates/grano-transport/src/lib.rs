@@ -13,6 +13,7 @@ mod connection;
 mod datagram;
 mod flight;
 mod handshakes;
+mod lag;
 mod link;
 mod loss;
 mod mtu;

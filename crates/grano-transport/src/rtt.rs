@@ -60,7 +60,7 @@ impl Rtt {
         self.recent[(self.samples + RECENT - 1) % RECENT]
     }
 
-    fn least(&self) -> Duration {
+    pub fn least(&self) -> Duration {
         self.least[0].min(self.least[1])
     }
 

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use crate::congestion::Congestion;
 use crate::datagram::{Ack, BASE_SIZE, Body, Header, Item, PARITY_OVERHEAD, PIECE_OVERHEAD, Seal};
 use crate::flight::{Flight, Kind, Sent};
+use crate::lag::Lag;
 use crate::link::Link;
 use crate::loss::{Loss, Pool, Protection};
 use crate::mtu::Mtu;
@@ -87,6 +88,7 @@ pub struct Sender {
     mtu: Mtu,
     loss: Loss,
     stall: Stall,
+    pub lag: Lag,
     /// The other end's count of datagrams that it rebuilt, and the acknowledgement that gave it.
     rebuilt: (u8, u32),
     /// The losses of datagrams sent before this were an outage's.
@@ -116,6 +118,7 @@ impl Sender {
             mtu: Mtu::new(is_ipv4),
             loss: Loss::new(now),
             stall: Stall::default(),
+            lag: Lag::default(),
             rebuilt: (0, 0),
             outage_ended: Time(0),
             group: None,
@@ -218,7 +221,11 @@ impl Sender {
         let Some((last, sent)) = latest else { return };
         if last > self.proven.0 {
             let delay = Duration::from_micros(ack.delay.into());
-            (now - sent).checked_sub(delay).into_iter().for_each(|sample| self.rtt.record(sample, now));
+            if let Some(sample) = (now - sent).checked_sub(delay) {
+                self.rtt.record(sample, now);
+                self.lag.record(now, sample, self.rtt.least());
+                self.flight.patience = self.lag.patience();
+            }
         }
         if !lent.is_empty() {
             self.flight.drop_copies(&lent);
@@ -259,14 +266,14 @@ impl Sender {
         let is_waiting = (self.has_more || self.outbox.bytes > 0) && self.congestion.room() > 0;
         let data = match is_waiting {
             _ if self.notice.is_some() || self.may_express() => Time(0),
-            true => self.congestion.next_burst(self.mtu.size, &self.rtt),
+            true => self.congestion.next_burst(self.mtu.size, &self.rtt).max(self.lag.held_until()),
             false => Time::NEVER,
         };
         data.min(self.flight.deadline(&self.rtt)).min(self.group.as_ref().map_or(Time::NEVER, |it| it.1))
     }
 
     fn may_express(&self) -> bool {
-        self.outbox.has_urgent() && self.express < EXPRESS_BYTES
+        self.outbox.has_urgent() && self.express < EXPRESS_BYTES && !self.lag.is_behind()
     }
 
     /// Sends whatever is due.
@@ -323,10 +330,12 @@ impl Sender {
 
     fn write_batches(&mut self, link: &mut impl Link, turn: &mut Turn<'_>) -> usize {
         let mut bytes = 0;
-        while bytes < TURN_BYTES {
+        while bytes < TURN_BYTES && turn.now >= self.lag.held_until() {
             let may_send = self.congestion.may_send(turn.now, self.mtu.size, &self.rtt);
             if may_send && self.has_more && self.outbox.bytes < self.mtu.size {
-                self.pull(link, turn.now, self.congestion.room().min(PULL_BYTES));
+                // Each short datagram that arrives would otherwise make room for just one more.
+                let least = if self.lag.is_behind() { self.mtu.size } else { 0 };
+                self.pull(link, turn.now, self.congestion.room().min(PULL_BYTES).max(least));
             }
             let kind = match may_send && self.outbox.bytes > 0 {
                 true => Kind::Data,
@@ -335,12 +344,18 @@ impl Sender {
             };
             bytes += self.write_data(link, turn, kind, self.mtu.size);
         }
+        if bytes > 0 && !self.has_more && !self.has_backlog() {
+            self.lag.drain(turn.now);
+        }
         bytes
     }
 
     /// How long the next datagram may wait for its parity, if it gets any, and whether it may well need a repair.
     fn protection(&self, turn: &Turn<'_>) -> (Option<Duration>, bool) {
-        if !self.loss.is_lossy(turn.now, &turn.shared.pool) || !self.outbox.has_messages() {
+        if !self.loss.is_lossy(turn.now, &turn.shared.pool)
+            || !self.outbox.has_messages()
+            || self.lag.is_behind()
+        {
             return (None, false);
         }
         let delay = match turn.shared.protection {

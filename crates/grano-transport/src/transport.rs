@@ -15,6 +15,7 @@ use crate::admission::{Initiation, Rate};
 use crate::connection::{Connection, Context};
 use crate::datagram::{BASE_SIZE, ConnectionId, Datagram, HEADER, Header, TAG, split};
 use crate::handshakes::{Handshakes, Opened};
+use crate::lag::Lag;
 use crate::loss::Protection;
 use crate::reassembly::Reassembly;
 use crate::sender::Shared;
@@ -274,7 +275,9 @@ impl Transport {
     fn add(&mut self, Opened { link, cursor, mut connection }: Opened) {
         connection.receiver.reassembly = Reassembly::new(self.shared.held.clone());
         let id = connection.sender.header().from;
-        let remote = self.vat.links().status(link).map(|status| status.remote);
+        let status = self.vat.links().status(link);
+        let remote = status.map(|status| status.remote);
+        connection.sender.lag = status.map(|status| Lag::new(status.heartbeat)).unwrap_or_default();
         debug!(node = ?remote, address = %connection.address.remote, "connected");
         // After crossed dials the ends may disagree on which is newest, so only one of them chooses.
         let follows = remote.is_some_and(|remote| remote.0 < self.vat.key().0);

@@ -33,6 +33,8 @@ pub struct LinkStatus {
     pub silence: Duration,
     /// Zero once the silence is longer than heartbeats explain, so that the connection is suspect.
     pub until_overdue: Duration,
+    /// The longest that it stays quiet while it is healthy.
+    pub heartbeat: Duration,
 }
 
 /// One reference that a peer on another node holds to an object here.
@@ -70,6 +72,7 @@ impl<H: Host> Endpoint<H> {
             urgency: link.urgency,
             silence,
             until_overdue: link.patience(self.config.lease).saturating_sub(silence),
+            heartbeat: link.heartbeat(self.config.lease),
         })
     }
 

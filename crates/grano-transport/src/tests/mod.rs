@@ -26,7 +26,7 @@ fn at(batch: u64, offset: usize, is_last: bool) -> Place {
 }
 
 const CLEAN: Conditions =
-    Conditions { rtt: ms(40), loss: 0.0, repeats: 0.0, jitter: ms(0), mtu: 1472, rate: None };
+    Conditions { rtt: ms(40), loss: 0.0, repeats: 0.0, jitter: ms(0), mtu: 1472, rate: None, toll: ms(0) };
 const LOSSY: Conditions = Conditions { loss: 0.01, ..CLEAN };
 /// 10 Mbit/s, and a queue as long as the round trip.
 const NARROW: Conditions = Conditions { rate: Some((1_250_000, ms(40))), ..CLEAN };
@@ -111,6 +111,25 @@ fn a_bottleneck_is_filled_without_parity_and_hand_offs_pass_the_backlog() {
     assert!(delays[250..].iter().all(|delay| *delay < ms(200)), "one repair is enough");
     assert!(delays[249] < ms(11_000), "12 MB took {:?}", delays[249]);
     assert!(pair.dropped * 50 < pair.sent, "{} of {} were dropped", pair.dropped, pair.sent);
+}
+
+/// The toll is one link's part of a node with many. A lease lapses once batches take 5 s each way.
+#[test]
+fn an_end_that_is_short_of_cpu_is_sent_fewer_datagrams_and_keeps_up() {
+    for is_hand_off in [false, true] {
+        let mut pair = Pair::new(1, LOSSY);
+        let mut load = |toll, gap, count| {
+            pair.conditions.toll = toll;
+            for _ in 0..count {
+                (0..2).for_each(|end| pair.offer(end, 40, is_hand_off));
+                pair.run(gap);
+            }
+        };
+        load(ms(0), ms(500), 10);
+        load(ms(50), ms(20), 3000);
+        let slowest = pair.finish().into_iter().max().unwrap();
+        assert!(slowest < ms(5000), "a batch took {slowest:?}");
+    }
 }
 
 #[test]

@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::connection::{Connection, Context};
 use crate::datagram::{Datagram, Header, split};
+use crate::lag::Lag;
 use crate::link::Link;
 use crate::noise::Keys;
 use crate::sender::Shared;
@@ -24,6 +25,8 @@ pub struct Conditions {
     pub mtu: usize,
     /// Bytes a second each way, and the longest wait for them.
     pub rate: Option<(u64, Duration)>,
+    /// What each datagram takes besides, as at a node that is short of CPU.
+    pub toll: Duration,
 }
 
 /// A batch's bytes follow from its number and length.
@@ -107,6 +110,7 @@ impl Pair {
                 (Keys::new([end; 32], [1 - end; 32]), Header { to: [0; 4], from: [0; 4], number: 0 });
             let mut connection = Connection::new(keys, header, address, conditions.rtt, now);
             connection.sender.carry(Some(Cursor::default()));
+            connection.sender.lag = Lag::new(Duration::from_millis(2500));
             End { connection, link: Batches::default(), shared: Shared::new([end; 32]), busy_until: now }
         });
         let (random, travelling) = (StdRng::seed_from_u64(seed), BTreeMap::new());
@@ -148,7 +152,7 @@ impl Pair {
 
     fn turn(&mut self, end: usize, act: impl FnOnce(&mut Connection, &mut Batches, &mut Context<'_>)) {
         let (End { connection, link, shared, busy_until }, now) = (&mut self.ends[end], self.now);
-        let (mut socket, Conditions { rtt, loss, repeats, jitter, mtu, rate }) =
+        let (mut socket, Conditions { rtt, loss, repeats, jitter, mtu, rate, toll }) =
             (Vec::new(), self.conditions);
         link.now = now;
         act(connection, link, &mut Context { now, socket: &mut socket, shared, buffer: &mut Vec::new() });
@@ -161,7 +165,7 @@ impl Pair {
                 continue;
             }
             let nanos = rate.map_or(0, |(rate, _)| datagram.len() as u64 * 1_000_000_000 / rate);
-            *busy_until = now.max(*busy_until) + Duration::from_nanos(nanos);
+            *busy_until = now.max(*busy_until) + Duration::from_nanos(nanos) + toll;
             for copy in 0..=usize::from(self.random.random_bool(repeats)) {
                 let arrival = *busy_until + rtt / 2 + jitter.mul_f64(self.random.random());
                 self.travelling.insert((arrival, 2 * self.sent + copy), (1 - end, datagram.clone()));
