@@ -42,6 +42,8 @@ pub struct Congestion {
     /// The part of the last few dozen datagrams that was lost.
     recent_loss: f32,
     congested_until: Time,
+    /// What was in flight at the first loss that the present queue explained, and how long the queue was then.
+    before_cuts: Option<(usize, Duration)>,
     /// When all that has been sent would have left, at the paced rate.
     paced_until: Time,
 }
@@ -56,6 +58,7 @@ impl Default for Congestion {
             full_until: Time(0),
             recent_loss: 0.0,
             congested_until: Time(0),
+            before_cuts: None,
             paced_until: Time(0),
         }
     }
@@ -122,6 +125,7 @@ impl Congestion {
         rtt: &Rtt,
     ) {
         self.recent_loss *= (1.0 - 1.0 / 64.0_f32).powi(datagrams as i32);
+        self.before_cuts.take_if(|_| !rtt.is_queueing());
         if sent <= self.full_until
             && (self.recent_loss > HEAVY_LOSS || rtt.is_queueing() && rtt.queue() > REAL_QUEUE)
         {
@@ -148,6 +152,8 @@ impl Congestion {
         if !is_heavy && !rtt.is_queueing() {
             return;
         }
+        // Under heavy loss, much of what counts as in flight is in no queue.
+        self.before_cuts = self.before_cuts.or(Some((self.in_flight, rtt.queue()))).filter(|_| !is_heavy);
         let pause = if is_heavy { Duration::ZERO } else { (ROUNDS_BETWEEN_CUTS - 1) * rtt.smoothed };
         let kept = match self.last_cut {
             None => 0.5,
@@ -159,6 +165,12 @@ impl Congestion {
             Some(_) => (1.0 - 1.5 * rtt.queue().div_duration_f32(rtt.latest())).clamp(0.5, 0.85),
         };
         self.cut(now, kept, size);
+    }
+
+    /// Whether cutting the window to a third has left the queue as it was, so that it is likely to be a longer path.
+    pub fn has_cut_in_vain(&self, rtt: &Rtt) -> bool {
+        self.before_cuts
+            .is_some_and(|(in_flight, queue)| 3 * self.window <= in_flight && rtt.queue() >= queue * 3 / 4)
     }
 
     fn cut(&mut self, now: Time, kept: f32, size: usize) {

@@ -56,6 +56,11 @@ impl Rtt {
         self.samples += 1;
     }
 
+    /// Forgets the least round trip. A longer path would look like a queue, and every random loss would cut the window.
+    pub fn restart(&mut self) {
+        self.least = [Duration::MAX; 2];
+    }
+
     pub fn latest(&self) -> Duration {
         self.recent[(self.samples + RECENT - 1) % RECENT]
     }

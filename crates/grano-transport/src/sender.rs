@@ -196,6 +196,7 @@ impl Sender {
         self.outage_ended = now;
         if is_new_path {
             self.congestion.restart();
+            self.rtt.restart();
             self.mtu.restart();
         }
     }
@@ -238,6 +239,7 @@ impl Sender {
         if self.is_in_outage() {
             self.outage_ended = sent;
             self.congestion.restart();
+            self.rtt.restart();
         }
         (self.flight.probes, self.proven) = (0, self.proven.max((last, sent)));
         self.congestion.acknowledged(now, sent, datagrams, bytes, self.mtu.size, &self.rtt);
@@ -253,6 +255,9 @@ impl Sender {
         if sent >= self.outage_ended {
             shared.lost += 1;
             self.loss.lost(now, &mut shared.pool);
+            if self.congestion.has_cut_in_vain(&self.rtt) {
+                self.rtt.restart();
+            }
             self.congestion.lost(now, sent, self.mtu.size, &self.rtt);
         }
     }

@@ -95,6 +95,25 @@ fn random_loss_does_not_shrink_the_window() {
 }
 
 #[test]
+fn a_lossy_path_that_gets_longer_is_not_taken_for_a_queue() {
+    for (seed, outage) in (0..10).flat_map(|seed| [(seed, ms(0)), (seed, ms(1000))]) {
+        let mut pair = Pair::new(seed, Conditions { rtt: ms(2), loss: 0.02, ..CLEAN });
+        let mut load = |rtt, loss, span: Duration| {
+            (pair.conditions.rtt, pair.conditions.loss) = (rtt, loss);
+            for _ in 0..span.as_millis() / 10 {
+                pair.offer(0, 50_000, false);
+                pair.run(ms(10));
+            }
+        };
+        load(ms(2), 0.02, ms(1000));
+        load(ms(2), 1.0, outage);
+        load(ms(16), 0.02, ms(4000));
+        let last = pair.finish().pop().unwrap();
+        assert!(last < ms(200), "with seed {seed} and an outage of {outage:?}, the last batch took {last:?}");
+    }
+}
+
+#[test]
 fn a_bottleneck_is_filled_without_parity_and_hand_offs_pass_the_backlog() {
     let mut pair = Pair::new(1, NARROW);
     (0..250).for_each(|_| pair.offer(0, 48_000, false));
