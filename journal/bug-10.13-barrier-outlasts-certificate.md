@@ -10,6 +10,7 @@
 
 **Cost.** A giver whose messages never come holds the recipient's promise for 40 s, and held it for 30 at most.
 
-**What is left.** The wait has a bound, since a giver can name a batch that it never sends. A path that is further behind than that still fails the hand-off.
+**The rest.** That still failed a hand-off behind writes that took over 40 s. The wait needs a bound, since a giver can name a batch that it never sends. But every batch of a backlog is full, so the 40 s now also count from when the last long batch, or a part of one, arrived.
+A dishonest giver can make that last for as long as it keeps sending, as it could by passing a promise that it never resolves. A certificate that itself waits in a backlog beyond its expiry is still refused.
 
-**Test.** `a_certificate_that_was_redeemed_in_time_waits_for_a_slow_write_past_its_expiry`, in `grano-sim/tests/races/hand_offs.rs`.
+**Tests.** `a_certificate_that_was_redeemed_in_time_waits_for_a_slow_write_past_its_expiry` and `a_hand_off_waits_for_its_giver_s_writes_for_as_long_as_they_keep_arriving`, in `grano-sim/tests/races`.

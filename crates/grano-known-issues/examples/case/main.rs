@@ -10,13 +10,10 @@ mod cases {
     pub mod empty_objects_fill_memory;
     pub mod expiry_ignores_virtual_time;
     pub mod forwarded_poll_never_ends;
-    pub mod goodbye_crosses_share;
-    pub mod hand_off_behind_slow_writes;
     pub mod hidden_arc_unsaved;
     pub mod late_answers_pass_budget;
     pub mod late_free;
     pub mod listener_hears_late;
-    pub mod longer_path_crawls;
     pub mod move_loses_document;
     pub mod neighbours_share;
     pub mod ocapn_call_after_deadline;
@@ -44,13 +41,10 @@ fn main() -> Fallible<()> {
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "expiry_ignores_virtual_time" => finish(virtual_time()?, expiry_ignores_virtual_time::run()),
         "forwarded_poll_never_ends" => finish(virtual_time()?, forwarded_poll_never_ends::run()),
-        "goodbye_crosses_share" => finish(virtual_time()?, goodbye_crosses_share::run()),
-        "hand_off_behind_slow_writes" => finish(real_time()?, hand_off_behind_slow_writes::run()),
         "hidden_arc_unsaved" => finish(real_time()?, hidden_arc_unsaved::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
-        "longer_path_crawls" => finish(real_time()?, longer_path_crawls::run()),
         "move_loses_document" => finish(virtual_time()?, move_loses_document::run()),
         "ocapn_call_after_deadline" => finish(real_time()?, ocapn_call_after_deadline::run()),
         "neighbours_share" => finish(real_time()?, neighbours_share::run()),

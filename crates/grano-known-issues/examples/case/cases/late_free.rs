@@ -1,4 +1,4 @@
-//! An object is freed within 60 s of its release, also if its holder's node has a backlog of other messages on a slow path.
+//! An object is freed within 60 s of its release, also if its last message waits behind a backlog on a slow path.
 
 use std::sync::Arc;
 
@@ -27,6 +27,7 @@ pub async fn run() -> Fallible<()> {
         other.oneway().write(vec![7u8; 1000])?;
     }
     pause(1000).await;
+    file.oneway().write(vec![7u8])?;
     drop(file);
     let is_freed = eventually(secs(65), || Arc::strong_count(&resource) == 1).await;
     check!(is_freed, "65 s after its release, the object is still there");

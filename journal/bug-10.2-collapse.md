@@ -1,0 +1,21 @@
+# 10.2: a node that was short of CPU was sent more, and broke its links
+
+**Found by** runs on 1,000 one-core machines, and then by a model measuring packets with a stand-in for one.
+
+**How it showed.** Leases lapsed with no fault. Our stand-in has 60 nodes. One sleeps 1.44 ms for each packet, through a preloaded library, and the load rises sixfold for 25 s. That broke 5,108 references.
+
+**Cause.** Such a node pays for each datagram, and the window counts bytes, so it admitted hundreds of short ones on each link. They waited for seconds in the socket. The silence was taken for loss, and answered with probes, parity and dials.
+
+**Fix.** A sender takes the queue from its latest round trip. Beyond 100 ms it lets output gather for that long, probes later, and sends no parity: see [the network](../docs/network.md#a-node-that-is-behind).
+Commit 832e36d had each node measure its own strain and report it in every datagram. The round trip needs neither, and both ends see it.
+
+With the first form of the fix the stand-in broke no reference, kept every promise, and refused 783 messages as overloaded.
+
+**What went wrong on the way.** In the modelled path, ending the hold at the first quick round trip brought the queue straight back, so a lag that has lasted now falls slowly.
+And with a small window each acknowledged short datagram made room for just one more, so the hold never began. A link that is behind now takes a datagram's worth at a time.
+
+**Cost.** Behind any queue of 100 ms, a call or a share may wait for as long again, and a repair three times as long. Neither wait exceeds a tenth of the lease.
+
+**What is left.** Eight nodes with the load of `rush-hour` on one core broke nothing here even before the fix, so that test says nothing about it. `storm` was not run on a slow machine. A node that cannot take a few datagrams a second from each link still falls behind.
+
+**Test.** `an_end_that_is_short_of_cpu_is_sent_fewer_datagrams_and_keeps_up`, in `grano-transport`. Without the fix its slowest batch takes 18 s, and with it under 4.
