@@ -4,6 +4,8 @@
 //! might tell of what happened after the revocation, and is judged when it is made: a late reply, or what a
 //! promise in a reply settles on. The same holds for a peer's removal.
 
+use std::sync::Arc;
+
 use grano_proto::rules::{Rule, mark};
 use grano_wire::{Error, Result};
 
@@ -177,7 +179,8 @@ impl Exit {
                 // What comes out is no longer guarded, so it has to wait now.
                 cap.wait_for_stalled();
                 if Rule::GateResults.holds() {
-                    *cap = membrane.let_out(cap, to);
+                    let is_own = to.is_some_and(|to| Arc::ptr_eq(to, &self.peer));
+                    *cap = if is_own { membrane.let_out_to_itself(cap) } else { membrane.let_out(cap, to) };
                 }
                 cap.unmark();
             }

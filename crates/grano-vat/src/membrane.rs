@@ -82,7 +82,12 @@ impl Membrane {
 
     /// Whether `cap` is a promise that may yet turn out to be coming back.
     pub fn is_undecided(&self, cap: &Cap) -> bool {
-        self.restores() && matches!(&cap.shortest().0, Kind::Promise(promise) if !self.is_new_to(promise))
+        // What went out to this very peer has kept its guard.
+        let may_be_back = |promise: &Promise| {
+            !self.is_new_to(promise)
+                && (!cap.is_guarded() || matches!(promise.awaits, Awaits::Offer(_) | Awaits::Gift(_)))
+        };
+        self.restores() && matches!(&cap.end().0, Kind::Promise(promise) if may_be_back(promise))
     }
 
     fn let_in_now(
@@ -91,15 +96,30 @@ impl Membrane {
         keeping: Keeping,
         borrow: impl FnOnce() -> Option<Arc<Borrowing>>,
     ) -> Cap {
-        let borrowing = match self.restores().then(|| self.comeback(self.unborrowed(cap))).flatten() {
-            Some(Comeback::Restored(was)) => return was,
-            Some(Comeback::ToAnother) => borrow().filter(|borrowing| !borrowing.is_kept()),
-            None => None,
-        };
+        let borrowing =
+            match self.restores().then(|| self.comeback_with_guard(self.unborrowed(cap))).flatten() {
+                Some(Comeback::Restored(was)) => return was,
+                Some(Comeback::ToAnother) => borrow().filter(|borrowing| !borrowing.is_kept()),
+                None => None,
+            };
         match keeping {
             _ if borrowing.is_some() => Membrane { borrowing, ..self.clone() }.guard(self.unborrowed(cap)),
             Keeping::Guarded if Rule::GuardArguments.holds() => self.guard(cap),
             _ => cap.clone(),
+        }
+    }
+
+    /// A guarded reference is restored only if that gives it the same guard again.
+    fn comeback_with_guard(&self, cap: &Cap) -> Option<Comeback> {
+        match cap.unwrap().ok()? {
+            (end, None) => self.comeback(end),
+            (end @ Cap(Kind::Remote(_)), Some(guard)) => {
+                self.comeback(end).filter(|comeback| match comeback {
+                    Comeback::Restored(was) => was.guard_gates().is_same_set(&guard.gates),
+                    Comeback::ToAnother => true,
+                })
+            }
+            _ => None,
         }
     }
 
@@ -109,6 +129,26 @@ impl Membrane {
             return cap.clone();
         }
         self.try_let_out(cap, to).unwrap_or_else(Cap::broken)
+    }
+
+    /// The same for a result that goes to this very peer. Another node's object keeps its guard, since the gate that
+    /// it gains is checked by a host who may be the one that is revoked.
+    pub fn let_out_to_itself(&self, cap: &Cap) -> Cap {
+        let out = || self.let_out(cap, Some(&self.peer));
+        match cap.unwrap() {
+            _ if self.gates.is_empty() || cap.outright_in().is_some() => out(),
+            Ok((Cap(Kind::Promise(_)), _)) if Rule::GateResolutions.holds() => {
+                let membrane = self.clone();
+                let copy =
+                    self.peer.copy_promise_out(cap, &self.gates, move |cap| membrane.let_out_to_itself(&cap));
+                copy.set_may_become_guarded(true);
+                copy
+            }
+            Ok((Cap(Kind::Remote(_)), Some(guard))) if guard.borrowed().is_none() => {
+                out().guarded_for_good(&guard.peer, guard.gates.clone())
+            }
+            _ => out(),
+        }
     }
 
     fn try_let_out(&self, cap: &Cap, to: Option<&Arc<Peer>>) -> Result<Cap> {

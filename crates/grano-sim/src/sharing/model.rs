@@ -231,7 +231,7 @@ impl Model {
             made.extend((!is_itself || was_pending).then_some(path));
             let gates = if given.is_outright { GateSet::new() } else { self.family.membranes_of(&target) };
             let membrane = Membrane { gates, object: receiver };
-            let out = made.into_iter().flat_map(|path| self.family.go_out(path, &membrane, trip));
+            let out = made.into_iter().flat_map(|path| self.family.return_through(path, &membrane, trip));
             let guard = Membrane { gates: target.guard(), object: sender };
             for mut path in out {
                 path.may_stay |= path.host == target.host && !target.guards.is_empty();

@@ -224,6 +224,17 @@ impl Family {
         crossed.flat_map(|(path, split)| self.go_out_through(path, &guards[..split], object, again)).collect()
     }
 
+    /// A result goes out. Another node's object keeps its guard if it goes to the same peer.
+    pub fn return_through(&self, path: Path, membrane: &Membrane, trip: Trip) -> Vec<Path> {
+        let guard = path.guard();
+        let keeps = trip.from == trip.to
+            && trip.from.0 != path.host.0
+            && !guard.is_empty()
+            && !membrane.gates.is_empty();
+        let keep = |out: Path| if keeps { Path { guards: vec![guard.clone()], ..out } } else { out };
+        self.go_out(path, membrane, trip).into_iter().map(keep).collect()
+    }
+
     pub fn go_out(&self, path: Path, membrane: &Membrane, trip: Trip) -> Vec<Path> {
         if membrane.gates.is_empty() {
             return vec![path];
@@ -269,7 +280,12 @@ impl Family {
                 && it.object.is_some()
                 && it.object == membrane.object
         };
-        let Some(crossing) = path.crossing.as_ref().filter(is_back).filter(|_| path.guards.is_empty()) else {
+        let has_no_new_guard = |it: &&Arc<Crossing>| {
+            let lineage = |gates: &GateSet| self.known_on(peer.0, gates);
+            path.guards.is_empty()
+                || peer.0 != path.host.0 && lineage(&path.guard()) == lineage(&it.guard_before)
+        };
+        let Some(crossing) = path.crossing.as_ref().filter(is_back).filter(has_no_new_guard) else {
             return guarded();
         };
         let (gates, is_remote) = (crossing.guard_before.clone(), peer.0 != path.host.0);
@@ -283,7 +299,7 @@ impl Family {
             may_stay: is_remote,
             ..path.clone()
         };
-        let may_stay = is_remote && (path.may_stay || may_forget);
+        let may_stay = is_remote && (path.may_stay || may_forget || !path.guards.is_empty());
         [restored].into_iter().chain(may_stay.then(guarded).into_iter().flatten()).collect()
     }
 }

@@ -167,3 +167,42 @@ async fn a_dead_reference_that_came_in_fails_no_call() -> grano::Result<()> {
     hers.broken().await;
     daves.hang(&hers).await
 }
+
+#[derive(Default, grano::Trace)]
+struct Peg(Option<Ref<Hook>>);
+
+#[grano::object]
+impl Peg {
+    pub fn put(&mut self, hook: Ref<Hook>) {
+        self.0 = Some(hook);
+    }
+
+    pub fn take(&mut self) -> Ref<Hook> {
+        self.0.take().unwrap()
+    }
+}
+
+// Alice's node is cut off and closes no gate, as a dishonest one would not.
+#[tokio::test(start_paused = true)]
+async fn a_listener_that_the_host_fetches_through_its_own_grant_is_sent_nothing_more() -> grano::Result<()> {
+    use grano::testing::{Network, give};
+    let network = Network::new();
+    let (alice, carol) = (network.peer().await, network.peer().await);
+    let peg = carol.host(Peg::default());
+    let ((shared, alices), (first, firsts)) = (peg.revocable()?, peg.revocable()?);
+    give(&carol, &shared, &alice).await?.put(alice.host(Hook(None))).await?;
+
+    // A move through such a grant still gives it back as it was.
+    first.put(first.take().await?).await?;
+    first.put(first.take().resolved().await?).await?;
+    first.put(first.take()).await?;
+    tokio::time::sleep(crate::support::secs(1)).await;
+    firsts.revoke().await;
+    let fetched = peg.revocable()?.0.take().resolved().await?;
+    fetched.fresh().await?;
+
+    network.cut(&alice, &carol);
+    let _revoking = alices.revoke();
+    assert_eq!(fetched.oneway().fresh().unwrap_err().kind(), grano::ErrorKind::Revoked);
+    Ok(())
+}
