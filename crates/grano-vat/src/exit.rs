@@ -1,6 +1,6 @@
 //! A result on its way out to a caller whose access can be taken back.
 //!
-//! A revocation waits for the methods that are starting, so what those answer at once may pass. Anything later
+//! A revocation waits a while for the methods that are starting, so what those answer by then may pass. Anything later
 //! might tell of what happened after the revocation, and is judged when it is made: a late reply, or what a
 //! promise in a reply settles on. The same holds for a peer's removal.
 
@@ -105,7 +105,7 @@ impl Exit {
     /// Whether a result that is made now needs no judging.
     #[inline]
     fn is_open(&self) -> bool {
-        turn::is_starting(self.call) || !Rule::CutLateReplies.holds()
+        turn::is_starting(self.call) && !self.gates.is_quiet() || !Rule::CutLateReplies.holds()
     }
 
     /// For a result that has just been made.

@@ -220,6 +220,15 @@ impl Gate {
             until(&row.changed, || row.is_quiet() && row.lent.load(SeqCst) == 0).await;
         }
     }
+
+    /// Takes the turns that are still in their synchronous part to have started. What they answer is then judged.
+    pub(crate) fn stop_waiting_for_turns(&self) {
+        let rows: Vec<_> = self.draining.lock().clone();
+        for row in rows.iter().filter_map(Weak::upgrade) {
+            row.quiet.store(true, SeqCst);
+            notify_all(&row.changed);
+        }
+    }
 }
 
 impl Drop for Gate {
@@ -480,6 +489,12 @@ impl Gates {
     /// nothing may begin after it. Meanwhile new messages queue behind those turns, and fail there.
     pub(crate) fn visible_failure(&self, now: Time) -> Option<Error> {
         self.failure(now).filter(|error| !error.is_broken() || self.row().is_some_and(Row::is_quiet))
+    }
+
+    /// Whether a revocation may have returned. For a turn that is starting, that is because it took too long.
+    #[inline]
+    pub(crate) fn is_quiet(&self) -> bool {
+        self.row().is_some_and(|row| row.quiet.load(SeqCst))
     }
 
     /// Whether something may have found it open, and be on its way through.

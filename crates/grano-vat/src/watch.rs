@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Release, SeqCst};
 
 use event_listener::EventListener;
+use grano_proto::TICK;
 use grano_wire::{Error, Time};
 
-use crate::gate::Gates;
-use crate::model::{Cap, Command, Kind, Peer, Remote, Responder};
+use crate::gate::{Gate, Gates};
+use crate::model::{Cap, Command, Kind, Peer, Remote, Responder, Vat};
 use crate::object::{BACKLOGGED, PAUSED};
 use crate::wait::{any, either, until};
 
@@ -120,6 +121,23 @@ impl Peer {
     /// Completes when one of `gates` closes, or this peer is removed.
     pub(crate) fn when_closed(self: &Arc<Self>, gates: Gates) -> impl Future<Output = Error> + Send + use<> {
         local_failure(Some(self.clone()), gates)
+    }
+}
+
+impl Vat {
+    /// [`Gate::drained`], except that a method which blocks holds it up for only half a lease.
+    ///
+    /// By then that method has begun, or will fail its last check.
+    pub async fn await_revocation(&self, gate: &Gate) {
+        let give_up = async {
+            // Ticks, so that a pause of the whole process does not count.
+            for _ in 0..(self.config.lease / 2).as_nanos() / TICK.as_nanos() {
+                self.ticked.listen().await;
+            }
+            gate.stop_waiting_for_turns();
+            pending().await
+        };
+        either(gate.drained(), give_up).await;
     }
 }
 

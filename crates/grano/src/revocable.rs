@@ -1,8 +1,8 @@
 //! Access that the host can take back, without a ticket or a disk.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use grano_vat::{Error, ErrorKind, Gate, GateSpec, turn};
+use grano_vat::{Error, ErrorKind, Gate, GateSpec, Vat, turn};
 
 use crate::{Ref, Result};
 
@@ -10,6 +10,8 @@ use crate::{Ref, Result};
 #[derive(Clone)]
 pub struct Revoker {
     gate: Arc<Gate>,
+    /// Dangling if the object had no host yet.
+    vat: Weak<Vat>,
 }
 
 impl<T: ?Sized> Ref<T> {
@@ -23,7 +25,8 @@ impl<T: ?Sized> Ref<T> {
     /// If the object is on another node, since only its host can stop a call from being delivered.
     pub fn revocable(&self) -> Result<(Self, Revoker)> {
         let gate = Gate::new(GateSpec { is_membrane: true, ..GateSpec::default() });
-        Ok((Self::from_cap(self.as_cap().through(&gate)?), Revoker { gate }))
+        let vat = self.as_cap().local_peer().map_or_else(Weak::new, |host| Arc::downgrade(host.vat()));
+        Ok((Self::from_cap(self.as_cap().through(&gate)?), Revoker { gate, vat }))
     }
 
     /// Gives or keeps a reference for good, whatever becomes of the grant that the running call came through.
@@ -89,8 +92,13 @@ impl Revoker {
         let why = Error::new(ErrorKind::Revoked, "revoked by its host");
         turn::note_closing(&self.gate, &why);
         self.gate.close(why);
-        let gate = self.gate.clone();
-        async move { gate.drained().await }
+        let (gate, vat) = (self.gate.clone(), self.vat.upgrade());
+        async move {
+            match vat {
+                Some(vat) => vat.await_revocation(&gate).await,
+                None => gate.drained().await,
+            }
+        }
     }
 
     /// Whether [`revoke`](Self::revoke) has been called.

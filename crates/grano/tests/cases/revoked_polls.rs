@@ -88,3 +88,50 @@ fn a_running_method_is_told_of_the_revocation() {
         Ok(())
     });
 }
+
+/// Its one method blocks until it has met the test twice.
+#[derive(Trace)]
+struct Store(#[trace(skip)] Arc<std::sync::Barrier>);
+
+#[grano::object]
+impl Store {
+    pub fn query(&self) -> String {
+        self.0.wait();
+        self.0.wait();
+        "read after the revocation".into()
+    }
+}
+
+#[test]
+fn a_revocation_does_not_wait_out_a_method_that_blocks() {
+    case(async {
+        let node = start(Node::builder().temporary().threads(2).lease(secs(2))).await?;
+        let (carol, alice) = (node.peer("carol").await?, node.transient_peer());
+        let meeting = Arc::new(std::sync::Barrier::new(2));
+        let meet = || {
+            tokio::task::spawn_blocking({
+                let it = meeting.clone();
+                move || it.wait()
+            })
+        };
+        let store = carol.host(Store(meeting.clone()));
+        let (grant, (lent, revoker)) = (carol.mint_for(&store, "store").await?, store.revocable()?);
+        let opened = alice.open::<Store>(grant.ticket()).await?;
+        for (shared, is_ticket) in [(opened, true), (lent, false)] {
+            let query = shared.query();
+            meet().await.unwrap();
+            let revoking = async {
+                if is_ticket {
+                    carol.revoke(grant.id()).await.unwrap();
+                } else {
+                    revoker.revoke().await
+                }
+            };
+            let revoked = timeout(secs(20), revoking).await;
+            meet().await.unwrap();
+            assert!(revoked.is_ok(), "it waited for the method");
+            assert_eq!(query.await.unwrap_err().kind(), grano::ErrorKind::Failed);
+        }
+        Ok(())
+    });
+}

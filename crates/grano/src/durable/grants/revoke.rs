@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use grano_ledger::Batch;
-use grano_vat::{Error, ErrorKind, Gate, PublicKey, Result, turn};
+use grano_vat::{Error, ErrorKind, Gate, PublicKey, Result, Vat, turn};
 
 use crate::durable::grant_record::GrantRecord;
 use crate::durable::group::Tenant;
@@ -74,10 +74,10 @@ impl Tenant {
             closed.iter().for_each(|id| drop(under_way.remove(id)));
             shrink(&mut under_way);
         });
-        let term = term.clone();
+        let (term, core) = (term.clone(), self.services().core.clone());
         Ok(async move {
             commit.await?;
-            drained(&awaited).await;
+            drained(&core, &awaited).await;
             term.outlast_old_loans().await;
             Ok(closed.len())
         })
@@ -98,7 +98,7 @@ impl Tenant {
         let memory = term.memory(self.space);
         let of_object = |(its, gate): &(ObjectName, Arc<Gate>)| (its == object).then(|| gate.clone());
         let under_way: Vec<_> = memory.grants.lock().values().filter_map(of_object).collect();
-        drained(&under_way).await;
+        drained(&self.services().core, &under_way).await;
         term.outlast_old_loans().await;
         Ok(())
     }
@@ -110,13 +110,15 @@ impl LeaderTerm {
         let why = Error::new(ErrorKind::NotDelivered, "the peer that granted this reference was removed");
         let gates = self.gates.of_host(host);
         gates.iter().for_each(|gate| gate.close(why.clone()));
-        drained(&gates).await;
+        for gate in gates {
+            gate.drained().await;
+        }
     }
 }
 
-async fn drained(gates: &[Arc<Gate>]) {
+async fn drained(core: &Vat, gates: &[Arc<Gate>]) {
     for gate in gates {
-        gate.drained().await;
+        core.await_revocation(gate).await;
     }
 }
 
