@@ -6,11 +6,12 @@
 
 **Cause.** A listener is guarded: the host checks the gate as it sends, and not where the method starts.
 
-**Options.** None has been built.
+**Why no fix holds.** The listener is the revoked holder's own, and her node has the bytes. If `revoke` waited for the notices to start, she could put it off for ever.
 
-| Option | Trouble |
-|---|---|
-| `revoke` waits until the notices have started | Alice can put that off for ever, and with it her own revocation. |
-| The guard travels as a gate that Alice's node holds | It binds only an honest node, since Alice has the bytes already. Each listener would cost a hold, and each revocation would wait up to a lease for a subscriber who has gone silent. |
+**What was tried for honest nodes.** A listener was sent out through the share as it came in, so that its own node held the gate. The late notice then never started. But:
 
-So no fix holds against the revoked holder. The second would keep the promise among honest nodes, and is the one to try.
+- A revocation with one silent subscriber took 9.4 s, where it had taken none.
+- 9 of the 138 sharing tests failed, all of them with documents that are sent to a listener or come back from one. Her node takes the gate for a share of its own.
+- A gate also closes when its ledger moves, with no revocation. By reading, that would drop notices which must arrive.
+
+The second needs a new kind of gate on the wire, and the third trades a late notice for a lost one. So it was not kept, and the README's promise now says what holds.

@@ -8,14 +8,14 @@
 
 **Fix.** The stock `reader` and `folder` pass each call on behind the gates that it came through.
 
-**Why not for all.** No option has been built.
+**Why no fix is possible for all.** A write that has been passed on must be dropped or waited for. Both were built for a document on the same node, and each ended the bug.
 
-| Option | Trouble |
+| Attempt | What failed |
 |---|---|
-| Every call of a shared method takes its gates | A holder who revokes a share of her own at the right moment stops a transfer between its debit and its credit. |
-| `revoke` waits for those calls | A document whose own method revokes would wait for itself. |
-| Only a method that does nothing but forward | One line of logging would remove the protection in silence. |
+| A shared method's calls take its gates | A role that takes an item out of its own list and passes it to `put` lost the item, even as a `fn(&self)` that makes one call and returns its reply. 12 of the 138 sharing tests failed, most of them moves. |
+| `revoke` waits until those calls have started | The sharing tests passed. But a document that revokes its editor, while one of her writes waits for it, never returned. Any busy document would also hold `revoke` past its bound. |
 
-Only the program knows which of its calls may be dropped, so it needs a way to say so. That is a new call, which has not been added.
+The role that moves and the role that forwards do the same as far as the node can see, so no narrower rule tells them apart. And an async method can send at any later time.
+Only the program knows which of its calls may be dropped. A role that awaits each write in an `async` `&mut self` method leaves the rest at its gate.
 
-**Test.** `a_first_contact_readers_subscription_ends_with_it_too`, in `grano-cli/tests/cli/stock.rs`, shows that the gates go along.
+**Test.** `a_first_contact_readers_subscription_ends_with_it_too`, in `grano-cli/tests/cli/stock.rs`, shows that the stock objects' gates go along.

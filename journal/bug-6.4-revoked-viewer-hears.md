@@ -12,6 +12,12 @@ The heists' owners had been made to avoid passing such references on. They now f
 
 **Cost.** A program that passes on what it was given must keep it with `Ref::outright`, or use first-contact tickets.
 
-**What is left.** A listener that the host fetches through its own grant, or returns to another peer, has a gate in place of its guard. Only the listener's own node checks that, so a dishonest one goes on hearing. The heists still avoid both. Keeping the guard in a reply to the same peer has not been tried.
+**Through the host's own grant.** Such a listener had a gate in place of its guard, and only its own node checked that. It now keeps its guard too, in a result to the same peer.
+The first attempt lost a listener that was moved through that grant, since nothing guarded was restored. Now one is, if it gets the same guard again.
+The cost is that such a result is no argument for another peer.
 
-**Tests.** `crates/grano/tests/cases/forwarding_facet.rs`, `tests/sharing/passing_on.rs`, and `a_first_contact_readers_subscription_ends_with_it_too` in `grano-cli/tests/cli/stock.rs`.
+**What is left.** A listener that the host returns to another peer has only the gate. A dishonest node goes on hearing what that peer sends to its own object. It gets nothing more from the host.
+Refusing such replies would stop a folder's members from using what another had added. A fix needs every recipient's node to hold the gate and check it as it sends, and to hand that duty on.
+That is a new part of the protocol, and has not been built. The heists still avoid both ways.
+
+**Tests.** `crates/grano/tests/cases/forwarding_facet.rs`, with `a_listener_that_the_host_fetches_through_its_own_grant`, `tests/sharing/passing_on.rs`, and `a_first_contact_readers_subscription_ends_with_it_too` in `grano-cli/tests/cli/stock.rs`.

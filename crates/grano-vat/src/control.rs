@@ -99,7 +99,7 @@ impl Control {
     fn finish(&self, result: Result<Payload>) {
         let responder = self.state.lock().responder.take();
         if let Some(responder) = responder {
-            responder.reply(result);
+            responder.pass_on(result);
             notify_all(&self.changed);
         }
     }

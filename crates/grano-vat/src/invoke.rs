@@ -110,8 +110,9 @@ impl Cleared {
             contain_panic(|| responder.reply(Err(error)));
             return Some(object);
         };
-        if !method.is_async
-            && servant.is_some_and(|servant| servant.answers_later(method.index))
+        let answers_later = !method.is_async && servant.is_some_and(|it| it.answers_later(method.index));
+        turn.tally.may_forward = answers_later && !method.exclusive && responder.wants_reply();
+        if answers_later
             && let peer = object.owner().expect("it is hosted")
             && let Err(error) = peer.admit_method(&turn.origin, responder.wants_reply()).map(drop)
         {

@@ -26,6 +26,7 @@ mod env;
 mod exit;
 mod flat;
 mod follow;
+mod forward;
 mod gate;
 mod guard;
 mod held;
@@ -80,7 +81,9 @@ pub use grano_wire::{
 };
 pub use inspect::{Holding, Inspection, PeerStats};
 pub use last_check::last_check;
-pub use model::{BoxFuture, Call, Cap, Control, Method, Payload, Peer, Resolver, Responder, Servant, Vat};
+pub use model::{
+    BoxFuture, Call, Cap, Control, Forwarded, Method, Payload, Peer, Resolver, Responder, Servant, Vat,
+};
 pub use object::{Pause, WeakCap};
 pub use party::Party;
 pub use relay::{Passage, Screen};

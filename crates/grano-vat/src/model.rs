@@ -389,6 +389,12 @@ pub struct Control {
     pub(crate) changed: Event,
 }
 
+/// A call whose reply may be returned by the method that made it. See `forward`.
+pub struct Forwarded {
+    pub(crate) target: Cap,
+    pub(crate) control: Arc<Control>,
+}
+
 pub(crate) struct Controlled {
     /// Taken by whatever ends the caller's wait.
     pub responder: Option<Responder>,

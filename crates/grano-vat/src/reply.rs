@@ -13,8 +13,8 @@ use crate::flat;
 use crate::gate::Gates;
 use crate::held::{self, Held};
 use crate::model::{
-    Cap, Control, Membrane, Message, Payload, Promise, Recipient, Resolver, Responder, Route, Slot, Stage,
-    Tables, Waiter,
+    Cap, Control, Forwarded, Membrane, Message, Payload, Promise, Recipient, Resolver, Responder, Route,
+    Slot, Stage, Tables, Waiter,
 };
 use crate::turn;
 
@@ -35,7 +35,7 @@ impl Responder {
     #[inline]
     pub fn pair() -> (Responder, Reply) {
         let slot = Arc::new(Mutex::new(Slot::default()));
-        (Responder(Recipient::Future(slot.clone())), Reply(slot))
+        (Responder(Recipient::Future(slot.clone())), Reply(slot, None))
     }
 
     /// False for a one-way message, whose result need not be encoded.
@@ -273,9 +273,14 @@ impl Drop for Responder {
 }
 
 /// The result of a call that is already on its way. Dropping this discards only the result.
-pub struct Reply(Arc<Mutex<Slot>>);
+pub struct Reply(Arc<Mutex<Slot>>, pub(crate) Option<Box<Forwarded>>);
 
 impl Reply {
+    /// Present if a synchronous `&self` method that answers later has made the call.
+    pub fn take_forwarded(&mut self) -> Option<Box<Forwarded>> {
+        self.1.take()
+    }
+
     /// Gives the result to `callback`, here if it has come, and otherwise on the thread that brings it. A panic
     /// in the callback harms nothing else.
     #[inline]

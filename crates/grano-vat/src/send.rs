@@ -11,7 +11,8 @@ use crate::gate::Gate;
 use crate::held::{self, Held};
 use crate::holder::sender_removed;
 use crate::model::{
-    Cap, Delivery, Kind, Message, Payload, Peer, Recipient, Responder, Route, Session, Source, Stage, Tables,
+    Cap, Delivery, Forwarded, Kind, Message, Payload, Peer, Recipient, Responder, Route, Session, Source,
+    Stage, Tables,
 };
 use crate::party::Slip;
 use crate::reply::Reply;
@@ -27,8 +28,9 @@ impl Cap {
     /// Sends a call now, and returns its result later.
     #[inline]
     pub fn call(&self, payload: Payload) -> Reply {
-        let (responder, reply) = Responder::pair();
-        self.deliver(payload, responder);
+        let (responder, mut reply) = Responder::pair();
+        let control = turn::control_if_forwarding(|| self.deliver(payload, responder));
+        reply.1 = control.map(|control| Box::new(Forwarded { target: self.clone(), control }));
         reply
     }
 

@@ -61,6 +61,8 @@ pub(crate) struct Tally {
     /// Its result will be judged by its gates.
     has_exit: bool,
     pub wants_reply: bool,
+    /// Its method may return the reply to a call of its own, and has changed nothing that depends on that call.
+    pub may_forward: bool,
     /// Its synchronous part is over.
     is_late: AtomicBool,
     /// Present if a move of the ledger should wait for its end.
@@ -136,6 +138,7 @@ impl Tally {
             number: self.number.load(Relaxed).into(),
             has_exit: self.has_exit,
             wants_reply: self.wants_reply,
+            may_forward: false,
             is_late: true.into(),
             errand: self.errand.clone(),
         }
@@ -561,6 +564,21 @@ scoped_tls::scoped_thread_local!(static OPTIONS: (Options, RefCell<Vec<Arc<Contr
 pub fn with_options<R>(options: Options, work: impl FnOnce() -> R) -> (R, Vec<Arc<Control>>) {
     let scope = (options, RefCell::default());
     (OPTIONS.set(&scope, work), scope.1.into_inner())
+}
+
+/// Runs `call`, which makes one call. Returns that call's control, if the running method may be forwarding.
+#[inline]
+pub(crate) fn control_if_forwarding(call: impl FnOnce()) -> Option<Arc<Control>> {
+    if with_turn(|turn| turn.tally.may_forward.then_some(())).is_none() {
+        call();
+        return None;
+    }
+    let outer = OPTIONS.is_set().then(|| OPTIONS.with(|(options, _)| *options));
+    let control = with_options(outer.unwrap_or_default(), call).1.pop()?;
+    if outer.is_some() {
+        OPTIONS.with(|(_, calls)| calls.borrow_mut().push(control.clone()));
+    }
+    Some(control)
 }
 
 /// A message from whatever is running. `needs_sender` says whether it may end up at an object on this node.

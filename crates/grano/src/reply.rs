@@ -103,13 +103,21 @@ impl<R> Reply<R> {
     }
 
     /// The answer, still encoded.
-    pub(crate) fn into_raw(self) -> impl Future<Output = Result<Payload>> + Send + use<R> {
+    pub(crate) fn into_raw(self) -> impl Future<Output = Result<Payload>> + Send + Unpin + use<R> {
         self.source
     }
 
     /// Whether waiting for it runs code on this node, which is worth stopping if nobody wants the answer.
     pub(crate) fn is_work(&self) -> bool {
         matches!(self.source, Source::Future(_))
+    }
+
+    /// The call behind it, if its method is to hear when the running method's caller has gone.
+    pub(crate) fn take_forwarded(&mut self) -> Option<Box<grano_vat::Forwarded>> {
+        match &mut self.source {
+            Source::Call(reply) => reply.take_forwarded(),
+            Source::Future(_) => None,
+        }
     }
 
     /// The bytes that this code takes.

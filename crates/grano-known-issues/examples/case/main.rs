@@ -19,7 +19,8 @@ mod cases {
     pub mod ocapn_call_after_deadline;
     pub mod reader_panic_breaks_others;
     pub mod renamed_option_never_loads;
-    pub mod revoke_waits_for_method;
+    pub mod returned_listener_is_sent_more;
+    pub mod revoke_waits_for_its_home;
     pub mod revoked_holders;
     pub mod role_queued_writes;
     pub mod skipped_field_resets;
@@ -50,7 +51,8 @@ fn main() -> Fallible<()> {
         "neighbours_share" => finish(real_time()?, neighbours_share::run()),
         "reader_panic_breaks_others" => finish(real_time()?, reader_panic_breaks_others::run()),
         "renamed_option_never_loads" => finish(real_time()?, renamed_option_never_loads::run()),
-        "revoke_waits_for_method" => finish(real_time()?, revoke_waits_for_method::run()),
+        "returned_listener_is_sent_more" => finish(virtual_time()?, returned_listener_is_sent_more::run()),
+        "revoke_waits_for_its_home" => finish(real_time()?, revoke_waits_for_its_home::run()),
         "revoked_holders" => finish(virtual_time()?, revoked_holders::run()),
         "role_queued_writes" => finish(real_time()?, role_queued_writes::run()),
         "skipped_field_resets" => finish(real_time()?, skipped_field_resets::run()),

@@ -128,15 +128,25 @@ impl Answer {
         let is_work = reply.is_work();
         let kept = if is_work { request.bytes } else { 0 };
         let counted = peer.count_late_answer(LATE_ANSWER_BYTES + reply.size() + kept);
-        let caller_gone = is_work.then(turn::caller_gone);
+        let forwarded = reply.take_forwarded();
+        let caller_gone = (is_work || forwarded.is_some()).then(turn::caller_gone);
         let forward = async move {
+            let mut waiting = reply.into_raw();
             let answer = match caller_gone {
-                Some(gone) => {
-                    tokio::select! { biased; answer = reply.into_raw() => answer, why = gone => Err(why) }
-                }
-                None => reply.into_raw().await,
+                Some(gone) => tokio::select! {
+                    biased;
+                    answer = &mut waiting => answer,
+                    why = gone => match forwarded {
+                        Some(call) => {
+                            call.abandon();
+                            (&mut waiting).await
+                        }
+                        None => Err(why),
+                    },
+                },
+                None => (&mut waiting).await,
             };
-            drop(counted);
+            drop((waiting, counted));
             match answer {
                 Ok(payload) => self.responder.reply(Ok(payload)),
                 Err(error) => self.refuse(failed(&error)),

@@ -135,3 +135,62 @@ fn a_revocation_does_not_wait_out_a_method_that_blocks() {
         Ok(())
     });
 }
+
+/// Each waiting poll holds a copy of the `Arc`.
+struct Wire(Arc<()>, usize);
+
+#[grano::object]
+impl Wire {
+    pub fn poll(&mut self) -> Reply<()> {
+        self.1 += 1;
+        let waiting = self.0.clone();
+        Reply::later(async move {
+            let _waiting = waiting;
+            std::future::pending().await
+        })
+    }
+
+    pub fn polls(&self) -> usize {
+        self.1
+    }
+
+    pub async fn stay_busy(&mut self) {
+        tokio::time::sleep(secs(5)).await;
+    }
+}
+
+#[derive(Trace)]
+struct Reader(Ref<Wire>);
+
+#[grano::object]
+impl Reader {
+    pub fn poll(&self) -> Reply<()> {
+        self.0.poll()
+    }
+}
+
+// The poll passes two facets. One has started at the revocation, and one still waits at the busy feed.
+#[tokio::test(start_paused = true)]
+async fn a_forwarded_poll_starts_and_then_ends_with_its_caller() -> Result<()> {
+    use grano::testing::{Network, give};
+    let network = Network::new();
+    let (alice, carol, dave) = (network.peer().await, network.peer().await, network.peer().await);
+    for host in [&carol, &dave] {
+        let count = Arc::new(());
+        let wire = give(host, &host.host(Wire(count.clone(), 0)), &carol).await?;
+        let (share, revoker) = carol.host(Reader(carol.host(Reader(wire.clone())).cast())).revocable()?;
+        let reader = give(&carol, &share, &alice).await?;
+        let first = reader.poll();
+        tokio::time::sleep(secs(1)).await;
+        let (_busy, second) = (wire.stay_busy(), reader.poll());
+        tokio::time::sleep(secs(1)).await;
+
+        revoker.revoke().await;
+        for poll in [first, second] {
+            let outcome = timeout(secs(60), poll).await.expect("it still waits");
+            assert_eq!(outcome.unwrap_err().kind(), grano::ErrorKind::Failed);
+        }
+        assert_eq!((wire.polls().await?, Arc::strong_count(&count)), (2, 2));
+    }
+    Ok(())
+}

@@ -1,4 +1,4 @@
-//! A long poll is dropped when its caller is revoked, also if a facet forwarded it.
+//! A long poll is dropped when its caller is revoked, also if a facet's `&mut self` method forwarded it.
 
 use std::sync::Arc;
 
@@ -26,7 +26,7 @@ struct Reader(Ref<Feed>);
 
 #[grano::object]
 impl Reader {
-    pub fn poll(&self) -> Reply<()> {
+    pub fn poll(&mut self) -> Reply<()> {
         self.0.poll()
     }
 }

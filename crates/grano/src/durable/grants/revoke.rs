@@ -16,10 +16,10 @@ use crate::tickets::GrantId;
 impl Peer {
     /// Revokes a grant for good. Returns whether there was one to revoke.
     ///
-    /// Once this returns, no method starts through anything that came from the grant: not through copies
+    /// Once this returns, no method starts through any reference that came out of the grant: not through copies
     /// handed onward, queued messages, references that its methods returned or tickets minted under it.
     /// If another node's objects went out through it, that takes a round trip, or a lease if the node is silent.
-    /// After an error the grant may still stand, so try again.
+    /// What this peer's own methods have already sent still arrives. After an error the grant may still stand, so try again.
     pub async fn revoke(&self, id: GrantId) -> Result<bool> {
         let tenant = Tenant::of(self)?;
         let term = tenant.serving().await?;
