@@ -25,7 +25,7 @@ Comparing values with their unsteady parts masked was rejected on paper: an age 
 Nor can code that filters such a struct out of a set as it loads. Both used to drop the field.
 
 **A second cause.** Inside a buffered type, only 16 to 256 kinds of part were tried, and the rest counted as read. A flattened map of 400
-fields lost 144 of them. Trying all is quadratic, and no one load can show that a single part among many read ones is unread. So now:
+fields did not survive a rollback. Trying all is quadratic, and no one load can show that a single part among many read ones is unread. So now:
 
 - All suspects are first spoiled together, however many.
 - A large map is tried as a whole, by giving it one more key. A struct passes over that. A collection does not, so its entries need no tries.
