@@ -192,7 +192,9 @@ fn a_restored_node_with_no_keepers_opens_only_the_grants_that_it_is_told_to() {
     go_back_in_time(&mut site);
     site.run("call plan.ticket read").fails(77, "");
     let grant = site.read("plan.ticket").parse::<Ticket>().unwrap().grant_id();
+    assert_eq!(get(&site.metrics_address(0), "/readyz").unwrap().0, 503);
     site.run(&format!("ticket reopen carol {grant}")).text();
+    assert_eq!(get(&site.metrics_address(0), "/readyz").unwrap().0, 200);
     site.run("ticket reopen carol plan.ticket").fails(65, &format!("no closed grant {grant}"));
     assert_eq!(site.run("call plan.ticket read").text(), "before\n");
     site.run("call revoked.ticket read").fails(77, "");

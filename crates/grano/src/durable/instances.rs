@@ -2,7 +2,7 @@
 //!
 //! This belongs to the node rather than to a term, because an instance can outlast its term.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,7 +23,7 @@ type Key = (Space, ObjectName);
 /// The instances of saved and restored objects whose `Drop` has not returned.
 #[derive(Default)]
 pub(super) struct Instances {
-    named: Arc<Mutex<HashMap<Key, Vec<Instance>>>>,
+    named: Arc<Mutex<BTreeMap<Key, Vec<Instance>>>>,
     /// The objects that nothing can rebuild, by the numbers that their grants bear.
     unique: Mutex<HashMap<u128, Unique>>,
 }
@@ -86,7 +86,6 @@ impl Instances {
     }
 
     pub fn shrink(&self) {
-        shrink(&mut self.named.lock());
         let mut unique = self.unique.lock();
         unique.retain(|_, Unique(object, _)| object.is_alive());
         shrink(&mut unique);

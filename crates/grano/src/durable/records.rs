@@ -74,7 +74,7 @@ pub(super) fn deletion_key(host: &PublicKey, object: &ObjectName) -> Vec<u8> {
 }
 
 /// The prefix of everything that one peer owns.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Space([u8; 17]);
 
 impl Space {
@@ -138,7 +138,7 @@ impl Space {
 pub(super) type TableId = u64;
 
 /// What a peer calls one of its persistent objects.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ObjectName {
     /// The object's type, or its trait if it is reached through one.
     pub type_name: String,

@@ -1,13 +1,18 @@
 //! A lock for each key, so that slow work on one name holds up no other.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::hash::Hash;
+use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
 
-pub(super) struct Slots<K, V>(Mutex<HashMap<K, Arc<AsyncMutex<V>>>>);
+/// How many slots a sweep looks at before it lets others in.
+const SWEEP_STEP: usize = 256;
+
+/// It is a tree, so that it never grows all at once, and a sweep can go on where it stopped.
+pub(super) struct Slots<K, V>(Mutex<BTreeMap<K, Arc<AsyncMutex<V>>>>);
 
 impl<K, V> Default for Slots<K, V> {
     fn default() -> Self {
@@ -15,30 +20,65 @@ impl<K, V> Default for Slots<K, V> {
     }
 }
 
-impl<K: Hash + Eq, V: Default> Slots<K, V> {
+impl<K: Ord + Clone, V: Default> Slots<K, V> {
     pub async fn lock(&self, key: K) -> OwnedMutexGuard<V> {
         let slot = self.0.lock().entry(key).or_default().clone();
         slot.lock_owned().await
     }
 
     /// What `look` finds in the slots that nobody holds.
-    pub fn peek<T>(&self, look: impl Fn(&V) -> Option<T>) -> Vec<(K, T)>
-    where
-        K: Clone,
-    {
+    pub fn peek<T>(&self, look: impl Fn(&V) -> Option<T>) -> Vec<(K, T)> {
         let slots = self.0.lock();
         slots.iter().filter_map(|(key, slot)| Some((key.clone(), look(&*slot.try_lock().ok()?)?))).collect()
     }
 
     /// Forgets the slots that nobody holds or waits for, and that `keep` rejects.
-    pub fn sweep(&self, mut keep: impl FnMut(&mut V) -> bool) {
-        let mut slots = self.0.lock();
-        slots.retain(|_, slot| Arc::get_mut(slot).is_none_or(|idle| keep(idle.get_mut())));
-        shrink(&mut slots);
+    pub async fn sweep(&self, mut keep: impl FnMut(&mut V) -> bool) {
+        let mut last = None;
+        while let Some(key) = self.sweep_after(last, &mut keep) {
+            last = Some(key);
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Returns the last key that it looked at, if there may be more.
+    fn sweep_after(&self, last: Option<K>, mut keep: impl FnMut(&mut V) -> bool) -> Option<K> {
+        let (mut slots, start) = (self.0.lock(), last.map_or(Unbounded, Excluded));
+        let end = slots.range((start.clone(), Unbounded)).nth(SWEEP_STEP - 1).map(|(key, _)| key.clone());
+        let step = (start, end.clone().map_or(Unbounded, Included));
+        slots
+            .extract_if(step, |_, slot| Arc::get_mut(slot).is_some_and(|idle| !keep(idle.get_mut())))
+            .for_each(drop);
+        end
     }
 }
 
 /// Gives back the room that a burst left behind.
 pub(super) fn shrink<K: Hash + Eq, V>(map: &mut HashMap<K, V>) {
     map.shrink_to(map.len() * 2);
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_sweep_lets_others_in_and_looks_at_each_slot_once() {
+        let (slots, seen) = (Slots::<usize, usize>::default(), Cell::new(0));
+        for key in 0..10_000 {
+            *slots.lock(key).await = key;
+        }
+        let mut sweep = Box::pin(slots.sweep(|value| {
+            seen.set(seen.get() + 1);
+            *value % 2 == 0
+        }));
+        assert!((&mut sweep).now_or_never().is_none() && seen.get() <= SWEEP_STEP);
+        let _held = slots.lock(9999).await;
+        sweep.await;
+        assert_eq!((seen.get(), slots.0.lock().len()), (9999, 5001));
+    }
 }

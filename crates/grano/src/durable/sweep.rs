@@ -25,13 +25,15 @@ const DELETIONS_EVERY: Duration = Duration::from_secs(60);
 /// Never returns.
 pub(super) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) {
     let memory = every(MEMORY_EVERY, || async {
-        term.sweep_memory();
+        term.sweep_memory().await;
         if term.is_at_home(&group.services.core) {
             term.gates.close_orphans(|instance| !group.services.instances.has(instance));
         }
         group.services.instances.shrink();
-        group.names.sweep(|()| false);
-        tenants(group).for_each(|tenant| tenant.unrestorable.sweep(Loaded::age));
+        group.names.sweep(|()| false).await;
+        for tenant in tenants(group) {
+            tenant.unrestorable.sweep(Loaded::age).await;
+        }
         Ok(())
     });
     let trash = every(MEMORY_EVERY, || empty_trash(term));

@@ -192,10 +192,10 @@ impl LeaderTerm {
     }
 
     /// Drops the entries of gates and objects that have been freed.
-    pub fn sweep_memory(&self) {
+    pub async fn sweep_memory(&self) {
         let memories: Vec<_> = self.memories.read().iter().flat_map(HashMap::values).cloned().collect();
         for memory in memories {
-            memory.objects.sweep(Loaded::age);
+            memory.objects.sweep(Loaded::age).await;
             memory.facets.sweep();
         }
         self.gates.sweep();

@@ -102,6 +102,11 @@ impl Node {
         self.durable().load_check()
     }
 
+    /// Whether a restore has closed all of this node's grants, and none has been reopened or minted since.
+    pub fn are_grants_closed(&self) -> bool {
+        self.durable().are_grants_closed()
+    }
+
     /// Writes this running node's key and ledger to one file, which is as secret as they are.
     ///
     /// It holds all that was saved before the call, in this node's ledger and in those that it keeps.

@@ -3,8 +3,10 @@
 use grano_ledger::Batch;
 use grano_vat::Result;
 
+use crate::durable::Durable;
 use crate::durable::grant_record::GrantRecord;
 use crate::durable::group::Tenant;
+use crate::durable::records::{self, Closing, Space};
 use crate::durable::term::PAGE;
 use crate::peer::Peer;
 use crate::tickets::GrantId;
@@ -36,6 +38,15 @@ impl Peer {
             let closed: Vec<_> = page.iter().filter(|grant| grant.closed).map(|grant| grant.id).collect();
             reopened += tenant.reopen(&closed, true).await?;
         }
+    }
+}
+
+impl Durable {
+    pub fn are_grants_closed(&self) -> bool {
+        let Some(term) = self.own.leased() else { return false };
+        let has_grants = |peer: &Peer| term.has_any(Space::of(&peer.key()).grants()) == Ok(true);
+        matches!(term.read(records::CLOSING), Ok(Some(Closing { has_granted: false, .. })))
+            && self.own.peers().iter().any(has_grants)
     }
 }
 
