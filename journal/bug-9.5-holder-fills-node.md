@@ -10,7 +10,9 @@
 | A list of 60 million nulls took 2.8 GB. | Only a message's bytes were bounded. | The decoder adds up the sizes of the items that it makes, and stops at 256 MiB, for arguments and replies. Saved state has no such limit. |
 | Methods that waited kept more than they were charged. | An async method paid for its message's bytes, and a late answer only for its future. | Both pay for their decoded arguments. |
 
-Slow subscribers, listings through deep shares and repeated crossings had been mended with 11.3 and the shares' fixes. The subscribers' script was run again, and the other two have tests: `one_listing_stays_within_the_budget` and `pasts_are_charged`.
+Slow subscribers and repeated crossings had been mended with 11.3 and the shares' fixes. The first's script was run again, and `pasts_are_charged` tests the second.
+
+A listing through 500 shares took 215 MiB, uncharged. That was at first taken for mended too, since [its journal entry](late-results.md#a-listing-through-a-deep-share) was here. Its fix was not. Each set of gates that a membrane makes is now charged to the sharer, and a reference that does not fit goes out broken. `one_listing_stays_within_the_budget` tests it.
 
 Names that are stored already stay as they are. If a listing would not fit, its longest names are given as stand-ins, made of their start and a hash, which `get`, `put` and `remove` accept. Paging was rejected, since plain `list` would still fail. A share that an earlier release filled with over a million files may still have to be listed by folders.
 

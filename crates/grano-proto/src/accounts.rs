@@ -27,6 +27,8 @@ pub enum Resource {
     /// Exports whose holders wait to hear that a gate has closed, and the sets of gates among those.
     Watches,
     WatchedSets,
+    /// Sets of gates that were made for references going out through its membranes.
+    GateSets,
     RunningMethods,
     /// A link's names and spent certificates, in bytes.
     LinkRows,
@@ -89,6 +91,7 @@ impl Resource {
             Crossings => (Kind::References, 32),
             Watches => (Kind::References, 48),
             WatchedSets => (Kind::References, 1536),
+            GateSets => (Kind::References, 640),
             Questions | Answers => (Kind::Calls, 256),
             Sessions => (Kind::Calls, 384),
             Promises => (Kind::Calls, 640),
@@ -121,7 +124,7 @@ impl Resource {
             RunningBytes => (usize::MAX, "running methods"),
             Imports => (usize::MAX, "imports"),
             Watches | WatchedSets => (usize::MAX, "watchers"),
-            Crossings => (usize::MAX, "references that cross a membrane"),
+            Crossings | GateSets => (usize::MAX, "references that cross a membrane"),
             ReplyBytes => (usize::MAX, "replies"),
             Promises => (usize::MAX, "references that have yet to resolve"),
             Answers => (usize::MAX, "calls to answer"),

@@ -12,8 +12,8 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
 
 use event_listener::{Event, EventListener};
+use grano_proto::Tab;
 use grano_proto::rules::Rule;
-use grano_proto::{Charge, Tab};
 use grano_wire::{Error, ErrorKind, GateName, PublicKey, Result, Time};
 use parking_lot::Mutex;
 
@@ -275,8 +275,8 @@ struct Row {
     serial: u64,
     reason: OnceLock<Error>,
     changed: Event,
-    /// Present if another node asked for it.
-    charge: OnceLock<Charge>,
+    /// Present if another node asked for it, or a membrane made it.
+    charge: OnceLock<Box<dyn Send + Sync>>,
     /// The rows that add a gate to this one, by their serials.
     children: Mutex<BTreeMap<u64, Weak<Row>>>,
 }
@@ -411,9 +411,20 @@ impl Gates {
         move |set| {
             let rows = std::iter::successors(set.row(), |row| row.rest.row());
             for row in rows.take_while(|row| row.serial > since) {
-                row.charge.get_or_init(|| tab.charge(ROW_BYTES + size_of_val(&*row.terms)));
+                row.charge.get_or_init(|| Box::new(tab.charge(ROW_BYTES + size_of_val(&*row.terms))));
             }
         }
+    }
+
+    /// For a union of `parts`: the places for the charges of the rows that it added, and that nobody pays for.
+    #[inline]
+    pub(crate) fn unpaid<'a>(
+        &'a self,
+        parts: [&'a Gates; 2],
+    ) -> impl Iterator<Item = &'a OnceLock<Box<dyn Send + Sync>>> {
+        let sets = std::iter::successors(Some(self), |set| Some(&set.row()?.rest));
+        let added = sets.take_while(move |set| !parts.contains(set)).filter_map(Gates::row);
+        added.map(|row| &row.charge).take_while(|charge| charge.get().is_none())
     }
 
     /// Whether any of its gates is a membrane.

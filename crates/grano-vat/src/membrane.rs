@@ -6,11 +6,12 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
+use grano_proto::Resource;
 use grano_proto::rules::{Rule, mark};
 use grano_wire::{ObjectId, Result};
 
 use crate::gate::Gates;
-use crate::model::{Awaits, Borrowing, Cap, Kind, Membrane, Payload, Peer, Promise, Responder};
+use crate::model::{Awaits, Borrowing, Cap, Command, Kind, Membrane, Payload, Peer, Promise, Responder};
 use crate::restore::Comeback;
 
 impl Membrane {
@@ -156,7 +157,11 @@ impl Membrane {
         let guard = guard.as_ref().map_or(Gates::NONE, |guard| &guard.gates);
         // Whoever brought it in must not get at it, or give it to others, after its guard has closed.
         let gates = guard.union(&self.gates)?;
-        let gain = || end.gain(&gates, || end.as_let_out(self, guard));
+        self.peer.pay_for(&gates, [guard, &self.gates])?;
+        let gain = || {
+            let gated = end.gain(&gates, || end.as_let_out(self, guard))?;
+            self.peer.pay_for(gated.gates(), [end.gates(), &gates]).map(|()| gated)
+        };
         let is_echo = gates.len() == guard.len();
         let is_for_host = || {
             to.zip(end.hosted())
@@ -185,6 +190,30 @@ impl Membrane {
         mark("a promise went out through a membrane");
         let (membrane, to) = (self.clone(), to.cloned());
         self.peer.copy_promise_out(promise, &self.gates, move |cap| membrane.let_out(&cap, to.as_ref()))
+    }
+}
+
+impl Peer {
+    /// Charges for what a union of `parts` has added, or refuses it. One reference can take a row for every gate
+    /// in a long chain of shares.
+    #[inline]
+    fn pay_for(self: &Arc<Self>, union: &Gates, parts: [&Gates; 2]) -> Result<()> {
+        if union.unpaid(parts).next().is_none() {
+            return Ok(());
+        }
+        let unpaid: Vec<_> = union.unpaid(parts).collect();
+        let mut state = self.vat.lock();
+        // Counting them twice leaves room for the peer's other references.
+        let held = Resource::GateSets.bytes(state.accounts.used(self.id, Resource::GateSets));
+        state.accounts.admit_many(self.id, Resource::GateSets, unpaid.len(), held)?;
+        state.accounts.add(self.id, Resource::GateSets, unpaid.len());
+        drop(state);
+        for place in unpaid {
+            let refund =
+                |peer: Arc<Peer>| peer.vat.command(Command::Refund(peer.clone(), Resource::GateSets, 1));
+            let _ = place.set(Box::new(scopeguard::guard(self.clone(), refund)));
+        }
+        Ok(())
     }
 }
 

@@ -1,9 +1,10 @@
-//! Another node's objects cost whoever shares them no objects or exports, however many are listed.
+//! What a listing through a share costs whoever shares it.
 
 use grano::testing::{Network, give};
-use grano::{ErrorKind, Ref, Result, Trace};
+use grano::{ErrorKind, Node, Peer, Ref, Result, Ticket, Trace};
 
 use crate::heap::{self, TURN};
+use crate::support::{case, eventually, secs, site, start};
 
 const PAGE: usize = 5000;
 
@@ -25,6 +26,14 @@ struct Folder(Vec<Ref<Doc>>);
 impl Folder {
     pub fn list(&self, page: usize) -> &[Ref<Doc>] {
         &self.0[page * PAGE..][..PAGE]
+    }
+
+    pub fn all(&self) -> &[Ref<Doc>] {
+        &self.0
+    }
+
+    pub async fn share(&self) -> Result<Ticket> {
+        Ok(Peer::current().unwrap().mint_for(&grano::this::<Folder>(), "folder").await?.into_ticket())
     }
 }
 
@@ -64,4 +73,34 @@ fn a_million_of_another_nodes_objects_are_listed_through_a_share() -> Result<()>
         }
         Ok(())
     })
+}
+
+// Carol's folder has 1,000 documents of her neighbour Dave, each opened from a ticket of its own.
+// Alice re-shares the folder to herself 500 times, which is half the limit, and lists it once.
+#[test]
+fn one_listing_stays_within_the_budget() {
+    let _turn = TURN.lock();
+    case(async {
+        let node = start(Node::builder().temporary().memory_budget(64 << 20).restore(|_| Ok(Doc))).await?;
+        let (carol, dave, (_a, alice)) = (node.peer("carol").await?, node.peer("dave").await?, site().await?);
+        let mut docs = Vec::new();
+        for key in 0..1000 {
+            docs.push(carol.open(dave.mint::<Doc>(&key.to_string()).await?.ticket()).await?);
+        }
+        let own = carol.host(Folder(docs));
+        let mut folder: Ref<Folder> = alice.open(carol.mint_for(&own, "folder").await?.ticket()).await?;
+        for _ in 0..500 {
+            folder = alice.open(&folder.share().await?).await?;
+        }
+
+        let charged = node.stats().budget_bytes;
+        let (listed, mib) = heap::growth(folder.all()).await?;
+        assert!(mib < 32, "the listing took {mib} MiB");
+        listed[0].ping().await?;
+        assert_eq!(listed[999].ping().await.unwrap_err().kind(), ErrorKind::Overloaded);
+        give(&carol, &carol.host(Doc), &alice).await?.ping().await?;
+        drop(listed);
+        assert!(eventually(secs(20), || node.stats().budget_bytes < charged + (1 << 20)).await);
+        Ok(())
+    });
 }
