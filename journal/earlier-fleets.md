@@ -1,8 +1,6 @@
-This entry's code is not on main, except for fixes that a `bug-*` entry carries over. It is in commit 832e36d.
-
 # Earlier builds on many machines
 
-These runs are of builds up to `c7a24b3`, most of them over TCP. [scale.md](../docs/scale.md) has today's figures.
+These runs are of builds before `c7a24b3`, most of them over TCP. [scale.md](../docs/scale.md) has the latest.
 
 ## Thirty machines, with delay and loss
 

@@ -3,7 +3,7 @@
 ## The problem
 
 The datagram transport was tuned behind the bench's own relay, where all nodes share one kernel and one clock. It had to be seen on separate machines, beside the release.
-[scale.md](../docs/scale.md#thirty-machines-with-delay-and-loss) has the method and the medians.
+[earlier-fleets.md](earlier-fleets.md#thirty-machines-with-delay-and-loss) has the method and the medians.
 
 ## Every run
 
