@@ -52,7 +52,7 @@ fn a_restore_drill_leaves_the_real_keepers_alone() {
         get(&site.metrics_address(3), "/readyz").is_some_and(|page| page.1.contains("not configured"))
     });
     eventually("it may be forced", || site.run("-c node3 keeper force --accept-loss").code == 0);
-    site.await_ready(3);
+    site.await_closed_grants(3);
     assert_eq!(site.run("-c node3 object list carol --json").json()[0]["name"], "plan");
     site.run("-c node3 tenant remove carol --force").text();
 
@@ -113,7 +113,7 @@ fn a_folder_that_was_copied_back_by_hand_revives_no_ticket() {
         site.sh(put_back);
 
         site.start(0);
-        site.await_ready(0);
+        site.await_closed_grants(0);
         site.run("call revoked.ticket read").fails(77, "");
         site.run("call plan.ticket read").fails(77, "closed");
         assert!(site.read("node0.log").contains("`grano ticket reopen --all`"));
@@ -138,7 +138,7 @@ fn a_snapshot_of_a_running_node_that_is_put_back_after_a_crash_revives_no_ticket
     // Writing over the files leaves them the same files, as a snapshot does.
     site.sh("cp -a old/. node0/data");
     site.start(0);
-    site.await_ready(0);
+    site.await_closed_grants(0);
     site.run("call plan.ticket read").fails(77, "closed");
 }
 
@@ -208,7 +208,7 @@ fn a_backup_takes_no_room_in_the_data_folder_and_leaves_nothing_when_killed() {
     site.sh("rm -r node0/data");
     site.run("restore out/whole").text();
     site.start(0);
-    site.await_ready(0);
+    site.await_closed_grants(0);
     site.run("ticket reopen --all").text();
     assert!(site.run("call files.ticket get big").stdout == content);
 }
@@ -232,7 +232,7 @@ fn an_old_folder_that_is_put_back_under_a_running_node_revives_no_ticket() {
     site.sh("mv node0/data bad && mv old node0/data");
     site.stop(0, Signal::TERM);
     site.start(0);
-    site.await_ready(0);
+    site.await_closed_grants(0);
     site.run("call plan.ticket read").fails(77, "closed");
 }
 
@@ -247,7 +247,7 @@ fn snapshots_that_are_put_back_on_every_member_revive_no_ticket() {
     (0..3).for_each(|node| site.stop(node, Signal::KILL));
     site.sh("for n in 0 1 2; do cp -a old$n/. node$n/data; done");
     (0..3).for_each(|node| site.start(node));
-    site.await_ready(0);
+    site.await_closed_grants(0);
     site.run("call plan.ticket read").fails(77, "");
 }
 
@@ -258,7 +258,7 @@ fn an_old_disk_in_a_machine_with_no_witness_revives_no_ticket() {
     site.stop(0, Signal::KILL);
     site.sh("rm node0/admin.*");
     site.start(0);
-    site.await_ready(0);
+    site.await_closed_grants(0);
     site.run("call plan.ticket read").fails(77, "closed");
 }
 

@@ -163,7 +163,7 @@ fn two_members_that_restart_without_the_third_go_on_once_both_are_forced() {
 }
 
 /// Backs node 0 up, revokes a ticket and writes a line, then puts the backup in place of its data.
-fn go_back_in_time(site: &mut Site) {
+fn go_back_in_time(site: &mut Site, await_serving: fn(&Site, usize)) {
     site.furnish("node0", "carol", "document", "plan");
     site.run("ticket mint carol document plan --out revoked.ticket").text();
     site.run("call plan.ticket append before").text();
@@ -175,24 +175,23 @@ fn go_back_in_time(site: &mut Site) {
     fs::remove_dir_all(site.path("node0/data")).unwrap();
     site.run("restore old.backup").text();
     site.start(0);
-    site.await_ready(0);
+    await_serving(site, 0);
     site.run("call revoked.ticket read").fails(77, "");
 }
 
 #[test]
 fn a_restored_node_catches_up_from_its_keepers() {
     let mut site = Site::running(3);
-    go_back_in_time(&mut site);
+    go_back_in_time(&mut site, Site::await_ready);
     assert_eq!(site.run("call plan.ticket read").text(), "before\nafter\n");
 }
 
 #[test]
 fn a_restored_node_with_no_keepers_opens_only_the_grants_that_it_is_told_to() {
     let mut site = Site::running(1);
-    go_back_in_time(&mut site);
+    go_back_in_time(&mut site, Site::await_closed_grants);
     site.run("call plan.ticket read").fails(77, "");
     let grant = site.read("plan.ticket").parse::<Ticket>().unwrap().grant_id();
-    assert_eq!(get(&site.metrics_address(0), "/readyz").unwrap().0, 503);
     site.run(&format!("ticket reopen carol {grant}")).text();
     assert_eq!(get(&site.metrics_address(0), "/readyz").unwrap().0, 200);
     site.run("ticket reopen carol plan.ticket").fails(65, &format!("no closed grant {grant}"));

@@ -176,11 +176,17 @@ impl Site {
         });
     }
 
-    /// Or until it lacks only a reopened grant, which `/readyz` looks at last.
     pub fn await_ready(&self, index: usize) {
         eventually("the node is ready", || {
+            get(&self.metrics_address(index), "/readyz").is_some_and(|page| page.0 == 200)
+        });
+    }
+
+    /// Waits until a node lacks only a reopened grant, which `/readyz` looks at last.
+    pub fn await_closed_grants(&self, index: usize) {
+        eventually("the node serves, with its grants closed", || {
             get(&self.metrics_address(index), "/readyz")
-                .is_some_and(|page| page.0 == 200 || page.1.contains("every grant is closed"))
+                .is_some_and(|page| page.0 == 503 && page.1.contains("every grant is closed"))
         });
     }
 
