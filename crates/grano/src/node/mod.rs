@@ -13,9 +13,7 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::panic::{RefUnwindSafe, UnwindSafe};
 use std::sync::Arc;
-#[cfg(feature = "ledger")]
-use std::time::Duration;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use grano_runtime::{DialPolicy, Driver, NetConfig, NetStats};
 use grano_vat::{Config, Contact, Error, ErrorKind, LinkStats, PublicKey, Quotas, SecretKey, Stats, Vat};
