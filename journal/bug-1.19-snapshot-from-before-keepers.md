@@ -9,6 +9,6 @@
 **Fix.** A group of one names its history just before it adds keepers, with no stale mark. The snapshot is then an ancestor, and gives way. Letting the keepers win whenever they agree would have dropped a forced home's writes unasked.
 A group that grew under an earlier release has no name, so it still stops and asks for a force on the home.
 
-**Cost.** That one time, the references from tickets break when the keepers join. A power cut within the two syncs that write the name needs a force.
+**Cost.** That one time, the references from tickets break when the keepers join. It also caused [1.25](bug-1.25-stop-while-keepers-join.md).
 
 **Test.** `grano-ledger/src/sim/histories.rs`, `a_home_catches_up_from_a_disk_with_no_name_from_before_it_had_keepers`.

@@ -1,18 +1,15 @@
 //! Changing which history a member's records belong to. Raft is not running meanwhile.
 
-use openraft::{
-    EntryPayload, LogIdOptionExt,
-    storage::{RaftLogStorage, RaftLogStorageExt},
-};
+use openraft::{EntryPayload, LogIdOptionExt, storage::RaftLogStorage};
 
-use super::{Group, raft_failed, verdict::Reports};
+use super::{Group, verdict::Reports};
 use crate::{
     Backup, Error, Member, MemberId, Result, codec,
     history::{Doubt, History},
     keys,
     raft::{Command, Entry, LogId, Vote},
     rule::Rule,
-    store::Until,
+    store::{Put, Until},
 };
 
 /// Holds the vote of a term in which this member may already have voted. No candidate has this id.
@@ -73,23 +70,29 @@ impl Group {
     }
 
     pub(super) async fn relabel(&self, history: History, doubt: Option<Doubt>) -> Result<()> {
-        let (is_same, old_doubt) = {
+        let is_same = {
             let state = self.state.lock();
-            (state.history.as_ref() == Some(&history), state.doubt)
+            state.history.as_ref() == Some(&history) && state.doubt == doubt
         };
         if self.is_home() {
             *self.host.left.lock() = history.ancestors();
         }
         (self.host.before_joining)(&self.host.left.lock())?;
-        if is_same && doubt == old_doubt {
-            return Ok(());
+        if !is_same {
+            self.host.store.write(self.label(&history, doubt), Until::Synced).await?;
+            self.note_label(history, doubt);
         }
-        let puts =
-            vec![(keys::history(self.home), Some(codec::encode(&history))), Doubt::record(self.home, doubt)];
-        self.host.store.write(puts, Until::Synced).await?;
-        let mut state = self.state.lock();
-        (state.history, state.doubt, state.floor) = (Some(history), doubt, state.floor.filter(|_| is_same));
         Ok(())
+    }
+
+    fn label(&self, history: &History, doubt: Option<Doubt>) -> Vec<Put> {
+        vec![(keys::history(self.home), Some(codec::encode(history))), Doubt::record(self.home, doubt)]
+    }
+
+    fn note_label(&self, history: History, doubt: Option<Doubt>) {
+        let mut state = self.state.lock();
+        let floor = state.floor.filter(|_| state.history.as_ref() == Some(&history));
+        (state.history, state.doubt, state.floor) = (Some(history), doubt, floor);
     }
 
     /// Writes the first entries of a new history straight into the log, with no leader's leave.
@@ -118,19 +121,16 @@ impl Group {
             .collect();
         let start = entries.last().expect("whole records come with members").log_id;
 
-        // The name comes first. After a crash, a log that ends before the start shows the history to be unfinished.
-        let (parent, doubt) = {
-            let state = self.state.lock();
-            (state.history.clone(), state.doubt)
-        };
+        let parent = self.state.lock().history.clone();
         let history = History::begin(parent.as_ref().zip(base), self.host.random(), (self.me(), start));
-        self.relabel(history.clone(), doubt).await?;
+        (self.host.before_joining)(&self.host.left.lock())?;
         let mut log = self.log.clone();
-        log.save_vote(&Vote::new(term, NOBODY)).await?;
         if let Some(applied) = self.machine.applied().filter(|&applied| Some(applied) > log.last()) {
             log.purge(applied).await?;
         }
-        log.blocking_append(entries).await.map_err(raft_failed)?;
+        // One write, since a name without its entries looks like a loss. So does a witness that has it first.
+        log.begin(Vote::new(term, NOBODY), entries, self.label(&history, None)).await?;
+        self.note_label(history.clone(), None);
         self.relabel(history, None).await
     }
 

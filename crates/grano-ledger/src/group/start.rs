@@ -111,7 +111,11 @@ impl Group {
             }
             let estranged = self.estranged_keepers(&members);
             let phase = match self.act(start, &members, &silent).await? {
-                Step::Run => return Ok(true),
+                Step::Run => {
+                    // It has gone on alone, and must not call them later either.
+                    self.state.lock().introduced.retain(|_| estranged.is_none());
+                    return Ok(true);
+                }
                 Step::Again => continue,
                 Step::Stop(Phase::Starting(_)) if let Some(keepers) = &estranged => {
                     Phase::Estranged(keepers.clone())

@@ -141,6 +141,26 @@ impl Log {
         state.truncate_after(last_synced);
     }
 
+    /// Saves a vote, entries and `puts` in one write, while Raft is not running.
+    pub(crate) async fn begin(&self, vote: Vote, entries: Vec<Entry>, mut puts: Vec<Put>) -> io::Result<()> {
+        puts.push(self.vote_record(&vote));
+        puts.extend(entries.iter().map(|entry| self.entry_record(entry)));
+        self.store.write(puts, Until::Synced).await?;
+        let mut state = self.state.lock();
+        state.trim_tail(0);
+        entries.iter().for_each(|entry| state.push(entry));
+        (state.vote, state.last_synced) = (Some(vote), state.last);
+        Ok(())
+    }
+
+    fn vote_record(&self, vote: &Vote) -> Put {
+        (keys::vote(self.home), Some(codec::encode(vote)))
+    }
+
+    fn entry_record(&self, entry: &Entry) -> Put {
+        (keys::entry(self.home, entry.log_id.index), Some(codec::encode(entry)))
+    }
+
     /// What removes the log and the vote from the store.
     pub(crate) fn erasure(&self) -> Vec<Put> {
         let mut puts = self.removals(self.purged().next_index()..self.last().next_index());
@@ -252,8 +272,7 @@ impl RaftLogStorage<Types> for Log {
             let mut state = self.state.lock();
             (state.vote, state.saving_vote_since) = (Some(*vote), Some(since));
         }
-        let puts = vec![(keys::vote(self.home), Some(codec::encode(vote)))];
-        let saved = self.store.write(puts, Until::Synced).await;
+        let saved = self.store.write(vec![self.vote_record(vote)], Until::Synced).await;
         let mut state = self.state.lock();
         state.saving_vote_since = None;
         state.slow_vote_saved = (since.elapsed() > QUICK_VOTE).then(Instant::now);
@@ -267,7 +286,7 @@ impl RaftLogStorage<Types> for Log {
     {
         let mut puts = Vec::new();
         for entry in entries {
-            puts.push((keys::entry(self.home, entry.log_id.index), Some(codec::encode(&entry))));
+            puts.push(self.entry_record(&entry));
             let mut state = self.state.lock();
             state.push(&entry);
             state.tail.push_back(entry);

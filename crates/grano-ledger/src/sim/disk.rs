@@ -51,6 +51,7 @@ struct State {
     queue: VecDeque<(Vec<Put>, Until, Done)>,
     unsynced: Vec<Vec<Put>>,
     awaiting_sync: Vec<Done>,
+    writes: u64,
     stalled_steps: u32,
     /// What each sync takes on top.
     sync_steps: u32,
@@ -104,6 +105,11 @@ impl Disk {
         state.stalled_steps = state.stalled_steps.min(state.sync_steps);
     }
 
+    /// How many of this process's writes have become visible.
+    pub(super) fn writes(&self) -> u64 {
+        self.state.lock().writes
+    }
+
     pub(super) fn is_syncing(&self) -> bool {
         let state = self.state.lock();
         !state.queue.is_empty() || !state.awaiting_sync.is_empty()
@@ -129,6 +135,7 @@ impl Disk {
         while let Some((puts, until, done)) = state.queue.pop_front() {
             self.visible.apply(puts.clone());
             state.unsynced.push(puts);
+            state.writes += 1;
             if until == Until::Synced { state.awaiting_sync.push(done) } else { finished.push(done) }
         }
         if !state.awaiting_sync.is_empty() {

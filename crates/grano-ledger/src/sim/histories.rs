@@ -1,7 +1,9 @@
 //! Restores, forces and repairs, each of which could mix two histories.
 
+use std::{cell::Cell, rc::Rc};
+
 use super::{HOME, Image, Sim, id, member, outages::for_each_seed};
-use crate::{Error, Phase};
+use crate::{Error, Phase, time::ms};
 
 fn write_for(sim: &mut Sim, millis: u64) {
     sim.checker.writing = true;
@@ -319,6 +321,76 @@ fn a_home_catches_up_from_a_disk_with_no_name_from_before_it_had_keepers() {
         expect_whole(&mut sim);
         assert_eq!(sim.finish(), Ok(()));
     }
+}
+
+#[test]
+fn a_copy_with_no_keepers_calls_none_of_those_in_its_records() {
+    let mut sim = Sim::new(0, true);
+    let backup = sim.copy_disk(HOME).restored();
+    sim.swap_disk(HOME, backup);
+    sim.step();
+    let has_called = Rc::new(Cell::new(false));
+    let calls = has_called.clone();
+    sim.net.block(move |from, _, request| {
+        calls.set(calls.get() || (from == HOME && request.is_some()));
+        true
+    });
+    sim.keepers.clear();
+    sim.checker.stale_starts_allowed = 1;
+    // It is then still without a leader when it first looks for a reason to stop.
+    sim.computers[HOME].disk.set_sync_time(ms(1200));
+    sim.start(HOME);
+    assert_eq!(sim.force(HOME), Ok(()));
+    sim.expect_write(20_000, &[HOME]);
+    assert_eq!((sim.checker.verdict(), has_called.get()), (Ok(()), false));
+}
+
+/// Ends the home's process at each of the writes that it makes until the group is whole, with and without its power.
+fn interrupt_the_home(prepare: impl Fn(u64) -> Sim) {
+    for writes in 0.. {
+        for loses_power in [false, true] {
+            let mut sim = prepare(writes);
+            let before = sim.computers[HOME].disk.writes();
+            sim.run_until(20_000, |sim| {
+                sim.is_whole() || sim.computers[HOME].disk.writes() >= before + writes
+            });
+            if sim.is_whole() {
+                return;
+            }
+            if loses_power {
+                sim.cut_power(HOME)
+            } else {
+                sim.kill(HOME)
+            }
+            sim.start(HOME);
+            expect_whole(&mut sim);
+            assert_eq!(sim.finish(), Ok(()), "after {writes} writes");
+        }
+    }
+}
+
+#[test]
+fn a_home_that_is_killed_while_it_names_its_history_needs_no_force() {
+    interrupt_the_home(|seed| {
+        let mut sim = Sim::cold(seed, true, &[]);
+        sim.settle();
+        forget_names(&mut sim, &[HOME]);
+        sim.settle();
+        sim.checker.writing = false;
+        sim.keepers = vec![1, 2];
+        sim.computers[HOME].witness = Some(Default::default());
+        sim.restart(HOME);
+        sim
+    });
+}
+
+#[test]
+fn a_home_that_is_killed_while_it_founds_its_group_needs_no_force() {
+    interrupt_the_home(|seed| {
+        let mut sim = Sim::cold(seed, true, &[1, 2]);
+        (0..3).for_each(|node| sim.start(node));
+        sim
+    });
 }
 
 #[test]
