@@ -18,11 +18,19 @@ use crate::{
 
 impl Group {
     pub(crate) async fn serve(self: Arc<Self>, from: MemberId, envelope: Envelope) -> Reply {
-        let Envelope { history, run, meant_for, is_running, request, .. } = envelope;
         let is_known = self.has_member(from) || self.state.lock().runs.latest(from).is_some();
-        if is_known && !self.state.lock().runs.meet(from, run) {
+        let run = envelope.run;
+        let is_replaced = || is_known && !self.state.lock().runs.meet(from, run);
+        if is_replaced() {
             return Ok(Response::Replaced);
         }
+        let reply = self.answer(from, is_known, envelope).await;
+        // A later run may have had a report meanwhile, which lacked what this reply promises.
+        if is_replaced() { Ok(Response::Replaced) } else { reply }
+    }
+
+    async fn answer(self: &Arc<Self>, from: MemberId, is_known: bool, envelope: Envelope) -> Reply {
+        let Envelope { history, meant_for, is_running, request, .. } = envelope;
         if let Some(why) = self.host.store.failure() {
             // A report comes from memory, and the others cannot start without it.
             let is_final = self.raft().is_none() && self.log.is_synced();

@@ -1,10 +1,13 @@
 //! What each kind of outage costs, in virtual time, and the operator's ways out.
 
+use openraft::{EntryPayload, LogIdOptionExt, raft::AppendEntriesRequest};
+
 use super::{HOME, Image, Sim, id, member};
 use crate::{
-    Error, Lease, Phase,
+    Error, Lease, Phase, codec,
+    raft::{Entry, LogId, Vote},
     time::{Clock, ms},
-    wire::Request,
+    wire::{Envelope, Reply, Request, Response},
 };
 
 /// Each seed also starts its fault at a different point between two heartbeats.
@@ -421,6 +424,41 @@ fn with_takeover_off_an_older_process_stops_serving_once_it_reaches_a_keeper() {
         sim.put_process_back(HOME, older);
         sim.expect_within(1000, "its leadership ends", |_| leadership.is_ended());
     });
+}
+
+#[test]
+fn an_older_process_gets_no_acknowledgement_that_its_successor_has_not_heard_of() {
+    let mut sim = Sim::new(0, true);
+    sim.pause(HOME);
+    sim.run(200);
+    let home = sim.node(HOME).unwrap().group(id(HOME)).unwrap();
+    let (history, older, term) = (home.history_id(), home.own_run(), home.leading_term().unwrap());
+    let race = sim.command(1, |keeper| async move {
+        let send = async |run, request| {
+            let envelope =
+                Envelope { home: id(HOME), history, run, meant_for: None, is_running: true, request };
+            codec::decode::<Reply>(&keeper.handle(id(HOME), codec::encode(&envelope)).await).unwrap().unwrap()
+        };
+        let last_log = async |run| match send(run, Request::Report).await {
+            Response::Report(report) => report.last_log,
+            _ => panic!("it gave no report"),
+        };
+        let prev_log_id = last_log(older).await;
+        let log_id = LogId::new(term.into(), prev_log_id.next_index());
+        let request = AppendEntriesRequest {
+            vote: Vote::new_committed(term, id(HOME)),
+            prev_log_id,
+            entries: vec![Entry { log_id, payload: EntryPayload::Blank }],
+            leader_commit: None,
+        };
+        // The question is answered while the entry waits for Raft's task.
+        let (appended, reported) =
+            tokio::join!(biased; send(older, Request::Append { request, goal: None }), last_log(!older));
+        assert!(reported < Some(log_id), "the race was not staged");
+        assert!(matches!(appended, Response::Replaced));
+        Ok(())
+    });
+    assert_eq!(sim.outcome(race), Ok(()));
 }
 
 #[test]
