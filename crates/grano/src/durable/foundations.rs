@@ -15,6 +15,9 @@ use super::records::{ObjectName, Space};
 use super::slots::shrink;
 use super::term::LeaderTerm;
 
+/// Ends the error of a restore function that lacked only objects which were never created.
+pub(super) const NOT_YET: &str = "that may yet be created";
+
 tokio::task_local! {
     /// That of the object whose restore function is running.
     static RESTORING: RefCell<Footing>;
@@ -50,11 +53,13 @@ pub(super) struct Footing {
     on: HashSet<(Space, ObjectName)>,
     /// The refusals of the loads that found nothing.
     misses: Vec<Error>,
+    /// One of those objects was deleted, and so can never be found.
+    has_lost_one: bool,
 }
 
 impl Footing {
     pub fn new(gate: Arc<Gate>) -> Self {
-        Self { gate, on: HashSet::new(), misses: Vec::new() }
+        Self { gate, on: HashSet::new(), misses: Vec::new(), has_lost_one: false }
     }
 
     /// Adds all that a restore function loads.
@@ -81,7 +86,9 @@ impl Footing {
     /// A restore function's error, with the objects that it lacked, however it has put that. A deletion goes by those.
     pub fn explain(&self, error: Error) -> Error {
         let unsaid = self.misses.iter().map(Error::message).filter(|miss| !error.message().contains(miss));
-        Error::new(error.kind(), [error.message()].into_iter().chain(unsaid).collect::<Vec<_>>().join("; "))
+        let hope = (!self.misses.is_empty() && !self.has_lost_one).then_some(NOT_YET);
+        let parts: Vec<_> = [error.message()].into_iter().chain(unsaid).chain(hope).collect();
+        Error::new(error.kind(), parts.join("; "))
     }
 
     /// Records the foundations whose deletion would not find this facet by its key.
@@ -106,8 +113,12 @@ pub(super) fn build_on(term: &LeaderTerm, space: Space, saved: &ObjectName, refe
 }
 
 /// Notes a load that has failed, if an object is being restored.
-pub(super) fn note_miss(error: &Error) {
+pub(super) fn note_miss(error: &Error, is_deleted: impl FnOnce() -> bool) {
     if error.kind() == ErrorKind::Refused {
-        let _ = RESTORING.try_with(|footing| footing.borrow_mut().misses.push(error.clone()));
+        let _ = RESTORING.try_with(|footing| {
+            let mut footing = footing.borrow_mut();
+            footing.misses.push(error.clone());
+            footing.has_lost_one |= is_deleted();
+        });
     }
 }

@@ -70,7 +70,8 @@ impl Peer {
     pub async fn load<T: Interface + ?Sized>(&self, key: &str) -> Result<Ref<T>> {
         let (tenant, name) = self.saved_name::<T>(key)?;
         let term = tenant.serving().await?;
-        let object = tenant.object(&term, &name).await.inspect_err(note_miss)?;
+        let is_deleted = || matches!(term.read(&tenant.space.object(&name)), Ok(Some(ObjectRecord::Deleted)));
+        let object = tenant.object(&term, &name).await.inspect_err(|error| note_miss(error, is_deleted))?;
         build_on(&term, tenant.space, &name, &object);
         Ok(Ref::from_cap(object))
     }

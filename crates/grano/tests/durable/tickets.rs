@@ -7,7 +7,7 @@ use futures_util::future::try_join_all;
 use grano::{ErrorKind, Node, Peer, Result, Ticket};
 use grano_vat::untyped::Raw;
 
-use crate::objects::{Note, Tally, builder, eventually};
+use crate::objects::{Note, Reader, Shelf, Tally, builder, eventually};
 use crate::sites::Site;
 
 /// Carol on a node with a disk, and Alice on another.
@@ -320,5 +320,56 @@ async fn a_ticket_that_is_kept_open_outlasts_its_closing() -> Result<()> {
     assert!(tokio::time::timeout(Duration::from_millis(300), kept.get()).await.is_err());
     host.reopen_grants().await?;
     assert_eq!(kept.get().await?.key().await?, "plan");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_facet_whose_object_has_yet_to_be_created_is_not_refused() -> Result<()> {
+    let (_site, _nodes, carol, alice) = pair().await?;
+    let grant = carol.mint::<Reader>("shelf").await?;
+    let kept = alice.keep_open::<Reader>(grant.ticket());
+    assert_eq!(alice.open::<Reader>(grant.ticket()).await.unwrap_err().kind(), ErrorKind::Failed);
+    carol.create("shelf", Shelf::default()).await?;
+    assert_eq!(kept.get().await?.count().await?, 0);
+    carol.delete::<Shelf>("shelf").await?;
+    assert_refused(&alice, grant.ticket()).await;
+    assert_refused(&alice, carol.mint::<Reader>("shelf").await?.ticket()).await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_open_is_refused_if_its_grant_is_revoked_while_its_object_is_restored() -> Result<()> {
+    let restoring = Arc::new(tokio::sync::Barrier::new(2));
+    let barrier = restoring.clone();
+    let restore = move |_, _| {
+        let barrier = barrier.clone();
+        async move {
+            barrier.wait().await;
+            barrier.wait().await;
+            Ok(Tally::default())
+        }
+    };
+    let node = builder().temporary().restore_with(restore).start().await?;
+    let carol = node.peer("carol").await?;
+    let grant = carol.mint::<Tally>("tally").await?;
+    let opening = node.transient_peer().open::<Tally>(grant.ticket());
+    restoring.wait().await;
+    carol.revoke(grant.id()).await?;
+    restoring.wait().await;
+    // Only this kind waits for the revocation to be saved.
+    assert_eq!(opening.await.unwrap_err().kind(), ErrorKind::Refused);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_grant_that_has_expired_does_not_count_as_closed() -> Result<()> {
+    let (site, [host, _client], carol, _) = pair().await?;
+    carol.mint::<Note>("brief").expires_in(Duration::from_millis(1)).await?;
+    let lasting = carol.mint::<Note>("lasting").await?;
+    let host = restore(&site, host).await?;
+    let carol = host.peer("carol").await?;
+    assert!(host.are_grants_closed());
+    carol.revoke(lasting.id()).await?;
+    assert!(!host.are_grants_closed());
     Ok(())
 }

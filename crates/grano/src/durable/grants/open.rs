@@ -7,6 +7,7 @@ use std::time::SystemTime;
 use grano_vat::{Cap, Error, ErrorKind, Gate, GateSpec, Gates, Result, Time};
 
 use super::listing::{self, Standing};
+use crate::durable::foundations::NOT_YET;
 use crate::durable::grant_gates::orphaned;
 use crate::durable::grant_record::{GrantKey, GrantRecord};
 use crate::durable::group::Tenant;
@@ -46,7 +47,12 @@ impl Tenant {
             ));
         }
         self.check_old_facets(term, &gate.spec().parents).await?;
-        self.granted(term, &record).await?.through(&gate)
+        match self.granted(term, &record).await {
+            _ if gate.is_closed() => Err(self.refusal(term, key).await?),
+            // A refusal is final.
+            Err(error) if error.message().ends_with(NOT_YET) => Err(Error::failed(error.message())),
+            object => object?.through(&gate),
+        }
     }
 
     /// For a grant whose gate has closed. A refusal is final, so it waits until the revocation is saved.

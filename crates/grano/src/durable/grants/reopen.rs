@@ -1,13 +1,16 @@
 //! Reopening the grants that a restore closed.
 
+use std::sync::Arc;
+
 use grano_ledger::Batch;
 use grano_vat::Result;
 
+use super::listing::Standing;
 use crate::durable::Durable;
 use crate::durable::grant_record::GrantRecord;
 use crate::durable::group::Tenant;
-use crate::durable::records::{self, Closing, Space};
-use crate::durable::term::PAGE;
+use crate::durable::records::{self, Closing};
+use crate::durable::term::{LeaderTerm, PAGE};
 use crate::peer::Peer;
 use crate::tickets::GrantId;
 
@@ -44,13 +47,21 @@ impl Peer {
 impl Durable {
     pub fn are_grants_closed(&self) -> bool {
         let Some(term) = self.own.leased() else { return false };
-        let has_grants = |peer: &Peer| term.has_any(Space::of(&peer.key()).grants()) == Ok(true);
+        let has_grants = |peer: &Peer| Tenant::find(peer).is_some_and(|tenant| tenant.may_have_grants(&term));
         matches!(term.read(records::CLOSING), Ok(Some(Closing { has_granted: false, .. })))
             && self.own.peers().iter().any(has_grants)
     }
 }
 
 impl Tenant {
+    /// Whether a grant stands, or too many that have ended are in the way. Those are then deleted soon.
+    fn may_have_grants(self: &Arc<Self>, term: &Arc<LeaderTerm>) -> bool {
+        let (mut grants, mut standing) =
+            (self.all_grants(term, None, 1), Standing::new(self.clone(), term.clone()));
+        grants.by_ref().take(PAGE).any(|grant| grant.and_then(|it| standing.stands(&it)) != Ok(false))
+            || grants.next().inspect(|_| term.cluttered.notify_one()).is_some()
+    }
+
     /// Returns how many of these grants were closed.
     async fn reopen(&self, ids: &[GrantId], latest_only: bool) -> Result<usize> {
         let term = self.serving().await?;
