@@ -10,9 +10,10 @@ use crate::{Error, Result};
 
 /// The layout of the folder and of every record in it. Backups carry it too.
 ///
-/// Earlier formats read as they are. The programs of format 1 must not read format 2, whose grants do not name
-/// all their ancestors, nor those of format 2 read format 3, whose records name their history.
-pub(crate) const FORMAT_VERSION: u32 = 3;
+/// Earlier formats read as they are, but their programs would misread later ones. From format 2 a grant does not name
+/// all its ancestors. From 3, records name their history. From 4, a seal lists the histories that its group has left,
+/// and a saved value can hold a parked default.
+pub(crate) const FORMAT_VERSION: u32 = 4;
 const FORMAT: &str = "FORMAT";
 const FORMAT_PREFIX: &str = "grano data folder, format ";
 const LOCK: &str = "LOCK";

@@ -29,6 +29,8 @@ struct Version {
     commit: &'static str,
     /// Whether it had labels, first contact and other tenants' grants as parents.
     has_sharing: bool,
+    /// Whether it ended a ticket with the last instance of its parent's object, as the fixtures' desk was.
+    ends_with_desk: bool,
 }
 
 /// Runs each test on each version's fixtures.
@@ -55,9 +57,10 @@ versions! {
         a_homes_backup_rejoins_its_keepers,
         a_home_that_lost_its_folder_is_refilled_from_its_keepers_folders,
     ]
-    from_94158cd: Version { commit: "94158cd", has_sharing: false },
-    from_b168c65: Version { commit: "b168c65", has_sharing: true },
-    from_c7a24b3: Version { commit: "c7a24b3", has_sharing: true },
+    from_94158cd: Version { commit: "94158cd", has_sharing: false, ends_with_desk: false },
+    from_b168c65: Version { commit: "b168c65", has_sharing: true, ends_with_desk: false },
+    from_c7a24b3: Version { commit: "c7a24b3", has_sharing: true, ends_with_desk: false },
+    from_c80e62b: Version { commit: "c80e62b", has_sharing: true, ends_with_desk: true },
 }
 
 /// An unpacked fixture, and a client that holds its tickets.
@@ -181,7 +184,8 @@ impl Release {
         assert!(carol.create("deleted", Tables::sample()).await.is_err(), "a deleted key stays taken");
 
         let grants = [carol.grants().await?, peers[1].grants().await?].concat();
-        let ended = [&ENDED[..], &sharing::ENDED].concat();
+        let mut ended = [&ENDED[..], &sharing::ENDED].concat();
+        ended.extend(self.version.ends_with_desk.then_some("neighbour's"));
         let standing = self.tickets.iter().filter(|(name, _)| !ended.contains(&name.as_str()));
         let standing: BTreeSet<_> = standing.map(|(_, ticket)| ticket.grant_id()).collect();
         assert_eq!(grants.iter().map(|grant| grant.id).collect::<BTreeSet<_>>(), standing);
@@ -253,7 +257,7 @@ async fn a_killed_nodes_folder_opens_whole_and_takes_changes(version: Version) -
     node.peers().await?;
     assert_eq!(
         fs::read_to_string(release.path().join("data/FORMAT")).unwrap(),
-        "grano data folder, format 3\n"
+        "grano data folder, format 4\n"
     );
     release.check_tickets().await?;
     release.check_that_revoking_reaches_descendants(&node).await?;

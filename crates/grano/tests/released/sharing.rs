@@ -18,12 +18,13 @@ impl Release {
             ("labelled", "labelled"),
             ("first contact", "inbox"),
             ("minted through first contact", "inbox"),
-            ("neighbour's", "lent"),
             ("two parents", "dave's plan"),
         ];
         for (name, key) in notes {
             assert_eq!(self.open::<Note>(name).key().await?, key);
         }
+        let neighbours = self.open::<Note>("neighbour's").key().await.ok();
+        assert_eq!(neighbours.as_deref(), (!self.version.ends_with_desk).then_some("lent"));
         for name in ENDED {
             self.assert_refused(name).await;
         }
@@ -37,7 +38,9 @@ impl Release {
         assert_eq!((&*labelled.label, labelled.first_contact), ("For Zoë\n", false));
         assert_eq!((&*inbox.label, inbox.first_contact), ("Anyone", true));
         assert_eq!(grant(carol, "minted through first contact").await.parents, [inbox.id]);
-        assert_eq!(grant(dave, "neighbour's").await.parents, [self.id("desk")]);
+        if !self.version.ends_with_desk {
+            assert_eq!(grant(dave, "neighbour's").await.parents, [self.id("desk")]);
+        }
         let mut parents =
             [grant(dave, "two parents").await.parents, vec![self.id("dave's note"), self.id("lent keyring")]];
         parents.iter_mut().for_each(|parents| parents.sort());
@@ -46,7 +49,8 @@ impl Release {
     }
 
     pub async fn check_revoking_shared_tickets(&self, carol: &Peer) -> Result<()> {
-        for (parent, child) in [("desk", "neighbour's"), ("lent keyring", "two parents")] {
+        let desk = (!self.version.ends_with_desk).then_some(("desk", "neighbour's"));
+        for (parent, child) in desk.into_iter().chain([("lent keyring", "two parents")]) {
             let daves = self.open::<Note>(child).await?;
             assert!(carol.revoke(self.id(parent)).await?);
             assert_eq!(daves.key().await.unwrap_err().kind(), ErrorKind::Revoked, "{child}");
