@@ -144,6 +144,11 @@ impl Estate {
         self.folders.lock().push(Listed { cap: cap.clone(), host, is_secret, items });
         cap
     }
+
+    fn may_be_secret(&self, cap: &Cap) -> bool {
+        cap.is_pending()
+            || self.folders.lock().iter().any(|it| it.is_secret && it.cap.identity() == cap.identity())
+    }
 }
 
 struct Folder {
@@ -207,7 +212,7 @@ impl Servant for Folder {
         drop(shadow);
 
         let (argument, Item { cap: item, is_own }) = (payload.caps.pop(), self.item(first));
-        // A guard is its holder's own. An owner who hands what a caller brought to another has put it in the share.
+        // A guard is its holder's own, so a reference loses it in a reply, or on the way to its own host.
         let would_lose_guard = self.is_secret && is_wary && caller != self.host;
         let result = match verb {
             Verb::Misplace => {
@@ -216,9 +221,11 @@ impl Servant for Folder {
             }
             Verb::Put => {
                 argument.iter().for_each(Cap::keep_while_shared);
-                self.items
-                    .lock()
-                    .extend(argument.filter(|_| !would_lose_guard).map(|cap| Item { cap, is_own: false }));
+                let may_be_home = |cap: &Cap| {
+                    cap.is_pending() || cap.local_peer().is_some_and(|host| Arc::ptr_eq(&host, &peer))
+                };
+                let kept = argument.filter(|cap| !(would_lose_guard && may_be_home(cap)));
+                self.items.lock().extend(kept.map(|cap| Item { cap, is_own: false }));
                 return responder.reply(Ok(Payload::default()));
             }
             Verb::Get if would_lose_guard && !is_own => Err(Error::failed("not ours")),
@@ -229,7 +236,8 @@ impl Servant for Folder {
             Verb::Notify => {
                 let Item { cap: news, is_own } = self.item(second);
                 // It would take the call's gates along, and an owner who calls through her grant is a holder.
-                if !self.is_secret || turn::this().is_none_or(|this| this.address() != news.address()) {
+                let is_itself = turn::this().is_some_and(|this| this.address() == news.address());
+                if !(self.is_secret && is_itself && estate.may_be_secret(&item)) {
                     let is_wary = self.is_secret && !is_own;
                     let _ = item.send(Verb::Put.payload(self.host, [0; 2], Some(news), is_wary));
                 }

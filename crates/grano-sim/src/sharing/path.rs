@@ -299,7 +299,7 @@ impl Family {
             may_stay: is_remote,
             ..path.clone()
         };
-        let may_stay = is_remote && (path.may_stay || may_forget || !path.guards.is_empty());
+        let may_stay = is_remote && (path.may_stay || may_forget);
         [restored].into_iter().chain(may_stay.then(guarded).into_iter().flatten()).collect()
     }
 }
