@@ -112,17 +112,16 @@ fn any_frames_leave_a_node_whole() {
             Step::Raw(_) | Step::Damage(..) | Step::Goodbye | Step::Forget(_) | Step::RemovePeer => {
                 *draw < 16
             }
-            Step::Idle | Step::Start => *draw < 16,
+            Step::Idle | Step::Start | Step::MovePeer(_) => *draw < 16,
             Step::Leave => *draw < 4,
             _ => *draw < 64,
         });
         play(&limits, steps.map(|(_, step)| step), &mut reach);
         assert!(!HAS_PANICKED.load(SeqCst), "a job panicked");
     }
-    // A node says that it is behind or full only under a long queue, and asks for a flush only once it holds nothing.
+    // A node says that it is behind or full only under a long queue.
     let missed = |kind: &&&str| {
-        !reach.taken.contains(*kind)
-            || !reach.heard.contains(*kind) && !["Behind", "Full", "Flush"].contains(kind)
+        !reach.taken.contains(*kind) || !reach.heard.contains(*kind) && !["Behind", "Full"].contains(kind)
     };
     // Start is a violation in any batch but the first.
     assert_eq!(KINDS.iter().filter(missed).collect::<Vec<_>>(), [&"Start"]);

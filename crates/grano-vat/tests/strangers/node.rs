@@ -55,7 +55,7 @@ pub struct Kept {
 
 struct Thing(Arc<Mutex<Kept>>);
 
-pub const METHODS: [&str; 22] = [
+pub const METHODS: [&str; 23] = [
     "echo",
     "create",
     "gated",
@@ -78,6 +78,7 @@ pub const METHODS: [&str; 22] = [
     "note",
     "neighbour",
     "share",
+    "tell",
 ];
 
 impl Servant for Thing {
@@ -123,6 +124,7 @@ impl Servant for Thing {
                 given
             }
             "call" => return given.deliver(request(), responder),
+            "tell" => return drop(given.send(Payload::call("echo"))),
             "pipe" => given.call_for_cap(request()).call_for_cap(request()),
             "flood" => return given.deliver(Payload { bytes: vec![0; 200_000], ..request() }, responder),
             "neighbour" => {

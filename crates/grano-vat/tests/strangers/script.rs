@@ -36,6 +36,9 @@ impl Recent {
 pub struct Session(u8);
 
 impl Session {
+    /// With the node's second peer.
+    const SECOND: Session = Session(12);
+
     fn pair(self) -> Pair {
         Pair { from: u32::from(self.0 % 4 == 3), to: 2 + u32::from(self.0 / 4 % 4 == 3) }
     }
@@ -209,6 +212,8 @@ pub enum Step<'a> {
     /// Outwaits certificates and idle names, on links that stay alive.
     Idle,
     RemovePeer,
+    /// The same, just after it has sent a one-way message, which its session waits for.
+    MovePeer(Own),
     Leave,
 }
 
@@ -553,6 +558,13 @@ impl Play<'_> {
                 return (0..9).flat_map(|_| beat()).for_each(|step| self.take(step));
             }
             Step::RemovePeer => return node.vat.remove_peer(&node.peers[1]),
+            Step::MovePeer(own) => {
+                let with = [Some(Reference::Own(own, None, Noted::None)), None];
+                let message = Message { method: method("tell"), with, upload: 0 };
+                self.call(To::Root(Session::SECOND), Wait(None), None, None, message);
+                self.send();
+                return node.vat.remove_moved_peer(&node.peers[1]);
+            }
             Step::Leave => return node.vat.leave(),
         };
         self.write(&frame, false);
