@@ -278,12 +278,21 @@ fn change(random: &mut StdRng) -> Vec<Step> {
 }
 
 fn may_be_refused(change: &[Step]) -> bool {
-    match change {
-        [Step::Count | Step::Add(_) | Step::Remove(_) | Step::Reverse(_)] => false,
-        [Step::Edit(Place(part, _)) | Step::SetRole(Place(part, _)) | Step::Replace(Place(part, _))] => {
-            matches!(part, Part::List | Part::TaggedList | Part::Set)
-        }
-        _ => true,
+    // The part and key of a struct that a step edits in its place.
+    let edited = |step: &Step| match *step {
+        Step::Edit(at) | Step::SetRole(at) | Step::Renumber(at) | Step::Replace(at) => match at {
+            Place(Part::List | Part::TaggedList | Part::Set, _) => None,
+            Place(Part::Optional, _) => Some((Part::Optional, 0)),
+            Place(part, key) => Some((part, key)),
+        },
+        _ => None,
+    };
+    let steps: Vec<_> = change.iter().filter(|step| !matches!(step, Step::Count)).collect();
+    match steps[..] {
+        [] | [Step::Add(_) | Step::Remove(_) | Step::Reverse(_)] => false,
+        // Each struct keeps its id, and no value passes between them.
+        [Step::SetRole(_), Step::SetRole(_)] => steps.iter().any(|step| edited(step).is_none()),
+        [first, ..] => edited(first).is_none() || steps.iter().any(|step| edited(step) != edited(first)),
     }
 }
 
