@@ -114,6 +114,8 @@ rules! {
     KeepGuardedArguments,
     /// Nor is a promise that settles on it.
     KeepGuardedResolutions,
+    /// Another node's object keeps its guard in a result that goes to the same peer.
+    OwnResultsKeepGuards,
     /// A call that is made for a shared call says so, and nothing is minted for it that would outlast the share.
     FlagSharedCalls,
     /// So it is with a task that a shared call starts.

@@ -179,7 +179,8 @@ impl Exit {
                 // What comes out is no longer guarded, so it has to wait now.
                 cap.wait_for_stalled();
                 if Rule::GateResults.holds() {
-                    let is_own = to.is_some_and(|to| Arc::ptr_eq(to, &self.peer));
+                    let is_own = to.is_some_and(|to| Arc::ptr_eq(to, &self.peer))
+                        && Rule::OwnResultsKeepGuards.holds();
                     *cap = if is_own { membrane.let_out_to_itself(cap) } else { membrane.let_out(cap, to) };
                 }
                 cap.unmark();
