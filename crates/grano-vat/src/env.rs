@@ -1,9 +1,14 @@
 //! What a vat needs from the world.
 
-use std::time::Instant;
+use std::any::Any;
+use std::sync::Arc;
+use std::time::{Instant, SystemTime};
 
 use async_task::Runnable;
 use grano_wire::Time;
+
+/// See [`Env::hold_clock`].
+pub type ClockHold = Option<Arc<dyn Any + Send + Sync>>;
 
 /// The clock, randomness and threads of a driver. Each method may be called under the vat's lock.
 pub trait Env: Send + Sync + 'static {
@@ -11,6 +16,14 @@ pub trait Env: Send + Sync + 'static {
     fn now(&self) -> Time;
     /// The same moment, as callers' deadlines count it.
     fn instant(&self) -> Instant;
+    /// The same moment, as grants' expiries count it.
+    fn date(&self) -> SystemTime {
+        SystemTime::now()
+    }
+    /// Keeps a virtual clock to the pace of a real one until the result is dropped.
+    fn hold_clock(&self) -> ClockHold {
+        None
+    }
     /// Bits that nobody can guess.
     fn random(&self) -> u64;
     /// A job or a link became ready.

@@ -68,7 +68,7 @@ mod wait;
 mod watch;
 
 pub use async_task::{Runnable, Task};
-pub use env::Env;
+pub use env::{ClockHold, Env};
 pub use gate::{Gate, GateSpec, Gates, MAX_GATES};
 pub use grano_proto::{
     Accepted, Config, Cursor, LinkId, LinkStats, LinkStatus, Quotas, Stats, TICK, Transmit, Urgency, Waits,

@@ -3,7 +3,7 @@
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use async_task::Task;
 use crossbeam_queue::SegQueue;
@@ -108,6 +108,16 @@ impl Vat {
     #[inline]
     pub fn now(&self) -> Time {
         self.env.now()
+    }
+
+    /// See [`Env::date`].
+    pub fn date(&self) -> SystemTime {
+        self.env.date()
+    }
+
+    /// See [`Env::hold_clock`].
+    pub fn hold_clock(&self) -> crate::ClockHold {
+        self.env.hold_clock()
     }
 
     #[inline]

@@ -1,10 +1,11 @@
 //! The transport of test networks. A tokio task drives each vat, and hands its batches straight to the others.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, SystemTime};
 
-use grano_vat::{Config, Cursor, Env, LinkId, PublicKey, SecretKey, TICK, Time, Vat};
+use grano_vat::{ClockHold, Config, Cursor, Env, LinkId, PublicKey, SecretKey, TICK, Time, Vat};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
@@ -15,11 +16,16 @@ use crate::Result;
 /// How many jobs a node runs before the other tasks get their turn.
 const JOBS_PER_ROUND: usize = 256;
 
+/// A paused clock that is held stands still for this long, and then moves on by as much.
+const HELD_STEP: Duration = Duration::from_millis(5);
+
 /// What the nodes of a network share.
 #[derive(Default)]
 pub(crate) struct Medium {
     stations: Mutex<HashMap<PublicKey, Weak<Station>>>,
     faults: Mutex<HashSet<Fault>>,
+    /// When its first node started. All count the date from then, so that a restart does not set it back.
+    origin: OnceLock<(Instant, SystemTime)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -55,9 +61,11 @@ struct Connection {
 
 struct Clock {
     start: Instant,
+    start_date: SystemTime,
     /// Blocking threads ask for the time too, and only the runtime knows whether it is paused.
     runtime: tokio::runtime::Handle,
     news: Arc<Notify>,
+    hold: Mutex<Weak<mpsc::Sender<()>>>,
 }
 
 impl Env for Clock {
@@ -69,6 +77,21 @@ impl Env for Clock {
     fn instant(&self) -> std::time::Instant {
         let _entered = self.runtime.enter();
         Instant::now().into_std()
+    }
+
+    fn date(&self) -> SystemTime {
+        self.start_date + Duration::from_nanos(self.now().0 - 1)
+    }
+
+    fn hold_clock(&self) -> ClockHold {
+        let mut shared = self.hold.lock();
+        let hold = shared.upgrade().unwrap_or_else(|| {
+            let (hold, released) = mpsc::channel();
+            self.runtime.spawn(keep_real_time(released));
+            Arc::new(hold)
+        });
+        *shared = Arc::downgrade(&hold);
+        Some(hold)
     }
 
     fn random(&self) -> u64 {
@@ -87,6 +110,18 @@ impl Env for Clock {
                 news.notify_one();
             });
         }
+    }
+}
+
+/// Tokio does not move a paused clock while a blocking task runs, nor past the next timer.
+async fn keep_real_time(mut released: mpsc::Receiver<()>) {
+    loop {
+        let step = move || (released.recv_timeout(HELD_STEP), released);
+        let Ok((Err(RecvTimeoutError::Timeout), still)) = tokio::task::spawn_blocking(step).await else {
+            return;
+        };
+        released = still;
+        tokio::time::sleep(HELD_STEP).await;
     }
 }
 
@@ -119,7 +154,10 @@ impl Port {
     pub fn open(medium: Arc<Medium>, config: Config, secret: SecretKey) -> Result<Self> {
         config.validate()?;
         let runtime = tokio::runtime::Handle::current();
-        let clock = Arc::new(Clock { start: Instant::now(), runtime, news: Arc::default() });
+        let start = Instant::now();
+        let &(origin, origin_date) = medium.origin.get_or_init(|| (start, SystemTime::now()));
+        let (start_date, (news, hold)) = (origin_date + (start - origin), Default::default());
+        let clock = Arc::new(Clock { start, start_date, runtime, news, hold });
         let key = secret.public();
         let vat = Vat::new(config, secret, vec!["test.invalid:1".into()], clock.clone());
         let (ends, accepted) = Default::default();

@@ -8,7 +8,6 @@ mod cases {
     pub mod cycle_through_shared_state;
     pub mod dead_giver_blocks_object;
     pub mod empty_objects_fill_memory;
-    pub mod expiry_ignores_virtual_time;
     pub mod forwarded_poll_never_ends;
     pub mod hidden_arc_unsaved;
     pub mod late_answers_pass_budget;
@@ -40,7 +39,6 @@ fn main() -> Fallible<()> {
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "dead_giver_blocks_object" => finish(virtual_time()?, dead_giver_blocks_object::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
-        "expiry_ignores_virtual_time" => finish(virtual_time()?, expiry_ignores_virtual_time::run()),
         "forwarded_poll_never_ends" => finish(virtual_time()?, forwarded_poll_never_ends::run()),
         "hidden_arc_unsaved" => finish(real_time()?, hidden_arc_unsaved::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),

@@ -75,8 +75,8 @@ impl GrantRecord {
         self.instance.filter(|_| self.ends_descendants)
     }
 
-    pub fn is_expired(&self) -> bool {
-        self.expiry().is_some_and(|expiry| expiry <= SystemTime::now())
+    pub fn is_expired(&self, now: SystemTime) -> bool {
+        self.expiry().is_some_and(|expiry| expiry <= now)
     }
 
     /// The parents of this grant of `host`.

@@ -107,7 +107,7 @@ impl Group {
         if let Some(term) = self.leased() {
             return Ok(term);
         }
-        let runtime = &self.services.runtime;
+        let (runtime, _hold) = (&self.services.runtime, self.services.core.hold_clock());
         let mut changes = self.term.subscribe();
         let waiting = async {
             while !matches!(*changes.borrow_and_update(), Serving::Stopped) {

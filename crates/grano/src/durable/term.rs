@@ -33,6 +33,7 @@ pub(super) type Commit = BoxFuture<'static, Result<()>>;
 /// change what they stand for.
 pub(super) struct LeaderTerm {
     pub leadership: Leadership,
+    core: Arc<Vat>,
     /// Grants of any other generation are closed.
     pub generation: u64,
     /// As it was when this term began.
@@ -94,6 +95,7 @@ impl LeaderTerm {
         });
         let mut term = Self {
             leadership,
+            core: core.clone(),
             generation: 0,
             closing: None,
             tenure,
@@ -139,6 +141,7 @@ impl LeaderTerm {
         Some(Arc::new(Self {
             still: Some(Still { version: self.leadership.version()?, settled }),
             leadership: self.leadership.clone(),
+            core: self.core.clone(),
             tenure: self.tenure.clone(),
             gates: GrantGates::default(),
             findings: Findings::default(),
@@ -213,7 +216,8 @@ impl LeaderTerm {
         // The locks that order writes live in the memories, so none may be made without them.
         let commit =
             self.memories.read().as_ref().map(|_| write(&self.leadership, batch)).ok_or_else(moved)?;
-        let commit = commit.map(|outcome| outcome.map_err(ledger_error));
+        let hold = self.core.hold_clock();
+        let commit = commit.map(|outcome| outcome.map_err(ledger_error)).inspect(move |_| drop(hold));
         // Unconstrained, or tokio could hide a refusal that is ready.
         let mut commit = tokio::task::unconstrained(commit).boxed();
         match (&mut commit).now_or_never() {

@@ -16,6 +16,7 @@ mod objects;
 mod outages;
 mod output;
 mod panics;
+mod paused;
 mod peers;
 mod saved;
 mod sites;

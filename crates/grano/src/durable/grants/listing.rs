@@ -191,10 +191,14 @@ impl Standing {
             let Some(parents) = self.life_of_ancestor(parent)? else { return Ok(None) };
             life = life.under(parents);
         }
-        let stands = !record.is_expired()
+        let stands = !self.has_expired(record)
             && self.is_hosted(*key)?
             && !self.has_lost_its_object(*key, &record.object)?;
         Ok(stands.then_some(life))
+    }
+
+    fn has_expired(&self, record: &GrantRecord) -> bool {
+        record.is_expired(self.tenant.services().core.date())
     }
 
     fn own_life(&self, record: &GrantRecord) -> Life {
@@ -221,7 +225,7 @@ impl Standing {
             if self.ancestors.contains_key(&next) {
                 continue;
             }
-            let record = self.term.read::<GrantRecord>(&next.record())?.filter(|it| !it.is_expired());
+            let record = self.term.read::<GrantRecord>(&next.record())?.filter(|it| !self.has_expired(it));
             let parents: Vec<_> = record.iter().flat_map(|record| record.parents(next.host)).collect();
             match parents.iter().find(|parent| !self.ancestors.contains_key(parent)) {
                 Some(&unknown) => wanted.extend([next, unknown]),

@@ -87,7 +87,8 @@ impl Mint {
 
     /// Ends the grant, and every reference opened from it, this long from now.
     pub fn expires_in(self, lifetime: Duration) -> Self {
-        self.expires_after_epoch(UNIX_EPOCH.elapsed().unwrap_or_default().saturating_add(lifetime))
+        let now = self.peer.raw().vat().date().duration_since(UNIX_EPOCH).unwrap_or_default();
+        self.expires_after_epoch(now.saturating_add(lifetime))
     }
 
     /// Notes whom or what the grant is for, in up to 1,024 bytes. Listings show it, and the ticket does not.

@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use grano_vat::{Cap, Error, ErrorKind, Gate, GateSpec, Gates, Result, Time};
 
@@ -78,7 +77,7 @@ impl Tenant {
         let gate = self.gate(term, key)?;
         let now = self.services().core.now();
         let has_expired = |gate: &Arc<Gate>| gate.spec().expires.is_some_and(|expiry| expiry <= now);
-        if record.is_expired() || gate.spec().parents.iter().any(has_expired) {
+        if record.is_expired(self.services().core.date()) || gate.spec().parents.iter().any(has_expired) {
             return Err(unknown());
         }
         Ok((key, record, gate))
@@ -113,8 +112,9 @@ impl Tenant {
         if let Some(gate) = term.gates.get(key.id) {
             return Ok(Attempt::Done(gate));
         }
+        let date = self.services().core.date();
         let record =
-            term.read::<GrantRecord>(&key.record())?.filter(|it| !it.is_expired()).ok_or_else(unknown)?;
+            term.read::<GrantRecord>(&key.record())?.filter(|it| !it.is_expired(date)).ok_or_else(unknown)?;
         if record.generation != term.generation {
             return Err(Error::new(ErrorKind::Refused, CLOSED));
         }
@@ -146,7 +146,7 @@ impl Tenant {
 
     /// A grant's expiry on the node's monotonic clock.
     fn deadline(&self, record: &GrantRecord) -> Option<Time> {
-        let left = record.expiry()?.duration_since(SystemTime::now()).unwrap_or_default();
+        let left = record.expiry()?.duration_since(self.services().core.date()).unwrap_or_default();
         self.services().core.now().0.checked_add(left.as_nanos().try_into().ok()?).map(Time)
     }
 }
