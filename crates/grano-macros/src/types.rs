@@ -65,6 +65,12 @@ pub fn owned(ty: &Type) -> Type {
     ty
 }
 
+/// Whether it has a reference other than an outermost one, as `Option<&str>` has.
+pub fn borrows_within(ty: &Type) -> bool {
+    let inner = if let Type::Reference(to) = bare(ty) { &to.elem } else { ty };
+    find(inner, |part| matches!(part, Type::Reference(_))).is_some()
+}
+
 /// Spells out `Self`, which would mean something else in the generated items.
 pub struct SpellOutSelf<'a>(pub &'a Type);
 

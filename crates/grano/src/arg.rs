@@ -24,23 +24,37 @@ use crate::{Promise, Ref};
 pub trait Arg<T> {
     /// Writes what a `T` of the same value would write.
     fn write<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error>;
+
+    /// The `T` itself, if that is what was passed.
+    #[doc(hidden)]
+    fn itself(&self) -> Option<&T> {
+        None
+    }
 }
 
 macro_rules! args {
-    ($([$($params:tt)*] $given:ty => $wanted:ty, |$value:ident| $written:expr;)*) => {$(
+    ($([$($params:tt)*] $given:ty => $wanted:ty, |$value:ident| $written:expr $(, $itself:expr)?;)*) => {$(
         impl<$($params)*> Arg<$wanted> for $given {
             #[inline]
             fn write<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
                 let $value = self;
                 $written.serialize(serializer)
             }
+
+            $(
+                #[inline]
+                fn itself(&self) -> Option<&$wanted> {
+                    let $value = self;
+                    Some($itself)
+                }
+            )?
         }
     )*};
 }
 
 args! {
-    [T: Serialize] T => T, |value| value;
-    [T: Serialize] &T => T, |value| value;
+    [T: Serialize] T => T, |value| value, value;
+    [T: Serialize] &T => T, |value| value, *value;
     [] &str => String, |text| text;
     [T: Serialize] &[T] => Vec<T>, |items| items;
     [T: Serialize, const N: usize] [T; N] => Vec<T>, |items| items[..];

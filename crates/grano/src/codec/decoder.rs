@@ -1,5 +1,6 @@
 //! Reads a serde value from MessagePack.
 
+use std::any::type_name;
 use std::cell::RefCell;
 
 use bumpalo::Bump;
@@ -285,7 +286,15 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
                 _ => Err(Fault::new("found plain data")),
             };
         }
-        self.nested(self.nesting.wrapped()?, |decoder| visitor.visit_newtype_struct(decoder))
+        let start = self.input.as_ptr().addr();
+        let opens = self.survey.is_some_and(|survey| survey.borrow().opens_newtypes)
+            && type_name::<V>().contains("::__Visitor");
+        let value = self.nested(self.nesting.wrapped()?, |decoder| match opens {
+            true => visitor.visit_seq(&mut Items { decoder, left: 1 }),
+            false => visitor.visit_newtype_struct(decoder),
+        });
+        self.note(|survey, _| survey.newtype(start));
+        value
     }
 
     /// A list of numbers will do for a byte string. It is what a caller sends for a `&[u8]` inside another type.

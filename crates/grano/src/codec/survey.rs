@@ -17,6 +17,10 @@ pub struct Survey {
     pub structs: Vec<(usize, &'static [&'static str])>,
     /// How many errors the type met, and got over by trying something else.
     pub faults: usize,
+    /// Whether a newtype holds a buffered value, whose type only a survey that `opens_newtypes` learns.
+    pub has_buffered_newtype: bool,
+    /// Has each derived newtype read as the tuple of one that it is, since only items are asked for by their type.
+    pub opens_newtypes: bool,
     #[cfg(feature = "ledger")]
     pub types: super::types::Types,
 }
@@ -26,8 +30,17 @@ impl Survey {
     #[cfg(feature = "ledger")]
     #[cold]
     pub(crate) fn part<T>(&mut self, start: usize) {
-        let is_buffered = self.buffered.last() >= Some(&start) && self.buffered.binary_search(&start).is_ok();
-        self.types.note::<T>(is_buffered);
+        self.types.note::<T>(self.is_buffered(start));
+    }
+
+    /// Notes a newtype that has been read from this address.
+    #[cold]
+    pub(super) fn newtype(&mut self, start: usize) {
+        self.has_buffered_newtype |= self.is_buffered(start);
+    }
+
+    fn is_buffered(&self, start: usize) -> bool {
+        self.buffered.last() >= Some(&start) && self.buffered.binary_search(&start).is_ok()
     }
 
     #[cold]

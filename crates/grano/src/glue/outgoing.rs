@@ -3,15 +3,24 @@
 use std::marker::PhantomData;
 
 use grano_vat::{Cap, Payload};
+use serde::de::DeserializeOwned;
 use serde::{Serialize, Serializer};
 
 use crate::codec::head::Head;
-use crate::codec::{self, Nesting, Spelling};
+use crate::codec::{self, Nesting, Spelling, untagged};
 use crate::interface::Target;
 use crate::{Arg, Promise, Reply, Result};
 
 /// A call under construction, or the reason why it cannot be made.
 pub struct Outgoing(Result<Payload>);
+
+struct Written<'a, A, T>(&'a A, PhantomData<T>);
+
+impl<A: Arg<T>, T> Serialize for Written<'_, A, T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.0.write(serializer)
+    }
+}
 
 impl Outgoing {
     #[inline]
@@ -23,12 +32,6 @@ impl Outgoing {
 
     #[inline]
     pub fn arg<T>(mut self, value: &impl Arg<T>) -> Self {
-        struct Written<'a, A, T>(&'a A, PhantomData<T>);
-        impl<A: Arg<T>, T> Serialize for Written<'_, A, T> {
-            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                self.0.write(serializer)
-            }
-        }
         if let Ok(payload) = &mut self.0
             && let Err(error) = codec::encode_with(
                 &Written(value, PhantomData),
@@ -40,6 +43,16 @@ impl Outgoing {
             self.0 = Err(error);
         }
         self
+    }
+
+    /// The same for a parameter that the host reads as a `T`.
+    #[inline]
+    pub fn owned_arg<T: DeserializeOwned>(self, value: &impl Arg<T>) -> Self {
+        let encode = || codec::encode(&Written(value, PhantomData));
+        match value.itself().map(|itself| untagged::check(itself, encode)) {
+            Some(Err(error)) => Self(self.0.and(Err(error))),
+            _ => self.arg(value),
+        }
     }
 
     #[inline]

@@ -3,9 +3,19 @@
 use grano::testing::give;
 use grano::{Any, ErrorKind, Node, Ref, Reply, Result, Value};
 use serde::ser::SerializeSeq;
-use serde::{Serialize, Serializer};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::shapes::{Level, Newtype, Sample, samples};
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(untagged)]
+enum Entry {
+    Credit(u64),
+    Debit(u64),
+    Note { text: String },
+    Signed { text: String, by: String },
+    Handed(Ref<Desk>),
+}
 
 #[derive(Default)]
 struct Desk(Vec<usize>);
@@ -32,6 +42,10 @@ impl Desk {
         Level::nested(depth)
     }
 
+    pub fn enter(&self, entry: &Entry) -> String {
+        format!("{entry:?}")
+    }
+
     pub fn chain(&self, _chain: Newtype) {}
 
     pub async fn join(&self, first: Option<&[u8]>, others: &[&[u8]]) -> Vec<u8> {
@@ -49,6 +63,20 @@ async fn desk() -> Result<([Node; 2], Ref<Desk>)> {
     let nodes = [start().await?, start().await?];
     let (carol, alice) = (nodes[0].transient_peer(), nodes[1].transient_peer());
     Ok((nodes, give(&carol, &carol.host(Desk::default()), &alice).await?))
+}
+
+#[tokio::test]
+async fn an_argument_that_would_arrive_as_another_variant_is_refused() -> Result<()> {
+    let (_nodes, desk) = desk().await?;
+    for entry in [Entry::Credit(5), Entry::Note { text: "rent".into() }] {
+        assert_eq!(desk.enter(&entry).await?, format!("{entry:?}"));
+    }
+    assert!(desk.enter(Entry::Handed(desk.clone())).await?.starts_with("Handed"));
+    for entry in [Entry::Debit(5), Entry::Signed { text: "rent".into(), by: "Alice".into() }] {
+        assert_eq!(desk.enter(&entry).await.map_err(|error| error.kind()), Err(ErrorKind::Invalid));
+        assert_eq!(desk.oneway().enter(entry).map_err(|error| error.kind()), Err(ErrorKind::Invalid));
+    }
+    Ok(())
 }
 
 #[tokio::test]

@@ -211,7 +211,10 @@ async fn the_second_of_two_untagged_variants_of_one_type_is_refused() -> Result<
         List(Vec<Entry>),
         Map(std::collections::BTreeMap<u8, Entry>),
         Row(Table<u8, Entry>),
+        Newtype(Option<Wrapped<Wrapped<Entry>>>),
     }
+    #[derive(Debug, Serialize, Deserialize)]
+    struct Wrapped<T>(T);
     let places = |entry| {
         let row = [(0, entry)];
         [
@@ -219,9 +222,10 @@ async fn the_second_of_two_untagged_variants_of_one_type_is_refused() -> Result<
             Place::List(vec![entry]),
             Place::Map(row.into()),
             Place::Row(Table::from_iter(row)),
+            Place::Newtype(Some(Wrapped(Wrapped(entry)))),
         ]
     };
     let saved = accepted([Entry::Credit(5), Entry::Debit(5)].into_iter().flat_map(places)).await?;
-    assert_eq!(saved, [[true; 4], [false; 4]].concat());
+    assert_eq!(saved, [[true; 5], [false; 5]].concat());
     Ok(())
 }

@@ -1,9 +1,10 @@
-//! A value arrives as it was sent or is refused, also the second of two untagged variants of one type.
+//! A value comes back as it went in or is refused, also the second of two untagged variants of one type in an `Option`.
 
 use grano::Fallible;
 use serde::{Deserialize, Serialize};
 
-use crate::stage::{check, offer, site};
+use crate::stage::check;
+use crate::versions::{create, with};
 
 #[derive(Serialize, Deserialize)]
 #[serde(untagged)]
@@ -12,18 +13,26 @@ enum Entry {
     Debit(u64),
 }
 
-struct Book;
+#[derive(Serialize, Deserialize)]
+struct Book {
+    last: Option<Entry>,
+}
 
 #[grano::object]
 impl Book {
-    pub fn is_credit(&self, entry: Entry) -> bool {
-        matches!(entry, Entry::Credit(_))
+    pub fn debit(&mut self, amount: u64) {
+        self.last = Some(Entry::Debit(amount));
+    }
+
+    pub fn is_credit(&self) -> bool {
+        matches!(self.last, Some(Entry::Credit(_)))
     }
 }
 
 pub async fn run() -> Fallible<()> {
-    let ((_a, alice), (_c, carol)) = (site().await?, site().await?);
-    let answer = offer(&carol, Book, &alice).await?.is_credit(Entry::Debit(5)).await;
-    check!(answer != Ok(true), "a debit arrived as a credit");
+    create(Book { last: None }).await?;
+    let _ = with::<Book, _>(async |book| book.debit(5u64).await).await?;
+    let is_credit = with::<Book, _>(async |book| book.is_credit().await).await??;
+    check!(!is_credit, "a debit came back as a credit");
     Ok(())
 }

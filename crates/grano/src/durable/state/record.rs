@@ -115,12 +115,16 @@ impl Record {
 
     /// The same, with what the type made of its parts.
     pub(super) fn survey<T: DeserializeOwned>(&self, live: &[Cap]) -> Result<(T, Survey)> {
+        self.survey_with(Survey::default(), live)
+    }
+
+    fn survey_with<T: DeserializeOwned>(&self, survey: Survey, live: &[Cap]) -> Result<(T, Survey)> {
         let broken = || {
             let why = "this reference was saved in an object's state, where only tickets last";
             Cap::broken(Error::new(ErrorKind::NotDelivered, why))
         };
         let caps = live.iter().cloned().chain(std::iter::repeat_with(broken));
-        let (mut caps, survey) = (caps.take(self.references as usize).collect(), RefCell::default());
+        let (mut caps, survey) = (caps.take(self.references as usize).collect(), RefCell::new(survey));
         let decoder = &mut Decoder::new(&self.bytes, self.spelling, self.depth.nesting()).surveyed(&survey);
         let (value, faults) = Fault::count(|| codec::decode_with(decoder, &mut caps));
         let mut survey = Survey { faults, ..survey.into_inner() };
@@ -178,8 +182,12 @@ impl Record {
                 std::any::type_name::<T>()
             )));
         }
-        if !survey.types.is_empty() {
-            self.check_types(&survey.types, value, &copy).map_err(failed)?;
+        let opened =
+            || restored.survey_with::<T>(Survey { opens_newtypes: true, ..Survey::default() }, &[]).ok();
+        let opened = survey.has_buffered_newtype.then(opened).flatten().map(|(_, survey)| survey);
+        let types = &opened.as_ref().unwrap_or(&survey).types;
+        if !types.is_empty() {
+            self.check_types(types, value, &copy).map_err(failed)?;
         }
         self.names = Names::of(&restored, known, &survey).map_err(failed)?;
         Ok(copy)
