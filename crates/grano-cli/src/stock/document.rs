@@ -33,8 +33,10 @@ fn without_mark(line: &str) -> &str {
 impl Document {
     /// The whole text.
     pub fn read(&self) -> String {
-        // An earlier release kept the mark.
-        self.lines.values().flat_map(|line| [without_mark(line), "\n"]).collect()
+        // An earlier release kept the mark, which is in the way only at the very start.
+        let mut lines = self.lines.values().map(String::as_str);
+        let first = lines.next().map(without_mark);
+        first.into_iter().chain(lines).flat_map(|line| [line, "\n"]).collect()
     }
 
     /// Adds a line, and returns its number once it is saved.

@@ -42,7 +42,7 @@ async fn paths_folders_and_listings_have_limits() -> Result<()> {
     folder.put("new", Bytes::new()).await
 }
 
-/// A share as earlier releases saved it, which took any path.
+/// A share and a document as earlier releases saved them, which took any path and any line.
 mod earlier {
     use super::*;
 
@@ -57,6 +57,28 @@ mod earlier {
             self.files.insert(path, "kept".into());
         }
     }
+
+    #[derive(serde::Serialize, serde::Deserialize)]
+    pub struct Document {
+        pub lines: Table<u64, String>,
+    }
+
+    #[grano::object]
+    impl Document {}
+}
+
+#[tokio::test]
+async fn only_a_mark_that_starts_an_earlier_document_is_left_out() -> Result<()> {
+    let (network, folder) = (Network::new(), tempfile::tempdir().unwrap());
+    let builder = || Node::builder().data_dir(folder.path().join("data"));
+    let node = network.node(builder().saved::<earlier::Document>()).await?;
+    let lines = (1..).zip(["\u{feff}one", "\u{feff}two"].map(String::from)).collect();
+    node.peer("carol").await?.create("plan", earlier::Document { lines }).await?;
+    node.shutdown().await;
+
+    let node = network.node(builder().saved::<Document>()).await?;
+    assert_eq!(node.peer("carol").await?.load::<Document>("plan").await?.read().await?, "one\n\u{feff}two\n");
+    Ok(())
 }
 
 #[test]
