@@ -26,7 +26,10 @@ that fix set `Some(false)` beside a renamed `None`, and the object never loaded.
 **What is left.** A record from format 1 or 2 lists no names until its program saves it again, and nor does one that was saved without the `alias`.
 Older code can write both names there. Such a record is byte for byte that of a program which deletes one field and adds another, as those releases' docs
 allow, so a refusal would break that program on all its data. Letting the later write win was rejected too: older code saw a default, so `visits += 1` would
-turn 50 into 1 in silence. Both values are kept, the error names the field, and a version that declares both loads them.
+turn 50 into 1 in silence. Nor does the folder show which version is the older, since those releases recorded no types.
+
+So what is left is a refusal, and no loss. Both values are kept, the error names the field, and a version that declares both loads and merges them.
+`two_values_of_one_field_are_both_kept_until_a_version_merges_them` shows that.
 
 **Tests.** `fidelity/rollbacks.rs`: `a_renamed_field_survives_and_its_former_name_is_not_written` and
 `a_field_that_is_stored_under_both_names_loads_if_one_is_only_its_default`.

@@ -19,6 +19,19 @@ Saving at each sweep and at shutdown was rejected on paper. Once the object has 
 **What is left.** An `Arc` behind `flatten` or `serialize_with`, or in a larger type that is untagged or written by hand. A serializer then gets
 exactly the calls that a plain field makes, from a type whose layout a `String` could have, and `Arc<Mutex<_>>` has the auto traits of `Box<Mutex<_>>`.
 
+A prototype tried the last thing that a serializer is given, each part's address, and took a part outside its parent for a shared one:
+
+| Type | Its parts are | Should be |
+|---|---|---|
+| A flattened `Arc<Mutex<Struct>>` | outside | refused |
+| A flattened `Box<Struct>`, with the same size, calls and type names | outside | accepted |
+| A hand-written map with a computed entry | outside | accepted |
+| A flattened `Arc<Mutex<BTreeMap>>`, which looks just like a boxed map | outside, as any map's are | refused |
+| An untagged variant with an `Arc<Mutex<u64>>`, which looks just like a `Box<u64>` | passed by value | refused |
+
+It would have made working programs' objects unchangeable, and still missed two of the three. So no rule can refuse these alone, and no save can follow an `Arc` once its object has left memory.
+No call acknowledges such a change, and one that a method has shown is saved.
+
 **Cost.** A transparent wrapper around a `Box` or a harmless `Arc` is refused as well, and so is another crate's pointer-sized string. By its layout,
 35 to 75 bytes of memory for each row that is not plain data, and one hash of it at a load and at a save.
 

@@ -236,6 +236,25 @@ async fn a_field_may_be_added_or_renamed_while_another_is_deleted_outright() -> 
     Ok(())
 }
 
+#[tokio::test]
+async fn two_values_of_one_field_are_both_kept_until_a_version_merges_them() -> Result<()> {
+    types! {
+        struct Old { number: u8, allow: Option<bool> }
+        struct Unlisted { number: u8, allowed: Option<bool> }
+        struct Renamed { number: u8, #[serde(alias = "allow")] allowed: Option<bool> }
+        struct Merging { number: u8, allowed: Option<bool>, #[serde(default)] allow: Option<bool> }
+    }
+    let mut disk = Disk::new();
+    disk.create(Holder { value: Unlisted { number: 1, allowed: Some(true) } }).await?;
+    disk.with(|it: &mut Old| it.allow = Some(false)).await?;
+    assert!(disk.copy::<Renamed>().await.unwrap_err().message().contains("`allowed`"));
+
+    assert_eq!(disk.copy::<Merging>().await?, Merging { number: 1, allowed: Some(true), allow: Some(false) });
+    disk.with(|it: &mut Merging| it.allowed = it.allow.take()).await?;
+    assert_eq!(disk.copy::<Renamed>().await?.allowed, Some(false));
+    Ok(())
+}
+
 /// A release wrote a field's former name beside its present one.
 #[tokio::test]
 async fn a_field_that_is_stored_under_both_names_loads_if_one_is_only_its_default() -> Result<()> {
