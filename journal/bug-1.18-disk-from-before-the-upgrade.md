@@ -9,4 +9,7 @@
 **Fix.** It does tell: its token changes at each start and stop only if there is a witness. Counting every old seal as witnessed would have closed the grants of a program that adds a witness as it upgrades.
 A folder of format 1 has no seal, so it still cannot be told from the one that is being upgraded.
 
+The first seal that c7a24b3 made in a folder has no earlier token, with or without a witness, and counts as witnessed. So a program with no witness that was killed in its first run of c7a24b3 has its grants closed if it adds one later.
+The bytes are those of a disk that has lost its witness, so the other reading would revive tickets. One clean stop under c7a24b3 avoids it, and `reopen_grants` mends it.
+
 **Test.** `grano-ledger/src/seal.rs`, `a_seal_of_format_2_misses_its_witness_only_if_it_had_one`.

@@ -8,4 +8,4 @@
 
 **Fix.** A start that fails on a store that has been condemned opens it again, which sets it aside.
 
-**Test.** Only the one that showed it. The race lies within one call, and I found no way to stage it from outside.
+**Test.** `grano-ledger/src/driver.rs`, `damage_that_is_found_before_a_start_has_written_is_set_aside`. It holds the start at its seals until the store has been condemned.

@@ -212,3 +212,66 @@ impl Driver {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, os::unix::fs::FileExt, time::Instant};
+
+    use super::*;
+    use crate::{BoxFuture, Member, MemberId, keys};
+
+    struct Silence;
+
+    impl Transport for Silence {
+        fn call(&self, _: &Member, _: Vec<u8>) -> BoxFuture<'static, Result<Vec<u8>, String>> {
+            Box::pin(future::pending())
+        }
+    }
+
+    fn until(condition: impl Fn() -> bool) {
+        let began = Instant::now();
+        while !condition() {
+            assert!(began.elapsed() < ms(120_000), "it never happened");
+            thread::sleep(ms(10));
+        }
+    }
+
+    #[test]
+    fn damage_that_is_found_before_a_start_has_written_is_set_aside() {
+        let data = tempfile::tempdir().unwrap();
+        let (folder, path) = (Folder::open(data.path()).unwrap(), |name| data.path().join(name));
+        let store: &dyn Store = &FileStore::open(data.path(), OnDamage::Fail).unwrap();
+        let filler = (0..17).map(|key| {
+            ([keys::RECORDS, &[key]].concat(), Some((0..1 << 20).map(|_| fastrand::u8(..)).collect()))
+        });
+        store.write_blocking(filler.collect()).unwrap();
+        until(|| fs::read(path("ledger/keyspaces/1/current")).unwrap()[0] > 0);
+        store.set_kept(true).unwrap();
+        store.close();
+        let table = fs::read_dir(path("ledger/keyspaces/1/tables")).unwrap().next().unwrap().unwrap();
+        let table = fs::File::options().write(true).open(table.path()).unwrap();
+        table.write_all_at(b"damage", table.metadata().unwrap().len() / 2).unwrap();
+        // The start of a copy writes its doubts.
+        fs::write(path("ledger.seal"), "").unwrap();
+
+        let member = |id| Member { id: MemberId([id; 32]), hints: Vec::new() };
+        let config = Config { keepers: vec![member(2), member(3)], ..Config::new(member(1)) };
+        let seals = Arc::new(Mutex::new(Seals::inspect(data.path(), &config).unwrap()));
+        let driver = Driver {
+            folder: Some(folder),
+            seals: Some(seals.clone()),
+            site: 0,
+            config,
+            transport: Arc::new(Silence),
+            leaderships: mpsc::unbounded_channel().0,
+        };
+        // The start waits for this, with its store open.
+        let held = seals.lock();
+        let starting = thread::spawn(move || driver.start().map(|run| run.node.host.store.close()).is_ok());
+        until(|| fs::read(path("ledger.synced")).unwrap().starts_with(&[0xff; 8]));
+        thread::sleep(ms(200));
+        assert!(!path("ledger.damaged.1").exists(), "the open itself found the damage");
+        drop(held);
+        assert!(starting.join().unwrap());
+    }
+}
