@@ -14,6 +14,8 @@ use crate::{
 
 /// The longest that a hand-over waits for the writes in flight.
 const WIND_DOWN: Duration = ms(1000);
+/// How long a leader whose disk hangs leaves the others to elect one. If they cannot, it goes on before its leadership has ended.
+pub(super) const SILENCE: Duration = ms(8000);
 /// How far behind, in entries, a member may be and be handed the group before it knows itself to be in step.
 const CLOSE: u64 = 8;
 
@@ -94,10 +96,18 @@ impl Group {
             && raft::is_quorum(&self.membership(), |id| {
                 matches!(self.recent_stance(id, term), Some(Stance { willing: true, .. }))
             })
-            && self.state.lock().silent_in.replace(term).is_none()
+            && !self.has_fallen_silent(term, SILENCE + HUNG)
         {
+            self.state.lock().silent_in = Some((term, self.host.now()));
             tracing::error!(home = %self.home, "a write has not ended for {HUNG:?}, so the other members take over");
         }
+    }
+
+    pub(super) fn has_fallen_silent(&self, term: u64, within: Duration) -> bool {
+        self.state
+            .lock()
+            .silent_in
+            .is_some_and(|(silent, since)| silent == term && self.host.now() < since + within)
     }
 }
 

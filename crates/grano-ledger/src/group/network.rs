@@ -14,7 +14,7 @@ use openraft::{
     },
 };
 
-use super::{Group, feed::Feed, origin::NOBODY};
+use super::{Group, feed::Feed, hand_over::SILENCE, origin::NOBODY};
 use crate::{
     Batch, Member, MemberId, keys,
     raft::{Image, Snapshot, Types, Vote},
@@ -154,7 +154,7 @@ impl RaftNetworkV2<Types> for Client {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        if self.group.state.lock().silent_in == Some(request.vote.leader_id.term) {
+        if self.group.has_fallen_silent(request.vote.leader_id.term, SILENCE) {
             return Err(unreachable("this member's disk hangs").into());
         }
         if self.is_silent && !request.entries.is_empty() {

@@ -1,7 +1,10 @@
 //! Elections and hand-overs end however slow the disks and paths are, and a disk that hangs is left behind.
 
 use super::{HOME, NODES, Sim, id, outages::for_each_seed, storm::seeds};
-use crate::{Lease, Phase, time::ms};
+use crate::{
+    Lease, Phase,
+    time::{Clock, ms},
+};
 
 fn slow_down(sim: &Sim, nodes: &[usize], millis: u64) {
     nodes.iter().for_each(|&node| sim.computers[node].disk.set_sync_time(ms(millis)));
@@ -92,6 +95,25 @@ fn a_home_whose_disk_hangs_keeps_its_lease_if_nobody_can_take_over() {
         speed_up(&mut sim);
         assert_eq!((sim.finish(), sim.checker.leaderships), (Ok(()), 1));
     }
+}
+
+#[test]
+fn a_home_that_has_fallen_silent_goes_on_if_a_keeper_dies_before_the_takeover() {
+    for_each_seed(true, |sim| {
+        let has_lease = |sim: &Sim| {
+            let now = sim.computers[HOME].clock.now().as_nanos();
+            matches!(sim.checker.lease(HOME), Some(Lease::Until(end)) if now < end.into())
+        };
+        slow_down(sim, &[HOME], 600_000);
+        sim.checker.writing = true;
+        sim.run(19_000);
+        sim.expect_within(6000, "it falls silent", |sim| !has_lease(sim));
+        sim.kill(2);
+        sim.expect_within(8000, "it has its lease again", has_lease);
+        sim.run(30_000);
+        sim.expect(has_lease(sim) && sim.checker.leaderships == 1, "it keeps its leadership");
+        speed_up(sim);
+    });
 }
 
 #[test]
