@@ -8,7 +8,8 @@
 
 **Fix.** After 3 s the load reads what has committed, through a copy of the term that cannot write and that reads only while the records do not change.
 That instance serves readers until the queue moves. It is then closed, before anybody can load the newer state. A write to it is undone at once, and unloads it.
-An object whose load must itself write, to finish a large save or to record a migration's defaults, still fails until the keepers return.
+An object whose load must itself write, to finish a large save or to record a migration's defaults, still fails until the keepers return. That is open, and `migration_waits_for_keepers.rs` shows it.
+A default may be made up at each load, so a reply that could show one must wait for its save ([5.8](bug-5.8-made-up-defaults.md)). Nothing was tried.
 
 **Rejected.** Keeping the old instance: its memory has the unsaved change. Withdrawing the save: it may be in Raft's log already.
 

@@ -13,13 +13,13 @@ mod cases {
     pub mod late_answers_pass_budget;
     pub mod late_free;
     pub mod listener_hears_late;
+    pub mod migration_waits_for_keepers;
     pub mod move_loses_document;
     pub mod neighbours_share;
     pub mod ocapn_call_after_deadline;
     pub mod reader_panic_breaks_others;
     pub mod renamed_option_never_loads;
     pub mod returned_listener_is_sent_more;
-    pub mod revoke_waits_for_its_home;
     pub mod revoked_holders;
     pub mod role_queued_writes;
     pub mod skipped_field_resets;
@@ -44,13 +44,13 @@ fn main() -> Fallible<()> {
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
+        "migration_waits_for_keepers" => finish(real_time()?, migration_waits_for_keepers::run()),
         "move_loses_document" => finish(virtual_time()?, move_loses_document::run()),
         "ocapn_call_after_deadline" => finish(real_time()?, ocapn_call_after_deadline::run()),
         "neighbours_share" => finish(real_time()?, neighbours_share::run()),
         "reader_panic_breaks_others" => finish(real_time()?, reader_panic_breaks_others::run()),
         "renamed_option_never_loads" => finish(real_time()?, renamed_option_never_loads::run()),
         "returned_listener_is_sent_more" => finish(virtual_time()?, returned_listener_is_sent_more::run()),
-        "revoke_waits_for_its_home" => finish(real_time()?, revoke_waits_for_its_home::run()),
         "revoked_holders" => finish(virtual_time()?, revoked_holders::run()),
         "role_queued_writes" => finish(real_time()?, role_queued_writes::run()),
         "skipped_field_resets" => finish(real_time()?, skipped_field_resets::run()),

@@ -1,14 +1,17 @@
-//! A peer's root object, which anyone may call, and which only opens tickets.
+//! A peer's root object, which anyone may call, and which opens tickets. At a keeper it also revokes for the home.
 
 use std::sync::Arc;
 
-use grano_vat::{BoxFuture, Call, Cap, Method, Payload, Result, Servant};
+use grano_vat::{BoxFuture, Call, Cap, Error, Method, Payload, Result, Servant, turn};
 
 use super::group::Tenant;
-use super::node_bootstrap::arguments;
+use super::node_bootstrap::{arguments, fixed};
 use super::term::moved;
-use crate::tickets::Secret;
-use crate::tickets::requests::OPEN;
+use crate::codec;
+use crate::tickets::requests::{OPEN, REVOKE};
+use crate::tickets::{GrantId, Secret};
+
+const METHODS: [&str; 2] = [OPEN, REVOKE];
 
 pub(super) fn install(peer: &Arc<grano_vat::Peer>, tenant: Arc<Tenant>) {
     peer.set_root(peer.host(Box::new(Bootstrap(tenant))));
@@ -19,21 +22,38 @@ struct Bootstrap(Arc<Tenant>);
 impl Bootstrap {
     async fn open(&self, call: Payload) -> Result<Cap> {
         let [secret] = arguments(&call)?;
-        let secret = Secret(super::node_bootstrap::fixed(secret)?);
+        let secret = Secret(fixed(secret)?);
         let term = self.0.group.leased().ok_or_else(moved)?;
         let opened = self.0.open(&term, &secret).await;
         // Without the lease, even a refusal may be out of date.
         if self.0.group.is_leased(&term) { opened } else { Err(moved()) }
     }
+
+    async fn revoke(&self, is_from_home: bool, call: Payload) -> Result<bool> {
+        if !is_from_home {
+            return Err(Error::refused("only a peer's home node may revoke its grants"));
+        }
+        let [id] = arguments(&call)?;
+        let term = self.0.group.leased().ok_or_else(moved)?;
+        self.0.revoke_one(&term, GrantId(fixed(id)?)).await
+    }
 }
 
 impl Servant for Bootstrap {
     fn method(&self, name: &str) -> Option<Method> {
-        (name == OPEN).then_some(Method { index: 0, exclusive: false, is_async: true })
+        let index = METHODS.iter().position(|method| *method == name)?;
+        Some(Method { index: index as u32, exclusive: false, is_async: true })
     }
 
     fn call_async(&self, call: Call) -> BoxFuture<'_> {
-        Box::pin(async move { call.responder.reply(self.open(call.payload).await.map(Payload::of_cap)) })
+        let home = self.0.group.home;
+        let is_from_home = turn::caller().is_some_and(|caller| caller.peer == home && caller.node == home);
+        Box::pin(async move {
+            call.responder.reply(match METHODS[call.method as usize] {
+                OPEN => self.open(call.payload).await.map(Payload::of_cap),
+                _ => self.revoke(is_from_home, call.payload).await.and_then(|found| codec::encode(&found)),
+            });
+        })
     }
 
     fn type_name(&self) -> &'static str {

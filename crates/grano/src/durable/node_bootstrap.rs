@@ -140,7 +140,7 @@ where
     call.split_call().and_then(|(_, bytes)| rmp_serde::from_slice(bytes).ok()).ok_or_else(malformed)
 }
 
-pub(super) fn fixed(argument: &[u8]) -> Result<[u8; 32]> {
+pub(super) fn fixed<const N: usize>(argument: &[u8]) -> Result<[u8; N]> {
     argument.try_into().map_err(|_| malformed())
 }
 

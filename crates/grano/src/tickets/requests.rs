@@ -2,9 +2,11 @@
 
 use grano_vat::Payload;
 
+use super::GrantId;
 use super::ticket::{Secret, Ticket};
 
 pub const OPEN: &str = "open";
+pub const REVOKE: &str = "revoke";
 pub const IS_REMOVED: &str = "is_removed";
 pub const SERVED_BY: &str = "served_by";
 
@@ -15,6 +17,11 @@ pub const CLOSED: &str =
 /// The call that opens a ticket. Its reply is the reference.
 pub fn open_call(secret: &Secret) -> Payload {
     request(OPEN, &[&secret.0])
+}
+
+/// From a peer's home node to the keeper that serves it. Replies whether there was a grant to revoke.
+pub fn revoke_call(id: GrantId) -> Payload {
+    request(REVOKE, &[&id.0])
 }
 
 /// Asks a node whether it serves a ticket's ledger, and knows its peer to be removed. Replies a `bool`.

@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use grano::{ErrorKind, Grant, PeerEvent, Result};
+use grano_vat::untyped::Raw;
 
 use crate::objects::{Note, Shelf, Tally, eventually};
 use crate::sites::Cluster;
@@ -288,4 +289,26 @@ async fn a_home_that_was_stopped_beside_a_dead_keeper_comes_back() -> Result<()>
     cluster.close(0).await;
     cluster.start(0).await;
     facts.check(&cluster, 1).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_home_that_is_away_revokes_through_its_keeper() -> Result<()> {
+    let cluster = Cluster::in_memory(true).await;
+    let (alice, carol) = (&cluster.alice, cluster.carol().await);
+    let grant = carol.mint::<Note>("plan").await?;
+    cluster.node(0).drain().await?;
+    let kept = cluster.await_takeover().await;
+    let note = alice.open::<Note>(grant.ticket()).await?;
+
+    let keeper = cluster.node(cluster.server().unwrap()).contact();
+    let mut forged = grano_vat::Payload::call("revoke");
+    forged.bytes.extend([0x91, 0xc4, 16].into_iter().chain([0; 16]));
+    let stranger = alice.raw().root_of(&keeper, kept.key()).call(forged).await;
+    assert_eq!(stranger.err().map(|error| error.kind()), Some(ErrorKind::Refused));
+
+    assert!(carol.revoke(grant.id()).await?);
+    assert_eq!(note.key().await.unwrap_err().kind(), ErrorKind::Revoked);
+    assert!(!carol.revoke(grant.id()).await?);
+    assert_refused(alice, grant.ticket()).await;
+    Ok(())
 }

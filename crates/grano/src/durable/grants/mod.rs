@@ -3,6 +3,7 @@
 //! A grant records only the grants that it was minted under, its *parents*. It stands while they all do, so a
 //! revocation is one write however many descendants it has.
 
+mod away;
 mod facets;
 mod listing;
 mod mint;

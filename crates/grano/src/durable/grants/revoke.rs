@@ -20,16 +20,33 @@ impl Peer {
     /// handed onward, queued messages, references that its methods returned or tickets minted under it.
     /// If another node's objects went out through it, that takes a round trip, or a lease if the node is silent.
     /// What this peer's own methods have already sent still arrives. After an error the grant may still stand, so try again.
+    /// While a keeper serves this peer, its home asks that keeper.
     pub async fn revoke(&self, id: GrantId) -> Result<bool> {
         let tenant = Tenant::of(self)?;
-        let term = tenant.serving().await?;
-        let revoking = tenant.revoke(&term, &[id], Error::new(ErrorKind::Revoked, "revoked by its host"))?;
-        let services = tenant.services();
-        Ok(services.finish_within(term.patience_for_revoking(&services.core), revoking).await? > 0)
+        let mut is_unsure = false;
+        let outcome = tokio::select! {
+            biased;
+            term = tenant.serving() => async { tenant.revoke_one(&term?, id).await }.await,
+            found = tenant.revoke_at_keeper(id, &mut is_unsure) => found,
+        };
+        match outcome {
+            Ok(false) | Err(_) if is_unsure => {
+                let why =
+                    outcome.err().map_or("its answer was lost".into(), |error| error.message().to_owned());
+                Err(Error::new(ErrorKind::OutcomeUnknown, format!("a keeper may have revoked it: {why}")))
+            }
+            outcome => outcome,
+        }
     }
 }
 
 impl Tenant {
+    pub async fn revoke_one(&self, term: &Arc<LeaderTerm>, id: GrantId) -> Result<bool> {
+        let revoking = self.revoke(term, &[id], Error::new(ErrorKind::Revoked, "revoked by its host"))?;
+        let services = self.services();
+        Ok(services.finish_within(term.patience_for_revoking(&services.core), revoking).await? > 0)
+    }
+
     /// Queues the deletion of these grants and closes their gates, at once. The future waits for the rest, and says
     /// how many there were.
     fn revoke(
