@@ -14,3 +14,6 @@ A witness that lists the old history as left, beside a store that still has it, 
 Each kills the home, or cuts its power, after each of its writes.
 
 **Wrong guess.** The fix of 1.19 had counted this as a small cost of a power cut. Any stop was enough.
+
+**More seeds.** Afterwards the four random simulations ran seeds 60 to 699. One failed: disasters, seed 648, with nothing lost. An empty keeper waited in an abandoned history whose only records were on a former keeper.
+That one said that the histories differ. The simulated operator forces only the home's present members, and with the documented force on the former keeper the seed passes. Neither was changed.
