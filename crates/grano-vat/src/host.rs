@@ -297,7 +297,8 @@ impl Host for Tables {
     fn deliver(&mut self, session: &Arc<Session>, Incoming { target, payload, receipt }: Incoming<Cap>) {
         let (peer, is_urgent) = (receipt.peer, receipt.is_urgent || payload.caps.iter().any(Cap::is_gift));
         let source = Source::Remote(session.clone(), receipt);
-        let delivery = Delivery { target, payload, source, is_urgent, arrived: self.awake };
+        let delivery =
+            Delivery { target, payload, source, is_urgent, is_followed: false, arrived: self.awake };
         // A refusal is a break, which must wait for the turns that are starting.
         if matches!(self.tenant(peer), Tenant { ending: Some(_), starting: 0, .. }) {
             self.refused.push_back((peer, delivery, absent()));

@@ -216,6 +216,25 @@ impl Mailbox {
         self.is_putting_back = !self.aside.is_empty() || !self.aside_lanes.is_empty();
     }
 
+    #[inline]
+    fn has_stopped(&self, object: ObjectId) -> bool {
+        !self.aside.is_empty() && self.aside_lanes.contains(&(Sender::Stopped, object))
+    }
+
+    /// Puts a message back, behind all that were set aside for its object.
+    #[cold]
+    fn follow_stopped(&mut self, follower: Delivery) {
+        let object = follower.object().id();
+        self.aside_lanes.retain(|&(_, it)| it != object);
+        let (ahead, others): (VecDeque<_>, _) =
+            self.aside.drain(..).partition(|it| it.has_object_of(&follower));
+        self.aside = others;
+        let ahead = ahead.into_iter().map(|it| Delivery { is_followed: true, ..it });
+        for delivery in ahead.chain([follower]).rev() {
+            self.backlog_for(&delivery).messages.push_front(delivery);
+        }
+    }
+
     /// Any message, for a peer that will start no more.
     fn take_any(&mut self) -> Option<Delivery> {
         touch(1);
@@ -305,6 +324,12 @@ impl Deliver for State {
 
         let entered = Entered::new(delivery.target.gates());
         match judge(self, peer, &delivery, now) {
+            Ok(true) if self.host.tenant(peer).mailbox.has_stopped(object.id()) => {
+                if let Source::Remote(_, receipt) = &mut delivery.source {
+                    self.set_aside(receipt);
+                }
+                self.host.tenant(peer).mailbox.follow_stopped(delivery);
+            }
             Ok(true) => {
                 if let Source::Remote(_, receipt) = &delivery.source
                     && is_behind
@@ -474,8 +499,14 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
     let idles = mailbox.idles;
     let of_move = delivery.target.intake_of_move();
     let intake = state.host.intake(peer).max(of_move);
+    let is_stopped = match &delivery.source {
+        Source::Remote(session, _) if !delivery.is_followed => {
+            !session.vat.takes_remote(intake, delivery.object())
+        }
+        _ => intake == Intake::Nothing,
+    };
     let may_start = match &delivery.source {
-        Source::Remote(session, _) if !session.vat.takes_remote(intake, delivery.object()) => false,
+        Source::Remote(..) if is_stopped => false,
         Source::Remote(_, receipt) => match state.clear(receipt, now, idles) {
             Verdict::Drop => return Err(None),
             Verdict::Yield => {
@@ -490,7 +521,7 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
         },
         Source::Local { slip, .. } => {
             slip.as_ref().map_or(Ok(()), |slip| slip.admit())?;
-            intake != Intake::Nothing
+            !is_stopped
         }
     };
     let gates = delivery.target.gates();
@@ -508,6 +539,10 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
     } else if follows_aside || !may_start {
         let mailbox = &mut state.host.tenant(peer).mailbox;
         mailbox.aside_lanes.insert(delivery.lane());
+        if is_stopped {
+            let others = if intake == Intake::Nothing { Sender::Anyone } else { Sender::Stopped };
+            mailbox.aside_lanes.insert((others, delivery.object().id()));
+        }
         // It fails once the ledger has moved.
         if of_move != Intake::Open {
             mailbox.awaits_lease = true;

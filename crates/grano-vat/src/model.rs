@@ -479,6 +479,8 @@ pub(crate) struct Delivery {
     pub payload: Payload,
     pub source: Source,
     pub is_urgent: bool,
+    /// A message that a stop or a move lets start is behind it, so it starts too.
+    pub is_followed: bool,
     /// On [`Tables::awake`].
     pub arrived: Duration,
 }
@@ -504,6 +506,8 @@ pub(crate) enum Sender {
     Local(Option<PeerId>),
     /// A sender on this node passes references on with no barrier, so nobody may pass its messages.
     Anyone,
+    /// A stop or a move holds some, which go ahead of any that it does not. That one's reference may be their sender's gift.
+    Stopped,
 }
 
 /// The messages of an object that was busy when their turn came.

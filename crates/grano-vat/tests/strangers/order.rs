@@ -1,10 +1,11 @@
 //! Messages keep their order, whichever batches are lost.
 
 use grano_vat::wire::{After, Barrier, Crossing, Descriptor, ExportId, Target};
-use grano_vat::{ErrorKind, Payload};
+use grano_vat::{Cap, Error, ErrorKind, Payload, Tenure, Time};
 
-use crate::stranger::own;
-use crate::{default_node, failure, meet, meet_with, note, outlast, pass};
+use crate::node::Node;
+use crate::stranger::{Held, Stranger, own};
+use crate::{default_node, failure, fetch, meet, meet_with, note, outlast, pass};
 
 #[test]
 fn a_message_does_not_pass_a_lost_one_by_way_of_a_refused_one() {
@@ -69,4 +70,55 @@ fn a_barrier_that_never_opens_breaks_and_its_messages_are_never_delivered() {
     assert_eq!(failure(&passed), Some(ErrorKind::NotDelivered));
     stranger.deliver(&node, &lost);
     assert!(node.kept().notes.is_empty(), "a message was delivered after its reference had broken");
+}
+
+/// Passes one of the node's objects back to it, in a call to `inbox`.
+fn pass_home(node: &Node, giver: &mut Stranger, inbox: Held, object: Held) -> Cap {
+    let barrier = Barrier { after: After::Nothing, number: giver.number };
+    let home = Descriptor::ReceiverHosted { export: object.export, barrier, crossing: Crossing::None };
+    pass(node, giver, inbox, home)
+}
+
+#[test]
+fn a_stop_or_a_move_lets_no_recipient_pass_its_givers_messages() {
+    for is_move in [false, true] {
+        let (node, tenure) = (default_node(), Tenure::new());
+        tenure.extend(Time(u64::MAX / 2));
+        node.peers[0].keep_for(tenure.clone());
+        let (mut alice, inbox) = meet(&node, 0);
+        let document = fetch(&node, &mut alice, inbox, "create");
+        let busy = pass_home(&node, &mut alice, inbox, document).pause();
+        alice.call(Target::Export(document.export), After::Nothing, &note(1), &[]);
+        let given = pass_home(&node, &mut alice, inbox, document);
+        given.send(Payload::of_bytes(note(2))).unwrap();
+        alice.call(Target::Export(document.export), After::Nothing, &note(3), &[]);
+        alice.send(&node);
+
+        let is_over =
+            if is_move { node.vat.finish_work_under(tenure, Vec::new())() } else { node.vat.finish_work()() };
+        drop(busy);
+        node.run();
+        // Nothing of the node's own is behind her last.
+        assert_eq!((is_over, node.kept().notes.clone()), (false, vec![1, 2]));
+    }
+}
+
+#[test]
+fn what_a_move_has_held_is_not_passed_as_it_ends() {
+    let (node, tenure) = (default_node(), Tenure::new());
+    tenure.extend(Time(u64::MAX / 2));
+    node.peers[0].keep_for(tenure.clone());
+    let (mut alice, inbox) = meet(&node, 0);
+    let given = pass_home(&node, &mut alice, inbox, inbox);
+    assert!(node.vat.finish_work_under(tenure.clone(), Vec::new())());
+    alice.call(Target::Export(inbox.export), After::Nothing, &note(1), &[]);
+    alice.send(&node);
+    assert_eq!(node.kept().notes.clone(), []);
+
+    // The peer has yet to be removed.
+    tenure.end(Error::not_delivered("the ledger has moved"));
+    given.send(Payload::of_bytes(note(2))).unwrap();
+    node.run();
+    node.wait(grano_vat::TICK);
+    assert_eq!(node.kept().notes.clone(), [1, 2]);
 }
