@@ -97,6 +97,9 @@ pub trait Host: Gatekeeper + Sized {
 
     /// Queues a message. The messages of one session to one object come in order.
     fn deliver(&mut self, session: &Self::Session, message: Incoming<Self::Cap>);
+    /// An object of the peer `host` passes from the first of these hands to the second. If the giver `has_sent`
+    /// messages that have yet to start, one of them may get [`Verdict::Hold`](crate::Verdict).
+    fn handed(&mut self, host: PeerId, object: ObjectId, hands: [Hand; 2], has_sent: bool);
     /// Messages for this peer that got [`Verdict::Wait`](crate::Verdict) may now get another.
     fn resume(&mut self, peer: PeerId);
     /// A result. `declined` is present if the other side ran nothing that was piped on it.
@@ -114,6 +117,14 @@ pub struct Origin<'a> {
     pub link: LinkId,
     pub node: &'a PublicKey,
     pub remote: PublicKey,
+}
+
+/// Who gives or gets an object of this node's.
+#[derive(Clone, Copy)]
+pub enum Hand {
+    Session(SessionId),
+    /// Any of its peers, since they pass references to each other unseen.
+    ThisNode,
 }
 
 /// What a promise that the endpoint makes is waiting for.

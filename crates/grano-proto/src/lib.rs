@@ -33,7 +33,7 @@ pub use endpoint::Endpoint;
 pub use errors::{absent, cancelled, moving, shutting_down, timed_out, too_late, withdrawn};
 pub use gatekeeper::{Arrival, Change, Gatekeeper, Outward};
 pub use grano_wire::prefetch;
-pub use host::{Declined, Described, Host, Incoming, Message, Origin, Promised, Receipt};
+pub use host::{Declined, Described, Hand, Host, Incoming, Message, Origin, Promised, Receipt};
 pub use ids::{HoldId, Import, LinkId, PeerId, SessionId, WatchedSet};
 pub use link::log::{Cursor, Transmit, Urgency};
 pub use redeeming::{GiftRefusal, GiftRequest};

@@ -50,8 +50,8 @@ impl Drop for Given {
 }
 
 /// Counts down, and returns whether that was the last.
-pub(crate) fn count_down(counts: &mut BTreeMap<ObjectId, usize>, object: ObjectId) -> bool {
-    let count = counts.get_mut(&object).expect("it was counted up");
+pub(crate) fn count_down<K: Ord>(counts: &mut BTreeMap<K, usize>, key: K) -> bool {
+    let count = counts.get_mut(&key).expect("it was counted up");
     *count -= 1;
-    *count == 0 && counts.remove(&object).is_some()
+    *count == 0 && counts.remove(&key).is_some()
 }

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use async_task::Task;
 use event_listener::Event;
 use grano_proto::{
-    Arrival, Declined, Described, Host, Import, Incoming, LinkId, Origin, PeerId, Promised, SessionId,
+    Arrival, Declined, Described, Hand, Host, Import, Incoming, LinkId, Origin, PeerId, Promised, SessionId,
     WatchedSet, absent, prefetch,
 };
 use grano_wire::{Error, ExportId, ObjectId, Result, Signature, Time};
@@ -297,8 +297,15 @@ impl Host for Tables {
     fn deliver(&mut self, session: &Arc<Session>, Incoming { target, payload, receipt }: Incoming<Cap>) {
         let (peer, is_urgent) = (receipt.peer, receipt.is_urgent || payload.caps.iter().any(Cap::is_gift));
         let source = Source::Remote(session.clone(), receipt);
-        let delivery =
-            Delivery { target, payload, source, is_urgent, is_followed: false, arrived: self.awake };
+        let delivery = Delivery {
+            target,
+            payload,
+            source,
+            is_urgent,
+            is_followed: false,
+            arrived: self.awake,
+            handed: 0,
+        };
         // A refusal is a break, which must wait for the turns that are starting.
         if matches!(self.tenant(peer), Tenant { ending: Some(_), starting: 0, .. }) {
             self.refused.push_back((peer, delivery, absent()));
@@ -306,6 +313,11 @@ impl Host for Tables {
         } else {
             self.post(peer, delivery);
         }
+    }
+
+    #[inline]
+    fn handed(&mut self, host: PeerId, object: ObjectId, hands: [Hand; 2], has_sent: bool) {
+        self.note_handed(host, object, hands, has_sent);
     }
 
     fn resume(&mut self, peer: PeerId) {

@@ -29,6 +29,7 @@ mod follow;
 mod forward;
 mod gate;
 mod guard;
+mod handed;
 mod held;
 mod holder;
 mod holding;

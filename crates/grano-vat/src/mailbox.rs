@@ -270,7 +270,7 @@ impl Tables {
         mailbox.urgent += usize::from(delivery.is_urgent);
         mailbox.changes +=
             usize::from(mailbox.queue.back().is_some_and(|last| !last.has_object_of(&delivery)));
-        mailbox.queue.push_back(delivery);
+        mailbox.queue.push_back(Delivery { handed: mailbox.handed.count, ..delivery });
         self.list(peer);
     }
 
@@ -493,7 +493,8 @@ fn next_in_queue(state: &mut State, peer: PeerId) -> Option<(Delivery, usize)> {
 fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Result<bool, Option<Error>> {
     let mailbox = &state.host.tenant(peer).mailbox;
     let is_held = |(sender, object)| {
-        [sender, Sender::Anyone].iter().any(|&it| mailbox.aside_lanes.contains(&(it, object)))
+        let kin = if matches!(sender, Sender::Remote(_)) { sender } else { Sender::Here };
+        [sender, kin, Sender::Anyone].iter().any(|&it| mailbox.aside_lanes.contains(&(it, object)))
     };
     let follows_aside = !mailbox.aside.is_empty() && is_held(delivery.lane());
     let idles = mailbox.idles;
@@ -514,7 +515,10 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
                 false
             }
             Verdict::Hold => {
-                state.host.tenant(peer).mailbox.aside_lanes.insert((Sender::Anyone, delivery.object().id()));
+                // The first that waits holds the followers of them all.
+                if !follows_aside {
+                    state.host.tenant(peer).mailbox.hold_followers(delivery.lane(), delivery.handed);
+                }
                 false
             }
             verdict => verdict == Verdict::Run,

@@ -483,6 +483,8 @@ pub(crate) struct Delivery {
     pub is_followed: bool,
     /// On [`Tables::awake`].
     pub arrived: Duration,
+    /// [`Handed::count`] when it was queued.
+    pub handed: u32,
 }
 
 pub(crate) enum Source {
@@ -502,12 +504,25 @@ pub(crate) enum Source {
 /// Whose messages keep their order among themselves.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Sender {
+    /// Every sender on this node. It sorts first, and `Anyone` last.
+    Here,
     Remote(SessionId),
     Local(Option<PeerId>),
     /// A sender on this node passes references on with no barrier, so nobody may pass its messages.
     Anyone,
     /// A stop or a move holds some, which go ahead of any that it does not. That one's reference may be their sender's gift.
     Stopped,
+}
+
+/// The latest times that a peer's objects were passed on behind messages that wait. See `handed`.
+#[derive(Default)]
+pub(crate) struct Handed {
+    /// Each object, its giver and its recipient.
+    pub latest: VecDeque<(ObjectId, Sender, Sender)>,
+    /// How often each is a recipient among those.
+    pub recipients: BTreeMap<(Sender, ObjectId), usize>,
+    /// Of all so far. It wraps.
+    pub count: u32,
 }
 
 /// The messages of an object that was busy when their turn came.
@@ -547,6 +562,7 @@ pub(crate) struct Mailbox {
     pub idles: u32,
     /// Some of those wait for a ledger's lease.
     pub awaits_lease: bool,
+    pub handed: Handed,
     /// How many async `&self` methods, and how many pauses, each object has.
     pub readers: BTreeMap<ObjectId, usize>,
     pub pauses: BTreeMap<ObjectId, usize>,

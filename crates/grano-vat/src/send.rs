@@ -239,10 +239,16 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
     state.accounts.add(host.id, Resource::InboxBytes, payload.cost());
     let source = Source::Local { responder, sender: id, relay, trace, is_for_share, on_its_way, slip };
     let arrived = state.host.refresh();
-    state.host.post(
-        host.id,
-        Delivery { target: target.held_by(None), payload, source, is_urgent, is_followed: false, arrived },
-    );
+    let delivery = Delivery {
+        target: target.held_by(None),
+        payload,
+        source,
+        is_urgent,
+        is_followed: false,
+        arrived,
+        handed: 0,
+    };
+    state.host.post(host.id, delivery);
     Ok(())
 }
 

@@ -13,9 +13,9 @@ use grano_wire::{
 use crate::accounts::Resource;
 use crate::endpoint::{Chore, Endpoint};
 use crate::errors::{cancelled, too_late};
-use crate::host::{Host, Incoming, Receipt};
+use crate::host::{Hand, Host, Incoming, Receipt};
 use crate::ids::{Lane, LinkId, SessionId};
-use crate::link::lines::{Arrived, Item, Line, Passing, Spot};
+use crate::link::lines::{Arrived, Item, Line, Passing, Recipient, Spot};
 use crate::link::log::Urgency;
 use crate::link::uploads::Download;
 use crate::rules::{Rule, mark};
@@ -32,7 +32,7 @@ pub enum Verdict {
     /// Its session has too many replies unsent, or a refusal that its sender has yet to hear of. Ask again after
     /// [`Host::resume`].
     Wait,
-    /// The same, but others have been let in behind it, so every later message to its object must wait too.
+    /// The same, but others have been let in behind it, and must wait too. See [`Host::handed`].
     Hold,
     /// Several calls of its session are unanswered. Ask again then, or once its peer is idle.
     Yield,
@@ -371,19 +371,35 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Whether all the messages under a barrier have been queued. It is an error if they never will be.
-    pub(crate) fn pass_barrier(&mut self, lane: Lane, barrier: Barrier) -> Result<bool> {
+    pub(crate) fn pass_barrier(&mut self, lane: Lane, barrier: Barrier, to: Option<Hand>) -> Result<bool> {
         let session = &self.sessions[lane.session];
         let link = &self.links[session.link];
         let first = link.parked.first(Line::Object(lane));
         if link.arrivals.has_passed(barrier.after) && first.is_none_or(|(it, _)| it.number >= barrier.number)
         {
-            self.exempt(lane, barrier.number);
+            self.let_in(lane, barrier.number, to);
             Ok(true)
         } else if session.is_live() && link.is_open() {
             Ok(false)
         } else {
             Err(barrier_failed())
         }
+    }
+
+    /// `None` if the redemption is over.
+    pub(crate) fn hand_of(&self, recipient: &Recipient<H>) -> Option<Hand> {
+        let Recipient::Redemption { link, question } = recipient else { return Some(Hand::ThisNode) };
+        let answer = self.links[self.links.find(link.0)?].answers.get(*question)?;
+        Some(Hand::Session(self.session_id(answer.session)))
+    }
+
+    /// The recipient is behind the lane's messages up to that number.
+    fn let_in(&mut self, lane: Lane, below: u64, recipient: Option<Hand>) {
+        let (giver, session) = (Hand::Session(self.session_id(lane.session)), &self.sessions[lane.session]);
+        if let Some(recipient) = recipient {
+            self.host.handed(session.peer, lane.object, [giver, recipient], session.undelivered > 0);
+        }
+        self.exempt(lane, below);
     }
 
     pub(crate) fn await_barrier(&mut self, lane: Lane, barrier: Barrier, passing: Passing<H>) {
@@ -495,7 +511,7 @@ impl<H: Host> Endpoint<H> {
             }
             (_, Item::Barrier(Passing { cap, arrival, recipient, .. }), _) => {
                 let object = H::object_id(&cap).expect("a barrier is for an object");
-                self.exempt(Lane { session: s, object }, spot.number);
+                self.let_in(Lane { session: s, object }, spot.number, self.hand_of(&recipient));
                 self.remove_row(s, Resource::Promises);
                 let result = self.cross(cap, arrival);
                 self.give(recipient, result);

@@ -10,7 +10,7 @@ use crate::config::{drift, heartbeat};
 use crate::endpoint::Endpoint;
 use crate::errors::absent;
 use crate::gatekeeper::{Arrival, Change};
-use crate::host::{Host, Promised};
+use crate::host::{Hand, Host, Promised};
 use crate::ids::{Import, Lane, PeerId};
 use crate::link::lanes::{HandOver, Waiter};
 use crate::link::lines::{Passing, Recipient};
@@ -333,7 +333,7 @@ impl<H: Host> Endpoint<H> {
         let (lane, cap) = self.links[giver].exported_object(export).expect("just found");
         let arrival = self.read_crossing(lane.session, crossing, false)?;
         let recipient = Recipient::Redemption { link: self.link_id(l), question };
-        if self.pass_barrier(lane, barrier)? {
+        if self.pass_barrier(lane, barrier, self.hand_of(&recipient))? {
             let result = self.cross(cap, arrival);
             self.give(recipient, result);
         } else {
@@ -362,7 +362,7 @@ impl<H: Host> Endpoint<H> {
             exported.ok_or_else(|| refuse("a reference that was passed back names no export"))?;
         let is_for_host = self.sessions[lane.session].peer == self.sessions[s].peer;
         let arrival = self.read_crossing(lane.session, crossing, is_for_host)?;
-        let cap = if self.pass_barrier(lane, barrier)? {
+        let cap = if self.pass_barrier(lane, barrier, Some(Hand::ThisNode))? {
             self.cross(cap, arrival)?
         } else {
             self.admit_promise(lane.session)?;

@@ -8,7 +8,7 @@ use grano_wire::{
 use crate::accounts::Resource;
 use crate::endpoint::Endpoint;
 use crate::gatekeeper::Change;
-use crate::host::{Described, Host};
+use crate::host::{Described, Hand, Host};
 use crate::ids::{Import, Lane};
 use crate::link::lanes::Waiter;
 use crate::rules::{Rule, mark};
@@ -120,6 +120,12 @@ impl<H: Host> Endpoint<H> {
                 } else {
                     self.session_with(l, host, *self.links[l].names.key(self.sessions[s].parties.remote))?
                 };
+                self.host.handed(
+                    host,
+                    object,
+                    [Hand::ThisNode, Hand::Session(self.session_id(holder))],
+                    false,
+                );
                 let (export, _) = self.export(holder, path, cap);
                 let (session, follows_break) = self.pair(holder);
                 out.is_ordered |= follows_break;

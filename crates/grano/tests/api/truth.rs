@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use grano::testing::Network;
+use grano::testing::{Network, give};
 use grano::{Any, CallOptions, Error, ErrorKind, Node, Promise, Quotas, Ref, Reply};
+use grano_vat::untyped::AsCap;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::{sleep, timeout};
@@ -125,6 +126,40 @@ async fn no_call_passes_one_that_was_shed_until_its_sender_has_heard() {
     assert!((0..220).any(is_shed));
     for skipped in (0..started[started.len() - 1]).filter(|number| !started.contains(number)) {
         assert!(is_shed(skipped), "call {skipped} was passed, and got {:?}", outcomes[skipped]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_giver_who_never_hears_of_a_refusal_holds_up_only_those_whom_she_let_in() {
+    for is_refused_after_the_gift in [false, true] {
+        let (network, log) = (Network::new(), Log::default());
+        let [alice, bob, carol, dave, erin, fred] =
+            join_all([(); 6].map(|()| network.peer())).await.try_into().ok().unwrap();
+        let own = carol.host(log.clone());
+        let (alices, daves) =
+            (give(&carol, &own, &alice).await.unwrap(), give(&carol, &own, &dave).await.unwrap());
+        network.mute(&carol, &alice);
+        let busy = is_refused_after_the_gift.then(|| own.as_cap().pause());
+        let _refused = alices.clone().cast::<Any>().call("nothing", &[]);
+        alices.oneway().work(1usize).unwrap();
+        let bobs = give(&alice, &alices, &bob).await.unwrap();
+        let erins = give(&bob, &bobs, &erin).await.unwrap();
+        let mut behind = vec![bobs.work(2usize), erins.work(3usize)];
+        sleep(SECOND / 10).await;
+        drop(busy);
+        let mut passes = vec![own.work(10usize)];
+        sleep(SECOND / 10).await;
+        // The host's own code could pass it on to anybody, once it has been given it.
+        let carols = give(&erin, &erins, &carol).await.unwrap();
+        behind.extend([carols.work(4usize), give(&carol, &carols, &fred).await.unwrap().work(5usize)]);
+        passes.push(daves.work(11usize));
+
+        timeout(SECOND, join_all(passes)).await.expect("a bystander waits");
+        sleep(SECOND).await;
+        assert_eq!(*log.started.lock(), [10, 11]);
+        network.heal();
+        assert!(join_all(behind).await.iter().all(Result::is_ok));
+        assert_eq!(log.started.lock()[..3], [10, 11, 1]);
     }
 }
 

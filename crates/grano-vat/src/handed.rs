@@ -1,0 +1,88 @@
+//! Who has been handed an object while messages waited for it, and by whom.
+//!
+//! A recipient never overtakes his giver's messages. So when one of those must wait, his wait too, and so do those of
+//! whomever he has passed the object on to. Its other holders go on.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use grano_proto::rules::mark;
+use grano_proto::{Hand, PeerId};
+use grano_wire::ObjectId;
+
+use crate::callbacks::count_down;
+use crate::model::{Handed, Mailbox, Sender, Tables};
+
+/// A message that has waited through more than this holds up everybody, since its followers are no longer known.
+const REMEMBERED: usize = 1024;
+
+impl Handed {
+    fn push(&mut self, object: ObjectId, giver: Sender, recipient: Sender) {
+        if self.latest.len() == REMEMBERED
+            && let Some((object, _, recipient)) = self.latest.pop_front()
+        {
+            count_down(&mut self.recipients, (recipient, object));
+        }
+        self.latest.push_back((object, giver, recipient));
+        *self.recipients.entry((recipient, object)).or_default() += 1;
+        self.count = self.count.wrapping_add(1);
+    }
+
+    /// Those who have got the object from `giver`, through any hands, since the count was `since`.
+    fn followers(&self, giver: Sender, object: ObjectId, since: u32) -> Vec<Sender> {
+        let Some(first) = self.latest.len().checked_sub(self.count.wrapping_sub(since) as usize) else {
+            mark("a message held up all its object's holders");
+            return vec![Sender::Anyone];
+        };
+        let of_object = self.latest.range(first..).filter(|it| it.0 == object);
+        let mut steps: BTreeSet<_> = of_object.map(|&(_, giver, recipient)| (giver, recipient)).collect();
+        let (mut found, mut givers) = (Vec::new(), vec![giver]);
+        while let Some(giver) = givers.pop() {
+            let from_her = (giver, Sender::Here)..=(giver, Sender::Anyone);
+            for (_, recipient) in steps.extract_if(from_her, |_| true) {
+                found.push(recipient);
+                givers.push(recipient);
+            }
+        }
+        found
+    }
+}
+
+impl Mailbox {
+    /// For a message of this lane that is being set aside, and that came when the count was `since`.
+    pub fn hold_followers(&mut self, (giver, object): (Sender, ObjectId), since: u32) {
+        let followers = self.handed.followers(giver, object, since);
+        self.aside_lanes.extend(followers.into_iter().map(|follower| (follower, object)));
+    }
+
+    fn is_empty(&self) -> bool {
+        self.queue.is_empty() && self.backlogs.is_empty() && self.aside.is_empty()
+    }
+}
+
+impl Tables {
+    #[inline]
+    pub(crate) fn note_handed(
+        &mut self,
+        host: PeerId,
+        object: ObjectId,
+        [giver, recipient]: [Hand; 2],
+        has_sent: bool,
+    ) {
+        let mailbox = &mut self.tenant(host).mailbox;
+        if mailbox.is_empty() {
+            (mailbox.handed.latest, mailbox.handed.recipients) = (VecDeque::new(), BTreeMap::new());
+            return;
+        }
+        let [giver, recipient] = [giver, recipient].map(|hand| match hand {
+            Hand::Session(session) => Sender::Remote(session),
+            Hand::ThisNode => Sender::Here,
+        });
+        let [is_held, was_held] = [giver, recipient].map(|it| mailbox.aside_lanes.contains(&(it, object)));
+        if has_sent || is_held || mailbox.handed.recipients.contains_key(&(giver, object)) {
+            mailbox.handed.push(object, giver, recipient);
+        }
+        if is_held && !was_held {
+            self.wake_tenant(host);
+        }
+    }
+}
