@@ -25,6 +25,7 @@ use crate::{
 /// A proxy answers this itself, once everything sent to it earlier is on its way. It confers nothing.
 const BARRIER: &str = "$ocapn-barrier";
 const BARRIER_RETRY: Duration = Duration::from_millis(50);
+const SCREEN: Screen = Screen(|payload| sendable(payload.clone()).map(drop));
 
 impl Objects {
     /// A new proxy, behind its gate.
@@ -36,7 +37,7 @@ impl Objects {
             _registration: Some(registration),
         });
         proxy.keep_until_dropped(SessionId(origin.session.id));
-        proxy.keep_until_dropped(Screen(|payload| sendable(payload.clone()).map(drop)));
+        proxy.keep_until_dropped(SCREEN);
         origin.behind_gate(proxy)
     }
 
@@ -44,7 +45,9 @@ impl Objects {
     pub fn answer(self: &Arc<Self>, origin: Arc<Origin>, sent: Arc<Semaphore>) -> Cap {
         let proxy =
             Proxy { objects: self.clone(), origin: origin.clone(), sent: Some(sent), _registration: None };
-        origin.behind_gate(self.peer.host(Box::new(proxy)))
+        let proxy = self.peer.host(Box::new(proxy));
+        proxy.keep_until_dropped(SCREEN);
+        origin.behind_gate(proxy)
     }
 }
 

@@ -5,7 +5,7 @@ mod support;
 use std::time::Duration;
 
 use futures_util::{FutureExt, future::join_all};
-use grano::{CallOptions, ErrorKind, Node, Ref, Result};
+use grano::{Any, CallOptions, ErrorKind, Node, Ref, Result};
 use grano_ocapn::Config;
 use grano_vat::untyped::AsCap;
 use support::{Doc, Party, eventually, line::Line, listening};
@@ -231,4 +231,42 @@ async fn no_call_passes_one_that_was_refused_until_its_foreign_sender_has_heard(
     line.release();
     assert!(refused.await.unwrap_err().message().contains("overloaded"));
     later.await.unwrap();
+}
+
+#[tokio::test]
+async fn no_queued_call_passes_one_that_its_object_refused_until_its_foreign_sender_has_heard() {
+    let (alice, bob) = tokio::join!(Party::start(), Party::start());
+    let bobs = bob.peer.host(Doc::default());
+    let line = Line::to(bob.ocapn.publish(&bobs)).await;
+    let doc = alice.ocapn.open::<Doc>(&line.link).await.unwrap();
+    line.hold_back();
+    let busy = bobs.as_cap().pause();
+    let (refused, later) = (doc.clone().cast::<Any>().call("append", &[]), doc.append("later"));
+    eventually("both wait", || bob.peer.stats().inbox_messages == 2).await;
+    drop(busy);
+    // It comes behind both, and does not wait for her.
+    has_lines(&bobs, 0).await;
+    line.release();
+    assert!(refused.await.is_err());
+    later.await.unwrap();
+}
+
+#[tokio::test]
+async fn a_foreign_giver_who_reads_no_refusal_is_cut_off_before_her_recipient_passes_her() {
+    let (alice, bob) = tokio::join!(Party::start(), Party::start());
+    let (bobs, desk) = (bob.peer.host(Doc::default()), bob.peer.host(Desk));
+    let line = Line::to(bob.ocapn.publish(&bobs)).await;
+    let doc = alice.ocapn.open::<Doc>(&line.link).await.unwrap();
+    let desk = alice.ocapn.open::<Desk>(&bob.ocapn.publish(&desk)).await.unwrap();
+    let busy = bobs.as_cap().pause();
+    let (_refused, later) = (doc.clone().cast::<Any>().call("append", &[]), doc.append("later"));
+    let _count = desk.count(&doc);
+    let has_called = || bob.peer.stats().running_methods == 1 && bob.peer.stats().inbox_messages == 3;
+    eventually("the desk's call waits behind hers", has_called).await;
+    line.hold_back();
+    drop(busy);
+    has_lines(&bobs, 0).await;
+    line.release();
+    // Had the desk passed her write, that would still run.
+    assert!(later.await.is_err());
 }

@@ -15,6 +15,16 @@ use crate::model::{Handed, Mailbox, Sender, Tables};
 /// A message that has waited through more than this holds up everybody, since its followers are no longer known.
 const REMEMBERED: usize = 1024;
 
+impl From<Hand> for Sender {
+    #[inline]
+    fn from(hand: Hand) -> Sender {
+        match hand {
+            Hand::Session(session) => Sender::Remote(session),
+            Hand::ThisNode => Sender::Here,
+        }
+    }
+}
+
 impl Handed {
     fn push(&mut self, object: ObjectId, giver: Sender, recipient: Sender) {
         if self.latest.len() == REMEMBERED
@@ -49,9 +59,11 @@ impl Handed {
 
 impl Mailbox {
     /// For a message of this lane that is being set aside, and that came when the count was `since`.
-    pub fn hold_followers(&mut self, (giver, object): (Sender, ObjectId), since: u32) {
+    /// Returns whether it has any.
+    pub fn hold_followers(&mut self, (giver, object): (Sender, ObjectId), since: u32) -> bool {
         let followers = self.handed.followers(giver, object, since);
-        self.aside_lanes.extend(followers.into_iter().map(|follower| (follower, object)));
+        self.aside_lanes.extend(followers.iter().map(|&follower| (follower, object)));
+        !followers.is_empty()
     }
 
     fn is_empty(&self) -> bool {
@@ -65,7 +77,7 @@ impl Tables {
         &mut self,
         host: PeerId,
         object: ObjectId,
-        [giver, recipient]: [Hand; 2],
+        [giver, recipient]: [Sender; 2],
         has_sent: bool,
     ) {
         let mailbox = &mut self.tenant(host).mailbox;
@@ -73,10 +85,6 @@ impl Tables {
             (mailbox.handed.latest, mailbox.handed.recipients) = (VecDeque::new(), BTreeMap::new());
             return;
         }
-        let [giver, recipient] = [giver, recipient].map(|hand| match hand {
-            Hand::Session(session) => Sender::Remote(session),
-            Hand::ThisNode => Sender::Here,
-        });
         let [is_held, was_held] = [giver, recipient].map(|it| mailbox.aside_lanes.contains(&(it, object)));
         if has_sent || is_held || mailbox.handed.recipients.contains_key(&(giver, object)) {
             mailbox.handed.push(object, giver, recipient);

@@ -317,7 +317,7 @@ impl Host for Tables {
 
     #[inline]
     fn handed(&mut self, host: PeerId, object: ObjectId, hands: [Hand; 2], has_sent: bool) {
-        self.note_handed(host, object, hands, has_sent);
+        self.note_handed(host, object, hands.map(Into::into), has_sent);
     }
 
     fn resume(&mut self, peer: PeerId) {

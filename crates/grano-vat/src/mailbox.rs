@@ -16,6 +16,8 @@ use crate::model::{
 };
 use crate::moving::note_local_start;
 use crate::object::{BACKLOGGED, BUSY, PAUSED, READ};
+use crate::party::Slip;
+use crate::relay::Screen;
 use crate::tenure::Intake;
 use crate::turn::{Origin, Tally, Turn};
 use crate::wait::notify_all;
@@ -58,6 +60,7 @@ impl Delivery {
     fn lane(&self) -> (Sender, ObjectId) {
         let sender = match &self.source {
             Source::Remote(session, _) => Sender::Remote(session.id),
+            Source::Local { slip: Some(slip), .. } => slip.sender(),
             Source::Local { sender, .. } => Sender::Local(*sender),
         };
         (sender, self.object().id())
@@ -282,6 +285,27 @@ impl Tables {
             queue.shrink_to(1024);
             self.spare_queues.push(queue);
         }
+    }
+
+    /// For a party's message that must wait until the party has heard of a refusal.
+    fn await_party(
+        &mut self,
+        peer: PeerId,
+        delivery: &Delivery,
+        slip: &Slip,
+        follows_aside: bool,
+        now: Time,
+    ) -> Result<()> {
+        self.sleepers.insert(peer);
+        let mailbox = &mut self.tenant(peer).mailbox;
+        mailbox.awaits_lease = true;
+        if slip.precedes_promise() {
+            slip.hold_others(now)?;
+            mailbox.aside_lanes.insert((Sender::Anyone, delivery.object().id()));
+        } else if !follows_aside && mailbox.hold_followers(delivery.lane(), delivery.handed) {
+            slip.hold_others(now)?;
+        }
+        Ok(())
     }
 
     pub(crate) fn offer_room(&mut self, peer: PeerId) {
@@ -525,7 +549,14 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
         },
         Source::Local { slip, .. } => {
             slip.as_ref().map_or(Ok(()), |slip| slip.admit())?;
-            !is_stopped
+            // A relay's own messages to its proxies count on passing no party's.
+            let is_relayed = || delivery.target.keepsake::<Screen>().is_some();
+            match slip.as_ref().filter(|slip| slip.follows_refusal() && !is_relayed()) {
+                Some(slip) => {
+                    state.host.await_party(peer, delivery, slip, follows_aside, now).map(|()| false)?
+                }
+                None => !is_stopped,
+            }
         }
     };
     let gates = delivery.target.gates();

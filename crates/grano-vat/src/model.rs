@@ -508,6 +508,8 @@ pub(crate) enum Sender {
     Here,
     Remote(SessionId),
     Local(Option<PeerId>),
+    /// By its address. See `party`.
+    Party(usize),
     /// A sender on this node passes references on with no barrier, so nobody may pass its messages.
     Anyone,
     /// A stop or a move holds some, which go ahead of any that it does not. That one's reference may be their sender's gift.
@@ -560,7 +562,7 @@ pub(crate) struct Mailbox {
     /// Some of those wait until the peer has nothing else to do, and how often that has ended such a wait.
     pub has_yielded: bool,
     pub idles: u32,
-    /// Some of those wait for a ledger's lease.
+    /// Some of those wait for a ledger's lease, or for a party, and are looked at on each tick.
     pub awaits_lease: bool,
     pub handed: Handed,
     /// How many async `&self` methods, and how many pauses, each object has.

@@ -2,12 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use event_listener::Event;
-use grano_wire::{Error, Result};
+use grano_wire::{Error, Result, Time};
 use parking_lot::Mutex;
 
+use crate::model::Sender;
 use crate::wait::{notify_all, until};
+
+/// How long others may wait, in all, for a party to hear of its refusals. Nothing else would make it read them.
+const OTHERS_PATIENCE: Duration = Duration::from_secs(1);
 
 /// One session on that wire. Its messages are numbered, and those that start are always the first so many.
 ///
@@ -15,8 +20,8 @@ use crate::wait::{notify_all, until};
 #[derive(Default)]
 pub struct Party {
     standing: Mutex<Standing>,
-    /// Why one of its one-way messages was refused.
-    gap: OnceLock<Error>,
+    /// Why it has been cut off, if its session has yet to end.
+    gap: OnceLock<String>,
     changed: Event,
 }
 
@@ -28,6 +33,15 @@ struct Standing {
     /// The one-way messages that wait on this node, and the last that has left for another.
     waiting_sends: BTreeSet<u64>,
     last_send_out: Option<u64>,
+    /// All its messages that wait on this node.
+    waiting: usize,
+    /// Its refused calls, until it has heard of them. A break could take the refusal and leave a gap that it cannot see.
+    unheard: BTreeSet<u64>,
+    has_left: bool,
+    /// It has passed on a promise behind the messages before this one. That could stand for any object.
+    last_promise: u64,
+    /// For how long it has held others up since it last had nothing waiting, and from when it is doing so now.
+    held_others: (Duration, Option<Time>),
 }
 
 /// A message's number among its party's, until it starts or leaves this node.
@@ -45,7 +59,7 @@ impl Party {
     pub(crate) fn slip(self: &Arc<Self>, is_one_way: bool) -> Box<Slip> {
         let mut standing = self.standing.lock();
         let number = standing.next;
-        standing.next += 1;
+        (standing.next, standing.waiting) = (number + 1, standing.waiting + 1);
         standing.waiting_sends.extend(is_one_way.then_some(number));
         Box::new(Slip { party: self.clone(), number })
     }
@@ -60,6 +74,32 @@ impl Party {
         let mut standing = self.standing.lock();
         let first_unneeded = standing.waiting_sends.last().map_or(0, |last| last + 1);
         standing.cut.get_or_insert(first_unneeded);
+        standing.has_left = true;
+    }
+
+    /// Its call of that number has been refused. Its later messages wait at their objects until it has heard so.
+    pub fn refuse(&self, number: u64) {
+        self.standing.lock().unheard.insert(number);
+    }
+
+    pub(crate) fn note_heard(&self, numbers: &[u64], now: Time) {
+        let mut standing = self.standing.lock();
+        numbers.iter().for_each(|number| _ = standing.unheard.remove(number));
+        let (total, since) = standing.held_others;
+        standing.held_others = (total + since.map_or(Duration::ZERO, |since| now - since), None);
+    }
+
+    pub(crate) fn note_promise_passed(&self) {
+        let mut standing = self.standing.lock();
+        standing.last_promise = standing.next;
+    }
+
+    pub(crate) fn has_waiting(&self) -> bool {
+        self.standing.lock().waiting > 0
+    }
+
+    pub(crate) fn sender(&self) -> Sender {
+        Sender::Party(std::ptr::from_ref(self).addr())
     }
 
     /// Whether any of its one-way messages waits on this node.
@@ -79,15 +119,19 @@ impl Party {
 
     /// Its one-way message of that number is refused. Later ones must not hide that.
     pub fn leave_gap(&self, number: u64, why: &Error) {
+        self.cut_from(number, format!("a one-way message was refused: {}", why.message()));
+    }
+
+    fn cut_from(&self, number: u64, why: String) {
         let mut standing = self.standing.lock();
         standing.cut = Some(standing.cut.map_or(number, |cut| cut.min(number)));
         drop(standing);
-        self.gap.get_or_init(|| why.clone());
+        self.gap.get_or_init(|| why);
         notify_all(&self.changed);
     }
 
-    /// Completes if it has been cut off because a one-way message was refused, of which it has yet to be told.
-    pub async fn gap(&self) -> Error {
+    /// Completes if it has been cut off so as to leave no gap, with what it has yet to be told.
+    pub async fn gap(&self) -> String {
         until(&self.changed, || self.gap.get().is_some()).await;
         self.gap.get().expect("just seen").clone()
     }
@@ -106,6 +150,33 @@ impl Slip {
     /// For a message that is about to start.
     pub fn admit(&self) -> Result<()> {
         self.party.standing.lock().admit(self.number)
+    }
+
+    pub fn sender(&self) -> Sender {
+        self.party.sender()
+    }
+
+    /// Whether an earlier call was refused, and its party has yet to hear of that.
+    pub fn follows_refusal(&self) -> bool {
+        let standing = self.party.standing.lock();
+        !standing.has_left && standing.unheard.first().is_some_and(|&first| first < self.number)
+    }
+
+    /// Whether anybody may have been given its object since, as a promise.
+    pub fn precedes_promise(&self) -> bool {
+        self.number < self.party.standing.lock().last_promise
+    }
+
+    /// Others would wait behind this message. It fails, and cuts the party off, once they have done so for too long.
+    pub fn hold_others(&self, now: Time) -> Result<()> {
+        let mut standing = self.party.standing.lock();
+        let (total, since) = &mut standing.held_others;
+        let is_too_long = *total + (now - *since.get_or_insert(now)) > OTHERS_PATIENCE;
+        drop(standing);
+        if is_too_long {
+            self.party.cut_from(self.number, "a refusal was not read in time".into());
+        }
+        self.admit()
     }
 
     /// For one that is about to leave for another node.
@@ -127,6 +198,10 @@ impl Slip {
 impl Drop for Slip {
     fn drop(&mut self) {
         let mut standing = self.party.standing.lock();
+        standing.waiting -= 1;
+        if standing.waiting == 0 {
+            standing.held_others = Default::default();
+        }
         let is_last = standing.waiting_sends.remove(&self.number) && standing.waiting_sends.is_empty();
         let is_awaited = is_last && standing.cut.is_some();
         drop(standing);

@@ -7,7 +7,7 @@ use grano_wire::{Error, Result};
 
 use crate::flat::Section;
 use crate::gate::{Gates, Lent};
-use crate::model::{Cap, Control, Message, Payload, Peer, Resolver, Responder, Stage, Vat};
+use crate::model::{Cap, Control, Message, Payload, Peer, Resolver, Responder, Sender, Stage, Vat};
 use crate::party::Party;
 use crate::turn::{self, Context};
 
@@ -70,6 +70,21 @@ impl Party {
     pub fn send(self: &Arc<Self>, target: &Cap, payload: Payload, responder: Responder) -> Result<()> {
         let slip = self.slip(!responder.wants_reply());
         target.post(payload, responder, Some(slip))
+    }
+
+    /// It is passing on a reference that it has from this node. Whoever gets that may not overtake its messages.
+    pub fn pass_on(&self, cap: &Cap) {
+        if cap.is_pending() {
+            self.note_promise_passed();
+        } else if let Some((object, host)) = cap.hosted().filter(|_| self.has_waiting()) {
+            host.vat.lock().host.note_handed(host.id, object.id(), [self.sender(), Sender::Here], true);
+        }
+    }
+
+    /// It has heard that these calls were [refused](Party::refuse).
+    pub fn heard(&self, numbers: &[u64], vat: &Vat) {
+        self.note_heard(numbers, vat.now());
+        vat.lock().host.wake_sleepers(true);
     }
 }
 

@@ -3,7 +3,7 @@
 use futures_util::{FutureExt, future::join_all};
 use grano_vat::{Cap, Payload, Responder, Result};
 
-use super::{Command, Session, Violation, references::Exported};
+use super::{Command, Session, Violation, references::Exported, refusals::refusal};
 use crate::{
     Value,
     handle::{Asked, Reply},
@@ -58,8 +58,12 @@ impl Session {
     }
 
     pub(super) fn responder(&self, mut reply: Reply) -> Responder {
-        let session = self.handle.clone();
+        let (session, party) = (self.handle.clone(), self.has_pings.then(|| self.calls.party.clone()));
         Responder::callback(move |outcome| {
+            // Here, since the object's next message may start before the session hears of this.
+            if let (Some(party), Some(number)) = (party, refusal(&reply, &outcome)) {
+                party.refuse(number);
+            }
             reply.charge = match &outcome {
                 Ok(value) => session.budget.charge_for(value),
                 Err(error) => session.budget.charge(error.message().len()),
@@ -121,7 +125,7 @@ impl Session {
             // On a reference that has failed, no later message could hide the gap.
             Err(_) if target.failure().is_some() => {}
             Err(why) if is_one_way => self.calls.party.leave_gap(number, &why),
-            Err(_) => self.refused(),
+            Err(_) => self.refused(None),
         }
         Ok(())
     }
@@ -145,6 +149,9 @@ impl Session {
         mut reply: Reply,
         mut outcome: Result<Payload>,
     ) -> Result<(), Violation> {
+        if let Some(number) = refusal(&reply, &outcome) {
+            self.refused(Some(number));
+        }
         if let Asked::Call(number) = reply.asked {
             self.calls.finish(number);
             self.watches.answered(number, outcome.is_ok(), &self.handle.budget);

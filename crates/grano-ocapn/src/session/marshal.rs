@@ -148,7 +148,7 @@ impl Session {
         } else if let Some(position) = op::position(record, IMPORT_PROMISE) {
             Some(self.import_promise(position))
         } else if let Some(target) = Target::from_syrup(record) {
-            Some(self.target(target)?)
+            Some(self.target(target).inspect(|cap| self.calls.party.pass_on(cap))?)
         } else {
             Give::from_syrup(record).map(|give| self.redeem(give))
         })

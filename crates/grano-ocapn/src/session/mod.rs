@@ -240,7 +240,7 @@ impl Session {
                 }
                 Some((reply, outcome)) = self.waits.next() => self.answered(reply, outcome),
                 () = self.pressure.eased() => Ok(()),
-                why = &mut gap => self.close_for(format!("a one-way message was refused: {}", why.message())),
+                why = &mut gap => self.close_for(why),
                 () = self.watches.broken(lag, &self.handle.budget) => {
                     self.close_for("an object has moved or restarted: fetch it again".into())
                 }

@@ -1,17 +1,34 @@
-//! Nothing passes a call that could not be queued until its sender has heard of that.
+//! Nothing passes a refused call until its sender has heard of that.
 //!
 //! Otherwise a break could take the refusal, and leave a gap that the sender cannot see. The pong that shows it was
-//! heard comes behind the later operations, so those are read, and kept here.
+//! heard comes behind the later operations, so those are read, and kept here. The messages that were queued already
+//! wait at their objects.
 
 use std::collections::VecDeque;
 
+use grano_vat::{ErrorKind, Payload, Result};
+
 use super::{Command, Session, Violation};
-use crate::{budget::Charge, op::Op};
+use crate::{
+    budget::Charge,
+    handle::{Asked, Reply},
+    op::Op,
+};
+
+/// The call's number, if it did not run though its reference works.
+pub(super) fn refusal(reply: &Reply, outcome: &Result<Payload>) -> Option<u64> {
+    match (&reply.asked, outcome.as_ref().err()?.kind()) {
+        (Asked::Call(number), ErrorKind::Invalid | ErrorKind::Overloaded) => Some(*number),
+        _ => None,
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Refusals {
     /// The ping behind the refusal, or the highest number until that has been written.
     ping: Option<u64>,
+    /// The numbers of the calls whose refusals are ahead of that ping.
+    told: Vec<u64>,
     later: VecDeque<(Op, usize, Charge)>,
 }
 
@@ -26,9 +43,10 @@ impl Refusals {
 }
 
 impl Session {
-    /// The refusal is in the queue of commands, or has been written.
-    pub(super) fn refused(&mut self) {
+    /// A refusal is in the queue of commands, or that of the call `number` is being written.
+    pub(super) fn refused(&mut self, number: Option<u64>) {
         if self.has_pings {
+            self.refusals.told.extend(number);
             self.refusals.ping = Some(u64::MAX);
             self.handle.command(Command::ConfirmRefusal);
         }
@@ -41,7 +59,9 @@ impl Session {
 
     /// Carries out what was held, up to the next refusal, if the last has been heard.
     pub(super) fn resume(&mut self) -> Result<(), Violation> {
-        self.refusals.ping.take_if(|ping| self.releases.is_answered(*ping));
+        if self.refusals.ping.take_if(|ping| self.releases.is_answered(*ping)).is_some() {
+            self.calls.party.heard(&std::mem::take(&mut self.refusals.told), self.endpoint.peer.vat());
+        }
         while !self.refusals.is_holding()
             && let Some((op, size, _charge)) = self.refusals.later.pop_front()
         {
