@@ -3,9 +3,10 @@
 mod support;
 
 use grano::testing::give;
-use grano::{Node, Ref};
+use grano::{Error, Node, Ref};
 use grano_ocapn::Config;
-use grano_vat::untyped::Raw;
+use grano_vat::untyped::{AsCap, Raw};
+use grano_vat::{Gate, GateSpec};
 use support::{Bot, Doc, Party, eventually};
 
 #[derive(grano::Trace)]
@@ -15,6 +16,10 @@ struct Desk(Vec<Ref<Bot>>);
 impl Desk {
     pub fn bot(&self, index: usize) -> Ref<Bot> {
         self.0[index].clone()
+    }
+
+    pub fn take(&mut self) -> Ref<Bot> {
+        self.0.remove(0)
     }
 
     pub fn ping(&self) {}
@@ -81,4 +86,25 @@ async fn a_ticket_is_watched_only_while_it_is_held() {
     for _ in 0..10 {
         desk.ping().await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_session_ends_when_a_third_node_s_gate_breaks_after_its_object_was_released() {
+    let (alice, carol, dave) = tokio::join!(client(), Party::start(), Party::start());
+    let (daves, gate) = (dave.peer.host(Bot::default()), Gate::new(GateSpec::default()));
+    let gated = Ref::<Bot>::from_cap(daves.as_cap().through(&gate).unwrap());
+    let shared = give(&dave.peer, &gated, &carol.peer).await.unwrap();
+    let desk = alice.ocapn.open::<Desk>(&carol.ocapn.publish(&carol.peer.host(Desk(vec![shared]))));
+    let bot = desk.take().await.unwrap();
+    bot.keep(&alice.peer.host(Doc::default())).await.unwrap();
+    let object = daves.as_cap().downgrade().unwrap();
+    // Another keeps the listener, so the end of the object shows that Carol's node has let go of it.
+    let _listener = daves.take().await.unwrap();
+    drop((bot, gated, daves));
+    eventually("the bot is freed", || !object.is_alive()).await;
+    desk.ping().await.unwrap();
+
+    // As a drain does.
+    gate.close(Error::not_delivered("the ledger has moved"));
+    eventually("Alice is told", || Ref::failure(&desk).is_some()).await;
 }

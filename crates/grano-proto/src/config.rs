@@ -56,6 +56,11 @@ impl Config {
         let spare = (RECLAIM_BOUND - SWEEP_ALLOWANCE).saturating_sub(longest_hold(self.lease, self.cert_ttl));
         (spare + SWEEP_ALLOWANCE / 4).min(COLLECTION_PAUSE)
     }
+
+    /// The pause between looks for dead exports. One finds them and a later one buries them, so two must fit.
+    pub(crate) fn burial_pause(&self) -> Duration {
+        self.collection_pause() / 2
+    }
 }
 
 /// Also applied to what another node announces, because its terms decide how long we wait and hold.

@@ -1,5 +1,7 @@
 //! What an endpoint needs from whatever owns it: objects, promises, a clock and keys.
 
+use std::time::Duration;
+
 use grano_wire::{
     CallOptions, Error, ExportId, Identity, Note, ObjectId, Payload, PublicKey, Result, Signature, Time,
 };
@@ -20,6 +22,8 @@ pub trait Host: Gatekeeper + Sized {
     type Session;
     /// Work that [`Host::watch`] or [`Host::follow`] started. Dropping it stops that.
     type Watcher;
+    /// A set of gates, without keeping it.
+    type WeakGates;
 
     fn now(&self) -> Time;
     /// Bits that nobody can guess.
@@ -84,6 +88,12 @@ pub trait Host: Gatekeeper + Sized {
     ) -> Self::Watcher;
     /// A number for the set of gates that a local object is behind, if it has any.
     fn gate_set(cap: &Self::Cap) -> Option<u64>;
+    /// Whether an export is behind gates, and keeps an object.
+    fn may_die(packed: &Self::Packed) -> bool;
+    fn weak_gates(cap: &Self::Cap) -> Self::WeakGates;
+    fn is_dead(gates: &Self::WeakGates, now: Time) -> bool;
+    /// If an earlier look, at least `grace` ago, found such an export dead: the same reference without the object.
+    fn tombstone(packed: &Self::Packed, now: Time, grace: Duration) -> Option<Self::Cap>;
     /// Arranges to call [`Endpoint::gone`](crate::Endpoint) when one of those gates closes.
     fn watch(&mut self, cap: &Self::Cap, set: WatchedSet) -> Self::Watcher;
 

@@ -28,7 +28,7 @@ const SLICE: usize = 64;
 
 // The values of an object's standing. Touching matters from `DORMANT` up.
 /// Its type holds no references.
-const PLAIN: u32 = 0;
+pub(crate) const PLAIN: u32 = 0;
 /// The next pass will look at it.
 const LISTED: u32 = 1;
 const DORMANT: u32 = 2;

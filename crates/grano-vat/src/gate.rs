@@ -248,6 +248,16 @@ impl fmt::Debug for Gate {
 #[derive(Clone, Default)]
 pub struct Gates(Option<Arc<Row>>);
 
+/// See [`Gates::downgrade`].
+pub struct WeakGates(Weak<Row>);
+
+impl WeakGates {
+    /// It is empty if nothing has the set any more.
+    pub(crate) fn upgrade(&self) -> Gates {
+        Gates(self.0.upgrade())
+    }
+}
+
 /// What each message reads comes first, to share a cache line with the count.
 #[repr(C)]
 struct Row {
@@ -274,6 +284,8 @@ struct Row {
     len: usize,
     serial: u64,
     reason: OnceLock<Error>,
+    /// See [`Gates::found_dead`].
+    found_dead: OnceLock<Time>,
     changed: Event,
     /// Present if another node asked for it, or a membrane made it.
     charge: OnceLock<Box<dyn Send + Sync>>,
@@ -287,6 +299,10 @@ impl Gates {
     #[inline]
     fn row(&self) -> Option<&Row> {
         self.0.as_deref()
+    }
+
+    pub(crate) fn downgrade(&self) -> WeakGates {
+        WeakGates(self.0.as_ref().map_or_else(Weak::new, Arc::downgrade))
     }
 
     /// Whether it has no gate.
@@ -502,6 +518,12 @@ impl Gates {
         self.failure(now).filter(|error| !error.is_broken() || self.row().is_some_and(Row::is_quiet))
     }
 
+    /// When this was first asked and there was such a failure.
+    pub(crate) fn found_dead(&self, now: Time) -> Option<Time> {
+        self.visible_failure(now)?;
+        Some(*self.row()?.found_dead.get_or_init(|| now))
+    }
+
     /// Whether a revocation may have returned. For a turn that is starting, that is because it took too long.
     #[inline]
     pub(crate) fn is_quiet(&self) -> bool {
@@ -601,6 +623,7 @@ impl Row {
             len: rest.len() + 1,
             serial: next_serial(),
             reason,
+            found_dead: OnceLock::new(),
             changed,
             charge,
             children,

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use async_task::Task;
 use event_listener::Event;
@@ -13,11 +14,12 @@ use grano_wire::{Error, ExportId, ObjectId, Result, Signature, Time};
 use ptr_union::Union4;
 
 use crate::follow::Follower;
-use crate::gate::Gate;
+use crate::gate::{Gate, WeakGates};
 use crate::model::{
     Awaits, Cap, Delivery, Effect, Gated, Kind, Object, Payload, Promise, Recipient, Remote, Responder,
     Route, Session, Source, Tables, Tenant,
 };
+use crate::object::HOLLOW;
 use crate::send::foreign;
 use crate::wait::notify_all;
 
@@ -47,6 +49,7 @@ impl Host for Tables {
     type Caller = Responder;
     type Session = Arc<Session>;
     type Watcher = Task<()>;
+    type WeakGates = WeakGates;
 
     #[inline]
     fn now(&self) -> Time {
@@ -285,6 +288,22 @@ impl Host for Tables {
         as_object(cap).map(|_| cap.gates().serial()).filter(|&serial| serial != 0)
     }
 
+    fn may_die(Packed(packed): &Packed) -> bool {
+        packed.b().is_some_and(|gated| !gated.object.has(HOLLOW))
+    }
+
+    fn weak_gates(cap: &Cap) -> WeakGates {
+        cap.gates().downgrade()
+    }
+
+    fn is_dead(gates: &WeakGates, now: Time) -> bool {
+        gates.upgrade().found_dead(now).is_some()
+    }
+
+    fn tombstone(Packed(packed): &Packed, now: Time, grace: Duration) -> Option<Cap> {
+        packed.b()?.tombstone(now, grace)
+    }
+
     fn watch(&mut self, cap: &Cap, set: WatchedSet) -> Task<()> {
         let (failure, vat) = (cap.when_broken(), self.vat());
         self.vat().spawn(async move {
@@ -307,8 +326,9 @@ impl Host for Tables {
             handed: 0,
         };
         // A refusal is a break, which must wait for the turns that are starting.
-        if matches!(self.tenant(peer), Tenant { ending: Some(_), starting: 0, .. }) {
-            self.refused.push_back((peer, delivery, absent()));
+        let has_ended = matches!(self.tenant(peer), Tenant { ending: Some(_), starting: 0, .. });
+        if let Some(why) = has_ended.then(absent).or_else(|| delivery.target.epitaph()) {
+            self.refused.push_back((peer, delivery, why));
             self.env.wake();
         } else {
             self.post(peer, delivery);

@@ -9,6 +9,7 @@ use grano_proto::Resource;
 use grano_wire::{Error, ErrorKind, Result};
 
 use crate::flat::contain_panic;
+use crate::hollow::WITNESS;
 use crate::mailbox::Cleared;
 use crate::model::{Call, Command, Method, Object, Peer, State};
 use crate::object::{BACKLOGGED, READ};
@@ -103,6 +104,11 @@ impl Cleared {
         object.touch();
         let servant = writer.as_deref().or(reader.as_deref()).and_then(Option::as_deref);
         let name = payload.split_call().map(|(name, _)| name);
+        if name == Some(WITNESS) {
+            drop((writer, reader));
+            contain_panic(|| responder.reply(Ok(turn.target.witness())));
+            return Some(object);
+        }
         let Some(method) = servant.zip(name).and_then(|(servant, name)| servant.method(name)) else {
             let (name, kind) = (name.unwrap_or_default(), servant.map_or("the object", |it| it.type_name()));
             let error = Error::new(ErrorKind::Invalid, format_args!("{kind} has no method {name:?}"));

@@ -33,6 +33,7 @@ mod handed;
 mod held;
 mod holder;
 mod holding;
+mod hollow;
 mod host;
 mod inspect;
 mod invoke;

@@ -23,7 +23,9 @@ pub(crate) const PAUSED: u64 = 4;
 pub(crate) const BACKLOGGED: u64 = 8;
 /// Its owner has keepsakes for it.
 const KEEPSAKES: u64 = 16;
-const FLAGS: u64 = 31;
+/// It has never had a servant. See `hollow`.
+pub(crate) const HOLLOW: u64 = 32;
+pub(crate) const FLAGS: u64 = 63;
 
 impl Object {
     pub fn new(servant: Box<dyn Servant>, owner: Option<&Arc<Peer>>) -> Arc<Object> {

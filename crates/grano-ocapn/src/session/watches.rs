@@ -10,8 +10,12 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use grano_vat::{Cap, Error, Gates, Identity, PublicKey};
+use futures_util::{
+    StreamExt,
+    future::{BoxFuture, OptionFuture},
+    stream::FuturesUnordered,
+};
+use grano_vat::{Cap, Error, ErrorKind, Gates, Identity, PublicKey};
 use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -21,6 +25,7 @@ use crate::{budget::Budget, op::Position, origin::Origin};
 const MOST_SUBSCRIPTIONS: usize = 1 << 16;
 /// How late a break on this node may be told.
 const LOCAL_LAG: Duration = Duration::from_secs(1);
+const WITNESS_RETRY: Duration = Duration::from_millis(500);
 /// What waiting for a break takes.
 const WATCH_BYTES: usize = 1024;
 
@@ -35,6 +40,34 @@ enum Key {
 pub(super) struct Subscription {
     target: Cap,
     listeners: Vec<Arc<Origin>>,
+}
+
+/// Completes when the object breaks, though the peer may have released it long before.
+fn when_broken(target: &Cap) -> impl Future<Output = Error> + Send + use<> {
+    let (own, far) = (target.when_broken(), target.local_peer().is_none().then(|| target.clone()));
+    let witnessed = async move {
+        match OptionFuture::from(far.map(witness)).await.flatten() {
+            Some(witness) => witness.when_broken().await,
+            None => pending().await,
+        }
+    };
+    async move {
+        tokio::select! {
+            why = own => why,
+            why = witnessed => why,
+        }
+    }
+}
+
+async fn witness(target: Cap) -> Option<Cap> {
+    loop {
+        match target.ask_for_witness().await {
+            Err(why) if why.kind() == ErrorKind::Overloaded && target.failure().is_none() => {
+                sleep(WITNESS_RETRY).await
+            }
+            outcome => return outcome.map_or_else(|why| Some(Cap::broken(why)), |it| it.into_cap().ok()),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -114,7 +147,7 @@ impl Watches {
                     listener.dropped.cancelled().await;
                     sleep(lag).await;
                 };
-                self.push(Some(key), target.when_broken(), unheard, budget);
+                self.push(Some(key), when_broken(&target), unheard, budget);
             }
         }
     }

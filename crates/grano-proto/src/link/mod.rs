@@ -2,6 +2,7 @@
 //! not a lapse of its lease.
 
 pub mod arrivals;
+pub mod burials;
 pub mod gates;
 pub mod gifts;
 pub mod lanes;

@@ -10,6 +10,7 @@ use crate::effort::{Deque, Sorted, SortedSet};
 use crate::host::Host;
 use crate::ids::{Lane, PeerId};
 use crate::link::arrivals::Arrivals;
+use crate::link::burials::Burials;
 use crate::link::gates::Gates;
 use crate::link::gifts::{Spent, Verified};
 use crate::link::lanes::{Backlog, Lap, Queue};
@@ -152,8 +153,9 @@ pub struct Link<H: Host> {
     pub promises: Rows<ExportId, ImportedPromise<H>>,
     /// Where a search for those that nobody holds has got to.
     pub promise_search: Option<u32>,
-    /// Where a sweep of lingering exports has got to.
+    /// Where a sweep of lingering and dead exports has got to.
     pub sweep: Option<u32>,
+    pub burials: Burials<H::WeakGates>,
     /// What tells the other side of our exported promises.
     pub followers: Sorted<ExportId, H::Watcher>,
     pub watched: Watched<H>,
@@ -249,6 +251,7 @@ impl<H: Host> Link<H> {
             promises: Rows::new(hasher),
             promise_search: None,
             sweep: None,
+            burials: Burials::new(),
             followers: Sorted::default(),
             watched: Watched { exports: SortedSet::default(), sets: Sorted::default() },
             watching: Rows::new(hasher),

@@ -143,6 +143,11 @@ impl<T> Exports<T> {
         Ok(row.count == 0 || !Rule::CountReleases.holds())
     }
 
+    /// Gives an export that is there another target.
+    pub(crate) fn replace(&mut self, id: ExportId, target: T) {
+        self.rows[id.0 as u32 - 1].target = Some(target);
+    }
+
     /// Ends an export, whatever its count.
     pub fn remove(&mut self, id: ExportId) -> Option<T> {
         let slot = self.slot(id)?;

@@ -247,6 +247,7 @@ impl<H: Host> Endpoint<H> {
         if remembers {
             H::set_export_slot(&cap, Some(slot));
         }
+        self.plan_burial(self.sessions[s].link, &cap);
         self.add_row(s, Resource::Exports);
         (export, true)
     }

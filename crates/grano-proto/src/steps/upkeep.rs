@@ -1,11 +1,12 @@
 //! What time does: heartbeats, expiries and sweeps.
 
-use grano_wire::{Frame, Time};
+use grano_wire::{ExportId, Frame, Time};
 
 use crate::accounts::Resource;
 use crate::endpoint::{Chore, Endpoint};
 use crate::host::Host;
 use crate::ids::LinkId;
+use crate::link::burials::Burials;
 use crate::link::log::Urgency;
 use crate::rules::mark;
 use crate::steps::chores::{Slice, Unfinished};
@@ -50,7 +51,12 @@ impl<H: Host> Endpoint<H> {
         self.check_term(l, now);
         let (id, link) = (self.link_id(l), &mut self.links[l]);
         link.spent.expire(now);
-        if link.sweep.is_none() && link.lingering.first().is_some_and(|&until| until <= now) {
+        let mut may_bury = link.burials.due.is_some_and(|due| due <= now);
+        if may_bury && link.burials.are_needless(|set| H::is_dead(set, now)) {
+            (may_bury, link.burials.due) = (false, Some(now + self.config.burial_pause()));
+        }
+        if link.sweep.is_none() && (may_bury || link.lingering.first().is_some_and(|&until| until <= now)) {
+            link.burials = Burials::new();
             link.lingering.extract_if(..=now, |_| true).for_each(drop);
             link.sweep = Some(0);
             self.add_chore(Chore::Sweep(id));
@@ -176,18 +182,49 @@ impl<H: Host> Endpoint<H> {
         self.tick_leaving(l, now);
     }
 
-    /// Frees some of the exports that have finished lingering.
+    /// Frees some of the exports that have finished lingering, and the objects of those that are dead.
     pub(crate) fn sweep(&mut self, link: LinkId) -> Result<(), Unfinished> {
         let Some(l) = self.links.find(link.0) else { return Ok(()) };
         let (now, link) = (self.host.now(), &self.links[l]);
         let (exports, next) = link.exports.scan(link.sweep.unwrap_or(0), SLOTS_PER_SWEEP);
-        let over = exports.filter(|(_, export)| self.sessions[export.session()].has_lingered(now));
-        for export in over.map(|(export, _)| export).collect::<Vec<_>>() {
-            mark("a lingering export was swept");
-            self.remove_export(l, export);
+        let due = exports.filter_map(|(id, export)| {
+            let is_over = self.sessions[export.session()].has_lingered(now);
+            (is_over || H::may_die(export.target())).then_some((id, is_over))
+        });
+        for (export, is_over) in due.collect::<Vec<_>>() {
+            if is_over {
+                mark("a lingering export was swept");
+                self.remove_export(l, export);
+            } else {
+                self.bury_if_dead(l, export, now);
+            }
         }
         self.links[l].sweep = next;
         next.map_or(Ok(()), |_| Err(Unfinished))
+    }
+
+    /// A dead export stays for as long as its holder likes, but must not keep its object.
+    fn bury_if_dead(&mut self, l: u32, id: ExportId, now: Time) {
+        let exports = &mut self.links[l].exports;
+        let export = exports.get(id).expect("just scanned");
+        let Some(tombstone) = H::tombstone(export.target(), now, self.config.lease + self.config.cert_ttl)
+        else {
+            let target = H::unpack(export.target());
+            return self.plan_burial(l, &target);
+        };
+        if !export.is_indexed() {
+            H::set_export_slot(&H::unpack(export.target()), None);
+        }
+        exports.replace(id, H::pack(tombstone));
+    }
+
+    #[inline]
+    pub(crate) fn plan_burial(&mut self, l: u32, target: &H::Cap) {
+        if let Some(set) = H::gate_set(target) {
+            let burials = &mut self.links[l].burials;
+            burials.due.get_or_insert_with(|| self.last_tick + self.config.burial_pause());
+            burials.note(set, || H::weak_gates(target));
+        }
     }
 
     /// Brings a link's own account up to date.

@@ -254,9 +254,8 @@ async fn another_peers_object_is_itself_until_the_share_ends() {
         }
         assert!(works(&given_away).await, "Dave may give his own for good");
         daves.add(daves.get(0)).await.unwrap();
-        assert_eq!(census.alive(), 2, "a revoked reference still holds its object");
-        drop(fork);
-        eventually("the fork is freed", || census.alive() == 1).await;
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(census.alive(), 1, "the fork is freed under its dead reference");
         sleep(Duration::from_secs(1)).await;
         assert!(listener.first().await.is_err());
     }
@@ -391,4 +390,28 @@ async fn cycles_through_guards_and_gates_are_freed() {
     }
     assert_eq!(census.alive(), 2);
     eventually("both cycles are freed", || census.alive() == 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_reference_keeps_its_identity_and_its_error_but_not_its_object() {
+    let (network, census) = (Network::new(), Census::default());
+    let (alice, bob, carol) = (network.peer().await, network.peer().await, network.peer().await);
+    let (kept, dropped) = (carol.host(Doc::counted(&census)), carol.host(Doc::counted(&census)));
+    let mut dead = Vec::new();
+    for doc in [kept.clone(), dropped] {
+        let (lent, revoker) = lend(&carol, &doc, &alice).await;
+        revoker.revoke().await;
+        dead.push((identity(&doc).await, lent));
+    }
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(census.alive(), 1);
+    for (was, hers) in dead {
+        let (his, home) =
+            (give(&alice, &hers, &bob).await.unwrap(), give(&alice, &hers, &carol).await.unwrap());
+        for doc in [hers, his, home] {
+            assert_eq!(doc.read().await.unwrap_err().kind(), ErrorKind::Revoked);
+            assert_eq!(identity(&doc).await, was);
+        }
+    }
+    assert!(works(&give(&carol, &kept, &alice).await.unwrap()).await);
 }

@@ -1,0 +1,66 @@
+//! References that have an object's gates, and do not keep the object.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use grano_wire::{Error, ObjectId, Time};
+use parking_lot::RwLock;
+
+use crate::cycles::PLAIN;
+use crate::model::{Cap, Gated, Object, Past, Payload, Peer};
+use crate::object::{FLAGS, HOLLOW};
+use crate::once_arc::OnceArc;
+use crate::reply::Reply;
+
+/// Every object answers this call. See [`Cap::ask_for_witness`].
+pub(crate) const WITNESS: &str = "$witness";
+
+impl Object {
+    fn hollow(id: ObjectId, host: &Arc<Peer>) -> Arc<Object> {
+        let object = Arc::new(Object {
+            owner: OnceArc::default(),
+            word: AtomicU64::new(id.0 & !FLAGS | HOLLOW),
+            standing: PLAIN.into(),
+            export_slot: 0.into(),
+            servant: RwLock::new(None),
+        });
+        object.adopt(host);
+        object
+    }
+}
+
+impl Gated {
+    /// What may take its place, if it was found dead `grace` ago. Until then it may be on its way back to be restored.
+    ///
+    /// That has the object's identifier, by which mailboxes go, so no message to it may be queued.
+    pub(crate) fn tombstone(&self, now: Time, grace: Duration) -> Option<Cap> {
+        let is_due = now - self.gates.found_dead(now)? >= grace;
+        let host = self.object.owner().filter(|_| is_due)?;
+        Some(Cap::behind(&Object::hollow(self.object.id(), host), Past::Unknown, self.gates.clone()))
+    }
+}
+
+impl Cap {
+    /// The result is a reference that breaks when this one's gates close, and leads to nothing. It has none if there
+    /// are no gates. A watch on this one would see no gate of another node's close once it has been dropped.
+    pub fn ask_for_witness(&self) -> Reply {
+        self.call(Payload::call(WITNESS))
+    }
+
+    /// That result, for a hosted object.
+    pub(crate) fn witness(&self) -> Payload {
+        let Some((_, host)) = self.hosted().filter(|_| !self.gates().is_empty()) else {
+            return Payload::default();
+        };
+        let object = Object::hollow(ObjectId(host.vat.env.random()), host);
+        Payload::of_cap(Cap::behind(&object, Past::Unknown, self.gates().clone()))
+    }
+
+    /// Why it is dead, if it is hollow too.
+    #[inline]
+    pub(crate) fn epitaph(&self) -> Option<Error> {
+        let (_, host) = self.hosted().filter(|(object, _)| object.has(HOLLOW))?;
+        host.failure_through(self.gates())
+    }
+}
