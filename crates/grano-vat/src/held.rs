@@ -24,6 +24,8 @@ pub(crate) enum Held {
 pub(crate) struct Room {
     charge: Option<Charge>,
     session: Option<Arc<Session>>,
+    /// See [`Cap::screen_held`].
+    copy: Option<Arc<Payload>>,
 }
 
 /// What code has sent under [`hold_output`].
@@ -119,8 +121,8 @@ impl Cap {
         }
         if !is_call {
             self.check_arguments(&payload.caps)?;
-            self.screen(message)?;
         }
+        let copy = self.screen_held(message)?;
         let (end, cost) = (self.end(), payload.cost());
         if let Kind::Remote(remote) = &end.0 {
             let (session, held) = (&remote.session, remote.session.held.load(Relaxed));
@@ -131,6 +133,7 @@ impl Cap {
             return Ok(Room {
                 charge: Some(Charge(session.local.clone(), cost)),
                 session: Some(session.clone()),
+                copy,
             });
         } else if let Kind::Promise(promise) = &end.0 {
             promise.pending.lock().check_room()?;
@@ -139,11 +142,11 @@ impl Cap {
             state.host.admit_local(host.id, end, &message.responder, false)?;
             state.accounts.admit_many(host.id, Resource::InboxBytes, cost, 0)?;
         }
-        let Some(sender) = turn::peer() else { return Ok(Room { charge: None, session: None }) };
+        let Some(sender) = turn::peer() else { return Ok(Room { charge: None, session: None, copy }) };
         let mut state = sender.vat.lock();
         state.accounts.admit_many(sender.id, Resource::WaitingBytes, cost, 0)?;
         state.accounts.add(sender.id, Resource::WaitingBytes, cost);
-        Ok(Room { charge: Some(Charge(sender.clone(), cost)), session: None })
+        Ok(Room { charge: Some(Charge(sender.clone(), cost)), session: None, copy })
     }
 }
 
@@ -235,7 +238,8 @@ impl Output {
         Context::Task(peer.clone()).enter(|| {
             for held in self.held {
                 match held {
-                    Held::Message(target, message, room) => {
+                    Held::Message(target, message, mut room) => {
+                        let _until_sent = room.copy.take();
                         drop(room);
                         let _ = target.dispatch_new(Message { accepted: true, ..message });
                     }

@@ -288,6 +288,8 @@ pub(crate) struct Pending {
     pub sent_bytes: usize,
     pub charges: Vec<Charge>,
     pub route: Option<Route>,
+    /// The one-way messages on it that wait elsewhere. See [`Cap::screen_held`].
+    pub held: Vec<Weak<Payload>>,
     /// By its address, each promise that has gone ahead in place of an argument, and that argument. See `passing`.
     pub stand_ins: BTreeMap<usize, (Arc<Promise>, Cap)>,
     /// Messages have gone ahead on the route, and have not been declined.
@@ -467,7 +469,7 @@ pub(crate) struct Stalled {
 }
 
 pub(crate) enum Step {
-    Send(Cap, Message, Charge),
+    Send(Cap, Message, Charge, Option<Arc<Payload>>),
     /// A reference that was passed on behind those messages.
     Pass(Resolver, Cap),
 }

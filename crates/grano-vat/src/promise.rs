@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::fence;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use event_listener::Event;
 use grano_proto::rules::{Rule, mark};
@@ -187,13 +187,14 @@ impl Promise {
             let end = target.shortened();
             let cyclic = matches!(&end.end().0, Kind::Promise(promise) if Arc::ptr_eq(promise, self));
             let mut pending = self.pending.lock();
-            if pending.parked.is_empty() && !cyclic {
+            if pending.parked.is_empty() && pending.held.is_empty() && !cyclic {
                 let _ = self.resolution.set(end);
                 break std::mem::take(&mut *pending);
             }
             // Senders keep parking meanwhile, so none of them overtakes these.
             let (parked, _route) = (std::mem::take(&mut pending.parked), pending.route.take());
             (pending.parked_bytes, pending.is_resolving) = (0, true);
+            let held = std::mem::take(&mut pending.held);
             drop((pending, joining));
             if cyclic {
                 mark("promise resolved to itself");
@@ -205,6 +206,10 @@ impl Promise {
                     target = Cap::broken(Error::not_delivered(why.message()));
                 }
                 let _ = target.dispatch(message);
+            }
+            if let Err(why) = held.iter().filter_map(Weak::upgrade).try_for_each(|it| target.screen_copy(&it))
+            {
+                target = Cap::broken(Error::not_delivered(why.message()));
             }
             // If those wait for a lease, so must whoever else follows this promise.
             if let Ok((_, Some(guard))) = target.unwrap()

@@ -7,7 +7,7 @@ use grano_wire::{Error, Result};
 
 use crate::flat::Section;
 use crate::gate::{Gates, Lent};
-use crate::model::{Cap, Control, Message, Payload, Peer, Resolver, Responder, Sender, Stage, Vat};
+use crate::model::{Cap, Control, Kind, Message, Payload, Peer, Resolver, Responder, Sender, Stage, Vat};
 use crate::party::Party;
 use crate::turn::{self, Context};
 
@@ -92,12 +92,42 @@ impl Cap {
     /// Refuses a one-way message that its object's [`Screen`] would not let by, while that harms only its sender.
     #[inline]
     pub(crate) fn screen(&self, message: &Message) -> Result<()> {
-        let is_relayed = || self.hosted().is_some_and(|(_, host)| host.is_relay.load(SeqCst));
-        if message.responder.wants_reply() || !is_relayed() {
+        if message.responder.wants_reply() {
             return Ok(());
         }
-        let verdict = self.keepsake().map_or(Ok(()), |Screen(check)| check(&message.payload));
+        let verdict = self.screen_payload(&message.payload);
         verdict.inspect_err(|why| message.slip.iter().for_each(|slip| slip.leave_gap(why)))
+    }
+
+    #[inline]
+    fn screen_payload(&self, payload: &Payload) -> Result<()> {
+        let is_relayed = self.hosted().is_some_and(|(_, host)| host.is_relay.load(SeqCst));
+        is_relayed.then(|| self.keepsake()).flatten().map_or(Ok(()), |Screen(check)| check(payload))
+    }
+
+    /// The same for a message that is about to be held back. If this is a promise, it breaks rather than settle on
+    /// an object that could not take the message, for as long as the result is kept.
+    pub(crate) fn screen_held(&self, message: &Message) -> Result<Option<Arc<Payload>>> {
+        if message.responder.wants_reply() || !self.is_pending() {
+            return self.screen(message).map(|()| None);
+        }
+        let copy = Arc::new(message.payload.clone());
+        self.screen_copy(&copy).map(|()| Some(copy))
+    }
+
+    pub(crate) fn screen_copy(&self, copy: &Arc<Payload>) -> Result<()> {
+        loop {
+            let end = self.end();
+            let Kind::Promise(promise) = &end.0 else { return end.screen_payload(copy) };
+            let (_section, mut pending) = (Section::locked(), promise.pending.lock());
+            if promise.resolution().is_none() {
+                if pending.held.len() == pending.held.capacity() {
+                    pending.held.retain(|it| it.strong_count() > 0);
+                }
+                pending.held.push(Arc::downgrade(copy));
+                return Ok(());
+            }
+        }
     }
 
     /// The bytes that a message sent now would wait behind, if the object is on this node.

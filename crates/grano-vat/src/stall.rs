@@ -22,6 +22,10 @@ impl Peer {
     pub(crate) fn stall(self: &Arc<Self>, target: &Cap, message: Message) -> Result<()> {
         mark("a guarded message waited for a ledger's lease");
         let (cost, must_go) = (message.payload.cost(), message.accepted && !message.responder.wants_reply());
+        let copy = match target.screen_held(&message) {
+            Err(error) if !must_go => return message.responder.refuse(error),
+            screened => screened.unwrap_or_default(),
+        };
         let mut state = self.vat.lock();
         if !must_go && let Err(error) = state.accounts.admit(self.id, Resource::WaitingBytes, 0) {
             drop(state);
@@ -32,7 +36,7 @@ impl Peer {
         let message = Message { accepted: true, ..message };
         let mut stalled = self.stalled.lock();
         stalled.objects.extend(target.identity().map(|identity| identity.object));
-        stalled.steps.push_back(Step::Send(target.clone(), message, Charge(self.clone(), cost)));
+        stalled.steps.push_back(Step::Send(target.clone(), message, Charge(self.clone(), cost), copy));
         if !self.is_stalled.swap(true, SeqCst) {
             drop(stalled);
             // If the node halts, the queue must not keep its peer.
@@ -53,7 +57,7 @@ impl Peer {
     async fn send_stalled(&self) {
         while let Some(step) = self.next_stalled() {
             match step {
-                Step::Send(target, message, _charge) => self.send_when_leased(&target, message).await,
+                Step::Send(target, message, _charge, _copy) => self.send_when_leased(&target, message).await,
                 Step::Pass(resolver, cap) => resolver.resolve(cap),
             }
         }

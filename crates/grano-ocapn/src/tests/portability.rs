@@ -1,6 +1,7 @@
 //! Values that Endo cannot read fail one call, and never reach the wire.
 
 use grano::ErrorKind;
+use grano_vat::untyped::Raw;
 
 use super::*;
 
@@ -79,6 +80,13 @@ async fn an_unreadable_one_way_message_that_was_accepted_breaks_only_its_sender_
     let (promise, resolver) = grano::Promise::<Any>::pending();
     spoil(&promise);
     resolver.resolve(Ok(object.clone()));
+    assert!(promise.broken().await.message().contains("constructor"));
+
+    // As a saved object's messages wait for its save.
+    let (promise, resolver) = grano::Promise::<Any>::pending();
+    let ((), output) = grano_vat::turn::hold_output(|| spoil(&promise));
+    resolver.resolve(Ok(object.clone()));
+    output.release(host.peer.raw());
     assert!(promise.broken().await.message().contains("constructor"));
 
     let (giver, holder) = (host.node.transient_peer(), native.node.transient_peer());
