@@ -64,6 +64,10 @@ impl Role {
     pub async fn linger(&self) {
         sleep(Duration::from_secs(3)).await;
     }
+
+    pub async fn delete_and_linger(&self) -> Result<()> {
+        Namesake.delete_and_linger().await
+    }
 }
 
 /// It stands on nothing.
@@ -269,6 +273,25 @@ async fn deleting_a_namesake_excuses_a_call_from_no_revocation() -> Result<()> {
     eventually("the draft is gone", async || carol.saved_objects().await.is_ok_and(|it| it.len() == 1)).await;
     carol.revoke(grant.id()).await?;
     assert_eq!(waiting.await.unwrap_err().kind(), ErrorKind::Failed);
+    Ok(())
+}
+
+/// The deletion restores such a facet anew, so the call does close a gate of its own.
+#[tokio::test]
+async fn a_facet_that_deletes_its_namesake_answers_only_a_caller_who_was_not_revoked() -> Result<()> {
+    let site = Site::new();
+    let (_node, carol, alice) = office(&site).await?;
+    let mut calls = Vec::new();
+    for key in ["draft", "memo"] {
+        carol.create(key, Plan).await?;
+        let grant = carol.mint::<Role>(key).await?;
+        calls.push((alice.open::<Role>(grant.ticket()).delete_and_linger(), grant));
+    }
+    eventually("both are gone", async || carol.saved_objects().await.is_ok_and(|it| it.len() == 1)).await;
+    let [(revoked, grant), (standing, _)] = calls.try_into().ok().unwrap();
+    carol.revoke(grant.id()).await?;
+    let (revoked, standing) = (revoked.await, standing.await);
+    assert!(revoked.is_err() && standing.is_ok(), "{revoked:?} {standing:?}");
     Ok(())
 }
 
