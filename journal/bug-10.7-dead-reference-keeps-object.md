@@ -1,11 +1,16 @@
-# 10.7: a dead reference keeps its object in memory
+# 10.7: a dead reference kept its object in memory
 
-**Open, and not yet tried.** Found by a model writing programs as a user would.
+**Fixed for holders on other grano nodes, and otherwise open.** Found by a model writing programs as a user would.
 
-**How it shows.** Alice keeps a reference after its revocation. Ten minutes later the host still has the object, which nothing else holds.
+**How it showed.** Alice keeps a reference after its revocation. Ten minutes later the host still had the object, which nothing else held.
 
-**Cause.** A closed gate stops messages, but the export behind it still counts the object. Closing visits sets of gates and not references, which is what makes it cheap.
+**Cause.** A closed gate stops messages, but the export behind it still counted the object. Closing visits sets of gates and not references, which is what makes it cheap.
 
-**What a fix needs.** A sweep of the export tables that puts a stand-in behind each dead row. It must wait out a certificate's life and a lease first, since a dead reference may be on its way back to be restored,
-and that leaves little of the 60 s. The stand-in needs the object's identifier, by which mailboxes also go. References within the node are in no table.
-The simulator and the audit take any reference in a live session to hold its object, as the promise's first sentence does, so both would change too.
+**Fix.** Every 5 s a link looks at the sets of gates that its exports are behind, and is swept if any is dead or there are over 16. Sweeping always woke idle nodes. An export that has been dead for a lease and a certificate's life gets an empty object with the same identity and gates, so it still fails and compares as it did.
+Until then it may be on its way back to be restored. Mailboxes go by that identity, so a message to the empty object is refused on arrival.
+
+**Cost.** The sweep reads every export of such a link, 2,048 in a slice. The empty object counts among its peer's objects. A dead reference that comes back later than that is not restored.
+
+**Tests.** `a_dead_reference_keeps_its_identity_and_its_error_but_not_its_object`, and `another_peers_object_is_itself_until_the_share_ends`, which had been reversed to accept the bug and is strict again.
+
+**What is left.** A reference on the object's own node points straight at it, and so does an OCapN session's export. The node has no list of the first, and making the pointer severable would put a lock or a count on every local call.

@@ -10,6 +10,9 @@
 
 Two more models found holes. A subscriber that got another node's document from a method was not watched at all, and nor was any ticket after a session's first 4,096.
 
-A session now watches each object to which its peer has given one of its own, once that message has worked, for as long as anything holds the listener. Those watches outlast the export, so a ticket's need not, and has no cap. The cost is the one that was rejected above, in a smaller form: whoever keeps a client's object can end her session by leaving. A subscriber that is deaf without knowing it is worse. A watch does not keep its object, so if the client has released another node's, only the end of that node's session is seen, and not a drain there.
+A session now watches each object to which its peer has given one of its own, once that message has worked, for as long as anything holds the listener. Those watches outlast the export, so a ticket's need not, and has no cap. The cost is the one that was rejected above, in a smaller form: whoever keeps a client's object can end her session by leaving. A subscriber that is deaf without knowing it is worse.
+
+A watch does not keep its object, so once the client had released another node's, a drain there went unseen. The relay now asks that object for a *witness*: a reference behind the same gates that leads to nothing, which it keeps and watches.
+Keeping the object itself would leak whatever holds a listener, and a watch that outlasts its export would need its own frame and accounts. The cost is one call and one export for each subscription on another node.
 
 **Tests.** Those in `crates/grano-ocapn/tests/subscribers.rs`, and `a_session_ends_when_a_ticket_s_object_breaks_but_not_when_it_is_revoked` in `crates/grano-ocapn/tests/callers.rs`.

@@ -1,6 +1,6 @@
 # 6.12: a public node whose name mapped to its inside address dialled private addresses
 
-**Found by** a model reading the records: [the choice](own-name-on-loopback.md) that mended loopback names had left this case.
+**Found by** a model reading the records: [the choice](own-name-on-loopback.md) that mended loopback names had left this case. Nobody has reproduced it on separate processes.
 
 **How it showed.** A node advertised `bob.example.com`, which resolved to 10.0.0.1 on its own machine, as is usual behind NAT. With `dial = "auto"` it dialled 10.0.0.2 for a holder's certificate.
 

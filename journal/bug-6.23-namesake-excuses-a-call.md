@@ -8,4 +8,4 @@
 
 **Fix.** A call is excused only from the gates that [its own deletion closed](bug-6.7-late-data-crosses.md), so the guess is gone.
 
-**Test.** `deleting_a_namesake_excuses_a_call_from_no_revocation`, in `crates/grano/tests/durable/facets.rs`.
+**Test.** `deleting_a_namesake_excuses_a_call_from_no_revocation` and `a_facet_that_deletes_its_namesake_answers_only_a_caller_who_was_not_revoked`, in `crates/grano/tests/durable/facets.rs`.

@@ -17,6 +17,7 @@ The first attempt lost a listener that was moved through that grant, since nothi
 The cost is that such a result is no argument for another peer.
 
 **What is left.** A listener that the host returns to another peer has only the gate. A dishonest node goes on hearing what that peer sends to its own object. It gets nothing more from the host.
+If the reply crosses no share it gains no gate at all, even if the guard has ended by then, so an honest node hears too. A model saw that in the heists, with their allowance off.
 Refusing such replies would stop a folder's members from using what another had added. A fix needs every recipient's node to hold the gate and check it as it sends, and to hand that duty on.
 That is a new part of the protocol, and has not been built. The heists still avoid both ways.
 

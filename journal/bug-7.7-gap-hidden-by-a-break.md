@@ -7,7 +7,7 @@
 **Cause.** A call was passed as soon as its refusal was written.
 
 **Fix.** After a refusal with `Overloaded` or `Invalid`, no later message of that session starts until the refusal's batch is acknowledged. Older messages go on, so a long queue hides the wait.
-If someone has been handed the object behind such a message, the whole object waits, as it does for a ledger's lease.
+If someone has been handed the object behind such a message, [he waits too](bug-9.17-dead-giver-blocks-object.md).
 
 **Test.** `no_call_passes_one_that_was_shed_until_its_sender_has_heard`.
 
@@ -25,4 +25,16 @@ A saved object held its refusal of bad arguments behind earlier saves, while lat
 
 **Tests.** `a_foreign_peer_s_calls_are_not_shed`, `no_call_passes_one_that_was_refused_until_its_foreign_sender_has_heard` and `a_refusal_does_not_wait_for_a_save_while_later_calls_start`.
 
-**Still open.** An OCapN call that is refused only when its turn comes, for bad arguments or at a quota, is passed at once. Holding the session's later messages in the mailbox was designed, and not built: on their own they could be overtaken by whoever is handed the object, and with the whole object they would let one client that reads nothing stall all others. A third node would also need a new frame, since its relay acknowledges the refusal before the client has it.
+## An OCapN call that its object refuses
+
+Such a call, with bad arguments or at a quota, was passed at once by those that were queued behind it. They now wait in the mailbox until the ping behind the refusal has come back, and so does whoever was handed the object behind them.
+
+A client that reads nothing could stall those recipients for 30 s at a time. So once they have waited for 1 s in all, its waiting messages fail and its session is aborted.
+That is the cost: an outage of over 1 s breaks a session that has a refusal unread, later messages queued, and has passed their object on. So is a round trip after each refusal.
+
+**Tests.** `no_queued_call_passes_one_that_its_object_refused_until_its_foreign_sender_has_heard` and `a_foreign_giver_who_reads_no_refusal_is_cut_off_before_her_recipient_passes_her`.
+
+A one-way message that fits no method is still dropped while later ones run. That is no gap: it reached its object, as it does natively, and the guarantees say so.
+
+**Still open.** If the object is on another node than the endpoint, the relay acknowledges the refusal before the client has it. All the relay's clients share one session with that host, so waiting for one would stall the others,
+and a client that never answers could be cut off only by breaking them all. A fix needs a session for each client, and a frame that confirms a refusal. It has not been built. A foreign host waits for nobody.

@@ -1,15 +1,20 @@
-# 9.17: a dead giver blocks an object for all its holders (open)
+# 9.17: a dead giver blocked an object for all its holders
 
 **Found by** a model testing the core. The fix of 7.7 caused it.
 
-**How it shows.** Alice makes a call that is refused, writes, and shares the object. She dies before she hears of the refusal. Dave, who has nothing to do with her, waits 10 s for his next call.
+**How it showed.** Alice makes a call that is refused, writes, and shares the object. She dies before she hears of the refusal. Dave, who has nothing to do with her, waited 10 s for his next call.
 
-**Cause.** Her write may not start until she has heard, or a break could hide the gap. Her recipient may not pass that write. The host does not know whom he has passed the object on to, so it holds every sender.
+**Cause.** Her write may not start until she has heard, or a break could hide the gap. Her recipient may not pass that write. The host did not know whom he had passed the object on to, so it held every sender.
 
-**Considered, and not built.**
-- Let the write run. That brings back 7.7, a wrong answer, which is worse than a delay.
+**Fix.** The host does see each step, as a redemption, a reference that comes home, or an export. A mailbox now lists the steps that were made behind waiting messages, and a message that must wait holds only those who got the object from its sender.
+The peers of the host's own node count as one holder, since they pass references unseen.
+
+**Rejected.**
+- Let the write run. That brings back 7.7.
 - Break her session sooner. An outage of 4 s must break nothing.
 - Keep the recipient at his barrier. A refusal for bad arguments can come after he has passed it.
-- Hold only the sessions that have been sent a reference since. That spares idle bystanders alone. Doing it for each object needs a mark in every export.
+- Mark every export with the time of its last sending. That takes 8 bytes in each, and holds whoever fetches the object afresh.
 
-**Test.** The expected failure `dead_giver_blocks_object.rs`.
+**Cost.** A look at the mailbox for each export and hand-off, and up to 1,024 entries while it is not empty. A message that waits through more steps than that holds every sender of its object, as before.
+
+**Test.** `a_giver_who_never_hears_of_a_refusal_holds_up_only_those_whom_she_let_in`, in `crates/grano/tests/api/truth.rs`.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use grano::{Peer, Result};
+use grano::{Peer, Ref, Result, Ticket};
 
 struct Probe {
     naps: u32,
@@ -21,6 +21,11 @@ impl Probe {
         tokio::time::sleep(Duration::from_secs(seconds)).await;
         self.naps += 1;
         self.naps - 1
+    }
+
+    /// The probe behind a ticket, on whichever node.
+    pub async fn open(&self, ticket: String) -> Result<Ref<Probe>> {
+        Peer::current().expect("a method has a peer").open(&ticket.parse::<Ticket>()?).await
     }
 }
 

@@ -6,7 +6,6 @@ mod versions;
 
 mod cases {
     pub mod cycle_through_shared_state;
-    pub mod dead_giver_blocks_object;
     pub mod empty_objects_fill_memory;
     pub mod forwarded_poll_never_ends;
     pub mod hidden_arc_unsaved;
@@ -37,7 +36,6 @@ use tokio::runtime::{Builder, Runtime};
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
-        "dead_giver_blocks_object" => finish(virtual_time()?, dead_giver_blocks_object::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "forwarded_poll_never_ends" => finish(virtual_time()?, forwarded_poll_never_ends::run()),
         "hidden_arc_unsaved" => finish(real_time()?, hidden_arc_unsaved::run()),

@@ -1,12 +1,12 @@
-//! A holder whose access has been revoked does not keep the host's object alive.
+//! A neighbour whose access has been revoked does not keep the host's object alive.
 
 use std::sync::Arc;
 
-use grano::Fallible;
 use grano::testing::{Network, give};
+use grano::{Fallible, Node};
 use tokio::time::sleep;
 
-use crate::stage::{check, secs};
+use crate::stage::{check, is_control, secs};
 
 /// Stands for a large buffer, a lock or an open file.
 struct Session {
@@ -20,7 +20,9 @@ impl Session {
 
 pub async fn run() -> Fallible<()> {
     let network = Network::new();
-    let (alice, carol, resource) = (network.peer().await, network.peer().await, Arc::new(()));
+    let (node, resource) = (network.node(Node::builder()).await?, Arc::new(()));
+    let carol = node.transient_peer();
+    let alice = if is_control() { network.peer().await } else { node.transient_peer() };
     let (share, revoker) = carol.host(Session { _resource: resource.clone() }).revocable()?;
     let session = give(&carol, &share, &alice).await?;
     session.ping().await?;
