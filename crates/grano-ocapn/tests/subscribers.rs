@@ -96,7 +96,7 @@ async fn a_session_ends_when_a_third_node_s_gate_breaks_after_its_object_was_rel
     let shared = give(&dave.peer, &gated, &carol.peer).await.unwrap();
     let desk = alice.ocapn.open::<Desk>(&carol.ocapn.publish(&carol.peer.host(Desk(vec![shared]))));
     let bot = desk.take().await.unwrap();
-    bot.keep(&alice.peer.host(Doc::default())).await.unwrap();
+    bot.keep(alice.peer.host(Doc::default())).await.unwrap();
     let object = daves.as_cap().downgrade().unwrap();
     // Another keeps the listener, so the end of the object shows that Carol's node has let go of it.
     let _listener = daves.take().await.unwrap();

@@ -12,7 +12,8 @@ use grano_wire::{Error, ObjectId, Result, Time, TraceContext};
 use crate::callbacks::count_down;
 use crate::gate::{Entered, OnItsWay};
 use crate::model::{
-    Backlog, Delivery, Effect, Mailbox, Object, Payload, Recipient, Responder, Sender, Source, State, Tables,
+    Backlog, Claim, Delivery, Effect, Mailbox, Object, Payload, Recipient, Responder, Sender, Source, State,
+    Tables,
 };
 use crate::moving::note_local_start;
 use crate::object::{BACKLOGGED, BUSY, PAUSED, READ};
@@ -37,6 +38,19 @@ pub(crate) struct Cleared {
 }
 
 impl Source {
+    /// Whether its sender might never hear that it was shed.
+    #[inline]
+    fn is_firm(&self) -> bool {
+        match self {
+            Source::Remote(_, receipt) => {
+                !receipt.is_call || receipt.options.as_ref().is_some_and(|it| it.is_relayed)
+            }
+            Source::Local { responder, claim, slip, .. } => {
+                !responder.wants_reply() || *claim != Claim::None || slip.is_some()
+            }
+        }
+    }
+
     #[inline]
     fn is_for_share(&self) -> bool {
         match self {
@@ -60,21 +74,14 @@ impl Delivery {
     fn lane(&self) -> (Sender, ObjectId) {
         let sender = match &self.source {
             Source::Remote(session, _) => Sender::Remote(session.id),
-            Source::Local { slip: Some(slip), .. } => slip.sender(),
+            Source::Local { slip: Some(slip), .. } => Sender::Party(slip.party_address()),
             Source::Local { sender, .. } => Sender::Local(*sender),
         };
         (sender, self.object().id())
     }
 
     fn may_be_shed(&self) -> bool {
-        match &self.source {
-            Source::Remote(_, receipt) => {
-                receipt.is_call
-                    && !receipt.was_parked
-                    && !receipt.options.as_ref().is_some_and(|it| it.is_relayed)
-            }
-            Source::Local { responder, slip, .. } => responder.wants_reply() && slip.is_none(),
-        }
+        !self.source.is_firm() && !matches!(&self.source, Source::Remote(_, receipt) if receipt.was_parked)
     }
 
     /// Whether its object is free for it.
@@ -362,7 +369,7 @@ impl Deliver for State {
                 }
                 object.set(BUSY, true);
                 let Delivery { target, payload, mut source, .. } = delivery;
-                let mut tally = Tally::new(source.is_for_share());
+                let mut tally = Tally::new(source.is_for_share(), source.is_firm());
                 let (start, on_its_way) = match &mut source {
                     Source::Remote(_, receipt) => (Some(self.begin_start(receipt)), None),
                     Source::Local { on_its_way, responder, .. } => {

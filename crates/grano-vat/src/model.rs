@@ -288,8 +288,6 @@ pub(crate) struct Pending {
     pub sent_bytes: usize,
     pub charges: Vec<Charge>,
     pub route: Option<Route>,
-    /// The one-way messages on it that wait elsewhere. See [`Cap::screen_held`].
-    pub held: Vec<Weak<Payload>>,
     /// By its address, each promise that has gone ahead in place of an argument, and that argument. See `passing`.
     pub stand_ins: BTreeMap<usize, (Arc<Promise>, Cap)>,
     /// Messages have gone ahead on the route, and have not been declined.
@@ -306,6 +304,14 @@ pub(crate) struct Pending {
     pub unsent: Option<Arc<()>>,
     /// The [`Peer::unsent`] of those messages' senders, and a copy of each once there is one of that.
     pub senders: Vec<(Weak<()>, Option<Arc<()>>)>,
+    pub rare: Option<Box<RarelyPending>>,
+}
+
+/// What few promises have. There can be millions of others.
+#[derive(Default)]
+pub(crate) struct RarelyPending {
+    /// The one-way messages on it that wait elsewhere. See [`Cap::screen_held`].
+    pub held: Vec<Weak<Payload>>,
     /// See [`Cap::call_for_cap_or`].
     pub recover: Option<Box<dyn FnOnce(Error) -> Cap + Send>>,
 }
@@ -425,8 +431,19 @@ pub(crate) struct Message {
     pub is_for_share: bool,
     /// Its sender was told that it is queued, so a busy host is no reason to refuse it now.
     pub accepted: bool,
+    pub claim: Claim,
     /// Present if it is a [party's](crate::Party).
     pub slip: Option<Box<Slip>>,
+}
+
+/// What a busy host owes a call.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Claim {
+    None,
+    /// Its method serves a message that could not be shed, and may be passing that on. Nobody might hear of a refusal.
+    NotShed,
+    /// The same for that method's first call, which also takes the room that the message had in its peer's inbox.
+    Place,
 }
 
 // Peers and their work: see `peer`, `mailbox` and `schedule`.
@@ -498,6 +515,7 @@ pub(crate) enum Source {
         relay: Option<Arc<Peer>>,
         trace: Option<Box<TraceContext>>,
         is_for_share: bool,
+        claim: Claim,
         on_its_way: Option<OnItsWay>,
         slip: Option<Box<Slip>>,
     },
@@ -512,10 +530,10 @@ pub(crate) enum Sender {
     Local(Option<PeerId>),
     /// By its address. See `party`.
     Party(usize),
-    /// A sender on this node passes references on with no barrier, so nobody may pass its messages.
-    Anyone,
     /// A stop or a move holds some, which go ahead of any that it does not. That one's reference may be their sender's gift.
     Stopped,
+    /// A sender on this node passes references on with no barrier, so nobody may pass its messages.
+    Anyone,
 }
 
 /// The latest times that a peer's objects were passed on behind messages that wait. See `handed`.

@@ -8,7 +8,6 @@ use event_listener::Event;
 use grano_wire::{Error, Result, Time};
 use parking_lot::Mutex;
 
-use crate::model::Sender;
 use crate::wait::{notify_all, until};
 
 /// How long others may wait, in all, for a party to hear of its refusals. Nothing else would make it read them.
@@ -98,8 +97,8 @@ impl Party {
         self.standing.lock().waiting > 0
     }
 
-    pub(crate) fn sender(&self) -> Sender {
-        Sender::Party(std::ptr::from_ref(self).addr())
+    pub(crate) fn address(&self) -> usize {
+        std::ptr::from_ref(self).addr()
     }
 
     /// Whether any of its one-way messages waits on this node.
@@ -152,8 +151,8 @@ impl Slip {
         self.party.standing.lock().admit(self.number)
     }
 
-    pub fn sender(&self) -> Sender {
-        self.party.sender()
+    pub fn party_address(&self) -> usize {
+        self.party.address()
     }
 
     /// Whether an earlier call was refused, and its party has yet to hear of that.

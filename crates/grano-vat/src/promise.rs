@@ -124,7 +124,8 @@ impl Promise {
     pub fn after_failure(&self, error: Error) -> Cap {
         let mut pending = self.pending.lock();
         // Later messages must not arrive somewhere else while earlier ones are lost.
-        let (recover, may_recover) = (pending.recover.take(), !pending.has_piped);
+        let (recover, may_recover) =
+            (pending.rare.as_mut().and_then(|rare| rare.recover.take()), !pending.has_piped);
         drop(pending);
         match recover {
             Some(recover) if may_recover => recover(error),
@@ -187,14 +188,14 @@ impl Promise {
             let end = target.shortened();
             let cyclic = matches!(&end.end().0, Kind::Promise(promise) if Arc::ptr_eq(promise, self));
             let mut pending = self.pending.lock();
-            if pending.parked.is_empty() && pending.held.is_empty() && !cyclic {
+            let held = pending.rare.as_mut().map(|rare| std::mem::take(&mut rare.held)).unwrap_or_default();
+            if pending.parked.is_empty() && held.is_empty() && !cyclic {
                 let _ = self.resolution.set(end);
                 break std::mem::take(&mut *pending);
             }
             // Senders keep parking meanwhile, so none of them overtakes these.
             let (parked, _route) = (std::mem::take(&mut pending.parked), pending.route.take());
             (pending.parked_bytes, pending.is_resolving) = (0, true);
-            let held = std::mem::take(&mut pending.held);
             drop((pending, joining));
             if cyclic {
                 mark("promise resolved to itself");

@@ -77,7 +77,12 @@ impl Party {
         if cap.is_pending() {
             self.note_promise_passed();
         } else if let Some((object, host)) = cap.hosted().filter(|_| self.has_waiting()) {
-            host.vat.lock().host.note_handed(host.id, object.id(), [self.sender(), Sender::Here], true);
+            host.vat.lock().host.note_handed(
+                host.id,
+                object.id(),
+                [Sender::Party(self.address()), Sender::Here],
+                true,
+            );
         }
     }
 
@@ -121,10 +126,11 @@ impl Cap {
             let Kind::Promise(promise) = &end.0 else { return end.screen_payload(copy) };
             let (_section, mut pending) = (Section::locked(), promise.pending.lock());
             if promise.resolution().is_none() {
-                if pending.held.len() == pending.held.capacity() {
-                    pending.held.retain(|it| it.strong_count() > 0);
+                let held = &mut pending.rare.get_or_insert_default().held;
+                if held.len() == held.capacity() {
+                    held.retain(|it| it.strong_count() > 0);
                 }
-                pending.held.push(Arc::downgrade(copy));
+                held.push(Arc::downgrade(copy));
                 return Ok(());
             }
         }

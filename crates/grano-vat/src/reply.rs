@@ -13,8 +13,8 @@ use crate::flat;
 use crate::gate::Gates;
 use crate::held::{self, Held};
 use crate::model::{
-    Cap, Control, Forwarded, Membrane, Message, Payload, Promise, Recipient, Resolver, Responder, Route,
-    Slot, Stage, Tables, Waiter,
+    Cap, Claim, Control, Forwarded, Membrane, Message, Payload, Promise, Recipient, Resolver, Responder,
+    Route, Slot, Stage, Tables, Waiter,
 };
 use crate::turn;
 
@@ -186,6 +186,7 @@ impl Responder {
                     trace,
                     is_for_share,
                     accepted: true,
+                    claim: if message.options.is_relayed { Claim::NotShed } else { Claim::None },
                     slip: None,
                 };
                 piped[parent.map_or(0, |index| index + 1)].push(message);

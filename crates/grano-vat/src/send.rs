@@ -11,8 +11,8 @@ use crate::gate::Gate;
 use crate::held::{self, Held};
 use crate::holder::sender_removed;
 use crate::model::{
-    Cap, Delivery, Forwarded, Kind, Message, Payload, Peer, Recipient, Responder, Route, Session, Source,
-    Stage, Tables,
+    Cap, Claim, Delivery, Forwarded, Kind, Message, Payload, Peer, Recipient, Responder, Route, Session,
+    Source, Stage, Tables,
 };
 use crate::party::Slip;
 use crate::reply::Reply;
@@ -50,7 +50,7 @@ impl Cap {
         recover: impl FnOnce(Error) -> Cap + Send + 'static,
     ) -> Cap {
         let (promise, resolver) = Cap::promise();
-        resolver.promise().pending.lock().recover = Some(Box::new(recover));
+        resolver.promise().pending.lock().rare.get_or_insert_default().recover = Some(Box::new(recover));
         self.deliver(payload, resolver.into());
         promise
     }
@@ -131,7 +131,8 @@ impl Session {
         message: Message,
         send: impl FnOnce(Outgoing) -> Result<u64, (Outgoing, E)>,
     ) -> Result<(), (Message, E)> {
-        let Message { payload, responder, sender, from, trace, is_for_share, accepted, slip } = message;
+        let Message { payload, responder, sender, from, trace, is_for_share, accepted, claim, slip } =
+            message;
         let (control, promise) = (responder.control().cloned(), responder.promise().cloned());
         let guard = promise.as_ref().and_then(|_| responder.guard()).cloned().map(Box::new);
         // Held throughout, so that a cancellation finds the call either still here or already sent.
@@ -154,7 +155,7 @@ impl Session {
             deadline: deadline.map(Deadline::at),
             trace: trace.as_deref().copied(),
             is_for_share,
-            is_relayed: slip.is_some(),
+            is_relayed: slip.is_some() || claim != Claim::None,
         };
         let (caller, pipelined) = (responder.wants_reply().then_some(responder), promise.is_some());
         match send(Outgoing { payload, caller, pipelined, accepted, options, from }) {
@@ -177,6 +178,7 @@ impl Session {
                     trace,
                     is_for_share,
                     accepted,
+                    claim,
                     slip,
                 },
                 why,
@@ -190,7 +192,8 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
     if !message.accepted {
         target.screen(&message)?;
     }
-    let Message { mut payload, mut responder, sender, from, trace, is_for_share, accepted, slip } = message;
+    let Message { mut payload, mut responder, sender, from, trace, is_for_share, accepted, claim, slip } =
+        message;
     let object = target.object().expect("the target is local");
     let Some(host) = sender.as_ref().map(|sender| object.adopt(sender)).or_else(|| object.owner()) else {
         let why = "the object has no host yet: make it with `peer.host`, or pass it in a message first";
@@ -216,9 +219,10 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
         responder = Responder(Recipient::Peer(Box::new((sender, responder))));
     }
 
+    let has_place = claim == Claim::Place && !is_neighbour;
     // What waits behind a fence may be using up the room that its nameless call needs.
     let (must_go, is_urgent) = (
-        accepted && (!responder.wants_reply() || payload.bytes.is_empty()),
+        has_place || accepted && (!responder.wants_reply() || payload.bytes.is_empty()),
         payload.caps.iter().any(Cap::is_gift),
     );
     let mut state = host.vat.lock();
@@ -237,7 +241,7 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
         return responder.refuse(error);
     }
     state.accounts.add(host.id, Resource::InboxBytes, payload.cost());
-    let source = Source::Local { responder, sender: id, relay, trace, is_for_share, on_its_way, slip };
+    let source = Source::Local { responder, sender: id, relay, trace, is_for_share, claim, on_its_way, slip };
     let arrived = state.host.refresh();
     let delivery = Delivery {
         target: target.held_by(None),

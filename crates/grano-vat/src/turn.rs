@@ -24,7 +24,8 @@ use crate::gate::{Excused, Gate, Gates};
 pub use crate::held::{Lanes, LateAnswer, Output, WeakPromise, hold_output, spawn_late};
 pub use crate::model::Caller;
 use crate::model::{
-    Borrowing, Cap, Control, Kind, Membrane, Message, Payload, Peer, Promise, Recipient, Responder, Session,
+    Borrowing, Cap, Claim, Control, Kind, Membrane, Message, Payload, Peer, Promise, Recipient, Responder,
+    Session,
 };
 use crate::once_arc::OnceArc;
 use crate::tenure::Errand;
@@ -55,6 +56,9 @@ pub(crate) struct Tally {
     pub inherited: Option<Result<Gates>>,
     /// Whoever made it was working [for a share](is_for_share).
     is_for_share: bool,
+    /// Its message could not be shed, and whether it has made a call. See [`Claim`].
+    is_firm: bool,
+    has_called: AtomicBool,
     rare: OnceArc<Mutex<Rare>>,
     /// Zero until it is needed.
     number: AtomicU64,
@@ -88,8 +92,18 @@ struct Undecided {
 
 impl Tally {
     #[inline]
-    pub fn new(is_for_share: bool) -> Tally {
-        Tally { is_for_share, ..Tally::default() }
+    pub fn new(is_for_share: bool, is_firm: bool) -> Tally {
+        Tally { is_for_share, is_firm, ..Tally::default() }
+    }
+
+    /// For a call that it is making.
+    #[inline]
+    fn claim(&self) -> Claim {
+        match self.is_firm {
+            true if self.has_called.swap(true, Relaxed) => Claim::NotShed,
+            true => Claim::Place,
+            false => Claim::None,
+        }
     }
 
     #[inline]
@@ -134,6 +148,8 @@ impl Tally {
         Tally {
             inherited: self.inherited.clone(),
             is_for_share: self.is_for_share,
+            is_firm: false,
+            has_called: false.into(),
             rare,
             number: self.number.load(Relaxed).into(),
             has_exit: self.has_exit,
@@ -608,5 +624,6 @@ pub(crate) fn new_message(mut payload: Payload, mut responder: Responder, needs_
     {
         responder = Responder(Recipient::Serving(Box::new((gates, responder))));
     }
-    Message { payload, responder, sender, from, trace, is_for_share, accepted: false, slip: None }
+    let claim = with_turn(|turn| responder.wants_reply().then(|| turn.tally.claim())).unwrap_or(Claim::None);
+    Message { payload, responder, sender, from, trace, is_for_share, accepted: false, claim, slip: None }
 }

@@ -231,7 +231,7 @@ pub struct CallOptions {
     pub trace: Option<TraceContext>,
     /// It is made for a call that came through a share, whose revocation could not end a ticket minted for this one.
     pub is_for_share: bool,
-    /// Its caller is on another wire, and might never hear of a refusal. So it is not shed.
+    /// It is passed on for a one-way message or for a caller on another wire, who might never hear of a refusal. So it is not shed.
     pub is_relayed: bool,
 }
 

@@ -181,6 +181,7 @@ impl Folder {
     pub async fn put(&mut self, path: String, content: Bytes) -> Result<Reply<()>> {
         // Waiting here slows the sender. Its files would otherwise pile up in the tenant's inbox.
         let room = wait_for(&self.unsaved, size(&path, &content).min(UNSAVED_BYTES)).await;
+        self.share.ready().await;
         let saving = for_caller(&self.share)?.put(self.within(&path)?, content);
         Ok(Reply::later(async move {
             let _until_saved = room;

@@ -163,6 +163,40 @@ async fn a_giver_who_never_hears_of_a_refusal_holds_up_only_those_whom_she_let_i
     }
 }
 
+/// A facet, which passes each message on as a call.
+#[derive(grano::Trace)]
+struct Front(Ref<Log>);
+
+#[grano::object]
+impl Front {
+    pub fn work(&self, number: usize) -> Reply<()> {
+        self.0.work(number)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_one_way_message_that_facets_pass_on_is_not_shed_behind_them() {
+    for is_far in [false, true] {
+        let (network, log) = (Network::new(), Log::default());
+        let (alice, carol) = (network.peer().await, network.peer().await);
+        let own = if is_far {
+            offer(&network.peer().await, log.clone(), &carol).await
+        } else {
+            carol.host(log.clone())
+        };
+        let front = offer(&carol, Front(carol.host(Front(own)).cast()), &alice).await;
+        for number in 0..400usize {
+            front.oneway().work(number).unwrap();
+            if number >= 300 {
+                sleep(SECOND / 20).await;
+            }
+        }
+        front.work(400usize).await.unwrap_or_default();
+        sleep(10 * SECOND).await;
+        assert_eq!(log.started.lock().iter().take_while(|&&number| number < 400).count(), 400);
+    }
+}
+
 #[test]
 fn a_deadline_fires_whatever_becomes_of_the_callers_runtime() {
     let main = Runtime::new().unwrap();
