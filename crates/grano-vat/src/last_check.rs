@@ -7,6 +7,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use grano_proto::absent;
+use grano_proto::rules::Rule;
 use grano_wire::{Error, Result, Time};
 
 use crate::turn::{self, Origin, Turn};
@@ -40,7 +41,7 @@ impl Turn {
         let has_outstayed = host.has_outstayed(lately);
         if has_broken {
             Poll::Ready(Err(Error::not_delivered("the caller's session has broken")))
-        } else if let Some(error) = gates.failure(now) {
+        } else if let Some(error) = gates.failure(now).filter(|_| Rule::GateAtDelivery.holds()) {
             Poll::Ready(Err(error))
         } else if has_outstayed && host.kept_for.get().is_some_and(|tenure| tenure.is_ended()) {
             Poll::Ready(Err(absent()))

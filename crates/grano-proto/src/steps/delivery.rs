@@ -613,8 +613,10 @@ impl<H: Host> Endpoint<H> {
     pub fn still_delivers(&mut self, session: SessionId, now: Time) -> bool {
         let Some(s) = self.sessions.find(session.0) else { return false };
         let l = self.sessions[s].link;
-        self.check_lease(l, now);
-        self.sessions[s].is_live() && self.links[l].is_open()
+        if Rule::LeaseAtDelivery.holds() {
+            self.check_lease(l, now);
+        }
+        (self.sessions[s].is_live() && self.links[l].is_open()) || !Rule::PurgeQueues.holds()
     }
 
     /// A message has started, or never will.
