@@ -13,5 +13,14 @@ could give out no reference, and a link with many users ended.
 
 **Cost.** A node has room for about half as many gates across many links.
 
-**Still open.** A link's gates are still one share for all its tenants, so a neighbour's new *share* over that link is refused. That needs each hold to be
-charged to a tenant at both ends. A Hold names none, and outlives the session that asked for it. It was not tried.
+## The neighbour's own shares
+
+A link's gates were still one share for all its tenants, so a neighbour's new *share* over that link was refused.
+
+**Wrong guess.** That a Hold would have to name its tenant. Both ends know it already: the host from the session of the certificate's giver, and the maker from the gate.
+
+**Fix.** A link keeps a tab for each peer that shares through it. That peer's own bytes count twice when it asks for more, up to a sixteenth of the pool, as a holder's references do.
+
+**Tests.** `a_neighbour_shares_over_a_link_that_is_full_of_held_gates` and `…_lent_gates`, one for each end.
+
+**Cost.** One tenant alone has room for 6% fewer gates on a link. Each further tenant that fills up takes a third of what is left, so about ten of them do exhaust the link's share.

@@ -233,8 +233,9 @@ impl Accounts {
         if account.is_the_nodes {
             quota = quota.max(resource.quota(&Quotas::default()).0);
         }
-        // One holder may have most of a tenant's references, as an indexer does.
-        let culprit = if kind == Kind::References { culprit.min(self.pool_size / 16) } else { culprit };
+        // One holder may have most of a tenant's references, as an indexer does, and one giver most of a link's gates.
+        let may_have_most = matches!(kind, Kind::References | Kind::Gates);
+        let culprit = if may_have_most { culprit.min(self.pool_size / 16) } else { culprit };
         let (own, more) = (account.kinds[kind as usize], count * price);
         let used = own + self.taken(kind.pool()) + 2 * more;
         if account.used[resource as usize] >= quota {

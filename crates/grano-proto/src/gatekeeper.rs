@@ -22,6 +22,9 @@ pub trait Gatekeeper {
     /// One of this node's own gates, or an open one that it holds.
     fn find_gate(&self, name: GateName) -> Option<Self::Gate>;
 
+    /// The peer of this node that shares through the gate, if that is known.
+    fn sharer(gate: &Self::Gate) -> Option<PublicKey>;
+
     /// A term that has no end until it is first renewed.
     fn begin_term(&mut self) -> Self::Term;
     /// A term that has lapsed stays so.

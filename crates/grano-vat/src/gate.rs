@@ -171,7 +171,12 @@ impl Gate {
 
     /// Whether it is known to be the gate of another peer of this node.
     pub fn is_of_another_than(&self, peer: &PublicKey) -> bool {
-        self.spec.host.as_ref().or(self.maker.get()).is_some_and(|maker| maker != peer)
+        self.sharer().is_some_and(|sharer| sharer != peer)
+    }
+
+    /// The peer of this node whose gate it is known to be.
+    pub(crate) fn sharer(&self) -> Option<&PublicKey> {
+        self.spec.host.as_ref().or(self.maker.get())
     }
 
     fn terms(&self) -> impl Iterator<Item = &Arc<Term>> {

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use async_task::Task;
 use grano_proto::rules::Rule;
 use grano_proto::{Arrival, Change, Gatekeeper, HoldId, Outward};
-use grano_wire::{Error, ErrorKind, GateName, Result, Time};
+use grano_wire::{Error, ErrorKind, GateName, PublicKey, Result, Time};
 
 use crate::gate::{Gate, GateSpec, Gates, Held, expired};
 use crate::model::{Caller, Cap, Command, Effect, Peer, Tables, Vat};
@@ -29,6 +29,10 @@ impl Gatekeeper for Tables {
 
     fn find_gate(&self, name: GateName) -> Option<Arc<Gate>> {
         self.vat().gate_named(name).filter(|gate| !gate.is_held() || !gate.has_failed(self.env.now()))
+    }
+
+    fn sharer(gate: &Arc<Gate>) -> Option<PublicKey> {
+        gate.sharer().copied()
     }
 
     fn begin_term(&mut self) -> Arc<Term> {

@@ -14,7 +14,6 @@ mod cases {
     pub mod listener_hears_late;
     pub mod migration_waits_for_keepers;
     pub mod move_loses_document;
-    pub mod neighbours_share;
     pub mod ocapn_call_after_deadline;
     pub mod reader_panic_breaks_others;
     pub mod renamed_option_never_loads;
@@ -45,7 +44,6 @@ fn main() -> Fallible<()> {
         "migration_waits_for_keepers" => finish(real_time()?, migration_waits_for_keepers::run()),
         "move_loses_document" => finish(virtual_time()?, move_loses_document::run()),
         "ocapn_call_after_deadline" => finish(real_time()?, ocapn_call_after_deadline::run()),
-        "neighbours_share" => finish(real_time()?, neighbours_share::run()),
         "reader_panic_breaks_others" => finish(real_time()?, reader_panic_breaks_others::run()),
         "renamed_option_never_loads" => finish(real_time()?, renamed_option_never_loads::run()),
         "returned_listener_is_sent_more" => finish(virtual_time()?, returned_listener_is_sent_more::run()),

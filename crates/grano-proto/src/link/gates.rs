@@ -4,17 +4,19 @@ use grano_wire::{Error, Time};
 
 use crate::effort::{Deque, Sorted};
 use crate::gatekeeper::Gatekeeper;
-use crate::tab::{Charge, Tab};
+use crate::tab::{Charge, Tab, Tabs};
 
 /// About what a hold or a loan takes, with its gate and its task.
-const ROW_BYTES: usize = 1536;
+pub const ROW_BYTES: usize = 1536;
 /// About what a gate takes while nobody uses it.
-const GATE_BYTES: usize = 896;
+pub const GATE_BYTES: usize = 896;
 
 pub struct Hold<G: Gatekeeper> {
     pub gate: G::Held,
     /// Anyone can name a gate, so its maker pays only once it has owned up to it.
     pub charge: Option<Charge>,
+    /// That of the giver who first named it.
+    pub tab: Tab,
 }
 
 /// Their gates that we enforce.
@@ -26,7 +28,7 @@ pub struct Holds<G: Gatekeeper> {
 
 /// Our gates that they enforce.
 pub struct Loans<G: Gatekeeper> {
-    pub rows: Sorted<u64, G::Loan>,
+    pub rows: Sorted<u64, (G::Loan, Charge)>,
     /// Closes that go in the next batch to be sealed, ahead of any that are already full.
     pub unwritten: Deque<(u64, Error)>,
     /// The last batch with a Close in it.
@@ -47,13 +49,14 @@ pub struct Gates<G: Gatekeeper> {
     pub kept: Deque<(Time, G::Gate, u32)>,
     /// Gates that are held on the other side's word, which its next certificates are likely to name too, and
     /// revoked ones that it held.
-    pub named: Deque<(Time, G::Gate)>,
-    pub tab: Tab,
+    pub named: Deque<(Time, G::Gate, Charge)>,
+    /// What all but `kept` take, by the peer that shared through them.
+    pub tabs: Tabs,
 }
 
 impl<G: Gatekeeper> Gates<G> {
     pub fn new() -> Self {
-        let (unwritten, first_term_ends, closing, kept, named, tab) = Default::default();
+        let (unwritten, first_term_ends, closing, kept, named, tabs) = Default::default();
         Gates {
             holds: Holds { rows: Sorted::default(), term: None },
             loans: Loans {
@@ -66,7 +69,7 @@ impl<G: Gatekeeper> Gates<G> {
             },
             kept,
             named,
-            tab,
+            tabs,
         }
     }
 
@@ -74,14 +77,10 @@ impl<G: Gatekeeper> Gates<G> {
         self.holds.rows.len() + self.loans.rows.len()
     }
 
-    pub fn bytes(&self) -> usize {
-        self.loans.rows.len() * ROW_BYTES + self.named.len() * GATE_BYTES + self.tab.bytes()
-    }
-
     /// The hold that its maker has just said is open.
     pub fn opened(&mut self, hold: u64) -> Option<&G::Held> {
         let row = self.holds.rows.get_mut(&hold)?;
-        row.charge.get_or_insert_with(|| self.tab.charge(ROW_BYTES));
+        row.charge.get_or_insert_with(|| row.tab.charge(ROW_BYTES));
         Some(&row.gate)
     }
 }

@@ -1,6 +1,8 @@
 //! Changing a reference's gates as it is passed on. The giver names them, and the host puts them on.
 
-use grano_wire::{Crossing, Error, GateName, MAX_MAKER_HINTS, MAX_NAMED_GATES, NamedGate, Result, each, put};
+use grano_wire::{
+    Crossing, Error, GateName, MAX_MAKER_HINTS, MAX_NAMED_GATES, NamedGate, PublicKey, Result, each, put,
+};
 
 use crate::accounts::Resource;
 use crate::config::drift;
@@ -62,7 +64,7 @@ impl<H: Host> Endpoint<H> {
         crossing: Crossing<'_>,
         is_for_host: bool,
     ) -> Result<Option<Box<Arrival<H::Gate>>>> {
-        let l = self.sessions[giver].link;
+        let (l, remote) = (self.sessions[giver].link, self.sessions[giver].parties.remote);
         let change = match crossing {
             Crossing::None => return Ok(None),
             Crossing::Back => Change::Back,
@@ -71,22 +73,24 @@ impl<H: Host> Endpoint<H> {
             {
                 return Ok(None);
             }
-            Crossing::Out { gates, note, is_echo } => {
-                Change::Out(Outward { gates: self.read_gates(l, gates)?, note, is_echo })
-            }
+            Crossing::Out { gates, note, is_echo } => Change::Out(Outward {
+                gates: self.read_gates(l, *self.links[l].names.key(remote), gates)?,
+                note,
+                is_echo,
+            }),
         };
-        let link = &self.links[l];
-        let giver = *link.names.key(self.sessions[giver].parties.remote);
-        Ok(Some(Box::new(Arrival { change, giver, giver_node: link.remote, tab: link.gates.tab.clone() })))
+        let link = &mut self.links[l];
+        let giver = *link.names.key(remote);
+        Ok(Some(Box::new(Arrival { change, giver, giver_node: link.remote, tab: link.gates.tabs.of(giver) })))
     }
 
-    fn read_gates(&mut self, l: u32, run: &[u8]) -> Result<Vec<(GateName, H::Gate)>> {
+    fn read_gates(&mut self, l: u32, sharer: PublicKey, run: &[u8]) -> Result<Vec<(GateName, H::Gate)>> {
         let named: Vec<NamedGate<'_>> = each(run).take(MAX_NAMED_GATES + 1).collect::<Result<_, _>>()?;
         if named.len() > MAX_NAMED_GATES {
             return Err(Error::refused("a hand-off names too many gates"));
         }
         self.count_link(l);
-        self.accounts.admit(self.links[l].account, Resource::LinkGates, 0)?;
-        named.into_iter().map(|named| Ok((named.name, self.named_gate(l, named)?))).collect()
+        self.admit_gate(l, sharer)?;
+        named.into_iter().map(|named| Ok((named.name, self.named_gate(l, sharer, named)?))).collect()
     }
 }

@@ -5,17 +5,18 @@
 
 use std::time::Duration;
 
-use grano_wire::{Error, ErrorKind, Frame, GateId, GateName, Malformed, NamedGate, Result, Time};
+use grano_wire::{Error, ErrorKind, Frame, GateId, GateName, Malformed, NamedGate, PublicKey, Result, Time};
 
 use crate::accounts::Resource;
 use crate::config::drift;
 use crate::endpoint::Endpoint;
 use crate::host::Host;
 use crate::ids::HoldId;
-use crate::link::gates::{Gates, Hold};
+use crate::link::gates::{GATE_BYTES, Gates, Hold, ROW_BYTES};
 use crate::link::log::Urgency;
 use crate::rules::{Rule, mark};
 use crate::steps::chores::{Slice, Unfinished};
+use crate::tab::Tab;
 
 const CLOSES_PER_BATCH: usize = 1024;
 
@@ -30,6 +31,13 @@ impl<H: Host> Endpoint<H> {
         self.links[l].terms.map(|terms| terms.lease.min(self.config.lease))
     }
 
+    /// The tab for one more of `sharer`'s gates on a link. Whoever has many there is refused before its neighbours.
+    pub(crate) fn admit_gate(&mut self, l: u32, sharer: PublicKey) -> Result<Tab> {
+        let link = &mut self.links[l];
+        let tab = link.gates.tabs.of(sharer);
+        self.accounts.admit(link.account, Resource::LinkGates, tab.bytes()).map(|()| tab)
+    }
+
     /// Ends the loans and keepings that have run out.
     pub(crate) fn expire_gates(&mut self, l: u32, now: Time, slice: &mut Slice) -> Result<(), Unfinished> {
         let Gates { loans, named, .. } = &mut self.links[l].gates;
@@ -42,7 +50,7 @@ impl<H: Host> Endpoint<H> {
             loans.closing.pop_front();
             loans.rows.remove(&hold);
         }
-        while named.pop_front_if(|(until, _)| *until <= now).is_some() {
+        while named.pop_front_if(|(until, ..)| *until <= now).is_some() {
             slice.row()?;
         }
         while let Some((.., s)) = self.links[l].gates.kept.pop_front_if(|(until, ..)| *until <= now) {
@@ -68,10 +76,11 @@ impl<H: Host> Endpoint<H> {
 
 /// The holder.
 impl<H: Host> Endpoint<H> {
-    /// The gate that a giver on link `giver` has named. Its maker is asked about it, unless that has been done.
+    /// The gate that `sharer` has named on link `giver`. Its maker is asked about it, unless that has been done.
     pub(crate) fn named_gate(
         &mut self,
         giver: u32,
+        sharer: PublicKey,
         NamedGate { name, hints }: NamedGate<'_>,
     ) -> Result<H::Gate> {
         let found = self.host.find_gate(name);
@@ -86,13 +95,14 @@ impl<H: Host> Endpoint<H> {
         if let Some(gate) = found {
             return Ok(gate);
         }
-        self.accounts.admit(self.links[l].account, Resource::LinkGates, 0)?;
-        let (gate, until) = (self.hold_gate(l, name), self.host.now() + self.config.cert_ttl);
-        self.links[giver].gates.named.push_back((until, gate.clone()));
+        let tab = self.admit_gate(l, sharer)?;
+        let (gate, until) = (self.hold_gate(l, name, tab), self.host.now() + self.config.cert_ttl);
+        let Gates { named, tabs, .. } = &mut self.links[giver].gates;
+        named.push_back((until, gate.clone(), tabs.of(sharer).charge(GATE_BYTES)));
         Ok(gate)
     }
 
-    fn hold_gate(&mut self, l: u32, name: GateName) -> H::Gate {
+    fn hold_gate(&mut self, l: u32, name: GateName, tab: Tab) -> H::Gate {
         mark("a gate was held");
         let now = self.host.now();
         self.check_term(l, now);
@@ -104,7 +114,7 @@ impl<H: Host> Endpoint<H> {
         let (hold, holds) = (link.take_number(), &mut link.gates.holds);
         let (gate, held) =
             self.host.hold_gate(name, holds.term.as_ref().expect("just begun"), HoldId(id, hold));
-        holds.rows.insert(hold, Hold { gate: held, charge: None });
+        holds.rows.insert(hold, Hold { gate: held, charge: None, tab });
         self.write(l, &Frame::Hold { hold, gate: name.id }, false, Some(Urgency::Urgent));
         gate
     }
@@ -165,10 +175,10 @@ impl<H: Host> Endpoint<H> {
         if link.gates.loans.rows.contains_key(&hold) && Rule::DropDuplicateBatches.holds() {
             return Err(Malformed("a hold that was made twice"));
         }
-        let admitted = self.accounts.admit(link.account, Resource::LinkGates, 0);
+        let admitted = self.admit_gate(l, gate.as_ref().ok().and_then(H::sharer).unwrap_or(self.key));
         self.links[l].gates.loans.first_term_ends = self.loans_end(l);
-        match admitted.and(gate) {
-            Ok(gate) => _ = self.links[l].gates.loans.rows.insert(hold, self.host.lend(gate, id)),
+        match admitted.and_then(|tab| Ok((self.host.lend(gate?, id), tab.charge(ROW_BYTES)))) {
+            Ok(loan) => _ = self.links[l].gates.loans.rows.insert(hold, loan),
             Err(error) => self.tell(l, &Frame::Close { hold, fault: (&error).into() }),
         }
         self.charge_link(l);
@@ -202,7 +212,9 @@ impl<H: Host> Endpoint<H> {
         let until = self.loans_end(l);
         // The holder may have named it to a node that has yet to ask, and that too should hear of a revocation.
         if why.kind() == ErrorKind::Revoked {
-            self.links[l].gates.named.push_back((until + self.config.cert_ttl, gate));
+            let Gates { named, loans, .. } = &mut self.links[l].gates;
+            let charge = loans.rows[&loan.1].1.tab().charge(GATE_BYTES);
+            named.push_back((until + self.config.cert_ttl, gate, charge));
             self.charge_link(l);
         }
         let loans = &mut self.links[l].gates.loans;

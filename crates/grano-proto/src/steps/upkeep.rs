@@ -230,7 +230,7 @@ impl<H: Host> Endpoint<H> {
     /// Brings a link's own account up to date.
     pub(crate) fn count_link(&mut self, l: u32) {
         let link = &mut self.links[l];
-        let now = [link.imposed_bytes() + link.spent.bytes(), link.gates.bytes(), link.log.backlog];
+        let now = [link.imposed_bytes() + link.spent.bytes(), link.gates.tabs.bytes(), link.log.backlog];
         let before = std::mem::replace(&mut link.charged, now);
         for (index, resource) in
             [Resource::LinkRows, Resource::LinkGates, Resource::LinkOutput].into_iter().enumerate()

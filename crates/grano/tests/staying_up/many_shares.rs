@@ -1,7 +1,7 @@
 //! One tenant's shares of other nodes' objects leave room for its neighbours' references and hand-offs.
 
 use grano::testing::Network;
-use grano::{Node, Ref, Result};
+use grano::{Node, NodeBuilder, Ref, Result};
 
 use crate::support::offer;
 
@@ -42,11 +42,10 @@ async fn share(folder: &Ref<Folder>, times: usize) -> Vec<Ref<Doc>> {
     held
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_neighbours_hand_off_passes_a_link_that_is_full_of_gates() -> Result<()> {
+/// One tenant fills a link with its shares. Its neighbour then passes a document on, plainly and through a share.
+async fn share_beside_a_full_link(giver: NodeBuilder, host: NodeBuilder) -> Result<()> {
     let network = Network::new();
-    let (giver, host) =
-        (network.node(Node::builder()).await?, network.node(Node::builder().memory_budget(BUDGET)).await?);
+    let (giver, host) = (network.node(giver).await?, network.node(host).await?);
     let (alice, mut folders) = (network.peer().await, Vec::new());
     for tenant in [giver.transient_peer(), giver.transient_peer()] {
         let doc = offer(&host.transient_peer(), Doc, &tenant).await?;
@@ -54,7 +53,18 @@ async fn a_neighbours_hand_off_passes_a_link_that_is_full_of_gates() -> Result<(
     }
 
     let _held = share(&folders[0], 1500).await;
-    folders[1].list().await?[0].more(0_usize).await.map(drop)
+    folders[1].list().await?[0].more(0_usize).await?;
+    folders[1].share().list().await?[0].more(0_usize).await.map(drop)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_neighbour_shares_over_a_link_that_is_full_of_held_gates() -> Result<()> {
+    share_beside_a_full_link(Node::builder(), Node::builder().memory_budget(BUDGET)).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_neighbour_shares_over_a_link_that_is_full_of_lent_gates() -> Result<()> {
+    share_beside_a_full_link(Node::builder().memory_budget(BUDGET), Node::builder()).await
 }
 
 #[tokio::test(start_paused = true)]
