@@ -10,10 +10,26 @@
 
 **Cost.** A table of the imports that are named behind a full batch, for as long as there is a backlog.
 
-**What is left.** The wait of a message that names the object. Three nodes on a path of 4 Mbit/s, with far more load than fits and one killed, still had 19 objects freed after 60 to 69 s. We did not trace each.
-The checker also dates a certificate from the send, though it is made when its message leaves the queue, so some of those may be its own error.
-
-An accepted message must reach its object, and a slow path may take any time over it. Commit 832e36d failed such messages, and broke 1.3 million references in `rush-hour`.
-Refusing new messages instead gives no bound either, since the path can narrow after one is accepted. It would shorten the wait under steady overload, at the price of the promise that a slow path only delays. That was not built.
-
 **Tests.** `a_release_passes_output_that_does_not_name_its_import` and `a_release_follows_the_frames_that_name_its_import_and_no_later_ones`, in `grano-sim/tests/races/slow_paths.rs`.
+
+## The wait of a message that names the object
+
+**Fix, for others' backlogs.** A link's batches are [filled only as they leave](../docs/protocol.md#credit), from each session in turn. An object whose last message was sent behind 16 MB of neighbours' writes at 1 Mbit/s stayed for over 65 s, and now goes within 7 s.
+A certificate is made when its message is written, so it no longer expires in a backlog either. Large messages got no chunk while any batch was full, and now take turns.
+
+**Fix, for steady overload.** An accepted message must reach its object, so either the object stays or new messages are refused. Promise 4 and "a slow path only delays" cannot both hold, and the first wins.
+With over 1,024 messages waiting on a link, a lane whose first has waited 8 s for the path takes no more. Only ticks in which the link was full of messages count, so an upload or an outage of 4 s refuses nothing.
+A sender that awaits `ready` has an empty lane, and one with a few calls in flight never reaches 1,024.
+
+**Wrong guess.** Turns of 4 KiB were fairer, and much worse. Heavy sessions waited for the whole overload to drain, and 1,969 objects were freed late where 108 had been. Turns of 32 KiB are close to first come, first served for a crowd.
+
+**Cost.** That refusal. A burst of over 64 KiB on a quiet link waits at its sender, where calls cannot be pipelined on it. The wait was not measured on a fast path. Through a policer, small calls take up to 7% longer in the simulator.
+
+**What is left.**
+
+- A burst that was accepted at once takes as long as the path needs. Nothing can mend that: commit 832e36d failed such messages, and broke 1.3 million references in `rush-hour`.
+- A dead holder's exports stay for 42.5 s. So if a sender is killed, its messages must not have waited over 17.5 s. At three times what the path carries, spread over 60,000 objects, some wait 45 s: each empty lane still takes a train.
+  That run still frees about 110 objects late, after up to 89 s. Refusing by session, once a round of turns takes too long, should mend it. It needs `ready` to wait for the session too, and was not built.
+
+**Tests.** `an_object_whose_last_message_is_sent_beside_a_backlog_is_freed_in_time`, `a_certificate_does_not_expire_behind_a_backlog`, `a_large_message_takes_turns_with_a_backlog_of_small_ones` and
+`a_steady_overload_of_the_path_is_refused_before_it_keeps_an_object_for_a_minute`, in the same file.

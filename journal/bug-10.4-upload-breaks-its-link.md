@@ -21,8 +21,8 @@ A sweep in virtual time tried 154 uploads: 3 to 50 kB/s, with queues of 0.1 to 3
 Over TCP there are no pulses, and a stamp waited behind over 100 kB in the socket. A connection now takes from its link only what has lately left in 400 ms, from 2 to 128 KiB, and cuts large bodies to that size.
 
 **What is left.** Besides those 13, 8 of 24 runs over TCP still broke, all at 256 kbit/s or less. Either the kernel filled a queue of 4 s or more, or a backlog of small calls made one batch that took most of a lease.
-The first needs a bound on what is unacknowledged, and the second pulses inside TCP's records. Neither was tried.
+The second is mended: a batch is full at four chunks, from 8 to 60 KiB. The first needs a bound on what is unacknowledged, or pulses inside TCP's records. Neither was tried.
 
 **Cost.** A TCP connection starts with small writes, and doubles them six times.
 
-**Tests.** The three `an_upload_…` tests in `grano-transport/src/tests/lifetimes.rs`, and `an_upload_over_a_slow_tcp_path_outlives_its_lease` in `grano/tests/links/routes.rs`.
+**Tests.** The three `an_upload_…` tests in `grano-transport/src/tests/lifetimes.rs`, and `an_upload_over_a_slow_tcp_path_outlives_its_lease` and `a_backlog_of_small_calls_over_a_slow_tcp_path_outlives_its_lease` in `grano/tests/links/routes.rs`.

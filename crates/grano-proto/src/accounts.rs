@@ -165,6 +165,11 @@ impl Accounts {
         self.accounts[owner.0].is_the_nodes = true;
     }
 
+    #[inline]
+    pub(crate) fn is_the_nodes(&self, owner: PeerId) -> bool {
+        self.accounts[owner.0].is_the_nodes
+    }
+
     pub(crate) fn close(&mut self, owner: PeerId) {
         let Account { kinds, .. } = self.accounts.remove(owner.0);
         self.kinds.iter_mut().zip(kinds).for_each(|(total, own)| *total -= own);

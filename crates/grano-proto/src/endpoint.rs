@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use grano_wire::{After, Error, ExportId, Frame, Pair, PublicKey, Result, Time};
+use grano_wire::{After, Error, ExportId, Frame, Pair, Payload, PublicKey, Result, Time};
 
 use crate::accounts::{Accounts, Resource};
 use crate::config::Config;
@@ -295,11 +295,34 @@ impl<H: Host> Endpoint<H> {
         is_ordered: bool,
         urgency: Option<Urgency>,
     ) -> After {
-        let link = &mut self.links[l];
-        if !link.is_open() {
-            return After::Nothing;
-        }
-        let place = link.log.write(frame, is_ordered || frame.is_ordered());
+        self.write_in(l, None, frame, is_ordered, urgency)
+    }
+
+    /// The batch for a call or a reply with no references, if it need not wait behind the link's backlog. That is
+    /// so for the node's own work: a ledger's lease would not last.
+    #[inline]
+    pub(crate) fn early_batch(&self, s: u32, payload: &Payload<H::Cap>, last: After) -> Option<u64> {
+        let (session, log) = (&self.sessions[s], &self.links[self.sessions[s].link].log);
+        (log.has_full() && payload.caps.is_empty() && self.accounts.is_the_nodes(session.peer))
+            .then(|| log.earliest_from(last.batch()))
+    }
+
+    /// [`Self::write`], perhaps in an [early batch](Self::early_batch).
+    #[inline]
+    pub(crate) fn write_in(
+        &mut self,
+        l: u32,
+        batch: Option<u64>,
+        frame: &Frame<'_>,
+        is_ordered: bool,
+        urgency: Option<Urgency>,
+    ) -> After {
+        let (link, is_ordered) = (&mut self.links[l], is_ordered || frame.is_ordered());
+        let place = match batch {
+            _ if !link.is_open() => return After::Nothing,
+            Some(batch) => link.log.write_in(batch, frame, is_ordered),
+            None => link.log.write(frame, is_ordered),
+        };
         if urgency == Some(Urgency::Urgent) {
             link.log.mark_hand_off(place.batch());
         }

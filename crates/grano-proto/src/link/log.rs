@@ -7,16 +7,18 @@ use smallvec::SmallVec;
 
 use crate::effort::Sorted;
 use crate::link::lineage::NAMED_BATCHES;
+use crate::link::pace::{Load, Pace};
 use crate::rules::Rule;
 
-/// A batch takes no further frame once it is this long.
+/// A batch takes no further frame once it is this long, on the slowest paths and on all but slow ones.
+const LEAST_BATCH_BYTES: usize = 8 << 10;
 const BATCH_BYTES: usize = 60 << 10;
 /// Or once it has this many frames and references. One more message keeps it within [`grano_wire::MAX_WEIGHT`].
 const BATCH_WEIGHT: usize = 4096;
 /// No full batch is shorter, since each frame and reference takes a byte.
 pub const SHORTEST_FULL_BATCH: usize = BATCH_WEIGHT;
-/// A full batch takes releases until it weighs this much.
-const WEIGHT_WITH_RELEASES: usize = 4 * BATCH_WEIGHT;
+/// A full batch takes frames that pass later ones until it weighs this much.
+const WEIGHT_WHEN_PASSED: usize = 4 * BATCH_WEIGHT;
 /// A prompt acknowledgement is asked for each time this much has been sealed.
 const PROMPT_BYTES: usize = 256 << 10;
 
@@ -61,6 +63,9 @@ pub struct Draft {
     pub certificate_count: u32,
     pub weight: usize,
     pub is_hand_off: bool,
+    load: Load,
+    /// The bytes of calls and replies that were added once it was full.
+    passing: usize,
     /// The imports that it has put in [`Log::uses`].
     uses: Vec<ExportId>,
 }
@@ -86,6 +91,9 @@ pub struct Log {
     /// The bytes in `full` and `unacknowledged`.
     pub backlog: usize,
     unprompted: usize,
+    pub pace: Pace,
+    /// How long a batch should be on the link's path. A stamp counts only once its whole batch has arrived.
+    pub batch_bytes: usize,
     /// The last unsealed batch that names each import, where that was written behind a full one.
     uses: Sorted<ExportId, u64>,
 }
@@ -103,6 +111,11 @@ impl Log {
 
     pub fn has_full(&self) -> bool {
         !self.full.is_empty()
+    }
+
+    /// The bytes of messages and replies in the first full batch.
+    pub fn first_full_load(&self) -> usize {
+        self.full.front().map_or(0, |draft| draft.load.messages + draft.load.replies)
     }
 
     pub fn has_unsealed(&self) -> bool {
@@ -143,16 +156,21 @@ impl Log {
         }
     }
 
-    /// Puts a Release in the first full batch that it may be in, so that it waits for no unrelated backlog.
-    fn release_early(&mut self, export: ExportId, frame: &Frame<'_>) -> Option<After> {
-        let first = self.uses.get(&export).map_or(self.sealed + 1, |&last_use| last_use);
-        let mut drafts = (self.sealed + 1..).zip(&mut self.full).skip((first - self.sealed - 1) as usize);
-        let (number, draft) = drafts.find(|(_, draft)| draft.weight < WEIGHT_WITH_RELEASES)?;
-        self.backlog -= draft.len();
-        put(frame, &mut draft.ordered);
-        draft.weight += 1;
-        self.backlog += draft.len();
-        Some(After::Through(number))
+    /// The first unsealed batch, from `first` on, that has room for a call or a reply which passes later ones.
+    pub fn earliest_from(&self, first: u64) -> u64 {
+        self.earliest(first, self.full_len())
+    }
+
+    fn earliest(&self, first: u64, most_passing: usize) -> u64 {
+        let has_room = |draft: &Draft| draft.weight < WEIGHT_WHEN_PASSED && draft.passing < most_passing;
+        let skipped = first.saturating_sub(self.sealed + 1) as usize;
+        let found = self.full.iter().enumerate().skip(skipped).find(|(_, draft)| has_room(draft));
+        found.map_or(self.open_number(), |(index, _)| self.sealed + 1 + index as u64)
+    }
+
+    #[inline]
+    fn full_len(&self) -> usize {
+        self.batch_bytes.clamp(LEAST_BATCH_BYTES, BATCH_BYTES)
     }
 
     /// Returns its index in the open batch.
@@ -162,24 +180,36 @@ impl Log {
         self.open.certificate_count - 1
     }
 
-    /// Returns where the frame is.
+    /// Returns where the frame is. A Release waits for no backlog that does not name its import.
     #[inline]
     pub fn write(&mut self, frame: &Frame<'_>, is_ordered: bool) -> After {
-        match *frame {
-            Frame::Call { target: Target::Export(export), .. } | Frame::Watch { export } => {
-                self.note_use(export)
-            }
+        match frame {
             Frame::Release { export, .. } if self.has_full() => {
-                if let Some(place) = self.release_early(export, frame) {
-                    return place;
-                }
+                let last_use = self.uses.get(export).copied().unwrap_or(0);
+                self.write_in(self.earliest(last_use, usize::MAX), frame, true)
             }
-            _ => {}
+            _ => self.write_in(self.open_number(), frame, is_ordered),
         }
-        let number = self.open_number();
-        put(frame, if is_ordered { &mut self.open.ordered } else { &mut self.open.frames });
-        self.weigh(1);
-        if self.open.len() >= BATCH_BYTES || self.open.weight >= BATCH_WEIGHT {
+    }
+
+    /// The same for an unsealed batch of the caller's choice.
+    #[inline]
+    pub fn write_in(&mut self, number: u64, frame: &Frame<'_>, is_ordered: bool) -> After {
+        if let Frame::Call { target: Target::Export(export), .. } | Frame::Watch { export } = *frame {
+            self.note_use(export);
+        }
+        let is_open = number == self.open_number();
+        let draft =
+            if is_open { &mut self.open } else { &mut self.full[(number - self.sealed - 1) as usize] };
+        let before = draft.len();
+        put(frame, if is_ordered { &mut draft.ordered } else { &mut draft.frames });
+        draft.weight += 1;
+        let bytes = draft.len() - before;
+        self.pace.add(frame, bytes, &mut draft.load);
+        if !is_open {
+            draft.passing += if matches!(frame, Frame::Release { .. }) { 0 } else { bytes };
+            self.backlog += bytes;
+        } else if self.open.len() >= self.full_len() || self.open.weight >= BATCH_WEIGHT {
             self.backlog += self.open.len();
             self.full.push_back(std::mem::take(&mut self.open));
         }
@@ -193,13 +223,13 @@ impl Log {
         true
     }
 
-    /// What a frame that is written now must say, to follow one that was written at `last`. If it must
-    /// itself be ordered, it need say nothing.
+    /// What a frame that is written in batch `number` must say, to follow one that was written at `last`. If it
+    /// must itself be ordered, it need say nothing.
     #[inline]
-    pub fn follow(&self, last: After) -> (After, bool) {
+    pub fn follow(&self, last: After, number: u64) -> (After, bool) {
         match last {
             _ if last.batch() <= self.acknowledged => (After::Nothing, false),
-            _ if last.batch() < self.open_number() => (last, false),
+            _ if last.batch() < number => (last, false),
             _ => (After::Nothing, matches!(last, After::Through(_))),
         }
     }
@@ -219,6 +249,7 @@ impl Log {
             self.last_frame = self.sealed;
         }
         self.unprompted += draft.len();
+        self.pace.seal(draft.load, draft.len());
         let prompt = self.unprompted >= PROMPT_BYTES;
         let bytes = header(self.sealed, draft, prompt);
         let digest = self.digest_through(self.sealed - 1) ^ hash(&bytes);
@@ -229,14 +260,14 @@ impl Log {
             self.unprompted = 0;
         }
         if full.is_none() {
-            let Draft { frames, ordered, certificates, certificate_count, weight, is_hand_off, .. } =
+            let Draft { frames, ordered, certificates, certificate_count, weight, is_hand_off, load, .. } =
                 &mut self.open;
             for buffer in [frames, ordered, certificates] {
                 buffer.clear();
                 // A thousand quiet links must not each keep the room for a full batch.
                 buffer.shrink_to(8 << 10);
             }
-            (*certificate_count, *weight, *is_hand_off) = (0, 0, false);
+            (*certificate_count, *weight, *is_hand_off, *load) = Default::default();
         }
         self.backlog += batch.bytes.len();
         self.unacknowledged.push_back((batch.clone(), digest));

@@ -12,6 +12,7 @@ pub mod lines;
 pub mod log;
 pub mod names;
 pub mod order;
+pub mod pace;
 pub mod refusals;
 pub mod rows;
 pub mod state;

@@ -71,6 +71,8 @@ pub struct Session<S> {
     pub waiting: usize,
     /// Our replies that wait here.
     pub unsent_replies: usize,
+    /// No later batch has a reply of ours.
+    pub last_reply: u64,
     /// Their messages that have arrived and not been delivered.
     pub undelivered: usize,
     /// The part of those that waits for the host, and not for a predecessor.
@@ -120,6 +122,7 @@ impl<S> Session<S> {
             backlog: 0,
             waiting: 0,
             unsent_replies: 0,
+            last_reply: 0,
             undelivered: 0,
             queued: 0,
             full_ticks: 0,

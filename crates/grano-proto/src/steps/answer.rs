@@ -1,6 +1,6 @@
 //! The host's side of a call once it has started: replying, and keeping unsent replies within bounds.
 
-use grano_wire::{Body, Content, Error, ErrorKind, Frame, ObjectId, Payload, Result};
+use grano_wire::{After, Body, Content, Error, ErrorKind, Frame, ObjectId, Payload, Result};
 
 use crate::accounts::Resource;
 use crate::endpoint::Endpoint;
@@ -126,12 +126,14 @@ impl<H: Host> Endpoint<H> {
         }
         let link = &mut self.links[l];
         link.last_message = link.log.open_number();
+        self.sessions[s].last_reply = link.last_message;
+        let early = self.early_batch(s, payload, After::Nothing).filter(|_| upload.is_none());
         // Its references may belong to the session, so it follows a break as a call would.
         let follows_break = !payload.caps.is_empty() && self.follows_break(s);
         let body = upload.map_or(Body::Inline(payload.bytes[..].into()), Body::Uploaded);
         let content = Content { references: described.bytes[..].into(), body };
         let is_ordered = follows_break || described.is_ordered || upload.is_some();
-        self.write(l, &Frame::Return { question, adopted, content }, is_ordered, Some(urgency));
+        self.write_in(l, early, &Frame::Return { question, adopted, content }, is_ordered, Some(urgency));
     }
 
     /// Removes an answer's row. Whoever watches its caller hears `gone`, or else that it was answered.
@@ -207,7 +209,10 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn is_choked(&self, lane: Lane) -> bool {
         let session = &self.sessions[lane.session];
         let link = &self.links[session.link];
+        // A session whose replies have all left goes on, so that none starves.
+        let fills_link = link.log.pace.is_full_of_replies && session.last_reply > link.log.sealed;
         link.is_congested()
+            || fills_link && !self.accounts.is_the_nodes(session.peer)
             || self.lacks_reply_room(lane.session)
             || session.unsent_replies >= SESSION_REPLIES
             || session.unsent_replies >= LANE_REPLIES

@@ -13,7 +13,7 @@ use crate::config::{JAM_DEPTH, TICK, WINDOW};
 use crate::endpoint::{Chore, Endpoint};
 use crate::host::{Described, Host, Receipt};
 use crate::ids::{Import, Lane, LinkId};
-use crate::link::lanes::{Lap, Outgoing, Queue, Waiter};
+use crate::link::lanes::{Lap, Outgoing, Queue, Since, Waiter};
 use crate::link::log::Urgency;
 use crate::link::uploads::{Large, Upload};
 use crate::rules::{Rule, mark};
@@ -30,6 +30,12 @@ const LARGE_WINDOW: usize = 8 << 20;
 const SESSION_BACKLOG: usize = 128 << 20;
 /// With this much of a session's messages waiting for it, a host says so.
 const FULL: usize = WINDOW / 2;
+/// What a session sends in one turn, while others may be waiting for its link.
+const TURN: usize = 32 << 10;
+/// A waiting message keeps objects from being freed. So with this many on a link, a lane that has waited this long
+/// for the path takes no more. That is twice the outage which must go unnoticed.
+const PATH_JAM: usize = 1024;
+const PATH_DELAY: Duration = Duration::from_secs(8);
 /// How long a host's word that it is behind stands.
 const BEHIND: Duration = Duration::from_millis(200);
 
@@ -52,6 +58,14 @@ fn can_start<H: Host>(queue: &Queue<H>) -> bool {
 
 /// The sender's side.
 impl<H: Host> Endpoint<H> {
+    /// Whether the session may write a message to an export. The node's own work waits for no turn.
+    #[inline]
+    fn may_write(&self, s: u32) -> bool {
+        let session = &self.sessions[s];
+        let is_full = self.links[session.link].log.pace.is_full_of_messages;
+        self.has_credit(s) && (!is_full || self.accounts.is_the_nodes(session.peer))
+    }
+
     #[inline]
     fn has_credit(&self, s: u32) -> bool {
         let session = &self.sessions[s];
@@ -70,7 +84,7 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn must_wait(&self, lane: Lane, payload: &Payload<H::Cap>) -> bool {
         let is_held =
             |queue: &Queue<H>| queue.is_waiting() && Rule::WaitInOrder.holds() || queue.backlog >= WINDOW;
-        is_large(payload) || !self.has_credit(lane.session) || self.queue(lane).is_some_and(is_held)
+        is_large(payload) || !self.may_write(lane.session) || self.queue(lane).is_some_and(is_held)
     }
 
     /// Piped messages may wait at the host for a long time, so they leave room for the call that frees them.
@@ -102,12 +116,17 @@ impl<H: Host> Endpoint<H> {
         let waiting = session.waiting + held;
         self.accounts.admit_many(session.peer, Resource::WaitingBytes, cost, waiting)?;
         let link = &self.links[session.link];
-        // Only time that the host has owned up to counts, so a slow path or an outage is no overload.
-        let is_old = |waiter: Option<&(u64, Waiter<H>)>| match waiter {
-            Some((_, Waiter::Message { since, .. })) => {
-                TICK * session.full_ticks.wrapping_sub(*since) > quotas.queue_delay
-            }
-            _ => false,
+        let since = |waiter: Option<&(u64, Waiter<H>)>| match waiter {
+            Some((_, Waiter::Message { since, .. })) => Some(*since),
+            _ => None,
+        };
+        // Only time that the host has owned up to counts, so a slow path or an outage does not pass for a busy host.
+        let is_old = |waiter| {
+            since(waiter)
+                .is_some_and(|it| TICK * session.full_ticks.wrapping_sub(it.host) > quotas.queue_delay)
+        };
+        let is_stuck = |waiter| {
+            since(waiter).is_some_and(|it| TICK * link.log.pace.full_ticks.wrapping_sub(it.path) > PATH_DELAY)
         };
         // The wait may be for this object, or for a turn at the session's credit.
         let in_lane = self.queue(lane).and_then(|queue| queue.waiters.get(JAM_DEPTH));
@@ -116,6 +135,13 @@ impl<H: Host> Endpoint<H> {
             in_rotation.and_then(|&object| self.queue(Lane { object, ..lane })?.waiters.front());
         if waiting >= quotas.waiting_bytes_per_session || is_old(in_lane) || is_old(in_rotation) {
             return Err(not_keeping_up());
+        }
+        let first = self.queue(lane).and_then(|queue| queue.waiters.front());
+        let is_jammed = link.waiters > PATH_JAM && !self.accounts.is_the_nodes(session.peer);
+        if is_jammed && (is_stuck(first) || is_stuck(in_rotation)) {
+            return Err(Error::overloaded(
+                "the path to the host is not keeping up; `ready` waits until it does",
+            ));
         }
         Ok(())
     }
@@ -149,8 +175,9 @@ impl<H: Host> Endpoint<H> {
         message.had_promise = message.payload.caps.iter().any(is_promise);
         session.waiting += message.payload.cost();
         self.accounts.add(session.peer, Resource::WaitingBytes, message.payload.cost());
-        let (number, since) = (message.number, session.full_ticks);
-        self.links[session.link].waiters += 1;
+        let (link, number) = (&mut self.links[session.link], message.number);
+        let since = Since { host: session.full_ticks, path: link.log.pace.full_ticks };
+        link.waiters += 1;
         self.queue_mut(lane).waiters.push_back((number, Waiter::Message { message, _target: target, since }));
         self.review(lane);
         self.pump(lane.session);
@@ -210,11 +237,19 @@ impl<H: Host> Endpoint<H> {
 
     /// Sends waiting messages while the session has credit, one from each lane in turn.
     pub(crate) fn pump(&mut self, s: u32) {
-        let l = self.sessions[s].link;
-        while self.has_credit(s)
+        self.pump_some(s, usize::MAX);
+    }
+
+    /// Returns whether it stopped only because it had sent `most`.
+    fn pump_some(&mut self, s: u32, most: usize) -> bool {
+        let (l, least_left) = (self.sessions[s].link, self.sessions[s].waiting.saturating_sub(most));
+        while self.may_write(s)
             && self.sessions[s].is_live()
             && let Some(rotation) = self.links[l].rotations.get_mut(&s)
         {
+            if self.sessions[s].waiting < least_left {
+                return true;
+            }
             let lane = Lane { session: s, object: rotation.pop_front().expect("no rotation is empty") };
             if rotation.is_empty() {
                 self.links[l].rotations.remove(&s);
@@ -228,9 +263,10 @@ impl<H: Host> Endpoint<H> {
             }
             self.review(lane);
         }
+        false
     }
 
-    /// Gives a turn to each session that waited for the link.
+    /// Gives turns to the sessions that waited for the link.
     pub(crate) fn end_congestion(&mut self, l: u32) {
         let link = self.link_id(l);
         let has_chore = std::mem::replace(&mut self.links[l].lap.left, Lap::WHOLE) > 0;
@@ -243,12 +279,14 @@ impl<H: Host> Endpoint<H> {
         let Some(l) = self.links.find(id.0) else { return Ok(()) };
         loop {
             let link = &mut self.links[l];
-            let (is_congested, waiters) = (link.is_congested(), link.waiters);
+            let (is_full, waiters) = (link.is_congested() || link.log.pace.is_full_of_messages, link.waiters);
             let next = link.rotations.range(link.lap.next..).chain(link.rotations.iter()).next();
-            let Some(s) = link.lap.go_to(next.map(|(&s, _)| s).filter(|_| !is_congested)) else {
+            let Some(s) = link.lap.go_to(next.map(|(&s, _)| s).filter(|_| !is_full)) else {
                 return Ok(());
             };
-            self.pump(s);
+            if self.pump_some(s, TURN) {
+                self.links[l].lap.left = Lap::WHOLE;
+            }
             slice.take(1 + waiters.saturating_sub(self.links[l].waiters))?;
         }
     }

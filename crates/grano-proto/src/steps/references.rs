@@ -180,7 +180,8 @@ impl<H: Host> Endpoint<H> {
         let crossing = self.write_crossing(lane.session, change.as_ref(), &mut gates);
         if host_link == l {
             let barrier = self.barrier(lane);
-            let (after, is_ordered) = self.links[l].log.follow(barrier.after);
+            let log = &self.links[l].log;
+            let (after, is_ordered) = log.follow(barrier.after, log.open_number());
             out.is_ordered |= is_ordered;
             let barrier = Barrier { after, ..barrier };
             self.links[l].log.note_use(import.export);

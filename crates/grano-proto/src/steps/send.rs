@@ -199,12 +199,14 @@ impl<H: Host> Endpoint<H> {
         if upload.is_none() && target != Target::Redeem {
             self.sessions[s].outstanding += payload.cost() as u32;
         }
+        let needs_no_frame = upload.is_none() && !follows_break && self.sessions[s].pair.is_some();
+        let early = self.early_batch(s, payload, last).filter(|_| needs_no_frame);
         let link = &mut self.links[l];
-        let (after, follows_ordered) = link.log.follow(last);
+        let batch = early.unwrap_or(link.log.open_number());
+        let (after, follows_ordered) = link.log.follow(last, batch);
         let after = if Rule::AwaitPredecessor.holds() { after } else { After::Nothing };
         let is_ordered = follows_break || follows_ordered || described.is_ordered || upload.is_some();
-        let batch = link.log.open_number();
-        link.last_message = batch;
+        link.last_message = link.log.open_number();
 
         let (mut asked, mut is_cancelled) = (None, false);
         if is_call && let Some(question) = link.questions.get_mut(number) {
@@ -218,7 +220,7 @@ impl<H: Host> Endpoint<H> {
         let content = Content { references: described.bytes[..].into(), body };
         let urgency = if is_urgent || described.is_hand_off() { Urgency::Urgent } else { Urgency::Normal };
         let call = Frame::Call { session, number, after, target, asked, options, content };
-        let place = self.write(l, &call, is_ordered, Some(urgency));
+        let place = self.write_in(l, early, &call, is_ordered, Some(urgency));
         if is_cancelled {
             self.tell(l, &Frame::Cancel { question: number });
         }

@@ -15,6 +15,8 @@ const SMALLEST_CHUNK: usize = 2 << 10;
 const LARGEST_CHUNK: usize = 48 << 10;
 /// No chunk is made while this much is unacknowledged.
 const CHUNKS_IN_FLIGHT: usize = 8 << 20;
+/// A batch of small frames may be as long as this many chunks.
+const CHUNKS_IN_BATCH: usize = 4;
 const RELEASES_PER_BATCH: usize = 4096;
 
 impl<H: Host> Endpoint<H> {
@@ -43,7 +45,7 @@ impl<H: Host> Endpoint<H> {
             // An echo after a lapse would revive the other side's lease.
             self.check_lease(l, now);
             if self.links[l].is_open() {
-                self.seal(l, now, chunk_bytes.clamp(SMALLEST_CHUNK, LARGEST_CHUNK));
+                self.seal_and_refill(l, now, chunk_bytes.clamp(SMALLEST_CHUNK, LARGEST_CHUNK));
             }
         }
         let link = &mut self.links[l];
@@ -63,14 +65,28 @@ impl<H: Host> Endpoint<H> {
         Some(batch.clone())
     }
 
+    fn seal_and_refill(&mut self, l: u32, now: Time, chunk_bytes: usize) {
+        let log = &mut self.links[l].log;
+        log.batch_bytes = CHUNKS_IN_BATCH * chunk_bytes;
+        let (held_messages, held_calls) = (log.pace.is_full_of_messages, log.pace.is_full_of_replies);
+        self.seal(l, now, chunk_bytes);
+        if held_calls && !self.links[l].log.pace.is_full_of_replies {
+            self.resume_choked(l);
+        }
+        if held_messages && !self.links[l].log.pace.is_full_of_messages {
+            self.end_congestion(l);
+        }
+    }
+
     pub(crate) fn seal(&mut self, l: u32, now: Time, chunk_bytes: usize) {
         let link = &mut self.links[l];
         let (is_lazy, was_empty) = (link.lazy_ticks > 1, !link.log.has_unsealed());
         // Chunks and other frames take turns, so that neither waits long for the other. A hand-off stays small.
         link.uploads.is_due = !link.uploads.is_due;
-        let is_due = was_empty || link.uploads.is_due && link.urgency != Some(Urgency::Urgent);
-        if !link.log.has_full() && is_due && self.has_chunk(l) {
-            self.write_chunk(l, chunk_bytes);
+        let joins_hand_off = link.urgency == Some(Urgency::Urgent) && !link.log.has_full();
+        if (was_empty || link.uploads.is_due && !joins_hand_off) && self.has_chunk(l) {
+            let next_load = self.links[l].log.first_full_load();
+            self.write_chunk(l, next_load.clamp(chunk_bytes, LARGEST_CHUNK));
         }
         let released = self.write_releases(l);
         let renews_after = self.write_closes(l, now);

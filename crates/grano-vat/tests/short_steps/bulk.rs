@@ -315,6 +315,7 @@ fn ending_a_congestion(net: &mut Net, rows: usize) -> usize {
     for doc in docs.iter().cycle().take(600) {
         doc.send(Payload::of_bytes([Payload::call("ping").bytes, vec![0; 30 << 10]].concat())).unwrap();
     }
+    net.flow();
     let waiting = docs.iter().flat_map(|doc| calls(doc, "ping", 1)).collect();
     net.wait(3 * SECOND);
     assert!(users.iter().all(|user| user.stats().waiting_bytes > 0));

@@ -136,6 +136,19 @@ fn a_tcp_connection_that_hears_and_is_not_heard_is_replaced_within_the_lease() {
 }
 
 #[test]
+fn a_backlog_of_small_calls_over_a_slow_tcp_path_outlives_its_lease() {
+    on_own_machine(async {
+        run("ip link set lo mtu 1500 gso_max_segs 1");
+        run("tc qdisc add dev lo root tbf rate 64kbit burst 3000 limit 8000");
+        firewall("meta l4proto udp drop");
+        let (alice, carol) = (Site::start().await?, Site::start().await?);
+        let mirror = alice.mirror_at(&carol).await?;
+        (0..130).try_for_each(|_| mirror.oneway().echo(Bytes::from(vec![7; 1000])))?;
+        mirror.echo(Bytes::new()).await.map(drop)
+    });
+}
+
+#[test]
 fn an_upload_over_a_slow_tcp_path_outlives_its_lease() {
     on_own_machine(async {
         run("ip link set lo mtu 1500 gso_max_segs 1");

@@ -1,4 +1,4 @@
-//! A backlog of small calls is only slow, also over TCP at 64 kbit/s.
+//! A backlog of small calls is only slow, also over TCP at 64 kbit/s behind a queue of 10 s.
 
 use futures_util::future::try_join_all;
 use grano::Fallible;
@@ -15,7 +15,7 @@ impl Sink {
 pub async fn run() -> Fallible<()> {
     shell("ip link set lo mtu 1500 gso_max_segs 1");
     shell(&format!(
-        "tc qdisc add dev lo root tbf rate {}kbit burst 3000 limit 8000",
+        "tc qdisc add dev lo root tbf rate {}kbit burst 3000 limit 80000",
         if is_control() { 1000 } else { 64 }
     ));
     drop_packets("meta l4proto udp");
