@@ -63,11 +63,11 @@ impl Till {
         Reply::later(async move { witness.hear(tape, Outlet::LateMessage).await.map(|()| tape) })
     }
 
-    /// Other methods run while it is halfway.
-    pub async fn ring_beside_others(&self, entry: Id) -> Tape {
+    /// Other methods run while it is halfway, and may see an entry that its panic takes back.
+    pub async fn ring_beside_others(&self, entry: Id, panics: bool) -> Tape {
         let tape = self.add(entry);
         sleep(millis_below(20)).await;
-        tape
+        if panics { give_up() } else { tape }
     }
 
     pub async fn ring_slowly(&mut self, entry: Id, panics: bool, witness: Ref<Witness>) -> Tape {
@@ -155,7 +155,7 @@ async fn use_till(id: Id, till: &Ref<Till>) {
         let entry = new_id();
         let (outlet, reply) = match roll(10) {
             0 => (Outlet::Reply, till.tape()),
-            1 => (Outlet::Reply, till.ring_beside_others(entry)),
+            1 => (Outlet::Reply, till.ring_beside_others(entry, roll(2) == 0)),
             2 => (Outlet::Reply, till.ring_slowly(entry, roll(3) == 0, &witness)),
             3 => (Outlet::Reply, till.jam(entry, &witness)),
             4 => (Outlet::LateAnswer, till.ring_and_tell_later(entry, &witness)),
