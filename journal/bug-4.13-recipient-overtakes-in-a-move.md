@@ -1,6 +1,6 @@
 # 4.13 In a stop or a planned move, a recipient overtook its giver
 
-**Found by** the project's audit, with seeds 701 and 702: 31 `HandOffOrder` violations, and two of `BrokenStaysBroken`.
+**Found by** the project's audit, with seeds 701 and 702: 31 `HandOffOrder` violations, and two of `BrokenStaysBroken`. A model testing the core found it too.
 
 **How it showed.** Alice wrote to a document that a keeper was about to hand back, and passed it to Bob on that keeper. His messages ran and were saved.
 Hers ended with her reference, up to 10 s later. Once, both ran in the wrong order. And a guarded listener said that it had broken, 12 ms before two of its calls started.

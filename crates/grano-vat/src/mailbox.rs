@@ -585,8 +585,8 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
             let others = if intake == Intake::Nothing { Sender::Anyone } else { Sender::Stopped };
             mailbox.aside_lanes.insert((others, delivery.object().id()));
         }
-        // It fails once the ledger has moved.
-        if of_move != Intake::Open {
+        // It fails once the ledger has moved. And a stop must know that one from this node is waiting.
+        if of_move != Intake::Open || !is_stopped && matches!(delivery.source, Source::Local { .. }) {
             mailbox.awaits_lease = true;
             state.host.sleepers.insert(peer);
         }

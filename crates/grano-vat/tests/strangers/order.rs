@@ -122,3 +122,23 @@ fn what_a_move_has_held_is_not_passed_as_it_ends() {
     node.wait(grano_vat::TICK);
     assert_eq!(node.kept().notes.clone(), [1, 2]);
 }
+
+#[test]
+fn a_stop_waits_for_a_recipient_that_is_behind_an_unheard_refusal() {
+    let node = default_node();
+    let (mut alice, inbox) = meet(&node, 0);
+    let document = fetch(&node, &mut alice, inbox, "create");
+    let busy = pass_home(&node, &mut alice, inbox, document).pause();
+    for body in [Payload::call("nonsense").bytes, note(1)] {
+        alice.call(Target::Export(document.export), After::Nothing, &body, &[]);
+    }
+    pass_home(&node, &mut alice, inbox, document).send(Payload::of_bytes(note(2))).unwrap();
+    drop(busy);
+    node.run();
+    assert_eq!(node.kept().notes.clone(), []);
+
+    assert!(!node.vat.finish_work()(), "it gave up an accepted message");
+    alice.listen(&node);
+    alice.send(&node);
+    assert_eq!(node.kept().notes.clone(), [1, 2]);
+}
