@@ -12,6 +12,8 @@ pub(crate) const OWNER: &[u8] = b"o";
 pub(crate) const REPLACED: &[u8] = b"x";
 /// The prefix of [`vote`] keys. Every group that has ever started has one.
 pub(crate) const VOTES: &[u8] = b"v";
+/// The prefix of [`history`] keys.
+pub(crate) const HISTORIES: &[u8] = b"h";
 /// The prefix of the [`records`] of every group.
 pub(crate) const RECORDS: &[u8] = b"r";
 
@@ -20,7 +22,7 @@ pub(crate) fn vote(home: MemberId) -> Vec<u8> {
 }
 
 pub(crate) fn history(home: MemberId) -> Vec<u8> {
-    [b"h", &home.0[..]].concat()
+    [HISTORIES, &home.0].concat()
 }
 
 /// Present while a member cannot vouch for its records of a group.

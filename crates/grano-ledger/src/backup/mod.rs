@@ -219,13 +219,15 @@ pub fn restore(backup: &Path, folder: &Path) -> Result<()> {
 }
 
 pub(crate) fn doubt_every_group(store: &dyn Read) -> io::Result<Vec<Put>> {
-    let mut puts = Vec::new();
-    store.scan(keys::VOTES, &keys::end_of(keys::VOTES), &mut |key, _| {
-        let home = key[keys::VOTES.len()..].try_into().map(MemberId);
-        puts.extend(home.map(|home| Doubt::record(home, Some(Doubt::Copied))));
-        true
-    })?;
-    Ok(puts)
+    let mut homes = std::collections::BTreeSet::new();
+    // A keeper that has only been invited has a history and no vote. Earlier formats have only the vote.
+    for prefix in [keys::VOTES, keys::HISTORIES] {
+        store.scan(prefix, &keys::end_of(prefix), &mut |key, _| {
+            homes.extend(key[prefix.len()..].try_into().map(MemberId));
+            true
+        })?;
+    }
+    Ok(homes.into_iter().map(|home| Doubt::record(home, Some(Doubt::Copied))).collect())
 }
 
 fn read_pieces(backup: &Path, mut visit: impl FnMut(Piece) -> io::Result<()>) -> io::Result<()> {

@@ -239,7 +239,10 @@ impl<'a> Hearing<'a> {
     fn would_have_majority(&self, history: &History, silent_vouch: bool) -> bool {
         let vouches =
             |id: &&MemberId| self.reports.get(id).map_or(silent_vouch, |it| it.vouches_for(history));
-        let membership = newest(self.reports.values().filter(|it| it.vouches_for(history)));
+        // A log that ends before the start names an ancestor's members, whom a force may have left out.
+        let start = history.start.map(|(_, start)| start).filter(|_| !silent_vouch);
+        let membership =
+            newest(self.reports.values().filter(|it| it.vouches_for(history) && it.last_log >= start));
         let mut sides = membership.iter().flat_map(|membership| membership.get_joint_config());
         sides.any(|side| side.iter().filter(vouches).count() > side.len() / 2)
     }

@@ -345,6 +345,58 @@ fn a_copy_with_no_keepers_calls_none_of_those_in_its_records() {
     assert_eq!((sim.checker.verdict(), has_called.get()), (Ok(()), false));
 }
 
+#[test]
+fn keepers_that_have_yet_to_rejoin_a_forced_home_do_not_vouch_for_its_backup() {
+    for is_restored in [true, false] {
+        for_each_seed(true, |sim| {
+            sim.checker.writing = false;
+            sim.run(1000);
+            let keepers = [1, 2].map(|node| sim.copy_disk(node));
+            [1, 2].into_iter().for_each(|node| sim.kill(node));
+            sim.run(4000);
+            sim.checker.stale_starts_allowed = 2;
+            assert_eq!(sim.force(HOME), Ok(()));
+            write_for(sim, 2000);
+            let backup = sim.copy_disk(HOME).restored();
+            sim.expect_write(3000, &[HOME]);
+            [1, 2].into_iter().for_each(|node| sim.net.allow_only_reports_to(node));
+            put(sim, (1..).zip(keepers.map(|disk| if is_restored { disk.restored() } else { disk })));
+            sim.run(3000);
+            put(sim, [(HOME, backup)]);
+            sim.checker.forget_terms();
+            sim.net.heal();
+            expect_whole(sim);
+            sim.expect(sim.checker.stale_starts == 2, "the records are marked stale again");
+        });
+    }
+}
+
+#[test]
+fn a_copy_of_a_keeper_that_was_only_invited_vouches_for_nothing() {
+    for_each_seed(true, |sim| {
+        let replace = |sim: &mut Sim| {
+            let replace =
+                sim.command(HOME, |node| async move { node.replace_keeper(id(1), member(3)).await });
+            sim.outcome(replace)
+        };
+        sim.kill(2);
+        assert!(replace(sim).is_err());
+        let copy = sim.copy_disk(3).restored();
+        sim.start(2);
+        assert_eq!(replace(sim), Ok(()));
+        sim.keepers = vec![2, 3];
+        expect_whole(sim);
+        sim.kill(2);
+        sim.checker.writing = true;
+        sim.expect_write(3000, &[HOME]);
+        sim.checker.stale_starts_allowed = 1;
+        put(sim, [(HOME, Image::default()), (3, copy)]);
+        sim.start(2);
+        expect_whole(sim);
+        sim.expect(sim.checker.stale_starts == 1, "the records are marked stale");
+    });
+}
+
 /// Ends the home's process at each of the writes that it makes until the group is whole, with and without its power.
 fn interrupt_the_home(prepare: impl Fn(u64) -> Sim) {
     for writes in 0.. {
