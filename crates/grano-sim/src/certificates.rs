@@ -60,8 +60,10 @@ impl World {
         shadow.log(format_args!("{handle:?} is certified for {recipient:?}"));
         let (gifter, passed) = (shadow.handles[handle.0].holder, shadow.pass(handle));
         let object = shadow.object_of(handle)?;
+        // A reference that has been revoked already keeps nothing, and nor does its certificate.
+        let keeps_until = if shadow.is_revoked(handle) { Time(0) } else { expiry };
         let object = &mut shadow.objects[object];
-        object.certified_until = object.certified_until.max(expiry);
+        object.certified_until = object.certified_until.max(keeps_until);
         Some(Note { bytes, gifter, recipient, passed, expiry, host: object.host.0, redeemed: Vec::new() })
     }
 

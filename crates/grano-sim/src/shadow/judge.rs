@@ -207,6 +207,7 @@ impl Shadow {
             handle.settled
                 && !handle.failed
                 && !handle.broken
+                && !self.is_revoked(holder)
                 && undisturbed
                 && self.object_of(holder) == Some(id)
         });

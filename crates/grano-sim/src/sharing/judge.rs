@@ -217,10 +217,14 @@ impl Model {
         })
     }
 
-    /// Whether a handle shows that `object` was freed too soon.
+    /// Whether a handle shows that `object` was freed too soon. One behind a gate that has died keeps nothing.
     pub fn still_holds(&mut self, handle: HandleId, object: usize, shadow: &Shadow) -> bool {
+        let is_open = |model: &Model, path: &Path| {
+            model.family.with_ancestors(&path.gates).iter().all(|&it| !model[it].is_dead())
+        };
         self[handle].has_settled
             && self.paths(handle).first().is_some_and(|path| path.object == object)
+            && self.paths(handle).iter().all(|path| is_open(self, path))
             && !self.is_troubled(handle, shadow)
     }
 }
