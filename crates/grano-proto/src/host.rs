@@ -40,6 +40,8 @@ pub trait Host: Gatekeeper + Sized {
     fn open_session(&mut self, id: SessionId, origin: Origin<'_>) -> Option<Self::Session>;
     /// The session's references are broken, and their holders may know it.
     fn session_broke(&mut self, session: &Self::Session, error: &Error);
+    /// [`Endpoint::import_failure`](crate::Endpoint) has something to say of one of the session's imports.
+    fn import_broke(&mut self, session: &Self::Session);
     /// Some lane of the session has room again.
     fn has_room(&mut self, session: &Self::Session);
     /// Whether any one-way message waits for the answer that it was sent on, and so may yet be sent.

@@ -250,7 +250,7 @@ impl Mallory {
             10 => Frame::Behind { session, object: rng.bool().then_some(object) },
             11 => Frame::Chunk { upload: rng.u8(..4), first: rng.bool(), bytes },
             12 => Frame::Watch { export },
-            13 => Frame::Gone { export, fault: LIE },
+            13 => Frame::Gone { session, export, object, fault: LIE },
             14 => Frame::Forget { name: rng.u32(..=self.names) },
             15 => Frame::Break { session, reason: "spite" },
             16 => Frame::Broken { session },

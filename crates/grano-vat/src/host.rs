@@ -93,6 +93,10 @@ impl Host for Tables {
         self.has_room(session);
     }
 
+    fn import_broke(&mut self, session: &Arc<Session>) {
+        session.has_broken_import.store(true, SeqCst);
+    }
+
     fn has_room(&mut self, session: &Arc<Session>) {
         // A waiter listens before it looks under the lock.
         if session.room.total_listeners() > 0 {

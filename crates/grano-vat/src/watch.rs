@@ -3,7 +3,7 @@
 use std::future::pending;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Release, SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 
 use event_listener::EventListener;
 use grano_proto::TICK;
@@ -81,7 +81,6 @@ fn remote_failure(remote: &Remote) -> impl Future<Output = Error> + Send + use<>
         let Err(error) = outcome.await else { return pending().await };
         if let Some(session) = session.upgrade().filter(|session| session.failure.get().is_none()) {
             session.vat.lock().note_import_failure(import, error.clone());
-            session.has_broken_import.store(true, Release);
         }
         error
     }

@@ -60,7 +60,7 @@ pub enum Frame<'a> {
     /// Asks for [`Frame::Gone`].
     Watch { export: ExportId },
     /// A gate of the export has closed.
-    Gone { export: ExportId, fault: Fault<'a> },
+    Gone { session: Pair, export: ExportId, object: ObjectId, fault: Fault<'a> },
     /// A short name for a peer. One on the sender's node vouches for that node.
     Name { name: u32, key: PublicKey, vouch: Option<ByteArray<64>> },
     /// The name is no longer in use. Ordered.

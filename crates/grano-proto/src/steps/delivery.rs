@@ -147,6 +147,9 @@ impl<H: Host> Endpoint<H> {
             _ => Line::Object(Lane { session: s, object }),
         };
         let target = target.map(|(cap, _)| cap);
+        if let (Target::Export(export), None, Some(target)) = (call.target, call.asked, &target) {
+            self.tell_if_dead(l, export, target);
+        }
         self.line_up(l, line, call.after, Arrived { target, payload, receipt });
         Ok(ControlFlow::Continue(()))
     }

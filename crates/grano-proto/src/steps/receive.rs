@@ -355,7 +355,9 @@ impl<H: Host> Endpoint<H> {
             Frame::Behind { session, object } => self.on_behind(l, parties(session)?, object),
             Frame::Chunk { upload, first, bytes } => self.on_chunk(l, upload, first, bytes)?,
             Frame::Watch { export } => self.on_watch(l, export),
-            Frame::Gone { export, fault } => self.on_gone(l, export, &fault.into()),
+            Frame::Gone { session, export, object, fault } => {
+                self.on_gone(l, parties(session)?, (export, object), &fault.into())
+            }
             Frame::Name { name, key, vouch } => {
                 let party = self.links[l].names.learn(name, key)?;
                 if vouch.is_some() && !self.links[l].names.is_vouched(party) {

@@ -46,7 +46,7 @@ impl<H: Host> Endpoint<H> {
         let accepted = *accepted || self.is_closing && import.export == ExportId::ROOT && self.may_dial();
         let admitted = self.admit(s, payload, caller.is_some(), accepted).and_then(|()| match accepted {
             true => Ok(()),
-            false => self.admit_to_lane(lane, caller.is_some(), must_wait.then(|| payload.cost()), 0),
+            false => self.admit_new(s, import, caller.is_some(), must_wait.then(|| payload.cost()), 0),
         });
         if let Err(error) = admitted {
             return Err((message, error));
@@ -75,7 +75,15 @@ impl<H: Host> Endpoint<H> {
         // One for a broken session fails when it is sent, in its turn.
         let Some(s) = self.live_session(import.session) else { return Ok(()) };
         self.admit(s, payload, is_call, false)?;
-        self.admit_to_lane(Lane { session: s, object: import.object }, is_call, Some(payload.cost()), held)
+        self.admit_new(s, import, is_call, Some(payload.cost()), held)
+    }
+
+    #[inline]
+    fn admit_new(&self, s: u32, to: Import, is_call: bool, cost: Option<usize>, held: usize) -> Result<()> {
+        if !is_call {
+            self.admit_one_way(s, to)?;
+        }
+        self.admit_to_lane(Lane { session: s, object: to.object }, is_call, cost, held)
     }
 
     /// Sends a message to the answer of a question. It is given back if it must wait for that answer instead.

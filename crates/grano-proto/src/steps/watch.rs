@@ -1,11 +1,13 @@
 //! Telling a holder that its reference has broken or been revoked, without its having to call.
 
-use grano_wire::{Error, ExportId, Frame};
+use grano_wire::{Error, ExportId, Frame, ObjectId, Result};
 
 use crate::accounts::Resource;
 use crate::endpoint::{Chore, Endpoint};
 use crate::host::Host;
-use crate::ids::{Import, LinkId, PeerId, WatchedSet};
+use crate::ids::{Import, Lane, LinkId, PeerId, WatchedSet};
+use crate::link::log::Urgency;
+use crate::session::Parties;
 use crate::session::questions::Watch;
 use crate::steps::chores::{Slice, Unfinished};
 
@@ -51,6 +53,7 @@ impl<H: Host> Endpoint<H> {
         let Some(s) = self.sessions.find(import.session.0) else { return };
         if let Some(row) = self.import_row(s, import) {
             self.links[self.sessions[s].link].imports.failures.entry(row).or_insert(error);
+            self.host.import_broke(&self.sessions[s].shared);
         }
     }
 
@@ -58,6 +61,15 @@ impl<H: Host> Endpoint<H> {
     pub fn import_failure(&self, import: Import) -> Option<Error> {
         let s = self.sessions.find(import.session.0)?;
         self.links[self.sessions[s].link].imports.failures.get(&self.import_row(s, import)?).cloned()
+    }
+
+    /// Refuses a one-way message to an import that is known to be dead. Nobody would hear that it was dropped.
+    #[inline]
+    pub(crate) fn admit_one_way(&self, s: u32, import: Import) -> Result<()> {
+        if self.links[self.sessions[s].link].imports.failures.is_empty() {
+            return Ok(());
+        }
+        self.import_failure(import).map_or(Ok(()), |error| Err(error.for_unsent()))
     }
 
     /// The watcher has lost interest.
@@ -77,7 +89,16 @@ impl<H: Host> Endpoint<H> {
         watch.into_iter().for_each(|watch| self.let_go(watch.session));
     }
 
-    pub(crate) fn on_gone(&mut self, l: u32, export: ExportId, error: &Error) {
+    pub(crate) fn on_gone(
+        &mut self,
+        l: u32,
+        parties: Parties,
+        (export, object): (ExportId, ObjectId),
+        error: &Error,
+    ) {
+        if let Some(s) = self.named_session(l, parties).filter(|_| export != ExportId::ROOT) {
+            self.note_import_failure(Import { session: self.session_id(s), export, object }, error.clone());
+        }
         let link = self.link_id(l);
         if self.pass_on_gone(link, export, error, &mut Slice::new()).is_err() {
             self.add_chore(Chore::PassOnGone(link, export, error.clone()));
@@ -137,6 +158,14 @@ impl<H: Host> Endpoint<H> {
         }
     }
 
+    /// A one-way message has come. If its export is dead, the sender is told as a watcher would be.
+    #[inline]
+    pub(crate) fn tell_if_dead(&mut self, l: u32, export: ExportId, target: &H::Cap) {
+        if H::gate_set(target).is_some() && H::is_dead(&H::weak_gates(target), self.host.now()) {
+            self.on_watch(l, export);
+        }
+    }
+
     fn first_watched(&self, l: u32, set: (PeerId, u64)) -> Option<ExportId> {
         let mut exports = self.links[l].watched.exports.range((set, ExportId(0))..=(set, ExportId(u64::MAX)));
         exports.next().map(|&(_, export)| export)
@@ -167,7 +196,13 @@ impl<H: Host> Endpoint<H> {
         while let Some(export) = self.first_watched(l, set) {
             slice.row()?;
             self.end_watch(l, set, export);
-            self.tell(l, &Frame::Gone { export, fault: error.into() });
+            let lane = self.links[l].exported_object(export).map(|(lane, _)| lane);
+            let Some(Lane { session: s, object }) = lane.filter(|it| self.sessions[it.session].is_live())
+            else {
+                continue;
+            };
+            let gone = |session| Frame::Gone { session, export, object, fault: error.into() };
+            self.write_about(l, self.sessions[s].parties, Some(Urgency::Normal), gone);
         }
         Ok(())
     }

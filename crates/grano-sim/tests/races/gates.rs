@@ -76,3 +76,23 @@ fn messages_that_wait_for_the_ledgers_lease_leave_their_session_its_credit() {
         assert!(!stalled.iter().any(|message| s.delivered(*message)));
     });
 }
+
+#[test]
+fn one_way_sends_to_a_dead_export_begin_to_fail() {
+    stage(|s, object| {
+        let own = s.host(CAROL);
+        let (gate, gated) = s.gate(own, false).unwrap();
+        let (question, alices) = s.pipeline(object, Op::Later, &[]);
+        s.wait(0.1);
+        s.answer(question, Some(gated));
+        s.wait(0.1);
+        s.revoke(gate);
+        s.send(alices, Op::Echo, &[], 0);
+        s.wait(0.5);
+        let (refused, other) = (s.send(alices, Op::Echo, &[], 0), s.send(object, Op::Echo, &[], 0));
+        assert_eq!(s.outcome(refused), Some(Err(Revoked)));
+        assert_eq!(s.cap(alices).failure().map(|error| error.kind()), Some(Revoked));
+        s.wait(0.1);
+        assert!(s.delivered(other));
+    });
+}

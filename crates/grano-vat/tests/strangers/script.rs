@@ -179,7 +179,7 @@ pub enum Step<'a> {
         repeat: u8,
     },
     Watch(Recent),
-    Gone(Own),
+    Gone(Session, Own),
     Name(u8),
     Forget(u8),
     Break(Session),
@@ -494,7 +494,12 @@ impl Play<'_> {
                 Frame::Chunk { upload: upload % 4, first, bytes: bytes[..].into() }
             }
             Step::Watch(recent) => Frame::Watch { export: side.export(recent).export },
-            Step::Gone(own) => Frame::Gone { export: own.export(), fault: FAULT },
+            Step::Gone(session, own) => Frame::Gone {
+                session: session.pair(),
+                export: own.export(),
+                object: own.object(),
+                fault: FAULT,
+            },
             Step::Name(name) => side.stranger.name(u32::from(name % 16), u32::from(name % 4)),
             Step::Forget(name) => Frame::Forget { name: u32::from(name % 16) },
             Step::Break(session) => Frame::Break { session: session.pair(), reason: "over" },
