@@ -209,3 +209,36 @@ Seed 319 ran all six processes on one core, where threads waited for 90% of the 
 - A held gate said that it had expired 60 ms early, with its maker silent. The holder's clock may be slow, so the promise now allows 3% of a lease.
 - A plain call within one node may get its result after its host's removal. One through a gate, or from another node, may not.
 - An outright gift seemed to end with a sharer on the caller's own node. The load's tasks run as no peer, so the sharer was its holder.
+
+## In the last round
+
+Each full run had three cores on a busy machine, and its processes were short of cores for about 1,000 seconds in all.
+
+| Seed | Commit | Violations |
+|---|---|---|
+| 701 | ab3f6be | 16 `HandOffOrder` and 2 `BrokenStaysBroken`, which were [4.13](bug-4.13-recipient-overtakes-in-a-move.md). 16 `Overloaded` between short outages. |
+| 702 | ab3f6be | 15 `HandOffOrder`, the same bug. 733 `Overloaded`. A revocation took 10.4 s. 29 one-way messages had not arrived in a lease; those that were traced were still queued when the storm broke their links. |
+| 701 | 7efa0cd, with that fix | 227 `Overloaded`. 15 holders heard of a stop only after 40 s. |
+
+The last was a stop that used all of its first step while its program went on sending, probably on promises, and one node was cut off. That is within the documented 60 s,
+but the checker counts from the signal and allows 25 s. It has been left so. No earlier release was run beside these, so it is not known whether `Overloaded` has become commoner.
+
+### Whether it sees saved output escape
+
+Each fault was patched into the runtime, and run for 20 s with seed 711 at a rate of 1. With none there was no violation.
+
+| Fault | Violations |
+|---|---|
+| A late answer is not held (3.1, 3.3) | 26 `SaveLost` |
+| A resolution is not held (3.2) | 14 `SaveLost` |
+| Output leaves while a method is halfway (3.4) | 9 `SaveLost`. None until a till could panic beside other methods. |
+| A method that panics sends all the same | 100 `SaveLost`, 2 `Rollback` |
+| A stop does not finish its work (4.2) | 10 `Shutdown` |
+
+### What the heists still avoid
+
+| With this allowed | Of 3,000 heists |
+|---|---|
+| An owner returns what a caller brought to another owner | 10 fail. That is [6.4](bug-6.4-revoked-viewer-hears.md). |
+| An owner keeps its own object, which a caller brought to another | 12 fail. A reference may go back to its own host. |
+| An owner calls through her own grant | 1 fails. A guard is lost in a reply that crosses no share, even after its revocation. |
