@@ -228,7 +228,10 @@ async fn create(counter: Counter) {
     if let Some(lifetime) = lifetime {
         let lead = Duration::from_millis(500) + millis_below(4500);
         sleep(lifetime - lead).await;
-        sharing::spread(open(&pass, &pass.ticket, Origin::Opened), outlast(lead));
+        // Calls that began after the rest would be cut off by the audit's end.
+        if !is_resting() {
+            sharing::spread(open(&pass, &pass.ticket, Origin::Opened), outlast(lead));
+        }
     }
 }
 
