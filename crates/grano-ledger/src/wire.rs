@@ -64,7 +64,7 @@ pub(crate) struct Part {
 }
 
 /// Piece `number` of the snapshot `transfer`. The last carries `end`.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SnapshotPiece {
     pub vote: Vote,
     pub transfer: u64,

@@ -25,6 +25,8 @@ use crate::{
 const HEARTBEAT_TIMEOUT: Duration = ms(1500);
 const TIMEOUT: Duration = ms(3000);
 const ASK_AGAIN: Duration = ms(200);
+/// How long one piece of a snapshot is offered to a member that runs, but whose store keeps it waiting.
+const PIECE_PATIENCE: Duration = ms(60_000);
 const PIECE_BYTES: usize = 2 << 20;
 
 /// With the history that this Raft belongs to, since its last messages may leave after the group has gone on.
@@ -110,6 +112,25 @@ impl Client {
         tokio::time::timeout(TIMEOUT, asking).await.map_err(unreachable)
     }
 
+    /// A store that takes in much at once stalls now and then. To begin again would only lead to the same stall.
+    async fn send_piece(&mut self, piece: SnapshotPiece) -> Result<Response, Unreachable<Types>> {
+        let (group, to) = (self.group.clone(), self.to.id);
+        let latest_run = || group.state.lock().runs.latest(to);
+        let (run, deadline) = (latest_run(), group.host.now() + PIECE_PATIENCE);
+        loop {
+            let sent = tokio::time::Instant::now();
+            let reply = self.call(Request::Snapshot(Box::new(piece.clone()))).await;
+            let has_timed_out = reply.is_err() && sent.elapsed() >= TIMEOUT;
+            if !has_timed_out || group.host.now() > deadline {
+                return reply;
+            }
+            self.await_running().await?;
+            if latest_run() != run {
+                return reply;
+            }
+        }
+    }
+
     async fn send_snapshot(&mut self, vote: Vote, snapshot: Snapshot) -> Result<Vote, Unreachable<Types>> {
         self.await_running().await?;
         let group = self.group.clone();
@@ -134,7 +155,7 @@ impl Client {
             let records = records.into_bytes().map_err(unreachable)?.into();
             let end = rest.is_none().then(|| (snapshot.meta.clone(), tenure));
             let piece = SnapshotPiece { vote, transfer, number, records, end };
-            let Response::Snapshot(theirs) = self.call(Request::Snapshot(Box::new(piece))).await? else {
+            let Response::Snapshot(theirs) = self.send_piece(piece).await? else {
                 return Err(mismatch());
             };
             match rest {

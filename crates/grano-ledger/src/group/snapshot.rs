@@ -49,7 +49,10 @@ impl Compaction {
 pub(super) struct Incoming {
     transfer: u64,
     next_piece: u64,
-    generation: u64,
+    /// `None` once the last piece has been dealt with.
+    generation: Option<u64>,
+    /// The number of the latest piece that was answered, and the answer, for a sender that missed it.
+    answered: Option<(u64, Vote)>,
 }
 
 impl Group {
@@ -64,21 +67,28 @@ impl Group {
             return Ok(vote);
         }
         if piece.number == 0 && incoming.as_ref().is_none_or(|current| current.transfer != piece.transfer) {
+            let generation = Some(self.host.random());
             *incoming =
-                Some(Incoming { transfer: piece.transfer, next_piece: 0, generation: self.host.random() });
+                Some(Incoming { transfer: piece.transfer, next_piece: 0, generation, answered: None });
             tokio::spawn(self.clone().sweep());
         }
-        let expected =
-            incoming.as_mut().filter(|it| (it.transfer, it.next_piece) == (piece.transfer, piece.number));
-        let expected = expected.ok_or("the piece of the snapshot is out of order")?;
-        let generation = expected.generation;
+        let out_of_order = "the piece of the snapshot is out of order";
+        let current = incoming.as_mut().filter(|it| it.transfer == piece.transfer).ok_or(out_of_order)?;
+        if let Some((_, answer)) = current.answered.filter(|(number, _)| *number == piece.number) {
+            return Ok(answer);
+        }
+        let generation =
+            current.generation.filter(|_| current.next_piece == piece.number).ok_or(out_of_order)?;
         self.save_records(generation, &piece.records).await.map_err(|error| error.to_string())?;
-        expected.next_piece += 1;
-        let Some((meta, tenure)) = piece.end else { return Ok(piece.vote) };
+        current.next_piece += 1;
+        let Some((meta, tenure)) = piece.end else {
+            current.answered = Some((piece.number, piece.vote));
+            return Ok(piece.vote);
+        };
         let snapshot = Snapshot { meta, snapshot: Image { tenure, generation, view: None } };
         let response =
             raft.install_full_snapshot(piece.vote, snapshot).await.map_err(|error| error.to_string())?;
-        *incoming = None;
+        (current.generation, current.answered) = (None, Some((piece.number, response.vote)));
         tokio::spawn(self.clone().sweep());
         Ok(response.vote)
     }
@@ -99,7 +109,7 @@ impl Group {
         loop {
             let incoming = self.incoming.lock().await;
             let in_use =
-                incoming.iter().map(|incoming| incoming.generation).chain([self.machine.generation()]);
+                incoming.iter().filter_map(|incoming| incoming.generation).chain([self.machine.generation()]);
             let in_use: Vec<_> = in_use.map(|generation| keys::records(self.home, generation)).collect();
             let (mut removals, mut next) = (Vec::new(), None);
             self.host.store.scan(&from, &end, &mut |key, _| {

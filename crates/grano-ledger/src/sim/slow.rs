@@ -2,7 +2,7 @@
 
 use futures_util::FutureExt;
 
-use super::{HOME, Sim, id};
+use super::{HOME, Sim, disk::Image, id};
 use crate::{Batch, Lease, MemberId, codec, wire::Reply};
 
 fn write_kib(sim: &mut Sim, kib: usize, within_ms: u64) {
@@ -73,4 +73,28 @@ fn a_long_request_is_refused_unread_unless_a_member_sent_it() {
     };
     assert!(refusal(id(1)).starts_with("bad request"));
     assert!(refusal(MemberId([99; 32])).ends_with("is not a member of any group here"));
+}
+
+#[test]
+fn a_refill_ends_though_each_piece_waits_six_seconds_for_the_disk() {
+    let mut sim = Sim::new(0, true);
+    for key in ["large 1", "large 2", "large 3"] {
+        let mut batch = Batch::new();
+        batch.put(key.as_bytes(), &vec![7; 1100 << 10]);
+        let commit = sim.node(HOME).unwrap().own_leadership().unwrap().write(batch);
+        let write = sim.command(HOME, |_| commit);
+        assert_eq!(sim.outcome(write), Ok(()));
+    }
+    let applied = |sim: &Sim, node| sim.status(node).map_or(0, |it| it.applied);
+    let goal = applied(&sim, HOME) + 3 * sim.compact_entries;
+    sim.expect_within(60_000, "the log is compacted", |sim| applied(sim, HOME) >= goal);
+    sim.checker.writing = false;
+    sim.swap_disk(2, Image::default());
+    sim.start(2);
+    for _ in 0..20 {
+        sim.computers[2].disk.stall(1200);
+        sim.run_until(6005, |sim| applied(sim, 2) >= goal);
+    }
+    sim.expect(applied(&sim, 2) >= goal, "the keeper has its copy");
+    expect_first_leadership(sim);
 }
