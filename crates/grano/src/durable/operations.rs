@@ -34,6 +34,8 @@ pub struct LedgerStatus {
     /// Whether this member counts towards a majority: it is in touch with one, and has every write
     /// that is more than 2.5 s old.
     pub is_in_step: bool,
+    /// Whether a write to this member's disk has not ended for 20 s. It may serve reads all the same.
+    pub is_hung: bool,
     /// Grows with each election.
     pub term: u64,
     /// How many log entries this member has applied.
@@ -56,6 +58,7 @@ impl Durable {
                 absent: status.absent.into_iter().map(key).collect(),
                 is_member: status.phase != Phase::Outside,
                 is_in_step: matches!(status.phase, Phase::Following | Phase::Leading),
+                is_hung: status.phase == Phase::Hung,
                 term: status.term,
                 applied: status.applied,
                 peers: group.map_or(0, |group| group.peers().len()),
