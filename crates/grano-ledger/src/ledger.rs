@@ -68,6 +68,11 @@ impl Ledger {
         self.node().status()
     }
 
+    /// The keepers that this node is configured with, whether or not they have joined its group.
+    pub fn keepers(&self) -> Vec<Member> {
+        self.node().host.keepers()
+    }
+
     /// Hands every leadership to another member, with no wait for the lease, and takes no more
     /// until [`undrain`](Self::undrain) or a restart. One that no member can take is kept.
     pub async fn drain(&self) -> Result<()> {

@@ -312,3 +312,35 @@ async fn a_home_that_is_away_revokes_through_its_keeper() -> Result<()> {
     assert_refused(alice, grant.ticket()).await;
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_ticket_minted_by_a_home_that_is_forced_on_alone_opens_at_a_keeper_later() -> Result<()> {
+    let mut cluster = Cluster::on_sockets().await;
+    for keeper in [1, 2] {
+        cluster.close(keeper).await;
+        cluster.sites[keeper].wipe();
+    }
+    let home = cluster.node(0);
+    eventually("the home is forced on", async || home.force_ledger(home.key()).await.is_ok()).await;
+    let facts = Facts::establish(&cluster).await?;
+
+    for keeper in [1, 2] {
+        cluster.start(keeper).await;
+    }
+    for keeper in [1, 2] {
+        cluster.await_in_step(keeper).await;
+    }
+    eventually("the home drains", async || cluster.node(0).drain().await.is_ok()).await;
+    cluster.close(0).await;
+    facts.check(&cluster, 1).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_configured_keeper_that_is_no_member_is_absent() {
+    let mut cluster = Cluster::on_sockets().await;
+    cluster.close(0).await;
+    cluster.keepers = [1, 3];
+    cluster.start(0).await;
+    cluster.await_home().await;
+    assert!(cluster.node(0).ledger_status()[0].absent.contains(&cluster.sites[3].contact().key));
+}

@@ -164,12 +164,16 @@ impl Mint {
         let (writer, space) = (term.clone(), tenant.space);
         services.finish(async move { writer.write_in_turn(space, batch).await }).await?;
 
+        let mut members = term.leadership.members();
+        // The ticket will outlast the wait for keepers that have yet to join.
+        if members.len() == 1 {
+            members.extend(services.ledger.keepers());
+        }
         // The ledger's hints for this node may date from an earlier start.
-        let mut nodes =
-            term.leadership.members().into_iter().map(contact).map(|node| match node.key == services.key {
-                true => services.core.contact(),
-                false => node,
-            });
+        let mut nodes = members.into_iter().map(contact).map(|node| match node.key == services.key {
+            true => services.core.contact(),
+            false => node,
+        });
         let home = nodes.next().ok_or_else(|| Error::failed("the ledger has no members"))?;
         Ok(Grant { id, ticket: Ticket::new(tenant.key, secret, home, nodes) })
     }
