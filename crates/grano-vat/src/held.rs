@@ -12,6 +12,8 @@ use grano_wire::{Error, Identity, Result};
 use crate::model::{
     BoxFuture, Cap, Charge, Kind, Message, Payload, Peer, Promise, Recipient, Resolver, Responder, Session,
 };
+use crate::moving::note_one_way;
+use crate::tenure::Errand;
 use crate::turn::{self, Context};
 
 pub(crate) enum Held {
@@ -26,6 +28,8 @@ pub(crate) struct Room {
     session: Option<Arc<Session>>,
     /// See [`Cap::screen_held`].
     copy: Option<Arc<Payload>>,
+    /// Its target's ledger, which need not be its sender's, waits for it before it moves.
+    errand: Option<Errand>,
 }
 
 /// What code has sent under [`hold_output`].
@@ -123,7 +127,7 @@ impl Cap {
             self.check_arguments(&payload.caps)?;
         }
         let copy = self.screen_held(message)?;
-        let (end, cost) = (self.end(), payload.cost());
+        let (end, cost, mut errand) = (self.end(), payload.cost(), None);
         if let Kind::Remote(remote) = &end.0 {
             let (session, held) = (&remote.session, remote.session.held.load(Relaxed));
             let mut state = session.vat.lock();
@@ -134,6 +138,7 @@ impl Cap {
                 charge: Some(Charge(session.local.clone(), cost)),
                 session: Some(session.clone()),
                 copy,
+                errand,
             });
         } else if let Kind::Promise(promise) = &end.0 {
             promise.pending.lock().check_room()?;
@@ -141,12 +146,15 @@ impl Cap {
             let state = host.vat.lock();
             state.host.admit_local(host.id, end, &message.responder, false)?;
             state.accounts.admit_many(host.id, Resource::InboxBytes, cost, 0)?;
+            errand = if is_call { None } else { note_one_way(end) };
         }
-        let Some(sender) = turn::peer() else { return Ok(Room { charge: None, session: None, copy }) };
+        let Some(sender) = turn::peer() else {
+            return Ok(Room { charge: None, session: None, copy, errand });
+        };
         let mut state = sender.vat.lock();
         state.accounts.admit_many(sender.id, Resource::WaitingBytes, cost, 0)?;
         state.accounts.add(sender.id, Resource::WaitingBytes, cost);
-        Ok(Room { charge: Some(Charge(sender.clone(), cost)), session: None, copy })
+        Ok(Room { charge: Some(Charge(sender.clone(), cost)), session: None, copy, errand })
     }
 }
 
@@ -239,7 +247,7 @@ impl Output {
             for held in self.held {
                 match held {
                     Held::Message(target, message, mut room) => {
-                        let _until_sent = room.copy.take();
+                        let _until_sent = (room.copy.take(), room.errand.take());
                         drop(room);
                         let _ = target.dispatch_new(Message { accepted: true, ..message });
                     }

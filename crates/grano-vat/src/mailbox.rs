@@ -15,7 +15,7 @@ use crate::model::{
     Backlog, Claim, Delivery, Effect, Mailbox, Object, Payload, Recipient, Responder, Sender, Source, State,
     Tables,
 };
-use crate::moving::note_local_start;
+use crate::moving::{note_local_start, note_method};
 use crate::object::{BACKLOGGED, BUSY, PAUSED, READ};
 use crate::party::Slip;
 use crate::relay::Screen;
@@ -371,7 +371,10 @@ impl Deliver for State {
                 let Delivery { target, payload, mut source, .. } = delivery;
                 let mut tally = Tally::new(source.is_for_share(), source.is_firm());
                 let (start, on_its_way) = match &mut source {
-                    Source::Remote(_, receipt) => (Some(self.begin_start(receipt)), None),
+                    Source::Remote(_, receipt) => {
+                        tally.errand = note_method(&target);
+                        (Some(self.begin_start(receipt)), None)
+                    }
                     Source::Local { on_its_way, responder, .. } => {
                         tally.errand = note_local_start(&target, responder);
                         (None, on_its_way.take())

@@ -8,8 +8,33 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use crate::model::{Cap, Delivery, Peer, Responder, Vat};
-use crate::stopping::{FOR_ACCEPTED, FOR_SAVES, longest_wait};
+use crate::stopping::{FOR_ACCEPTED, FOR_METHODS, FOR_SAVES, longest_wait};
 use crate::tenure::{Errand, Intake, Tenure};
+
+/// How often what a backlog has passed on is worked off in its turn, once [`FOR_ACCEPTED`] has gone by.
+const ROUNDS: u32 = 8;
+
+/// A backlog is worked off however long it is, and so is what it passes on. Messages that go round in a circle are not.
+struct Rounds {
+    left: u32,
+    /// This round is for the messages that had arrived by then.
+    cutoff: Duration,
+    /// The count of starts when it began.
+    starts: u64,
+    last_busy: Duration,
+}
+
+impl Rounds {
+    /// `is_busy` says that some of this round's messages have yet to start.
+    fn are_used_up(&mut self, is_busy: bool, starts: u64, now: Duration) -> bool {
+        if is_busy {
+            self.last_busy = now;
+        } else if self.left > 0 && now >= self.cutoff && starts != self.starts {
+            *self = Rounds { left: self.left - 1, cutoff: now, starts, last_busy: now };
+        }
+        self.left == 0 && now >= self.last_busy + FOR_SAVES
+    }
+}
 
 impl Tenure {
     /// See [`Errand`].
@@ -52,7 +77,19 @@ pub(crate) fn note_local_start(target: &Cap, responder: &Responder) -> Option<Er
     for tenure in target.leaderships().filter(|tenure| tenure.intake() != Intake::Open) {
         tenure.local_starts.fetch_add(1, Relaxed);
     }
-    target.leaderships().next().filter(|_| !responder.wants_reply()).map(|tenure| tenure.errand())
+    if responder.wants_reply() { note_method(target) } else { note_one_way(target) }
+}
+
+/// A move waits for the result as it does for a save.
+#[inline]
+pub(crate) fn note_one_way(target: &Cap) -> Option<Errand> {
+    target.leaderships().next().map(|tenure| tenure.errand())
+}
+
+/// A move waits for the result as a shutdown does for a method.
+#[inline]
+pub(crate) fn note_method(target: &Cap) -> Option<Errand> {
+    target.leaderships().next().map(|tenure| Errand(tenure.methods.clone()))
 }
 
 impl Peer {
@@ -83,29 +120,39 @@ impl Vat {
     ) -> impl FnMut() -> bool + Send + use<> {
         let (vat, began) = (self.clone(), self.lock().host.refresh());
         let mut progress = (0, began);
+        let mut rounds = Rounds { left: ROUNDS, cutoff: began + FOR_ACCEPTED, starts: 0, last_busy: began };
         move || {
             let mut state = vat.lock();
             let (now, starts) = (state.host.refresh(), tenure.local_starts.load(Relaxed));
             if starts != progress.0 {
                 progress = (starts, now);
             }
-            // A backlog is worked off however long it is, but messages that go round in a circle are not.
-            let counts = |it: &&Delivery| {
-                it.target.leaderships().any(|it| Arc::ptr_eq(it, &tenure))
-                    && (it.arrived < began + FOR_ACCEPTED || now < began + FOR_ACCEPTED)
+            let is_under = |it: &&Delivery| it.target.leaderships().any(|it| Arc::ptr_eq(it, &tenure));
+            let tenants = || state.host.tenants.iter().flatten();
+            let queued = || tenants().flat_map(|it| it.mailbox.startable()).filter(is_under);
+            let for_queued = longest_wait(queued());
+            let is_busy = longest_wait(queued().filter(|it| it.arrived <= rounds.cutoff)) > Duration::ZERO;
+            let is_late = rounds.are_used_up(is_busy, starts, now);
+            let for_running = if tenure.has_errands() {
+                FOR_SAVES
+            } else if Arc::strong_count(&tenure.methods) > 1 {
+                FOR_METHODS
+            } else {
+                Duration::ZERO
             };
-            let queued = state.host.tenants.iter().flatten().flat_map(|it| it.mailbox.startable());
-            let for_queued = longest_wait(queued.filter(counts));
-            let is_late = for_queued == Duration::ZERO && now >= began + FOR_ACCEPTED + FOR_SAVES;
-            let for_errands = if tenure.has_errands() { FOR_SAVES } else { Duration::ZERO };
             // Such a promise may settle on one of these objects, or be behind a gate that ends with the move.
             let has_unsent = now < began + FOR_SAVES && peers.iter().any(|peer| peer.has_unsent());
             let is_over = vat.has_stopped_work()
                 || is_late
-                || !has_unsent && now - progress.1 >= for_queued.max(for_errands);
+                || !has_unsent && now - progress.1 >= for_queued.max(for_running);
             tenure.set_intake(if is_over { Intake::Nothing } else { Intake::after(now - began) });
             is_over
         }
+    }
+
+    /// Like [`Vat::finish_gated_sends`], before a move. It gives up sooner, or one stuck listener would stop every tenant.
+    pub fn finish_gated_sends_for_move(self: &Arc<Self>) -> impl FnMut() -> bool + Send + use<> {
+        self.await_gated_sends(self.now() + FOR_SAVES)
     }
 
     /// Like [`Vat::remove_peer`], but its one-way messages to other nodes still arrive.

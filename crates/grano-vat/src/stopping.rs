@@ -15,7 +15,7 @@ use crate::wait::{notify_all, until};
 /// How long a stopping node waits for tasks.
 const FOR_TASKS: Duration = Duration::from_secs(1);
 /// For methods that have started, their late answers, and calls within the node.
-const FOR_METHODS: Duration = Duration::from_secs(4);
+pub(crate) const FOR_METHODS: Duration = Duration::from_secs(4);
 pub(crate) const FOR_SAVES: Duration = Duration::from_secs(10);
 /// For one-way messages within the node, whose senders would not hear of a loss. And for all of these together.
 pub(crate) const FOR_ACCEPTED: Duration = Duration::from_secs(40);
@@ -184,6 +184,18 @@ impl Vat {
             notify_all(&vat.stopping.changed);
             is_over
         }
+    }
+
+    /// Follows [`Vat::finish_work`], since the ledger's gates end with its hand-over, before the links are flushed.
+    pub fn finish_gated_sends(self: &Arc<Self>) -> impl FnMut() -> bool + Send + use<> {
+        self.await_gated_sends(*self.stopping.began.get_or_init(|| self.now()) + FOR_ACCEPTED)
+    }
+
+    /// Call the result now and then, until it says that no one-way message which has been accepted so far waits at
+    /// another node behind a gate of this one's, or that `limit` has come.
+    pub(crate) fn await_gated_sends(self: &Arc<Self>, limit: Time) -> impl FnMut() -> bool + Send + use<> {
+        let (vat, mut sends) = (self.clone(), self.lock().gated_sends());
+        move || vat.lock().have_started(&mut sends) || vat.now() >= limit
     }
 
     /// How long what is under way deserves to be waited for, from when the last message started.

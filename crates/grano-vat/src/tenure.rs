@@ -29,6 +29,8 @@ pub struct Tenure {
     /// See `moving`.
     intake: AtomicU8,
     pub(crate) errands: Arc<()>,
+    /// Like `errands`, for the other methods that have started and not ended.
+    pub(crate) methods: Arc<()>,
     pub(crate) local_starts: AtomicU64,
 }
 

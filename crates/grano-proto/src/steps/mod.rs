@@ -13,6 +13,7 @@ pub mod credit;
 pub mod crossing;
 pub mod delivery;
 pub mod flush;
+pub mod gated_sends;
 mod gates;
 pub mod handoff;
 pub mod handshake;

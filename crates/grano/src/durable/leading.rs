@@ -58,6 +58,7 @@ async fn finish_in_time(group: &Group, term: &LeaderTerm, mut notice: Notice) {
     until(group.services.core.finish_work_under(term.tenure.clone(), peers)).await;
     if !group.services.core.has_stopped_work() {
         let _ = tokio::time::timeout(LAST_SAVES, until(|| !term.tenure.has_errands())).await;
+        until(group.services.core.finish_gated_sends_for_move()).await;
     }
 }
 

@@ -304,6 +304,7 @@ impl Node {
     async fn finish_work(&self) {
         until(self.raw().finish_work()).await;
         let _ = tokio::time::timeout(LAST_SAVES, until(|| !self.raw().has_errands())).await;
+        until(self.raw().finish_gated_sends()).await;
     }
 
     async fn stop(&self) {

@@ -9,6 +9,7 @@ use futures_util::future::join_all;
 use grano::testing::{Network, give};
 use grano::{Bytes, Node, NodeBuilder, Peer, Promise, Ref, Reply, Result, Ticket, Trace};
 use grano_vat::untyped::Raw;
+use grano_vat::{Tenure, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::objects::eventually;
@@ -43,6 +44,10 @@ impl Account {
     pub async fn find(&self, wallet: Ref<Wallet>) -> Ref<Wallet> {
         tokio::time::sleep(Duration::from_secs(6)).await;
         wallet
+    }
+
+    pub fn payee(&self) -> Option<Ref<Wallet>> {
+        self.payee.clone()
     }
 
     pub fn count(&mut self) {
@@ -129,6 +134,20 @@ impl Clerk {
         tokio::time::sleep(Duration::from_secs(seconds)).await;
         self.0.0.fetch_add(1, SeqCst);
         Ok(())
+    }
+}
+
+/// Has work in flight that no save covers.
+#[derive(Trace)]
+struct Teller(Wallet);
+
+#[grano::object]
+impl Teller {
+    pub async fn transfer(&self, account: Ref<Account>) -> Result<()> {
+        account.count().await?;
+        self.0.0.fetch_add(1, SeqCst);
+        tokio::time::sleep(Duration::from_millis(1500)).await;
+        account.count().await
     }
 }
 
@@ -385,4 +404,105 @@ async fn a_move_either_way_first_works_off_the_messages_between_saved_objects() 
         assert_eq!(bank.paid().await?, 50 * round);
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn a_move_lets_a_method_end_that_another_node_has_called() -> Result<()> {
+    let (bank, begun) = (Bank::new().await?, Wallet::default());
+    let (carol, alice) = (bank.nodes[0].peer("carol").await?, bank.network.peer().await);
+    let own = carol.host(Teller(begun.clone()));
+    let ticket = carol.mint_for(&own, "teller").first_contact().await?.into_ticket();
+    let job = alice.open::<Teller>(&ticket).transfer(alice.open::<Account>(&bank.ticket).await?);
+    eventually("the job is half done", async || begun.0.load(SeqCst) == 1).await;
+    bank.nodes[0].drain().await?;
+    assert_eq!((job.await, bank.paid().await?), (Ok(()), 2));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_stop_or_a_move_delivers_the_sends_that_wait_elsewhere_behind_a_gate_of_its_ledger() -> Result<()> {
+    for is_move in [false, true] {
+        let (bank, wallet) = (Bank::new().await?, Wallet::default());
+        let (carol, alice) = (bank.nodes[0].peer("carol").await?, bank.network.peer().await);
+        alice.open::<Account>(&bank.ticket).set_payee(alice.host(wallet.clone())).await?;
+        let (share, dave) = (carol.mint::<Account>("savings").await?, bank.nodes[0].transient_peer());
+        let payee = dave.open::<Account>(share.ticket()).payee().await?.expect("it is set");
+        payee.credit(Bytes::new()).await?;
+        (0..100).try_for_each(|_| payee.oneway().credit(Bytes::from_static(b"memo")))?;
+        if is_move {
+            bank.nodes[0].drain().await?;
+        } else {
+            bank.nodes[0].shutdown().await;
+        }
+        assert_eq!(wallet.0.load(SeqCst), 101, "move: {is_move}");
+    }
+    Ok(())
+}
+
+/// A peer whose objects end with a tenure, and a function that lets them finish their work as a move does.
+fn guest_of(node: &Node) -> (Peer, impl AsyncFn()) {
+    let (peer, tenure) = (node.transient_peer(), Tenure::new());
+    tenure.extend(Time(u64::MAX / 2));
+    peer.raw().keep_for(tenure.clone());
+    let vat = peer.raw().vat().clone();
+    (peer, async move || {
+        let mut is_over = vat.finish_work_under(tenure.clone(), Vec::new());
+        while !is_over() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_waits_for_a_send_that_is_held_for_another_ledgers_save() -> Result<()> {
+    let (network, wallet) = (Network::new(), Wallet::default());
+    let node = network.node(Node::builder()).await?;
+    let ((guest, finish_work), resident) = (guest_of(&node), node.transient_peer());
+    let payee = give(&guest, &guest.host(wallet.clone()), &resident).await?;
+    let (sent, output) = grano_vat::turn::hold_output(|| payee.oneway().credit(Bytes::new()));
+    sent?;
+    tokio::join!(finish_work(), async {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        output.release(resident.raw());
+    });
+    assert_eq!(wallet.0.load(SeqCst), 1);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_works_off_a_backlog_of_minutes_and_what_that_passes_on() -> Result<()> {
+    for stages in [1, 2] {
+        let (network, done) = (Network::new(), Wallet::default());
+        let node = network.node(Node::builder()).await?;
+        let (guest, finish_work) = guest_of(&node);
+        let second = (stages == 2).then(|| guest.host(Clerk(done.clone(), None)));
+        let first = guest.host(Clerk(done.clone(), second));
+        (0..70).try_for_each(|_| first.oneway().work(1))?;
+        finish_work().await;
+        assert_eq!(done.0.load(SeqCst), 70 * stages);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_gives_up_on_messages_that_go_round_in_a_circle() -> Result<()> {
+    let network = Network::new();
+    let node = network.node(Node::builder()).await?;
+    let (guest, finish_work) = guest_of(&node);
+    guest.host(Player).oneway().serve(guest.host(Player))?;
+    let began = tokio::time::Instant::now();
+    finish_work().await;
+    assert!((50..55).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
+    Ok(())
+}
+
+struct Player;
+
+#[grano::object]
+impl Player {
+    pub async fn serve(&mut self, other: Ref<Player>) -> Result<()> {
+        other.oneway().serve(grano::this::<Self>())?;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        Ok(())
+    }
 }

@@ -1,0 +1,41 @@
+//! Learning that the one-way messages have started which may be waiting behind a gate that this node has lent.
+//!
+//! Their host would refuse them once that gate had closed. A sender cannot tell which of its imports are behind one,
+//! so this covers every session with a node that holds any.
+
+use crate::endpoint::Endpoint;
+use crate::host::Host;
+use crate::ids::SessionId;
+use crate::link::log::Urgency;
+
+/// The sessions that may still have such messages, each with whether its last Flush covered them all.
+pub struct GatedSends(Vec<(SessionId, bool)>);
+
+impl<H: Host> Endpoint<H> {
+    /// Those that have been accepted so far.
+    pub fn gated_sends(&self) -> GatedSends {
+        let sessions = self.sessions.iter().filter(|(_, session)| {
+            session.is_live()
+                && (session.has_sent_one_way || session.awaits_flushed)
+                && !self.links[session.link].gates.loans.rows.is_empty()
+        });
+        GatedSends(sessions.map(|(s, _)| (self.session_id(s), false)).collect())
+    }
+
+    /// Asks after them. Returns whether each has started, or never will.
+    pub fn have_started(&mut self, sends: &mut GatedSends) -> bool {
+        sends.0.retain_mut(|(session, is_covered)| {
+            let Some(s) = self.live_session(*session) else { return false };
+            let session = &self.sessions[s];
+            if session.awaits_flushed {
+                return true;
+            } else if *is_covered || !session.has_sent_one_way {
+                return false;
+            }
+            *is_covered = session.waiting == 0;
+            self.ask_for_flush(s, Some(Urgency::Normal));
+            true
+        });
+        sends.0.is_empty()
+    }
+}
