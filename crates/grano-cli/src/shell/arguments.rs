@@ -150,7 +150,8 @@ fn from_number(digits: &str) -> Option<Value> {
 }
 
 async fn from_text(client: &Peer, text: String) -> Outcome<Value> {
-    Ok(if ticket::is_meant(&text) { open(client, &ticket::parse(&text)?).await?.into() } else { text.into() })
+    let is_ticket = ticket::is_meant(&text) || ticket::is_link(&text);
+    Ok(if is_ticket { open(client, &ticket::parse(&text)?).await?.into() } else { text.into() })
 }
 
 fn parse<'a, T: Deserialize<'a>>(json: &'a str) -> Outcome<T> {

@@ -25,6 +25,11 @@ pub(super) fn is_within(text: &str) -> bool {
     redact(text) != text
 }
 
+/// Whether this text is an `ocapn://` link to a ticket.
+pub(super) fn is_link(text: &str) -> bool {
+    text.parse::<SturdyRef>().is_ok_and(|link| str::from_utf8(&link.swiss).is_ok_and(is_meant))
+}
+
 /// Takes a ticket, or an `ocapn://` link to one.
 pub(super) fn parse(text: &str) -> Outcome<Ticket> {
     let link = text.parse::<SturdyRef>();

@@ -38,3 +38,23 @@ async fn numbers_keep_every_digit_and_an_alias_of_text_is_text() -> Result<()> {
     assert_eq!(call("greet 42").text(), "Hello, 42\n");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_link_in_json_is_passed_as_a_reference() -> Result<()> {
+    let builder = Node::builder().threads(2).temporary().restore(|_: &str| Ok(Mirror));
+    let node = builder.listen("127.0.0.1:0").await?;
+    let carol = node.peer("carol").await?;
+    let grant = carol.mint::<Mirror>("only").await?;
+    let config = grano_ocapn::Config { listen: "127.0.0.1:0".parse().ok(), ..Default::default() };
+    let link = grano_ocapn::Ocapn::start(&carol, config).await?.sturdy_ref(grant.ticket()).to_string();
+    let ticket = grant.ticket().to_string();
+    let echo = |text: &str| {
+        block_in_place(|| Site::empty().run(&format!(r#"call {ticket} echo '{{"doc":"{text}"}}' --json"#)))
+    };
+
+    assert!(!echo(&link).text().contains("ocapn://"));
+    // Another implementation's link is only text here.
+    let foreign = link.replace(&ticket, "thing");
+    assert_eq!(echo(&foreign).json()["doc"], foreign);
+    Ok(())
+}
