@@ -1,8 +1,10 @@
 //! A node that also listens as an OCapN peer.
 
+use std::time::Duration;
+
 use grano::{Any, Node};
 use grano_ocapn::{Config, Ocapn, SturdyRef, Value};
-use rustix::process::Signal;
+use rustix::process::{Signal, kill_process};
 
 use crate::site::Site;
 
@@ -61,4 +63,25 @@ async fn a_link_is_kept_out_of_documents_and_revoked_as_a_ticket_is() {
     assert_eq!(read().await.unwrap(), Value::from("Notes\n"));
     site.run("ticket revoke carol link").text();
     assert!(read().await.unwrap_err().message().contains("revoked"));
+}
+
+#[tokio::test]
+async fn a_fetch_waits_out_a_pause_of_the_keepers() {
+    let mut site = Site::running(3);
+    site.stop(0, Signal::INT);
+    site.set(0, "ocapn", &format!("{{ listen = \"{}\" }}", site.address(50)));
+    site.start(0);
+    site.await_ready(0);
+    site.furnish("node0", "carol", "document", "plan");
+    site.run("-c node0 ticket mint carol document plan --ocapn --out link").text();
+    let node = Node::builder().threads(1).listen("127.0.0.1:0").await.unwrap();
+    let client = Ocapn::start(&node.transient_peer(), Config::default()).await.unwrap();
+
+    let signal_keepers = |signal| (1..3).for_each(|index| kill_process(site.pid(index), signal).unwrap());
+    signal_keepers(Signal::STOP);
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let doc = client.open::<Any>(&site.read("link").parse().unwrap());
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    signal_keepers(Signal::CONT);
+    doc.await.unwrap();
 }

@@ -8,10 +8,10 @@ use super::group::Tenant;
 use super::node_bootstrap::{arguments, fixed};
 use super::term::moved;
 use crate::codec;
-use crate::tickets::requests::{OPEN, REVOKE};
+use crate::tickets::requests::{OPEN, OPEN_HERE, REVOKE};
 use crate::tickets::{GrantId, Secret};
 
-const METHODS: [&str; 2] = [OPEN, REVOKE];
+const METHODS: [&str; 3] = [OPEN, OPEN_HERE, REVOKE];
 
 pub(super) fn install(peer: &Arc<grano_vat::Peer>, tenant: Arc<Tenant>) {
     peer.set_root(peer.host(Box::new(Bootstrap(tenant))));
@@ -27,6 +27,13 @@ impl Bootstrap {
         let opened = self.0.open(&term, &secret).await;
         // Without the lease, even a refusal may be out of date.
         if self.0.group.is_leased(&term) { opened } else { Err(moved()) }
+    }
+
+    async fn open_here(&self, call: Payload) -> Result<Cap> {
+        match self.open(call.clone()).await {
+            Err(error) if error.is_broken() && self.0.group.outlast_lapse().await => self.open(call).await,
+            opened => opened,
+        }
     }
 
     async fn revoke(&self, is_from_home: bool, call: Payload) -> Result<bool> {
@@ -48,9 +55,12 @@ impl Servant for Bootstrap {
     fn call_async(&self, call: Call) -> BoxFuture<'_> {
         let home = self.0.group.home;
         let is_from_home = turn::caller().is_some_and(|caller| caller.peer == home && caller.node == home);
+        let here = self.0.group.services.key;
+        let is_from_here = turn::caller().is_none_or(|caller| caller.node == here);
         Box::pin(async move {
             call.responder.reply(match METHODS[call.method as usize] {
-                OPEN => self.open(call.payload).await.map(Payload::of_cap),
+                OPEN_HERE if is_from_here => self.open_here(call.payload).await.map(Payload::of_cap),
+                OPEN | OPEN_HERE => self.open(call.payload).await.map(Payload::of_cap),
                 _ => self.revoke(is_from_home, call.payload).await.and_then(|found| codec::encode(&found)),
             });
         })

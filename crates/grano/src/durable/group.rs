@@ -102,6 +102,19 @@ impl Group {
         .filter(|term| self.is_leased(term))
     }
 
+    /// Waits while the term goes on without its lease. Returns whether a lease is held afterwards.
+    pub async fn outlast_lapse(&self) -> bool {
+        let (runtime, _hold) = (&self.services.runtime, self.services.core.hold_clock());
+        let mut changes = self.term.subscribe();
+        let waiting = async {
+            while self.leased().is_none() && matches!(*changes.borrow_and_update(), Serving::Yes(_)) {
+                within(runtime, Duration::from_millis(100), changes.changed()).await;
+            }
+        };
+        within(runtime, grano_vat::LONGEST_LAPSE, waiting).await;
+        self.leased().is_some()
+    }
+
     /// Waits for a term that holds the lease.
     pub async fn serving(&self) -> Result<Arc<LeaderTerm>> {
         if let Some(term) = self.leased() {

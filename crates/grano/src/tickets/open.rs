@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Ticket;
-use super::requests::{is_removed_call, open_call, served_by_call};
+use super::requests::{is_removed_call, open_call, open_here_call, served_by_call};
 use crate::{Peer, Promise, codec};
 
 /// How long after an open began its search ends, unless a node serves the host. A keeper takes over in about half of this.
@@ -63,9 +63,11 @@ impl Peer {
     }
 
     /// Opens a ticket only if this node serves its host. It dials nobody, whatever the ticket says.
+    ///
+    /// It waits out a short outage of the keepers.
     pub fn open_here<T: ?Sized>(&self, ticket: &Ticket) -> Promise<T> {
         let bootstrap = self.raw().root_of(&self.raw().vat().contact(), ticket.host());
-        Promise::from_cap(bootstrap.call_for_cap(open_call(ticket.secret())))
+        Promise::from_cap(bootstrap.call_for_cap(open_here_call(ticket.secret())))
     }
 }
 

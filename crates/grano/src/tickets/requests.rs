@@ -6,6 +6,7 @@ use super::GrantId;
 use super::ticket::{Secret, Ticket};
 
 pub const OPEN: &str = "open";
+pub const OPEN_HERE: &str = "open_here";
 pub const REVOKE: &str = "revoke";
 pub const IS_REMOVED: &str = "is_removed";
 pub const SERVED_BY: &str = "served_by";
@@ -17,6 +18,11 @@ pub const CLOSED: &str =
 /// The call that opens a ticket. Its reply is the reference.
 pub fn open_call(secret: &Secret) -> Payload {
     request(OPEN, &[&secret.0])
+}
+
+/// The same for a caller on that node who can ask no other, and so waits while the ledger's lease has lapsed.
+pub fn open_here_call(secret: &Secret) -> Payload {
+    request(OPEN_HERE, &[&secret.0])
 }
 
 /// From a peer's home node to the keeper that serves it. Replies whether there was a grant to revoke.
