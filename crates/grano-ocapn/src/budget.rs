@@ -51,8 +51,16 @@ impl Budget {
     }
 
     pub fn is_exceeded(&self) -> bool {
-        let used = self.used.load(Relaxed);
-        used > self.limit || (used > self.equal_share && self.used_by_all.load(Relaxed) > self.limit_for_all)
+        self.is_exceeded_times(1)
+    }
+
+    pub fn is_half_used(&self) -> bool {
+        self.is_exceeded_times(2)
+    }
+
+    fn is_exceeded_times(&self, factor: usize) -> bool {
+        let (used, by_all) = (self.used.load(Relaxed) * factor, self.used_by_all.load(Relaxed) * factor);
+        used > self.limit || (used > self.equal_share && by_all > self.limit_for_all)
     }
 }
 

@@ -121,7 +121,7 @@ impl Session {
             Err(error) => (self.answered(reply, Err(error.clone())).map(|()| Err(error))?, None),
         };
         match queued {
-            Ok(()) => self.pressure.delivered(target, charge),
+            Ok(()) => self.pressure.delivered(target, charge, &self.handle.budget),
             // On a reference that has failed, no later message could hide the gap.
             Err(_) if target.failure().is_some() => {}
             Err(why) if is_one_way => self.calls.party.leave_gap(number, &why),

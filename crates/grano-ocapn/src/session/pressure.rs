@@ -2,6 +2,7 @@
 //!
 //! Replies share the stream with calls, and the object may be waiting for one. So reading stops only while the
 //! object makes progress, and not again for a while if it made none. The session then pays for what piles up.
+//! Before that can cost the peer its session, the object is given longer.
 
 use std::{
     collections::{HashMap, hash_map::Entry},
@@ -16,23 +17,26 @@ use futures_util::{
 use grano_vat::Cap;
 use tokio::time::{Instant, timeout};
 
-use crate::budget::Charge;
+use crate::budget::{Budget, Charge};
 
 const LONGEST_STALL: Duration = Duration::from_secs(2);
+/// For a session that is short of memory. It outlasts a short outage of the object's ledger or node.
+const LAST_STALL: Duration = Duration::from_secs(6);
 const HOLIDAY: Duration = Duration::from_secs(10);
 
 pub(super) struct Pressure {
-    /// Ends with whether there is room again.
-    pause: Fuse<BoxFuture<'static, bool>>,
-    no_pause_until: Instant,
+    /// Ends with how long the object has stalled, unless there is room again.
+    pause: Fuse<BoxFuture<'static, Option<Duration>>>,
+    /// Until then, only a longer stall than this is waited for.
+    holiday: (Instant, Duration),
     /// The one-way messages that wait in long queues, by the address of their target.
     backlogs: HashMap<usize, Charge>,
     cleared: FuturesUnordered<BoxFuture<'static, usize>>,
 }
 
-async fn has_room_in_time(target: Cap) -> bool {
+async fn has_room_in_time(target: Cap, stall: Duration) -> bool {
     let mut ahead = target.bytes_ahead();
-    while timeout(LONGEST_STALL, target.ready()).await.is_err() {
+    while timeout(stall, target.ready()).await.is_err() {
         let before = std::mem::replace(&mut ahead, target.bytes_ahead());
         if ahead >= before {
             return false;
@@ -45,7 +49,7 @@ impl Pressure {
     pub fn new() -> Self {
         Self {
             pause: Fuse::terminated(),
-            no_pause_until: Instant::now(),
+            holiday: (Instant::now(), Duration::ZERO),
             backlogs: HashMap::new(),
             cleared: FuturesUnordered::new(),
         }
@@ -56,7 +60,7 @@ impl Pressure {
     }
 
     /// After a message to `target`. A call keeps its own charge, and a one-way message's is given here.
-    pub fn delivered(&mut self, target: Cap, one_way: Option<Charge>) {
+    pub fn delivered(&mut self, target: Cap, one_way: Option<Charge>, budget: &Budget) {
         let is_full = target.ready().now_or_never().is_none();
         if let Some(charge) = one_way.filter(|_| is_full || target.is_pending()) {
             let (address, target) = (target.address().addr(), target.clone());
@@ -72,16 +76,19 @@ impl Pressure {
                 }
             }
         }
-        if is_full && Instant::now() >= self.no_pause_until {
-            self.pause = has_room_in_time(target).boxed().fuse();
+        let stall = if budget.is_half_used() { LAST_STALL } else { LONGEST_STALL };
+        let (holiday_ends, stalled) = self.holiday;
+        if is_full && (Instant::now() >= holiday_ends || stall > stalled) {
+            let pause = has_room_in_time(target, stall).map(move |has_room| (!has_room).then_some(stall));
+            self.pause = pause.boxed().fuse();
         }
     }
 
     /// Completes when a pause or a backlog has ended.
     pub async fn eased(&mut self) {
         tokio::select! {
-            has_room = &mut self.pause => if !has_room {
-                self.no_pause_until = Instant::now() + HOLIDAY;
+            stalled = &mut self.pause => if let Some(stalled) = stalled {
+                self.holiday = (Instant::now() + HOLIDAY, stalled);
             },
             Some(address) = self.cleared.next() => drop(self.backlogs.remove(&address)),
         }

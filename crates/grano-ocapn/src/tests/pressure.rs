@@ -80,3 +80,56 @@ async fn results_that_were_sent_do_not_fill_a_session_that_releases_late() {
     wire.listen(Target::Answer(1)).await;
     assert_broken(wire.outcome().await, "no longer kept");
 }
+
+#[tokio::test]
+async fn one_way_messages_that_go_on_to_a_slow_node_are_not_refused() {
+    let ((far, _, _, _), host) = tokio::join!(stuck_log(Config::default()), Host::start());
+    let (permits, lines) = (Arc::new(Semaphore::new(0)), Arc::<Mutex<Vec<u64>>>::default());
+    let log = far.peer.host(Log { permits: permits.clone(), lines: lines.clone() });
+    host.ocapn.publish_as("log", &grano::testing::give(&far.peer, &log, &host.peer).await.unwrap());
+    let mut wire = Site::new("a").await.session(&host).await;
+    let position = wire.fetch("log").await;
+    // Too slow to make room within a pause, and steady enough for its node to say that it is behind.
+    let pace = tokio::spawn({
+        let permits = permits.clone();
+        async move {
+            loop {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+                permits.add_permits(1);
+            }
+        }
+    });
+    send_lines(&mut wire, position, 0..5000, 1000).await;
+    wire.send(Op::Abort("bye".into())).await;
+    host.reaches(|stats| stats.sessions == 0).await;
+    pace.abort();
+    permits.add_permits(5000);
+    let deadline = tokio::time::Instant::now() + PATIENCE;
+    while lines.lock().len() < 5000 {
+        assert!(tokio::time::Instant::now() < deadline, "only {} ran", lines.lock().len());
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    assert!(lines.lock().iter().copied().eq(0..5000));
+}
+
+#[tokio::test]
+async fn a_goodbye_does_not_hide_that_a_one_way_message_was_refused() {
+    let host = Host::start().await;
+    let mut wire = Site::new("a").await.session(&host).await;
+    let echo = wire.fetch("echo").await;
+    wire.tell(echo, vec![Syrup::Set(vec![])]).await;
+    wire.send(Op::Abort("bye".into())).await;
+    wire.expect_abort("a one-way message was refused").await;
+}
+
+#[tokio::test]
+async fn an_object_that_stalls_for_a_few_seconds_does_not_cost_a_fast_sender_its_session() {
+    let (_host, mut wire, position, log) =
+        stuck_log(Config { session_bytes: 8 << 20, ..Config::default() }).await;
+    tokio::spawn(async move {
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        log.permits.add_permits(120);
+    });
+    send_lines(&mut wire, position, 0..120, 100_000).await;
+    wire.fetch("echo").await;
+}

@@ -112,9 +112,8 @@ impl<H: Host> Endpoint<H> {
             return Err(not_keeping_up());
         }
         let Some(cost) = cost else { return Ok(()) };
+        self.admit_waiting(lane.session, cost, held)?;
         let (session, quotas) = (&self.sessions[lane.session], &self.config.quotas);
-        let waiting = session.waiting + held;
-        self.accounts.admit_many(session.peer, Resource::WaitingBytes, cost, waiting)?;
         let link = &self.links[session.link];
         let since = |waiter: Option<&(u64, Waiter<H>)>| match waiter {
             Some((_, Waiter::Message { since, .. })) => Some(*since),
@@ -133,7 +132,7 @@ impl<H: Host> Endpoint<H> {
         let in_rotation = link.rotations.get(&lane.session).and_then(|rotation| rotation.get(JAM_DEPTH));
         let in_rotation =
             in_rotation.and_then(|&object| self.queue(Lane { object, ..lane })?.waiters.front());
-        if waiting >= quotas.waiting_bytes_per_session || is_old(in_lane) || is_old(in_rotation) {
+        if is_old(in_lane) || is_old(in_rotation) {
             return Err(not_keeping_up());
         }
         let first = self.queue(lane).and_then(|queue| queue.waiters.front());
@@ -142,6 +141,17 @@ impl<H: Host> Endpoint<H> {
             return Err(Error::overloaded(
                 "the path to the host is not keeping up; `ready` waits until it does",
             ));
+        }
+        Ok(())
+    }
+
+    /// The part of that which is about memory.
+    #[inline]
+    pub(crate) fn admit_waiting(&self, s: u32, cost: usize, held: usize) -> Result<()> {
+        let waiting = self.sessions[s].waiting + held;
+        self.accounts.admit_many(self.sessions[s].peer, Resource::WaitingBytes, cost, waiting)?;
+        if waiting >= self.config.quotas.waiting_bytes_per_session {
+            return Err(not_keeping_up());
         }
         Ok(())
     }

@@ -46,6 +46,11 @@ impl<H: Host> Endpoint<H> {
         let accepted = *accepted || self.is_closing && import.export == ExportId::ROOT && self.may_dial();
         let admitted = self.admit(s, payload, caller.is_some(), accepted).and_then(|()| match accepted {
             true => Ok(()),
+            // Its sender is on another wire, where it could neither wait for room nor send this again.
+            false if caller.is_none() && message.options.is_relayed => {
+                self.admit_one_way(s, import)?;
+                if must_wait { self.admit_waiting(s, payload.cost(), 0) } else { Ok(()) }
+            }
             false => self.admit_new(s, import, caller.is_some(), must_wait.then(|| payload.cost()), 0),
         });
         if let Err(error) = admitted {
