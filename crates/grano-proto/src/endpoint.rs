@@ -6,7 +6,7 @@ use grano_wire::{After, Error, ExportId, Frame, Pair, Payload, PublicKey, Result
 
 use crate::accounts::{Accounts, Resource};
 use crate::config::Config;
-use crate::errors::absent;
+use crate::errors::{absent, still_flushing};
 use crate::host::{Host, Origin};
 use crate::ids::{LinkId, PeerId, SessionId, WatchedSet};
 use crate::link::lines::Line;
@@ -185,8 +185,12 @@ impl<H: Host> Endpoint<H> {
         if let Some(&s) = self.links[l].sessions.get(&parties)
             && !self.break_if_removed(s)
         {
+            if !self.sessions[s].is_flushing {
+                return Ok(s);
+            }
             // The peer may be back already, but must not share the session of its earlier self.
-            return if self.sessions[s].is_flushing { Err(absent()) } else { Ok(s) };
+            let is_back = self.peers.contains_key(self.links[l].names.key(parties.local));
+            return Err(if is_back { still_flushing() } else { absent() });
         }
         let id = self.link_id(l);
         let link = &mut self.links[l];

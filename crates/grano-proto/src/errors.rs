@@ -7,6 +7,11 @@ pub fn absent() -> Error {
     Error::not_delivered("the peer is not on that node")
 }
 
+/// For a message to or from a peer that has come back to a node which it had left.
+pub fn still_flushing() -> Error {
+    Error::not_delivered("the peer's messages from its last stay at that node have yet to be delivered")
+}
+
 /// For a call that was cancelled in time.
 pub fn cancelled() -> Error {
     Error::new(ErrorKind::Cancelled, "the caller withdrew the call before it started")

@@ -125,6 +125,16 @@ impl Peer {
         }
     }
 
+    /// After [`Vat::remove_moved_peer`](crate::Vat::remove_moved_peer): drops what it sent that has yet to start.
+    pub fn end_flushes(&self) {
+        self.vat.lock().end_flushes_of(self.id);
+    }
+
+    /// Whether another node may still start what it sent before it moved away.
+    pub fn has_flushes(&self) -> bool {
+        self.vat.lock().has_flushes(self.id)
+    }
+
     /// Lets nobody call it without a reference.
     pub fn clear_root(&self) {
         let _old = self.root.lock().take();

@@ -2,6 +2,7 @@
 
 mod ocapn;
 mod stage;
+mod town;
 mod versions;
 
 mod cases {
@@ -9,6 +10,7 @@ mod cases {
     pub mod empty_objects_fill_memory;
     pub mod forwarded_poll_never_ends;
     pub mod hidden_arc_unsaved;
+    pub mod keeper_misses_removal;
     pub mod late_answers_pass_budget;
     pub mod late_free;
     pub mod listener_hears_late;
@@ -21,6 +23,7 @@ mod cases {
     pub mod returned_listener_is_sent_more;
     pub mod revoked_holders;
     pub mod role_queued_writes;
+    pub mod second_stay_drops_send;
     pub mod skipped_field_resets;
     pub mod slow_path_backlog;
     pub mod slow_tcp_backlog;
@@ -39,6 +42,7 @@ fn main() -> Fallible<()> {
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "forwarded_poll_never_ends" => finish(virtual_time()?, forwarded_poll_never_ends::run()),
         "hidden_arc_unsaved" => finish(real_time()?, hidden_arc_unsaved::run()),
+        "keeper_misses_removal" => finish(real_time()?, keeper_misses_removal::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
@@ -51,6 +55,7 @@ fn main() -> Fallible<()> {
         "returned_listener_is_sent_more" => finish(virtual_time()?, returned_listener_is_sent_more::run()),
         "revoked_holders" => finish(virtual_time()?, revoked_holders::run()),
         "role_queued_writes" => finish(real_time()?, role_queued_writes::run()),
+        "second_stay_drops_send" => finish(real_time()?, second_stay_drops_send::run()),
         "skipped_field_resets" => finish(real_time()?, skipped_field_resets::run()),
         "slow_tcp_backlog" => finish(real_time()?, slow_tcp_backlog::run()),
         "swap_moves_fields" => finish(real_time()?, swap_moves_fields::run()),

@@ -82,13 +82,13 @@ pub struct Session<S> {
     /// Credit that we have yet to send.
     pub owed: u32,
     pub running: Running,
-    /// Some of our one-way messages may not have started.
+    /// Some of our one-way messages may not have started. While it is flushing, calls count too.
     pub has_sent_one_way: bool,
     pub awaits_flushed: bool,
     /// Its peer has moved away, and it is in no peer's list.
     pub is_flushing: bool,
-    /// Their one-way messages whose methods have yet to begin, and whether they have asked to hear when none is left.
-    pub unstarted_sends: u32,
+    /// Their messages whose methods have yet to begin, and whether they have asked to hear when none is left.
+    pub unstarted: u32,
     pub owes_flushed: bool,
 }
 
@@ -131,7 +131,7 @@ impl<S> Session<S> {
             has_sent_one_way: false,
             awaits_flushed: false,
             is_flushing: false,
-            unstarted_sends: 0,
+            unstarted: 0,
             owes_flushed: false,
         }
     }

@@ -311,7 +311,7 @@ impl<H: Host> Endpoint<H> {
         let session = &mut self.sessions[s];
         let (link, peer) = (&mut self.links[session.link], session.peer);
         (session.undelivered, session.rows) = (session.undelivered + cost, session.rows + 1);
-        session.unstarted_sends += u32::from(call.asked.is_none());
+        session.unstarted += 1;
         link.undelivered += 1;
         link.undelivered_sends += usize::from(call.asked.is_none());
         self.accounts.add(peer, Resource::InboxBytes, cost);
@@ -634,8 +634,8 @@ impl<H: Host> Endpoint<H> {
         self.links[l].undelivered -= 1;
         if !is_call {
             self.links[l].undelivered_sends -= 1;
-            self.count_started_send(s);
         }
+        self.count_started(s);
         match (self.sessions[s].is_live(), in_backlog) {
             (true, true) => self.change_backlog(Lane { session: s, object }, -(cost as isize), 0),
             (true, false) => self.owe(s, cost),

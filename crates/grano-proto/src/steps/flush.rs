@@ -1,4 +1,4 @@
-//! Learning that a session's one-way messages have started, which neither an acknowledgement nor credit says.
+//! Learning that a session's messages have started, which neither an acknowledgement nor credit says.
 //!
 //! An empty session stays until then. So does each session of a peer that has moved to another node.
 
@@ -14,6 +14,7 @@ use crate::list::Listed;
 use crate::rules::mark;
 use crate::session::Parties;
 use crate::steps::chores::Slice;
+use crate::steps::severance::REMOVED;
 
 /// How long such a session waits for a host that does not start its messages.
 const LONGEST_FLUSH: Duration = Duration::from_secs(600);
@@ -21,9 +22,29 @@ const MOVED: &str = "the peer has moved to another node";
 
 /// The sender.
 impl<H: Host> Endpoint<H> {
-    /// Says that the peer's removal is a move, which drops none of the one-way messages that it has sent.
+    /// Says that the peer's removal is a move, which drops none of the messages that it has sent.
     pub fn mark_moved(&mut self, peer: PeerId) {
         self.moved.insert(peer);
+    }
+
+    /// A peer that had moved away has been removed for good, so nothing more that it sent may start.
+    pub fn end_flushes_of(&mut self, peer: PeerId) {
+        self.moved.remove(&peer);
+        for s in self.flushes_of(peer).collect::<Vec<_>>() {
+            if self.sessions[s].is_live() {
+                self.break_one(s, REMOVED);
+            }
+        }
+    }
+
+    /// Whether another node may still start what the peer sent before it moved away.
+    pub fn has_flushes(&self, peer: PeerId) -> bool {
+        self.flushes_of(peer).any(|s| self.sessions[s].reported().is_none())
+    }
+
+    fn flushes_of(&self, peer: PeerId) -> impl Iterator<Item = u32> {
+        let sessions = self.flushes.iter().filter_map(|(_, session)| self.sessions.find(session.0));
+        sessions.filter(move |&s| self.sessions[s].peer == peer)
     }
 
     pub(crate) fn begin_flush(&mut self, s: u32) {
@@ -83,19 +104,19 @@ impl<H: Host> Endpoint<H> {
 impl<H: Host> Endpoint<H> {
     pub(crate) fn on_flush(&mut self, l: u32, parties: Parties) {
         match self.named_session(l, parties) {
-            Some(s) if self.sessions[s].unstarted_sends > 0 => self.sessions[s].owes_flushed = true,
+            Some(s) if self.sessions[s].unstarted > 0 => self.sessions[s].owes_flushed = true,
             // The answer could be taken for that of the next session.
             None if self.links[l].is_stale(parties) => {}
             _ => self.say_flushed(l, parties),
         }
     }
 
-    /// A one-way message has started, or never will.
+    /// A message has started, or never will.
     #[inline]
-    pub(crate) fn count_started_send(&mut self, s: u32) {
+    pub(crate) fn count_started(&mut self, s: u32) {
         let session = &mut self.sessions[s];
-        session.unstarted_sends -= 1;
-        if session.unstarted_sends == 0 && std::mem::take(&mut session.owes_flushed) && session.is_live() {
+        session.unstarted -= 1;
+        if session.unstarted == 0 && std::mem::take(&mut session.owes_flushed) && session.is_live() {
             let (l, parties) = (session.link, session.parties);
             self.say_flushed(l, parties);
         }

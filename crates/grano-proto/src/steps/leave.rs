@@ -23,7 +23,6 @@ pub const LONGEST_LEAVE: Duration = Duration::from_secs(60);
 #[derive(Clone, Copy)]
 pub struct Start {
     session: SessionId,
-    is_call: bool,
 }
 
 /// Whether anything that was accepted has yet to be written, or might be declined and written again.
@@ -124,21 +123,19 @@ impl<H: Host> Endpoint<H> {
     pub fn begin_start(&mut self, receipt: &Receipt) -> Start {
         if let Some(s) = self.sessions.find(receipt.session.0) {
             self.hold(s);
-            self.sessions[s].unstarted_sends += u32::from(!receipt.is_call);
+            self.sessions[s].unstarted += 1;
             self.links[self.sessions[s].link].undelivered += 1;
         }
-        Start { session: receipt.session, is_call: receipt.is_call }
+        Start { session: receipt.session }
     }
 
     /// The method has returned, or has come to its first wait.
     #[inline]
-    pub fn end_start(&mut self, Start { session, is_call }: Start) {
+    pub fn end_start(&mut self, Start { session }: Start) {
         let Some(s) = self.sessions.find(session.0) else { return };
         let l = self.sessions[s].link;
         self.links[l].undelivered -= 1;
-        if !is_call {
-            self.count_started_send(s);
-        }
+        self.count_started(s);
         self.let_go(s);
         if self.links[l].draining.is_some() {
             self.note_drained(l);

@@ -20,7 +20,7 @@ use crate::table::Table;
 
 /// A sweep looks at all of a link's exports, so sessions that end within this many nanoseconds share one.
 const SWEEP_STEP: u64 = 250_000_000;
-const REMOVED: &str = "the peer was removed";
+pub(crate) const REMOVED: &str = "the peer was removed";
 
 /// Sessions.
 impl<H: Host> Endpoint<H> {
@@ -47,7 +47,9 @@ impl<H: Host> Endpoint<H> {
 
     fn end_for_removal(&mut self, s: u32) {
         let session = &self.sessions[s];
-        if (session.has_sent_one_way || session.awaits_flushed) && self.moved.contains(&session.peer) {
+        let has_sent =
+            session.has_sent_one_way || session.awaits_flushed || session.lists.questions.first().is_some();
+        if has_sent && self.moved.contains(&session.peer) {
             self.begin_flush(s);
         } else {
             self.break_one(s, REMOVED);

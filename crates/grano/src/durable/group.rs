@@ -26,6 +26,8 @@ pub(super) struct Group {
     pub names: Slots<String, ()>,
     term: watch::Sender<Serving>,
     peers: Mutex<HashMap<String, Peer>>,
+    /// Those that have left this keeper. Each lasts while the node delivers what it had sent.
+    moved: Mutex<Vec<Weak<grano_vat::Peer>>>,
 }
 
 #[derive(Clone)]
@@ -80,8 +82,16 @@ impl Tenant {
 
 impl Group {
     pub fn new(services: Arc<Services>, home: PublicKey) -> Arc<Self> {
-        let (term_lock, names, peers) = Default::default();
-        Arc::new(Self { services, home, term_lock, names, term: watch::Sender::new(Serving::No), peers })
+        let (term_lock, names, peers, moved) = Default::default();
+        Arc::new(Self {
+            services,
+            home,
+            term_lock,
+            names,
+            term: watch::Sender::new(Serving::No),
+            peers,
+            moved,
+        })
     }
 
     pub fn is_own(&self) -> bool {
@@ -230,7 +240,26 @@ impl Group {
     }
 
     pub fn evict_moved(&self, leaves: impl Fn(&Peer) -> bool) {
-        self.let_go(|_, peer| leaves(peer), Vat::remove_moved_peer);
+        let mut moved = self.moved.lock();
+        moved.retain(|peer| peer.strong_count() > 0);
+        let leaves = |_: &str, peer: &Peer| {
+            leaves(peer) && {
+                moved.push(Arc::downgrade(peer.raw()));
+                true
+            }
+        };
+        self.let_go(leaves, Vat::remove_moved_peer);
+    }
+
+    /// At a keeper: the home has removed this peer. Returns once nothing that it sent from here can start.
+    pub async fn forget_moved(&self, key: PublicKey) {
+        self.evict(|_, peer| peer.key() == key);
+        let mut stays: Vec<_> = self.moved.lock().iter().filter_map(Weak::upgrade).collect();
+        stays.retain(|peer| peer.key() == key);
+        stays.iter().for_each(|peer| peer.end_flushes());
+        while stays.iter().any(|peer| peer.has_flushes()) {
+            within(&self.services.runtime, Duration::from_millis(20), std::future::pending::<()>()).await;
+        }
     }
 
     fn let_go(&self, mut leaves: impl FnMut(&str, &Peer) -> bool, remove: fn(&Vat, &Arc<grano_vat::Peer>)) {

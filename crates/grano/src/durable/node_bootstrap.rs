@@ -1,4 +1,4 @@
-//! The root object of a node's own peer. It carries the ledger's messages between members, tells
+//! The root object of a node's own peer. It carries the ledger's messages and removals between members, tells
 //! openers whether a peer is gone for good and who serves it, and tells a node that is starting where it is known to be.
 
 use std::collections::HashMap;
@@ -17,7 +17,8 @@ use crate::tickets::requests::{IS_REMOVED, SERVED_BY, request};
 const LEDGER: &str = "ledger";
 const ADDRESSES: &str = "addresses";
 const BULK: &str = "bulk";
-const METHODS: [&str; 5] = [LEDGER, IS_REMOVED, ADDRESSES, SERVED_BY, BULK];
+const FORGET: &str = "forget";
+const METHODS: [&str; 6] = [LEDGER, IS_REMOVED, ADDRESSES, SERVED_BY, BULK, FORGET];
 
 /// A longer message of the ledger goes to a second object. Messages to one object keep their order,
 /// so a heartbeat would wait behind it if the path had just become slow.
@@ -32,6 +33,11 @@ pub(super) fn install(system: &Arc<Peer>, ledger: Ledger, groups: Arc<HashMap<Pu
 /// Asks a node where it dials a member of its ledgers. Replies a `Vec<String>`.
 pub(crate) fn addresses_call(member: PublicKey) -> Payload {
     request(ADDRESSES, &[&member.0])
+}
+
+/// From a home to a keeper: this peer was removed. Replies once nothing that it sent from there can start.
+pub(super) fn forget_call(peer: PublicKey) -> Payload {
+    request(FORGET, &[&peer.0])
 }
 
 struct NodeBootstrap {
@@ -51,6 +57,15 @@ impl NodeBootstrap {
         }
         let reply = self.ledger.handle(MemberId(from.0), message.to_vec()).await;
         codec::encode(&bytes::Bytes::from(reply))
+    }
+
+    async fn forget(&self, from: Option<PublicKey>, call: Payload) -> Result<Payload> {
+        let group = from.and_then(|home| self.groups.get(&home)).filter(|group| !group.is_own());
+        let group =
+            group.ok_or_else(|| Error::new(ErrorKind::Refused, "only a peer's home may remove it"))?;
+        let [peer] = arguments(&call)?;
+        group.forget_moved(PublicKey(fixed(peer)?)).await;
+        codec::encode(&())
     }
 
     fn is_removed(&self, call: &Payload) -> Result<Payload> {
@@ -95,6 +110,7 @@ impl Servant for NodeBootstrap {
         Box::pin(async move {
             call.responder.reply(match METHODS[call.method as usize] {
                 LEDGER => self.ledger(from, call.payload).await,
+                FORGET => self.forget(from, call.payload).await,
                 ADDRESSES => self.addresses(&call.payload),
                 BULK => self.bulk.clone().map(Payload::of_cap).ok_or_else(malformed),
                 SERVED_BY => self.served_by(&call.payload),

@@ -5,6 +5,7 @@ mod endings;
 mod facets;
 mod grants;
 mod halfway;
+mod handing_back;
 mod idling;
 mod instances;
 mod keepers;

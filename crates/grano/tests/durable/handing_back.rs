@@ -1,0 +1,135 @@
+//! A keeper goes on delivering what a peer had sent, after the peer has left it.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use grano::testing::Network;
+use grano::{Node, Peer, Ref, Result, Ticket, Trace};
+use grano_vat::Pause;
+use grano_vat::untyped::AsCap;
+use tokio::time::sleep;
+
+use crate::objects::eventually;
+use crate::sites::Site;
+
+#[derive(Clone, Default, Trace)]
+struct Till(#[trace(skip)] Arc<AtomicU32>);
+
+#[grano::object]
+impl Till {
+    pub fn credit(&mut self) {
+        self.0.fetch_add(1, SeqCst);
+    }
+}
+
+/// Carol's home and its keepers, and a shop whose till starts nothing until it is opened.
+struct Town {
+    nodes: Vec<Node>,
+    till: Till,
+    ticket: Ticket,
+    closed: Option<Pause>,
+    _rest: (Network, Node, Ref<Till>, [Site; 3]),
+}
+
+impl Town {
+    async fn new() -> Result<Self> {
+        let (network, sites, mut nodes) = (Network::new(), [(); 3].map(|()| Site::new()), Vec::new());
+        for (index, site) in sites.iter().enumerate() {
+            let builder = Node::builder().key(site.key()).data_dir(site.data());
+            let builder = match index {
+                0 => builder.keepers(sites[1..].iter().map(Site::contact)),
+                _ => builder.keeps_for([sites[0].contact()]),
+            };
+            nodes.push(network.node(builder).await?);
+        }
+        nodes[0].peer("carol").await?;
+        let (shop, till) = (network.node(Node::builder().temporary()).await?, Till::default());
+        let owner = shop.peer("owner").await?;
+        let hosted = owner.host(till.clone());
+        let ticket = owner.mint_for(&hosted, "till").await?.into_ticket();
+        Ok(Self {
+            nodes,
+            till,
+            ticket,
+            closed: hosted.as_cap().pause(),
+            _rest: (network, shop, hosted, sites),
+        })
+    }
+
+    /// Returns Carol as the keeper that has taken her hosts her.
+    async fn move_away(&self) -> Peer {
+        let is_in_step = |node: &Node| node.ledger_status().iter().all(|it| it.is_in_step);
+        eventually("the members are in step", async || self.nodes.iter().all(is_in_step)).await;
+        eventually("a keeper serves", async || self.nodes[0].drain().await.is_ok()).await;
+        eventually("a keeper hosts her", async || self.guest().is_some()).await;
+        self.guest().expect("just seen")
+    }
+
+    async fn move_home(&self) {
+        self.nodes[0].undrain();
+        eventually("the keeper has handed back", async || self.guest().is_none()).await;
+        eventually("the home serves", async || self.nodes[0].ledger_status()[0].is_serving).await;
+    }
+
+    fn guest(&self) -> Option<Peer> {
+        self.nodes[1..].iter().flat_map(Node::hosted_peers).next()
+    }
+
+    /// Carol stays at a keeper for long enough to pay.
+    async fn visit(&self, pay: impl FnOnce(Ref<Till>) -> Result<()>) -> Result<()> {
+        pay(self.move_away().await.open::<Till>(&self.ticket).await?)?;
+        self.move_home().await;
+        Ok(())
+    }
+
+    fn takings(&self) -> u32 {
+        self.till.0.load(SeqCst)
+    }
+}
+
+#[tokio::test]
+async fn calls_that_had_not_started_still_do() -> Result<()> {
+    let mut town = Town::new().await?;
+    town.visit(|till| {
+        (0..20).for_each(|_| drop(till.credit()));
+        Ok(())
+    })
+    .await?;
+    sleep(Duration::from_millis(300)).await;
+    town.closed = None;
+    eventually("every call starts", async || town.takings() == 20).await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_open_by_a_peer_that_is_back_outlasts_its_old_messages() -> Result<()> {
+    let mut town = Town::new().await?;
+    // Either keeper may take her next.
+    town.visit(|till| till.oneway().credit()).await?;
+    let mut sent = 1;
+    loop {
+        let till = town.move_away().await.open::<Till>(&town.ticket);
+        till.oneway().credit()?;
+        sent += 1;
+        let Ok(opened) = tokio::time::timeout(Duration::from_secs(17), till).await else { break };
+        opened?;
+        assert_eq!(sent, 2, "one of them is still delivering");
+        town.move_home().await;
+    }
+    town.closed = None;
+    eventually("every send arrives", async || town.takings() == sent).await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_removal_at_home_ends_what_the_keeper_still_delivers() -> Result<()> {
+    let mut town = Town::new().await?;
+    town.visit(|till| till.oneway().credit()).await?;
+    assert!(town.nodes[0].remove_peer("carol").await?);
+    town.closed = None;
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(town.takings(), 0);
+    Ok(())
+}
