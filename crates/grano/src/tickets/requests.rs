@@ -2,11 +2,13 @@
 
 use grano_vat::Payload;
 
+#[cfg(feature = "ledger")]
 use super::GrantId;
 use super::ticket::{Secret, Ticket};
 
 pub const OPEN: &str = "open";
 pub const OPEN_HERE: &str = "open_here";
+#[cfg(feature = "ledger")]
 pub const REVOKE: &str = "revoke";
 pub const IS_REMOVED: &str = "is_removed";
 pub const SERVED_BY: &str = "served_by";
@@ -26,6 +28,7 @@ pub fn open_here_call(secret: &Secret) -> Payload {
 }
 
 /// From a peer's home node to the keeper that serves it. Replies whether there was a grant to revoke.
+#[cfg(feature = "ledger")]
 pub fn revoke_call(id: GrantId) -> Payload {
     request(REVOKE, &[&id.0])
 }
