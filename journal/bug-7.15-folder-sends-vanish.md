@@ -1,4 +1,4 @@
-# 7.15: one-way puts through a folder vanished
+# 7.15: one-way puts through a folder vanished (partly fixed)
 
 **Found by** a model testing the clients.
 
@@ -12,3 +12,4 @@ The folder's `put` also waits for the share to be ready, which slows its sender.
 **Cost.** Such calls wait however long the queue is. Another tenant's or node's full inbox still refuses them, and so does a saved facet's, as it holds the call: the method gets that error.
 
 **Test.** `a_one_way_message_that_facets_pass_on_is_not_shed_behind_them`, in `crates/grano/tests/api/truth.rs`.
+The expected failure `forwarded_send_refused` shows what is left: 24 of 40 messages are lost at another tenant's full inbox.
