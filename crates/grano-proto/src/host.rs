@@ -46,6 +46,8 @@ pub trait Host: Gatekeeper + Sized {
     fn has_room(&mut self, session: &Self::Session);
     /// Whether any one-way message waits for the answer that it was sent on, and so may yet be sent.
     fn has_unsent(&self) -> bool;
+    /// Whether a call may be passing a one-way message on. Like that, it is queued or else its session breaks.
+    fn is_passed_on(caller: &Self::Caller) -> bool;
     /// The local peer's root object.
     fn root(&self, session: &Self::Session) -> Result<Self::Cap>;
 

@@ -128,10 +128,11 @@ impl Cap {
         }
         let copy = self.screen_held(message)?;
         let (end, cost, mut errand) = (self.end(), payload.cost(), None);
+        let unless_owed = |room: Result<()>| if message.must_go() { Ok(()) } else { room };
         if let Kind::Remote(remote) = &end.0 {
             let (session, held) = (&remote.session, remote.session.held.load(Relaxed));
             let mut state = session.vat.lock();
-            state.admit_held(remote.import(), payload, is_call, held)?;
+            state.admit_held(remote.import(), payload, is_call.then_some(&message.responder), held)?;
             state.accounts.add(session.local.id, Resource::WaitingBytes, cost);
             session.held.fetch_add(cost, Relaxed);
             return Ok(Room {
@@ -141,18 +142,18 @@ impl Cap {
                 errand,
             });
         } else if let Kind::Promise(promise) = &end.0 {
-            promise.pending.lock().check_room()?;
+            unless_owed(promise.pending.lock().check_room())?;
         } else if let Some((_, host)) = end.hosted() {
             let state = host.vat.lock();
             state.host.admit_local(host.id, end, &message.responder, false)?;
-            state.accounts.admit_many(host.id, Resource::InboxBytes, cost, 0)?;
+            unless_owed(state.accounts.admit_many(host.id, Resource::InboxBytes, cost, 0))?;
             errand = if is_call { None } else { note_one_way(end) };
         }
         let Some(sender) = turn::peer() else {
             return Ok(Room { charge: None, session: None, copy, errand });
         };
         let mut state = sender.vat.lock();
-        state.accounts.admit_many(sender.id, Resource::WaitingBytes, cost, 0)?;
+        unless_owed(state.accounts.admit_many(sender.id, Resource::WaitingBytes, cost, 0))?;
         state.accounts.add(sender.id, Resource::WaitingBytes, cost);
         Ok(Room { charge: Some(Charge(sender.clone(), cost)), session: None, copy, errand })
     }

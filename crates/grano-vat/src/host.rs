@@ -109,6 +109,11 @@ impl Host for Tables {
         Arc::strong_count(&self.unsent) > 2
     }
 
+    #[inline]
+    fn is_passed_on(caller: &Responder) -> bool {
+        caller.is_passed_on()
+    }
+
     fn root(&self, session: &Arc<Session>) -> Result<Cap> {
         session.local.root()
     }

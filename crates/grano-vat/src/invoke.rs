@@ -11,9 +11,9 @@ use grano_wire::{Error, ErrorKind, Result};
 use crate::flat::contain_panic;
 use crate::hollow::WITNESS;
 use crate::mailbox::Cleared;
-use crate::model::{Call, Command, Method, Object, Peer, State};
+use crate::model::{Call, Claim, Command, Method, Object, Peer, State};
 use crate::object::{BACKLOGGED, READ};
-use crate::turn::{Context, Origin};
+use crate::turn::{Context, Origin, Turn};
 use crate::vat::Links;
 
 /// State beyond this many bytes is charged separately.
@@ -49,7 +49,7 @@ impl Peer {
     }
 
     /// Locks the vat, if a method that would go on after its turn may start.
-    fn admit_method(&self, origin: &Origin, wants_reply: bool) -> Result<Links<'_>> {
+    fn admit_method(&self, turn: &Turn, wants_reply: bool) -> Result<Links<'_>> {
         let mut state = self.vat.lock();
         // Methods that have just ended may still be counted.
         state.obey(&self.vat);
@@ -57,16 +57,16 @@ impl Peer {
             .into_iter()
             .try_for_each(|resource| state.accounts.admit(self.id, resource, 0));
         // The sender of a one-way message would never hear of the gap. One on this node has no session to break,
-        // and is trusted, so its message runs.
-        match (admitted, origin) {
+        // and is trusted, so its message runs, as does a call that passes one on.
+        match (admitted, &turn.origin) {
             (Ok(()), _) => Ok(state),
-            (Err(error), _) if wants_reply => Err(error),
-            (Err(_), Origin::Local(..)) => Ok(state),
-            (Err(error), Origin::Remote(session, ..)) => {
+            (Err(_), Origin::Local(..)) if turn.tally.claim == Claim::Place => Ok(state),
+            (Err(error), Origin::Remote(session, ..)) if !wants_reply => {
                 let why = "a one-way message found the host at its quota of running methods";
                 state.break_session(session.id, why);
                 Err(error)
             }
+            (Err(error), _) => Err(error),
         }
     }
 
@@ -120,7 +120,7 @@ impl Cleared {
         turn.tally.may_forward = answers_later && !method.exclusive && responder.wants_reply();
         if answers_later
             && let peer = object.owner().expect("it is hosted")
-            && let Err(error) = peer.admit_method(&turn.origin, responder.wants_reply()).map(drop)
+            && let Err(error) = peer.admit_method(&turn, responder.wants_reply()).map(drop)
         {
             drop((writer, reader));
             contain_panic(|| responder.reply(Err(error)));
@@ -158,8 +158,8 @@ impl Cleared {
 )]
 fn start_async(context: Context, object: &Arc<Object>, method: Method, call: Call) -> bool {
     let peer = object.owner().expect("it is hosted");
-    let origin = &context.turn().expect("it is a turn").origin;
-    let running = match peer.admit_method(origin, call.responder.wants_reply()) {
+    let turn = context.turn().expect("it is a turn");
+    let running = match peer.admit_method(turn, call.responder.wants_reply()) {
         Ok(mut state) => peer.count_method(&mut state, call.payload.cost(), Some((object.clone(), method))),
         Err(error) => {
             call.responder.reply(Err(error));

@@ -20,6 +20,7 @@ mod borrow;
 mod brake;
 mod callbacks;
 mod cap;
+mod claim;
 mod control;
 mod cycles;
 mod env;

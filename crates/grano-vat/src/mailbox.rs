@@ -38,16 +38,17 @@ pub(crate) struct Cleared {
 }
 
 impl Source {
-    /// Whether its sender might never hear that it was shed.
+    /// What its message is owed, and so are the calls that may pass that on.
     #[inline]
-    fn is_firm(&self) -> bool {
+    fn claim(&self) -> Claim {
         match self {
             Source::Remote(_, receipt) => {
-                !receipt.is_call || receipt.options.as_ref().is_some_and(|it| it.is_relayed)
+                let is_relayed = receipt.options.as_ref().is_some_and(|it| it.is_relayed);
+                if !receipt.is_call || is_relayed { Claim::Place } else { Claim::None }
             }
-            Source::Local { responder, claim, slip, .. } => {
-                !responder.wants_reply() || *claim != Claim::None || slip.is_some()
-            }
+            Source::Local { responder, .. } if !responder.wants_reply() => Claim::Place,
+            Source::Local { slip: Some(_), .. } => Claim::NotShed,
+            Source::Local { claim, .. } => *claim,
         }
     }
 
@@ -81,7 +82,8 @@ impl Delivery {
     }
 
     fn may_be_shed(&self) -> bool {
-        !self.source.is_firm() && !matches!(&self.source, Source::Remote(_, receipt) if receipt.was_parked)
+        self.source.claim() == Claim::None
+            && !matches!(&self.source, Source::Remote(_, receipt) if receipt.was_parked)
     }
 
     /// Whether its object is free for it.
@@ -369,7 +371,7 @@ impl Deliver for State {
                 }
                 object.set(BUSY, true);
                 let Delivery { target, payload, mut source, .. } = delivery;
-                let mut tally = Tally::new(source.is_for_share(), source.is_firm());
+                let mut tally = Tally::new(source.is_for_share(), source.claim());
                 let (start, on_its_way) = match &mut source {
                     Source::Remote(_, receipt) => {
                         tally.errand = note_method(&target);

@@ -353,7 +353,12 @@ pub(crate) enum Recipient {
     Inside(Box<(Membrane, Responder)>),
     /// A method that serves a call through these membranes. What its own peer mints for it depends on them.
     Serving(Box<(Result<Gates>, Responder)>),
+    /// A method whose call has [`Claim::Place`]. One to an object of its own peer needs no more room.
+    PassedOn(Box<(Option<InboxRoom>, Responder)>),
 }
+
+/// Bytes of a peer's inbox, until this is dropped.
+pub(crate) struct InboxRoom(pub Arc<Peer>, pub usize);
 
 /// The way out for a call's result. See `exit`.
 pub(crate) struct Exit {
@@ -436,13 +441,14 @@ pub(crate) struct Message {
     pub slip: Option<Box<Slip>>,
 }
 
-/// What a busy host owes a call.
-#[derive(Clone, Copy, PartialEq)]
+/// What a busy host owes a call. See `claim`.
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) enum Claim {
+    #[default]
     None,
-    /// Its method serves a message that could not be shed, and may be passing that on. Nobody might hear of a refusal.
+    /// Its method serves a message that could not be shed.
     NotShed,
-    /// The same for that method's first call, which also takes the room that the message had in its peer's inbox.
+    /// It may be passing a one-way message on, so it is not refused for want of room either.
     Place,
 }
 

@@ -267,7 +267,7 @@ impl Pending {
 
     /// Charges a message to its sender until the promise resolves, which whoever made it can put off for ever.
     fn charge(&mut self, message: &Message) -> Result<()> {
-        let (cost, must_go) = (message.payload.cost(), message.accepted && !message.responder.wants_reply());
+        let (cost, must_go) = (message.payload.cost(), message.must_go());
         if !must_go {
             self.check_room()?;
         }

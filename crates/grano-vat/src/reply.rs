@@ -118,6 +118,7 @@ impl Responder {
             Recipient::Peer(peer) => peer.1.promise(),
             Recipient::Own(own) => own.1.promise(),
             Recipient::Serving(serving) => serving.1.promise(),
+            Recipient::PassedOn(passed) => passed.1.promise(),
             Recipient::Outside(exit) if !exit.gates.is_revocable() => exit.responder.promise(),
             Recipient::Inside(inside) if !matches!(inside.1.0, Recipient::Inside(_)) => inside.1.promise(),
             _ => None,
@@ -142,6 +143,7 @@ impl Responder {
             Recipient::Peer(peer) => peer.1.control(),
             Recipient::Own(own) => own.1.control(),
             Recipient::Serving(serving) => serving.1.control(),
+            Recipient::PassedOn(passed) => passed.1.control(),
             Recipient::Inside(inside) => inside.1.control(),
             _ => None,
         }
@@ -154,6 +156,7 @@ impl Responder {
             Recipient::Serving(serving) => Some(serving.0.clone()),
             Recipient::Inside(inside) => inside.1.served_through(),
             Recipient::Own(own) => own.1.served_through(),
+            Recipient::PassedOn(passed) => passed.1.served_through(),
             _ => None,
         }
     }
@@ -178,6 +181,11 @@ impl Responder {
                 let (payload, trace, sender) =
                     (message.payload, message.options.trace.map(Box::new), sender.clone());
                 let (from, is_for_share) = (message.from, message.options.is_for_share);
+                let claim = match responder.is_passed_on() {
+                    true => Claim::Place,
+                    false if message.options.is_relayed => Claim::NotShed,
+                    false => Claim::None,
+                };
                 let message = Message {
                     payload,
                     responder,
@@ -186,7 +194,7 @@ impl Responder {
                     trace,
                     is_for_share,
                     accepted: true,
-                    claim: if message.options.is_relayed { Claim::NotShed } else { Claim::None },
+                    claim,
                     slip: None,
                 };
                 piped[parent.map_or(0, |index| index + 1)].push(message);
@@ -253,6 +261,7 @@ impl Recipient {
             Recipient::Outside(exit) => exit.give(result),
             Recipient::Own(mut own) => std::mem::take(&mut own.1.0).give(result),
             Recipient::Serving(mut serving) => std::mem::take(&mut serving.1.0).give(result),
+            Recipient::PassedOn(mut passed) => std::mem::take(&mut passed.1.0).give(result),
             Recipient::Inside(mut inside) => {
                 result.iter_mut().for_each(|payload| inside.0.let_result_in(payload, &inside.1));
                 std::mem::take(&mut inside.1.0).give(result);

@@ -74,7 +74,8 @@ impl Cap {
         if may_stay_here && turn::is_peer_removed() && !self.is_guarded() && self.failure().is_none() {
             return responder.refuse(sender_removed());
         }
-        let message = Message { slip, ..turn::new_message(payload, responder, may_stay_here) };
+        let mut message = Message { slip, ..turn::new_message(payload, responder, may_stay_here) };
+        message.take_place(self);
         if !held::is_holding() {
             return self.dispatch_new(message);
         }
@@ -192,6 +193,8 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
     if !message.accepted {
         target.screen(&message)?;
     }
+    // What waits behind a fence may be using up the room that its nameless call needs.
+    let must_go = message.must_go() || message.accepted && message.payload.bytes.is_empty();
     let Message { mut payload, mut responder, sender, from, trace, is_for_share, accepted, claim, slip } =
         message;
     let object = target.object().expect("the target is local");
@@ -219,12 +222,7 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
         responder = Responder(Recipient::Peer(Box::new((sender, responder))));
     }
 
-    let has_place = claim == Claim::Place && !is_neighbour;
-    // What waits behind a fence may be using up the room that its nameless call needs.
-    let (must_go, is_urgent) = (
-        has_place || accepted && (!responder.wants_reply() || payload.bytes.is_empty()),
-        payload.caps.iter().any(Cap::is_gift),
-    );
+    let is_urgent = payload.caps.iter().any(Cap::is_gift);
     let mut state = host.vat.lock();
     let admitted = if host.is_removed() {
         Err(absent())

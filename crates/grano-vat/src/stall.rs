@@ -21,7 +21,7 @@ impl Peer {
 
     pub(crate) fn stall(self: &Arc<Self>, target: &Cap, message: Message) -> Result<()> {
         mark("a guarded message waited for a ledger's lease");
-        let (cost, must_go) = (message.payload.cost(), message.accepted && !message.responder.wants_reply());
+        let (cost, must_go) = (message.payload.cost(), message.must_go());
         let copy = match target.screen_held(&message) {
             Err(error) if !must_go => return message.responder.refuse(error),
             screened => screened.unwrap_or_default(),

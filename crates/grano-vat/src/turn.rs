@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::future::{pending, poll_fn};
 use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::task::ready;
 use std::time::Instant;
@@ -56,9 +56,9 @@ pub(crate) struct Tally {
     pub inherited: Option<Result<Gates>>,
     /// Whoever made it was working [for a share](is_for_share).
     is_for_share: bool,
-    /// Its message could not be shed, and whether it has made a call. See [`Claim`].
-    is_firm: bool,
-    has_called: AtomicBool,
+    /// What its message was owed, and how many of its calls have taken that message's place.
+    pub claim: Claim,
+    places: AtomicU8,
     rare: OnceArc<Mutex<Rare>>,
     /// Zero until it is needed.
     number: AtomicU64,
@@ -92,18 +92,8 @@ struct Undecided {
 
 impl Tally {
     #[inline]
-    pub fn new(is_for_share: bool, is_firm: bool) -> Tally {
-        Tally { is_for_share, is_firm, ..Tally::default() }
-    }
-
-    /// For a call that it is making.
-    #[inline]
-    fn claim(&self) -> Claim {
-        match self.is_firm {
-            true if self.has_called.swap(true, Relaxed) => Claim::NotShed,
-            true => Claim::Place,
-            false => Claim::None,
-        }
+    pub fn new(is_for_share: bool, claim: Claim) -> Tally {
+        Tally { is_for_share, claim, ..Tally::default() }
     }
 
     #[inline]
@@ -148,8 +138,8 @@ impl Tally {
         Tally {
             inherited: self.inherited.clone(),
             is_for_share: self.is_for_share,
-            is_firm: false,
-            has_called: false.into(),
+            claim: self.claim,
+            places: self.places.load(Relaxed).into(),
             rare,
             number: self.number.load(Relaxed).into(),
             has_exit: self.has_exit,
@@ -624,6 +614,7 @@ pub(crate) fn new_message(mut payload: Payload, mut responder: Responder, needs_
     {
         responder = Responder(Recipient::Serving(Box::new((gates, responder))));
     }
-    let claim = with_turn(|turn| responder.wants_reply().then(|| turn.tally.claim())).unwrap_or(Claim::None);
+    let claim = |Serving { tally, .. }: Serving<'_>| tally.claim.for_call(&tally.places);
+    let claim = responder.wants_reply().then(|| with_call(claim)).flatten().unwrap_or_default();
     Message { payload, responder, sender, from, trace, is_for_share, accepted: false, claim, slip: None }
 }

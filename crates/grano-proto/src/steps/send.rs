@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use grano_wire::{
-    After, Asked, Body, Contact, Content, Deadline, Descriptor, Error, ExportId, Fault, Frame, Malformed,
-    ObjectId, Payload, PublicKey, Result, Target, each,
+    After, Asked, Body, Contact, Content, Deadline, Descriptor, Error, ErrorKind, ExportId, Fault, Frame,
+    Malformed, ObjectId, Payload, PublicKey, Result, Target, each,
 };
 
 use crate::accounts::Resource;
@@ -44,7 +44,8 @@ impl<H: Host> Endpoint<H> {
         let Message { payload, caller, accepted, .. } = &message;
         // An accepted message may be waiting for the ticket that this call opens.
         let accepted = *accepted || self.is_closing && import.export == ExportId::ROOT && self.may_dial();
-        let admitted = self.admit(s, payload, caller.is_some(), accepted).and_then(|()| match accepted {
+        let must_go = accepted || caller.as_ref().is_some_and(H::is_passed_on);
+        let admitted = self.admit(s, payload, caller.as_ref(), accepted).and_then(|()| match must_go {
             true => Ok(()),
             // Its sender is on another wire, where it could neither wait for room nor send this again.
             false if caller.is_none() && message.options.is_relayed => {
@@ -74,13 +75,16 @@ impl<H: Host> Endpoint<H> {
         &mut self,
         import: Import,
         payload: &Payload<H::Cap>,
-        is_call: bool,
+        caller: Option<&H::Caller>,
         held: usize,
     ) -> Result<()> {
         // One for a broken session fails when it is sent, in its turn.
         let Some(s) = self.live_session(import.session) else { return Ok(()) };
-        self.admit(s, payload, is_call, false)?;
-        self.admit_new(s, import, is_call, Some(payload.cost()), held)
+        self.admit(s, payload, caller, false)?;
+        if caller.is_some_and(H::is_passed_on) {
+            return Ok(());
+        }
+        self.admit_new(s, import, caller.is_some(), Some(payload.cost()), held)
     }
 
     #[inline]
@@ -107,7 +111,9 @@ impl<H: Host> Endpoint<H> {
             return Err(message);
         };
         let Message { payload, caller, accepted, .. } = &message;
-        if !self.may_pipe(s, payload) || self.admit(s, payload, caller.is_some(), *accepted).is_err() {
+        let is_admitted =
+            self.may_pipe(s, payload) && self.admit(s, payload, caller.as_ref(), *accepted).is_ok();
+        if !is_admitted || !self.sessions[s].is_live() {
             return Err(message);
         }
         let unknown = Import { session, export: ExportId::ROOT, object: ObjectId::ROOT };
@@ -125,20 +131,39 @@ impl<H: Host> Endpoint<H> {
     }
 
     #[inline]
-    fn admit(&mut self, s: u32, payload: &Payload<H::Cap>, is_call: bool, accepted: bool) -> Result<()> {
-        let session = &self.sessions[s];
+    fn admit(
+        &mut self,
+        s: u32,
+        payload: &Payload<H::Cap>,
+        caller: Option<&H::Caller>,
+        accepted: bool,
+    ) -> Result<()> {
+        let (session, is_passed_on) = (&self.sessions[s], caller.is_some_and(H::is_passed_on));
         if let Some(error) = session.reported() {
             return Err(error.clone());
         } else if self.is_closing && !accepted {
             return Err(shutting_down());
         } else if session.is_flushing && !accepted {
             return Err(moving());
-        } else if is_call {
+        } else if caller.is_some() && !is_passed_on {
             self.accounts.admit(session.peer, Resource::Questions, 0)?;
         }
-        // Nobody would hear that an accepted one-way message was refused.
-        let must_go = accepted && !is_call;
-        self.admit_references(s, payload).or_else(|error| if must_go { Ok(()) } else { Err(error) })
+        // Nobody would hear that an accepted one-way message was refused, or a call that passes one on.
+        match self.admit_references(s, payload) {
+            Err(_) if accepted && caller.is_none() => Ok(()),
+            Err(error) if is_passed_on => {
+                self.leave_no_gap(s, &error);
+                Ok(())
+            }
+            admitted => admitted,
+        }
+    }
+
+    /// A call that may have been passing a one-way message on has been refused.
+    fn leave_no_gap(&mut self, s: u32, why: &Error) {
+        if self.sessions[s].is_live() {
+            self.break_one(s, &format!("a call for a one-way message was refused: {}", why.message()));
+        }
     }
 
     #[inline]
@@ -302,7 +327,13 @@ impl<H: Host> Endpoint<H> {
 
     pub(crate) fn on_fail(&mut self, l: u32, number: u64, fault: Fault<'_>) {
         if let Some(question) = self.answered(l, number) {
-            self.complete(l, number, question, Err(fault.into()), false);
+            let (s, error) = (question.session, Error::from(fault));
+            let is_gap = error.kind() == ErrorKind::Overloaded && H::is_passed_on(&question.caller);
+            self.complete(l, number, question, Err(error.clone()), false);
+            // The host starts nothing later until it knows that this has been heard.
+            if is_gap {
+                self.leave_no_gap(s, &error);
+            }
         }
     }
 
