@@ -87,13 +87,12 @@ fn stub(method: &Method, returns: TokenStream, how: TokenStream) -> TokenStream 
     let (name, count) = (method.name(), params.len() as u32);
     let names: Vec<_> = params.iter().map(|param| &param.ident).collect();
     let types: Vec<_> = params.iter().map(sent_as).collect();
-    let adds =
-        params.iter().map(|it| if types::borrows_within(&it.ty) { quote!(arg) } else { quote!(owned_arg) });
+    let read_backs = types.iter().map(types::read_back);
     quote! {
         #(#cfg)*
         #[doc = #doc]
         pub fn #ident(&self, #(#names: impl ::grano::Arg<#types>),*) -> #returns {
-            ::grano::glue::Outgoing::new(#name, #count) #(.#adds::<#types>(&#names))* .#how(&self.0)
+            ::grano::glue::Outgoing::new(#name, #count) #(.arg::<#types>(&#names, #read_backs))* .#how(&self.0)
         }
     }
 }

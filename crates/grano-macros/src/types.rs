@@ -1,6 +1,7 @@
 //! Questions about types that can be answered from their spelling alone.
 
-use quote::ToTokens;
+use proc_macro2::TokenStream;
+use quote::{ToTokens, quote};
 use syn::visit::Visit;
 use syn::visit_mut::{self, VisitMut};
 use syn::{GenericArgument, PathArguments, Type, parse_quote};
@@ -65,10 +66,29 @@ pub fn owned(ty: &Type) -> Type {
     ty
 }
 
-/// Whether it has a reference other than an outermost one, as `Option<&str>` has.
-pub fn borrows_within(ty: &Type) -> bool {
-    let inner = if let Type::Reference(to) = bare(ty) { &to.elem } else { ty };
-    find(inner, |part| matches!(part, Type::Reference(_))).is_some()
+/// The expression that says how a value of this owned type is read back by its sender.
+pub fn read_back(ty: &Type) -> TokenStream {
+    let mut item = ty;
+    while let Some(inner) = inside(item, "Option").or_else(|| inside(item, "Vec")) {
+        item = inner;
+    }
+    quote!({
+        use ::grano::glue::OneWayType as _;
+        ::grano::glue::Reader::<#ty, #item>::NEW.read_back()
+    })
+}
+
+/// Whether it names a lifetime, as `View<'_>` does.
+pub fn has_lifetime(ty: &Type) -> bool {
+    struct Find(bool);
+    impl Visit<'_> for Find {
+        fn visit_lifetime(&mut self, _: &syn::Lifetime) {
+            self.0 = true;
+        }
+    }
+    let mut find = Find(false);
+    find.visit_type(ty);
+    find.0
 }
 
 /// Spells out `Self`, which would mean something else in the generated items.

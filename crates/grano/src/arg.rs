@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Serialize, Serializer};
 
+use crate::codec::untagged::Arrival;
 use crate::{Promise, Ref};
 
 /// A value that can be sent for a parameter of type `T`.
@@ -25,36 +26,33 @@ pub trait Arg<T> {
     /// Writes what a `T` of the same value would write.
     fn write<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error>;
 
-    /// The `T` itself, if that is what was passed.
+    /// Refuses it if that is another value.
     #[doc(hidden)]
-    fn itself(&self) -> Option<&T> {
-        None
+    fn compare(&self, _: Arrival) -> crate::Result<()> {
+        Ok(())
     }
 }
 
 macro_rules! args {
-    ($([$($params:tt)*] $given:ty => $wanted:ty, |$value:ident| $written:expr $(, $itself:expr)?;)*) => {$(
+    ($([$($params:tt)*] $given:ty => $wanted:ty, |$value:ident| $written:expr;)*) => {$(
         impl<$($params)*> Arg<$wanted> for $given {
             #[inline]
             fn write<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
                 let $value = self;
-                $written.serialize(serializer)
+                Serialize::serialize(&$written, serializer)
             }
 
-            $(
-                #[inline]
-                fn itself(&self) -> Option<&$wanted> {
-                    let $value = self;
-                    Some($itself)
-                }
-            )?
+            fn compare(&self, arrival: Arrival) -> crate::Result<()> {
+                let $value = self;
+                arrival.compare(&$written)
+            }
         }
     )*};
 }
 
 args! {
-    [T: Serialize] T => T, |value| value, value;
-    [T: Serialize] &T => T, |value| value, *value;
+    [T: Serialize] T => T, |value| value;
+    [T: Serialize] &T => T, |value| *value;
     [] &str => String, |text| text;
     [T: Serialize] &[T] => Vec<T>, |items| items;
     [T: Serialize, const N: usize] [T; N] => Vec<T>, |items| items[..];

@@ -10,6 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sync_wrapper::SyncWrapper;
 
+use crate::codec::untagged::ReadBack;
 use crate::{Result, codec};
 
 /// A boxed future that does not stop its holder from being `Sync`.
@@ -156,7 +157,7 @@ impl<R: DeserializeOwned> Future for Reply<R> {
 
 /// A `Vec<u8>` is one byte string, as it is when a method returns it at once.
 fn write<R: Serialize>(result: &R) -> Result<Payload> {
-    let payload = codec::encode(result)?;
+    let payload = ReadBack::of_late::<R>().encode(result)?;
     if std::any::type_name::<R>() != std::any::type_name::<Vec<u8>>() {
         return Ok(payload);
     }

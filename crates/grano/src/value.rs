@@ -12,7 +12,7 @@ use serde_bytes::{ByteArray, ByteBuf};
 
 use crate::codec::head::{BIG_INTEGER, ERROR, EXTENSION, REFERENCE, STURDY, SYMBOL, TAG};
 use crate::codec::{self, table};
-use crate::glue::{Outgoing, Target};
+use crate::glue::{Outgoing, ReadBack, Target};
 use crate::{Description, Interface, Promise, Ref, Reply, Result, Trace};
 
 /// The interface of an object whose type is unknown. A `Ref<Any>` has the methods of [`AnyClient`].
@@ -161,9 +161,9 @@ impl AnyOneway {
 }
 
 fn outgoing(method: &str, arguments: &[Value]) -> Outgoing {
-    arguments
-        .iter()
-        .fold(Outgoing::new(method, arguments.len() as u32), |call, value| call.arg::<Value>(value))
+    arguments.iter().fold(Outgoing::new(method, arguments.len() as u32), |call, value| {
+        call.arg::<Value>(value, ReadBack::default())
+    })
 }
 
 impl Interface for Any {

@@ -39,6 +39,10 @@ impl<'de> Decoder<'de> {
         Self { limit: MAX_DECODED, ..Self::new(input, Spelling::Readable, nesting) }
     }
 
+    fn is_message(&self) -> bool {
+        self.limit == MAX_DECODED
+    }
+
     #[inline]
     pub(crate) fn taken(&self) -> usize {
         self.taken
@@ -55,7 +59,6 @@ impl<'de> Decoder<'de> {
         Self { spare: Some(spare), ..self }
     }
 
-    #[cfg(feature = "ledger")]
     pub(crate) fn surveyed(self, survey: &'de RefCell<Survey>) -> Self {
         Self { survey: Some(survey), ..self }
     }
@@ -70,10 +73,8 @@ impl<'de> Decoder<'de> {
     /// Reads a field or an item.
     #[inline(always)]
     fn part<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, Fault> {
-        #[cfg(feature = "ledger")]
         let start = self.input.as_ptr().addr();
         let value = seed.deserialize(&mut *self);
-        #[cfg(feature = "ledger")]
         self.note(|survey, _| survey.part::<S::Value>(start));
         value
     }
@@ -229,7 +230,7 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
     }
 
     as_they_come! {
-        deserialize_bool deserialize_f32 deserialize_f64 deserialize_char deserialize_str deserialize_string
+        deserialize_bool deserialize_f64 deserialize_char deserialize_str deserialize_string
         deserialize_byte_buf deserialize_unit deserialize_map deserialize_identifier
     }
 
@@ -242,6 +243,19 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
         deserialize_i16 => visit_i16;
         deserialize_i32 => visit_i32;
         deserialize_i64 => visit_i64;
+    }
+
+    /// Saved state must always load, and keeps the digits that it has no room for.
+    #[inline]
+    fn deserialize_f32<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Fault> {
+        if self.is_message()
+            && let Ok(Head::F64(number)) = Head::read(&mut { self.input })
+            && number.is_finite()
+            && (number as f32).is_infinite()
+        {
+            return Err(Fault::new(format_args!("{number:e} does not fit in an f32")));
+        }
+        self.any(visitor)
     }
 
     fn deserialize_u128<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Fault> {

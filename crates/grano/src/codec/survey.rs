@@ -21,13 +21,11 @@ pub struct Survey {
     pub has_buffered_newtype: bool,
     /// Has each derived newtype read as the tuple of one that it is, since only items are asked for by their type.
     pub opens_newtypes: bool,
-    #[cfg(feature = "ledger")]
     pub types: super::types::Types,
 }
 
 impl Survey {
     /// Notes a `T` that has been read from this address.
-    #[cfg(feature = "ledger")]
     #[cold]
     pub(crate) fn part<T>(&mut self, start: usize) {
         self.types.note::<T>(self.is_buffered(start));

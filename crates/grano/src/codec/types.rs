@@ -19,16 +19,19 @@ pub struct Types {
 
 impl Types {
     pub fn note<T>(&mut self, is_buffered: bool) {
-        if is_buffered {
+        // A `Cow` comes back owned, and is none the worse.
+        if is_buffered && !is_standard::<T>() {
             // SAFETY: `variant` calls each of these only with the type of its key.
             self.variants.insert(typeid::of::<T>(), |value| variant(unsafe { &*value.cast::<T>() }));
             self.variants.insert(typeid::of::<&T>(), |value| variant(unsafe { *value.cast::<&T>() }));
+            self.variants.insert(typeid::of::<&&T>(), |value| variant(unsafe { **value.cast::<&&T>() }));
         }
         if looks_like_a_pointer::<T>(size_of::<T>()) && !self.pointers.contains(&typeid::of::<&T>()) {
             self.pointers.push(typeid::of::<&T>());
         }
     }
 
+    #[cfg(feature = "ledger")]
     pub fn is_empty(&self) -> bool {
         self.variants.is_empty() && self.pointers.is_empty()
     }
@@ -42,6 +45,7 @@ impl Types {
     }
 
     /// Whether this is laid out as a `Box` or an `Arc` is, and is none of the standard library's types.
+    #[cfg(feature = "ledger")]
     #[inline]
     pub fn is_pointer<T: ?Sized>(&self, value: &T) -> bool {
         looks_like_a_pointer::<T>(size_of_val(value)) || self.pointers.contains(&typeid::of::<T>())
@@ -54,7 +58,15 @@ fn variant<T>(value: &T) -> u64 {
 
 #[inline]
 fn looks_like_a_pointer<T: ?Sized>(size: usize) -> bool {
-    let is_standard =
-        || ["alloc::", "core::", "std::", "(", "["].iter().any(|it| type_name::<T>().starts_with(it));
-    size == size_of::<usize>() && needs_drop::<T>() && !is_standard()
+    size == size_of::<usize>() && needs_drop::<T>() && !is_standard::<T>()
+}
+
+fn is_standard<T: ?Sized>() -> bool {
+    ["alloc::", "core::", "std::", "(", "["].iter().any(|it| type_name::<T>().starts_with(it))
+}
+
+/// Whether it is a type that holds any value, and so no enum of the program's.
+pub fn is_dynamic<T: ?Sized>() -> bool {
+    [type_name::<crate::Value>(), "serde_json::value::Value"]
+        .contains(&type_name::<T>().trim_start_matches('&'))
 }

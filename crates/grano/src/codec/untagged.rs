@@ -1,91 +1,103 @@
-//! Finds an untagged enum that would be read as an earlier variant. serde takes the first that fits.
+//! Refuses an argument or a result with an untagged enum that would arrive as another variant. serde takes the first that fits.
 
-use std::any::type_name;
-use std::cell::Cell;
-use std::fmt;
-use std::hash::{Hash, Hasher};
-use std::mem::discriminant;
+use std::any::TypeId;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
 
-use grano_vat::Payload;
-use serde::de::{DeserializeOwned, Deserializer, Visitor};
+use grano_vat::{Cap, Payload};
+use parking_lot::RwLock;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
-use super::{decode, invalid};
+use super::census::Census;
+use super::survey::Survey;
+use super::{Decoder, Nesting, decode_with, encode, invalid, not_encoded, scout};
 use crate::Result;
 
-/// Refuses a value that its encoding does not bring back as the same variant. Only such an enum is read to find out.
-#[inline]
-pub fn check<T: DeserializeOwned>(value: &T, encode: impl FnOnce() -> Result<Payload>) -> Result<()> {
-    if !is_later_variant(value) || !tries_its_variants::<T>() {
-        return Ok(());
-    }
-    // If it cannot be read at all, its host says so.
-    match decode::<T>(encode()?) {
-        Ok(copy) if discriminant(&copy) != discriminant(value) => Err(invalid(format!(
-            "a `{}` would arrive as an earlier variant that looks the same: give the enum a tag",
-            type_name::<T>()
-        ))),
-        _ => Ok(()),
-    }
-}
+/// How a value is read at the other end, if that could change a variant.
+#[derive(Clone, Copy, Default)]
+pub struct ReadBack(Option<Read>);
 
-/// It is false for all but enums, and known to be so at compile time.
-#[inline]
-fn is_later_variant<T>(value: &T) -> bool {
-    struct AnyBit(bool);
-    impl Hasher for AnyBit {
-        #[inline]
-        fn write(&mut self, bytes: &[u8]) {
-            self.0 |= bytes.iter().any(|byte| *byte != 0);
+type Read = fn(&[u8], &mut Vec<Cap>) -> Option<Census>;
+
+/// For the late answers that need it, by their type. The code that encodes one knows only that it is `Serialize`.
+static LATE: RwLock<BTreeMap<TypeId, ReadBack>> = RwLock::new(BTreeMap::new());
+
+impl ReadBack {
+    /// Reads the value that a payload has from `start` on. If it cannot be read at all, its reader says so.
+    #[inline]
+    pub(crate) fn read(self, payload: &mut Payload, start: usize) -> Option<Arrival> {
+        self.0?(&payload.bytes[start..], &mut payload.caps).map(Arrival)
+    }
+
+    #[inline]
+    pub(crate) fn encode<T: Serialize + ?Sized>(self, result: &T) -> Result<Payload> {
+        let mut payload = encode(result)?;
+        self.read(&mut payload, 0).map_or(Ok(()), |arrival| arrival.compare(result))?;
+        Ok(payload)
+    }
+
+    /// Has it apply to every late answer of this type.
+    #[inline]
+    pub fn for_late<T>(self) {
+        if self.0.is_some() && Self::of_late::<T>().0.is_none() {
+            LATE.write().insert(typeid::of::<T>(), self);
         }
+    }
 
-        fn finish(&self) -> u64 {
-            self.0.into()
+    pub(crate) fn of_late<T>() -> Self {
+        LATE.read().get(&typeid::of::<T>()).copied().unwrap_or_default()
+    }
+}
+
+/// What a value would be at the other end.
+pub struct Arrival(Census);
+
+impl Arrival {
+    pub(crate) fn compare<T: Serialize + ?Sized>(self, value: &T) -> Result<()> {
+        match self.0.changed(value).map_err(|fault| not_encoded(&fault))? {
+            Some(name) => Err(invalid(format!(
+                "a `{name}` would arrive as another variant that looks the same: give the enum a tag"
+            ))),
+            None => Ok(()),
         }
     }
-    let mut bits = AnyBit(false);
-    discriminant(value).hash(&mut bits);
-    bits.0
 }
 
-/// Such a type begins by asking for serde's private buffer.
-#[inline]
-fn tries_its_variants<T: DeserializeOwned>() -> bool {
-    let asked_for = Cell::new("");
-    let _ = T::deserialize(FirstRequest(&asked_for));
-    asked_for.get().starts_with("serde") && asked_for.get().contains("::Content")
+/// Finds the [`ReadBack`] for a `T`. `Item` is that type without its `Option`s and `Vec`s, which no decoder is told.
+pub struct Reader<T: ?Sized, Item: ?Sized>(PhantomData<T>, PhantomData<Item>);
+
+impl<T: ?Sized, Item: ?Sized> Reader<T, Item> {
+    /// It holds nothing.
+    pub const NEW: Self = Self(PhantomData, PhantomData);
 }
 
-/// Notes the type that is asked for, and gives nothing.
-struct FirstRequest<'a>(&'a Cell<&'static str>);
-
-impl<'de> Deserializer<'de> for FirstRequest<'_> {
-    type Error = Nothing;
-
-    fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value, Nothing> {
-        self.0.set(type_name::<V::Value>());
-        Err(Nothing)
+/// Rust prefers this inherent method when its bounds hold, and otherwise finds [`OneWayType`]'s.
+impl<T: Serialize + DeserializeOwned, Item> Reader<T, Item> {
+    /// Only a type that may have an untagged enum in it is read back.
+    #[inline]
+    pub fn read_back(&self) -> ReadBack {
+        ReadBack(scout::may_guess::<T>().then_some(Self::read))
     }
 
-    serde::forward_to_deserialize_any! {
-        bool i8 i16 i32 i64 i128 u8 u16 u32 u64 u128 f32 f64 char str string bytes byte_buf option unit unit_struct
-        newtype_struct seq tuple tuple_struct map struct enum identifier ignored_any
+    fn read(bytes: &[u8], caps: &mut Vec<Cap>) -> Option<Census> {
+        let survey = RefCell::new(Survey { opens_newtypes: true, ..Survey::default() });
+        let copy: T =
+            decode_with(&mut Decoder::for_message(bytes, Nesting::VALUE).surveyed(&survey), caps).ok()?;
+        let Survey { mut types, buffered, .. } = survey.into_inner();
+        types.note::<Item>(true);
+        (!buffered.is_empty()).then(|| Census::of_copy(types, &copy).ok())?
     }
 }
 
-/// An error that costs no allocation.
-#[derive(Debug)]
-struct Nothing;
-
-impl fmt::Display for Nothing {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("there is nothing to read")
+/// A type that this program can only write, or only read.
+pub trait OneWayType {
+    /// It cannot be read back.
+    #[inline]
+    fn read_back(&self) -> ReadBack {
+        ReadBack(None)
     }
 }
 
-impl std::error::Error for Nothing {}
-
-impl serde::de::Error for Nothing {
-    fn custom<T: fmt::Display>(_: T) -> Self {
-        Self
-    }
-}
+impl<T: ?Sized, Item: ?Sized> OneWayType for Reader<T, Item> {}

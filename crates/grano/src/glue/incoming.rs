@@ -11,7 +11,8 @@ use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::head::Head;
-use crate::codec::{self, Decoder, Nesting, invalid, table};
+use crate::codec::untagged::ReadBack;
+use crate::codec::{Decoder, Nesting, invalid, table};
 use crate::{Reply, Result, options};
 
 /// What waiting for a late answer takes, beyond what any running method does.
@@ -113,14 +114,14 @@ impl<'de> Arguments<'_, 'de> {
 
 impl Answer {
     #[inline]
-    pub fn value<T: Serialize + ?Sized>(self, value: &T) {
+    pub fn value<T: Serialize + ?Sized>(self, value: &T, read_back: ReadBack) {
         if self.responder.wants_reply() {
-            self.responder.reply(codec::encode(value).map_err(|error| failed(&error)));
+            self.responder.reply(read_back.encode(value).map_err(|error| failed(&error)));
         }
     }
 
     pub fn bytes(self, bytes: &[u8]) {
-        self.value(serde_bytes::Bytes::new(bytes));
+        self.value(serde_bytes::Bytes::new(bytes), ReadBack::default());
     }
 
     pub fn later<R: 'static>(self, mut reply: Reply<R>, request: &Request) {

@@ -3,11 +3,11 @@
 use std::marker::PhantomData;
 
 use grano_vat::{Cap, Payload};
-use serde::de::DeserializeOwned;
 use serde::{Serialize, Serializer};
 
 use crate::codec::head::Head;
-use crate::codec::{self, Nesting, Spelling, untagged};
+use crate::codec::untagged::ReadBack;
+use crate::codec::{self, Nesting, Spelling};
 use crate::interface::Target;
 use crate::{Arg, Promise, Reply, Result};
 
@@ -31,28 +31,13 @@ impl Outgoing {
     }
 
     #[inline]
-    pub fn arg<T>(mut self, value: &impl Arg<T>) -> Self {
+    pub fn arg<T>(mut self, value: &impl Arg<T>, read_back: ReadBack) -> Self {
         if let Ok(payload) = &mut self.0
-            && let Err(error) = codec::encode_with(
-                &Written(value, PhantomData),
-                payload,
-                Spelling::Readable,
-                Nesting::ARGUMENT,
-            )
+            && let Err(error) = append(value, read_back, payload)
         {
             self.0 = Err(error);
         }
         self
-    }
-
-    /// The same for a parameter that the host reads as a `T`.
-    #[inline]
-    pub fn owned_arg<T: DeserializeOwned>(self, value: &impl Arg<T>) -> Self {
-        let encode = || codec::encode(&Written(value, PhantomData));
-        match value.itself().map(|itself| untagged::check(itself, encode)) {
-            Some(Err(error)) => Self(self.0.and(Err(error))),
-            _ => self.arg(value),
-        }
     }
 
     #[inline]
@@ -72,4 +57,11 @@ impl Outgoing {
     pub fn send(self, Target(target): &Target) -> Result<()> {
         target.send(self.0?)
     }
+}
+
+#[inline]
+fn append<T>(value: &impl Arg<T>, read_back: ReadBack, payload: &mut Payload) -> Result<()> {
+    let start = payload.bytes.len();
+    codec::encode_with(&Written(value, PhantomData), payload, Spelling::Readable, Nesting::ARGUMENT)?;
+    read_back.read(payload, start).map_or(Ok(()), |arrival| value.compare(arrival))
 }

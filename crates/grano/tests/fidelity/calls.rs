@@ -106,6 +106,8 @@ async fn a_dynamic_value_keeps_what_a_typed_one_does() -> Result<()> {
 fn a_number_that_does_not_fit_is_refused() {
     assert!(Value::from(-1).to::<u128>().is_err());
     assert!(Value::of(&u128::MAX).and_then(|value| value.to::<i128>()).is_err());
+    assert!(Value::from(1e300).to::<f32>().is_err());
+    assert_eq!(Value::of(&[0.1, f64::INFINITY]).and_then(|it| it.to()), Ok([0.1, f32::INFINITY]));
 }
 
 #[test]

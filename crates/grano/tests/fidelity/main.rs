@@ -13,4 +13,5 @@ mod rollbacks;
 mod saves;
 mod shapes;
 mod support;
+mod variants;
 mod versions;
