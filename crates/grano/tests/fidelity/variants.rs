@@ -70,7 +70,7 @@ async fn arrival<T: Data>(make: fn() -> T) -> Result<Option<String>> {
     let (_network, desk) = desk(make).await?;
     let Ok(shown) = desk.show(make()).await else {
         let sends = [
-            desk.oneway().show(&make()),
+            desk.oneway().show(make()),
             desk.oneway().show_some([make()], None),
             desk.oneway().show_some(Vec::new(), Some(make())),
         ];
