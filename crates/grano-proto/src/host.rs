@@ -48,6 +48,8 @@ pub trait Host: Gatekeeper + Sized {
     fn has_unsent(&self) -> bool;
     /// Whether a call may be passing a one-way message on. Like that, it is queued or else its session breaks.
     fn is_passed_on(caller: &Self::Caller) -> bool;
+    /// Whether nobody waits for a call, though it has to start. A stop or a move treats it as a one-way message.
+    fn is_unheard(caller: &Self::Caller) -> bool;
     /// The local peer's root object.
     fn root(&self, session: &Self::Session) -> Result<Self::Cap>;
 
@@ -139,6 +141,8 @@ pub enum Hand {
     Session(SessionId),
     /// Any of its peers, since they pass references to each other unseen.
     ThisNode,
+    /// The same, but only once the call that has brought it starts.
+    Argument,
 }
 
 /// What a promise that the endpoint makes is waiting for.

@@ -11,7 +11,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use grano_proto::Resource;
 use grano_wire::ExportId;
 
-use crate::model::{Cap, Claim, Command, InboxRoom, Kind, Message, Peer, Recipient, Responder};
+use crate::flat::Section;
+use crate::model::{Cap, Claim, Command, InboxRoom, Kind, Message, Peer, Recipient, Responder, Waiter};
 use crate::turn;
 
 /// How many of a method's calls may be the one that passes its message on. A flood of its own can still be refused.
@@ -67,7 +68,63 @@ impl Drop for InboxRoom {
     }
 }
 
+impl Message {
+    /// For one that has been held for a save, and is leaving. The change stays, whatever becomes of it.
+    pub fn note_dropped_reply(&mut self) {
+        if self.responder.forget_dropped_reply() && self.claim == Claim::None {
+            self.claim = Claim::NotShed;
+        }
+    }
+}
+
 impl Responder {
+    fn forget_dropped_reply(&mut self) -> bool {
+        match &mut self.0 {
+            Recipient::Own(own) => return own.1.forget_dropped_reply(),
+            Recipient::Serving(serving) => return serving.1.forget_dropped_reply(),
+            Recipient::PassedOn(passed) => return passed.1.forget_dropped_reply(),
+            _ => {}
+        }
+        let is_dropped = self.is_dropped(1);
+        if is_dropped {
+            *self = Responder(Recipient::Gone);
+        }
+        is_dropped
+    }
+
+    /// Whether nothing waits for the result. The call itself has that many copies of its promise.
+    fn is_dropped(&self, copies: usize) -> bool {
+        match &self.0 {
+            Recipient::Future(slot) => {
+                Arc::strong_count(slot) == 1 && !matches!(slot.lock().waiter, Some(Waiter::Callback(_)))
+            }
+            Recipient::Promise(resolver) => {
+                Arc::strong_count(resolver.promise()) == copies && !self.has_parked()
+            }
+            Recipient::Controlled(control)
+                if control.deadline.is_none() && Arc::strong_count(control) == 1 =>
+            {
+                let _section = Section::locked();
+                control.state.lock().responder.as_ref().is_some_and(|it| it.is_dropped(2))
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether nobody would hear that a stop or a move had dropped its message.
+    #[inline]
+    pub(crate) fn is_unheard(&self) -> bool {
+        match &self.0 {
+            Recipient::Nobody | Recipient::Gone => true,
+            Recipient::PassedOn(passed) => passed.1.is_unheard(),
+            Recipient::Peer(peer) => peer.1.is_unheard(),
+            Recipient::Own(own) => own.1.is_unheard(),
+            Recipient::Inside(inside) => inside.1.is_unheard(),
+            Recipient::Serving(serving) => serving.1.is_unheard(),
+            _ => false,
+        }
+    }
+
     /// Whether its call has [`Claim::Place`].
     #[inline]
     pub(crate) fn is_passed_on(&self) -> bool {

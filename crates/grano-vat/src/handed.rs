@@ -20,7 +20,7 @@ impl From<Hand> for Sender {
     fn from(hand: Hand) -> Sender {
         match hand {
             Hand::Session(session) => Sender::Remote(session),
-            Hand::ThisNode => Sender::Here,
+            Hand::ThisNode | Hand::Argument => Sender::Here,
         }
     }
 }
@@ -66,12 +66,13 @@ impl Mailbox {
         !followers.is_empty()
     }
 
-    fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         self.queue.is_empty() && self.backlogs.is_empty() && self.aside.is_empty()
     }
 }
 
 impl Tables {
+    /// Returns whether the recipient may be behind messages that wait.
     #[inline]
     pub(crate) fn note_handed(
         &mut self,
@@ -79,18 +80,20 @@ impl Tables {
         object: ObjectId,
         [giver, recipient]: [Sender; 2],
         has_sent: bool,
-    ) {
+    ) -> bool {
         let mailbox = &mut self.tenant(host).mailbox;
         if mailbox.is_empty() {
             (mailbox.handed.latest, mailbox.handed.recipients) = (VecDeque::new(), BTreeMap::new());
-            return;
+            return false;
         }
         let [is_held, was_held] = [giver, recipient].map(|it| mailbox.aside_lanes.contains(&(it, object)));
-        if has_sent || is_held || mailbox.handed.recipients.contains_key(&(giver, object)) {
+        let follows = has_sent || is_held || mailbox.handed.recipients.contains_key(&(giver, object));
+        if follows {
             mailbox.handed.push(object, giver, recipient);
         }
         if is_held && !was_held {
             self.wake_tenant(host);
         }
+        follows
     }
 }

@@ -13,7 +13,7 @@ use crate::model::{
     BoxFuture, Cap, Charge, Kind, Message, Payload, Peer, Promise, Recipient, Resolver, Responder, Session,
 };
 use crate::moving::note_one_way;
-use crate::tenure::Errand;
+use crate::tenure::{Errand, Intake};
 use crate::turn::{self, Context};
 
 pub(crate) enum Held {
@@ -142,12 +142,17 @@ impl Cap {
                 errand,
             });
         } else if let Kind::Promise(promise) = &end.0 {
-            unless_owed(promise.pending.lock().check_room())?;
+            let pending = promise.pending.lock();
+            unless_owed(pending.check_room())?;
+            if !is_call {
+                pending.admit_one_way()?;
+            }
         } else if let Some((_, host)) = end.hosted() {
             let state = host.vat.lock();
             state.host.admit_local(host.id, end, &message.responder, false)?;
             unless_owed(state.accounts.admit_many(host.id, Resource::InboxBytes, cost, 0))?;
-            errand = if is_call { None } else { note_one_way(end) };
+            // A call's reply may yet be dropped.
+            errand = note_one_way(end).filter(|_| end.intake_of_move() != Intake::Nothing);
         }
         let Some(sender) = turn::peer() else {
             return Ok(Room { charge: None, session: None, copy, errand });
@@ -247,7 +252,8 @@ impl Output {
         Context::Task(peer.clone()).enter(|| {
             for held in self.held {
                 match held {
-                    Held::Message(target, message, mut room) => {
+                    Held::Message(target, mut message, mut room) => {
+                        message.note_dropped_reply();
                         let _until_sent = (room.copy.take(), room.errand.take());
                         drop(room);
                         let _ = target.dispatch_new(Message { accepted: true, ..message });

@@ -114,6 +114,11 @@ impl Host for Tables {
         caller.is_passed_on()
     }
 
+    #[inline]
+    fn is_unheard(caller: &Responder) -> bool {
+        caller.is_unheard()
+    }
+
     fn root(&self, session: &Arc<Session>) -> Result<Cap> {
         session.local.root()
     }
@@ -331,6 +336,7 @@ impl Host for Tables {
             source,
             is_urgent,
             is_followed: false,
+            number: 0,
             arrived: self.awake,
             handed: 0,
         };
@@ -346,7 +352,12 @@ impl Host for Tables {
 
     #[inline]
     fn handed(&mut self, host: PeerId, object: ObjectId, hands: [Hand; 2], has_sent: bool) {
-        self.note_handed(host, object, hands.map(Into::into), has_sent);
+        if self.note_handed(host, object, hands.map(Into::into), has_sent)
+            && matches!(hands[1], Hand::ThisNode)
+        {
+            let number = self.posted;
+            self.tenant(host).mailbox.note_given(object, number);
+        }
     }
 
     fn resume(&mut self, peer: PeerId) {

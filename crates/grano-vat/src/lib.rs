@@ -22,6 +22,7 @@ mod callbacks;
 mod cap;
 mod claim;
 mod control;
+mod cut;
 mod cycles;
 mod env;
 mod exit;

@@ -68,7 +68,7 @@ impl Delivery {
     }
 
     #[inline]
-    fn has_object_of(&self, other: &Delivery) -> bool {
+    pub(crate) fn has_object_of(&self, other: &Delivery) -> bool {
         Arc::ptr_eq(self.object(), other.object())
     }
 
@@ -132,7 +132,7 @@ impl Mailbox {
 
     /// Its messages, without the many from other nodes that a stopping node has set aside.
     pub fn startable(&self) -> impl Iterator<Item = &Delivery> {
-        let aside = self.awaits_lease.then_some(&self.aside).into_iter().flatten();
+        let aside = (self.awaits_lease || self.is_putting_back).then_some(&self.aside).into_iter().flatten();
         self.queue.iter().chain(self.backlogs.values().flat_map(|it| &it.messages)).chain(aside)
     }
 
@@ -174,7 +174,7 @@ impl Mailbox {
     }
 
     /// Where a message goes whose object is not free. The caller puts it in.
-    fn backlog_for(&mut self, delivery: &Delivery) -> &mut Backlog {
+    pub fn backlog_for(&mut self, delivery: &Delivery) -> &mut Backlog {
         let object = delivery.object();
         object.set(BACKLOGGED, true);
         let backlog = self.backlogs.entry(object.id()).or_default();
@@ -228,25 +228,6 @@ impl Mailbox {
         self.is_putting_back = !self.aside.is_empty() || !self.aside_lanes.is_empty();
     }
 
-    #[inline]
-    fn has_stopped(&self, object: ObjectId) -> bool {
-        !self.aside.is_empty() && self.aside_lanes.contains(&(Sender::Stopped, object))
-    }
-
-    /// Puts a message back, behind all that were set aside for its object.
-    #[cold]
-    fn follow_stopped(&mut self, follower: Delivery) {
-        let object = follower.object().id();
-        self.aside_lanes.retain(|&(_, it)| it != object);
-        let (ahead, others): (VecDeque<_>, _) =
-            self.aside.drain(..).partition(|it| it.has_object_of(&follower));
-        self.aside = others;
-        let ahead = ahead.into_iter().map(|it| Delivery { is_followed: true, ..it });
-        for delivery in ahead.chain([follower]).rev() {
-            self.backlog_for(&delivery).messages.push_front(delivery);
-        }
-    }
-
     /// Any message, for a peer that will start no more.
     fn take_any(&mut self) -> Option<Delivery> {
         touch(1);
@@ -269,7 +250,7 @@ impl Tables {
     /// Queues a message that has been charged to its peer.
     #[inline]
     pub(crate) fn post(&mut self, peer: PeerId, delivery: Delivery) {
-        let limit = self.queue_delay;
+        let (limit, number) = (self.queue_delay, self.number(peer, &delivery));
         if self.tenant(peer).mailbox.queue.capacity() == 0 {
             self.tenant(peer).mailbox.queue = self.spare_queues.pop().unwrap_or_default();
         }
@@ -282,7 +263,7 @@ impl Tables {
         mailbox.urgent += usize::from(delivery.is_urgent);
         mailbox.changes +=
             usize::from(mailbox.queue.back().is_some_and(|last| !last.has_object_of(&delivery)));
-        mailbox.queue.push_back(Delivery { handed: mailbox.handed.count, ..delivery });
+        mailbox.queue.push_back(Delivery { handed: mailbox.handed.count, number, ..delivery });
         self.list(peer);
     }
 
@@ -357,17 +338,18 @@ impl Deliver for State {
 
         let entered = Entered::new(delivery.target.gates());
         match judge(self, peer, &delivery, now) {
-            Ok(true) if self.host.tenant(peer).mailbox.has_stopped(object.id()) => {
+            Ok(true) if self.host.tenant(peer).mailbox.must_follow(&delivery) => {
                 if let Source::Remote(_, receipt) = &mut delivery.source {
                     self.set_aside(receipt);
                 }
                 self.host.tenant(peer).mailbox.follow_stopped(delivery);
             }
             Ok(true) => {
-                if let Source::Remote(_, receipt) = &delivery.source
-                    && is_behind
-                {
-                    self.warn_behind(receipt);
+                if let Source::Remote(_, receipt) = &delivery.source {
+                    self.host.note_arguments(&delivery);
+                    if is_behind {
+                        self.warn_behind(receipt);
+                    }
                 }
                 object.set(BUSY, true);
                 let Delivery { target, payload, mut source, .. } = delivery;
@@ -586,9 +568,10 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
     } else if follows_aside || !may_start {
         let mailbox = &mut state.host.tenant(peer).mailbox;
         mailbox.aside_lanes.insert(delivery.lane());
-        if is_stopped {
-            let others = if intake == Intake::Nothing { Sender::Anyone } else { Sender::Stopped };
-            mailbox.aside_lanes.insert((others, delivery.object().id()));
+        if is_stopped && intake == Intake::Nothing {
+            mailbox.aside_lanes.insert((Sender::Anyone, delivery.object().id()));
+        } else if is_stopped {
+            mailbox.hold_for_stop(delivery);
         }
         // It fails once the ledger has moved. And a stop must know that one from this node is waiting.
         if of_move != Intake::Open || !is_stopped && matches!(delivery.source, Source::Local { .. }) {

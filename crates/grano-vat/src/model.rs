@@ -27,7 +27,7 @@ use crate::gate::{Excused, Gate, Gates, OnItsWay};
 use crate::once_arc::OnceArc;
 use crate::party::Slip;
 use crate::tasks::Tasks;
-use crate::tenure::{Intake, Tenure};
+use crate::tenure::{Intake, SharedIntake, Tenure};
 use crate::timers::Timers;
 
 // References: see `cap` and `send`, and for membranes `membrane`, `guard`, `offer`, `restore`, `borrow` and `passing`.
@@ -299,9 +299,9 @@ pub(crate) struct Pending {
     /// The copy itself, once messages wait on it.
     pub kept: Option<Arc<Promise>>,
     /// [`Vat::unsent`], if it waits for another node.
-    pub shutdown: Weak<()>,
+    pub shutdown: Weak<SharedIntake>,
     /// A copy of that, once it also has a one-way message.
-    pub unsent: Option<Arc<()>>,
+    pub unsent: Option<Arc<SharedIntake>>,
     /// The [`Peer::unsent`] of those messages' senders, and a copy of each once there is one of that.
     pub senders: Vec<(Weak<()>, Option<Arc<()>>)>,
     pub rare: Option<Box<RarelyPending>>,
@@ -353,6 +353,8 @@ pub(crate) enum Recipient {
     Inside(Box<(Membrane, Responder)>),
     /// A method that serves a call through these membranes. What its own peer mints for it depends on them.
     Serving(Box<(Result<Gates>, Responder)>),
+    /// A saved method that has dropped the reply. A stop or a move treats its call as a one-way message.
+    Gone,
     /// A method whose call has [`Claim::Place`]. One to an object of its own peer needs no more room.
     PassedOn(Box<(Option<InboxRoom>, Responder)>),
 }
@@ -504,8 +506,10 @@ pub(crate) struct Delivery {
     pub payload: Payload,
     pub source: Source,
     pub is_urgent: bool,
-    /// A message that a stop or a move lets start is behind it, so it starts too.
+    /// A message that a stop or a move lets start is behind it, so it starts too. See `cut`.
     pub is_followed: bool,
+    /// [`Tables::posted`] when it was queued.
+    pub number: u64,
     /// On [`Tables::awake`].
     pub arrived: Duration,
     /// [`Handed::count`] when it was queued.
@@ -536,8 +540,10 @@ pub(crate) enum Sender {
     Local(Option<PeerId>),
     /// By its address. See `party`.
     Party(usize),
-    /// A stop or a move holds some, which go ahead of any that it does not. That one's reference may be their sender's gift.
+    /// A stop or a move holds some, which go ahead of any from another node that it does not. See `cut`.
     Stopped,
+    /// Some of those also go ahead of any from this node.
+    Followed,
     /// A sender on this node passes references on with no barrier, so nobody may pass its messages.
     Anyone,
 }
@@ -591,6 +597,8 @@ pub(crate) struct Mailbox {
     /// Some of those wait for a ledger's lease, or for a party, and are looked at on each tick.
     pub awaits_lease: bool,
     pub handed: Handed,
+    /// For objects that have had messages since a stop or a move began, the number of the last that may be followed.
+    pub cuts: BTreeMap<ObjectId, u64>,
     /// How many async `&self` methods, and how many pauses, each object has.
     pub readers: BTreeMap<ObjectId, usize>,
     pub pauses: BTreeMap<ObjectId, usize>,
@@ -650,7 +658,7 @@ pub struct Vat {
     /// Only then is it worth asking the tables whether a method should wait. See `brake`.
     pub(crate) is_short_of_reply_room: AtomicBool,
     /// Its copies, besides this and the tables', count the promises that a shutdown has to wait for.
-    pub(crate) unsent: Arc<()>,
+    pub(crate) unsent: Arc<SharedIntake>,
 }
 
 /// See `stopping`.
@@ -662,7 +670,7 @@ pub(crate) struct Stopping {
     pub errands: Arc<()>,
     pub searches: Arc<()>,
     /// Like [`Vat::unsent`], for the promises of calls within the node.
-    pub parked_sends: Arc<()>,
+    pub parked_sends: Arc<SharedIntake>,
     pub other_wires: Arc<()>,
     pub callbacks: Arc<Callbacks>,
     /// The stop has begun, or its work is over.
@@ -701,13 +709,15 @@ pub struct Tables {
     pub(crate) last_seen: Time,
     /// The leaderships that other nodes may hold gates of.
     pub(crate) lenders: Vec<Arc<Tenure>>,
+    /// How many messages have been queued.
+    pub(crate) posted: u64,
     pub(crate) intake: Intake,
     /// Known once the node is stopping.
     pub(crate) own_peer: Option<PeerId>,
     pub(crate) is_closed: bool,
     /// Nothing runs the node any more, so an effect that was queued would keep it in memory for ever.
     pub(crate) is_halted: bool,
-    pub(crate) unsent: Arc<()>,
+    pub(crate) unsent: Arc<SharedIntake>,
 }
 
 /// Work that may run user code, and so waits until the lock is released.

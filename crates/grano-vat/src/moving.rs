@@ -22,6 +22,8 @@ struct Rounds {
     /// The count of starts when it began.
     starts: u64,
     last_busy: Duration,
+    /// No new message is taken, and this round is for those that were.
+    is_last: bool,
 }
 
 impl Rounds {
@@ -30,9 +32,15 @@ impl Rounds {
         if is_busy {
             self.last_busy = now;
         } else if self.left > 0 && now >= self.cutoff && starts != self.starts {
-            *self = Rounds { left: self.left - 1, cutoff: now, starts, last_busy: now };
+            *self = Rounds { left: self.left - 1, cutoff: now, starts, last_busy: now, is_last: false };
         }
-        self.left == 0 && now >= self.last_busy + FOR_SAVES
+        let is_up = self.left == 0 && now >= self.last_busy + FOR_SAVES;
+        if is_up && !self.is_last {
+            // Some may still be held for a save.
+            *self = Rounds { left: 0, cutoff: now + FOR_SAVES, starts, last_busy: now, is_last: true };
+            return false;
+        }
+        is_up
     }
 }
 
@@ -77,7 +85,7 @@ pub(crate) fn note_local_start(target: &Cap, responder: &Responder) -> Option<Er
     for tenure in target.leaderships().filter(|tenure| tenure.intake() != Intake::Open) {
         tenure.local_starts.fetch_add(1, Relaxed);
     }
-    if responder.wants_reply() { note_method(target) } else { note_one_way(target) }
+    if responder.is_unheard() { note_one_way(target) } else { note_method(target) }
 }
 
 /// A move waits for the result as it does for a save.
@@ -120,7 +128,8 @@ impl Vat {
     ) -> impl FnMut() -> bool + Send + use<> {
         let (vat, began) = (self.clone(), self.lock().host.refresh());
         let mut progress = (0, began);
-        let mut rounds = Rounds { left: ROUNDS, cutoff: began + FOR_ACCEPTED, starts: 0, last_busy: began };
+        let cutoff = began + FOR_ACCEPTED;
+        let mut rounds = Rounds { left: ROUNDS, cutoff, starts: 0, last_busy: began, is_last: false };
         move || {
             let mut state = vat.lock();
             let (now, starts) = (state.host.refresh(), tenure.local_starts.load(Relaxed));
@@ -141,11 +150,11 @@ impl Vat {
                 Duration::ZERO
             };
             // Such a promise may settle on one of these objects, or be behind a gate that ends with the move.
-            let has_unsent = now < began + FOR_SAVES && peers.iter().any(|peer| peer.has_unsent());
+            let has_unsent = now < progress.1 + FOR_SAVES && peers.iter().any(|peer| peer.has_unsent());
             let is_over = vat.has_stopped_work()
                 || is_late
                 || !has_unsent && now - progress.1 >= for_queued.max(for_running);
-            tenure.set_intake(if is_over { Intake::Nothing } else { Intake::after(now - began) });
+            tenure.set_intake(Intake::after(now - began, rounds.is_last, is_over));
             is_over
         }
     }

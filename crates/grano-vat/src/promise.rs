@@ -89,14 +89,16 @@ impl Promise {
             return target.dispatch(message);
         }
         pending.sweep();
-        if let Err(error) = pending.charge(&message) {
+        let is_new_send = !message.accepted && !message.responder.wants_reply();
+        let admitted = if is_new_send { pending.admit_one_way() } else { Ok(()) };
+        if let Err(error) = admitted.and_then(|()| pending.charge(&message)) {
             return message.responder.refuse(error);
         }
         pending.parked_bytes += message.payload.cost();
         if pending.follower.is_some() {
             pending.kept.get_or_insert_with(|| self.clone());
         }
-        if !message.responder.wants_reply() {
+        if message.responder.is_unheard() {
             pending.has_one_way = true;
             let is_new = |it: &&Arc<Peer>| {
                 pending.senders.last().is_none_or(|last| last.0.as_ptr() != Arc::as_ptr(&it.unsent))

@@ -223,7 +223,7 @@ impl Recipient {
     #[inline]
     fn give(self, mut result: Result<Payload>) {
         match self {
-            Recipient::Nobody => {}
+            Recipient::Nobody | Recipient::Gone => {}
             Recipient::Future(slot) => {
                 let mut slot = slot.lock();
                 match slot.waiter.take() {

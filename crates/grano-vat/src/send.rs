@@ -247,6 +247,7 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
         source,
         is_urgent,
         is_followed: false,
+        number: 0,
         arrived,
         handed: 0,
     };

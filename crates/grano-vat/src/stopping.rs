@@ -1,4 +1,7 @@
 //! The two ends of an orderly shutdown: finishing the work that has begun, and dropping what is left.
+//!
+//! A stop or a move waits for the messages whose loss nobody would hear of, and so must keep their number finite. It
+//! holds what comes from other nodes (`cut`), and refuses this node's own senders in stages ([`Intake`]).
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, Weak};
@@ -7,9 +10,11 @@ use std::time::Duration;
 use grano_proto::{Host, LONGEST_LEAVE, PeerId, Resource, moving, shutting_down};
 use grano_wire::{Result, Time};
 
-use crate::model::{Cap, Delivery, Object, Promise, Resolver, Responder, Source, State, Tables, Tenant, Vat};
-use crate::tenure::{Errand, Intake};
-use crate::turn;
+use crate::model::{
+    Cap, Delivery, Object, Pending, Promise, Resolver, Responder, Source, State, Tables, Tenant, Vat,
+};
+use crate::tenure::{Errand, Intake, SharedIntake};
+use crate::turn::{self, Origin, Turn, with_turn};
 use crate::wait::{notify_all, until};
 
 /// How long a stopping node waits for tasks.
@@ -19,6 +24,8 @@ pub(crate) const FOR_METHODS: Duration = Duration::from_secs(4);
 pub(crate) const FOR_SAVES: Duration = Duration::from_secs(10);
 /// For one-way messages within the node, whose senders would not hear of a loss. And for all of these together.
 pub(crate) const FOR_ACCEPTED: Duration = Duration::from_secs(40);
+/// After that, for what has been queued by then.
+const FOR_LAST: Duration = Duration::from_secs(5);
 /// How long the tasks of a node that has closed have to tell of its breaks.
 const FOR_BREAKS: Duration = Duration::from_millis(250);
 /// The longest that a node spends on dropping its objects.
@@ -26,8 +33,10 @@ const LONGEST_CLEARANCE: Duration = Duration::from_secs(20);
 
 impl Intake {
     /// The stage that is reached after this long.
-    pub(crate) fn after(waited: Duration) -> Intake {
+    pub(crate) fn after(waited: Duration, is_last: bool, is_over: bool) -> Intake {
         match waited {
+            _ if is_over => Intake::Nothing,
+            _ if is_last => Intake::Last,
             _ if waited >= FOR_METHODS => Intake::Accepted,
             _ if waited >= FOR_TASKS => Intake::FromMethods,
             _ => Intake::FromThisNode,
@@ -36,22 +45,31 @@ impl Intake {
 
     /// Whether it takes a new message from the running code, which is on this node.
     #[inline]
-    fn takes_local(self, object: &Object, is_accepted: bool) -> bool {
+    fn takes_local(self, is_accepted: bool, is_passed_on: impl FnOnce() -> bool) -> bool {
         match self {
             Intake::Open | Intake::FromThisNode => true,
             Intake::FromMethods => is_accepted || turn::is_serving(),
-            Intake::Accepted => is_accepted || turn::is_passing_on_to(object.id()),
+            Intake::Accepted => is_accepted || is_passed_on(),
+            Intake::Last => is_accepted,
             Intake::Nothing => false,
         }
     }
+}
+
+/// Whether the running method is new work from another node, which a move does not hold since its object stays.
+fn serves_outside_move() -> bool {
+    let is_outside = |turn: &Turn| {
+        matches!(turn.origin, Origin::Remote(..)) && turn.target.intake_of_move() == Intake::Open
+    };
+    with_turn(|turn| Some(is_outside(turn))) == Some(true)
 }
 
 impl Delivery {
     /// How long it is waited for, from when the last message started.
     fn patience(&self) -> Duration {
         match &self.source {
-            Source::Local { responder, .. } if responder.wants_reply() => FOR_METHODS,
-            Source::Local { .. } => FOR_ACCEPTED,
+            Source::Local { responder, .. } if responder.is_unheard() => FOR_ACCEPTED,
+            Source::Local { .. } => FOR_METHODS,
             Source::Remote(..) => Duration::ZERO,
         }
     }
@@ -85,13 +103,14 @@ impl Tables {
         is_accepted: bool,
     ) -> Result<()> {
         let object = target.object().expect("the target is local");
-        if !self.intake(peer).takes_local(object, is_accepted) {
+        let is_passed_on = || turn::is_passing_on_to(object.id());
+        if !self.intake(peer).takes_local(is_accepted, is_passed_on) {
             return Err(shutting_down());
         }
         match target.intake_of_move() {
             // It fails with the break in a moment, and its caller then looks for the peer's new place.
             Intake::Nothing if responder.wants_reply() => Ok(()),
-            intake if intake.takes_local(object, is_accepted) => Ok(()),
+            intake if intake.takes_local(is_accepted, || is_passed_on() && !serves_outside_move()) => Ok(()),
             _ => Err(moving()),
         }
     }
@@ -112,8 +131,23 @@ impl Resolver {
     }
 }
 
+impl Pending {
+    /// Whether it takes a new one-way message from the running code. That may turn out to be for this node.
+    #[inline]
+    pub(crate) fn admit_one_way(&self) -> Result<()> {
+        let of_stop = self.shutdown.upgrade().map_or(Intake::Open, |intake| intake.get());
+        if !of_stop.takes_local(false, turn::is_serving) {
+            Err(shutting_down())
+        } else if with_turn(|turn| Some(turn.target.intake_of_move())) >= Some(Intake::Last) {
+            Err(moving())
+        } else {
+            Ok(())
+        }
+    }
+}
+
 impl Promise {
-    pub(crate) fn wait_at_shutdown(&self, unsent: Weak<()>) {
+    pub(crate) fn wait_at_shutdown(&self, unsent: Weak<SharedIntake>) {
         let mut pending = self.pending.lock();
         if self.resolution().is_none() {
             pending.shutdown = unsent;
@@ -177,9 +211,10 @@ impl Vat {
             }
             let is_over = vat.has_stopped_work()
                 || now - progress.1 >= vat.patience(&state)
-                || now - began >= FOR_ACCEPTED;
+                || now - began >= FOR_ACCEPTED + FOR_LAST;
             vat.stopping.has_stopped_work.store(is_over, SeqCst);
-            state.host.intake = if is_over { Intake::Nothing } else { Intake::after(now - began) };
+            state.host.intake = Intake::after(now - began, now - began >= FOR_ACCEPTED, is_over);
+            vat.unsent.set(state.host.intake);
             drop(state);
             notify_all(&vat.stopping.changed);
             is_over
@@ -188,7 +223,7 @@ impl Vat {
 
     /// Follows [`Vat::finish_work`], since the ledger's gates end with its hand-over, before the links are flushed.
     pub fn finish_gated_sends(self: &Arc<Self>) -> impl FnMut() -> bool + Send + use<> {
-        self.await_gated_sends(*self.stopping.began.get_or_init(|| self.now()) + FOR_ACCEPTED)
+        self.await_gated_sends(*self.stopping.began.get_or_init(|| self.now()) + FOR_ACCEPTED + FOR_LAST)
     }
 
     /// Call the result now and then, until it says that no one-way message which has been accepted so far waits at

@@ -27,7 +27,7 @@ pub struct Tenure {
     loans: Mutex<Loans>,
     pub(crate) loans_changed: Event,
     /// See `moving`.
-    intake: AtomicU8,
+    intake: SharedIntake,
     pub(crate) errands: Arc<()>,
     /// Like `errands`, for the other methods that have started and not ended.
     pub(crate) methods: Arc<()>,
@@ -43,7 +43,25 @@ pub(crate) enum Intake {
     FromMethods,
     /// What saved objects and promises still hold, and what methods pass on as they start. Or a loop could.
     Accepted,
+    /// Only what they still hold, so that a circle ends at a sender who is told, and not in a queue.
+    Last,
     Nothing,
+}
+
+/// An [`Intake`] that is read under no lock.
+#[derive(Debug, Default)]
+pub(crate) struct SharedIntake(AtomicU8);
+
+impl SharedIntake {
+    #[inline]
+    pub fn get(&self) -> Intake {
+        use Intake::*;
+        [Open, FromThisNode, FromMethods, Accepted, Last, Nothing][usize::from(self.0.load(SeqCst))]
+    }
+
+    pub fn set(&self, intake: Intake) {
+        self.0.store(intake as u8, SeqCst);
+    }
 }
 
 /// Work that a shutdown or a move should let finish. It lasts until this is dropped.
@@ -89,12 +107,11 @@ impl Tenure {
 
     #[inline]
     pub(crate) fn intake(&self) -> Intake {
-        use Intake::*;
-        [Open, FromThisNode, FromMethods, Accepted, Nothing][usize::from(self.intake.load(SeqCst))]
+        self.intake.get()
     }
 
     pub(crate) fn set_intake(&self, intake: Intake) {
-        self.intake.store(intake as u8, SeqCst);
+        self.intake.set(intake);
     }
 
     /// Whether the lease covers `now`.

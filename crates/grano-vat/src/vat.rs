@@ -16,7 +16,7 @@ use crate::env::Env;
 use crate::flat::{self, Section, contain_panic};
 use crate::mailbox::Deliver;
 use crate::model::{Command, Effect, Payload, Peer, Responder, State, Tables, Tenant, Vat};
-use crate::tenure::Intake;
+use crate::tenure::{Intake, SharedIntake};
 use crate::wait::notify_all;
 
 /// A vat's tables, held by this thread. A transport moves packets through it. Hold it for no system call.
@@ -44,7 +44,7 @@ impl DerefMut for Links<'_> {
 impl Vat {
     /// A node with no peers or links, which tells others to find it at `hints`.
     pub fn new(config: Config, secret: SecretKey, hints: Vec<String>, env: Arc<dyn Env>) -> Arc<Vat> {
-        let (key, unsent) = (secret.public(), Arc::new(()));
+        let (key, unsent) = (secret.public(), Arc::new(SharedIntake::default()));
         let tables = |vat: &Weak<Vat>| Tables {
             vat: vat.clone(),
             env: env.clone(),
@@ -65,6 +65,7 @@ impl Vat {
             awake: Duration::ZERO,
             last_seen: env.now(),
             lenders: Vec::new(),
+            posted: 0,
             intake: Intake::Open,
             own_peer: None,
             is_closed: false,

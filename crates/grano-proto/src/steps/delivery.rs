@@ -132,7 +132,8 @@ impl<H: Host> Endpoint<H> {
         {
             return Ok(flow);
         }
-        let payload = self.read(context, s, content, body.bytes)?;
+        let payload =
+            self.read(&Context { recipient: Hand::Argument, ..*context }, s, content, body.bytes)?;
         let object = target.as_ref().map_or(ObjectId::ROOT, |(_, object)| *object);
         let is_urgent = match call.target {
             Target::Answer(question) => self.links[l].answers.get(question).is_some_and(|it| it.is_urgent),
@@ -313,7 +314,7 @@ impl<H: Host> Endpoint<H> {
         (session.undelivered, session.rows) = (session.undelivered + cost, session.rows + 1);
         session.unstarted += 1;
         link.undelivered += 1;
-        link.undelivered_sends += usize::from(call.asked.is_none());
+        link.undelivered_sends += usize::from(call.asked.is_none() || call.options.is_relayed);
         self.accounts.add(peer, Resource::InboxBytes, cost);
         let options = (call.options != CallOptions::default()).then(|| {
             let deadline = call.options.deadline.filter(|_| call.asked.is_some());
@@ -632,7 +633,7 @@ impl<H: Host> Endpoint<H> {
         self.sessions[s].undelivered -= cost as usize;
         self.sessions[s].queued -= if is_queued { cost as usize } else { 0 };
         self.links[l].undelivered -= 1;
-        if !is_call {
+        if !is_call || receipt.options.is_some_and(|options| options.is_relayed) {
             self.links[l].undelivered_sends -= 1;
         }
         self.count_started(s);

@@ -50,7 +50,8 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn begin_flush(&mut self, s: u32) {
         let session = &mut self.sessions[s];
         let (peer, place) = (session.peer, *session.place());
-        session.is_flushing = true;
+        // A Flush that is under way says nothing of the calls that were written behind it.
+        (session.is_flushing, session.has_sent_one_way) = (true, true);
         self.sessions_of[peer.0 as usize].remove(&mut self.sessions, s, place);
         self.flushes.push_back((self.host.now() + LONGEST_FLUSH, self.session_id(s)));
         self.ask_for_flush(s, Some(Urgency::Normal));

@@ -356,13 +356,16 @@ impl<H: Host> Endpoint<H> {
         export: ExportId,
         barrier: Barrier,
         crossing: Crossing<'_>,
+        recipient: Hand,
     ) -> Result<H::Cap> {
         let exported = self.links[self.sessions[s].link].exported_object(export);
         let (lane, cap) =
             exported.ok_or_else(|| refuse("a reference that was passed back names no export"))?;
         let is_for_host = self.sessions[lane.session].peer == self.sessions[s].peer;
         let arrival = self.read_crossing(lane.session, crossing, is_for_host)?;
-        let cap = if self.pass_barrier(lane, barrier, Some(Hand::ThisNode))? {
+        // An object that gains gates may arrive as a promise, in which the host could not see it.
+        let recipient = if arrival.is_some() { Hand::ThisNode } else { recipient };
+        let cap = if self.pass_barrier(lane, barrier, Some(recipient))? {
             self.cross(cap, arrival)?
         } else {
             self.admit_promise(lane.session)?;

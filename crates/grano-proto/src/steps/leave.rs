@@ -14,7 +14,8 @@ use crate::rules::mark;
 /// How long a leaving node waits for a silent link: briefly, or through an outage if messages are at stake.
 const BRIEF_SILENCE: Duration = Duration::from_secs(1);
 const OUTAGE: Duration = Duration::from_secs(5);
-/// How long the other side waits for one more of the leaver's calls to start. It waits on for a one-way message.
+/// How long the other side waits for one more of the leaver's calls to start. It waits on for a one-way message,
+/// and for a call that may stand for one.
 const STALL: Duration = Duration::from_secs(5);
 /// The longest that a node goes on delivering after it has begun to stop.
 pub const LONGEST_LEAVE: Duration = Duration::from_secs(60);

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use crate::accounts::Resource;
 use crate::endpoint::Endpoint;
-use crate::host::Host;
+use crate::host::{Hand, Host};
 use crate::ids::LinkId;
 use crate::link::arrivals::{Early, Resume};
 use crate::link::lease::Heard;
@@ -280,8 +280,9 @@ impl<H: Host> Endpoint<H> {
             batch: batch.number,
             stamp: batch.stamp,
             echo: batch.echo,
-            certificates,
-            signature,
+            certificates: &certificates,
+            signature: &signature,
+            recipient: Hand::ThisNode,
         };
         let (mut frames, mut index) = (each::<Frame<'_>>(frames).skip(from), from);
         let mut group = SmallVec::<[Frame<'_>; LOOK_AHEAD]>::new();

@@ -43,13 +43,16 @@ pub(crate) enum Behind {
 }
 
 /// The batch that a frame came in.
+#[derive(Clone, Copy)]
 pub(crate) struct Context<'a> {
     pub link: u32,
     pub batch: u64,
     pub stamp: Time,
     pub echo: Time,
-    pub certificates: Tree<'a>,
-    pub signature: Option<[u8; 64]>,
+    pub certificates: &'a Tree<'a>,
+    pub signature: &'a Option<[u8; 64]>,
+    /// Who gets the objects of this node's that the frame passes back.
+    pub recipient: Hand,
 }
 
 /// Sending.
@@ -337,7 +340,7 @@ impl<H: Host> Endpoint<H> {
                 return Err(Malformed("a barrier that names a later batch"));
             }
             Descriptor::ReceiverHosted { export, barrier, crossing } => {
-                self.come_home(s, export, barrier, crossing).unwrap_or_else(H::broken)
+                self.come_home(s, export, barrier, crossing, context.recipient).unwrap_or_else(H::broken)
             }
             Descriptor::ThirdPartyHosted { certificate, node, hints, host, note } => {
                 self.receive_gift(context, s, certificate as usize, (node, hints, host), note)?

@@ -170,7 +170,7 @@ impl<H: Host> Endpoint<H> {
     fn number(&mut self, s: u32, to: Import, message: Message<H>) -> Outgoing<H> {
         let Message { payload, caller, pipelined, options, .. } = message;
         let (number, is_call) = (self.links[self.sessions[s].link].take_number(), caller.is_some());
-        if !is_call || self.sessions[s].is_flushing {
+        if caller.as_ref().is_none_or(H::is_unheard) || self.sessions[s].is_flushing {
             self.sessions[s].has_sent_one_way = true;
             self.links[self.sessions[s].link].has_sent_one_way = true;
         }

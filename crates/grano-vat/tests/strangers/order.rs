@@ -142,3 +142,40 @@ fn a_stop_waits_for_a_recipient_that_is_behind_an_unheard_refusal() {
     alice.send(&node);
     assert_eq!(node.kept().notes.clone(), [1, 2]);
 }
+
+#[test]
+fn a_stop_or_a_move_lets_in_a_newer_message_only_behind_a_gift_that_has_arrived() {
+    for is_move in [false, true] {
+        let (node, tenure) = (default_node(), Tenure::new());
+        tenure.extend(Time(u64::MAX / 2));
+        node.peers[0].keep_for(tenure.clone());
+        let (mut alice, hers) = meet_with(&node, 0, own(1));
+        let inbox = alice.heard.exports[0];
+        let document = pass_home(&node, &mut alice, inbox, inbox);
+        let busy = document.pause();
+        document.send(Payload::of_bytes(note(1))).unwrap();
+        let is_over =
+            if is_move { node.vat.finish_work_under(tenure, Vec::new())() } else { node.vat.finish_work()() };
+        assert!(!is_over);
+        drop(busy);
+
+        // Her second call brings the object, but is held itself.
+        let (target, barrier) =
+            (Target::Export(inbox.export), Barrier { after: After::Nothing, number: alice.number + 1 });
+        let home = || Descriptor::ReceiverHosted { export: inbox.export, barrier, crossing: Crossing::None };
+        alice.call(target, After::Nothing, &note(2), &[]);
+        alice.call(target, After::Nothing, &note(3), &[home()]);
+        alice.send(&node);
+        document.send(Payload::of_bytes(note(4))).unwrap();
+        node.run();
+        assert_eq!(node.kept().notes.clone(), [1, 4]);
+
+        hers.call_for_cap(Payload::call("get")).send(Payload::of_bytes(note(5))).unwrap();
+        alice.listen(&node);
+        alice.answer(*alice.heard.questions.last().unwrap(), home());
+        alice.call(target, After::Nothing, &note(6), &[]);
+        alice.send(&node);
+        node.run();
+        assert_eq!(node.kept().notes.clone(), [1, 4, 2, 3, 5]);
+    }
+}

@@ -18,6 +18,7 @@ mod outages;
 mod output;
 mod panics;
 mod paused;
+mod payments;
 mod peers;
 mod saved;
 mod sites;

@@ -506,3 +506,94 @@ impl Player {
         Ok(())
     }
 }
+
+/// Passes a ball on, and counts those that it could not.
+#[derive(Trace)]
+struct Catcher(Wallet);
+
+#[grano::object]
+impl Catcher {
+    pub async fn throw(&mut self, other: Ref<Catcher>) {
+        if other.oneway().throw(grano::this::<Self>()).is_err() {
+            self.0.0.fetch_add(1, SeqCst);
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_circle_is_ended_by_a_refusal_and_not_by_a_loss() -> Result<()> {
+    for is_move in [false, true] {
+        let (network, kept) = (Network::new(), Wallet::default());
+        let node = network.node(Node::builder()).await?;
+        let (guest, finish_work) = guest_of(&node);
+        let [one, other] = [(); 2].map(|()| guest.host(Catcher(kept.clone())));
+        (0..3).try_for_each(|_| one.oneway().throw(&other))?;
+        if is_move {
+            finish_work().await
+        } else {
+            node.shutdown().await
+        }
+        assert_eq!(kept.0.load(SeqCst), 3, "move: {is_move}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_program_that_goes_on_sending_on_promises_does_not_hold_up_a_stop() -> Result<()> {
+    let (network, wallet) = (Network::new(), Wallet::default());
+    let (node, carol) = (network.node(Node::builder()).await?, network.peer().await);
+    let alice = node.transient_peer();
+    let directory = give(&carol, &carol.host(Account::default()), &alice).await?;
+    let (own, mut sent) = (alice.host(wallet.clone()), 0);
+    let sending = async {
+        while directory.find(&own).oneway().credit(Bytes::new()).is_ok() {
+            sent += 1;
+            tokio::time::sleep(Duration::from_millis(300)).await;
+        }
+    };
+    let began = tokio::time::Instant::now();
+    tokio::join!(biased; sending, node.shutdown());
+    assert_eq!((wallet.0.load(SeqCst), began.elapsed().as_secs()), (sent, 6));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_object_that_stays_does_not_hold_up_a_move_by_passing_other_nodes_calls_on() -> Result<()> {
+    let (network, wallet) = (Network::new(), Wallet::default());
+    let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+    let ((guest, finish_work), resident) = (guest_of(&node), node.transient_peer());
+    let payee = give(&guest, &guest.host(wallet.clone()), &resident).await?;
+    let account = give(&resident, &resident.host(Account { paid: 0, payee: Some(payee) }), &alice).await?;
+    join_all((0..100).map(|_| account.pay(1))).await;
+    let paying = async {
+        while account.pay(1).await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    let began = tokio::time::Instant::now();
+    tokio::join!(paying, finish_work());
+    assert_eq!(
+        (wallet.0.load(SeqCst), began.elapsed() < Duration::from_secs(20)),
+        (account.paid().await?, true)
+    );
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_saved_call_whose_reply_was_dropped_outlasts_a_long_method() -> Result<()> {
+    for is_local in [false, true] {
+        let (network, done) = (Network::new(), Wallet::default());
+        let node = network.node(Node::builder()).await?;
+        let alice = node.transient_peer();
+        let carol = if is_local { node.transient_peer() } else { network.peer().await };
+        let clerk = give(&carol, &carol.host(Clerk(done.clone(), None)), &alice).await?;
+        let ((), output) =
+            grano_vat::turn::hold_output(|| [20, 0].into_iter().for_each(|it| drop(clerk.work(it))));
+        output.release(alice.raw());
+        node.shutdown().await;
+        tokio::time::sleep(Duration::from_secs(30)).await;
+        assert_eq!(done.0.load(SeqCst), 2, "local: {is_local}");
+    }
+    Ok(())
+}

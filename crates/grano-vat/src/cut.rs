@@ -1,0 +1,97 @@
+//! Which of other nodes' messages still start once a stop or a move has begun to hold them.
+//!
+//! A message from this node may be on a reference that another node gave it, and must not overtake that giver's. It
+//! could have got that before the cut, so it lets in all that had come by then. A later one is let in only if the
+//! object has been given to this node since. The arguments of a call that is held have not, so held calls never let in
+//! newer ones, and the work comes to an end.
+
+use std::collections::VecDeque;
+
+use grano_proto::PeerId;
+use grano_wire::ObjectId;
+
+use crate::model::{Cap, Delivery, Mailbox, Sender, Source, Tables};
+use crate::tenure::Intake;
+
+impl Mailbox {
+    /// The number of the last message that one from this node must follow.
+    fn last_followed(&self, object: ObjectId) -> u64 {
+        self.cuts.get(&object).copied().unwrap_or(u64::MAX)
+    }
+
+    /// For a message from another node that is being held.
+    pub fn hold_for_stop(&mut self, held: &Delivery) {
+        let object = held.object().id();
+        self.aside_lanes.insert((Sender::Stopped, object));
+        if held.number <= self.last_followed(object) {
+            self.aside_lanes.insert((Sender::Followed, object));
+        }
+    }
+
+    /// Whether a message that may start has to let held ones go first.
+    #[inline]
+    pub fn must_follow(&self, follower: &Delivery) -> bool {
+        let held = match follower.source {
+            _ if self.aside.is_empty() || follower.is_followed => return false,
+            Source::Local { .. } => Sender::Followed,
+            Source::Remote(..) => Sender::Stopped,
+        };
+        self.aside_lanes.contains(&(held, follower.object().id()))
+    }
+
+    /// Puts it back, behind all that were set aside for its object.
+    #[cold]
+    pub fn follow_stopped(&mut self, follower: Delivery) {
+        let object = follower.object().id();
+        let is_local = matches!(follower.source, Source::Local { .. });
+        let last = if is_local { self.last_followed(object) } else { u64::MAX };
+        self.aside_lanes.retain(|&(_, it)| it != object);
+        let (ahead, others): (VecDeque<_>, _) =
+            self.aside.drain(..).partition(|it| it.has_object_of(&follower));
+        self.aside = others;
+        let ahead =
+            ahead.into_iter().map(|it| Delivery { is_followed: it.is_followed || it.number <= last, ..it });
+        for delivery in ahead.chain([follower]).rev() {
+            self.backlog_for(&delivery).messages.push_front(delivery);
+        }
+    }
+
+    /// This node has got the object, behind the messages up to that number.
+    pub fn note_given(&mut self, object: ObjectId, number: u64) {
+        if let Some(last) = self.cuts.get_mut(&object).filter(|last| **last < number) {
+            *last = number;
+            if self.aside_lanes.contains(&(Sender::Stopped, object)) {
+                self.aside_lanes.insert((Sender::Followed, object));
+            }
+        }
+    }
+}
+
+impl Tables {
+    /// The number of a message that is about to be queued.
+    #[inline]
+    pub(crate) fn number(&mut self, peer: PeerId, delivery: &Delivery) -> u64 {
+        let (before, intake) = (self.posted, self.intake(peer));
+        let mailbox = &mut self.tenant(peer).mailbox;
+        if !mailbox.cuts.is_empty() && mailbox.is_empty() {
+            mailbox.cuts.clear();
+        }
+        if matches!(delivery.source, Source::Remote(..))
+            && intake.max(delivery.target.intake_of_move()) != Intake::Open
+        {
+            mailbox.cuts.entry(delivery.object().id()).or_insert(before);
+        }
+        self.posted += 1;
+        self.posted
+    }
+
+    /// A message from another node is starting, which gives this node its arguments.
+    #[inline]
+    pub(crate) fn note_arguments(&mut self, started: &Delivery) {
+        for (object, host) in
+            started.payload.caps.iter().filter(|cap| cap.own_promise().is_none()).filter_map(Cap::hosted)
+        {
+            self.tenant(host.id).mailbox.note_given(object.id(), started.number);
+        }
+    }
+}
