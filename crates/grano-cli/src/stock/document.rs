@@ -50,11 +50,13 @@ impl Document {
         if room.bytes + size(&line) > MAX_BYTES {
             return Err(Error::failed(format!("the document is full: its text can be {MAX_BYTES} bytes")));
         }
+        let mut room = *room;
         room.put(None, size(&line))?;
         let number = self.lines.len() as u64 + 1;
         if let Some(feed) = &self.feed {
             feed.append(number, &line)?;
         }
+        self.room = Some(room);
         self.lines.insert(number, line);
         Ok(number)
     }
@@ -71,8 +73,8 @@ impl Document {
     }
 
     /// A reference that can read and subscribe, but not append.
-    pub fn read_only(&self) -> Ref<Reader> {
-        Ref::new(Reader { document: grano::this::<Self>(), pace: self.pace.clone() })
+    pub fn read_only(&self) -> Result<Ref<Reader>> {
+        for_caller(&Ref::new(Reader { document: grano::this::<Self>(), pace: self.pace.clone() }))
     }
 }
 

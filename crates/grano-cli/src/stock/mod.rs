@@ -23,7 +23,7 @@ pub(crate) fn register(app: App) -> App {
         .saved::<Bot>("bot")
 }
 
-/// A facet's object, behind the gates that the running call came through. What is passed on then ends with them.
+/// An object behind the gates that the running call came through. A first-contact ticket would not add them.
 fn for_caller<T: ?Sized>(object: &grano::Ref<T>) -> grano::Result<grano::Ref<T>> {
     use grano_vat::untyped::AsCap;
     object.as_cap().through_all(&grano_vat::turn::gates()).map(grano::Ref::from_cap)

@@ -134,7 +134,7 @@ impl Share {
 
     /// A reference to one folder, which reaches nothing outside it.
     pub fn folder(&self, path: String) -> Result<Ref<Folder>> {
-        Folder::new(grano::this::<Self>(), checked(&path)?, self.family.clone()).map(Ref::new)
+        for_caller(&Ref::new(Folder::new(grano::this::<Self>(), checked(&path)?, self.family.clone())?))
     }
 }
 
@@ -211,6 +211,6 @@ impl Folder {
 
     /// A reference to one folder, which reaches nothing outside it.
     pub fn folder(&self, path: String) -> Result<Ref<Folder>> {
-        Folder::new(self.share.clone(), &self.within(&path)?, self.family.clone()).map(Ref::new)
+        for_caller(&Ref::new(Folder::new(self.share.clone(), &self.within(&path)?, self.family.clone())?))
     }
 }

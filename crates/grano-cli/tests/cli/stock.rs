@@ -61,11 +61,20 @@ async fn subscribe_and_revoke(option: &str) -> Result<()> {
 
 #[tokio::test]
 async fn revoking_a_folder_cuts_the_folders_taken_from_it() -> Result<()> {
+    take_a_folder_and_revoke("").await
+}
+
+#[tokio::test]
+async fn so_does_revoking_a_first_contact_folder() -> Result<()> {
+    take_a_folder_and_revoke("--first-contact").await
+}
+
+async fn take_a_folder_and_revoke(option: &str) -> Result<()> {
     let site = Site::running(1);
     site.furnish("node0", "carol", "share", "files");
     site.furnish("node0", "carol", "document", "plan");
     site.furnish("node0", "bob", "bot", "bot");
-    site.run("ticket mint carol folder files/a --out folder.ticket").text();
+    site.run(&format!("ticket mint carol folder files/a --out folder.ticket {option}")).text();
     let client = Node::builder().threads(1).start().await?;
     let peer = client.transient_peer();
     let inner = open::<Folder>(&peer, &site, "folder").await?.folder("b").await?;
@@ -192,5 +201,43 @@ async fn a_share_and_its_folder_slow_a_sender_of_large_files_down() -> Result<()
         futures_util::future::try_join_all(puts).await?;
         assert_eq!(share.list(None).await?.len(), 10);
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_line_that_its_subscribers_cannot_be_sent_takes_no_room() -> Result<()> {
+    let mut site = Site::running(1);
+    site.furnish("node0", "carol", "document", "plan");
+    site.stop(0, Signal::INT);
+    site.set(0, "object_bytes", "10_000");
+    site.set(0, "quotas", "{ waiting_bytes = 1 }");
+    site.start(0);
+    site.await_ready(0);
+    let client = Node::builder().threads(1).start().await?;
+    let peer = client.transient_peer();
+    let document = open::<Document>(&peer, &site, "plan").await?;
+    document.subscribe(peer.host(Listener::default()).cast::<dyn Subscriber>()).await?;
+    // The notice of one line waits for its save, and leaves no room for the next.
+    let (line, mut refused) = ("x".repeat(400), 0);
+    for append in Vec::from_iter((0..18).map(|_| document.append(&line))) {
+        refused += usize::from(append.await.is_err());
+    }
+    assert!(refused > 0);
+    while document.append(&line).await.err().is_none_or(|error| !error.message().contains("is full")) {}
+    assert_eq!(document.read().await?.lines().count(), 18);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_reader_breaks_with_the_first_contact_ticket_that_it_came_from() -> Result<()> {
+    let site = Site::running(1);
+    site.furnish("node0", "carol", "document", "plan");
+    site.run("ticket mint carol document plan --first-contact --out first.ticket").text();
+    let client = Node::builder().threads(1).start().await?;
+    let peer = client.transient_peer();
+    let reader = open::<Document>(&peer, &site, "first").await?.read_only().await?;
+    site.run("ticket revoke carol first.ticket").text();
+    assert_eq!(reader.read().await.unwrap_err().kind(), ErrorKind::Revoked);
+    assert_eq!(reader.broken().await.kind(), ErrorKind::Revoked);
     Ok(())
 }
