@@ -6,10 +6,10 @@ pub fn redact(text: &str) -> String {
     let (mut safe, mut in_ticket) = (String::new(), false);
     for piece in text.split_inclusive(|c: char| !c.is_ascii_alphanumeric()) {
         let word = piece.trim_end_matches(|c: char| !c.is_ascii_alphanumeric());
-        let start = word.to_ascii_lowercase().find(prefix).filter(|at| word.len() - at >= prefix.len() + 16);
-        match start {
+        let start = word.to_ascii_lowercase().find(prefix);
+        match start.filter(|at| word.len() - at >= prefix.len() + 16) {
             Some(at) => safe += &format!("{}<ticket>", &word[..at]),
-            // A ticket that was wrapped goes on in further long words.
+            // A ticket that was wrapped goes on in further long words, however early it was cut.
             None if in_ticket && word.len() >= 16 => {}
             None => safe += word,
         }
@@ -34,6 +34,10 @@ mod tests {
             format!("`<ticket>\r\n ` at {key}")
         );
         assert!(!redact(&format!("{:?}", format!("grano1{line}\r\n> {line}"))).contains(&line));
+        for at in 0..16 {
+            let (first, rest) = line.split_at(at);
+            assert!(!redact(&format!("no `grano1{first}\n{rest}` here")).contains(rest));
+        }
         assert_eq!(redact("tickets start with `grano1`"), "tickets start with `grano1`");
     }
 }
