@@ -84,8 +84,8 @@ pub struct Gate {
     serial: u64,
     /// Why it was closed, and at what [`moment`].
     closing: OnceLock<(Error, u64)>,
-    /// The rows that add this gate to a set, by the serial of that set.
-    rows: Mutex<BTreeMap<u64, Weak<Row>>>,
+    /// The rows that add this gate to a set, by the serial of that set and whether they are claimed.
+    rows: Mutex<BTreeMap<(u64, bool), Weak<Row>>>,
     /// The rows through which a turn was starting, or that another node held, when it closed.
     draining: Mutex<Vec<Weak<Row>>>,
     /// Present if another node made it.
@@ -143,6 +143,7 @@ impl Gate {
         if self.is_stand_in || !parents.row().is_some_and(|row| row.has_tag) {
             return Ok(self.clone());
         }
+        let parents = parents.with_claims(|_| true);
         let mut known = self.stand_in.lock();
         Ok(known.upgrade().unwrap_or_else(|| {
             let spec = GateSpec { parents, is_membrane: true, host: self.spec.host, ..GateSpec::default() };
@@ -273,6 +274,8 @@ struct Row {
     quiet: AtomicBool,
     has_membrane: bool,
     has_tag: bool,
+    /// Its gate was added on another node's word alone. See [`Gate::stand_in`].
+    is_claimed: bool,
     held: u8,
     expires: Time,
     /// Gates of several ledgers seldom meet, so the first lease is kept apart from any others.
@@ -326,16 +329,25 @@ impl Gates {
         self.row().map_or(0, |row| row.serial)
     }
 
-    /// Its gates, each before its ancestors. Of those with a tag, the last to be added comes first.
-    pub fn iter(&self) -> impl Iterator<Item = &Arc<Gate>> {
-        std::iter::successors(self.row(), |row| row.rest.row()).map(|row| &row.gate)
+    fn rows(&self) -> impl Iterator<Item = &Row> {
+        std::iter::successors(self.row(), |row| row.rest.row())
     }
 
-    /// Its tagged gates, in that order, except those that another node may have put on.
+    /// Its gates, each before its ancestors. Of those with a tag, the last to be added comes first.
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<Gate>> {
+        self.rows().map(|row| &row.gate)
+    }
+
+    /// Its tagged gates, in that order, except those that another node has put on.
     pub fn tags(&self) -> impl Iterator<Item = &Arc<Gate>> {
-        let named = self.iter().filter(|gate| gate.is_stand_in).flat_map(|gate| gate.spec.parents.iter());
-        let named: BTreeSet<_> = named.map(|gate| gate.serial).collect();
-        self.iter().filter(move |gate| gate.spec.tag != 0 && !named.contains(&gate.serial))
+        self.rows().filter(|row| row.gate.spec.tag != 0 && !row.is_claimed).map(|row| &row.gate)
+    }
+
+    /// The same gates, of which just these are claimed.
+    fn with_claims(&self, is_claimed: impl Fn(&Gate) -> bool) -> Gates {
+        let mut oldest_first = Vec::from_iter(self.iter()).into_iter().rev();
+        let set = oldest_first.try_fold(Gates::default(), |set, gate| set.add(gate, is_claimed(gate)));
+        set.expect("it is no larger than before")
     }
 
     /// Those of its gates that are no other's ancestor, in the order of [`Gates::iter`].
@@ -363,7 +375,7 @@ impl Gates {
 
     /// This set, and `gate` with its ancestors. It fails beyond [`MAX_GATES`].
     pub fn with(&self, gate: &Arc<Gate>) -> Result<Gates> {
-        self.union(&gate.spec.parents.add(gate)?)
+        self.union(&gate.spec.parents.add(gate, false)?)
     }
 
     /// The gates of both. It fails beyond [`MAX_GATES`].
@@ -384,7 +396,7 @@ impl Gates {
                     ours = &row.rest;
                 }
                 (_, Some(row)) => {
-                    missing.push(&row.gate);
+                    missing.push(row);
                     theirs = &row.rest;
                 }
                 _ => unreachable!("empty sets are equal"),
@@ -394,12 +406,12 @@ impl Gates {
             return Ok(added.clone());
         }
         present.sort_unstable();
-        missing.retain(|gate| present.binary_search(&gate.serial).is_err());
-        missing.into_iter().rev().try_fold(base.clone(), |set, gate| set.add(gate))
+        missing.retain(|row| present.binary_search(&row.gate.serial).is_err());
+        missing.into_iter().rev().try_fold(base.clone(), |set, row| set.add(&row.gate, row.is_claimed))
     }
 
     /// For a gate that it lacks, and whose ancestors it has.
-    fn add(&self, gate: &Arc<Gate>) -> Result<Gates> {
+    fn add(&self, gate: &Arc<Gate>, is_claimed: bool) -> Result<Gates> {
         if self.len() >= MAX_GATES {
             return Err(Error::overloaded(format_args!(
                 "a reference can be behind {MAX_GATES} gates at most"
@@ -409,12 +421,12 @@ impl Gates {
                 "a reference can be behind {MAX_HELD_GATES} shares of other nodes at most"
             )));
         }
-        let mut rows = gate.rows.lock();
-        if let Some(row) = rows.get(&self.serial()).and_then(Weak::upgrade) {
+        let (mut rows, place) = (gate.rows.lock(), (self.serial(), is_claimed));
+        if let Some(row) = rows.get(&place).and_then(Weak::upgrade) {
             return Ok(Gates(Some(row)));
         }
-        let row = Arc::new(Row::new(self, gate));
-        rows.insert(self.serial(), Arc::downgrade(&row));
+        let row = Arc::new(Row::new(self, gate, is_claimed));
+        rows.insert(place, Arc::downgrade(&row));
         if let Some(rest) = self.row() {
             rest.children.lock().insert(row.serial, Arc::downgrade(&row));
         }
@@ -430,8 +442,7 @@ impl Gates {
     pub(crate) fn meter(tab: &Tab) -> impl Fn(&Gates) {
         let since = next_serial();
         move |set| {
-            let rows = std::iter::successors(set.row(), |row| row.rest.row());
-            for row in rows.take_while(|row| row.serial > since) {
+            for row in set.rows().take_while(|row| row.serial > since) {
                 row.charge.get_or_init(|| Box::new(tab.charge(ROW_BYTES + size_of_val(&*row.terms))));
             }
         }
@@ -470,7 +481,13 @@ impl Gates {
     fn gather_membranes(&self) -> Option<Gates> {
         let mut innermost = self.innermost_of(|gate| gate.spec.is_membrane).into_iter().rev();
         let part = innermost.try_fold(Gates::default(), |part, gate| part.with(gate));
-        Some(part.expect("a part is no larger than the whole")).filter(|part| part.len() < self.len())
+        let part =
+            Some(part.expect("a part is no larger than the whole")).filter(|part| part.len() < self.len())?;
+        let claimed: BTreeSet<_> =
+            self.rows().filter(|row| row.is_claimed).map(|row| row.gate.serial).collect();
+        let is_claimed = |gate: &Gate| claimed.contains(&gate.serial);
+        let is_right = part.rows().all(|row| row.is_claimed == is_claimed(&row.gate));
+        Some(if is_right { part } else { part.with_claims(is_claimed) })
     }
 
     /// Why no message may pass, if one of the gates has closed, expired, lapsed or lost its ledger.
@@ -601,7 +618,7 @@ impl fmt::Debug for Gates {
 }
 
 impl Row {
-    fn new(rest: &Gates, gate: &Arc<Gate>) -> Row {
+    fn new(rest: &Gates, gate: &Arc<Gate>, is_claimed: bool) -> Row {
         let (GateSpec { tenure, expires, tag, is_membrane, .. }, above) = (&gate.spec, rest.row());
         let known = || above.into_iter().flat_map(Row::tenures);
         let new = tenure.iter().filter(|new| !known().any(|old| Arc::ptr_eq(old, new)));
@@ -616,6 +633,7 @@ impl Row {
             quiet,
             has_membrane: *is_membrane || rest.has_membrane(),
             has_tag: *tag != 0 || above.is_some_and(|row| row.has_tag),
+            is_claimed,
             held: above.map_or(0, |row| row.held) + u8::from(gate.is_held()),
             expires: expires.unwrap_or(Time::NEVER).min(above.map_or(Time::NEVER, |row| row.expires)),
             tenure: tenures.next(),
@@ -670,9 +688,9 @@ impl Row {
 impl Drop for Row {
     fn drop(&mut self) {
         // Another row may have taken its place already.
-        let mut rows = self.gate.rows.lock();
-        if rows.get(&self.rest.serial()).is_some_and(|row| row.strong_count() == 0) {
-            rows.remove(&self.rest.serial());
+        let (mut rows, place) = (self.gate.rows.lock(), (self.rest.serial(), self.is_claimed));
+        if rows.get(&place).is_some_and(|row| row.strong_count() == 0) {
+            rows.remove(&place);
         }
         drop(rows);
         if let Some(rest) = self.rest.row() {

@@ -22,6 +22,11 @@ impl Shelf {
         Ref::new(Shelf::default())
     }
 
+    pub async fn share(&self) -> grano::Result<grano::Ticket> {
+        let peer = grano::Peer::current().unwrap();
+        Ok(peer.mint_for(&grano::this::<Self>(), "folder").await?.into_ticket())
+    }
+
     pub fn whose(&self) -> Option<GrantId> {
         grano::grant()
     }
@@ -49,6 +54,27 @@ fn an_object_that_another_node_hands_out_keeps_its_own_grant() {
 
         carol.revoke(hers.id()).await?;
         assert_eq!(office.whose().await.unwrap_err().kind(), ErrorKind::Revoked);
+        Ok(())
+    });
+}
+
+// Alice's own reference comes back to her out of Dave's shelf, which she has reached by a child of her grant.
+#[test]
+fn a_gate_that_another_node_puts_on_hides_no_grant_that_the_reference_had() {
+    case(async {
+        let ((host, _), (_a, alice), (_d, dave)) =
+            (site_with(Node::builder().temporary()).await?, site().await?, site().await?);
+        let carol = host.peer("carol").await?;
+        let (folder, shelf) = (carol.host(Shelf::default()), dave.host(Shelf::default()));
+        folder.put(give(&dave, &shelf, &carol).await?).await?;
+        let hers = carol.mint_for(&folder, "folder").await?;
+        let shared = alice.open::<Shelf>(hers.ticket()).await?;
+        give(&dave, &shelf, &alice).await?.put(&shared).await?;
+
+        let again = alice.open::<Shelf>(&shared.share().await?).await?;
+        let back = again.get().await?.unwrap().get().await?.unwrap();
+        assert_eq!(back.whose().await?, Some(hers.id()));
+        assert_eq!(back.fresh().whose().await?, Some(hers.id()));
         Ok(())
     });
 }
