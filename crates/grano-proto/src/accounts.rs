@@ -254,6 +254,12 @@ impl Accounts {
         }
     }
 
+    /// Whether `owner` could not take as much again of a resource.
+    pub fn is_half_full(&self, owner: PeerId, resource: Resource) -> bool {
+        let used = self.used(owner, resource);
+        used >= resource.quota(&self.quotas).0 / 2 || self.admit_many(owner, resource, used, 0).is_err()
+    }
+
     /// Whether an account that would hold `own` bytes of a kind may take the last `more` of them.
     #[inline]
     fn spares_reserves(&self, kind: Kind, own: usize, more: usize) -> bool {

@@ -29,11 +29,12 @@ struct Standing {
     next: u64,
     /// The first message that may not start.
     cut: Option<u64>,
-    /// The one-way messages that wait on this node, and the last that has left for another.
+    /// The one-way messages that wait on this node, the last of all, and the last that has left for another.
     waiting_sends: BTreeSet<u64>,
+    last_send: Option<u64>,
     last_send_out: Option<u64>,
     /// All its messages that wait on this node.
-    waiting: usize,
+    waiting: BTreeSet<u64>,
     /// Its refused calls, until it has heard of them. A break could take the refusal and leave a gap that it cannot see.
     unheard: BTreeSet<u64>,
     has_left: bool,
@@ -58,8 +59,12 @@ impl Party {
     pub(crate) fn slip(self: &Arc<Self>, is_one_way: bool) -> Box<Slip> {
         let mut standing = self.standing.lock();
         let number = standing.next;
-        (standing.next, standing.waiting) = (number + 1, standing.waiting + 1);
-        standing.waiting_sends.extend(is_one_way.then_some(number));
+        standing.next += 1;
+        standing.waiting.insert(number);
+        if is_one_way {
+            standing.waiting_sends.insert(number);
+            standing.last_send = Some(number);
+        }
         Box::new(Slip { party: self.clone(), number })
     }
 
@@ -71,7 +76,7 @@ impl Party {
     /// It has said goodbye. Its one-way messages still start, and so do the calls ahead of them, to leave no gap.
     pub fn leave(&self) {
         let mut standing = self.standing.lock();
-        let first_unneeded = standing.waiting_sends.last().map_or(0, |last| last + 1);
+        let first_unneeded = standing.last_send.map_or(0, |last| last + 1);
         standing.cut.get_or_insert(first_unneeded);
         standing.has_left = true;
     }
@@ -94,7 +99,7 @@ impl Party {
     }
 
     pub(crate) fn has_waiting(&self) -> bool {
-        self.standing.lock().waiting > 0
+        !self.standing.lock().waiting.is_empty()
     }
 
     pub(crate) fn address(&self) -> usize {
@@ -106,14 +111,15 @@ impl Party {
         !self.standing.lock().waiting_sends.is_empty()
     }
 
-    /// Completes when none does.
-    pub async fn sends_started(&self) {
-        until(&self.changed, || !self.has_waiting_sends()).await;
+    /// Completes when its session has ended, and nothing that is still to start waits on this node.
+    pub async fn seen_out(&self) {
+        until(&self.changed, || self.standing.lock().is_seen_out()).await;
     }
 
-    /// Whether a later one-way message than this one has gone to another node.
-    pub fn has_sent_out_after(&self, number: u64) -> bool {
-        self.standing.lock().last_send_out > Some(number)
+    /// Whether this call must start although the session has ended, since a one-way message follows it.
+    pub fn is_followed(&self, number: u64) -> bool {
+        let standing = self.standing.lock();
+        standing.last_send_out > Some(number) || standing.admit(number).is_ok()
     }
 
     /// Its one-way message of that number is refused. Later ones must not hide that.
@@ -137,6 +143,10 @@ impl Party {
 }
 
 impl Standing {
+    fn is_seen_out(&self) -> bool {
+        self.cut.is_some_and(|cut| self.waiting.first().is_none_or(|&first| first >= cut))
+    }
+
     fn admit(&self, number: u64) -> Result<()> {
         match self.cut.is_some_and(|cut| number >= cut) {
             true => Err(Error::not_delivered("the caller's session has ended")),
@@ -197,12 +207,12 @@ impl Slip {
 impl Drop for Slip {
     fn drop(&mut self) {
         let mut standing = self.party.standing.lock();
-        standing.waiting -= 1;
-        if standing.waiting == 0 {
+        standing.waiting.remove(&self.number);
+        standing.waiting_sends.remove(&self.number);
+        if standing.waiting.is_empty() {
             standing.held_others = Default::default();
         }
-        let is_last = standing.waiting_sends.remove(&self.number) && standing.waiting_sends.is_empty();
-        let is_awaited = is_last && standing.cut.is_some();
+        let is_awaited = standing.is_seen_out();
         drop(standing);
         if is_awaited {
             notify_all(&self.party.changed);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
+use grano_proto::Resource;
 use grano_wire::{Error, Result};
 
 use crate::flat::Section;
@@ -142,6 +143,16 @@ impl Cap {
         let mut state = host.vat.lock();
         let mailbox = &state.host.tenant(host.id).mailbox;
         Some(mailbox.queue_bytes + mailbox.backlogs.get(&object.id()).map_or(0, |backlog| backlog.bytes))
+    }
+
+    /// The same for any object, if half of the room in which its messages wait on this node has been taken.
+    pub fn bytes_ahead_if_half_full(&self) -> Option<usize> {
+        if let Kind::Remote(remote) = &self.end().0 {
+            return remote.session.vat.lock().waiting_if_half_full(remote.import());
+        }
+        let (_, host) = self.hosted()?;
+        let is_half_full = host.vat.lock().accounts.is_half_full(host.id, Resource::InboxBytes);
+        self.bytes_ahead().filter(|_| is_half_full)
     }
 }
 

@@ -45,8 +45,8 @@ impl Answers {
         self.all.remove(&position).map(drop).ok_or("no such answer")
     }
 
-    /// The other side is being sent `datum`, of that size. Older ones go until they take no more than `room`.
-    pub fn tell(&mut self, position: Position, datum: &Cap, bytes: usize, room: usize) {
+    /// Lets the oldest of those that were sent go, until they take no more than `room`.
+    pub fn trim(&mut self, room: usize) {
         while self.told_bytes > room
             && let Some((oldest, bytes)) = self.told.pop_first()
         {
@@ -54,6 +54,11 @@ impl Answers {
             let gone = Cap::broken(invalid("that result was sent long ago, and is no longer kept"));
             self.all.entry(oldest).and_modify(|(answer, _)| *answer = gone);
         }
+    }
+
+    /// The other side is being sent `datum`, of that size. Older ones may take `room`.
+    pub fn tell(&mut self, position: Position, datum: &Cap, bytes: usize, room: usize) {
+        self.trim(room);
         // The position may have been released meanwhile, and used again.
         if self.get(position).is_ok_and(|answer| answer.address() == datum.address()) {
             self.told.insert(position, bytes);

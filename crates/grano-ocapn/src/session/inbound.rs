@@ -120,8 +120,17 @@ impl Session {
             }
             Err(error) => (self.answered(reply, Err(error.clone())).map(|()| Err(error))?, None),
         };
+        // A foreign object that has gone cannot be fetched from here again.
+        let is_ours = || target.identity().is_some() && !self.endpoint.objects.is_stand_in(target.shortest());
+        let is_unheard = is_one_way && !target.is_pending() && is_ours();
+        if let Target::Export(position) = to
+            && is_unheard
+        {
+            self.watches.sent_to(position, &target, &self.handle.budget);
+        }
         match queued {
             Ok(()) => self.pressure.delivered(target, charge, &self.handle.budget),
+            Err(why) if is_unheard && why.is_broken() => self.calls.party.leave_gap(number, &why),
             // On a reference that has failed, no later message could hide the gap.
             Err(_) if target.failure().is_some() => {}
             Err(why) if is_one_way => self.calls.party.leave_gap(number, &why),

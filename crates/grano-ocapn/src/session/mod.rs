@@ -166,8 +166,7 @@ impl Session {
             End::ByUs(why) => (why.clone(), Some(why)),
         };
         // First, so that nothing starts once anyone has heard of the end.
-        let said_goodbye = reason.is_none() && self.take_last_words().is_ok();
-        if said_goodbye {
+        if reason.is_none() && self.take_last_words().is_ok() {
             self.calls.party.leave()
         } else {
             self.calls.party.cut_off()
@@ -189,7 +188,7 @@ impl Session {
         for resolver in self.all_exported().filter_map(Exported::resolver) {
             resolver.finish(Err(unknown.clone()));
         }
-        self.wind_up(queue, said_goodbye);
+        self.wind_up(queue);
         let has_pings = self.has_pings;
         if let Some(outgoing) = self.into_writer().stop().await {
             Connection { incoming, outgoing, has_pings }.close(reason).await;
@@ -265,6 +264,9 @@ impl Session {
             }
             if self.closing.is_some() && self.confirm_sent() {
                 return End::ByUs(self.closing.take().expect("just seen"));
+            }
+            if self.handle.budget.is_half_used() {
+                self.answers.trim(self.handle.budget.spare());
             }
             if self.handle.budget.is_exceeded() {
                 return End::ByUs("the session holds more memory than it is allowed".into());

@@ -20,7 +20,7 @@ use tokio::time::{Instant, timeout};
 use crate::budget::{Budget, Charge};
 
 const LONGEST_STALL: Duration = Duration::from_secs(2);
-/// For a session that is short of memory. It outlasts a short outage of the object's ledger or node.
+/// For a session or a queue that is short of room. It outlasts a short outage of the object's ledger or node.
 const LAST_STALL: Duration = Duration::from_secs(6);
 const HOLIDAY: Duration = Duration::from_secs(10);
 
@@ -35,10 +35,14 @@ pub(super) struct Pressure {
 }
 
 async fn has_room_in_time(target: Cap, stall: Duration) -> bool {
-    let mut ahead = target.bytes_ahead();
+    // Another node's progress shows in lumps, so it is waited for only where reading on would soon be fatal.
+    let look = || target.bytes_ahead().or_else(|| target.bytes_ahead_if_half_full());
+    let mut ahead = look();
     while timeout(stall, target.ready()).await.is_err() {
-        let before = std::mem::replace(&mut ahead, target.bytes_ahead());
-        if ahead >= before {
+        let before = std::mem::replace(&mut ahead, look());
+        if ahead.is_none() && before.is_some() {
+            break;
+        } else if ahead >= before {
             return false;
         }
     }
@@ -76,7 +80,8 @@ impl Pressure {
                 }
             }
         }
-        let stall = if budget.is_half_used() { LAST_STALL } else { LONGEST_STALL };
+        let is_short = is_full && (budget.is_half_used() || target.bytes_ahead_if_half_full().is_some());
+        let stall = if is_short { LAST_STALL } else { LONGEST_STALL };
         let (holiday_ends, stalled) = self.holiday;
         if is_full && (Instant::now() >= holiday_ends || stall > stalled) {
             let pause = has_room_in_time(target, stall).map(move |has_room| (!has_room).then_some(stall));

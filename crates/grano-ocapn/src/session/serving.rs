@@ -2,21 +2,25 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures_util::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use grano_vat::{Cap, Control, ErrorKind, Party, Payload, Responder, Result, turn};
-use tokio::{
-    sync::mpsc::UnboundedReceiver,
-    time::{sleep, timeout},
+use futures_util::{
+    StreamExt,
+    future::{BoxFuture, join_all},
+    stream::FuturesUnordered,
 };
+use grano_vat::{Cap, Control, ErrorKind, Party, Payload, Responder, Result, turn};
+use tokio::{sync::mpsc::UnboundedReceiver, time::sleep};
 
 use super::Session;
 use crate::{
-    handle::{Command, Reply},
+    handle::{Asked, Command, Reply},
     value::broken,
 };
 
-/// How long the one-way messages of a peer that has said goodbye may wait for the results that they were sent to.
+/// How long the messages of a peer that has said goodbye may wait for the results that they were sent to, once the
+/// methods that owe those have started.
 const LINGER: Duration = Duration::from_secs(30);
+/// Most have started by then, so nobody need be asked.
+const FIRST_LOOK: Duration = Duration::from_secs(1);
 const BARRIER_RETRY: Duration = Duration::from_millis(50);
 
 /// Their calls and listens whose outcome is a promise that has not settled.
@@ -25,16 +29,15 @@ pub(super) type Waits = FuturesUnordered<BoxFuture<'static, (Reply, Result<Paylo
 #[derive(Default)]
 pub(super) struct Calls {
     pub party: Arc<Party>,
-    /// Those with no outcome yet, by their numbers, each with its target if that may be on another node.
-    running: BTreeMap<u64, (Arc<Control>, Option<Cap>)>,
+    /// Those with no outcome yet, by their numbers, each with its target.
+    running: BTreeMap<u64, (Arc<Control>, Cap)>,
 }
 
 impl Calls {
     pub fn deliver(&mut self, target: &Cap, call: Payload, responder: Responder) -> Result<()> {
         let (number, send) = (self.party.next_number(), || self.party.send(target, call, responder));
         let (queued, controls) = turn::with_options(turn::Options::default(), send);
-        let far = target.local_peer().is_none().then(|| target.clone());
-        self.running.extend(controls.into_iter().next().map(|control| (number, (control, far))));
+        self.running.extend(controls.into_iter().next().map(|control| (number, (control, target.clone()))));
         queued
     }
 
@@ -42,14 +45,26 @@ impl Calls {
         self.running.remove(&number);
     }
 
+    /// Completes [`LINGER`] after the calls whose objects are known have started.
+    fn patience(&self) -> impl Future<Output = ()> + use<> {
+        let targets = self.running.values().map(|(_, target)| target).filter(|target| !target.is_pending());
+        let targets: BTreeMap<_, _> = targets.map(|it| (it.path_hash(), it.clone())).collect();
+        async move {
+            sleep(FIRST_LOOK).await;
+            join_all(targets.values().map(after_earlier_starts)).await;
+            drop(targets);
+            sleep(LINGER).await;
+        }
+    }
+
     /// Tells each method that its caller has gone. Another node hears of that only as a cancellation, which must
     /// leave no gap: so the last call goes first, and one with a one-way message behind it goes once it has started.
     async fn abandon(self) {
         let followed = FuturesUnordered::new();
-        for (number, (call, far)) in self.running.into_iter().rev() {
-            match far.filter(|_| call.is_sent()) {
+        for (number, (call, target)) in self.running.into_iter().rev() {
+            match call.is_sent().then_some(target) {
                 None => call.orphan(),
-                Some(target) if self.party.has_sent_out_after(number) => followed.push(async move {
+                Some(target) if self.party.is_followed(number) => followed.push(async move {
                     after_earlier_starts(&target).await;
                     call.cancel();
                 }),
@@ -71,9 +86,9 @@ async fn after_earlier_starts(target: &Cap) {
 
 impl Session {
     /// Sees the other side's messages out, once the session is over.
-    pub(super) fn wind_up(&mut self, mut queue: UnboundedReceiver<Command>, said_goodbye: bool) {
-        let (calls, mut waits) = (std::mem::take(&mut self.calls), std::mem::take(&mut self.waits));
-        let objects = self.endpoint.objects.clone();
+    pub(super) fn wind_up(&mut self, mut queue: UnboundedReceiver<Command>) {
+        let (mut calls, mut waits) = (std::mem::take(&mut self.calls), std::mem::take(&mut self.waits));
+        let (objects, peer) = (self.endpoint.objects.clone(), self.handle.locator.clone());
         let resolve = move |(reply, outcome): (Reply, Result<Payload>)| {
             if let Some((_, answer)) = reply.answer {
                 let keep = |value| objects.promised(value, Some(reply.charge));
@@ -82,19 +97,37 @@ impl Session {
         };
         // Not among the endpoint's tasks, since a stop would drop the commands unanswered.
         self.endpoint.runtime.spawn(async move {
-            let linger = async {
-                loop {
-                    tokio::select! {
-                        () = calls.party.sends_started() => break,
-                        Some(settled) = waits.next() => resolve(settled),
-                        Some(command) = queue.recv() => match command {
-                            Command::Answered(reply, outcome) => resolve((reply, outcome)),
-                            other => other.refuse(),
-                        },
+            let (party, mut patience, mut has_moved) =
+                (calls.party.clone(), Box::pin(calls.patience()), false);
+            loop {
+                let (reply, outcome) = tokio::select! {
+                    biased;
+                    () = party.seen_out() => break,
+                    Some(settled) = waits.next() => settled,
+                    Some(command) = queue.recv() => match command {
+                        Command::Answered(reply, outcome) => (reply, outcome),
+                        other => {
+                            other.refuse();
+                            continue;
+                        }
+                    },
+                    () = &mut patience => {
+                        // An answer may have let further calls go to their objects.
+                        if std::mem::take(&mut has_moved) {
+                            patience.set(calls.patience());
+                            continue;
+                        }
+                        tracing::warn!(%peer, "a peer's last messages were sent to results that never came");
+                        break;
                     }
+                };
+                if let Asked::Call(number) = reply.asked {
+                    calls.finish(number);
                 }
-            };
-            let _ = timeout(if said_goodbye { LINGER } else { Duration::ZERO }, linger).await;
+                has_moved = true;
+                resolve((reply, outcome));
+            }
+            drop(patience);
             queue.close();
             while let Some(command) = queue.recv().await {
                 command.refuse();

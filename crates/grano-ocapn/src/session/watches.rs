@@ -1,10 +1,10 @@
-//! The objects that a peer listens to.
+//! The objects that a peer listens to, or sends one-way messages.
 //!
 //! When one moves or restarts, a native holder sees its reference break and opens it again. A foreign one that only
-//! listens would never find out, unless its session ends. A revocation is no reason to open anything again.
+//! listens or sends would never find out, unless its session ends. A revocation is no reason to open anything again.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{HashMap, HashSet, hash_map::Entry},
     future::pending,
     sync::Arc,
     time::Duration,
@@ -73,8 +73,8 @@ async fn witness(target: Cap) -> Option<Cap> {
 #[derive(Default)]
 pub(super) struct Watches {
     keys: HashSet<Key>,
-    /// The exports that it has fetched by a ticket. Each is watched until it is released.
-    tickets: HashMap<Position, DropGuard>,
+    /// The exports that it has fetched by a ticket, or sent a one-way message. Each is watched until it is released.
+    exports: HashMap<Position, DropGuard>,
     /// By the numbers of their calls. One that fails has told its caller.
     unanswered: HashMap<u64, Subscription>,
     settling: FuturesUnordered<BoxFuture<'static, Option<Subscription>>>,
@@ -84,15 +84,27 @@ pub(super) struct Watches {
 
 impl Watches {
     pub fn fetched(&mut self, position: Position, object: &Cap, budget: &Arc<Budget>) {
-        if !object.gates().is_empty() && !self.tickets.contains_key(&position) {
+        if !object.gates().is_empty() {
+            self.watch_export(position, object, budget);
+        }
+    }
+
+    pub fn sent_to(&mut self, position: Position, object: &Cap, budget: &Arc<Budget>) {
+        if !object.gates().is_empty() || object.local_peer().is_none() {
+            self.watch_export(position, object, budget);
+        }
+    }
+
+    fn watch_export(&mut self, position: Position, object: &Cap, budget: &Arc<Budget>) {
+        if let Entry::Vacant(entry) = self.exports.entry(position) {
             let released = CancellationToken::new();
-            self.tickets.insert(position, released.clone().drop_guard());
+            entry.insert(released.clone().drop_guard());
             self.push(None, object.when_broken(), released.cancelled_owned(), budget);
         }
     }
 
     pub fn released(&mut self, position: Position) {
-        self.tickets.remove(&position);
+        self.exports.remove(&position);
     }
 
     /// For the call with that `number`, or else for a one-way message.

@@ -134,6 +134,54 @@ async fn after_a_goodbye_only_one_way_messages_and_the_calls_ahead_of_them_start
 }
 
 #[tokio::test]
+async fn a_call_ahead_of_a_one_way_message_that_has_started_outlasts_a_goodbye() {
+    for is_far in [false, true] {
+        let mut scene = Scene::start(is_far).await;
+        let echo = scene.wire.fetch("echo").await;
+        scene.ask(note(1)).await;
+        scene.wire.tell(echo, vec![]).await;
+        scene.wire.call(echo, vec![]).await.unwrap();
+        scene.end(goodbye()).await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        assert_eq!(scene.notes().await, [0, 1]);
+    }
+}
+
+#[tokio::test]
+async fn a_peer_hears_that_its_one_way_messages_go_to_a_broken_object() {
+    for (is_far, is_sent_after) in [(false, true), (false, false), (true, false)] {
+        let mut scene = Scene::start(is_far).await;
+        let gate = grano_vat::Gate::new(Default::default());
+        let why = grano::Error::not_delivered("its ledger has moved");
+        if !is_far {
+            use grano_vat::untyped::AsCap;
+            let gated = Ref::<Any>::from_cap(scene.log.as_cap().through(&gate).unwrap());
+            scene
+                .host
+                .ocapn
+                .publish_as("get", &scene.host.ocapn.function(move |_| Ok(Value::Ref(gated.clone()))));
+            let get = scene.wire.fetch("get").await;
+            scene.position =
+                op::position(&scene.wire.call(get, vec![]).await.unwrap(), IMPORT_OBJECT).unwrap();
+        }
+        if is_sent_after {
+            gate.close(why);
+            scene.wire.tell(scene.position, note(1)).await;
+            scene.wire.send(goodbye()).await;
+            scene.wire.expect_abort("").await;
+            continue;
+        }
+        scene.wire.tell(scene.position, note(1)).await;
+        scene.wire.fetch("echo").await;
+        gate.close(why);
+        if is_far {
+            scene._far.node.remove_transient_peer(&scene.owner).await.unwrap();
+        }
+        while !matches!(scene.wire.next_call().await, Op::Abort(_)) {}
+    }
+}
+
+#[tokio::test]
 async fn a_one_way_message_on_a_result_outlasts_a_goodbye() {
     let mut scene = Scene::start(false).await;
     let result = scene.wire.pipeline(Target::Export(scene.position), vec![Syrup::symbol("same")], 1).await;
@@ -141,6 +189,35 @@ async fn a_one_way_message_on_a_result_outlasts_a_goodbye() {
     scene.end(goodbye()).await;
     scene.permits.add_permits(2);
     timeout(PATIENCE, scene.started.wait_for(|notes| *notes == [0, 1])).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn it_does_so_however_long_the_call_for_that_result_is_queued() {
+    let mut scene = Scene::start(false).await;
+    let result = scene.wire.pipeline(Target::Export(scene.position), vec![Syrup::symbol("same")], 1).await;
+    scene.wire.send(Op::Deliver { to: result, args: note(1), answer: None, resolver: None }).await;
+    scene.end(goodbye()).await;
+    tokio::time::pause();
+    tokio::time::sleep(Duration::from_secs(100)).await;
+    tokio::time::resume();
+    scene.permits.add_permits(2);
+    timeout(PATIENCE, scene.started.wait_for(|notes| *notes == [0, 1])).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn a_one_way_message_on_a_long_poll_does_not_keep_that_for_ever() {
+    let mut scene = Scene::start(false).await;
+    scene.permits.add_permits(1);
+    let result = scene.wire.pipeline(Target::Export(scene.position), vec![Syrup::symbol("poll")], 1).await;
+    scene.wire.send(Op::Deliver { to: result, args: note(1), answer: None, resolver: None }).await;
+    until(|| Arc::strong_count(&scene.polls) == 3).await;
+    scene.end(goodbye()).await;
+    tokio::time::pause();
+    let began = std::time::Instant::now();
+    while Arc::strong_count(&scene.polls) == 3 {
+        assert!(began.elapsed() < PATIENCE);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
 }
 
 #[tokio::test]

@@ -133,3 +133,55 @@ async fn an_object_that_stalls_for_a_few_seconds_does_not_cost_a_fast_sender_its
     send_lines(&mut wire, position, 0..120, 100_000).await;
     wire.fetch("echo").await;
 }
+
+#[tokio::test]
+async fn a_stall_does_not_cost_a_fast_sender_its_session_where_the_tenant_has_less_room() {
+    for is_far in [false, true] {
+        let quotas =
+            grano::Quotas { inbox_bytes: 16 << 20, waiting_bytes_per_session: 8 << 20, ..Default::default() };
+        let start = || Host::on(Node::builder().threads(1).quotas(quotas.clone()), Config::default());
+        let (host, far) = tokio::join!(start(), start());
+        let (permits, lines) = (Arc::new(Semaphore::new(0)), Arc::<Mutex<Vec<u64>>>::default());
+        let owner = if is_far { &far.peer } else { &host.node.transient_peer() };
+        let log = owner.host(Log { permits: permits.clone(), lines });
+        host.ocapn.publish_as("log", &grano::testing::give(owner, &log, &host.peer).await.unwrap());
+        let mut wire = Site::new("a").await.session(&host).await;
+        let position = wire.fetch("log").await;
+        tokio::spawn(async move {
+            tokio::time::sleep(Duration::from_secs(4)).await;
+            permits.add_permits(301);
+        });
+        send_lines(&mut wire, position, 0..300, 100_000).await;
+        wire.call(position, vec![Syrup::symbol("append"), Syrup::int(300), text("")]).await.unwrap();
+    }
+}
+
+/// Publishes `file`, a function that returns a megabyte and counts how often it has.
+async fn host_with_file(config: Config) -> (Host, Arc<Semaphore>) {
+    let (host, reads) = (Host::with(config, Duration::from_secs(30)).await, Arc::new(Semaphore::new(0)));
+    let counted = reads.clone();
+    let read = move |_| {
+        counted.add_permits(1);
+        Ok("x".repeat(1 << 20).as_str().into())
+    };
+    host.ocapn.publish_as("file", &host.ocapn.function(read));
+    (host, reads)
+}
+
+#[tokio::test]
+async fn idle_peers_that_each_hold_a_large_answer_keep_their_sessions() {
+    let (host, _) = host_with_file(Config { total_bytes: 8 << 20, ..Config::default() }).await;
+    let mut wires = Vec::new();
+    for number in 0..12 {
+        let mut wire = Site::new(&format!("peer{number}")).await.session(&host).await;
+        let to = Target::Export(wire.fetch("file").await);
+        wire.next_resolver += 1;
+        wire.send(Op::Deliver { to, args: vec![], answer: Some(1), resolver: Some(wire.next_resolver) })
+            .await;
+        wire.outcome().await.unwrap();
+        wires.push(wire);
+    }
+    for wire in &mut wires {
+        wire.fetch("echo").await;
+    }
+}

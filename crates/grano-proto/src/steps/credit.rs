@@ -156,6 +156,15 @@ impl<H: Host> Endpoint<H> {
         Ok(())
     }
 
+    /// The bytes that wait for an import's session, if as many again would be refused.
+    pub fn waiting_if_half_full(&self, import: Import) -> Option<usize> {
+        let s = self.live_session(import.session)?;
+        let (waiting, peer) = (self.sessions[s].waiting, self.sessions[s].peer);
+        let is_half_full = self.accounts.is_half_full(peer, Resource::WaitingBytes)
+            || self.admit_waiting(s, waiting, waiting).is_err();
+        is_half_full.then_some(waiting)
+    }
+
     /// Whether a message that is sent now would not join a queue, or the reference has broken.
     pub fn has_room(&self, import: Import) -> bool {
         let Some(s) = self.sessions.find(import.session.0) else { return true };
