@@ -1,7 +1,10 @@
 //! What the members' reports mean for one of them. This only reads the reports, so members that have
 //! heard the same agree on who gives way, and on who begins a new history.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use crate::{
     Member, MemberId,
@@ -235,7 +238,7 @@ impl<'a> Hearing<'a> {
         self.is_going_on(history) || self.would_have_majority(history, true)
     }
 
-    /// Every commit is on a majority of each side of a change, so one side is enough.
+    /// A change of members may since have been finished or abandoned, so either side alone may hold a commit.
     fn would_have_majority(&self, history: &History, silent_vouch: bool) -> bool {
         let vouches =
             |id: &&MemberId| self.reports.get(id).map_or(silent_vouch, |it| it.vouches_for(history));
@@ -243,8 +246,13 @@ impl<'a> Hearing<'a> {
         let start = history.start.map(|(_, start)| start).filter(|_| !silent_vouch);
         let membership =
             newest(self.reports.values().filter(|it| it.vouches_for(history) && it.last_log >= start));
-        let mut sides = membership.iter().flat_map(|membership| membership.get_joint_config());
-        sides.any(|side| side.iter().filter(vouches).count() > side.len() / 2)
+        let sides = membership.map_or(&[][..], |membership| membership.get_joint_config());
+        let has_majority = |side: &BTreeSet<_>| side.iter().filter(vouches).count() > side.len() / 2;
+        match sides {
+            // A home that was alone cannot abandon the change, since it hears its keepers at each start.
+            [old, new] if !silent_vouch => has_majority(new) && (old.len() == 1 || has_majority(old)),
+            _ => sides.iter().any(has_majority),
+        }
     }
 
     fn is_new(&self, history: &History) -> bool {

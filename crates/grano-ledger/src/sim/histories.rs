@@ -2,8 +2,10 @@
 
 use std::{cell::Cell, rc::Rc};
 
+use openraft::EntryPayload;
+
 use super::{HOME, Image, Sim, id, member, outages::for_each_seed};
-use crate::{Error, Phase, time::ms};
+use crate::{Error, Phase, raft::Entry, time::ms, wire::Request};
 
 fn write_for(sim: &mut Sim, millis: u64) {
     sim.checker.writing = true;
@@ -503,5 +505,34 @@ fn a_home_that_was_forced_on_alone_can_give_way_to_its_keepers() {
         let has_tuesday =
             tuesday.iter().all(|(number, tag)| sim.checker.acknowledged.get(number) == Some(tag));
         sim.expect(has_tuesday && sim.checker.stale_starts == 2, "it has their records, marked stale");
+    });
+}
+
+#[test]
+fn a_replaced_keeper_does_not_vouch_for_writes_that_came_after_it() {
+    for_each_seed(true, |sim| {
+        sim.net.allow_only_reports_to(1);
+        let ends_change = |entry: &Entry| matches!(&entry.payload, EntryPayload::Membership(it) if it.get_joint_config().len() == 1);
+        sim.net.block(move |_, to, request| {
+            to == 2 && matches!(request, Some(Request::Append { request, .. }) if request.entries.iter().any(ends_change))
+        });
+        sim.command(HOME, |node| async move { node.replace_keeper(id(2), member(3)).await });
+        let has_members =
+            |sim: &Sim, node, count| sim.status(node).is_some_and(|it| it.members.len() == count);
+        sim.expect_within(5000, "the old keeper has half the change", |sim| has_members(sim, 2, 4));
+        sim.expect_within(5000, "the change ends", |sim| has_members(sim, HOME, 3) && has_members(sim, 3, 3));
+        sim.checker.writing = true;
+        sim.expect_write(5000, &[HOME]);
+        sim.run(500);
+
+        [HOME, 3].into_iter().for_each(|node| sim.swap_disk(node, Image::replacing_damage()));
+        [1, 2].into_iter().for_each(|node| sim.kill(node));
+        sim.net.heal();
+        (0..4).for_each(|node| sim.start(node));
+        sim.run(15_000);
+        sim.expect(sim.phase(HOME) == Some(Phase::Lost), "the group refuses to go on");
+        sim.checker.stale_starts_allowed = 1;
+        sim.command(HOME, |node| async move { node.force(id(HOME)).await });
+        sim.expect_within(15_000, "the records are marked stale", |sim| sim.checker.stale_starts == 1);
     });
 }
