@@ -72,7 +72,7 @@ async fn host_peers(group: &Arc<Group>, leadership: &Leadership) -> Result<()> {
         );
     }
     let term = Arc::new(LeaderTerm::begin(leadership.clone(), &group.services.core).await?);
-    grants::index_old_grants(&group.services, &term).await?;
+    grants::bring_up_to_date(&group.services, &term).await?;
     let notice = leadership.ask_for_notice();
     group.install(term.clone())?;
     tracing::info!(home = %group.home, term = leadership.term(), "serving a ledger");

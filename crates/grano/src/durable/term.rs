@@ -153,9 +153,14 @@ impl LeaderTerm {
         }))
     }
 
+    /// An earlier release did not record its closings, nor what was granted between them.
+    pub fn latest_closing(&self) -> Option<Closing> {
+        self.closing.or(self.generation.checked_sub(1).map(|from| Closing { from, has_granted: false }))
+    }
+
     /// For a batch that mints or reopens a grant.
     pub fn note_granting(&self, batch: &mut Batch) {
-        if let Some(closing) = self.closing.filter(|closing| !closing.has_granted) {
+        if let Some(closing) = self.latest_closing().filter(|closing| !closing.has_granted) {
             batch.put(records::CLOSING, &records::to_bytes(&Closing { has_granted: true, ..closing }));
         }
     }

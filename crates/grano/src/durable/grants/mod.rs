@@ -18,4 +18,4 @@ pub(super) use self::facets::{deleted, resume_deletions};
 pub use self::listing::GrantInfo;
 pub use self::mint::{Grant, Mint};
 pub use self::tree::{GrantTree, GrantTreeEntry};
-pub(super) use self::upgrade::index_old_grants;
+pub(super) use self::upgrade::bring_up_to_date;

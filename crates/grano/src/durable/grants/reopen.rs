@@ -48,8 +48,9 @@ impl Durable {
     pub fn are_grants_closed(&self) -> bool {
         let Some(term) = self.own.leased() else { return false };
         let has_grants = |peer: &Peer| Tenant::find(peer).is_some_and(|tenant| tenant.may_have_grants(&term));
-        matches!(term.read(records::CLOSING), Ok(Some(Closing { has_granted: false, .. })))
-            && self.own.peers().iter().any(has_grants)
+        let is_untouched =
+            |closing: Option<Closing>| closing.map_or(term.generation > 0, |it| !it.has_granted);
+        term.read(records::CLOSING).is_ok_and(is_untouched) && self.own.peers().iter().any(has_grants)
     }
 }
 
@@ -66,9 +67,7 @@ impl Tenant {
     async fn reopen(&self, ids: &[GrantId], latest_only: bool) -> Result<usize> {
         let term = self.serving().await?;
         let memory = term.memory(self.space);
-        // An earlier release did not record what was granted between its closings.
-        let latest = term.closing.map_or(term.generation.saturating_sub(1), |closing| closing.from);
-        let oldest = if latest_only { latest } else { 0 };
+        let oldest = term.latest_closing().filter(|_| latest_only).map_or(0, |closing| closing.from);
         let mut reopened = 0;
         for page in ids.chunks(PAGE) {
             // Locked until the write is queued, so that it cannot undo a revocation under way.
@@ -120,10 +119,36 @@ mod tests {
             // A closing was once only this.
             let mut batch = Batch::new();
             batch.put(records::GENERATION, &records::to_bytes(&generation));
+            batch.delete(records::CLOSING);
             Tenant::of(&carol)?.serving().await?.write(batch)?.await?;
             node.close().await;
         }
         assert_eq!(start().await?.reopen_grants().await?, 1);
+        Ok(())
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn an_earlier_releases_closing_counts_until_a_grant_has_been_reopened() -> Result<()> {
+        let data = tempfile::tempdir().unwrap();
+        // Leaves the ledger as an earlier release would after one closing, and starts again.
+        let upgrade = async |node: Node| {
+            let mut batch = Batch::new();
+            batch.put(records::GENERATION, &records::to_bytes(&1u64));
+            batch.delete(records::CLOSING);
+            Tenant::of(&node.peer("carol").await?)?.serving().await?.write(batch)?.await?;
+            node.close().await;
+            let node = Node::builder().data_dir(data.path()).start().await?;
+            node.peers().await.map(|_| node)
+        };
+        let node = Node::builder().data_dir(data.path()).restore(|_| Ok(Thing)).start().await?;
+        let carol = node.peer("carol").await?;
+        let (reopened, _) = tokio::try_join!(carol.mint::<Thing>("one"), carol.mint::<Thing>("two"))?;
+
+        let node = upgrade(node).await?;
+        assert!(node.are_grants_closed());
+        node.peer("carol").await?.reopen(reopened.id()).await?;
+        assert!(!node.are_grants_closed());
+        assert!(!upgrade(node).await?.are_grants_closed());
         Ok(())
     }
 }

@@ -1,4 +1,4 @@
-//! Indexing the grants that the first release stored, once, before the ledger is served.
+//! Bringing what earlier releases stored of grants up to date, before the ledger is served.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -14,22 +14,51 @@ use crate::durable::term::{LeaderTerm, PAGE};
 /// How much one write holds.
 const STEP_BYTES: usize = 1 << 20;
 
-/// Each write says how far it got, so the next term goes on from there.
-pub(in crate::durable) async fn index_old_grants(services: &Services, term: &Arc<LeaderTerm>) -> Result<()> {
+pub(in crate::durable) async fn bring_up_to_date(services: &Services, term: &Arc<LeaderTerm>) -> Result<()> {
+    index_old_grants(services, term).await?;
+    record_old_granting(services, term).await
+}
+
+/// Only the grants themselves show whether one was minted or reopened after an earlier release's closing.
+async fn record_old_granting(services: &Services, term: &Arc<LeaderTerm>) -> Result<()> {
+    if term.closing.is_some() || term.generation == 0 {
+        return Ok(());
+    }
+    let (mut grants, generation) = (grants_after(term.clone(), hosts(term)?, Vec::new()), term.generation);
+    let is_closed = move |grant: Result<(GrantKey, Vec<u8>)>| {
+        let record = grant.and_then(|(_, record)| records::from_bytes::<GrantRecord>(&record));
+        record.is_ok_and(|record| record.generation != generation)
+    };
+    if services.blocking(move || Ok(grants.all(is_closed))).await? {
+        return Ok(());
+    }
+    let mut batch = Batch::new();
+    term.note_granting(&mut batch);
+    term.write(batch)?.await
+}
+
+/// The ledger's peers, in order.
+fn hosts(term: &LeaderTerm) -> Result<Vec<PublicKey>> {
+    let mut hosts = Vec::new();
+    for peer in term.scan(records::PEERS.to_vec()) {
+        hosts.push(SecretKey::from_seed(records::from_bytes(&peer?.1)?).public());
+    }
+    hosts.sort();
+    Ok(hosts)
+}
+
+/// The first release had no index. Each write says how far it got, so the next term goes on from there.
+async fn index_old_grants(services: &Services, term: &Arc<LeaderTerm>) -> Result<()> {
     let indexed = match term.read::<Option<Vec<u8>>>(records::INDEXED)? {
         Some(None) => return Ok(()),
         Some(Some(last)) => last,
         None => Vec::new(),
     };
-    let mut hosts = Vec::new();
-    for peer in term.scan(records::PEERS.to_vec()) {
-        hosts.push(SecretKey::from_seed(records::from_bytes(&peer?.1)?).public());
-    }
+    let hosts = hosts(term)?;
     if !hosts.is_empty() {
         tracing::info!("indexing the grants of an earlier release");
     }
-    hosts.sort();
-    let mut grants = unindexed(term.clone(), hosts, indexed);
+    let mut grants = grants_after(term.clone(), hosts, indexed);
     loop {
         let reader = term.clone();
         let (batch, is_last);
@@ -46,7 +75,7 @@ pub(in crate::durable) async fn index_old_grants(services: &Services, term: &Arc
 }
 
 /// The grants whose records' keys come after `indexed`, in that order.
-fn unindexed(
+fn grants_after(
     term: Arc<LeaderTerm>,
     hosts: Vec<PublicKey>,
     indexed: Vec<u8>,
@@ -127,7 +156,7 @@ mod tests {
 
         let mut hosts: Vec<_> = peers.iter().map(|peer| peer.key()).collect();
         hosts.sort();
-        let mut earlier = unindexed(term.clone(), hosts, Vec::new());
+        let mut earlier = grants_after(term.clone(), hosts, Vec::new());
         for _ in 0..2 {
             let (batch, is_last) = next_step(&term, &mut earlier)?;
             assert!(!is_last);
