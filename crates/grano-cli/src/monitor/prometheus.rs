@@ -59,7 +59,8 @@ const LEDGER: &[Measure<LedgerStatus>] = &[
         "ledger_members_unreachable",
         "Other members or configured keepers that are out of reach or hold no current copy.",
         |ledger| {
-            (ledger.members.iter().filter(|member| !member.reachable).count() + ledger.unjoined.len()) as u64
+            (ledger.members.iter().filter(|member| member.reachable == Some(false)).count()
+                + ledger.unjoined.len()) as u64
         },
     ),
 ];

@@ -103,7 +103,8 @@ pub(crate) struct LedgerStatus {
 pub(crate) struct MemberStatus {
     pub key: String,
     pub address: String,
-    pub reachable: bool,
+    /// `None` if this node has nothing to say to it, and so cannot tell. Their leader can.
+    pub reachable: Option<bool>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -88,7 +88,11 @@ impl Span<'_> {
 
 fn ledgers(ledgers: &[LedgerStatus]) -> String {
     let row = |ledger: &LedgerStatus| {
-        let state = |reachable| if reachable { "up" } else { "DOWN" };
+        let state = |reachable| match reachable {
+            Some(true) => "up",
+            Some(false) => "DOWN",
+            None => "-",
+        };
         let members: Vec<_> = ledger
             .members
             .iter()
