@@ -74,7 +74,8 @@ impl Ledger {
     }
 
     /// Hands every leadership to another member, with no wait for the lease, and takes no more
-    /// until [`undrain`](Self::undrain) or a restart. One that no member can take is kept.
+    /// until [`undrain`](Self::undrain) or a restart. One that no member can take is kept. That is an error,
+    /// except for the own group of a keeper that has no keepers itself.
     pub async fn drain(&self) -> Result<()> {
         self.run(|node| async move { node.drain().await }).await
     }

@@ -21,7 +21,9 @@ use crate::{
     wire::{Envelope, MAX_FROM_STRANGER, Reply, Request, Response},
 };
 
+/// How long a drain looks for a successor, and how long it goes on once it has one.
 const DRAIN_TIMEOUT: Duration = ms(2000);
+const HAND_OVER_TIMEOUT: Duration = ms(15_000);
 const BACKUP_TIMEOUT: Duration = ms(5000);
 
 /// Whether the store belongs to `me` yet. It is an error if it belongs to another node.
@@ -143,19 +145,32 @@ impl Node {
 
     pub(crate) async fn drain(&self) -> Result<()> {
         self.set_draining(true);
-        let mut deadline = self.host.now() + DRAIN_TIMEOUT;
-        let is_held = |group: &Arc<Group>| group.is_held();
-        while self.host.now() < deadline
-            && self.groups().iter().any(|group| is_held(group) && !group.is_alone())
-        {
-            tokio::time::sleep(BUSY_TICK).await;
-            if self.groups().iter().any(|group| group.is_finishing()) {
-                deadline = self.host.now() + DRAIN_TIMEOUT;
+        let refusal = |group: &Group, why| {
+            Err(Error::Unavailable(format!("cannot hand over the ledger of {}: {why}", group.home)))
+        };
+        let mut since = self.host.now();
+        loop {
+            let mut held = self.groups();
+            held.retain(|group| group.is_held() && !group.is_alone());
+            let Some(first) = held.first() else { break };
+            if held.iter().any(|group| group.is_finishing()) {
+                since = self.host.now();
             }
+            let (timeout, why) = match held.iter().any(|group| group.is_making_way()) {
+                true => (HAND_OVER_TIMEOUT, "its successor is too slow"),
+                false => (DRAIN_TIMEOUT, "no other member is ready"),
+            };
+            if self.host.now() >= since + timeout {
+                return refusal(first, why);
+            }
+            tokio::time::sleep(BUSY_TICK).await;
         }
-        let Some(group) = self.groups().into_iter().find(is_held) else { return Ok(()) };
-        let why = if group.is_alone() { "it has no keepers" } else { "no other member is ready" };
-        Err(Error::Unavailable(format!("cannot hand over the ledger of {}: {why}", group.home)))
+        let keeps_any =
+            self.groups().iter().any(|group| !group.is_alone() && group.phase() != Phase::Outside);
+        match self.groups().iter().find(|group| group.is_held()) {
+            Some(own) if !keeps_any => refusal(own, "it has no keepers"),
+            _ => Ok(()),
+        }
     }
 
     pub(crate) async fn replace_keeper(&self, old: MemberId, new: Member) -> Result<()> {

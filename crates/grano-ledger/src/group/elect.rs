@@ -60,7 +60,8 @@ impl Candidacy {
         let reports = group.canvass().await;
         let now = group.host.now();
         self.next_try = now + ASK_AGAIN * if reports.len() > 1 { 1 } else { 3 };
-        if group.log.vote() != vote || !group.would_win(&reports) {
+        // A leader counts as heard only once its entries are synced, and it waits for that too.
+        if group.log.vote() != vote || !group.log.is_synced() || !group.would_win(&reports) {
             self.deferring_since = None;
         } else if now
             >= *self.deferring_since.get_or_insert(now) + DEFERENCE[group.better_rivals(&reports).min(2)]

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use openraft::{LogIdOptionExt, async_runtime::WatchReceiver};
 
 use super::Group;
@@ -19,7 +20,54 @@ pub(super) const SILENCE: Duration = ms(8000);
 /// How far behind, in entries, a member may be and be handed the group before it knows itself to be in step.
 const CLOSE: u64 = 8;
 
+/// An empty write that a successor must have synced. An idle member cannot otherwise know that its disk hangs.
+#[derive(Default)]
+pub(super) struct Trial(Option<TrialWrite>);
+
+struct TrialWrite {
+    term: u64,
+    /// How many entries the log had before it.
+    after: u64,
+    time: Time,
+}
+
+impl Trial {
+    /// A leadership that has been given notice goes by the trial that led to that, however long its work takes.
+    pub(super) fn expire(&mut self, group: &Group, term: u64, has_notice: bool) {
+        let is_old = |write: &TrialWrite| !has_notice && group.host.now() > write.time + HUNG;
+        self.0.take_if(|write| write.term != term || is_old(write));
+        if group.means_to_stay() {
+            (self.0, group.state.lock().making_way_in) = (None, None);
+        }
+    }
+
+    /// The first of `successors` that is ready. A leader that does not serve has nothing to lose, and begins no trial.
+    pub(super) async fn choose(
+        &mut self,
+        group: &Group,
+        raft: &Raft,
+        term: u64,
+        mut successors: Vec<Member>,
+    ) -> Option<MemberId> {
+        if let Some(write) = &self.0 {
+            successors.retain(|member| matched(raft, member.id) > Some(write.after));
+        }
+        let ready = group.first_ready(successors).await?;
+        group.state.lock().making_way_in = Some(term);
+        let Some(leadership) = group.leadership().filter(|_| self.0.is_none()) else { return Some(ready) };
+        self.0 = Some(TrialWrite { term, after: group.log.last().next_index(), time: group.host.now() });
+        let nothing = Command::Write { epoch: leadership.term(), changes: Bytes::new() };
+        let _ = raft.client_write_ff(nothing, None).await;
+        None
+    }
+}
+
 impl Group {
+    /// Whether a hand-over is under way, and waits only for disks and paths.
+    pub(crate) fn is_making_way(&self) -> bool {
+        self.leading_term().is_some_and(|term| self.state.lock().making_way_in == Some(term))
+    }
+
     /// The members that should lead instead of this one, which won at `since`, and seem ready to. The best is first.
     pub(super) fn successors(&self, raft: &Raft, term: u64, since: Time) -> Vec<Member> {
         if self.means_to_stay() {
@@ -44,7 +92,7 @@ impl Group {
     }
 
     /// A last acknowledgement may be from before its sender was drained or stopped, and a hand-over cannot be taken back.
-    pub(super) async fn first_ready(&self, successors: Vec<Member>) -> Option<MemberId> {
+    async fn first_ready(&self, successors: Vec<Member>) -> Option<MemberId> {
         let reports = self.survey(successors.clone()).await;
         let is_willing =
             |id: &MemberId| reports.get(id).and_then(|it| it.running).is_some_and(|it| it.willing);

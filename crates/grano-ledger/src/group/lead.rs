@@ -6,7 +6,7 @@
 
 use std::{pin::pin, time::Duration};
 
-use super::Group;
+use super::{Group, hand_over::Trial};
 use crate::{
     Error, Leadership, MemberId,
     leadership::superseded,
@@ -40,6 +40,7 @@ pub(super) struct Office {
     won: Option<(u64, Time)>,
     /// The term that it last tried to hand over, and when.
     handed_over: Option<(u64, Time)>,
+    trial: Trial,
 }
 
 impl Office {
@@ -60,8 +61,9 @@ impl Office {
         }
         let has_notice = group.leadership().is_some_and(|leadership| leadership.has_notice());
         let successors = group.successors(raft, term, since);
+        self.trial.expire(group, term, has_notice);
         if has_notice || !successors.is_empty() {
-            let successor = group.first_ready(successors).await;
+            let successor = self.trial.choose(group, raft, term, successors).await;
             if successor.is_some() {
                 group.leadership().inspect(Leadership::give_notice);
             }

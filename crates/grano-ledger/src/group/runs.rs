@@ -5,7 +5,8 @@
 //! name, and the other members refuse a run once they have met a later one.
 //!
 //! A run that stops cleanly leaves word of all that it has promised with one member, for the next run alone.
-//! Every later start must hear that member, so it cannot be passed over.
+//! Every later start must hear that member, so it cannot be passed over. A run that has had such word has
+//! forgotten nothing, so it can leave its own however early it stops.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -16,7 +17,7 @@ use super::Group;
 use crate::{
     Error, MemberId, Phase,
     rule::Rule,
-    time::ms,
+    time::{BUSY_TICK, ms},
     wire::{Farewell, Report, Request, Run},
 };
 
@@ -28,6 +29,8 @@ pub(super) struct Runs {
     pub own: Run,
     /// A member has refused this one.
     pub is_refused: bool,
+    /// The member whose word showed that this one had forgotten nothing when it started.
+    pub voucher: Option<MemberId>,
     latest: BTreeMap<MemberId, Run>,
     retired: VecDeque<Run>,
     /// Each with the run that came next, once one has.
@@ -37,7 +40,7 @@ pub(super) struct Runs {
 impl Runs {
     pub(super) fn new(own: Run) -> Self {
         let (latest, retired, farewells) = Default::default();
-        Self { own, is_refused: false, latest, retired, farewells }
+        Self { own, is_refused: false, voucher: None, latest, retired, farewells }
     }
 
     pub(super) fn latest(&self, member: MemberId) -> Option<Run> {
@@ -100,7 +103,7 @@ impl Group {
     pub(super) fn renew_run(&self) -> bool {
         let runs = &mut self.state.lock().runs;
         if runs.is_refused {
-            runs.own = self.host.random();
+            (runs.own, runs.voucher) = (self.host.random(), None);
         }
         std::mem::take(&mut runs.is_refused)
     }
@@ -110,7 +113,12 @@ impl Group {
         let (history, vote) = (self.history_id()?, self.log.vote()?.leader_id);
         let farewell =
             Farewell { history, term: vote.term, voted_for: vote.voted_for, last_log: self.last_log() };
-        (self.floor().is_none() && self.doubt().is_none()).then_some(farewell)
+        let is_intact = self.voucher().is_some() || self.floor().is_none();
+        (is_intact && self.doubt().is_none()).then_some(farewell)
+    }
+
+    fn voucher(&self) -> Option<MemberId> {
+        self.state.lock().runs.voucher
     }
 
     /// Whether the report shows that this member's disk is as its last run left it.
@@ -118,19 +126,29 @@ impl Group {
         self.farewell().is_some_and(|farewell| report.bequests.contains(&(self.own_run(), farewell)))
     }
 
-    /// Stops Raft for good, and leaves word with the member that was heard from last.
-    pub(super) async fn leave(&self) {
-        let contact = self.latest_contact();
+    /// Returns once a member that is starting should stop, and has word to leave.
+    pub(super) async fn may_leave_early(&self) {
+        self.leaving.wait().await;
+        while self.voucher().is_none() {
+            tokio::time::sleep(BUSY_TICK).await;
+        }
+    }
+
+    /// Stops Raft for good, and leaves word with the member that was heard from last. It never returns.
+    pub(super) async fn leave<T>(&self) -> T {
+        let contact = self.latest_contact().or(self.voucher());
         self.halt(Error::shut_down(), Phase::CutOff).await;
         let holder = self.members().into_iter().find(|member| Some(member.id) == contact);
         if let Some((holder, farewell)) = holder.zip(self.farewell()) {
             let _ = self.call(&holder, Request::Farewell(farewell), FAREWELL_TIMEOUT).await;
         }
+        let _ = self.left.set(());
+        std::future::pending().await
     }
 
-    /// Returns once a running member has left.
+    /// Returns once a member has left. One that is starting may have used up its last run's word by asking.
     pub(crate) async fn ask_to_leave(&self) {
-        if self.raft().is_some() && !self.is_alone() {
+        if (self.raft().is_some() || matches!(self.phase(), Phase::Starting(_))) && !self.is_alone() {
             let _ = self.leaving.set(());
             self.left.wait().await;
         }

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use openraft::storage::RaftLogStorage;
 
 use super::{
@@ -92,10 +92,12 @@ impl Group {
             if self.renew_run() {
                 (start.reports, start.has_run, asking, answers) = Default::default();
             }
-            if let Some(force) = self.state.lock().force.take() {
+            let force = self.state.lock().force.take();
+            if let Some(force) = force {
                 // Members that answered long ago may be among those that are gone.
                 start.reports.retain(|_, _| force.gives_way);
                 start.force = Some((force, self.host.now()));
+                start.reports.extend(self.find_fellow_keepers().await);
             }
             start.reports.insert(self.me(), self.report());
             let members = self.roll(&start.reports);
@@ -149,7 +151,9 @@ impl Group {
                 Some((id, report)) = answers.next() => {
                     asking.remove(&id);
                     report.retired.iter().for_each(|&run| self.state.lock().runs.retire(run));
-                    start.has_run |= self.is_vouched_for_by(&report);
+                    if self.is_vouched_for_by(&report) {
+                        (start.has_run, self.state.lock().runs.voucher) = (true, Some(id));
+                    }
                     start.reports.insert(id, report);
                 }
                 () = self.pause(ASK_AGAIN) => {}
@@ -222,9 +226,26 @@ impl Group {
         Ok(Step::Stop(phase))
     }
 
+    /// An empty keeper learns of the other from their home. If that is gone, it asks the nodes that its configuration
+    /// names. It cannot go by who calls, since anyone may.
+    async fn find_fellow_keepers(&self) -> Reports {
+        if self.is_home() || self.last_log().is_some() {
+            return Reports::new();
+        }
+        let mut neighbours = [self.host.keepers(), self.host.config.keeps_for.clone()].concat();
+        neighbours.retain(|neighbour| neighbour.id != self.home);
+        let asking =
+            neighbours.iter().map(async |it| Some((it.id, self.ask(it, ANSWER_TIMEOUT).await.ok()?)));
+        let lists_both = |(id, report): &(MemberId, Report)| {
+            [*id, self.me()].iter().all(|id| report.membership.get_node(id).is_some())
+        };
+        join_all(asking).await.into_iter().flatten().filter(lists_both).collect()
+    }
+
     fn check_may_go_alone(&self, hearing: &Hearing, members: &[Member]) -> Result<()> {
         if !self.is_home() || hearing.best(members) != self.me() {
-            let advice = "start its home node, on an empty folder if need be, and force both";
+            let advice = "start its home node, on an empty folder if need be, and force both. If the other keeper \
+                          runs, name that in `keeps_for` here instead";
             return Err(Error::Unavailable(format!("a majority of the group did not answer; {advice}")));
         }
         let called = self.state.lock().called;

@@ -95,8 +95,20 @@ pub(crate) fn size_of_entry(entry: &Entry) -> usize {
 }
 
 impl Log {
-    pub(crate) fn load(home: MemberId, store: Arc<dyn Store>) -> io::Result<Self> {
+    /// A store that is being salvaged may have damage among the entries up to `applied`. Those are then compacted away.
+    pub(crate) fn load(home: MemberId, store: Arc<dyn Store>, applied: Option<LogId>) -> io::Result<Self> {
         let purged: Option<LogId> = store::load(&*store, &keys::purged(home))?;
+        Self::load_after(home, store.clone(), purged).or_else(|error| {
+            let upto = applied.filter(|_| applied > purged).ok_or(error)?;
+            let log = Self::load_after(home, store, applied)?;
+            let mut puts = log.removals(purged.next_index()..applied.next_index());
+            puts.push(log.purge_record(upto));
+            drop(log.store.write(puts, Until::Visible));
+            Ok(log)
+        })
+    }
+
+    fn load_after(home: MemberId, store: Arc<dyn Store>, purged: Option<LogId>) -> io::Result<Self> {
         let vote = store::load(&*store, &keys::vote(home))?;
         let mut state = State { vote, purged, last: purged, ..State::default() };
         let log = Self { home, store, state: Arc::default() };
@@ -155,6 +167,10 @@ impl Log {
 
     fn vote_record(&self, vote: &Vote) -> Put {
         (keys::vote(self.home), Some(codec::encode(vote)))
+    }
+
+    fn purge_record(&self, upto: LogId) -> Put {
+        (keys::purged(self.home), Some(codec::encode(&upto)))
     }
 
     fn entry_record(&self, entry: &Entry) -> Put {
@@ -327,7 +343,7 @@ impl RaftLogStorage<Types> for Log {
             state.memberships.retain(|membership| membership.log_id().index() > Some(upto.index));
             removals
         };
-        puts.push((keys::purged(self.home), Some(codec::encode(&upto))));
+        puts.push(self.purge_record(upto));
         if keeps_some {
             // Raft sends and answers no heartbeat while it waits here. A crash only brings the entries back.
             drop(self.store.write(puts, Until::Visible));

@@ -502,3 +502,68 @@ fn a_keeper_that_died_while_it_led_and_was_replaced_holds_nothing_to_drain() {
         );
     });
 }
+
+#[test]
+fn beside_a_dead_keeper_a_member_comes_back_however_early_it_is_stopped_again() {
+    for (node, millis) in [HOME, 1].into_iter().flat_map(|node| [0, 10, 30, 60, 150].map(|ms| (node, ms))) {
+        let mut sim = Sim::new(millis, true);
+        sim.kill(2);
+        sim.run(1000);
+        sim.stop(node);
+        sim.run(500);
+        for _ in 0..2 {
+            sim.start(node);
+            sim.run(millis);
+            sim.stop(node);
+        }
+        sim.start(node);
+        expect_write(&mut sim, 8000, &[HOME]);
+        assert_eq!(sim.finish(), Ok(()), "node {node}, {millis} ms");
+    }
+}
+
+#[test]
+fn beside_a_dead_keeper_a_member_comes_back_from_a_stop_while_it_was_behind() {
+    for_each_seed(true, |sim| {
+        sim.stop(1);
+        expect_write(sim, 2000, &[HOME]);
+        sim.kill(2);
+        sim.net.allow_only_reports_to(1);
+        sim.start(1);
+        sim.expect_within(1000, "it is behind", |sim| sim.phase(1) == Some(Phase::CatchingUp));
+        sim.net.heal();
+        sim.stop(1);
+        sim.start(1);
+        expect_write(sim, 8000, &[HOME]);
+    });
+}
+
+#[test]
+fn a_stop_during_a_start_does_not_vouch_for_an_old_disk() {
+    for_each_seed(true, |sim| {
+        let old = sim.copy_disk(HOME);
+        sim.net.isolate(1);
+        expect_write(sim, 2000, &[HOME]);
+        sim.kill(2);
+        sim.swap_disk(HOME, old);
+        sim.net.heal();
+        sim.start(HOME);
+        sim.run(200);
+        sim.stop(HOME);
+        sim.start(HOME);
+        sim.run(5000);
+        sim.expect(sim.phase(HOME) == Some(Phase::Starting(vec![id(2)])), "the home waits");
+    });
+}
+
+#[test]
+fn a_keeper_that_has_no_keepers_of_its_own_can_be_drained() {
+    for_each_seed(true, |sim| {
+        sim.kill(HOME);
+        expect_write(sim, 8000, &[1, 2]);
+        let serving = if sim.checker.lease(1).is_some() { 1 } else { 2 };
+        let drain = sim.command(serving, |node| async move { node.drain().await });
+        assert_eq!(sim.outcome(drain), Ok(()));
+        expect_write(sim, 2000, &[3 - serving]);
+    });
+}

@@ -133,6 +133,52 @@ fn with_takeover_off_the_home_writes_while_it_reaches_either_keeper() {
     });
 }
 
+#[test]
+fn a_drain_passes_over_an_idle_keeper_whose_disk_hangs() {
+    for hung in [1, 2] {
+        let mut sim = Sim::new(0, true);
+        sim.checker.writing = false;
+        sim.run(2000);
+        slow_down(&sim, &[hung], 600_000);
+        let drain = sim.command(HOME, |node| async move { node.drain().await });
+        assert_eq!(sim.outcome(drain), Ok(()));
+        sim.checker.writing = true;
+        sim.expect_write(2000, &[3 - hung]);
+        speed_up(&mut sim);
+        assert_eq!(sim.finish(), Ok(()));
+    }
+}
+
+#[test]
+fn a_keeper_does_not_hand_back_to_an_idle_home_whose_disk_hangs() {
+    let mut sim = Sim::new(0, true);
+    sim.command(HOME, |node| async move { node.drain().await });
+    sim.expect_write(3000, &[1, 2]);
+    sim.checker.writing = false;
+    sim.run(2000);
+    slow_down(&sim, &[HOME], 600_000);
+    sim.undrain(HOME);
+    sim.run(3000);
+    sim.checker.writing = true;
+    sim.expect_write(1000, &[1, 2]);
+    sim.expect(sim.checker.leaderships == 2, "the keeper's leadership goes on");
+    speed_up(&mut sim);
+    assert_eq!(sim.finish(), Ok(()));
+}
+
+#[test]
+fn a_drain_waits_for_a_hand_over_on_slow_disks() {
+    for millis in [800, 1500] {
+        for_each_seed(true, |sim| {
+            slow_down(sim, &[HOME, 1, 2], millis);
+            let drain = sim.command(HOME, |node| async move { node.drain().await });
+            assert_eq!(sim.outcome(drain), Ok(()));
+            sim.expect_within(8 * millis, "a keeper serves", |sim| sim.checker.leaderships == 2);
+            speed_up(sim);
+        });
+    }
+}
+
 /// Each round gives the members new speeds and one of them a fault. Nothing is sped up before writes must go on.
 fn sluggish(seed: u64) -> Result<(), String> {
     let mut sim = Sim::new(seed, !seed.is_multiple_of(4));

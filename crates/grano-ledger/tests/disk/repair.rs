@@ -16,9 +16,14 @@ use crate::{
 
 /// Flips a bit of the record `row42`, which comes after its log entry in the table.
 fn damage_a_record(cluster: &Cluster) {
+    damage_row(cluster, |copies| copies.last());
+}
+
+fn damage_row(cluster: &Cluster, pick: fn(&[usize]) -> Option<&usize>) {
     let table = first_table(cluster);
-    let bytes = fs::read(&table).unwrap();
-    let offset = bytes.windows(16).rposition(|window| window == &value(42)[..16]).unwrap();
+    let (bytes, row) = (fs::read(&table).unwrap(), value(42));
+    let copies: Vec<_> = (0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(&row[..16])).collect();
+    let offset = *pick(&copies).unwrap();
     File::options().write(true).open(table).unwrap().write_all_at(b"1", offset as u64).unwrap();
 }
 
@@ -111,6 +116,27 @@ async fn with_no_keepers_a_damaged_record_is_refused_at_the_start_unless_the_ope
     let leadership = cluster.leadership(0).await;
     assert!(leadership.get(b"row42").unwrap_err().to_string().contains("is damaged"));
     assert_eq!(get(&leadership, "row7").unwrap().as_bytes(), value(7));
+}
+
+#[tokio::test]
+async fn a_salvage_does_without_log_entries_that_were_applied() {
+    let cluster = Cluster::new(&[]);
+    cluster.start(0);
+    fill(&cluster, &cluster.leadership(0).await).await;
+    cluster.stop(0).await;
+    damage_row(&cluster, |copies| copies.first());
+    let refusal = cluster.try_start(0).err().unwrap().to_string();
+
+    fs::write(cluster.path(0).join("ledger.salvage"), "").unwrap();
+    for round in ["first", "second"] {
+        cluster.start(0);
+        let leadership = cluster.leadership(0).await;
+        read_all(&leadership).unwrap();
+        leadership.write(put(round, "saved")).await.unwrap();
+        assert_eq!(get(&leadership, "first").unwrap(), "saved");
+        cluster.stop(0).await;
+    }
+    assert!(refusal.contains("ledger.salvage"), "{refusal}");
 }
 
 #[tokio::test]

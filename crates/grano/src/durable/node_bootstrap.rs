@@ -190,6 +190,22 @@ mod tests {
         }
     }
 
+    #[tokio::test]
+    async fn only_a_peers_home_can_make_a_keeper_forget_it() -> Result<()> {
+        let (network, builder, data) = (Network::new(), crate::Node::builder, tempfile::tempdir().unwrap());
+        let (home, stranger) = (network.node(builder()).await?, network.node(builder()).await?);
+        let keeper = network.node(builder().data_dir(data.path()).keeps_for([home.contact()])).await?;
+        let ask = async |caller: &Arc<Peer>| {
+            let root = caller.root_of(&keeper.contact(), keeper.key());
+            root.call(forget_call(PublicKey([7; 32]))).await.map(drop).map_err(|error| error.kind())
+        };
+        let own_peer = |node: &crate::Node| node.raw().peer(&node.key()).unwrap();
+        assert_eq!(ask(&own_peer(&home)).await, Ok(()));
+        assert_eq!(ask(&own_peer(&stranger)).await, Err(ErrorKind::Refused));
+        assert_eq!(ask(home.transient_peer().raw()).await, Err(ErrorKind::Refused));
+        Ok(())
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_heartbeat_passes_a_part_that_is_on_its_way() {
         let network = Network::new();

@@ -8,8 +8,8 @@ use grano_vat::{Contact, Error, PublicKey, Result};
 use super::{Durable, contact, ledger_error, member};
 use crate::Peer;
 
-/// How long a drain waits for a keeper to serve, which may have to wait out a lease first.
-const STAND_IN: Duration = Duration::from_secs(8);
+/// How long a drain waits for a keeper to serve, which takes several syncs, and perhaps the wait for a lease.
+const STAND_IN: Duration = Duration::from_secs(15);
 
 /// How one ledger looks from one of its members.
 #[derive(Clone, Debug)]
@@ -85,9 +85,16 @@ impl Durable {
 
     pub async fn drain(&self) -> Result<()> {
         let ledger = self.services.ledger.clone();
+        let is_alone = ledger.status().first().is_some_and(|own| own.members.len() == 1);
+        if is_alone && !self.peers().await?.is_empty() {
+            return Err(Error::failed("cannot hand over this node's own peers: it has no keepers"));
+        }
         let draining = async move {
             let drained = async {
                 ledger.drain().await.map_err(ledger_error)?;
+                if is_alone {
+                    return Ok(());
+                }
                 let nobody = |_| Error::failed("no keeper has begun to serve this node's peers");
                 tokio::time::timeout(STAND_IN, until_served_elsewhere(&ledger)).await.map_err(nobody)
             };
@@ -95,7 +102,7 @@ impl Durable {
             drained.await.inspect_err(|_| ledger.undrain())
         };
         // No limit: the ledger's objects first work off what they have accepted.
-        self.services.runtime.spawn(draining).await.map_err(super::task_error)?
+        self.spawn(draining).await
     }
 
     pub fn undrain(&self) {
@@ -103,10 +110,16 @@ impl Durable {
     }
 
     pub async fn replace_keeper(&self, old: PublicKey, new: Contact) -> Result<()> {
-        let services = &self.services;
-        let ledger = services.ledger.clone();
-        let replacing = async move { ledger.replace_keeper(MemberId(old.0), member(new)).await };
-        services.runtime.spawn(replacing).await.map_err(super::task_error)?.map_err(ledger_error)
+        let ledger = self.services.ledger.clone();
+        self.spawn(
+            async move { ledger.replace_keeper(MemberId(old.0), member(new)).await.map_err(ledger_error) },
+        )
+        .await
+    }
+
+    /// Runs `work` on the node's runtime with no time limit, so that any executor may await it.
+    pub async fn spawn(&self, work: impl Future<Output = Result<()>> + Send + 'static) -> Result<()> {
+        self.services.runtime.spawn(work).await.map_err(super::task_error)?
     }
 
     pub async fn force_ledger(&self, home: PublicKey) -> Result<()> {

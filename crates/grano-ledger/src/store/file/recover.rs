@@ -58,12 +58,13 @@ pub(super) fn inspect(
         if written < synced {
             return Err(Fault::Damaged(format!("it holds {written} of {synced} synced writes")));
         }
-        // A start reads all but the groups' records, so damage there must not be found only later.
-        for (from, to) in [(keys::FIRST, keys::RECORDS), (&keys::end_of(keys::RECORDS), keys::END)] {
-            tables.snapshot().scan(from, to, &mut |_, _| true)?;
-        }
         if on_damage == OnDamage::Fail {
-            check_records(store, &tables)?;
+            check_tables(store, &tables)?;
+        } else {
+            // A start reads all but the groups' records, so damage there must not be found only later.
+            for (from, to) in [(keys::FIRST, keys::RECORDS), (&keys::end_of(keys::RECORDS), keys::END)] {
+                tables.snapshot().scan(from, to, &mut |_, _| true)?;
+            }
         }
         Ok(accept(&tables)?)
     })
@@ -71,7 +72,7 @@ pub(super) fn inspect(
 
 /// With no keepers, the cure for a damaged record is a backup. Writes that were acknowledged between this start and
 /// the restore would be lost, so only an operator who has no backup may go on.
-fn check_records(store: &Path, tables: &Tables) -> Result<(), Fault> {
+fn check_tables(store: &Path, tables: &Tables) -> Result<(), Fault> {
     let consent = store.with_added_extension("salvage");
     if consent.try_exists()? {
         return Ok(());
