@@ -15,7 +15,8 @@ use crate::secrets;
 pub(super) async fn drain(admin: &Ref<Admin>, output: Output) -> Outcome {
     progress("Handing the tenants to a keeper", admin.drain()).await??;
     output.show(&json!({ "drained": true }), |_| {
-        "A keeper now serves this node's tenants. `grano undrain` or a restart takes them back.".to_owned()
+        "Other nodes now serve the tenants that were here. `grano undrain` or a restart ends the drain."
+            .to_owned()
     })
 }
 
@@ -34,12 +35,16 @@ pub(super) async fn replace_keeper(
         progress("Copying the ledger to the new keeper", admin.replace_keeper(old, format_contact(new)))
             .await??;
     let new = new.key.to_string();
-    output.show(&json!({ "old": old, "new": new }), |_| {
-        format!(
+    output.show(&json!({ "old": old, "new": new }), |_| match &old {
+        Some(old) => format!(
             "{} now keeps the ledger in place of {}. The configuration file says so too.",
             short(&new),
-            short(&old)
-        )
+            short(old)
+        ),
+        None => format!(
+            "{} keeps the ledger already, and the old key is no keeper's. Nothing was changed.",
+            short(&new)
+        ),
     })
 }
 

@@ -16,11 +16,20 @@ pub(crate) struct KeeperChange {
 
 impl KeeperChange {
     /// `old` is the start of a keeper's key, or its whole id. After an interrupted change it may be only
-    /// in the file, or only among the ledger's `keepers`.
-    pub(crate) fn plan(path: &Path, old: &str, keepers: Vec<Contact>) -> Outcome<Self> {
+    /// in the file, or only among the ledger's `keepers`. `None` if it is in neither, and `new` is in both.
+    pub(crate) fn plan(
+        path: &Path,
+        old: &str,
+        new: &Contact,
+        keepers: Vec<Contact>,
+    ) -> Outcome<Option<Self>> {
         let start = old.split('@').next().unwrap_or_default().trim().to_lowercase();
-        let keys = NodeConfig::load(path)?.keepers.into_iter().chain(keepers).map(|keeper| keeper.key);
+        let configured = NodeConfig::load(path)?.keepers;
+        let keys = configured.iter().chain(&keepers).map(|keeper| keeper.key);
         let leaving: BTreeSet<_> = keys.filter(|key| key.to_string().starts_with(&start)).collect();
+        if leaving.is_empty() && configured.contains(new) && keepers.contains(new) {
+            return Ok(None);
+        }
         let (Some(&old), 1) = (leaving.first(), leaving.len()) else {
             let message = format!("`{start}` is not the start of one keeper's key in {}", path.display());
             return Err(Failure::new(Exit::BadInput, message));
@@ -29,7 +38,7 @@ impl KeeperChange {
         let path = path.canonicalize().map_err(Failure::io("read", path))?;
         // Find out now whether the file can be rewritten.
         PrivateFile::stage(&path)?;
-        Ok(Self { path, old })
+        Ok(Some(Self { path, old }))
     }
 
     /// Returns the key of the keeper that left.

@@ -42,9 +42,78 @@ fn a_replacement_that_did_not_reach_the_file_is_finished_by_repeating_it() {
     site.run(&replace).text();
     let config: toml::Table = site.read("node0/grano.toml").parse().unwrap();
     assert_eq!(config["keepers"], vec![id(&site, 1), id(&site, 3)].into());
+    assert!(site.run(&replace).text().contains("keeps the ledger already"));
     site.stop(2, Signal::TERM);
     site.start(2);
     site.await_ready(2);
+}
+
+#[test]
+fn a_replacement_is_refused_an_address_at_which_the_keeper_does_not_answer() {
+    let mut site = Site::running(3);
+    site.run(&format!("init node3 -a {}", site.address(3))).text();
+    site.set(3, "metrics", &format!("\"{}\"", site.metrics_address(3)));
+    site.set(3, "keeps_for", &format!("[\"{}\"]", id(&site, 0)));
+    site.start(3);
+    // It has dialled the home by then.
+    site.await_ready(3);
+    let (config, wrong) = (site.read("node0/grano.toml"), site.address(4));
+    let new = id(&site, 3).replace(&site.address(3), &wrong);
+    let replace = site.run(&format!("keeper replace {} {new}", &id(&site, 2)[..12]));
+    assert!(replace.code != 0 && replace.stderr.contains(&wrong), "{replace:?}");
+    assert_eq!(site.read("node0/grano.toml"), config);
+}
+
+#[test]
+fn a_keeper_with_no_keepers_of_its_own_is_drained_unless_it_has_tenants() {
+    let mut site = Site::empty();
+    for node in 0..3 {
+        site.run(&format!("init node{node} -a {}", site.address(node))).text();
+        site.set(node, "metrics", &format!("\"{}\"", site.metrics_address(node)));
+        site.set(node, "threads", "2");
+    }
+    site.set(0, "keepers", &format!("{:?}", [id(&site, 1), id(&site, 2)]));
+    (1..3).for_each(|node| site.set(node, "keeps_for", &format!("{:?}", [id(&site, 0)])));
+    (0..3).for_each(|node| site.start(node));
+    (0..3).for_each(|node| site.await_ready(node));
+    site.furnish("node0", "carol", "document", "plan");
+    site.run("drain").text();
+    let serves = |node| site.run(&format!("-c node{node} tenant list")).text().contains("carol");
+    eventually("a keeper has the tenant", || serves(1) || serves(2));
+    let (first, second) = if serves(1) { (1, 2) } else { (2, 1) };
+
+    site.run(&format!("-c node{first} drain")).text();
+    eventually("the other has it", || serves(second));
+    site.run(&format!("-c node{first} undrain")).text();
+    site.run(&format!("-c node{second} tenant add dave")).text();
+    site.run(&format!("-c node{second} drain")).fails(1, "no keepers");
+    assert!(serves(second));
+    site.run("call plan.ticket read").text();
+}
+
+#[test]
+fn both_keepers_are_forced_on_without_their_home_though_one_has_lost_its_data() {
+    let mut site = Site::running(3);
+    site.furnish("node0", "carol", "document", "plan");
+    // A backup waits until its node has every write.
+    site.run("-c node2 backup node2.backup").text();
+    (0..3).for_each(|node| site.stop(node, Signal::KILL));
+    site.sh("rm -r node1/data");
+    (1..3).for_each(|node| site.start(node));
+    for node in 1..3 {
+        eventually("it answers", || site.run(&format!("-c node{node} status")).code == 0);
+    }
+    let home = &id(&site, 0)[..12];
+    for node in 1..3 {
+        site.run(&format!("-c node{node} keeper force --accept-loss {home}"));
+    }
+    let serves = |node| {
+        let status = site.run(&format!("-c node{node} status --json")).json();
+        status["tenants"].as_array().unwrap().iter().any(|tenant| tenant["name"] == "carol")
+    };
+    eventually("a keeper serves", || serves(1) || serves(2));
+    // It may lack a revocation.
+    assert_eq!(site.run("call plan.ticket read").code, 77);
 }
 
 #[test]

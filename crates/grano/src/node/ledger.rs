@@ -4,7 +4,7 @@ use std::path::Path;
 
 use grano_vat::{Contact, Error, PublicKey, Result};
 
-use super::Node;
+use super::{Node, Transport, scout};
 use crate::Peer;
 use crate::durable::{Backup, LedgerStatus, LoadCheck, PeerEvents};
 
@@ -61,6 +61,8 @@ impl Node {
 
     /// Hands every ledger that this node serves to another member, and serves none until
     /// [`undrain`](Self::undrain). Tickets go on working there. References opened here break.
+    ///
+    /// A node that has peers of its own and no keepers refuses, and moves nothing.
     pub async fn drain(&self) -> Result<()> {
         self.durable().drain().await
     }
@@ -71,8 +73,11 @@ impl Node {
     }
 
     /// Moves this node's ledger off one keeper, dead or alive, and onto a running node that names
-    /// this one in [`keeps_for`](crate::NodeBuilder::keeps_for).
+    /// this one in [`keeps_for`](crate::NodeBuilder::keeps_for). That node must answer at the address in `new`.
     pub async fn replace_keeper(&self, old: PublicKey, new: Contact) -> Result<()> {
+        if matches!(self.0.transport, Transport::Sockets(_)) {
+            self.durable().spawn(scout::check_address(new.clone())).await?;
+        }
         self.durable().replace_keeper(old, new).await
     }
 

@@ -5,6 +5,8 @@ mod ledger;
 #[cfg(feature = "ledger")]
 mod port;
 #[cfg(feature = "ledger")]
+mod scout;
+#[cfg(feature = "ledger")]
 mod storage;
 #[cfg(feature = "ledger")]
 mod twin;

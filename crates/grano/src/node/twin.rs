@@ -12,9 +12,9 @@ use grano_vat::{Contact, Error, PublicKey, Result, SecretKey};
 use tokio::net::TcpStream;
 use tokio::sync::OnceCell;
 
-use super::Node;
-use crate::durable::{Settings, addresses_call, saved_key};
-use crate::{DialPolicy, NetConfig, codec};
+use super::{Node, scout};
+use crate::NetConfig;
+use crate::durable::{Settings, saved_key};
 
 /// How long a silent address may hold up an ordinary restart.
 const GLANCE: Duration = Duration::from_millis(500);
@@ -66,18 +66,14 @@ impl Scout {
     /// Asks a node where it knows the key to be. Returns its address and its answer, if it gave any.
     async fn ask(&self, key: PublicKey, hints: &[String]) -> Option<(String, Result<Vec<String>>)> {
         let address = listening(hints).await?;
-        let peer = self.node.get_or_try_init(start_scout).await.ok()?.transient_peer();
-        let node_bootstrap = peer.raw().root_of(&Contact { key, hints: vec![address.clone()] }, key);
-        let answer = node_bootstrap.call(addresses_call(self.key)).await.and_then(codec::decode);
-        (!answer.as_ref().is_err_and(Error::is_broken)).then_some((address, answer))
+        let start = || {
+            tracing::info!("starting a temporary node, to ask whether this one is already running");
+            scout::start()
+        };
+        let node = self.node.get_or_try_init(start).await.ok()?;
+        let answer = scout::ask(node, &Contact { key, hints: vec![address.clone()] }, self.key).await?;
+        Some((address, answer))
     }
-}
-
-/// Boxed, because it is a start within a start. Every address that it dials was written by the
-/// operator of this node or of a member.
-fn start_scout() -> future::BoxFuture<'static, Result<Node>> {
-    tracing::info!("starting a temporary node, to ask whether this one is already running");
-    Node::builder().threads(1).dial_policy(DialPolicy::Anywhere).start().boxed()
 }
 
 /// The first address to accept a connection. A link would go on trying the others for seconds.
