@@ -60,16 +60,13 @@ def call(ticket, *words):
 class Node:
     """A node's folder. It listens on `port`, serves metrics on the next, and OCapN on the one after that."""
 
-    def __init__(self, name, program=GRANO, ocapn=False, slow_disk=False, host="127.0.0.1", **settings):
+    def __init__(self, name, program=GRANO, ocapn=False, host="127.0.0.1", **settings):
         self.name, self.program, self.port, self.process = name, program, next(PORTS), None
         self.folder, self.ocapn_port, self.prefix = Path(name).absolute(), self.port + 2, []
         must(grano("init", self.folder, "-a", f"{host}:{self.port}"))
         self.set(listen=f"{host}:{self.port}", threads=2, **settings)
         if ocapn:
             self.set(ocapn__listen=f"127.0.0.1:{self.ocapn_port}")
-        if slow_disk:
-            must(run("cc", "-shared", "-fPIC", Path(__file__).with_name("slow_disk.c"), "-o", f"{name}.so"))
-            self.prefix = ["env", f"LD_PRELOAD={self.folder}.so", f"SYNC_DELAY={self.folder}.delay"]
         self.id = self.ok("id")
         self.key = self.id.split("@")[0]
 
@@ -80,10 +77,6 @@ class Node:
             key, value = key.replace("__", "."), json.dumps(value, default=lambda node: node.id)
             text = re.sub(rf"(?ms)^{key} = (\[.*?\]|[^\n]*)\n", "", text) + f"{key} = {value}\n"
         (self.folder / "grano.toml").write_text(text)
-
-    def delay_syncs(self, seconds):
-        """Needs `slow_disk`."""
-        Path(f"{self.folder}.delay").write_text(str(seconds))
 
     def run(self, *words, **options):
         return run(self.program, "-c", self.folder, *words, **options)
