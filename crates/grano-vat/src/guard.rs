@@ -1,6 +1,6 @@
 //! References that came in through a membrane, and the mark on those that are given outright.
 //!
-//! A guard is its holder's own. The holder checks the gates whenever it sends, and hands the reference on as it came.
+//! A guard is its holder's own. The holder checks the gates whenever it sends. Another peer gets gates in its place.
 
 use std::borrow::Cow;
 use std::future::pending;
@@ -159,6 +159,32 @@ impl Membrane {
         };
         self.peer.vat.spawn(wait).detach();
         fence
+    }
+}
+
+impl Peer {
+    /// `cap` as it goes in a result to `to`, a neighbour, or else to another node. This peer waits for a promise.
+    pub(crate) fn trade_guard(self: &Arc<Self>, cap: &mut Cap, to: Option<&Arc<Peer>>) {
+        // First, so that a promise which settles meanwhile is seen with its guard.
+        let may_become_guarded = cap.may_become_guarded();
+        *cap = match cap.unwrap() {
+            Ok((_, Some(guard))) if to.is_none_or(|to| !Arc::ptr_eq(to, &guard.peer)) => {
+                Membrane::new(&guard.peer, guard.gates.clone()).let_out(cap.without_mark(), to)
+            }
+            Ok((_, None)) if may_become_guarded => {
+                let (peer, to) = (self.clone(), to.cloned());
+                self.copy_promise(
+                    cap,
+                    cap.awaits_of_copy(),
+                    |it| it.offer().is_some(),
+                    move |mut settled| {
+                        peer.trade_guard(&mut settled, to.as_ref());
+                        settled
+                    },
+                )
+            }
+            _ => return,
+        };
     }
 }
 

@@ -246,6 +246,10 @@ impl Recipient {
                 resolver.resolve(target);
             }
             Recipient::Remote(session, question) => {
+                result
+                    .iter_mut()
+                    .flat_map(|it| &mut it.caps)
+                    .for_each(|cap| session.local.trade_guard(cap, None));
                 let mut state = session.vat.lock();
                 state.answer(session.id, question, result);
                 if state.accounts.is_short_of_reply_room() {
@@ -255,7 +259,10 @@ impl Recipient {
             Recipient::Callback(on_reply) => on_reply(result),
             Recipient::Controlled(control) => control.answer(result),
             Recipient::Peer(peer) => {
-                result.iter_mut().for_each(|payload| peer.0.take_over(payload, None));
+                for payload in result.iter_mut() {
+                    payload.caps.iter_mut().for_each(|cap| peer.0.trade_guard(cap, Some(&peer.0)));
+                    peer.0.take_over(payload, None);
+                }
                 peer.1.pass_on(result);
             }
             Recipient::Outside(exit) => exit.give(result),

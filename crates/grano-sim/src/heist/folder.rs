@@ -145,6 +145,11 @@ impl Estate {
         cap
     }
 
+    fn may_be_hosted_by(&self, cap: &Cap, host: Tenant) -> bool {
+        cap.is_pending()
+            || self.folders.lock().iter().any(|it| it.host == host && it.cap.identity() == cap.identity())
+    }
+
     fn may_be_secret(&self, cap: &Cap) -> bool {
         cap.is_pending()
             || self.folders.lock().iter().any(|it| it.is_secret && it.cap.identity() == cap.identity())
@@ -212,7 +217,7 @@ impl Servant for Folder {
         drop(shadow);
 
         let (argument, Item { cap: item, is_own }) = (payload.caps.pop(), self.item(first));
-        // A guard is its holder's own, so a reference loses it in a reply, or on the way to its own host.
+        // A reference loses its guard on the way to its own host, who could reach it anyway.
         let would_lose_guard = self.is_secret && is_wary && caller != self.host;
         let result = match verb {
             Verb::Misplace => {
@@ -228,7 +233,9 @@ impl Servant for Folder {
                 self.items.lock().extend(kept.map(|cap| Item { cap, is_own: false }));
                 return responder.reply(Ok(Payload::default()));
             }
-            Verb::Get if would_lose_guard && !is_own => Err(Error::failed("not ours")),
+            Verb::Get if would_lose_guard && !is_own && estate.may_be_hosted_by(&item, caller) => {
+                Err(Error::failed("not ours"))
+            }
             Verb::Get => Ok(item),
             Verb::Echo => Ok(argument.unwrap_or(item)),
             Verb::Create => Ok(self.keep(estate.folder(self.host, &peer, self.is_secret, Vec::new()), true)),

@@ -224,9 +224,13 @@ impl Family {
         crossed.flat_map(|(path, split)| self.go_out_through(path, &guards[..split], object, again)).collect()
     }
 
-    /// A result goes out. Another node's object keeps its guard if it goes to the same peer.
+    /// A result goes out. Another node's object keeps its guard if it goes to the same peer. Any other peer gets
+    /// the guard's gates, even through no membrane.
     pub fn return_through(&self, path: Path, membrane: &Membrane, trip: Trip) -> Vec<Path> {
         let guard = path.guard();
+        if membrane.gates.is_empty() && trip.from != trip.to {
+            return self.go_out(path, &Membrane { gates: guard, object: None }, trip);
+        }
         let keeps = trip.from == trip.to
             && trip.from.0 != path.host.0
             && !guard.is_empty()

@@ -192,7 +192,7 @@ async fn a_listener_hears_nothing_after_a_revocation_and_loses_what_it_was_sent(
 }
 
 #[tokio::test(start_paused = true)]
-async fn what_came_in_is_guarded_for_its_holder_and_handed_on_as_it_came() {
+async fn what_came_in_is_guarded_for_its_holder_and_handed_on_behind_the_gate() {
     let Scene { network, bob, carol, own, lent, revoker } = Scene::new().await;
     let (dave, bobs) = (network.peer().await, bob.host(Doc::default()));
     lent.add(&bobs).await.unwrap();
@@ -200,12 +200,12 @@ async fn what_came_in_is_guarded_for_its_holder_and_handed_on_as_it_came() {
     let (fork, watcher) = (held.fork().await.unwrap(), held.broken());
     let (daves, daves_fork) =
         (give(&carol, &held, &dave).await.unwrap(), give(&carol, &fork, &dave).await.unwrap());
-    assert!(works(&held).await && works(&fork).await);
+    assert!(works(&held).await && works(&fork).await && works(&daves).await && works(&daves_fork).await);
 
     revoker.revoke().await;
     assert!(!works(&held).await && !works(&fork).await);
     assert_eq!(watcher.await.kind(), ErrorKind::Revoked);
-    assert!(works(&daves).await && works(&daves_fork).await && works(&bobs).await);
+    assert!(!works(&daves).await && !works(&daves_fork).await && works(&bobs).await);
 }
 
 #[tokio::test(start_paused = true)]

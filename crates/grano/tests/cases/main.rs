@@ -20,6 +20,7 @@ mod piped_on_late_call;
 mod promise_cycle;
 mod removed_peers;
 mod restore_cycle;
+mod returned_listener;
 mod revived_ticket;
 mod revoked_polls;
 mod round_trips;
