@@ -147,6 +147,10 @@ impl Network {
                 self.tcp.flush(token);
                 self.maintain(link);
             }
+            Change::Unheard(link, token, is_unheard) => {
+                self.routes.get_mut(&link).into_iter().for_each(|route| route.set_unheard(token, is_unheard));
+                self.maintain(link);
+            }
             Change::Closed { link, token, was_accepted, failure } => {
                 let Some(route) = self.routes.get_mut(&link) else { return };
                 route.detach(token, was_accepted, now);

@@ -38,6 +38,8 @@ pub(crate) struct Route {
     remote: PublicKey,
     /// The open TCP connections, oldest first.
     pub(crate) streams: Tokens,
+    /// Those of them that are not being acknowledged. The path may only be slow, so each stays until another opens.
+    unheard: Tokens,
     /// When it has asked to be looked at again.
     pub(crate) due: Time,
     attempts: Vec<Attempt>,
@@ -110,6 +112,7 @@ impl Route {
         Self {
             remote,
             streams: Tokens::new(),
+            unheard: Tokens::new(),
             due: Time::NEVER,
             attempts: Vec::new(),
             fallbacks: VecDeque::new(),
@@ -130,6 +133,7 @@ impl Route {
 
     /// Gives up its TCP connections, open or not.
     pub(crate) fn take_streams(&mut self) -> Tokens {
+        self.unheard.clear();
         self.streams.drain(..).chain(self.attempts.drain(..).map(|attempt| attempt.token)).collect()
     }
 
@@ -146,17 +150,25 @@ impl Route {
         self.opened(now);
         (self.last_stream, self.has_fallen_back) = (now, true);
         self.attempts.retain(|attempt| attempt.token != token);
+        let unheard = std::mem::take(&mut self.unheard);
+        self.streams.retain(|stream| !unheard.contains(stream));
         self.streams.push(token);
         // After crossed dials the ends may disagree on which is newest, so only one of them chooses.
         let keep = if own_key.0 < self.remote.0 { 1 } else { MAX_OPEN };
         let older = self.streams.drain(..self.streams.len().saturating_sub(keep));
-        older.chain(self.attempts.iter().map(|attempt| attempt.token)).collect()
+        older.chain(unheard).chain(self.attempts.iter().map(|attempt| attempt.token)).collect()
+    }
+
+    pub(crate) fn set_unheard(&mut self, token: Token, is_unheard: bool) {
+        self.unheard.retain(|stream| *stream != token);
+        self.unheard.extend((is_unheard && self.streams.contains(&token)).then_some(token));
     }
 
     /// Removes a TCP connection that has ended. If the other end dialled it, that end gets to redial first.
     pub(crate) fn detach(&mut self, token: Token, was_accepted: bool, now: Time) {
         self.attempts.retain(|attempt| attempt.token != token);
         self.streams.retain(|stream| *stream != token);
+        self.set_unheard(token, false);
         if was_accepted {
             (self.need, self.next_dial) = (Need::Connection, now + HEAD_START);
         }
@@ -185,10 +197,11 @@ impl Route {
             }
         }
         let probation = self.last_opened + PROBATION;
-        if now < probation && (proven.is_some() || !self.streams.is_empty()) {
+        let has_good_stream = self.streams.len() > self.unheard.len();
+        if now < probation && (proven.is_some() || has_good_stream) {
             return Step::Wait(probation);
         }
-        let is_carried = proven > Some(Time(0)) || !self.streams.is_empty();
+        let is_carried = proven > Some(Time(0)) || has_good_stream;
         let check = (is_carried && !status.until_overdue.is_zero()).then(|| now + status.until_overdue);
         let need = match (check, proven) {
             (Some(check), Some(_)) => {

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::time::Duration;
+use std::os::fd::AsRawFd;
 
 use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, Socket, Type};
@@ -57,6 +57,25 @@ pub(crate) fn limit_unsent(socket: &Socket, bytes: usize) -> io::Result<()> {
     socket.set_tcp_notsent_lowat(bytes.min(UNSENT_LIMIT) as u32)
 }
 
+/// Whether the kernel has timed out on something that it sent, and has had no acknowledgement of that since.
+pub(crate) fn is_retrying(socket: &Socket) -> bool {
+    // The first fields of `tcp_info`.
+    let mut info = [0_u8; 4];
+    let mut length = size_of_val(&info) as libc::socklen_t;
+    // SAFETY: the kernel writes at most `length` bytes. If it refuses, they stay zero.
+    unsafe {
+        libc::getsockopt(
+            socket.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            info.as_mut_ptr().cast(),
+            &mut length,
+        )
+    };
+    let [_state, _congestion, retransmits, probes] = info;
+    retransmits > 0 || probes > 0
+}
+
 /// Accepted sockets inherit the listener's options.
 pub(crate) fn listen(address: SocketAddr) -> io::Result<Socket> {
     let listener = for_stream(address)?;
@@ -72,13 +91,10 @@ pub(crate) fn accept(listener: &Socket) -> io::Result<(Socket, SocketAddr)> {
 }
 
 /// Starts to connect. Writes would block until that succeeds, and fail if it does not.
-///
-/// The connection fails once something that it sent has gone unacknowledged for `patience`.
-pub(crate) fn connect(address: SocketAddr, from: Option<IpAddr>, patience: Duration) -> io::Result<Socket> {
+pub(crate) fn connect(address: SocketAddr, from: Option<IpAddr>) -> io::Result<Socket> {
     let socket = for_stream(address)?;
     // Or the port that the kernel picks could keep a restarting node on this machine from listening.
     socket.set_reuse_address(true)?;
-    socket.set_tcp_user_timeout(Some(patience))?;
     from.map(|ip| socket.bind(&SocketAddr::new(ip, 0).into())).transpose()?;
     match socket.connect(&address.into()) {
         Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),

@@ -53,6 +53,9 @@ pub(super) struct Connection {
     /// Output is waiting for the socket to report room.
     backlogged: bool,
     portion: Portion,
+    /// Since when the kernel has been retrying in vain, and whether that has been too long.
+    retrying_since: Option<Instant>,
+    is_unheard: bool,
 }
 
 enum Phase {
@@ -91,6 +94,8 @@ impl Connection {
             stream,
             phase: dialled_for.map_or(Phase::Answering, |(link, remote)| Phase::Dialling(link, remote)),
             backlogged: true,
+            retrying_since: None,
+            is_unheard: false,
         })
     }
 
@@ -215,6 +220,16 @@ impl Connection {
             self.stream.change_keys()?;
         }
         Ok(())
+    }
+
+    /// Whether a dialled connection has gone unacknowledged for `patience`, each time that the answer changes.
+    pub(super) fn check_if_unheard(&mut self, now: Instant, patience: Duration) -> Option<bool> {
+        let is_retrying = self.dialled
+            && matches!(self.phase, Phase::Open(..))
+            && socket::is_retrying(self.stream.socket());
+        self.retrying_since = is_retrying.then(|| self.retrying_since.unwrap_or(now));
+        let is_unheard = self.retrying_since.is_some_and(|since| now >= since + patience);
+        (std::mem::replace(&mut self.is_unheard, is_unheard) != is_unheard).then_some(is_unheard)
     }
 
     /// Whether it has taken too long to open or to close.

@@ -35,6 +35,8 @@ const READ_SIZE: usize = 64 * 1024;
 /// What has happened to a link's connection.
 pub(crate) enum Change {
     Opened(LinkId, Token),
+    /// What it sends has long gone unacknowledged, or is acknowledged again.
+    Unheard(LinkId, Token, bool),
     /// `failure` is there if it never opened.
     Closed {
         link: LinkId,
@@ -157,9 +159,7 @@ impl TcpTransport {
         self.context.counters.dials.add(1);
         let own = self.port.address.ip();
         let from = (source == Source::Listener && may_reach(own, address.ip())).then_some(own);
-        // After an outage the kernel's own back-off could outlast the lease, so a new connection is made instead.
-        let patience = self.context.vat.config().lease / 4;
-        self.add(socket::connect(address, from, patience)?, address, Some((link, remote)))
+        self.add(socket::connect(address, from)?, address, Some((link, remote)))
     }
 
     /// Sends what a connection's link has for it.
@@ -235,7 +235,7 @@ impl TcpTransport {
         self.changes.extend(connection.link().map(change));
     }
 
-    /// Enforces deadlines, and changes old keys.
+    /// Enforces deadlines, changes old keys, and looks for connections that are not heard.
     pub(crate) fn tick(&mut self, now: Instant) {
         self.accept();
         let failed =
@@ -243,5 +243,10 @@ impl TcpTransport {
         for (token, error) in failed.collect::<Vec<_>>() {
             self.close(token, error);
         }
+        // After an outage the kernel's own back-off could outlast the lease, so a new connection is tried too.
+        let patience = self.context.vat.config().lease / 4;
+        self.changes.extend(self.connections.iter_mut().filter_map(|(token, it)| {
+            Some(Change::Unheard(it.link()?, *token, it.check_if_unheard(now, patience)?))
+        }));
     }
 }

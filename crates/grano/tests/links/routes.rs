@@ -135,6 +135,25 @@ fn a_tcp_connection_that_hears_and_is_not_heard_is_replaced_within_the_lease() {
     });
 }
 
+/// So it is on a path whose round trips have grown too long for a handshake.
+#[test]
+fn a_tcp_connection_that_is_not_heard_is_kept_while_no_other_opens() {
+    on_own_machine(async {
+        firewall("meta l4proto udp drop; tcp flags == syn tcp dport != 7000 drop");
+        let (alice, carol) = (Site::start().await?, Site::at("127.0.0.1:7000", Node::builder()).await?);
+        let mirror = alice.mirror_at(&carol).await?;
+        mirror.echo(Bytes::new()).await?;
+
+        firewall("tcp dport 7000 drop");
+        let late = mirror.echo(Bytes::new());
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        run(
+            "nft 'flush chain inet wall in; add rule inet wall in meta l4proto udp drop; add rule inet wall in tcp flags == syn drop'",
+        );
+        late.await.map(drop)
+    });
+}
+
 #[test]
 fn a_backlog_of_small_calls_over_a_slow_tcp_path_outlives_its_lease() {
     on_own_machine(async {
