@@ -98,17 +98,18 @@ impl Work for Worker<'_> {
     fn take_turn(&mut self, me: ThreadId) -> Role {
         let Runtime { vat, env, shard, .. } = self.runtime;
         let Some(turn) = shard.lock().as_mut().map(Shard::turn) else { return Role::Owner };
-        let timers_fired = env.timers.fire(Instant::now());
+        let read = Instant::now();
+        let timers_fired = env.timers.fire(read);
         let stretch = turn.stretch.min(LONGEST_STRETCHED_SLICE);
         // A thread that is held up only for want of a core is not worth replacing.
-        let patience = PATIENCE.max(4 * stretch);
+        let patience = |stretch| PATIENCE.max(4 * stretch);
 
         if !env.pool.has_room() {
             vat.run_protocol(URGENT_JOBS_PER_TURN);
         }
         if vat.has_urgent_jobs() {
-            if env.pool.run_as_owner(me, patience, || _ = vat.run_urgent(URGENT_JOBS_PER_TURN)) != Role::Owner
-            {
+            let jobs = || _ = vat.run_urgent(URGENT_JOBS_PER_TURN);
+            if env.pool.run_as_owner(me, patience(stretch), jobs) != Role::Owner {
                 return Role::Replaced;
             }
             shard.lock().as_mut().map(Shard::send);
@@ -117,8 +118,11 @@ impl Work for Worker<'_> {
             self.backlog = None;
             return Role::Owner;
         }
+        // A backlog gets half of each turn, however long packets and hand-offs take.
+        let others = if self.backlog.is_some() { turn.worked + read.elapsed() } else { Duration::ZERO };
+        let stretch = stretch.max(others.min(LONGEST_STRETCHED_SLICE));
         let slice = (2 * turn.worked).clamp(SHORTEST_SLICE, LONGEST_SLICE).max(stretch);
-        env.pool.run_as_owner(me, patience, || {
+        env.pool.run_as_owner(me, patience(stretch), || {
             if self.run_slice(slice) == Some(true) {
                 env.pool.call_helper();
             }

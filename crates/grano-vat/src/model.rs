@@ -623,7 +623,7 @@ pub(crate) struct Tenant {
     /// What freed objects have left to drop.
     pub remains: Vec<Box<dyn Send>>,
     /// Whether it is in each of [`Tables::runnable`].
-    pub is_listed: [bool; 2],
+    pub is_listed: [bool; 3],
     /// Takes its kinds of work in turn.
     pub rotation: u8,
     /// How many more polls come before its next message.
@@ -687,10 +687,10 @@ pub struct Tables {
     pub(crate) queue_delay: Duration,
     /// By [`PeerId`].
     pub(crate) tenants: Vec<Option<Box<Tenant>>>,
-    /// Peers with work: those with steps of hand-offs, and all.
-    pub(crate) runnable: [VecDeque<PeerId>; 2],
+    /// Peers with work: those with steps of hand-offs, all, and those with many objects to free.
+    pub(crate) runnable: [VecDeque<PeerId>; 3],
     /// When the peer at the front of each has had its share.
-    pub(crate) visit_ends: [Option<Time>; 2],
+    pub(crate) visit_ends: [Option<Time>; 3],
     /// The rings of empty mailboxes. The next message takes the last, which is still in the cache.
     pub(crate) spare_queues: Vec<VecDeque<Delivery>>,
     pub(crate) effects: VecDeque<Effect>,
@@ -712,7 +712,7 @@ pub struct Tables {
     /// How many messages have been queued.
     pub(crate) posted: u64,
     pub(crate) intake: Intake,
-    /// Known once the node is stopping.
+    /// The peer that has the node's own key.
     pub(crate) own_peer: Option<PeerId>,
     pub(crate) is_closed: bool,
     /// Nothing runs the node any more, so an effect that was queued would keep it in memory for ever.

@@ -16,8 +16,12 @@ use crate::vat::Links;
 
 const URGENT: usize = 0;
 const ALL: usize = 1;
+const FREEING: usize = 2;
 /// How long one peer keeps the front of the line.
 const VISIT: Duration = Duration::from_micros(100);
+/// The node's own peer waits behind no more peers than this. It carries the ledger's heartbeats, and a round of
+/// hundreds of busy tenants can outlast those. Strangers can call it too, so it does not go first.
+const AHEAD_OF_OWN_PEER: usize = 4;
 /// After a job this long, the peer's next one is expected to be slow too.
 const SLOW: Duration = Duration::from_millis(2);
 const EFFECTS_PER_JOB: usize = 16;
@@ -227,12 +231,14 @@ fn next_job(state: &mut State, now: Time) -> Option<Job> {
     let tenants = |state: &mut State| next_tenant_job(state, ALL, now);
     let urgent = |state: &mut State| next_urgent_job(state, now);
     let job = match step % 4 {
-        0 if is_slow_job_due(state, now) => next_slow_job(state, now)
-            .or_else(|| effects(state))
-            .or_else(|| tenants(state))
-            .or_else(|| urgent(state)),
         0 => effects(state).or_else(|| tenants(state)).or_else(|| urgent(state)),
+        // On a slow machine one is due every time, so it takes a step from the kind that has two.
+        1 if is_slow_job_due(state, now) => next_slow_job(state, now),
         2 => tenants(state).or_else(|| urgent(state)).or_else(|| effects(state)),
+        3 if !state.host.runnable[FREEING].is_empty() => next_tenant_job(state, FREEING, now)
+            .or_else(|| urgent(state))
+            .or_else(|| tenants(state))
+            .or_else(|| effects(state)),
         _ => urgent(state).or_else(|| tenants(state)).or_else(|| effects(state)),
     };
     job.or_else(|| next_slow_job(state, now))
@@ -270,7 +276,8 @@ fn next_tenant_job(state: &mut State, line: usize, now: Time) -> Option<Job> {
         let tables = &mut state.host;
         let peer = *tables.runnable[line].front()?;
         if now >= *tables.visit_ends[line].get_or_insert(now + VISIT) {
-            tables.runnable[line].rotate_left(1);
+            tables.runnable[line].pop_front();
+            tables.line_up(line, peer);
             tables.visit_ends[line] = None;
             continue;
         }
@@ -280,6 +287,7 @@ fn next_tenant_job(state: &mut State, line: usize, now: Time) -> Option<Job> {
         let has_mail = tenant.ending.is_none() && tenant.mailbox.has_work();
         let is_ready = match line {
             URGENT => [has_mail && throttled.is_none() && tenant.mailbox.urgent > 0, false, false],
+            FREEING => [false, false, tenant.remains.len() > REMAINS_PER_JOB],
             _ => {
                 let has_tasks = !tenant.tasks.is_empty();
                 let must_poll = has_tasks && tenant.polls_due > 0;
@@ -302,13 +310,15 @@ fn next_tenant_job(state: &mut State, line: usize, now: Time) -> Option<Job> {
             forget_if_done(state, peer);
             continue;
         };
-        tenant.rotation = kind;
+        if line != FREEING {
+            tenant.rotation = kind;
+        }
         let work = match kind {
-            0 if tenant.mailbox.is_sweep_due => {
-                sweep(state, peer, now);
-                return Some(Job::Done);
-            }
             0 => {
+                // As a job by itself it could take every visit, once a round of the peers lasts for a tick.
+                if tenant.mailbox.is_sweep_due {
+                    sweep(state, peer, now);
+                }
                 let Some(cleared) = state.clear_next(peer, now) else { return Some(Job::Done) };
                 let methods = state.accounts.used(peer, Resource::RunningMethods);
                 let tenant = state.host.tenant(peer);
@@ -333,7 +343,7 @@ fn next_tenant_job(state: &mut State, line: usize, now: Time) -> Option<Job> {
 /// Frees the number of a dropped peer, once its last objects have been disposed of.
 fn forget_if_done(state: &mut State, peer: PeerId) {
     let tenant = state.host.tenant(peer);
-    if tenant.is_dropped && tenant.running == 0 && tenant.is_listed == [false; 2] && tenant.remains.is_empty()
+    if tenant.is_dropped && tenant.running == 0 && tenant.is_listed == [false; 3] && tenant.remains.is_empty()
     {
         state.host.tenants[peer.0 as usize] = None;
         state.host.sleepers.remove(&peer);
@@ -373,12 +383,24 @@ impl Tables {
     /// Puts a peer in line. It stays there while its jobs run, in case one of them takes long.
     #[inline]
     pub(crate) fn list(&mut self, peer: PeerId) {
-        let tenant = self.tenants[peer.0 as usize].as_mut().expect("a peer's work keeps it");
-        for line in (if tenant.mailbox.urgent > 0 { URGENT } else { ALL })..=ALL {
-            if !std::mem::replace(&mut tenant.is_listed[line], true) {
-                self.runnable[line].push_back(peer);
+        let Tenant { mailbox, remains, .. } = self.tenant(peer);
+        // One job in each round of a busy node would take minutes over what a dead holder leaves.
+        let last = if remains.len() > REMAINS_PER_JOB { FREEING } else { ALL };
+        for line in (if mailbox.urgent > 0 { URGENT } else { ALL })..=last {
+            if !std::mem::replace(&mut self.tenant(peer).is_listed[line], true) {
+                self.line_up(line, peer);
                 self.env.wake();
             }
+        }
+    }
+
+    #[inline]
+    fn line_up(&mut self, line: usize, peer: PeerId) {
+        let peers = &mut self.runnable[line];
+        if self.own_peer == Some(peer) {
+            peers.insert(peers.len().min(AHEAD_OF_OWN_PEER), peer);
+        } else {
+            peers.push_back(peer);
         }
     }
 

@@ -52,7 +52,7 @@ impl Vat {
             queue_delay: config.quotas.queue_delay,
             tenants: Vec::new(),
             runnable: Default::default(),
-            visit_ends: [None; 2],
+            visit_ends: [None; 3],
             spare_queues: Vec::new(),
             effects: Default::default(),
             refused: Default::default(),

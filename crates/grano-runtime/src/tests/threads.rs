@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::task::{Context, Wake, Waker};
 use std::time::{Duration, Instant};
 
 use grano_vat::Payload;
@@ -9,6 +10,7 @@ use grano_vat::Payload;
 use super::support::{Latch, Node, echo, eventually, new_key, object};
 use crate::NetConfig;
 use crate::pool::STAND_INS;
+use crate::timers::Sleep;
 
 #[tokio::test]
 async fn blocked_jobs_hold_up_no_others_even_with_one_thread() {
@@ -121,6 +123,38 @@ async fn a_slice_of_jobs_ends_on_time() {
     vat.halt();
 }
 
+/// A timer's waker runs outside any job, and stands for a turn's packets.
+#[tokio::test]
+async fn a_backlog_of_jobs_gets_as_long_as_the_rest_of_a_slow_turn() {
+    #[derive(Default)]
+    struct Turns {
+        jobs: AtomicU64,
+        most_jobs: AtomicU64,
+    }
+    impl Wake for Turns {
+        fn wake(self: Arc<Self>) {
+            self.most_jobs.fetch_max(self.jobs.swap(0, SeqCst), SeqCst);
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+
+    let (node, turns) =
+        (Node::with(NetConfig { threads: 1, ..NetConfig::default() }), Arc::<Turns>::default());
+    let (timers, counts) = (node.driver.runtime.env.timers.clone(), turns.clone());
+    let mut timer = None;
+    let _backlog = node.peer.spawn(std::future::poll_fn(move |context| {
+        let deadline = Instant::now() + Duration::from_micros(200);
+        let timer = timer.insert(Box::pin(Sleep::new(timers.clone(), deadline)));
+        if timer.as_mut().poll(&mut Context::from_waker(&counts.clone().into())).is_pending() {
+            counts.jobs.fetch_add(1, SeqCst);
+        }
+        std::thread::sleep(Duration::from_micros(200));
+        context.waker().wake_by_ref();
+        std::task::Poll::<()>::Pending
+    }));
+    eventually("twenty jobs ran in one turn", || turns.most_jobs.load(SeqCst) >= 20).await;
+}
+
 #[tokio::test]
 async fn a_task_that_always_has_work_gives_way_and_may_still_block() {
     let node = Node::start();
@@ -182,7 +216,6 @@ async fn tasks_can_use_tokio() {
 #[test]
 fn a_worker_that_dies_ends_its_process() {
     use std::os::unix::process::ExitStatusExt;
-    use std::task::{Context, Wake, Waker};
 
     struct Fatal;
     impl Wake for Fatal {
@@ -194,8 +227,7 @@ fn a_worker_that_dies_ends_its_process() {
     if std::env::var_os("IS_DOOMED").is_some() {
         let node = Node::start();
         let deadline = Instant::now() + Duration::from_millis(10);
-        let mut timer =
-            std::pin::pin!(crate::timers::Sleep::new(node.driver.runtime.env.timers.clone(), deadline));
+        let mut timer = std::pin::pin!(Sleep::new(node.driver.runtime.env.timers.clone(), deadline));
         if timer.as_mut().poll(&mut Context::from_waker(&Waker::from(Arc::new(Fatal)))).is_ready() {
             return a_worker_that_dies_ends_its_process();
         }

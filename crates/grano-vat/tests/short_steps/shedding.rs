@@ -1,19 +1,33 @@
-//! Turning calls away holds up nothing else.
+//! Neither turning calls away nor busy tenants hold up the work of a ledger.
 
-use grano_vat::{Config, ErrorKind, Payload, TICK};
+use std::sync::Arc;
+use std::time::Duration;
 
+use grano_vat::{Config, ErrorKind, Payload, Peer, TICK};
+
+use crate::doc::Doc;
 use crate::net::{GATEWAY, HOST, Net, THIRD, calls, ready, results};
+use crate::node::key;
+
+fn carry(net: &mut Net, from: usize, to: usize) {
+    while let Some(packet) = net.intercept(from, to) {
+        net.deliver(&packet);
+    }
+}
+
+/// Runs jobs at the host, as if each took a millisecond.
+fn run_slowly(net: &Net, jobs: usize) {
+    for _ in 0..jobs {
+        net.nodes[HOST].vat.run(1);
+        net.nodes[HOST].pass(Duration::from_millis(1));
+    }
+}
 
 /// The replies that renew a ledger's lease are heard this way too.
 #[test]
 fn a_host_hears_its_replies_while_it_sheds_calls() {
     let mut net = Net::new();
     let (crowded, elsewhere) = (net.ask(GATEWAY, HOST, "new"), net.ask(HOST, THIRD, "new"));
-    let carry = |net: &mut Net, from, to| {
-        while let Some(packet) = net.intercept(from, to) {
-            net.deliver(&packet);
-        }
-    };
     let _queued = calls(&crowded, "ping", 100);
     carry(&mut net, GATEWAY, HOST);
     for _ in 0..=Config::default().quotas.queue_delay.div_duration_f64(TICK).ceil() as usize {
@@ -31,4 +45,70 @@ fn a_host_hears_its_replies_while_it_sheds_calls() {
 
     net.flow();
     assert!(results(shed).all(|result| result.is_err_and(|error| error.kind() == ErrorKind::Overloaded)));
+}
+
+/// The node's own peer answers the heartbeats of the ledgers that it keeps. One visit in a round would not do.
+#[test]
+fn a_node_s_own_peer_keeps_up_beside_hundreds_of_busy_tenants() {
+    let mut net = Net::new();
+    let own = net.nodes[HOST].vat.add_peer(key(10).clone());
+    own.set_the_nodes();
+    own.set_root(own.host(Box::new(Doc::default())));
+    let hosts: Vec<_> = net.peers(HOST, 300).into_iter().chain([own]).collect();
+    let caller = net.peer(HOST);
+    let roots: Vec<_> = hosts.iter().map(|host| caller.root_of(&host.vat().contact(), host.key())).collect();
+    let (own, tenants) = roots.split_last().unwrap();
+    let mut tenants_calls: Vec<_> = tenants.iter().map(|tenant| calls(tenant, "ping", 3)).collect();
+    let mut heartbeats = calls(own, "ping", 1000);
+
+    run_slowly(&net, 600);
+    let answered = |calls: &mut Vec<_>| calls.iter_mut().filter_map(ready).count();
+    let heard = answered(&mut heartbeats);
+    assert!(heard >= 50, "the node answered only {heard} calls of its own");
+    assert!(tenants_calls.iter_mut().all(|calls| answered(calls) > 0), "it starves a tenant");
+    net.flow();
+}
+
+#[test]
+fn many_objects_are_freed_within_a_few_rounds_of_busy_tenants() {
+    let mut net = Net::new();
+    let (tenants, docs) = (net.peers(HOST, 300), Doc::default());
+    let objects: Vec<_> = (0..10_000).map(|_| tenants[0].host(Box::new(docs.clone()))).collect();
+    let busy = |tenant: &Arc<Peer>| calls(&tenant.root_of(&tenant.vat().contact(), tenant.key()), "ping", 10);
+    let _calls: Vec<_> = tenants.iter().map(busy).collect();
+    drop(objects);
+    run_slowly(&net, 1000);
+    assert_eq!(Arc::strong_count(&docs.0) - 1, 0, "objects are left");
+    net.flow();
+}
+
+/// On a slow machine a slice of long work is due at every step.
+#[test]
+fn a_host_hears_its_replies_while_it_has_long_work() {
+    let mut net = Net::new();
+    let (holders, leaver) = (net.peers(GATEWAY, 8000), net.peer(HOST));
+    let (_held, elsewhere) = (net.ask_each(&holders, &leaver, "new"), net.ask(HOST, THIRD, "new"));
+    let tenant = net.peer(HOST);
+    let _busy = calls(&tenant.root_of(&tenant.vat().contact(), tenant.key()), "ping", 50);
+    net.nodes[HOST].vat.remove_peer(&leaver);
+    run_slowly(&net, 8);
+
+    let mut reply = elsewhere.call(Payload::call("ping"));
+    carry(&mut net, HOST, THIRD);
+    net.nodes[THIRD].run();
+    carry(&mut net, THIRD, HOST);
+    run_slowly(&net, 8);
+    assert!(net.nodes[HOST].vat.has_protocol_jobs());
+    assert!(ready(&mut reply).is_some(), "the reply waits for the long work to end");
+    net.flow();
+}
+
+#[test]
+fn a_long_queue_moves_though_a_tick_passes_with_every_job() {
+    let mut net = Net::new();
+    let tenant = net.peer(HOST);
+    let mut queued = calls(&tenant.root_of(&tenant.vat().contact(), tenant.key()), "ping", 200);
+    run_slowly(&net, 100);
+    assert!(queued.iter_mut().filter_map(ready).count() >= 50);
+    net.flow();
 }
