@@ -573,8 +573,8 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
         } else if is_stopped {
             mailbox.hold_for_stop(delivery);
         }
-        // It fails once the ledger has moved. And a stop must know that one from this node is waiting.
-        if of_move != Intake::Open || !is_stopped && matches!(delivery.source, Source::Local { .. }) {
+        // A stop or a move must know that one from this node is waiting. Others' are too many to look at every tick.
+        if matches!(delivery.source, Source::Local { .. }) && (of_move != Intake::Open || !is_stopped) {
             mailbox.awaits_lease = true;
             state.host.sleepers.insert(peer);
         }

@@ -711,6 +711,8 @@ pub struct Tables {
     pub(crate) lenders: Vec<Arc<Tenure>>,
     /// How many messages have been queued.
     pub(crate) posted: u64,
+    /// Those that are being moved.
+    pub(crate) moves: Vec<Arc<Tenure>>,
     pub(crate) intake: Intake,
     /// The peer that has the node's own key.
     pub(crate) own_peer: Option<PeerId>,

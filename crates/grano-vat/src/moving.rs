@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
-use crate::model::{Cap, Delivery, Peer, Responder, Vat};
+use grano_proto::PeerId;
+
+use crate::model::{Cap, Delivery, Peer, Responder, Tables, Tenant, Vat};
 use crate::stopping::{FOR_ACCEPTED, FOR_METHODS, FOR_SAVES, longest_wait};
 use crate::tenure::{Errand, Intake, Tenure};
 
@@ -119,6 +121,18 @@ impl Peer {
     }
 }
 
+impl Tables {
+    /// Lets the messages that a move has held fail, once it is over. Call it every tick.
+    pub(crate) fn end_moves(&mut self) {
+        if self.moves.extract_if(.., |tenure| tenure.is_ended()).count() > 0 {
+            let holds_any =
+                |tenant: &Option<Box<Tenant>>| tenant.as_ref().is_some_and(|it| !it.mailbox.aside.is_empty());
+            self.sleepers
+                .extend((0..).zip(&self.tenants).filter(|(_, it)| holds_any(it)).map(|(id, _)| PeerId(id)));
+        }
+    }
+}
+
 impl Vat {
     /// Like [`Vat::finish_work`], for the objects that end with `tenure`, which serves `peers`.
     pub fn finish_work_under(
@@ -126,6 +140,7 @@ impl Vat {
         tenure: Arc<Tenure>,
         peers: Vec<Arc<Peer>>,
     ) -> impl FnMut() -> bool + Send + use<> {
+        self.lock().host.moves.push(tenure.clone());
         let (vat, began) = (self.clone(), self.lock().host.refresh());
         let mut progress = (0, began);
         let cutoff = began + FOR_ACCEPTED;

@@ -57,11 +57,7 @@ impl Peer {
 
     /// Says that it does the node's own work, so that low quotas for tenants do not stop that.
     pub fn set_the_nodes(&self) {
-        let mut state = self.vat.lock();
-        state.accounts.set_the_nodes(self.id);
-        if self.key() == self.vat.key() {
-            state.host.own_peer = Some(self.id);
-        }
+        self.vat.lock().accounts.set_the_nodes(self.id);
     }
 
     /// Says that it is here only under a keeper's leadership. Once that has lapsed for [long](crate::LONGEST_LAPSE),

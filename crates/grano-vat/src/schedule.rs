@@ -347,6 +347,7 @@ fn forget_if_done(state: &mut State, peer: PeerId) {
     {
         state.host.tenants[peer.0 as usize] = None;
         state.host.sleepers.remove(&peer);
+        state.host.own_peer.take_if(|own| *own == peer);
         state.forget_peer(peer);
     }
 }

@@ -200,11 +200,10 @@ impl Vat {
     /// begun has ended or has had its time. No method starts after that, but those of the node's own peer.
     pub fn finish_work(self: &Arc<Self>) -> impl FnMut() -> bool + Send + use<> {
         let (vat, began) = (self.clone(), *self.stopping.began.get_or_init(|| self.now()));
-        let (own_peer, mut progress) = (self.peer(&self.key()).map(|peer| peer.id), (0, began));
+        let mut progress = (0, began);
         move || {
             let (mut state, now) = (vat.lock(), vat.now());
             while state.obey(&vat) {}
-            state.host.own_peer = own_peer;
             let delivered = state.host.other_tenants().map(|(_, it)| it.mailbox.delivered).sum();
             if delivered != progress.0 {
                 progress = (delivered, now);

@@ -65,6 +65,7 @@ impl Vat {
             awake: Duration::ZERO,
             last_seen: env.now(),
             lenders: Vec::new(),
+            moves: Vec::new(),
             posted: 0,
             intake: Intake::Open,
             own_peer: None,
@@ -195,7 +196,10 @@ impl Vat {
             is_stalled: false.into(),
             stalled: Mutex::default(),
         });
-        let Tables { tenants, is_closed, .. } = &mut state.host;
+        let Tables { tenants, is_closed, own_peer, .. } = &mut state.host;
+        if peer.key() == self.key() {
+            *own_peer = Some(peer.id);
+        }
         tenants.resize_with(tenants.len().max(peer.id.0 as usize + 1), || None);
         tenants[peer.id.0 as usize] =
             Some(Box::new(Tenant { peer: Arc::downgrade(&peer), ..Tenant::default() }));
@@ -235,6 +239,7 @@ impl Vat {
         let mut state = self.links();
         state.obey(self);
         state.tick();
+        state.host.end_moves();
         state.host.wake_sleepers(true);
         state.host.schedule_sweeps();
         self.is_short_of_reply_room.store(state.accounts.is_short_of_reply_room(), Relaxed);

@@ -1,9 +1,9 @@
-//! Neither turning calls away nor busy tenants hold up the work of a ledger.
+//! On a node that cannot keep up, no kind of work starves another.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use grano_vat::{Config, ErrorKind, Payload, Peer, TICK};
+use grano_vat::{Config, Error, ErrorKind, Payload, Peer, TICK, Tenure, Time};
 
 use crate::doc::Doc;
 use crate::net::{GATEWAY, HOST, Net, THIRD, calls, ready, results};
@@ -52,7 +52,6 @@ fn a_host_hears_its_replies_while_it_sheds_calls() {
 fn a_node_s_own_peer_keeps_up_beside_hundreds_of_busy_tenants() {
     let mut net = Net::new();
     let own = net.nodes[HOST].vat.add_peer(key(10).clone());
-    own.set_the_nodes();
     own.set_root(own.host(Box::new(Doc::default())));
     let hosts: Vec<_> = net.peers(HOST, 300).into_iter().chain([own]).collect();
     let caller = net.peer(HOST);
@@ -111,4 +110,24 @@ fn a_long_queue_moves_though_a_tick_passes_with_every_job() {
     run_slowly(&net, 100);
     assert!(queued.iter_mut().filter_map(ready).count() >= 50);
     net.flow();
+}
+
+#[test]
+fn the_calls_that_a_move_holds_take_no_jobs_until_it_ends() {
+    let (mut net, tenure) = (Net::new(), Tenure::new());
+    tenure.extend(Time(u64::MAX / 2));
+    let (holder, guest) = (net.peer(GATEWAY), net.peer(HOST));
+    guest.keep_for(tenure.clone());
+    let doc = net.ask_each(&[holder], &guest, "new").remove(0);
+    let mut has_finished = net.nodes[HOST].vat.finish_work_under(tenure.clone(), Vec::new());
+    assert!(has_finished());
+    let held = calls(&doc, "ping", 2000);
+    net.flow();
+
+    net.nodes[HOST].pass(TICK);
+    let jobs = net.nodes[HOST].vat.run(usize::MAX);
+    assert!(jobs < 10, "a tick took {jobs} jobs, which the node's own messages would wait behind");
+    tenure.end(Error::not_delivered("the ledger has moved"));
+    net.wait(TICK);
+    assert_eq!(results(held).count(), 2000);
 }
