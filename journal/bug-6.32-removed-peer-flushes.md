@@ -10,7 +10,8 @@
 
 **Test.** `durable/handing_back.rs`, `a_removal_at_home_ends_what_the_keeper_still_delivers`.
 
-**Still open.** The home waits 2 s for the answers and does not ask again, so a keeper that is cut off from it goes on. `keeper_misses_removal.rs` is meant to show that, and has yet to be run.
+**Still open.** The home waits 2 s for the answers and does not ask again, so a keeper that is cut off from it goes on. `keeper_misses_removal.rs` shows that. It first cut only the members' own ports, which left them TCP to fall back on.
 The cure is to deliver only under a lease from the ledger's leader, which a removal outlasts. It was not tried, and would drop accepted sends whenever such a lease lapsed.
+The other cure is for a removal to fail until every keeper has answered. It would then fail for ten minutes after any keeper that had served went down.
 
 **Cost.** A removal takes a round trip to each keeper, and up to 2 s if one is down.

@@ -6,7 +6,7 @@ use grano_wire::{After, Error, ExportId, Frame, Pair, Payload, PublicKey, Result
 
 use crate::accounts::{Accounts, Resource};
 use crate::config::Config;
-use crate::errors::{absent, still_flushing};
+use crate::errors::absent;
 use crate::host::{Host, Origin};
 use crate::ids::{LinkId, PeerId, SessionId, WatchedSet};
 use crate::link::lines::Line;
@@ -42,6 +42,10 @@ pub(crate) enum Chore {
     Gone(WatchedSet, Error),
     /// Tells the rest of the watchers of one import.
     PassOnGone(LinkId, ExportId, Error),
+    /// Giving a session to a peer that has come back.
+    Rejoin(SessionId),
+    /// Telling the holder of its earlier self's exports, from this slot on.
+    TellOfLeft(SessionId, u32),
 }
 
 /// The CapTP state of one node.
@@ -127,6 +131,7 @@ impl<H: Host> Endpoint<H> {
         self.sessions_of.resize(self.sessions_of.len().max(peer.0 as usize + 1), List::default());
         self.peers.insert(key, peer);
         self.peer_keys.insert(peer, key);
+        self.plan_rejoining();
         peer
     }
 
@@ -185,12 +190,7 @@ impl<H: Host> Endpoint<H> {
         if let Some(&s) = self.links[l].sessions.get(&parties)
             && !self.break_if_removed(s)
         {
-            if !self.sessions[s].is_flushing {
-                return Ok(s);
-            }
-            // The peer may be back already, but must not share the session of its earlier self.
-            let is_back = self.peers.contains_key(self.links[l].names.key(parties.local));
-            return Err(if is_back { still_flushing() } else { absent() });
+            return if self.sessions[s].is_flushing { Err(absent()) } else { Ok(s) };
         }
         let id = self.link_id(l);
         let link = &mut self.links[l];

@@ -7,9 +7,9 @@ pub fn absent() -> Error {
     Error::not_delivered("the peer is not on that node")
 }
 
-/// For a message to or from a peer that has come back to a node which it had left.
-pub fn still_flushing() -> Error {
-    Error::not_delivered("the peer's messages from its last stay at that node have yet to be delivered")
+/// For the references of a peer that has left a keeper.
+pub(crate) fn moved() -> Error {
+    Error::not_delivered("the peer has moved to another node")
 }
 
 /// For a call that was cancelled in time.

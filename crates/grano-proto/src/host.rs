@@ -38,6 +38,10 @@ pub trait Host: Gatekeeper + Sized {
 
     /// `None` if the peer is going away.
     fn open_session(&mut self, id: SessionId, origin: Origin<'_>) -> Option<Self::Session>;
+    /// A later self of its peer has taken the session over. The references that have this take no new message.
+    fn supersede(&mut self, session: &Self::Session);
+    /// Whether an object that is exported in this session belongs to an earlier self of its peer.
+    fn has_left(object: &Self::Cap, session: &Self::Session) -> bool;
     /// The session's references are broken, and their holders may know it.
     fn session_broke(&mut self, session: &Self::Session, error: &Error);
     /// [`Endpoint::import_failure`](crate::Endpoint) has something to say of one of the session's imports.

@@ -30,7 +30,7 @@ mod table;
 pub use accounts::{Accounts, Resource};
 pub use config::{Config, JAM_DEPTH, Quotas, TICK, WINDOW};
 pub use endpoint::Endpoint;
-pub use errors::{absent, cancelled, moving, shutting_down, still_flushing, timed_out, too_late, withdrawn};
+pub use errors::{absent, cancelled, moving, shutting_down, timed_out, too_late, withdrawn};
 pub use gatekeeper::{Arrival, Change, Gatekeeper, Outward};
 pub use grano_wire::prefetch;
 pub use host::{Declined, Described, Hand, Host, Incoming, Message, Origin, Promised, Receipt};

@@ -26,6 +26,13 @@ impl Default for List {
 }
 
 impl List {
+    /// Its rows' slots.
+    pub fn slots(self, place: impl Fn(u32) -> Place) -> impl Iterator<Item = u32> {
+        std::iter::successors(self.first(), move |&slot| {
+            Some(place(slot).next).filter(|&next| next != self.0)
+        })
+    }
+
     #[inline]
     pub fn first(self) -> Option<u32> {
         (self.0 != EMPTY).then_some(self.0)

@@ -82,10 +82,20 @@ impl Host for Tables {
             node,
             remote,
             failure: OnceLock::new(),
+            is_superseded: false.into(),
             has_broken_import: false.into(),
             room: Event::new(),
             held: 0.into(),
         }))
+    }
+
+    fn supersede(&mut self, session: &Arc<Session>) {
+        session.is_superseded.store(true, SeqCst);
+    }
+
+    #[inline]
+    fn has_left(object: &Cap, session: &Arc<Session>) -> bool {
+        object.hosted().is_some_and(|(_, host)| !Arc::ptr_eq(host, &session.local) && host.is_removed())
     }
 
     fn session_broke(&mut self, session: &Arc<Session>, error: &Error) {
@@ -140,6 +150,9 @@ impl Host for Tables {
             }
             (Kind::Remote(remote), _) if !Arc::ptr_eq(&remote.session.vat, &sender.vat) => {
                 Described::Broken(foreign())
+            }
+            (Kind::Remote(remote), _) if let Some(why) = remote.session.failure.get() => {
+                Described::Broken(why.clone())
             }
             (Kind::Remote(remote), _) => Described::Import(remote.import(), None),
             (Kind::Promise(promise), _) if let Some(offer) = promise.offer() => {
@@ -341,7 +354,8 @@ impl Host for Tables {
             handed: 0,
         };
         // A refusal is a break, which must wait for the turns that are starting.
-        let has_ended = matches!(self.tenant(peer), Tenant { ending: Some(_), starting: 0, .. });
+        let has_ended = matches!(self.tenant(peer), Tenant { ending: Some(_), starting: 0, .. })
+            || Self::has_left(&delivery.target, session);
         if let Some(why) = has_ended.then(absent).or_else(|| delivery.target.epitaph()) {
             self.refused.push_back((peer, delivery, why));
             self.env.wake();

@@ -76,7 +76,7 @@ pub use env::{ClockHold, Env};
 pub use gate::{Gate, GateSpec, Gates, MAX_GATES};
 pub use grano_proto::{
     Accepted, Config, Cursor, LinkId, LinkStats, LinkStatus, Quotas, Stats, TICK, Transmit, Urgency, Waits,
-    effort, rules, still_flushing,
+    effort, rules,
 };
 pub use grano_wire as wire;
 pub use grano_wire::{

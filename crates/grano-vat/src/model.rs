@@ -129,6 +129,8 @@ pub struct Session {
     pub(crate) node: PublicKey,
     pub(crate) remote: PublicKey,
     pub(crate) failure: OnceLock<Error>,
+    /// Its peer has come back as another, which has the endpoint's session now.
+    pub(crate) is_superseded: AtomicBool,
     /// A watcher has heard that one of its imports broke.
     pub(crate) has_broken_import: AtomicBool,
     pub(crate) room: Event,

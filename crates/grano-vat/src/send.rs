@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use grano_proto::{Change, Resource, absent, cancelled};
+use grano_proto::{Change, Resource, absent, cancelled, moving};
 use grano_wire::{CallOptions, Deadline, Error, ErrorKind, Result};
 
 use crate::flat;
@@ -31,6 +31,14 @@ impl Cap {
         let (responder, mut reply) = Responder::pair();
         let control = turn::control_if_forwarding(|| self.deliver(payload, responder));
         reply.1 = control.map(|control| Box::new(Forwarded { target: self.clone(), control }));
+        reply
+    }
+
+    /// Sends a call that does no work, and only shows when earlier messages have started. Accepted messages may be
+    /// waiting to learn that, so a stop or a move takes it for as long as it starts any.
+    pub fn call_behind(&self, payload: Payload) -> Reply {
+        let (responder, reply) = Responder::pair();
+        let _ = self.dispatch(Message { accepted: true, ..turn::new_message(payload, responder, false) });
         reply
     }
 
@@ -105,6 +113,9 @@ impl Cap {
         }
         match &target.0 {
             Kind::Object(_) | Kind::Gated(_) => post_local(target, message),
+            Kind::Remote(remote) if let Some(why) = remote.session.refusal(message.accepted) => {
+                message.responder.refuse(why)
+            }
             Kind::Remote(remote) => {
                 let send = |message| remote.session.vat.lock().send(remote.import(), target, message);
                 remote.session.ask(message, send).or_else(|(message, error)| {
@@ -125,6 +136,13 @@ impl Cap {
 type Outgoing = grano_proto::Message<Tables>;
 
 impl Session {
+    /// For a reference of a peer's earlier self, which the endpoint cannot tell from the later one's.
+    #[inline]
+    fn refusal(&self, is_accepted: bool) -> Option<Error> {
+        let why = || self.failure.get().cloned().or_else(|| (!is_accepted).then(moving));
+        self.is_superseded.load(SeqCst).then(why)?
+    }
+
     /// Gives a message to the endpoint through `send`, which returns its number or gives it back.
     #[inline]
     pub(crate) fn ask<E>(
@@ -297,6 +315,9 @@ impl Peer {
             Kind::Remote(remote) if Arc::ptr_eq(&remote.session.vat, &self.vat) => remote,
             _ => return Cap::broken(foreign()),
         };
+        if let Some(why) = remote.session.refusal(true) {
+            return Cap::broken(why);
+        }
         let handed = self.vat.lock().hand_over(remote.import(), import, change, self.id);
         handed.unwrap_or_else(|_| {
             if import.failure().is_some() {

@@ -47,6 +47,13 @@ impl Watch {
             Kind::Object(_) | Kind::Gated(_) => Watch::Local(cap.local_peer(), cap.gates().clone()),
             Kind::Remote(remote) => match remote.session.failure.get() {
                 Some(error) => Watch::Broken(error.clone()),
+                None if remote.session.is_superseded.load(SeqCst) => {
+                    let session = remote.session.clone();
+                    Watch::Waiting(Box::pin(async move {
+                        until(&session.room, || session.failure.get().is_some()).await;
+                        session.failure.get().cloned().expect("just seen")
+                    }))
+                }
                 None => Watch::Waiting(Box::pin(remote_failure(remote))),
             },
             Kind::Promise(_) | Kind::Wrapped(_) => Watch::Promised(cap.clone()),
@@ -162,7 +169,8 @@ impl Cap {
                 }
                 (Kind::Remote(remote), _) => {
                     let (vat, import) = (&remote.session.vat, remote.import());
-                    until(&remote.session.room, || vat.lock().has_room(import)).await;
+                    let has_room = || remote.session.failure.get().is_some() || vat.lock().has_room(import);
+                    until(&remote.session.room, has_room).await;
                     if remote.session.local.is_removed() || vat.lock().has_shared_room(import) {
                         return;
                     }

@@ -143,3 +143,108 @@ impl<T> Drop for Task<T> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicU32;
+    use std::sync::atomic::Ordering::SeqCst;
+    use std::time::Duration;
+
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+    use crate::testing::{Network, give};
+    use crate::{Contact, ErrorKind, Node, Reply, Result, SecretKey};
+
+    /// Looks something up at its sender for each notice.
+    struct Subscriber {
+        sender: (Peer, Contact, PublicKey),
+        seen: Arc<AtomicU32>,
+    }
+
+    #[crate::object]
+    impl Subscriber {
+        pub async fn notice(&mut self, _text: String) -> Result<()> {
+            let (own, node, key) = self.sender.clone();
+            Ref::<Desk>::from_cap(own.raw().root_of(&node, key)).ping().await?;
+            self.seen.fetch_add(1, SeqCst);
+            Ok(())
+        }
+
+        pub fn poll(&self) -> Reply<()> {
+            Reply::later(std::future::pending())
+        }
+    }
+
+    struct Desk;
+
+    #[crate::object]
+    impl Desk {
+        pub fn ping(&self) {}
+
+        pub fn poll(&self) -> Reply<()> {
+            Reply::later(std::future::pending())
+        }
+    }
+
+    /// The peer with one key, as a keeper adds it.
+    fn arrive(node: &Node) -> Peer {
+        let carol = Peer::from_raw(node.raw().add_peer(SecretKey::from_seed([7; 32])));
+        carol.raw().set_root(carol.host(Desk).into_cap());
+        carol
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_receiver_reaches_a_peer_that_is_back_and_only_the_old_references_break() -> Result<()> {
+        let (network, seen) = (Network::new(), Arc::new(AtomicU32::new(0)));
+        let (node, bob) = (network.node(Node::builder()).await?, network.peer().await);
+        let old = arrive(&node);
+        let sender = (bob.clone(), node.raw().contact(), old.key());
+        let subscriber = bob.host(Subscriber { sender, seen: seen.clone() });
+        let hers = give(&bob, &subscriber, &old).await?;
+        let (desk, other) =
+            (give(&old, &old.host(Desk), &bob).await?, give(&old, &old.host(Desk), &bob).await?);
+        let (his_poll, her_poll) = (desk.poll(), hers.poll());
+        let (his_watch, her_watch) = (desk.broken(), tokio::spawn(hers.broken()));
+        sleep(Duration::from_secs(1)).await;
+
+        // More than he has room for, so that some wait at her node.
+        let busy = subscriber.as_cap().pause();
+        (0..400).try_for_each(|_| hers.oneway().notice("x".repeat(8000)))?;
+        old.raw().vat().remove_moved_peer(old.raw());
+        sleep(Duration::from_secs(1)).await;
+        let new = arrive(&node);
+        sleep(Duration::from_secs(1)).await;
+
+        let soon = Duration::from_secs(1);
+        assert_eq!(timeout(soon, his_poll).await.unwrap().unwrap_err().kind(), ErrorKind::OutcomeUnknown);
+        assert!(timeout(soon, his_watch).await.unwrap().is_broken());
+        assert!(timeout(soon, other.broken()).await.unwrap().is_broken());
+        assert_eq!(desk.ping().await.unwrap_err().kind(), ErrorKind::NotDelivered);
+        assert!(hers.oneway().notice("late").is_err());
+        let late_watch = tokio::spawn(hers.broken());
+        assert!(!her_watch.is_finished(), "she saw a break before her messages had started");
+
+        let again = give(&bob, &subscriber, &new).await?;
+        let new_watch = tokio::spawn(again.broken());
+        drop(busy);
+        assert_eq!(
+            timeout(soon * 60, her_poll).await.unwrap().unwrap_err().kind(),
+            ErrorKind::OutcomeUnknown
+        );
+        for watch in [her_watch, late_watch] {
+            assert!(timeout(soon, watch).await.unwrap().unwrap().is_broken());
+        }
+        assert!(hers.oneway().notice("late").unwrap_err().is_broken());
+        sleep(Duration::from_secs(700)).await;
+        again.notice("new").await?;
+        assert_eq!((seen.load(SeqCst), new_watch.is_finished()), (401, false));
+
+        // Each of her selves has been charged for just what it gives back.
+        new.raw().vat().remove_peer(new.raw());
+        drop((old, new, hers, again, desk, other));
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(node.stats().sessions, 0);
+        Ok(())
+    }
+}

@@ -23,7 +23,6 @@ mod cases {
     pub mod returned_listener_is_sent_more;
     pub mod revoked_holders;
     pub mod role_queued_writes;
-    pub mod second_stay_drops_send;
     pub mod skipped_field_resets;
     pub mod slow_path_backlog;
     pub mod slow_tcp_backlog;
@@ -55,7 +54,6 @@ fn main() -> Fallible<()> {
         "returned_listener_is_sent_more" => finish(virtual_time()?, returned_listener_is_sent_more::run()),
         "revoked_holders" => finish(virtual_time()?, revoked_holders::run()),
         "role_queued_writes" => finish(real_time()?, role_queued_writes::run()),
-        "second_stay_drops_send" => finish(real_time()?, second_stay_drops_send::run()),
         "skipped_field_resets" => finish(real_time()?, skipped_field_resets::run()),
         "slow_tcp_backlog" => finish(real_time()?, slow_tcp_backlog::run()),
         "swap_moves_fields" => finish(real_time()?, swap_moves_fields::run()),

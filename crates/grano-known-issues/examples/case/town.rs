@@ -27,6 +27,8 @@ pub struct Town {
     pub home: Node,
     pub keepers: [Node; 2],
     pub ticket: Ticket,
+    /// The port of the keeper that had her.
+    pub visited: u16,
     _shop: (Node, Ref<Till>),
 }
 
@@ -38,13 +40,16 @@ impl Town {
         home.peer("carol").await?;
         let till = owner.host(Till);
         till.oneway().stay_closed()?;
-        let town = Self {
+        let mut town = Self {
             home,
             keepers,
             ticket: owner.mint_for(&till, "till").await?.into_ticket(),
+            visited: 0,
             _shop: (shop, till),
         };
         town.move_away().await?.open::<Till>(&town.ticket).await?.oneway().credit()?;
+        let keeper = town.keepers.iter().find(|keeper| !keeper.hosted_peers().is_empty());
+        town.visited = keeper.expect("she is away").local_addr().port();
         town.move_home().await;
         Ok(town)
     }

@@ -80,6 +80,11 @@ impl<K: Copy + Eq + Hash, V> Rows<K, V> {
         list.first().map(|slot| self.rows[slot].key)
     }
 
+    /// The keys of all its rows.
+    pub(crate) fn keys(&self, list: List) -> Vec<K> {
+        list.slots(|slot| self.rows[slot].place).map(|slot| self.rows[slot].key).collect()
+    }
+
     /// The rows among `count` slots, and where to go on from.
     pub fn scan(&self, from: u32, count: u32) -> (impl Iterator<Item = (K, &V)>, Option<u32>) {
         let end = from.saturating_add(count).min(self.rows.capacity());

@@ -40,11 +40,28 @@ pub struct Lists {
     pub(crate) watches: List,
 }
 
+/// What is left in a session of its peer's earlier stays at this node.
+pub struct Earlier<S> {
+    pub shared: Vec<S>,
+    /// Their calls and watchers have lower numbers.
+    pub below: u64,
+    /// The Flush that is under way is behind all their messages.
+    pub is_asked_after: bool,
+}
+
+impl<S> Default for Earlier<S> {
+    fn default() -> Self {
+        Earlier { shared: Vec::new(), below: 0, is_asked_after: false }
+    }
+}
+
 pub struct Session<S> {
     pub shared: S,
     pub state: State,
     pub link: u32,
     pub peer: PeerId,
+    /// Whom its imports are filed under: the number of the peer that opened it.
+    pub holder: u32,
     pub parties: Parties,
     /// Our names for them, once the other side is known to have those.
     pub pair: Option<Pair>,
@@ -87,6 +104,7 @@ pub struct Session<S> {
     pub awaits_flushed: bool,
     /// Its peer has moved away, and it is in no peer's list.
     pub is_flushing: bool,
+    pub earlier: Option<Box<Earlier<S>>>,
     /// Their messages whose methods have yet to begin, and whether they have asked to hear when none is left.
     pub unstarted: u32,
     pub owes_flushed: bool,
@@ -105,6 +123,7 @@ impl<S> Session<S> {
             state: State::Live,
             link,
             peer,
+            holder: peer.0,
             parties,
             pair: None,
             rows: 0,
@@ -131,6 +150,7 @@ impl<S> Session<S> {
             has_sent_one_way: false,
             awaits_flushed: false,
             is_flushing: false,
+            earlier: None,
             unstarted: 0,
             owes_flushed: false,
         }

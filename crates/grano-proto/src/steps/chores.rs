@@ -56,6 +56,14 @@ impl<H: Host> Endpoint<H> {
                 Chore::Sweep(link) => self.sweep(*link),
                 Chore::PassOnGone(link, export, error) => self.pass_on_gone(*link, *export, error, slice),
                 Chore::Gone(set, error) => self.write_gone(*set, error, slice),
+                Chore::Rejoin(session) => {
+                    self.rejoin(*session);
+                    Ok(())
+                }
+                Chore::TellOfLeft(session, from) => {
+                    self.tell_of_left(*session, *from);
+                    Ok(())
+                }
             };
             if outcome.is_err() {
                 self.chores.push_back(chore);

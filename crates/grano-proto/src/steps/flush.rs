@@ -1,12 +1,14 @@
 //! Learning that a session's messages have started, which neither an acknowledgement nor credit says.
 //!
-//! An empty session stays until then. So does each session of a peer that has moved to another node.
+//! An empty session stays until then. So does each session of a peer that has moved to another node, unless
+//! that comes back (`rejoin`).
 
 use std::time::Duration;
 
 use grano_wire::{Frame, Time};
 
 use crate::endpoint::Endpoint;
+use crate::errors::moved;
 use crate::host::Host;
 use crate::ids::PeerId;
 use crate::link::log::Urgency;
@@ -18,7 +20,6 @@ use crate::steps::severance::REMOVED;
 
 /// How long such a session waits for a host that does not start its messages.
 const LONGEST_FLUSH: Duration = Duration::from_secs(600);
-const MOVED: &str = "the peer has moved to another node";
 
 /// The sender.
 impl<H: Host> Endpoint<H> {
@@ -55,6 +56,7 @@ impl<H: Host> Endpoint<H> {
         self.sessions_of[peer.0 as usize].remove(&mut self.sessions, s, place);
         self.flushes.push_back((self.host.now() + LONGEST_FLUSH, self.session_id(s)));
         self.ask_for_flush(s, Some(Urgency::Normal));
+        self.rejoin_if_back(s);
     }
 
     /// The question is a row of the session until it is answered.
@@ -63,6 +65,7 @@ impl<H: Host> Endpoint<H> {
         if !std::mem::replace(&mut session.awaits_flushed, true) {
             // The answer says nothing of what is written later.
             session.has_sent_one_way = session.waiting > 0;
+            session.earlier.iter_mut().for_each(|earlier| earlier.is_asked_after = session.waiting == 0);
             let (l, parties) = (session.link, session.parties);
             self.hold(s);
             self.write_about(l, parties, urgency, |session| Frame::Flush { session });
@@ -80,14 +83,19 @@ impl<H: Host> Endpoint<H> {
 
     pub(crate) fn on_flushed(&mut self, l: u32, parties: Parties) {
         let Some(s) = self.named_session(l, parties) else { return };
-        if !self.stop_awaiting_flushed(s) || !self.sessions[s].is_flushing {
+        if !self.stop_awaiting_flushed(s) {
             return;
         }
-        if self.sessions[s].has_sent_one_way {
-            self.ask_for_flush(s, None);
-        } else {
-            mark("a session was flushed");
-            self.break_one(s, MOVED);
+        let session = &self.sessions[s];
+        match &session.earlier {
+            _ if session.is_flushing && !session.has_sent_one_way => {
+                mark("a session was flushed");
+                self.break_one(s, moved().message());
+            }
+            _ if session.is_flushing => self.ask_for_flush(s, None),
+            Some(earlier) if earlier.is_asked_after => self.end_earlier(s),
+            Some(_) => self.ask_for_flush(s, None),
+            None => {}
         }
     }
 
@@ -96,7 +104,7 @@ impl<H: Host> Endpoint<H> {
         while slice.waiter().is_ok()
             && let Some((_, session)) = self.flushes.pop_front_if(|(end, _)| now >= *end)
         {
-            self.break_session(session, MOVED);
+            self.break_session(session, moved().message());
         }
     }
 }

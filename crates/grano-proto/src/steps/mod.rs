@@ -25,6 +25,7 @@ mod promises;
 mod pulse;
 pub mod receive;
 pub mod references;
+mod rejoin;
 pub mod send;
 pub mod severance;
 pub mod transmit;

@@ -367,7 +367,7 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn import(&mut self, s: u32, export: ExportId, object: ObjectId) -> H::Cap {
         let session = &self.sessions[s];
         let sendings = u32::from(export != ExportId::ROOT);
-        if self.links[session.link].imports.receive(s, session.peer.0, (export, object), sendings).1 {
+        if self.links[session.link].imports.receive(s, session.holder, (export, object), sendings).1 {
             self.add_row(s, Resource::Imports);
         }
         let import = Import { session: self.session_id(s), export, object };
@@ -376,7 +376,7 @@ impl<H: Host> Endpoint<H> {
 
     pub(crate) fn import_row(&self, s: u32, import: Import) -> Option<u32> {
         let session = &self.sessions[s];
-        self.links[session.link].imports.find(s, session.peer.0, import.export, import.object)
+        self.links[session.link].imports.find(s, session.holder, import.export, import.object)
     }
 
     /// A new handle to an import, unless that has been released.

@@ -162,7 +162,8 @@ impl<H: Host> Endpoint<H> {
         let (State::Breaking(error), l) = (&session.state, session.link) else { return };
         let linger_until = if Rule::Linger.holds() { self.latest_expiry(l) } else { Time(0) };
         let (error, session) = (error.clone(), &mut self.sessions[s]);
-        self.host.session_broke(&session.shared, &error);
+        let earlier = session.earlier.take().map(|earlier| earlier.shared).unwrap_or_default();
+        earlier.iter().chain([&session.shared]).for_each(|shared| self.host.session_broke(shared, &error));
         session.state = State::Broken { error, linger_until };
         if session.exports > 0 {
             self.links[l].lingering.insert(Time(linger_until.0.next_multiple_of(SWEEP_STEP)));

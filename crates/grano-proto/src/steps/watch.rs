@@ -122,6 +122,17 @@ impl<H: Host> Endpoint<H> {
             .map_or(Ok(()), |l| self.tell_watchers(l, export, error, slice))
     }
 
+    pub(crate) fn tell_watchers_below(&mut self, l: u32, export: ExportId, below: u64, error: &Error) {
+        let Some(watch) = self.links[l].watching.get_mut(export) else { return };
+        let first = watch.first.take_if(|first| first.0 < below);
+        for (_, watcher) in first.into_iter().chain(watch.others.extract_if(..below, |_, _| true)) {
+            self.host.complete(watcher, Err(error.clone()), None);
+        }
+        if watch.first.is_none() && watch.others.is_empty() {
+            self.remove_watch(l, export);
+        }
+    }
+
     pub(crate) fn tell_watchers(
         &mut self,
         l: u32,
@@ -148,7 +159,9 @@ impl<H: Host> Endpoint<H> {
         let (id, link) = (self.link_id(l), &mut self.links[l]);
         let Some((lane, target)) = link.exported_object(export) else { return };
         let peer = self.sessions[lane.session].peer;
-        let Some(set) = H::gate_set(&target).map(|set| (peer, set)) else { return };
+        let Some(set) = H::gate_set(&target).map(|set| (peer, set)) else {
+            return self.tell_if_left(l, export);
+        };
         if link.watched.exports.insert((set, export)) {
             self.accounts.add(peer, Resource::Watches, 1);
             link.watched.sets.entry(set).or_insert_with(|| {

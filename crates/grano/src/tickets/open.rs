@@ -10,9 +10,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::future::{join_all, select_all};
-use grano_vat::{
-    Cap, Contact, Error, ErrorKind, LinkId, LinkStatus, Payload, PublicKey, Result, still_flushing,
-};
+use grano_vat::{Cap, Contact, Error, ErrorKind, LinkId, LinkStatus, Payload, PublicKey, Result};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -58,7 +56,7 @@ impl Peer {
         let opening = Opening {
             peer: self.clone(),
             ticket: ticket.clone(),
-            end: Mutex::new(Instant::now() + SEARCH_FOR),
+            end: Instant::now() + SEARCH_FOR,
             search: OnceLock::new(),
         };
         Promise::to_the_end(Arc::new(opening).start())
@@ -78,7 +76,7 @@ struct Opening {
     ticket: Ticket,
     search: OnceLock<Cap>,
     /// When the search ends, unless a node serves the host.
-    end: Mutex<Instant>,
+    end: Instant,
 }
 
 impl Opening {
@@ -159,7 +157,7 @@ impl Opening {
                 peer: self.peer.clone(),
                 ticket: self.ticket.clone(),
                 search: OnceLock::new(),
-                end: Mutex::new(*self.end.lock()),
+                end: self.end,
             };
             let errand = resolver.search_from(self.peer.raw().vat());
             self.peer.spawn(async move {
@@ -205,12 +203,9 @@ impl Opening {
             }
         };
         let askers = nodes.iter().zip(&unreachable).map(|(node, flag)| Box::pin(ask(node, flag)));
-        self.prolong();
+        let end = self.end.max(Instant::now() + SHORTEST_SEARCH);
         let nobody_serves = async {
-            let end = || *self.end.lock();
-            while Instant::now() < end() {
-                sleep_until(end()).await;
-            }
+            sleep_until(end).await;
             // Later opens do not count, or a node that keeps declining could prolong the search.
             let asked = pending.lock().clone();
             let is_pending = |node| pending.lock().iter().any(|it| Arc::ptr_eq(it, node));
@@ -226,11 +221,6 @@ impl Opening {
             (verdict, ..) = select_all(askers) => verdict,
             () = nobody_serves => Err(not_opened(format!("no node has served the ticket's host for {SEARCH_FOR:?}"))),
         }
-    }
-
-    fn prolong(&self) {
-        let mut end = self.end.lock();
-        *end = (Instant::now() + SHORTEST_SEARCH).max(*end);
     }
 
     /// Who serves the ticket's host, as far as `node` knows.
@@ -280,10 +270,6 @@ impl Opening {
             if !opened.as_ref().is_err_and(Error::is_broken) {
                 self.found_at(node);
                 return Ok(Some(opened.and_then(Payload::into_cap)));
-            }
-            // That ends by itself, and accepted messages may be waiting on this open.
-            if opened.is_err_and(|error| error == still_flushing()) {
-                self.prolong();
             }
             let node_bootstrap = self.peer.raw().root_of(node, node.key);
             let removed: bool = codec::decode(node_bootstrap.call(is_removed_call(&self.ticket)).await?)?;

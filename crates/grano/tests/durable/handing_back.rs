@@ -9,7 +9,7 @@ use grano::testing::Network;
 use grano::{Node, Peer, Ref, Result, Ticket, Trace};
 use grano_vat::Pause;
 use grano_vat::untyped::AsCap;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::objects::eventually;
 use crate::sites::Site;
@@ -104,22 +104,17 @@ async fn calls_that_had_not_started_still_do() -> Result<()> {
 }
 
 #[tokio::test]
-async fn an_open_by_a_peer_that_is_back_outlasts_its_old_messages() -> Result<()> {
+async fn a_peer_that_is_back_sends_behind_its_old_messages_and_may_leave_again() -> Result<()> {
     let mut town = Town::new().await?;
-    // Either keeper may take her next.
-    town.visit(|till| till.oneway().credit()).await?;
-    let mut sent = 1;
-    loop {
+    // Either keeper may take her next, so one has her twice.
+    for _ in 0..3 {
         let till = town.move_away().await.open::<Till>(&town.ticket);
-        till.oneway().credit()?;
-        sent += 1;
-        let Ok(opened) = tokio::time::timeout(Duration::from_secs(17), till).await else { break };
-        opened?;
-        assert_eq!(sent, 2, "one of them is still delivering");
+        (0..10).try_for_each(|_| till.oneway().credit())?;
+        timeout(Duration::from_secs(10), till).await.expect("it waits for no old message")?;
         town.move_home().await;
     }
     town.closed = None;
-    eventually("every send arrives", async || town.takings() == sent).await;
+    eventually("every send arrives", async || town.takings() == 30).await;
     Ok(())
 }
 

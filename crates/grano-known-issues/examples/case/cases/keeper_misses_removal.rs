@@ -2,19 +2,19 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use grano::{Fallible, Node};
+use grano::Fallible;
 
 use crate::stage::{check, drop_packets, is_control, pause};
 use crate::town::{OPENING, TAKINGS, Town};
 
 pub async fn run() -> Fallible<()> {
     let town = Town::after_a_visit().await?;
-    let is_delivering = |keeper: &Node| keeper.stats().links > 2;
-    let port =
-        20001 + town.keepers.iter().position(is_delivering).ok_or("no keeper has a link to the shop")?;
+    let port = town.visited;
     if !is_control() {
         drop_packets(&format!("th sport 20000 th dport {port}"));
         drop_packets(&format!("th sport {port} th dport 20000"));
+        // Or they would fall back on TCP, from other ports.
+        drop_packets("meta l4proto tcp");
     }
     town.home.remove_peer("carol").await?;
     OPENING.notify_one();
