@@ -54,7 +54,7 @@ impl Objects {
 /// Completes once the messages already sent to `proxy` have been handed to its session.
 pub(crate) async fn after_earlier_messages(proxy: &Cap) -> Result<()> {
     loop {
-        match proxy.call(Payload::call(BARRIER)).await {
+        match proxy.call_behind(Payload::call(BARRIER)).await {
             // A call that was shed has passed nothing.
             Err(error) if error.kind() == ErrorKind::Overloaded => tokio::time::sleep(BARRIER_RETRY).await,
             outcome => return outcome.map(drop),

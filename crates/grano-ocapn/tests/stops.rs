@@ -20,6 +20,12 @@ impl Shelf {
     pub fn list(&self) -> Vec<Ref<Doc>> {
         vec![self.0.clone()]
     }
+
+    /// It answers once a stopping node has begun to refuse its tasks' messages.
+    pub async fn search(&self) -> Ref<Doc> {
+        sleep(5 * MOMENT).await;
+        self.0.clone()
+    }
 }
 
 struct Writer;
@@ -75,6 +81,20 @@ async fn a_stop_waits_for_a_withdrawal() {
         write_and_stop(&alice, &gift, whole_node, || line.release()).await;
         has_two_lines(&doc).await;
     }
+}
+
+#[tokio::test]
+async fn a_stop_delivers_a_send_that_waits_for_a_slow_answer() {
+    let (alice, carol) = tokio::join!(Party::start(), Party::start());
+    let (bot, doc) = (carol.peer.host(Bot::default()), carol.peer.host(Doc::default()));
+    let shelf = alice.ocapn.open::<Shelf>(&carol.ocapn.publish(&carol.peer.host(Shelf(doc.clone()))));
+    let (shelf, bot) =
+        (shelf.await.unwrap(), alice.ocapn.open::<Bot>(&carol.ocapn.publish(&bot)).await.unwrap());
+    let found = shelf.search();
+    found.oneway().append("straight").unwrap();
+    bot.reflect(&found).oneway().append("by way of another call").unwrap();
+    tokio::time::timeout(Duration::from_secs(25), alice.node.shutdown()).await.expect("it waited for itself");
+    has_two_lines(&doc).await;
 }
 
 /// More than the sockets take.
