@@ -48,8 +48,8 @@ pub struct Container {
 pub struct Outline {
     /// In the order in which they start.
     pub containers: Vec<Container>,
-    /// The fields that a `skip_serializing_if` has left out.
-    pub skipped: Vec<&'static str>,
+    /// The fields that a `skip_serializing_if` has left out, each with the index of its container.
+    pub skipped: Vec<(usize, &'static str)>,
 }
 
 impl Outline {
@@ -80,8 +80,6 @@ impl Outline {
 
     pub(super) fn skip(&mut self, container: usize, field: &'static str) {
         self.name(container, field);
-        if !self.skipped.contains(&field) {
-            self.skipped.push(field);
-        }
+        self.skipped.push((container, field));
     }
 }

@@ -21,7 +21,9 @@ thread_local! {
 /// The name is [`EXTENSION`](super::head::EXTENSION).
 #[derive(Serialize, Deserialize)]
 #[serde(rename = "_ExtStruct", expecting = "a reference")]
-struct Extension((i8, ByteArray<4>));
+struct Extension(Parts);
+
+type Parts = (i8, ByteArray<4>);
 
 /// Runs `work` with `caps` as this thread's table.
 #[inline]
@@ -47,10 +49,10 @@ fn with_table<R>(work: impl FnOnce(&mut Vec<Cap>) -> R) -> Option<R> {
     Some(result)
 }
 
-/// How many references have been written so far.
+/// Whether an extension that holds a `T` is a reference. Every other holds a slice.
 #[cfg(feature = "ledger")]
-pub fn count() -> usize {
-    with_table(|table| table.len()).unwrap_or(0)
+pub fn is_reference<T: ?Sized>() -> bool {
+    typeid::of::<T>() == typeid::of::<Parts>()
 }
 
 pub fn serialize<S: Serializer>(cap: &Cap, serializer: S) -> Result<S::Ok, S::Error> {
@@ -69,7 +71,7 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Cap, D:
 }
 
 /// The reference that an extension's type and data name.
-pub fn look_up<E: de::Error>((kind, index): (i8, ByteArray<4>)) -> Result<Cap, E> {
+pub fn look_up<E: de::Error>((kind, index): Parts) -> Result<Cap, E> {
     if kind != REFERENCE {
         return Err(E::custom(format_args!("unknown extension type {kind}")));
     }

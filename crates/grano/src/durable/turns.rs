@@ -107,7 +107,12 @@ impl<O: Savable> Saved<O> {
     }
 
     fn end_exclusive(&self, mut turn: Turn<'_>, stake: Arc<Stake>, outcome: Outcome, output: Output) {
-        self.end(&mut turn, stake, outcome, output, |image| image.save(&self.object.0));
+        // A `HashMap` that has just been loaded has other bytes than were saved, which is no reason to undo anything.
+        let (state, has_panicked) = (&self.object.0, outcome.is_err());
+        let save = |image: &mut Image| {
+            if has_panicked { image.save_if_changed(state, false) } else { image.save(state) }
+        };
+        self.end(&mut turn, stake, outcome, output, save);
         self.leave(turn);
     }
 

@@ -9,7 +9,8 @@ use proptest::strategy::ValueTree;
 use proptest::test_runner::TestRunner;
 use serde::{Deserialize, Serialize};
 
-use crate::support::{Disk, accepted};
+use crate::rollbacks::refused;
+use crate::support::{Disk, Holder, accepted};
 
 /// Equal whatever its case.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -112,5 +113,42 @@ async fn keys_that_differ_only_in_what_is_not_saved_are_refused() -> Result<()> 
 #[tokio::test]
 async fn none_and_some_none_are_two_keys() -> Result<()> {
     assert_eq!(accepted([Table::from_iter([(None, 1), (Some(None), 2), (Some(Some(0)), 3)])]).await?, [true]);
+    Ok(())
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct User {
+    user: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Device {
+    user: u8,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    device: Option<u8>,
+}
+
+#[tokio::test]
+async fn a_row_that_older_code_has_edited_is_not_overwritten_by_one_with_another_key() -> Result<()> {
+    let (mut disk, key) = (Disk::new(), |device| Device { user: 1, device });
+    disk.create(Holder { value: Table::from_iter([(key(Some(2)), 100u8)]) }).await?;
+    disk.with(|rows: &mut Table<User, u8>| rows.insert(User { user: 1 }, 101)).await?;
+    let carol = disk.start::<Holder<Table<Device, u8>>>().await?;
+    for count in [5, 6] {
+        Holder::with(&carol, "it", move |rows: &mut Table<Device, u8>| rows.insert(key(None), count)).await?;
+    }
+    assert_eq!(disk.copy::<Table<_, _>>().await?, Table::from_iter([(key(None), 6u8), (key(Some(2)), 101)]));
+    disk.with(move |rows: &mut Table<Device, u8>| rows.remove(&key(None))).await?;
+    assert_eq!(disk.copy::<Table<_, _>>().await?, Table::from_iter([(key(Some(2)), 101u8)]));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_table_is_not_rebuilt_by_code_that_sees_two_of_its_rows_as_one() -> Result<()> {
+    // Which row older code sees depends on the keys' hashes.
+    for user in 0..4 {
+        let rows = Table::from_iter([None, Some(2)].map(|device| (Device { user, device }, 7u8)));
+        refused(rows, |rows: &mut Table<User, u8>| *rows = rows.clone(), "takes for equal").await?;
+    }
     Ok(())
 }

@@ -8,6 +8,7 @@ mod keys;
 mod large;
 mod model;
 mod moves;
+mod references;
 mod released;
 mod rollbacks;
 mod saves;

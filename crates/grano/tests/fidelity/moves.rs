@@ -147,3 +147,13 @@ async fn a_new_item_does_not_pass_for_an_equal_one_that_has_left_the_queue() -> 
     assert_eq!(kept(unsorted, |it: &mut Vec<Old>| it.sort_by_key(|it| it.number)).await?, three());
     Ok(())
 }
+
+#[tokio::test]
+async fn a_struct_is_not_moved_over_a_borrowed_row() -> Result<()> {
+    type Seat<P, R> = (Table<u8, (P, R)>, Vec<P>);
+    let seat_the_next = |(seats, waiting): &mut Seat<Old, OldRole>| {
+        *seats.get_mut(&0).unwrap() = (Old { number: 1, ..waiting.pop().unwrap() }, OldRole::Reader);
+    };
+    let seats = Table::from_iter([(0u8, (page("ann", 1, 10), Role::Owner))]);
+    refused((seats, vec![page("bob", 2, 20)]), seat_the_next, "readers").await
+}

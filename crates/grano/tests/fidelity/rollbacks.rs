@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::mem::replace;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use grano::{Result, Table};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
-use crate::support::{Data, Disk, Holder};
+use crate::support::{Age, Data, Disk, Holder};
 
 /// Gives the older code something else to change, so that each of its methods is saved.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -144,18 +144,6 @@ async fn a_struct_that_is_skipped_at_its_default_keeps_its_new_fields() -> Resul
 
 #[tokio::test]
 async fn a_value_that_is_written_differently_each_time_erases_nothing() -> Result<()> {
-    #[derive(Clone, Debug)]
-    struct Age(Instant);
-    impl Serialize for Age {
-        fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-            self.0.elapsed().serialize(to)
-        }
-    }
-    impl<'de> Deserialize<'de> for Age {
-        fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-            Duration::deserialize(from).map(|age| Self(Instant::now() - age))
-        }
-    }
     let newer = || (Age(Instant::now()), file(1, 7), Owner);
     let (_, found, role) = kept(newer(), |_: &mut (Age, OldFile, OldRole)| ()).await?;
     assert_eq!((found, role), (file(1, 7), Owner));
@@ -190,6 +178,38 @@ async fn a_table_that_newer_code_has_removed_or_renamed_erases_nothing() -> Resu
     );
     assert_eq!(kept(Renamed { notes: rows() }, |_: &mut Old| ()).await?.notes, rows());
     refused(Renamed { notes: rows() }, |it: &mut Old| _ = it.drafts.insert(3, 4), "notes").await
+}
+
+#[tokio::test]
+async fn no_row_is_acknowledged_in_a_table_that_the_record_cannot_name() -> Result<()> {
+    #[derive(Debug, Serialize, Deserialize)]
+    struct Old {
+        limits: BTreeMap<OldRole, u8>,
+        files: Table<u8, u8>,
+        #[serde(default)]
+        audit: Table<u8, u8>,
+    }
+    #[derive(Debug, Serialize, Deserialize)]
+    struct New {
+        limits: BTreeMap<Role, u8>,
+        files: Table<u8, u8>,
+    }
+    let mut disk = Disk::new();
+    disk.create(Holder { value: New { limits: [(Owner, 1)].into(), files: Table::new() } }).await?;
+    let carol = disk.start::<Holder<Old>>().await?;
+    Holder::with(&carol, "it", |it: &mut Old| it.files.insert(1, 1)).await?;
+    let error = Holder::with(&carol, "it", |it: &mut Old| it.audit.insert(1, 1)).await.unwrap_err();
+    assert!(error.message().contains("Owner"), "{error}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_rename_is_listed_though_another_type_skips_a_field_of_the_former_name() -> Result<()> {
+    types! {
+        struct Billing { #[serde(default, skip_serializing_if = "Option::is_none")] mail: Option<String> }
+    }
+    let newer = (Billing { mail: None }, Contact { email: Some("ann".into()), visits: 0 });
+    refused(newer, |it: &mut (Billing, OldContact)| it.1.mail = Some("bob".into()), "email").await
 }
 
 #[tokio::test]
@@ -255,6 +275,19 @@ async fn two_values_of_one_field_are_both_kept_until_a_version_merges_them() -> 
     Ok(())
 }
 
+#[tokio::test]
+async fn a_field_is_retired_from_the_items_of_a_set_that_cannot_be_told_apart() -> Result<()> {
+    types! {
+        struct Noted { stops: Vec<u8>, note: String }
+        struct Route { stops: Vec<u8>, #[serde(default, skip_serializing)] note: String }
+    }
+    let routes = [([1, 2], "out"), ([2, 1], "back")];
+    let routes = routes.map(|(stops, note)| Noted { stops: stops.into(), note: note.into() });
+    let mut disk = Disk::new();
+    disk.create(Holder { value: (0u8, BTreeSet::from(routes)) }).await?;
+    disk.with(|it: &mut (u8, BTreeSet<Route>)| it.0 = 1).await
+}
+
 /// A release wrote a field's former name beside its present one.
 #[tokio::test]
 async fn a_field_that_is_stored_under_both_names_loads_if_one_is_only_its_default() -> Result<()> {
@@ -314,6 +347,33 @@ async fn what_a_tuple_gains_or_a_migration_makes_up_is_saved_before_it_is_shown(
     disk.create(Holder { value: (Table::from_iter([(1u8, (2u8, 3u8))]), Table::from_iter([(1u8, 2u8)])) })
         .await?;
     let shown = disk.restart::<New>().await?.show().await?;
+    assert_eq!(disk.restart::<New>().await?.show().await?, shown);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_time_that_a_migration_adds_is_saved_before_it_is_shown() -> Result<()> {
+    /// As a clock's seconds do, it stays the same throughout one load.
+    static NOW: AtomicUsize = AtomicUsize::new(1);
+    types! {
+        #[serde(from = "Stored")]
+        struct Invite { to: String, since: usize }
+        #[serde(untagged)]
+        enum Stored { New { to: String, since: usize }, Old(String) }
+    }
+    impl From<Stored> for Invite {
+        fn from(stored: Stored) -> Self {
+            match stored {
+                Stored::New { to, since } => Self { to, since },
+                Stored::Old(to) => Self { to, since: NOW.load(Relaxed) },
+            }
+        }
+    }
+    type New = Holder<(Table<u8, Invite>, Vec<Invite>)>;
+    let (mut disk, ann) = (Disk::new(), || "ann".to_owned());
+    disk.create(Holder { value: (Table::from_iter([(1u8, ann())]), vec![ann()]) }).await?;
+    let shown = disk.restart::<New>().await?.show().await?;
+    NOW.store(2, Relaxed);
     assert_eq!(disk.restart::<New>().await?.show().await?, shown);
     Ok(())
 }

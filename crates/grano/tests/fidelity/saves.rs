@@ -1,12 +1,13 @@
 //! Fields and rows, across a restart.
 
 use std::collections::{BinaryHeap, HashMap, HashSet};
+use std::time::Instant;
 
 use grano::{Result, Table};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::shapes::{Level, samples};
-use crate::support::{Disk, Holder, accepted, accepted_anywhere};
+use crate::support::{Age, Data, Disk, Holder, accepted, accepted_anywhere};
 
 #[tokio::test]
 async fn every_shape_is_saved_as_a_field_and_as_a_row() -> Result<()> {
@@ -227,5 +228,55 @@ async fn the_second_of_two_untagged_variants_of_one_type_is_refused() -> Result<
     };
     let saved = accepted([Entry::Credit(5), Entry::Debit(5)].into_iter().flat_map(places)).await?;
     assert_eq!(saved, [[true; 5], [false; 5]].concat());
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_age_excuses_no_other_part_of_its_record() -> Result<()> {
+    #[derive(Debug, Serialize, Deserialize)]
+    struct Left {
+        #[serde(skip_deserializing)]
+        tries: u8,
+    }
+    #[derive(Debug, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Owner {
+        User(u32),
+        Team(u64),
+    }
+    async fn is_saved<T: Data>(value: T) -> bool {
+        let ages = HashMap::<u8, _>::from_iter((0..20).map(|key| (key, Age(Instant::now()))));
+        Disk::new().create(Holder { value: (ages, Table::from_iter([(1u8, 2u8)]), value) }).await.is_ok()
+    }
+    assert!(is_saved((Left { tries: 0 }, Some(Owner::User(7)), HashSet::<u8>::from_iter(0..20))).await);
+    assert!(!is_saved(Left { tries: 3 }).await);
+    assert!(!is_saved(Some(Owner::Team(7))).await);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_panic_that_has_changed_nothing_undoes_nothing_after_a_load() -> Result<()> {
+    #[derive(Debug, Serialize, Deserialize)]
+    struct Stock {
+        items: HashMap<u8, u8>,
+        #[serde(skip)]
+        cache: u8,
+    }
+    #[grano::object]
+    impl Stock {
+        pub fn take(&mut self, item: u8) {
+            self.cache = 1;
+            *self.items.get_mut(&item).unwrap() -= 1;
+        }
+
+        pub fn cache(&self) -> u8 {
+            self.cache
+        }
+    }
+    let mut disk = Disk::new();
+    disk.create(Stock { items: (0..20).map(|item| (item, 1)).collect(), cache: 0 }).await?;
+    let stock = disk.restart::<Stock>().await?;
+    stock.take(99).await.unwrap_err();
+    assert_eq!(stock.cache().await?, 1);
     Ok(())
 }

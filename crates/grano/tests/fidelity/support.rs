@@ -4,10 +4,11 @@ use std::any::Any;
 use std::fmt::Debug;
 use std::panic::UnwindSafe;
 use std::sync::{Mutex, mpsc};
+use std::time::{Duration, Instant};
 
 use grano::{Node, Object, Peer, Ref, Result};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub struct Disk {
     pub folder: tempfile::TempDir,
@@ -58,6 +59,22 @@ impl Disk {
 
 pub trait Data: Debug + Serialize + DeserializeOwned + Send + Sync + UnwindSafe + 'static {}
 impl<T: Debug + Serialize + DeserializeOwned + Send + Sync + UnwindSafe + 'static> Data for T {}
+
+/// It is written differently each time.
+#[derive(Clone, Debug)]
+pub struct Age(pub Instant);
+
+impl Serialize for Age {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        self.0.elapsed().serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Age {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        Duration::deserialize(from).map(|age| Self(Instant::now() - age))
+    }
+}
 
 /// Holds any value, and shows it without the codec's help.
 #[derive(Serialize, Deserialize, grano::Trace)]

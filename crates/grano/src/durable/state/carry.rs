@@ -121,7 +121,9 @@ impl Carrier {
     ) -> Unknown {
         let (known, tree) = (old.known.tree(), new.tree());
         if old.stranded.is_some() {
-            if known.hash != tree.hash {
+            // A table that only a `default` made has no id in the stored bytes.
+            let lacks = |id: &TableId| tree.has_table(*id) && !old.full.tree().has_table(*id);
+            if known.hash != tree.hash || self.filled.iter().any(lacks) {
                 self.refused.clone_from(&old.stranded);
             }
             return old.clone();
@@ -234,10 +236,8 @@ impl Writer<'_> {
                 return true;
             };
             // The other version could not load both names, so this one is left out while it has its default.
-            let mut is_default = values.remove(&key.hash).is_some_and(|was| was.known.hash == value.hash);
-            value.walk(&mut |part| {
-                is_default &= !matches!(part.head, Head::Unsigned(id) if self.carrier.filled.contains(&id))
-            });
+            let is_default = values.remove(&key.hash).is_some_and(|was| was.known.hash == value.hash)
+                && !self.carrier.filled.iter().any(|id| value.has_table(*id));
             if !is_default {
                 self.carrier.refused = Some(name.name());
             }

@@ -161,8 +161,8 @@ impl<'a> ser::Serializer for Print<'a> {
             return Ok(hash((name, self.part(self.nesting.wrapped()?, value)?)));
         }
         // A reference is written as its number among the others, which a copy may have in another order.
-        let (references, parts) = (table::count(), self.part(Nesting::up_to(1), value)?);
-        Ok(hash((name, (table::count() == references).then_some(parts))))
+        let parts = self.part(Nesting::up_to(1), value)?;
+        Ok(hash((name, (!table::is_reference::<T>()).then_some(parts))))
     }
 
     fn serialize_newtype_variant<T: Serialize + ?Sized>(

@@ -76,10 +76,7 @@ impl Grafter<'_> {
             }
             _ => {
                 self.give_up(stored)?;
-                self.graft.is_reshaped = true;
-                if stored.is_blank() && !known.is_blank() {
-                    self.graft.added = Added::Values;
-                }
+                self.reshape(stored, known);
                 known.bytes
             }
         };
@@ -89,6 +86,15 @@ impl Grafter<'_> {
 
     fn add(&mut self, value: &Tree<'_>) {
         self.graft.added = self.graft.added.max(if value.is_blank() { Added::Blanks } else { Added::Values });
+    }
+
+    /// More new values than lost ones cannot all have come from those. A second load would not show a clock's seconds.
+    fn reshape(&mut self, stored: &Tree<'_>, known: &Tree<'_>) {
+        self.graft.is_reshaped = true;
+        let (gained, lost) = (values_not_in(known, &stored.hashes()), values_not_in(stored, &known.hashes()));
+        if gained > lost || stored.is_blank() && !known.is_blank() {
+            self.graft.added = Added::Values;
+        }
     }
 
     fn give_up(&self, stored: &Tree<'_>) -> Result<(), String> {
@@ -155,7 +161,9 @@ impl Grafter<'_> {
                 Fate::Filtered | Fate::Unclear => self.give_up(value)?,
             }
         }
-        self.graft.is_reshaped |= origins.len() < known.members().len();
+        if origins.len() < known.members().len() {
+            self.reshape(stored, known);
+        }
         if known.form() == Some(Form::Tuple) {
             known.parts.iter().skip(stored.parts.len()).for_each(|field| self.add(field));
         }
@@ -166,5 +174,13 @@ impl Grafter<'_> {
             self.part(origins.get(&index).unwrap_or(&value), value)?;
         }
         Ok(())
+    }
+}
+
+/// Counts the scalars that are no keys, are not blank, and have none of these hashes.
+fn values_not_in(part: &Tree<'_>, hashes: &HashSet<u64>) -> usize {
+    match part.parts.is_empty() {
+        true => usize::from(!part.is_blank() && !hashes.contains(&part.hash)),
+        false => part.members().filter_map(<[_]>::last).map(|value| values_not_in(value, hashes)).sum(),
     }
 }

@@ -59,6 +59,7 @@ impl Loading {
             let Read { value: (key, value), unknown, added, .. } = record.read::<(K, V)>(live)?;
             let place = |key: &K| depth.with_stack(|| place(key, depth));
             let (at, mut places) = (place(&key)?, vec![Place::try_from(found_at).map_err(bad_key)?]);
+            odd.squatted.extend(places.iter().filter(|found_at| **found_at != at));
             // The last of several equal keys stands for them all, so that removing it removes them all.
             if let Some((twin, _)) = rows.remove_entry(&key) {
                 let twin = place(&twin)?;

@@ -17,6 +17,7 @@ mod salvage;
 mod saving;
 pub(super) mod session;
 pub(super) mod sharing;
+mod steady;
 mod tree;
 mod unknown;
 mod unread;
@@ -211,6 +212,10 @@ impl Image {
                 }
             });
         }
+        // The rows that are written may be all that this program saw of that table.
+        if !changes.is_empty() && dropped.values().any(|odd| !odd.merged.is_empty()) {
+            return Err(saving::merged());
+        }
         if let Some(carrier) = &mut carrier {
             dropped.values().flat_map(|odd| odd.unknown.values()).for_each(|row| carrier.removed_row(row));
             carrier.finish()?;
@@ -232,7 +237,7 @@ impl Image {
         // Only now, so that a refused save leaves the references of the last good one.
         dropped.keys().for_each(|&id| self.references.forget_under(&self.space.table(id)));
         references.into_iter().for_each(|(key, caps)| self.references.set(&key, caps));
-        self.references.set(&self.key, caps);
+        self.references.set(&self.key, Unknown::references(self.unknown.as_ref(), caps));
         (self.tables, self.hash, self.fingerprint) = (tables, hash, fingerprint);
         Ok(take(&mut self.owed).into_iter().chain(batches).collect())
     }

@@ -13,7 +13,8 @@ use super::names::Names;
 use super::session::Session;
 use super::tree::Tree;
 use super::unknown::Unknown;
-use super::{fingerprint, parked, renamed, salvage, session, tree};
+use super::{fingerprint, parked, renamed, salvage, session, steady, tree};
+use crate::codec::census::Census;
 use crate::codec::outline::Outline;
 use crate::codec::survey::Survey;
 use crate::codec::types::Types;
@@ -43,13 +44,12 @@ impl Depth {
 
     pub(super) fn are_alike(self, value: &impl Serialize, copy: &impl Serialize) -> bool {
         let print = fingerprint::comparable(value, self.nesting());
-        print.and_then(|print| self.is_copy(copy, value, print)).unwrap_or(false)
+        print.is_ok_and(|print| self.prints_as(copy, print) || !self.prints_as(value, print))
     }
 
-    fn is_copy(self, copy: &impl Serialize, value: &impl Serialize, print: u64) -> Result<bool, Fault> {
-        // A value that is written differently each time, such as an age, cannot be held to any one copy.
-        let is_steady = || fingerprint::comparable(value, self.nesting()).is_ok_and(|again| again == print);
-        Ok(fingerprint::comparable(copy, self.nesting())? == print || !is_steady())
+    /// A value that is written differently each time, such as an age, does not even print as itself.
+    fn prints_as(self, value: &impl Serialize, print: u64) -> bool {
+        fingerprint::comparable(value, self.nesting()).is_ok_and(|it| it == print)
     }
 }
 
@@ -176,7 +176,12 @@ impl Record {
         loaded();
         let (copy, survey) =
             copy.map_err(|error| Error::failed(format!("it would not load again: {}", error.message())))?;
-        if !self.depth.is_copy(&copy, value, original).map_err(failed)? {
+        let keeps_the_rest = || -> Result<bool> {
+            let copy = Self::encode(&copy, known.spelling, self.depth)?.0;
+            Ok(steady::is_kept(known, &copy, &Self::encode(value, known.spelling, self.depth)?.0))
+        };
+        let is_copy = fingerprint::comparable(&copy, self.depth.nesting()).map_err(failed)? == original;
+        if !is_copy && (self.depth.prints_as(value, original) || !keeps_the_rest()?) {
             return Err(Error::failed(format!(
                 "it would load as another value: `Deserialize` does not undo `Serialize` somewhere in `{}`",
                 std::any::type_name::<T>()
@@ -184,26 +189,21 @@ impl Record {
         }
         let opened =
             || restored.survey_with::<T>(Survey { opens_newtypes: true, ..Survey::default() }, &[]).ok();
-        let opened = survey.has_buffered_newtype.then(opened).flatten().map(|(_, survey)| survey);
-        let types = &opened.as_ref().unwrap_or(&survey).types;
-        if !types.is_empty() {
+        self.names = Names::of(&restored, known, &survey).map_err(failed)?;
+        let opened = survey.has_buffered_newtype.then(opened).flatten();
+        let types = opened.map_or(survey.types, |(_, survey)| survey.types);
+        if !types.is_empty() || !is_copy {
             self.check_types(types, value, &copy).map_err(failed)?;
         }
-        self.names = Names::of(&restored, known, &survey).map_err(failed)?;
         Ok(copy)
     }
 
     /// Compares them again, with what the copy's load has shown of their types.
-    fn check_types<T: Serialize>(
-        &self,
-        types: &Types,
-        value: &impl Serialize,
-        copy: &T,
-    ) -> Result<(), Fault> {
-        let print = || fingerprint::comparable_with(types, value, self.depth.nesting());
+    fn check_types<T: Serialize>(&self, types: Types, value: &impl Serialize, copy: &T) -> Result<(), Fault> {
+        let print = || fingerprint::comparable_with(&types, value, self.depth.nesting());
         let original = print()?;
-        if fingerprint::comparable_with(types, copy, self.depth.nesting())? == original
-            || print()? != original
+        if fingerprint::comparable_with(&types, copy, self.depth.nesting())? == original
+            || print()? != original && Census::of_copy(types, copy)?.changed(value)?.is_none()
         {
             return Ok(());
         }

@@ -3,7 +3,8 @@
 //! A save shows only what each place held before and after. That is enough while a value is the only one of its type
 //! to change. But any other that the same save changes, removes or adds is its *rival*, if a mix-up between the two
 //! would misplace an unknown part. A value with rivals counts as edited only if it has kept something that none of
-//! them has, and nothing has passed between it and them. One of the two is enough for a row that was only borrowed.
+//! them has, and nothing has passed between it and them. One of the two is enough for a row that was only borrowed,
+//! unless it has taken something from a rival that is gone.
 
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
@@ -129,6 +130,7 @@ impl Rivals {
         };
         let left = holders(|it| it.before.as_deref());
         let added = holders(|it| it.after.as_deref().filter(|_| it.before.is_none()));
+        let removed = holders(|it| it.before.as_deref().filter(|_| it.after.is_none()));
         edited.find_map(|&entrant| {
             let it = &self.all[entrant.1];
             let in_any =
@@ -142,7 +144,10 @@ impl Rivals {
             let given = given.filter(|&&mark| self.rival(&added, mark, entrant).is_some());
             let mut passed = taken.chain(given);
             let is_edit = if it.is_in_place && !is_one_record {
-                keeps_its_own || passed.all(|mark| mark.is_blank)
+                let is_inherited =
+                    |mark: &Mark| !mark.is_blank && self.rival(&removed, *mark, entrant).is_some();
+                keeps_its_own && !after.difference(&before).any(is_inherited)
+                    || passed.all(|mark| mark.is_blank)
             } else {
                 keeps_its_own && passed.next().is_none()
             };

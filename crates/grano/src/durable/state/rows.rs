@@ -23,6 +23,8 @@ pub fn place(key: &impl Serialize, depth: Depth) -> Result<Place> {
 pub struct Oddities {
     /// Where a row really is, if its key was encoded differently when it was written, or several keys are equal.
     pub elsewhere: HashMap<Place, Vec<Place>>,
+    /// The places at which such rows were found. Older code puts one at the place of another key, if it reads both as one.
+    pub squatted: HashSet<Place>,
     pub unknown: HashMap<Place, Unknown>,
     /// Rows that stand for several, which unknown parts may tell apart.
     pub merged: HashSet<Place>,

@@ -66,9 +66,7 @@ impl Saving {
         if let Some(old) = old {
             let at = place(old.key, self.depth)?;
             if odd.merged.contains(&at) {
-                return Err(Error::failed(
-                    "another version of this program saved several rows whose keys this one takes for equal",
-                ));
+                return Err(merged());
             }
             (vacated, unknown) =
                 (odd.elsewhere.remove(&at).unwrap_or_else(|| vec![at]), odd.unknown.remove(&at));
@@ -84,7 +82,7 @@ impl Saving {
             (Some(row), carrier, unknown) => {
                 let at = place(row.0, self.depth)?;
                 let (known, caps) = Record::encode(&row, Unknown::spelling(unknown.as_ref()), self.depth)?;
-                let mut record = known.clone();
+                let (mut record, caps) = (known.clone(), Unknown::references(unknown.as_ref(), caps));
                 if let Some(carrier) = carrier {
                     let unknown = carrier.row::<V>(table, unknown.as_ref(), record, is_in_place);
                     carrier.check()?;
@@ -95,8 +93,10 @@ impl Saving {
                 if record.check::<(K, V)>(&row, &known, || ())?.0.cmp(row.0).is_ne() {
                     return Err(Error::failed("a table's key would load as one that is not equal to it"));
                 }
-                change(&at, Some(&record), caps);
-                vacated.retain(|place| *place != at);
+                let free = if odd.squatted.contains(&at) { rand::random() } else { at };
+                odd.elsewhere.extend((free != at).then(|| (at, vec![free])));
+                change(&free, Some(&record), caps);
+                vacated.retain(|place| *place != free);
             }
             (None, Some(carrier), Some(unknown)) => carrier.removed_row(&unknown),
             (None, Some(carrier), None) => carrier.removed_plain_row::<V>(),
@@ -105,4 +105,8 @@ impl Saving {
         vacated.iter().for_each(|at| change(at, None, Vec::new()));
         Ok(())
     }
+}
+
+pub(super) fn merged() -> Error {
+    Error::failed("another version of this program saved several rows whose keys this one takes for equal")
 }

@@ -7,6 +7,7 @@ use super::fingerprint::hash;
 use crate::codec::Fault;
 use crate::codec::head::{Head, REFERENCE};
 use crate::codec::outline::{Container, Form};
+use crate::durable::records::TableId;
 
 pub struct Tree<'a> {
     pub head: Head<'a>,
@@ -78,6 +79,10 @@ impl<'a> Tree<'a> {
             Head::Map(count) => count == 0 || self.is_struct() && self.entries().all(|(_, it)| it.is_blank()),
             _ => false,
         }
+    }
+
+    pub fn has_table(&self, id: TableId) -> bool {
+        self.head == Head::Unsigned(id) || self.parts.iter().any(|part| part.has_table(id))
     }
 
     pub fn is_map(&self) -> bool {

@@ -6,6 +6,7 @@
 use std::collections::HashSet;
 
 use bytes::Bytes;
+use grano_vat::Cap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -81,6 +82,11 @@ impl Unknown {
 
     pub fn is_some(&self) -> bool {
         self.full.bytes != self.known.bytes
+    }
+
+    /// The references for `full` to be loaded with, given those of `known`. Stranded bytes may number them in another order.
+    pub fn references(unknown: Option<&Self>, caps: Vec<Cap>) -> Vec<Cap> {
+        if caps.len() > 1 && unknown.is_some_and(|it| it.stranded.is_some()) { Vec::new() } else { caps }
     }
 
     /// Unknown parts cannot be respelled, so the rest of their record is spelled as they are.

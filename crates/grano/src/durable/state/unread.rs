@@ -214,6 +214,8 @@ impl<'a> Suspects<'_, 'a> {
                 for (key, value) in part.entries() {
                     let site = site.field(shape, key);
                     self.note_value(value, site, true);
+                    // A field that nothing writes may have been retired.
+                    let texts = if written.contains(&key.hash) { texts } else { Test::Name };
                     self.search(value, site, texts, written);
                 }
             }
