@@ -14,6 +14,7 @@ mod cases {
     pub mod late_answers_pass_budget;
     pub mod late_free;
     pub mod listener_hears_late;
+    pub mod migrated_time_changes;
     pub mod migration_waits_for_keepers;
     pub mod move_ends_slow_gated_sends;
     pub mod move_loses_document;
@@ -27,6 +28,7 @@ mod cases {
     pub mod slow_path_backlog;
     pub mod slow_tcp_backlog;
     pub mod swap_moves_fields;
+    pub mod tagged_float_overflows;
     pub mod task_mint_outlives_share;
     pub mod untagged_twins;
 }
@@ -59,6 +61,8 @@ fn main() -> Fallible<()> {
         "swap_moves_fields" => finish(real_time()?, swap_moves_fields::run()),
         "task_mint_outlives_share" => finish(real_time()?, task_mint_outlives_share::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
+        "migrated_time_changes" => finish(real_time()?, migrated_time_changes::run()),
+        "tagged_float_overflows" => finish(virtual_time()?, tagged_float_overflows::run()),
         "untagged_twins" => finish(real_time()?, untagged_twins::run()),
         other => Err(format!("no case is called {other}").into()),
     }
