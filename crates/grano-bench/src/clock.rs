@@ -60,12 +60,16 @@ impl Clock {
         Self::new(monotonic() + 86_400 * SECOND)
     }
 
+    pub fn origin(&self) -> Nanos {
+        self.origin.load(Relaxed)
+    }
+
     pub fn set_origin(&self, origin: Nanos) {
         self.origin.store(origin, Relaxed);
     }
 
     pub fn now(&self) -> Nanos {
-        monotonic() - self.origin.load(Relaxed)
+        monotonic() - self.origin()
     }
 
     pub fn instant(&self, at: Nanos) -> Instant {

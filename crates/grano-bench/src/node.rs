@@ -9,8 +9,8 @@ use grano::Node;
 
 use crate::WorkloadArgs;
 use crate::check::{ClaimLog, History, Phase, Records};
-use crate::clock::{Clock, MILLISECOND, duration, from_seconds};
-use crate::load::{Harness, Parts, Rig, Roster, Run, TokenLog, register_objects};
+use crate::clock::{Clock, MILLISECOND, Nanos, duration, from_seconds};
+use crate::load::{Harness, Parts, Plant, Rig, Roster, Run, TokenLog, register_objects};
 use crate::plan::Plan;
 
 /// What a supervisor tells the node processes that it starts.
@@ -22,6 +22,9 @@ pub struct Args {
     index: usize,
     #[arg(long)]
     life: usize,
+    /// That of the supervisor's clock. The checker compares the nodes' times during setup too.
+    #[arg(long)]
+    origin: Nanos,
     #[arg(long, value_delimiter = ',')]
     hosts: Vec<String>,
     #[arg(long)]
@@ -43,11 +46,14 @@ pub fn run(args: Args) -> Result<()> {
     let plan = &*Box::leak(Box::new(Plan::new(args.workload.read()?, 0)?));
     let file = File::from(std::os::fd::AsFd::as_fd(&std::io::stdin()).try_clone_to_owned()?);
     let records = &*Box::leak(Box::new(Records::open(&file, plan, args.index)?));
+    if args.rig.plant == Some(Plant::RoughSetup) {
+        std::thread::sleep(duration(args.index as Nanos * 1000 * MILLISECOND));
+    }
     let origin = || Some(records.board.origin.load(Relaxed)).filter(|&origin| origin != 0);
     let launch = Launch {
         plan,
         records,
-        clock: origin().map_or_else(Clock::unset, Clock::new),
+        clock: Clock::new(origin().unwrap_or(args.origin)),
         life: args.life,
         listen: args.hosts[args.index].clone(),
         roster: Roster::new(std::fs::read_to_string(args.folder.join(SECRET_FILE))?, args.hosts),

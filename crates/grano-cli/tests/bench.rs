@@ -175,6 +175,14 @@ fn catches_a_save_that_was_only_acknowledged() {
 }
 
 #[test]
+fn a_step_of_setup_that_is_refused_is_an_error_and_breaks_nothing() {
+    let report =
+        fails_with("RoughSetup", &["peers = 6", "contacts = 4", "objects = 12000", "cascades = []"], &[]);
+    assert!(number(&report["bystander_errors"]) > 0);
+    assert_eq!(report["bystander_broken_refs"], 0);
+}
+
+#[test]
 fn catches_a_recipient_who_misses_the_write_before_a_share() {
     let report = fails_with(
         "LostOneWay",

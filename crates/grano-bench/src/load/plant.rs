@@ -33,6 +33,8 @@ pub enum Plant {
     FalseInvalid,
     /// A save is acknowledged, but not made.
     LostSave,
+    /// Nodes start at different times, and one in 200 steps of setup is refused. That breaks no promise.
+    RoughSetup,
 }
 
 impl Run {

@@ -4,11 +4,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use grano::{Error, Ref};
 
 use super::objects::mint_desk;
 use super::repair::RETRY;
 use super::tenant::{Held, Label, Tenant};
-use super::{Run, Work};
+use super::{Plant, Run, Work};
 use crate::check::Count;
 use crate::clock::{MILLISECOND, SECOND, from_seconds};
 
@@ -102,7 +103,7 @@ impl Run {
         self.measure_round_trips().await.context("measuring round trips")
     }
 
-    /// If a try fails, the next replaces its references, and those that broke are reported like any others.
+    /// If a try fails, the next replaces its references, and its error is reported like any other.
     async fn set_up_contact(&'static self, tenant: &'static Tenant, contact: usize) -> grano::Result<()> {
         self.open_desk(tenant, contact).await?;
         let (host, slots, desk) = {
@@ -110,8 +111,15 @@ impl Run {
             (contact.peer, contact.slots.clone(), contact.desk.clone().expect("just opened").0)
         };
         for start in slots.clone().step_by(CREATE_BATCH) {
-            let created = desk.create_many(CREATE_BATCH.min(slots.end - start) as u32).await;
-            let created = created.inspect_err(|_| self.count_broken([tenant.index, host], 0, self.now()))?;
+            let mut created = desk.create_many(CREATE_BATCH.min(slots.end - start) as u32).await;
+            if start > slots.start && self.strikes(Plant::RoughSetup) {
+                created = Err(Error::overloaded("planted"));
+            }
+            let created =
+                created.inspect_err(|error| match error.is_broken() || Ref::failure(&desk).is_some() {
+                    true => self.count_broken([tenant.index, host], 0, self.now()),
+                    false => self.records.count(Count::BystanderErrors),
+                })?;
             let mut holdings = tenant.holdings.lock();
             for (place, (reference, object)) in (start..).zip(created) {
                 holdings.take(place).into_iter().for_each(|old| self.release(tenant.index, old));

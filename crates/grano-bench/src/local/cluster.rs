@@ -104,6 +104,7 @@ impl<'a> Cluster<'a> {
         command.args([
             format!("--index={node}"),
             format!("--life={life}"),
+            format!("--origin={}", self.clock.origin()),
             format!("--hosts={}", self.hosts),
         ]);
         command.arg("--data").arg(self.data_folder(node)).arg("--folder").arg(self.folder.path());
