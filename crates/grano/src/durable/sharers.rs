@@ -22,7 +22,8 @@ pub(super) enum Whose {
 impl Whose {
     /// For an object that is minted through `gates`. `None` while a method has it to itself.
     pub fn of(object: &Cap, gates: &Gates) -> Option<Self> {
-        let grants: Vec<&Arc<Gate>> = gates.iter().filter(|gate| gate.spec().tag != 0).collect();
+        let is_revocable = |gate: &&Arc<Gate>| gate.spec().tag != 0 || gate.spec().is_membrane;
+        let grants: Vec<_> = gates.iter().filter(is_revocable).collect();
         let is_sharers =
             |held: &Cap| held.gates().iter().any(|gate| grants.iter().any(|it| Arc::ptr_eq(it, gate)));
         let mut held = object.inspect()?.holds;

@@ -36,6 +36,12 @@ impl Plan {
     pub fn role(&self) -> Ref<Role> {
         Ref::new(Role(Some(grano::this())))
     }
+
+    pub async fn publish_role(&self) -> Result<Ref<Role>> {
+        let role = self.role();
+        host().mint_for(&role, "roof").outright().await?;
+        Ok(role)
+    }
 }
 
 /// A facet of the plan "roof". One whose key ends in "preview" does not keep it.
@@ -67,6 +73,16 @@ impl Role {
 
     pub async fn delete_and_linger(&self) -> Result<()> {
         Namesake.delete_and_linger().await
+    }
+}
+
+#[derive(Trace)]
+struct Shelf(Ref<Plan>);
+
+#[grano::object]
+impl Shelf {
+    pub fn plan(&self) -> Ref<Plan> {
+        self.0.clone()
     }
 }
 
@@ -260,6 +276,34 @@ async fn a_facet_that_mints_itself_is_no_other_holders() -> Result<()> {
         carol.revoke(alices.id()).await?;
         his.serving().await?;
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_facet_that_is_minted_under_a_revocable_reference_is_no_other_holders() -> Result<()> {
+    let site = Site::new();
+    let (_node, carol, alice) = office(&site).await?;
+    let bobs = carol.mint::<Role>("roof").await?;
+    let (shared, revoker) = carol.load::<Plan>("roof").await?.revocable()?;
+    let _hers = grano::testing::give(&carol, &shared, &alice).await?.publish_role().await?;
+    let his = alice.open::<Role>(bobs.ticket()).await?;
+    revoker.revoke().await;
+    his.serving().await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_facet_that_is_minted_under_another_nodes_share_is_no_other_holders() -> Result<()> {
+    let site = Site::new();
+    let (_node, carol, alice) = office(&site).await?;
+    let far = Node::builder().listen("127.0.0.1:0").await?;
+    let (bobs, dave) = (carol.mint::<Role>("roof").await?, far.transient_peer());
+    let plan = grano::testing::give(&carol, &carol.load::<Plan>("roof").await?, &dave).await?;
+    let (shelf, revoker) = dave.host(Shelf(plan)).revocable()?;
+    let _hers = grano::testing::give(&dave, &shelf, &alice).await?.plan().publish_role().await?;
+    let his = alice.open::<Role>(bobs.ticket()).await?;
+    revoker.revoke().await;
+    his.serving().await?;
     Ok(())
 }
 
