@@ -11,6 +11,8 @@ use tokio::io::AsyncReadExt;
 use super::TICKET_PREFIX;
 use crate::failure::{Exit, Failure, Outcome};
 
+const MOST_OF_A_TICKET: usize = 80;
+
 /// Whether this text is meant to be a ticket, sound or not.
 pub(crate) fn is_meant(text: &str) -> bool {
     let start = text.trim_start_matches(|c: char| !c.is_alphanumeric());
@@ -22,7 +24,9 @@ pub(crate) fn is_meant(text: &str) -> bool {
 
 /// Whether a ticket, or a link that holds one, is anywhere in this text.
 pub(super) fn is_within(text: &str) -> bool {
-    redact(text) != text
+    let (safe, blanks) = (redact(text), |text: &str| text.matches("<ticket>").count());
+    // Long words behind a bare prefix are hidden too. They may be a wrapped ticket, or a host's log files.
+    blanks(&safe) > blanks(text) || text.len() >= safe.len() + MOST_OF_A_TICKET
 }
 
 /// Whether this text is an `ocapn://` link to a ticket.
@@ -67,4 +71,16 @@ pub(super) async fn read_input(name: &str) -> Outcome<Vec<u8>> {
     let mut content = Vec::new();
     tokio::io::stdin().read_to_end(&mut content).await?;
     Ok(content)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_within;
+
+    #[test]
+    fn a_long_word_behind_the_bare_prefix_is_no_ticket() {
+        assert!(!is_within("grano1/20270107T120000Z.log") && !is_within("grano1: misconfiguration <ticket>"));
+        let line = "abcd2345".repeat(8);
+        assert!(is_within(&format!("see grano1{line}")) && is_within(&format!("grano1\n{line}\n{line}")));
+    }
 }
