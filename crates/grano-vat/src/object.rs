@@ -148,7 +148,9 @@ impl Cap {
     pub fn pause(&self) -> Option<Pause> {
         let (object, host) = self.hosted()?;
         let mut state = host.vat.lock();
-        *state.host.tenant(host.id).mailbox.pauses.entry(object.id()).or_default() += 1;
+        let mailbox = &mut state.host.tenant(host.id).mailbox;
+        *mailbox.pauses.entry(object.id()).or_default() += 1;
+        mailbox.backlogs.entry(object.id()).and_modify(|backlog| backlog.was_paused = true);
         object.set(PAUSED, true);
         Some(Pause(object.clone()))
     }

@@ -251,3 +251,27 @@ async fn a_foreign_peer_s_calls_are_not_shed() {
         assert!(timeout(PATIENCE, last).await.unwrap().unwrap().iter().copied().eq(0..=102));
     }
 }
+
+/// As a proxy's does when its connection fills, which may be after all the calls have been queued.
+#[tokio::test]
+async fn a_pause_that_begins_after_a_backlog_sheds_no_call() {
+    use grano_vat::untyped::AsCap;
+
+    let quotas = grano::Quotas { queue_delay: Duration::from_millis(100), ..Default::default() };
+    let host = Host::on(Node::builder().threads(1).quotas(quotas), Config::default()).await;
+    let (permits, started) = (Arc::new(Semaphore::new(0)), watch::Sender::default());
+    let [log, other] = [(); 2].map(|()| {
+        host.peer.host(Log { permits: permits.clone(), started: started.clone(), polls: Arc::new(()) })
+    });
+    (0..300).for_each(|number| log.oneway().note(number).unwrap());
+    // A message to another object shows that those ahead of it have been sorted into the backlog.
+    let sorted = async || while other.notes().await.is_err() {};
+    sorted().await;
+    let pause = log.as_cap().pause();
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    let late = log.notes();
+    sorted().await;
+    drop(pause);
+    permits.add_permits(300);
+    assert_eq!(late.await.unwrap().len(), 300);
+}
