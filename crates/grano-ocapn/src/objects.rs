@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, OnceLock, Weak},
 };
 
-use futures_util::FutureExt;
+use futures_util::{FutureExt, future::BoxFuture};
 use grano::Ref;
 use grano_vat::untyped::AsCap;
 use grano_vat::{Call, Cap, Identity, Method, Payload, Peer, Result, Servant};
@@ -18,6 +18,9 @@ use crate::{
     origin::Origin,
     value::invalid,
 };
+
+/// One of a peer's own objects in its message, or a promise that may turn out to be one.
+pub(crate) type Listener = BoxFuture<'static, Option<Arc<Origin>>>;
 
 /// Takes every method name.
 pub(crate) const fn any_method(exclusive: bool, is_async: bool) -> Option<Method> {
@@ -98,9 +101,19 @@ impl Objects {
     }
 
     /// The objects in a payload that are exports of that session's peer.
-    pub fn hosted_by(&self, payload: &Payload, session: &Handle) -> Vec<Arc<Origin>> {
-        let origins = payload.caps.iter().filter(|cap| !cap.is_pending()).filter_map(|cap| self.origin(cap));
-        origins.filter(|origin| origin.session.id == session.id).collect()
+    pub fn hosted_by(self: &Arc<Self>, payload: &Payload, session: &Handle) -> Vec<Listener> {
+        let (id, mut listeners) = (session.id, Vec::new());
+        let own =
+            move |objects: &Self, cap: &Cap| objects.origin(cap).filter(|origin| origin.session.id == id);
+        for cap in &payload.caps {
+            if cap.is_pending() {
+                let (objects, cap) = (self.clone(), cap.clone());
+                listeners.push(async move { own(&objects, &cap.settled().await.ok()?) }.boxed());
+            } else if let Some(origin) = own(self, cap) {
+                listeners.push(std::future::ready(Some(origin)).boxed());
+            }
+        }
+        listeners
     }
 
     /// Whether `cap` leads straight to an export of that session's peer.

@@ -5,13 +5,13 @@
 
 use std::{
     collections::{HashMap, HashSet, hash_map::Entry},
-    future::pending,
+    future::{pending, ready},
     sync::Arc,
     time::Duration,
 };
 
 use futures_util::{
-    StreamExt,
+    FutureExt, StreamExt,
     future::{BoxFuture, OptionFuture},
     stream::FuturesUnordered,
 };
@@ -19,7 +19,7 @@ use grano_vat::{Cap, Error, ErrorKind, Gates, Identity, PublicKey};
 use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::{budget::Budget, op::Position, origin::Origin};
+use crate::{budget::Budget, objects::Listener, op::Position, origin::Origin};
 
 /// Beyond so many, one watch stands for all of a host's objects.
 const MOST_SUBSCRIPTIONS: usize = 1 << 16;
@@ -29,17 +29,28 @@ const WITNESS_RETRY: Duration = Duration::from_millis(500);
 /// What waiting for a break takes.
 const WATCH_BYTES: usize = 1024;
 
-/// The address of a listener's origin, and what breaks together.
+/// Which of a host's objects break together.
 #[derive(Clone, PartialEq, Eq, Hash)]
-enum Key {
-    Local(usize, Option<PublicKey>, Gates),
-    Remote(usize, Option<PublicKey>, Option<Identity>),
+enum Fate {
+    Local(Gates),
+    Remote(Option<Identity>),
+}
+
+/// The address of a listener's origin, and the host and fate of what it listens to.
+type Key = (usize, Option<PublicKey>, Fate);
+
+/// A listener and its object, once both are known.
+struct Settled {
+    listener: Arc<Origin>,
+    host: Option<PublicKey>,
+    fate: Fate,
+    broken: BoxFuture<'static, Error>,
 }
 
 /// A message that gave an object one of the peer's own.
 pub(super) struct Subscription {
     target: Cap,
-    listeners: Vec<Arc<Origin>>,
+    listeners: Vec<Listener>,
 }
 
 /// Completes when the object breaks, though the peer may have released it long before.
@@ -70,6 +81,23 @@ async fn witness(target: Cap) -> Option<Cap> {
     }
 }
 
+/// A listener may stay a promise for long. Meanwhile the object is not kept, and its break is not missed.
+async fn settled(target: Cap, mut listener: Listener) -> Option<Settled> {
+    let object = target.settled().await.ok()?;
+    let fate = match object.local_peer() {
+        Some(_) => Fate::Local(object.gates().clone()),
+        None => Fate::Remote(object.identity()),
+    };
+    let (host, mut broken) = (object.host(), when_broken(&object).boxed());
+    drop((target, object));
+    let (listener, broken) = tokio::select! {
+        biased;
+        listener = &mut listener => (listener, broken),
+        why = &mut broken => (listener.await, ready(why).boxed()),
+    };
+    Some(Settled { listener: listener?, host, fate, broken })
+}
+
 #[derive(Default)]
 pub(super) struct Watches {
     keys: HashSet<Key>,
@@ -77,7 +105,7 @@ pub(super) struct Watches {
     exports: HashMap<Position, DropGuard>,
     /// By the numbers of their calls. One that fails has told its caller.
     unanswered: HashMap<u64, Subscription>,
-    settling: FuturesUnordered<BoxFuture<'static, Option<Subscription>>>,
+    settling: FuturesUnordered<BoxFuture<'static, Option<Settled>>>,
     /// Each ends with whether that was a break.
     ends: FuturesUnordered<BoxFuture<'static, (Option<Key>, bool)>>,
 }
@@ -112,7 +140,7 @@ impl Watches {
         &mut self,
         number: Option<u64>,
         target: &Cap,
-        listeners: Vec<Arc<Origin>>,
+        listeners: Vec<Listener>,
         budget: &Arc<Budget>,
     ) {
         if listeners.is_empty() || target.failure().is_some() {
@@ -132,35 +160,31 @@ impl Watches {
     }
 
     fn settle(&mut self, Subscription { target, listeners }: Subscription, budget: &Arc<Budget>) {
-        let charge = budget.charge(size_of_val(&listeners[..]));
-        self.settling.push(Box::pin(async move {
-            let _charge = charge;
-            Some(Subscription { target: target.settled().await.ok()?, listeners })
-        }));
+        for listener in listeners {
+            let (target, charge) = (target.clone(), budget.charge(0));
+            self.settling.push(Box::pin(async move {
+                let _charge = charge;
+                settled(target, listener).await
+            }));
+        }
     }
 
     /// It lasts while anything holds the listener, and for `lag` more, since a break may be told after its effect.
     fn watch(
         &mut self,
-        Subscription { target, listeners }: Subscription,
+        Settled { listener, host, fate, broken }: Settled,
         lag: Duration,
         budget: &Arc<Budget>,
     ) {
-        for listener in listeners {
-            let (address, host) = (Arc::as_ptr(&listener).addr(), target.host());
-            let key = match target.local_peer() {
-                _ if self.keys.len() >= MOST_SUBSCRIPTIONS => Key::Remote(address, host, None),
-                Some(_) => Key::Local(address, host, target.gates().clone()),
-                None => Key::Remote(address, host, target.identity()),
+        let lag = if matches!(fate, Fate::Local(_)) { LOCAL_LAG } else { lag };
+        let fate = if self.keys.len() < MOST_SUBSCRIPTIONS { fate } else { Fate::Remote(None) };
+        let key = (Arc::as_ptr(&listener).addr(), host, fate);
+        if self.keys.insert(key.clone()) {
+            let unheard = async move {
+                listener.dropped.cancelled().await;
+                sleep(lag).await;
             };
-            if self.keys.insert(key.clone()) {
-                let lag = if target.local_peer().is_some() { LOCAL_LAG } else { lag };
-                let unheard = async move {
-                    listener.dropped.cancelled().await;
-                    sleep(lag).await;
-                };
-                self.push(Some(key), when_broken(&target), unheard, budget);
-            }
+            self.push(Some(key), broken, unheard, budget);
         }
     }
 

@@ -275,3 +275,24 @@ async fn a_pause_that_begins_after_a_backlog_sheds_no_call() {
     permits.add_permits(300);
     assert_eq!(late.await.unwrap().len(), 300);
 }
+
+#[tokio::test]
+async fn a_peer_that_gave_its_listener_as_a_promise_hears_of_the_object_s_break() {
+    use grano_vat::untyped::AsCap;
+
+    let (host, gate) = (Host::start().await, grano_vat::Gate::new(Default::default()));
+    let (keep, _kept) = tokio::sync::mpsc::unbounded_channel();
+    let feed = host.ocapn.function(move |args| Ok(keep.send(args).is_ok().into()));
+    let feed = Ref::<Any>::from_cap(feed.as_cap().through(&gate).unwrap());
+    host.ocapn.publish_as("get", &host.ocapn.function(move |_| Ok(Value::Ref(feed.clone()))));
+    let mut wire = Site::new("a").await.session(&host).await;
+    let get = wire.fetch("get").await;
+    let feed = op::position(&wire.call(get, vec![]).await.unwrap(), IMPORT_OBJECT).unwrap();
+
+    wire.ask(Target::Export(feed), vec![op::descriptor(op::IMPORT_PROMISE, 900)]).await;
+    let Op::Listen { resolver, .. } = wire.next_call().await else { panic!("no listen") };
+    wire.outcome().await.unwrap();
+    wire.tell(resolver, vec![Syrup::symbol("fulfill"), import(1)]).await;
+    gate.close(grano::Error::not_delivered("its ledger has moved"));
+    wire.expect_abort("fetch it again").await;
+}
