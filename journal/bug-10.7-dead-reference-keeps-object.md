@@ -1,6 +1,6 @@
 # 10.7: a dead reference kept its object in memory
 
-**Fixed for holders on other grano nodes, and otherwise open.** Found by a model writing programs as a user would.
+**Fixed for holders on other nodes, and otherwise open.** Found by a model writing programs as a user would.
 
 **How it showed.** Alice keeps a reference after its revocation. Ten minutes later the host still had the object, which nothing else held.
 
@@ -13,4 +13,6 @@ Until then it may be on its way back to be restored. Mailboxes go by that identi
 
 **Tests.** `a_dead_reference_keeps_its_identity_and_its_error_but_not_its_object`, and `another_peers_object_is_itself_until_the_share_ends`, which had been reversed to accept the bug and is strict again.
 
-**What is left.** A reference on the object's own node points straight at it, and so does an OCapN session's export. The node has no list of the first, and making the pointer severable would put a lock or a count on every local call.
+**Over OCapN.** A session looks at its exports and answers every half lease, and gives the dead ones the same empty object. That reads them all. The test is `a_revoked_reference_keeps_its_error_but_not_its_object`.
+
+**What is left.** A reference on the object's own node points straight at it. The node has no list of those, and making the pointer severable would put a lock or a count on every local call.

@@ -8,7 +8,7 @@ use grano_wire::{Error, ObjectId, Time};
 use parking_lot::RwLock;
 
 use crate::cycles::PLAIN;
-use crate::model::{Cap, Gated, Object, Past, Payload, Peer};
+use crate::model::{Cap, Gated, Kind, Object, Past, Payload, Peer};
 use crate::object::{FLAGS, HOLLOW};
 use crate::once_arc::OnceArc;
 use crate::reply::Reply;
@@ -42,6 +42,14 @@ impl Gated {
 }
 
 impl Cap {
+    /// What a table of exports may keep instead, if this leads to a local object and was found dead long enough ago.
+    pub fn tombstone(&self) -> Option<Cap> {
+        let Kind::Gated(gated) = &self.shortest().0 else { return None };
+        let vat = &gated.object.owner()?.vat;
+        let is_new = !gated.object.has(HOLLOW);
+        is_new.then(|| gated.tombstone(vat.now(), vat.config.lease + vat.config.cert_ttl))?
+    }
+
     /// The result is a reference that breaks when this one's gates close, and leads to nothing. It has none if there
     /// are no gates. A watch on this one would see no gate of another node's close once it has been dropped.
     pub fn ask_for_witness(&self) -> Reply {

@@ -45,6 +45,12 @@ impl Answers {
         self.all.remove(&position).map(drop).ok_or("no such answer")
     }
 
+    pub fn bury_dead(&mut self) {
+        for (answer, _) in self.all.values_mut() {
+            answer.tombstone().into_iter().for_each(|tombstone| *answer = tombstone);
+        }
+    }
+
     /// Lets the oldest of those that were sent go, until they take no more than `room`.
     pub fn trim(&mut self, room: usize) {
         while self.told_bytes > room

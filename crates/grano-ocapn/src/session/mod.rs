@@ -208,7 +208,9 @@ impl Session {
         let mut commands = Vec::new();
         let mut stop = pin!(self.endpoint.stop.clone().cancelled_owned());
         let mut closing = pin!(self.endpoint.closing.clone().cancelled_owned().fuse());
-        let (party, lag) = (self.calls.party.clone(), self.endpoint.peer.vat().config().lease * 5 / 4);
+        let lease = self.endpoint.peer.vat().config().lease;
+        let (party, lag) = (self.calls.party.clone(), lease * 5 / 4);
+        let mut burial_timer = pin!(sleep(lease / 2));
         let mut gap = pin!(party.gap().fuse());
         let mut timer_span = self.patience();
         let mut release_timer = pin!(sleep(timer_span));
@@ -255,6 +257,11 @@ impl Session {
                     self.flush_releases();
                     timer_span = self.patience();
                     release_timer.set(sleep(timer_span));
+                    Ok(())
+                }
+                () = &mut burial_timer => {
+                    self.bury_dead();
+                    burial_timer.set(sleep(lease / 2));
                     Ok(())
                 }
                 () = &mut stop => Err(SHUTTING_DOWN),

@@ -41,6 +41,14 @@ impl Exported {
         if let Self::Resolver { resolver, .. } = self { Some(resolver) } else { None }
     }
 
+    fn tombstone(&self) -> Option<Self> {
+        match self {
+            Self::Object(cap) => cap.tombstone().map(Self::Object),
+            Self::Promise(cap) => cap.tombstone().map(Self::Promise),
+            Self::Resolver { .. } => None,
+        }
+    }
+
     /// Equal references that came through different gates must not share a position. Revoking one would then
     /// cut both, or neither.
     fn has_same_path(&self, other: &Self) -> bool {
@@ -79,6 +87,16 @@ impl Session {
 
     pub(super) fn all_exported(&self) -> impl Iterator<Item = &Exported> {
         self.exports.scan(0, u32::MAX).0.map(|(_, export)| &export.target().0)
+    }
+
+    /// A dead reference stays for as long as the peer likes, but must not keep its object.
+    pub(super) fn bury_dead(&mut self) {
+        let rows = self.exports.scan(0, u32::MAX).0;
+        let dead: Vec<_> = rows.filter_map(|(id, row)| Some((id, row.target().0.tombstone()?))).collect();
+        for (id, tombstone) in dead {
+            self.exports.replace(id, (tombstone, self.handle.budget.charge(0)));
+        }
+        self.answers.bury_dead();
     }
 
     /// They have given up `mentions` of an export.

@@ -221,3 +221,26 @@ async fn a_promise_that_is_passed_to_its_own_object_does_not_overtake_its_messag
     assert!(matches!(wire.next_call().await, Op::Deliver { args, .. } if args == [text("earlier")]));
     assert_eq!(wire.outcome().await, Ok(Target::Export(1).to_syrup()));
 }
+
+#[tokio::test]
+async fn a_revoked_reference_keeps_its_error_but_not_its_object() {
+    let second = Duration::from_secs(1);
+    let host = Host::on(Node::builder().threads(1).lease(second).cert_ttl(second), Config::default()).await;
+    let (alive, freed) = tokio::sync::oneshot::channel::<()>();
+    let object = host.ocapn.function(move |_| Ok(alive.is_closed().into()));
+    let (share, revoker) = object.revocable().unwrap();
+    let share = parking_lot::Mutex::new(Some(share));
+    host.ocapn.publish_as("get", &host.ocapn.function(move |_| Ok(Value::Ref(share.lock().take().unwrap()))));
+    let mut wire = Site::new("a").await.session(&host).await;
+    let (to, resolver) = (Target::Export(wire.fetch("get").await), Some(wire.next_resolver));
+    wire.send(Op::Deliver { to, args: vec![], answer: Some(1), resolver }).await;
+    let export = Target::Export(op::position(&wire.outcome().await.unwrap(), IMPORT_OBJECT).unwrap());
+
+    revoker.revoke().await;
+    drop((object, revoker));
+    timeout(PATIENCE, freed).await.unwrap().unwrap_err();
+    for target in [export, Target::Answer(1)] {
+        wire.ask(target, vec![]).await;
+        assert_broken(wire.outcome().await, "revoked");
+    }
+}

@@ -144,7 +144,7 @@ impl<T> Exports<T> {
     }
 
     /// Gives an export that is there another target.
-    pub(crate) fn replace(&mut self, id: ExportId, target: T) {
+    pub fn replace(&mut self, id: ExportId, target: T) {
         self.rows[id.0 as u32 - 1].target = Some(target);
     }
 
