@@ -65,7 +65,11 @@ pub(crate) struct Reply {
     /// Our messages to their own objects in the outcome have been sent.
     pub is_flushed: bool,
     pub charge: Charge,
+    pub unsent: Unsent,
 }
+
+/// Present for a large reply, which holds the peer's later calls back until it is written.
+pub(crate) type Unsent = Option<Box<dyn Send + Sync>>;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Asked {

@@ -270,3 +270,21 @@ async fn a_foreign_giver_who_reads_no_refusal_is_cut_off_before_her_recipient_pa
     // Had the desk passed her write, that would still run.
     assert!(later.await.is_err());
 }
+
+#[tokio::test]
+async fn a_foreign_giver_who_reads_her_refusal_is_heard_though_her_backlog_has_paused_the_reading() {
+    let (alice, bob) = tokio::join!(Party::start(), Party::start());
+    let [bobs, other] = [(); 2].map(|()| bob.peer.host(Doc::default()));
+    let doc = alice.ocapn.open::<Doc>(&bob.ocapn.publish(&bobs)).await.unwrap();
+    let stuck = alice.ocapn.open::<Doc>(&bob.ocapn.publish(&other)).await.unwrap();
+    let desk = alice.ocapn.open::<Desk>(&bob.ocapn.publish(&bob.peer.host(Desk))).await.unwrap();
+    let (busy, _stuck) = (bobs.as_cap().pause(), other.as_cap().pause());
+    let (_refused, later) = (doc.clone().cast::<Any>().call("append", &[]), doc.append("later"));
+    let count = desk.count(&doc);
+    eventually("the desk's call waits behind hers", || bob.peer.stats().inbox_messages == 3).await;
+    stuck.oneway().append("x".repeat(2 << 20)).unwrap();
+    eventually("her backlog is there", || bob.peer.stats().inbox_messages == 4).await;
+    drop(busy);
+    later.await.unwrap();
+    assert_eq!(count.await.unwrap(), 1);
+}

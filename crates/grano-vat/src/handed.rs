@@ -66,6 +66,11 @@ impl Mailbox {
         !followers.is_empty()
     }
 
+    /// Whether such a message would have any.
+    pub fn has_followers(&self, (giver, object): (Sender, ObjectId), since: u32) -> bool {
+        !self.handed.followers(giver, object, since).is_empty()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.queue.is_empty() && self.backlogs.is_empty() && self.aside.is_empty()
     }

@@ -549,7 +549,15 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
                 Some(slip) => {
                     state.host.await_party(peer, delivery, slip, follows_aside, now).map(|()| false)?
                 }
-                None => !is_stopped,
+                None => {
+                    // Nobody else waits for a party to read its replies, nor does a stop or a move.
+                    let is_choked = slip.as_ref().is_some_and(|it| it.is_choked() && !it.precedes_promise())
+                        && intake == Intake::Open
+                        && !follows_aside
+                        && !is_relayed()
+                        && !state.host.tenant(peer).mailbox.has_followers(delivery.lane(), delivery.handed);
+                    !is_stopped && !is_choked
+                }
             }
         }
     };

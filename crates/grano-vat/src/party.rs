@@ -1,13 +1,15 @@
 //! A party on another wire, whose messages a relay passes on. They end with its session, as a native peer's do.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use event_listener::Event;
-use grano_wire::{Error, Result, Time};
+use grano_wire::{Error, ObjectId, Result, Time};
 use parking_lot::Mutex;
 
+use crate::flat;
+use crate::model::{Awaits, Cap, Promise, Resolver};
 use crate::wait::{notify_all, until};
 
 /// How long others may wait, in all, for a party to hear of its refusals. Nothing else would make it read them.
@@ -35,6 +37,11 @@ struct Standing {
     last_send_out: Option<u64>,
     /// All its messages that wait on this node.
     waiting: BTreeSet<u64>,
+    /// Those that are in mailboxes, and the references that it has given away behind them.
+    queued: BTreeSet<(ObjectId, u64)>,
+    gifts: BTreeMap<u64, Vec<(Resolver, Cap)>>,
+    /// The bytes of its large replies that have yet to leave, and whether those are too many.
+    unsent: (usize, bool),
     /// Its refused calls, until it has heard of them. A break could take the refusal and leave a gap that it cannot see.
     unheard: BTreeSet<u64>,
     has_left: bool,
@@ -48,6 +55,12 @@ struct Standing {
 pub(crate) struct Slip {
     party: Arc<Party>,
     number: u64,
+    /// Present once it is in a mailbox.
+    object: Option<ObjectId>,
+}
+
+fn lost_gift() -> Cap {
+    Cap::broken(Error::not_delivered("the giver's earlier messages on this reference were lost"))
 }
 
 impl Party {
@@ -65,12 +78,13 @@ impl Party {
             standing.waiting_sends.insert(number);
             standing.last_send = Some(number);
         }
-        Box::new(Slip { party: self.clone(), number })
+        Box::new(Slip { party: self.clone(), number, object: None })
     }
 
     /// Its session has broken. None of its messages that are on this node will start.
     pub fn cut_off(&self) {
         self.standing.lock().cut = Some(0);
+        notify_all(&self.changed);
     }
 
     /// It has said goodbye. Its one-way messages still start, and so do the calls ahead of them, to leave no gap.
@@ -79,6 +93,13 @@ impl Party {
         let first_unneeded = standing.last_send.map_or(0, |last| last + 1);
         standing.cut.get_or_insert(first_unneeded);
         standing.has_left = true;
+        drop(standing);
+        notify_all(&self.changed);
+    }
+
+    /// Completes if its message of that number may no longer start.
+    pub async fn dropped(&self, number: u64) {
+        until(&self.changed, || self.standing.lock().admit(number).is_err()).await;
     }
 
     /// Its call of that number has been refused. Its later messages wait at their objects until it has heard so.
@@ -93,12 +114,47 @@ impl Party {
         standing.held_others = (total + since.map_or(Duration::ZERO, |since| now - since), None);
     }
 
-    pub(crate) fn note_promise_passed(&self) {
+    /// Returns whether calls may have been set aside until its replies have left. Now they must go on.
+    pub(crate) fn note_promise_passed(&self) -> bool {
         let mut standing = self.standing.lock();
         standing.last_promise = standing.next;
+        standing.unsent.1
     }
 
-    pub(crate) fn has_waiting(&self) -> bool {
+    /// `cap`, once the messages that wait at its object have started. It breaks if they never will.
+    ///
+    /// They may have been forwarded for whoever gets it, whose later messages would then hide their loss.
+    pub fn behind_messages(&self, cap: Cap) -> Cap {
+        let Some(object) = cap.object().map(|object| object.id()) else { return cap };
+        let mut standing = self.standing.lock();
+        if self.gap.get().is_some() || standing.cut.is_some() && !standing.has_left {
+            drop(standing);
+            return lost_gift();
+        }
+        let Some(last) = standing.last_queued(object, u64::MAX) else { return cap };
+        // So that a goodbye does not drop them.
+        standing.last_send = standing.last_send.max(Some(last));
+        // As a hand-off, which a caller does not wait for. It may be the very method that those are behind.
+        let (promise, resolver) = Promise::open(Awaits::Gift(None));
+        standing.gifts.entry(last).or_default().push((resolver, cap));
+        promise
+    }
+
+    pub(crate) fn add_unsent(&self, bytes: usize, room: usize) {
+        let (unsent, is_choked) = &mut self.standing.lock().unsent;
+        *unsent += bytes;
+        *is_choked |= *unsent > room;
+    }
+
+    /// Returns whether its calls may go on again.
+    pub(crate) fn remove_unsent(&self, bytes: usize, room: usize) -> bool {
+        let (unsent, is_choked) = &mut self.standing.lock().unsent;
+        *unsent -= bytes;
+        *unsent <= room / 2 && std::mem::take(is_choked)
+    }
+
+    /// Whether any of its messages waits on this node.
+    pub fn has_waiting(&self) -> bool {
         !self.standing.lock().waiting.is_empty()
     }
 
@@ -143,6 +199,21 @@ impl Party {
 }
 
 impl Standing {
+    fn last_queued(&self, object: ObjectId, before: u64) -> Option<u64> {
+        self.queued.range((object, 0)..(object, before)).next_back().map(|&(_, number)| number)
+    }
+
+    /// A message has left its mailbox. Returns the gifts that waited for nothing else, and whether they are good.
+    fn leave_queue(&mut self, object: ObjectId, number: u64) -> Option<(Vec<(Resolver, Cap)>, bool)> {
+        self.queued.remove(&(object, number));
+        let (gifts, is_good) = (self.gifts.remove(&number)?, self.admit(number).is_ok());
+        let Some(earlier) = self.last_queued(object, number).filter(|_| is_good) else {
+            return Some((gifts, is_good));
+        };
+        self.gifts.entry(earlier).or_default().extend(gifts);
+        None
+    }
+
     fn is_seen_out(&self) -> bool {
         self.cut.is_some_and(|cut| self.waiting.first().is_none_or(|&first| first >= cut))
     }
@@ -159,6 +230,17 @@ impl Slip {
     /// For a message that is about to start.
     pub fn admit(&self) -> Result<()> {
         self.party.standing.lock().admit(self.number)
+    }
+
+    pub fn enter_queue(&mut self, object: ObjectId) {
+        self.object = Some(object);
+        self.party.standing.lock().queued.insert((object, self.number));
+    }
+
+    /// Whether it is a call whose reply would join too many that have yet to leave.
+    pub fn is_choked(&self) -> bool {
+        let standing = self.party.standing.lock();
+        standing.unsent.1 && standing.cut.is_none() && !standing.waiting_sends.contains(&self.number)
     }
 
     pub fn party_address(&self) -> usize {
@@ -213,7 +295,13 @@ impl Drop for Slip {
             standing.held_others = Default::default();
         }
         let is_awaited = standing.is_seen_out();
+        let gifts = self.object.and_then(|object| standing.leave_queue(object, self.number));
         drop(standing);
+        if let Some((gifts, is_good)) = gifts {
+            flat::run(move || {
+                gifts.into_iter().for_each(|(to, cap)| to.resolve(if is_good { cap } else { lost_gift() }))
+            });
+        }
         if is_awaited {
             notify_all(&self.party.changed);
         }

@@ -74,9 +74,11 @@ impl Party {
     }
 
     /// It is passing on a reference that it has from this node. Whoever gets that may not overtake its messages.
-    pub fn pass_on(&self, cap: &Cap) {
+    pub fn pass_on(&self, cap: &Cap, vat: &Vat) {
         if cap.is_pending() {
-            self.note_promise_passed();
+            if self.note_promise_passed() {
+                vat.lock().host.wake_sleepers(true);
+            }
         } else if let Some((object, host)) = cap.hosted().filter(|_| self.has_waiting()) {
             host.vat.lock().host.note_handed(
                 host.id,
@@ -85,6 +87,16 @@ impl Party {
                 true,
             );
         }
+    }
+
+    /// Counts a reply until the result is dropped. While those take more than `room`, its calls wait at their objects.
+    pub fn count_unsent(self: &Arc<Self>, bytes: usize, room: usize, vat: &Arc<Vat>) -> Box<dyn Send + Sync> {
+        self.add_unsent(bytes, room);
+        Box::new(scopeguard::guard((self.clone(), vat.clone()), move |(party, vat)| {
+            if party.remove_unsent(bytes, room) {
+                vat.clone().chore(move || vat.lock().host.wake_sleepers(true));
+            }
+        }))
     }
 
     /// It has heard that these calls were [refused](Party::refuse).

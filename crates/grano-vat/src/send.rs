@@ -257,6 +257,8 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
         return responder.refuse(error);
     }
     state.accounts.add(host.id, Resource::InboxBytes, payload.cost());
+    let mut slip = slip;
+    slip.iter_mut().for_each(|slip| slip.enter_queue(object.id()));
     let source = Source::Local { responder, sender: id, relay, trace, is_for_share, claim, on_its_way, slip };
     let arrived = state.host.refresh();
     let delivery = Delivery {

@@ -48,7 +48,7 @@ impl Session {
                     .deposit(
                         &self.handle.id,
                         gift,
-                        self.once_admitted(object.into_cap()),
+                        self.once_admitted(self.behind_messages(object.into_cap())),
                         &self.handle.budget,
                     )
                     .map(|()| payload::null()),
@@ -76,6 +76,22 @@ impl Session {
             }
         };
         self.answered(reply, outcome)
+    }
+
+    /// A gift, once the gifter's earlier messages to it have started.
+    fn behind_messages(&self, gift: Cap) -> Cap {
+        let party = self.calls.party.clone();
+        if !gift.is_pending() || !party.has_waiting() {
+            return party.behind_messages(gift);
+        }
+        let ((promise, resolver), lifetime) = (Cap::promise(), self.endpoint.gifts.lifetime());
+        let charge = self.handle.budget.charge(0);
+        self.endpoint.spawn(async move {
+            let _ = tokio::time::timeout(lifetime, gift.settled()).await;
+            resolver.resolve(party.behind_messages(gift));
+            drop(charge);
+        });
+        promise
     }
 
     /// A gift admits whoever withdraws it, so a stranger must not be able to give herself one.

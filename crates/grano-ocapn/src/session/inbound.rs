@@ -1,7 +1,7 @@
 //! Carrying out the other side's operations, and answering them.
 
 use futures_util::{FutureExt, future::join_all};
-use grano_vat::{Cap, Payload, Responder, Result};
+use grano_vat::{Cap, Error, Payload, Responder, Result};
 
 use super::{Command, Session, Violation, references::Exported, refusals::refusal};
 use crate::{
@@ -13,6 +13,9 @@ use crate::{
     syrup::Syrup,
     value::{self, invalid},
 };
+
+/// A reply of this size takes little more than its call did.
+const SMALL_REPLY: usize = 1024;
 
 impl Session {
     pub(super) fn receive(&mut self, op: Op, size: usize) -> Result<(), Violation> {
@@ -54,16 +57,26 @@ impl Session {
         resolver.into_iter().for_each(|resolver| self.hold(resolver));
         let budget = &self.handle.budget;
         let answer = answer.zip(answer.map(|at| self.answers.open(at, budget.charge(0))).transpose()?);
-        Ok(Reply { answer, resolver, asked: Asked::Other, is_flushed: false, charge: budget.charge(size) })
+        Ok(Reply {
+            answer,
+            resolver,
+            asked: Asked::Other,
+            is_flushed: false,
+            charge: budget.charge(size),
+            unsent: None,
+        })
     }
 
     pub(super) fn responder(&self, mut reply: Reply) -> Responder {
-        let (session, party) = (self.handle.clone(), self.has_pings.then(|| self.calls.party.clone()));
+        let (session, party) = (self.handle.clone(), self.calls.party.clone());
+        let (vat, has_pings) = (self.endpoint.peer.vat().clone(), self.has_pings);
         Responder::callback(move |outcome| {
             // Here, since the object's next message may start before the session hears of this.
-            if let (Some(party), Some(number)) = (party, refusal(&reply, &outcome)) {
+            if let Some(number) = refusal(&reply, &outcome).filter(|_| has_pings) {
                 party.refuse(number);
             }
+            let large = outcome.as_ref().ok().map(Payload::cost).filter(|&bytes| bytes > SMALL_REPLY);
+            reply.unsent = large.map(|bytes| party.count_unsent(bytes, session.budget.spare() / 2, &vat));
             reply.charge = match &outcome {
                 Ok(value) => session.budget.charge_for(value),
                 Err(error) => session.budget.charge(error.message().len()),
@@ -208,8 +221,16 @@ impl Session {
                 }));
                 return Ok(());
             }
-            let value = outcome.and_then(payload::to_value);
-            let args = match value.and_then(|value| portable::check(&value).map(|()| value)) {
+            let sendable = |result| {
+                let value = payload::to_value(result).and_then(|it| portable::check(&it).map(|()| it));
+                value.map_err(|why| match reply.asked {
+                    Asked::Call(_) => {
+                        Error::failed(format!("the method ran, but its result cannot be sent: {why}"))
+                    }
+                    _ => why,
+                })
+            };
+            let args = match outcome.and_then(sendable) {
                 Ok(value) => [Value::symbol("fulfill"), value],
                 Err(error) => [Value::symbol("break"), value::reason(&error)],
             };
@@ -221,7 +242,8 @@ impl Session {
             {
                 self.watches.fetched(position, &object, &self.handle.budget);
             }
-            self.send(Op::Deliver { to: Target::Export(resolver), args, answer: None, resolver: None });
+            let resolution = Op::Deliver { to: Target::Export(resolver), args, answer: None, resolver: None };
+            self.writer.write(self.encode(resolution), reply.unsent);
             self.let_go(resolver);
             // A peer that goes on calling must not put the end off.
             if self.closing.is_none() {

@@ -148,7 +148,12 @@ impl Session {
         } else if let Some(position) = op::position(record, IMPORT_PROMISE) {
             Some(self.import_promise(position))
         } else if let Some(target) = Target::from_syrup(record) {
-            Some(self.target(target).inspect(|cap| self.calls.party.pass_on(cap))?)
+            let cap = self.target(target)?;
+            self.calls.party.pass_on(&cap, self.endpoint.peer.vat());
+            if let Target::Answer(_) = target {
+                self.calls.pass(&cap, &self.handle.budget);
+            }
+            Some(cap)
         } else {
             Give::from_syrup(record).map(|give| self.redeem(give))
         })

@@ -216,7 +216,7 @@ impl Session {
         let mut release_timer = pin!(sleep(timer_span));
         loop {
             let step = tokio::select! {
-                message = incoming.next(), if !self.pressure.is_paused() || self.closing.is_some() => match message {
+                message = incoming.next(), if !self.pressure.is_paused() || self.awaits_pong() => match message {
                     Some(Ok(Heard::Message(message, size))) => {
                         let kept = self.refusals.is_holding().then(|| size + message.parts() * size_of::<Syrup>());
                         match (Op::from_syrup(message), kept) {
@@ -243,6 +243,7 @@ impl Session {
                     commands.drain(..).map(|command| self.obey(command)).fold(Ok(()), Result::and)
                 }
                 Some((reply, outcome)) = self.waits.next() => self.answered(reply, outcome),
+                Some(()) = self.calls.passed.next() => Ok(()),
                 () = self.pressure.eased() => Ok(()),
                 why = &mut gap => self.close_for(why),
                 () = self.watches.broken(lag, &self.handle.budget) => {
@@ -289,6 +290,11 @@ impl Session {
         }
     }
 
+    /// A pong comes behind the peer's other input, so reading cannot pause meanwhile.
+    fn awaits_pong(&self) -> bool {
+        self.closing.is_some() || self.refusals.is_holding()
+    }
+
     /// Ends the session in good order. A stop refuses and breaks much by itself, and ends it when its time has come.
     fn close_for(&self, reason: String) -> Result<(), Violation> {
         if !self.handle.flushing.is_cancelled() {
@@ -302,6 +308,6 @@ impl Session {
     }
 
     fn send(&mut self, op: Op) {
-        self.writer.write(self.encode(op));
+        self.writer.write(self.encode(op), None);
     }
 }

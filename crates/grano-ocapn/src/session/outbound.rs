@@ -27,6 +27,12 @@ impl Session {
             Command::Answered(reply, outcome) => self.answered(reply, outcome)?,
             Command::ConfirmRefusal => self.confirm_refusal(),
             Command::Listen { answer, responder } => {
+                let party = self.calls.party.clone();
+                let responder = Responder::callback(move |mut result| {
+                    let caps = result.iter_mut().flat_map(|result| &mut result.caps);
+                    caps.for_each(|cap| *cap = party.behind_messages(cap.clone()));
+                    responder.reply(result);
+                });
                 let resolver = self.export_resolver(responder, false);
                 self.send(Op::Listen { to: Target::Answer(answer), resolver });
             }

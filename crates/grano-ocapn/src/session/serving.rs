@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures_util::{
     StreamExt,
-    future::{BoxFuture, join_all},
+    future::{BoxFuture, join, join_all},
     stream::FuturesUnordered,
 };
 use grano_vat::{Cap, Control, ErrorKind, Party, Payload, Responder, Result, turn};
@@ -12,12 +12,13 @@ use tokio::{sync::mpsc::UnboundedReceiver, time::sleep};
 
 use super::Session;
 use crate::{
+    budget::Budget,
     handle::{Asked, Command, Reply},
     value::broken,
 };
 
-/// How long the messages of a peer that has said goodbye may wait for the results that they were sent to, once the
-/// methods that owe those have started.
+/// How long the messages of a peer that has said goodbye may wait for the results that they were sent to or
+/// with, once the methods that owe those have started.
 const LINGER: Duration = Duration::from_secs(30);
 /// Most have started by then, so nobody need be asked.
 const FIRST_LOOK: Duration = Duration::from_secs(1);
@@ -31,6 +32,8 @@ pub(super) struct Calls {
     pub party: Arc<Party>,
     /// Those with no outcome yet, by their numbers, each with its target.
     running: BTreeMap<u64, (Arc<Control>, Cap)>,
+    /// The answers that messages have as arguments, until each is known or its message has been dropped.
+    pub passed: FuturesUnordered<BoxFuture<'static, ()>>,
 }
 
 impl Calls {
@@ -39,6 +42,21 @@ impl Calls {
         let (queued, controls) = turn::with_options(turn::Options::default(), send);
         self.running.extend(controls.into_iter().next().map(|control| (number, (control, target.clone()))));
         queued
+    }
+
+    /// The next message has this answer as an argument.
+    pub fn pass(&mut self, answer: &Cap, budget: &Arc<Budget>) {
+        if answer.is_pending() {
+            let (party, number) = (self.party.clone(), self.party.next_number());
+            let (answer, charge) = (answer.clone(), budget.charge(0));
+            self.passed.push(Box::pin(async move {
+                let _charge = charge;
+                tokio::select! {
+                    _ = answer.resolved() => {}
+                    () = party.dropped(number) => {}
+                }
+            }));
+        }
     }
 
     pub fn finish(&mut self, number: u64) {
@@ -97,12 +115,13 @@ impl Session {
         };
         // Not among the endpoint's tasks, since a stop would drop the commands unanswered.
         self.endpoint.runtime.spawn(async move {
-            let (party, mut patience, mut has_moved) =
-                (calls.party.clone(), Box::pin(calls.patience()), false);
+            let (party, passed) = (calls.party.clone(), std::mem::take(&mut calls.passed));
+            let mut seen_out = Box::pin(join(party.seen_out(), passed.collect::<()>()));
+            let (mut patience, mut has_moved) = (Box::pin(calls.patience()), false);
             loop {
                 let (reply, outcome) = tokio::select! {
                     biased;
-                    () = party.seen_out() => break,
+                    _ = &mut seen_out => break,
                     Some(settled) = waits.next() => settled,
                     Some(command) = queue.recv() => match command {
                         Command::Answered(reply, outcome) => (reply, outcome),
@@ -117,7 +136,7 @@ impl Session {
                             patience.set(calls.patience());
                             continue;
                         }
-                        tracing::warn!(%peer, "a peer's last messages were sent to results that never came");
+                        tracing::warn!(%peer, "a peer's last messages needed results that never came");
                         break;
                     }
                 };
@@ -127,7 +146,7 @@ impl Session {
                 has_moved = true;
                 resolve((reply, outcome));
             }
-            drop(patience);
+            drop((patience, seen_out));
             queue.close();
             while let Some(command) = queue.recv().await {
                 command.refuse();

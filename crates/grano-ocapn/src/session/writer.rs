@@ -8,14 +8,14 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     budget::{Budget, Charge},
-    handle::Room,
+    handle::{Room, Unsent},
     netlayer::{Frame, Outgoing},
 };
 
 const LAST_WRITES_TIME: Duration = Duration::from_secs(1);
 const WRITE_BATCH: usize = 512;
 
-type Queued = (Frame, Option<Charge>, Room);
+type Queued = (Frame, Option<Charge>, Room, Unsent);
 
 pub(super) struct Writer {
     queue: mpsc::UnboundedSender<Queued>,
@@ -29,14 +29,14 @@ impl Writer {
         Self { queue, budget, task: AbortOnDropHandle::new(runtime.spawn(write(outgoing, messages))) }
     }
 
-    pub fn write(&self, message: Vec<u8>) {
+    pub fn write(&self, message: Vec<u8>, unsent: Unsent) {
         let charge = self.budget.charge(message.len());
-        self.push((Frame::Message(message.into()), Some(charge), None));
+        self.push((Frame::Message(message.into()), Some(charge), None, unsent));
     }
 
     /// For our own calls, which the window bounds. `room` is given back once the message is written.
     pub fn write_call(&self, message: Vec<u8>, room: Room) {
-        self.push((Frame::Message(message.into()), None, room));
+        self.push((Frame::Message(message.into()), None, room, None));
     }
 
     fn push(&self, queued: Queued) {
@@ -45,7 +45,7 @@ impl Writer {
     }
 
     pub fn ping(&self, ping: Frame) {
-        self.push((ping, Some(self.budget.charge(0)), None));
+        self.push((ping, Some(self.budget.charge(0)), None, None));
     }
 
     /// Gives the connection back, unless what is queued cannot be written promptly.
@@ -58,7 +58,7 @@ impl Writer {
 async fn write(mut outgoing: Outgoing, mut frames: mpsc::UnboundedReceiver<Queued>) -> io::Result<Outgoing> {
     let mut batch = Vec::new();
     while frames.recv_many(&mut batch, WRITE_BATCH).await > 0 {
-        for (frame, _charge, _room) in batch.drain(..) {
+        for (frame, _charge, _room, _unsent) in batch.drain(..) {
             outgoing.feed(frame).await?;
         }
         outgoing.flush().await?;

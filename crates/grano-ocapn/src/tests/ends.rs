@@ -252,6 +252,46 @@ async fn a_foreign_peer_s_calls_are_not_shed() {
     }
 }
 
+#[tokio::test]
+async fn a_peer_that_gave_its_listener_as_a_promise_hears_of_the_object_s_break() {
+    use grano_vat::untyped::AsCap;
+
+    let (host, gate) = (Host::start().await, grano_vat::Gate::new(Default::default()));
+    let (keep, _kept) = tokio::sync::mpsc::unbounded_channel();
+    let feed = host.ocapn.function(move |args| Ok(keep.send(args).is_ok().into()));
+    let feed = Ref::<Any>::from_cap(feed.as_cap().through(&gate).unwrap());
+    host.ocapn.publish_as("get", &host.ocapn.function(move |_| Ok(Value::Ref(feed.clone()))));
+    let mut wire = Site::new("a").await.session(&host).await;
+    let get = wire.fetch("get").await;
+    let feed = op::position(&wire.call(get, vec![]).await.unwrap(), IMPORT_OBJECT).unwrap();
+
+    wire.ask(Target::Export(feed), vec![op::descriptor(op::IMPORT_PROMISE, 900)]).await;
+    let Op::Listen { resolver, .. } = wire.next_call().await else { panic!("no listen") };
+    wire.outcome().await.unwrap();
+    wire.tell(resolver, vec![Syrup::symbol("fulfill"), import(1)]).await;
+    gate.close(grano::Error::not_delivered("its ledger has moved"));
+    wire.expect_abort("fetch it again").await;
+}
+
+#[tokio::test]
+async fn a_result_that_a_one_way_message_has_as_an_argument_outlasts_a_goodbye() {
+    for is_far in [false, true] {
+        let mut scene = Scene::start(is_far).await;
+        let (keep, mut kept) = tokio::sync::mpsc::unbounded_channel();
+        let ocapn = &scene.host.ocapn;
+        ocapn.publish_as("keep", &ocapn.function(move |args| Ok(keep.send(args).is_ok().into())));
+        let keeper = scene.wire.fetch("keep").await;
+        let same = scene.wire.pipeline(Target::Export(scene.position), vec![Syrup::symbol("same")], 1).await;
+        scene.wire.tell(keeper, vec![same.to_syrup()]).await;
+        let [Value::Ref(argument)] = &kept.recv().await.unwrap()[..] else { panic!("no reference") };
+        let permits = scene.permits.clone();
+        scene.end(goodbye()).await;
+        // The ended session learns that nothing is left to start before it learns the result.
+        permits.add_permits(1);
+        assert_eq!(argument.clone().cast::<Log>().notes().await.unwrap(), [0]);
+    }
+}
+
 /// As a proxy's does when its connection fills, which may be after all the calls have been queued.
 #[tokio::test]
 async fn a_pause_that_begins_after_a_backlog_sheds_no_call() {
@@ -274,25 +314,4 @@ async fn a_pause_that_begins_after_a_backlog_sheds_no_call() {
     drop(pause);
     permits.add_permits(300);
     assert_eq!(late.await.unwrap().len(), 300);
-}
-
-#[tokio::test]
-async fn a_peer_that_gave_its_listener_as_a_promise_hears_of_the_object_s_break() {
-    use grano_vat::untyped::AsCap;
-
-    let (host, gate) = (Host::start().await, grano_vat::Gate::new(Default::default()));
-    let (keep, _kept) = tokio::sync::mpsc::unbounded_channel();
-    let feed = host.ocapn.function(move |args| Ok(keep.send(args).is_ok().into()));
-    let feed = Ref::<Any>::from_cap(feed.as_cap().through(&gate).unwrap());
-    host.ocapn.publish_as("get", &host.ocapn.function(move |_| Ok(Value::Ref(feed.clone()))));
-    let mut wire = Site::new("a").await.session(&host).await;
-    let get = wire.fetch("get").await;
-    let feed = op::position(&wire.call(get, vec![]).await.unwrap(), IMPORT_OBJECT).unwrap();
-
-    wire.ask(Target::Export(feed), vec![op::descriptor(op::IMPORT_PROMISE, 900)]).await;
-    let Op::Listen { resolver, .. } = wire.next_call().await else { panic!("no listen") };
-    wire.outcome().await.unwrap();
-    wire.tell(resolver, vec![Syrup::symbol("fulfill"), import(1)]).await;
-    gate.close(grano::Error::not_delivered("its ledger has moved"));
-    wire.expect_abort("fetch it again").await;
 }

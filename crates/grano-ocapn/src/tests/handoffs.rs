@@ -172,3 +172,26 @@ async fn a_gated_foreign_object_is_relayed_so_that_its_gate_holds() {
     revoker.revoke().await;
     assert_broken(bob.call(relayed, vec![]).await, "revoked");
 }
+
+/// A gifter that owed a promise has forwarded what the receiver sent on that, so this would be a gap in his messages.
+#[tokio::test]
+async fn a_gift_is_withheld_if_its_gifter_s_earlier_messages_are_lost() {
+    use grano_vat::untyped::AsCap;
+
+    for is_lost in [true, false] {
+        let mut t = Triangle::start(PATIENCE / 2).await;
+        let object = t.host.ocapn.function(|_| Ok(Value::Null));
+        t.host.ocapn.publish_as("busy", &object);
+        t.echo = t.gifter.fetch("busy").await;
+        let busy = object.as_cap().pause();
+        t.gifter.tell(t.echo, vec![text("one")]).await;
+        t.deposit().await.unwrap();
+        t.receiver.ask(Target::Export(BOOTSTRAP), t.honest_claim(0)).await;
+        if is_lost {
+            t.gifter.send(Op::GcAnswers(vec![404])).await;
+            t.host.reaches(|stats| stats.sessions == 1).await;
+        }
+        drop(busy);
+        assert_eq!(t.receiver.outcome().await.is_err(), is_lost);
+    }
+}

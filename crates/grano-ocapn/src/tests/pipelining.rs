@@ -245,3 +245,22 @@ async fn a_call_that_was_answered_is_not_denied_if_the_peer_then_leaves() {
     drop(wire);
     assert_eq!(promise.await.unwrap_err().kind(), grano::ErrorKind::OutcomeUnknown);
 }
+
+#[tokio::test]
+async fn a_result_that_comes_home_breaks_if_what_the_peer_forwarded_is_lost() {
+    use grano_vat::untyped::AsCap;
+
+    let mut asked = Asked::start().await;
+    let object = asked.host.ocapn.function(|_| Ok(Value::Null));
+    asked.host.ocapn.publish_as("busy", &object);
+    let (ours, busy) = (asked.wire.fetch("busy").await, object.as_cap().pause());
+
+    let listener = asked.resolve_elsewhere(Target::Export(ours).to_syrup()).await;
+    asked.wire.tell(ours, vec![text("early")]).await;
+    asked.wire.tell(listener, fulfill(Target::Export(ours).to_syrup())).await;
+    timeout(PATIENCE, &mut asked.promise).await.unwrap().unwrap();
+    asked.wire.send(Op::GcAnswers(vec![404])).await;
+    asked.host.reaches(|stats| stats.sessions == 0).await;
+    drop(busy);
+    assert!(crate::call(&asked.promise, vec!["later".into()]).await.is_err());
+}

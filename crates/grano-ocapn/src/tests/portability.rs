@@ -35,7 +35,9 @@ async fn an_unreadable_result_breaks_only_its_call() {
     for value in unreadable() {
         host.ocapn.publish_as("give", &host.ocapn.function(move |_| Ok(value.clone())));
         let give = wire.fetch("give").await;
-        assert_broken(wire.call(give, vec![]).await, "cannot go over OCapN");
+        let outcome = wire.call(give, vec![]).await;
+        assert_broken(outcome.clone(), "cannot go over OCapN");
+        assert_broken(outcome, "the method ran");
     }
     let echo = wire.fetch("echo").await;
     let near_misses = ["Constructor", "then", "@@key", "a\u{feff}"].map(|key| (key.into(), text("@@text")));

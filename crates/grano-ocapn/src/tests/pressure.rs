@@ -185,3 +185,24 @@ async fn idle_peers_that_each_hold_a_large_answer_keep_their_sessions() {
         wire.fetch("echo").await;
     }
 }
+
+#[tokio::test]
+async fn a_peer_s_calls_wait_while_its_replies_pile_up() {
+    let (host, reads) = host_with_file(Config { session_bytes: 16 << 20, ..Config::default() }).await;
+    let mut wire = Site::new("a").await.session(&host).await;
+    let file = wire.fetch("file").await;
+    for _ in 0..80 {
+        wire.ask(Target::Export(file), vec![]).await;
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert!(reads.available_permits() < 80);
+    // The object's other holders do not wait for this one.
+    let mut other = Site::new("b").await.session(&host).await;
+    let same = other.fetch("file").await;
+    other.call(same, vec![]).await.unwrap();
+    for _ in 0..80 {
+        assert!(
+            matches!(wire.next_call().await, Op::Deliver { args, .. } if args[0] == Syrup::symbol("fulfill"))
+        );
+    }
+}
