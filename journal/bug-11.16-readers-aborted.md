@@ -1,12 +1,18 @@
-# 11.16: plain reading can get an OCapN session aborted for memory (open)
+# 11.16: plain reading can get an OCapN session aborted for memory
 
-**Found by** a model testing the clients.
+**Fixed for objects on the endpoint's node, and otherwise open.** Found by a model testing the clients.
 
-**How it shows.** A client that asks for 60 files of 7 MB at once is aborted after about 40. Of 170 idle clients that had each read one such file and not yet released the answer, 18 were aborted.
+**How it showed.** A client that asked for 60 files of 7 MB at once was aborted after about 40. Of 170 idle clients that had each read one such file and not yet released the answer, 18 were aborted.
 
-**Cause.** Nothing holds a foreign caller's calls back while its replies pile up. `Answers::tell` trims only when its own session gets a new answer, and always keeps the last.
-Likewise a sender is not slowed to the pace of an object on another node, whose progress the session cannot see (11.17).
+**Cause.** Nothing held a foreign caller's calls back while its replies piled up. Old answers were trimmed only when their own session got a new one.
 
-**No fix has been tried.** To stop reading would not be enough, since the small calls are all queued before the first reply exists. They would have to wait at their objects, as a native caller's do.
+**Fix.** A session that is short of memory trims its answers. Its calls wait at their objects while its large replies that have yet to leave take an eighth of its memory. To stop reading would not be enough, since the small calls are all queued before the first reply exists.
 
-**Test.** The expected failure `ocapn_parallel_reads.py` shows the first case.
+Nobody else may wait for a client to read. So a call goes on if its object has been passed on behind it, if a promise has, or if the node is stopping or moving that object.
+
+**Cost.** Each message of a foreign peer takes its session's lock twice more, and each reply of over 1 KiB an allocation.
+
+**Tests.** `a_peer_s_calls_wait_while_its_replies_pile_up` and `idle_peers_that_each_hold_a_large_answer_keep_their_sessions`. The script that showed the first case passes.
+
+**What is left.** Calls to another node's object have all left before the first reply comes, and the endpoint takes replies as fast as that link brings them. All its clients share the link, so it cannot be slowed for one.
+The expected failure `ocapn_parallel_reads.py` now shows that case.
