@@ -20,6 +20,7 @@ pub(crate) fn is_meant(text: &str) -> bool {
         start.get(..TICKET_PREFIX.len()).is_some_and(|head| head.eq_ignore_ascii_case(TICKET_PREFIX));
     // Sentences and file names can start that way too, but not with so long a word.
     has_prefix && start.chars().take_while(char::is_ascii_alphanumeric).count() > 24
+        || text.parse::<Ticket>().is_ok()
 }
 
 /// Whether a ticket, or a link that holds one, is anywhere in this text.

@@ -4,9 +4,12 @@
 pub fn redact(text: &str) -> String {
     let prefix = "grano1";
     let (mut safe, mut in_ticket) = (String::new(), false);
+    let mut previous = String::new();
     for piece in text.split_inclusive(|c: char| !c.is_ascii_alphanumeric()) {
         let word = piece.trim_end_matches(|c: char| !c.is_ascii_alphanumeric());
-        let start = word.to_ascii_lowercase().find(prefix);
+        let lower = word.to_ascii_lowercase();
+        let is_cut_at = |at| previous.ends_with(&prefix[..at]) && lower.starts_with(&prefix[at..]);
+        let start = lower.find(prefix).or_else(|| (1..prefix.len()).any(is_cut_at).then_some(0));
         match start.filter(|at| word.len() - at >= prefix.len() + 16) {
             Some(at) => safe += &format!("{}<ticket>", &word[..at]),
             // A ticket that was wrapped goes on in further long words, however early it was cut.
@@ -17,6 +20,7 @@ pub fn redact(text: &str) -> String {
         let is_gap = matches!(word, "" | "r" | "n" | "t");
         in_ticket = start.is_some() || (in_ticket && (is_gap || word.len() >= 16));
         safe += &piece[word.len()..];
+        previous = if is_gap { previous } else { lower };
     }
     safe
 }
@@ -37,6 +41,9 @@ mod tests {
         for at in 0..16 {
             let (first, rest) = line.split_at(at);
             assert!(!redact(&format!("no `grano1{first}\n{rest}` here")).contains(rest));
+        }
+        for (first, rest) in (1..6).map(|at| "grano1".split_at(at)) {
+            assert!(!redact(&format!("no `{first}\r\n{rest}{line}` here")).contains(&line));
         }
         assert_eq!(redact("tickets start with `grano1`"), "tickets start with `grano1`");
     }
