@@ -3,7 +3,7 @@
 //! Endo releases one only when JavaScript next collects, which can be hundreds of large results later. So of the
 //! plain data that it has already been sent, only the latest is kept.
 
-use std::collections::{BTreeMap, HashMap, hash_map::Entry};
+use std::collections::{BTreeMap, HashMap, HashSet, hash_map::Entry};
 
 use grano_vat::{Cap, Resolver};
 
@@ -16,6 +16,8 @@ pub(super) struct Answers {
     /// The sizes of those that may go. Peers count upwards, so the first is the oldest.
     told: BTreeMap<Position, usize>,
     told_bytes: usize,
+    /// Those whose calls had no resolver, and to which no one-way message has been sent.
+    untold: HashSet<Position>,
 }
 
 impl Answers {
@@ -31,17 +33,24 @@ impl Answers {
         Ok(&self.all.get(&position).ok_or("no such answer")?.0)
     }
 
-    pub fn open(&mut self, position: Position, charge: Charge) -> Result<Resolver, Violation> {
+    pub fn open(&mut self, position: Position, is_told: bool, charge: Charge) -> Result<Resolver, Violation> {
         let Entry::Vacant(entry) = self.all.entry(position) else {
             return Err("that answer position is in use");
         };
         let (promise, resolver) = Cap::promise();
         entry.insert((promise, charge));
+        self.untold.extend((!is_told).then_some(position));
         Ok(resolver)
+    }
+
+    /// Whether a one-way message is the first to an answer whose failure the other side would not hear of.
+    pub fn take_untold(&mut self, position: Position) -> bool {
+        self.untold.remove(&position)
     }
 
     pub fn release(&mut self, position: Position) -> Result<(), Violation> {
         self.told_bytes -= self.told.remove(&position).unwrap_or_default();
+        self.untold.remove(&position);
         self.all.remove(&position).map(drop).ok_or("no such answer")
     }
 

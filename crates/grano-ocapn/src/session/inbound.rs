@@ -56,7 +56,8 @@ impl Session {
     ) -> Result<Reply, Violation> {
         resolver.into_iter().for_each(|resolver| self.hold(resolver));
         let budget = &self.handle.budget;
-        let answer = answer.zip(answer.map(|at| self.answers.open(at, budget.charge(0))).transpose()?);
+        let answer = answer
+            .zip(answer.map(|at| self.answers.open(at, resolver.is_some(), budget.charge(0))).transpose()?);
         Ok(Reply {
             answer,
             resolver,
@@ -141,9 +142,15 @@ impl Session {
         {
             self.watches.sent_to(position, &target, &self.handle.budget);
         }
+        let is_untold = is_one_way && matches!(to, Target::Answer(at) if self.answers.take_untold(at));
+        if is_untold && queued.is_ok() {
+            self.watches.sent_to_answer(target.clone(), &self.handle.budget);
+        }
         match queued {
             Ok(()) => self.pressure.delivered(target, charge, &self.handle.budget),
-            Err(why) if is_unheard && why.is_broken() => self.calls.party.leave_gap(number, &why),
+            Err(why) if (is_unheard || is_untold) && why.is_broken() => {
+                self.calls.party.leave_gap(number, &why)
+            }
             // On a reference that has failed, no later message could hide the gap.
             Err(_) if target.failure().is_some() => {}
             Err(why) if is_one_way => self.calls.party.leave_gap(number, &why),

@@ -236,6 +236,8 @@ impl Session {
                         self.resume()
                     }
                     Some(Err(error)) => return End::ByUs(error.to_string()),
+                    // Only a netlayer with pings has a close of its own, which a killed peer does not send.
+                    None if !self.has_pings => return End::ByUs("the connection was lost".into()),
                     None => return End::ByThem("the peer closed the connection".into()),
                 },
                 // Every command is carried out even after a failure, so that none loses its responder.

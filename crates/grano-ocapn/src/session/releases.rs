@@ -67,7 +67,7 @@ impl Session {
     /// If that is not known, it is asked.
     pub(super) fn confirm_sent(&mut self) -> bool {
         if !self.has_pings {
-            return self.handle.window.available_permits() == CALL_WINDOW;
+            return self.handle.window.available_permits() == CALL_WINDOW && self.writer.is_empty();
         } else if self.releases.behind_sent > self.releases.pinged && self.releases.behind_ping.is_none() {
             self.flush_releases();
         }

@@ -1,6 +1,13 @@
 //! The task that writes a session's messages, so that a full socket never stops the session reading.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures_util::SinkExt;
 use tokio::{runtime, sync::mpsc, time::timeout};
@@ -19,6 +26,8 @@ type Queued = (Frame, Option<Charge>, Room, Unsent);
 
 pub(super) struct Writer {
     queue: mpsc::UnboundedSender<Queued>,
+    /// How many frames have yet to reach the socket.
+    unwritten: Arc<AtomicUsize>,
     budget: Arc<Budget>,
     task: AbortOnDropHandle<io::Result<Outgoing>>,
 }
@@ -26,7 +35,13 @@ pub(super) struct Writer {
 impl Writer {
     pub fn start(outgoing: Outgoing, budget: Arc<Budget>, runtime: &runtime::Handle) -> Self {
         let (queue, messages) = mpsc::unbounded_channel();
-        Self { queue, budget, task: AbortOnDropHandle::new(runtime.spawn(write(outgoing, messages))) }
+        let unwritten = Arc::<AtomicUsize>::default();
+        let task = AbortOnDropHandle::new(runtime.spawn(write(outgoing, messages, unwritten.clone())));
+        Self { queue, unwritten, budget, task }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.unwritten.load(Relaxed) == 0
     }
 
     pub fn write(&self, message: Vec<u8>, unsent: Unsent) {
@@ -40,6 +55,7 @@ impl Writer {
     }
 
     fn push(&self, queued: Queued) {
+        self.unwritten.fetch_add(1, Relaxed);
         // If writing has failed then so will reading, and that ends the session.
         let _ = self.queue.send(queued);
     }
@@ -55,13 +71,18 @@ impl Writer {
     }
 }
 
-async fn write(mut outgoing: Outgoing, mut frames: mpsc::UnboundedReceiver<Queued>) -> io::Result<Outgoing> {
+async fn write(
+    mut outgoing: Outgoing,
+    mut frames: mpsc::UnboundedReceiver<Queued>,
+    unwritten: Arc<AtomicUsize>,
+) -> io::Result<Outgoing> {
     let mut batch = Vec::new();
-    while frames.recv_many(&mut batch, WRITE_BATCH).await > 0 {
+    while let count @ 1.. = frames.recv_many(&mut batch, WRITE_BATCH).await {
         for (frame, _charge, _room, _unsent) in batch.drain(..) {
             outgoing.feed(frame).await?;
         }
         outgoing.flush().await?;
+        unwritten.fetch_sub(count, Relaxed);
     }
     Ok(outgoing)
 }

@@ -315,3 +315,40 @@ async fn a_pause_that_begins_after_a_backlog_sheds_no_call() {
     permits.add_permits(300);
     assert_eq!(late.await.unwrap().len(), 300);
 }
+
+#[tokio::test]
+async fn a_peer_that_asked_for_no_result_hears_that_its_one_way_message_to_it_was_lost() {
+    let host = Host::start().await;
+    for is_late in [false, true] {
+        let (promise, resolver) = grano::Promise::<Any>::pending();
+        let fail = || resolver.resolve(Err(grano::Error::not_delivered("its tenant is away")));
+        host.ocapn.publish_as("away", &promise);
+        let mut wire = Site::new("a").await.session(&host).await;
+        let answer = wire.pipeline(Target::Export(BOOTSTRAP), fetch("away"), 1).await;
+        let send = Op::Deliver { to: answer, args: vec![], answer: None, resolver: None };
+        if is_late {
+            fail();
+            wire.listen(answer).await;
+            wire.outcome().await.unwrap_err();
+            wire.send(send).await;
+            wire.send(goodbye()).await;
+        } else {
+            wire.send(send).await;
+            wire.fetch("echo").await;
+            fail();
+        }
+        wire.expect_abort(if is_late { "its tenant is away" } else { "fetch it again" }).await;
+    }
+}
+
+#[tokio::test]
+async fn a_bare_connection_that_ends_is_no_goodbye() {
+    let mut scene = Scene::start(false).await;
+    scene.wire.tell(scene.position, note(1)).await;
+    // With nothing unread, its socket closes and is not reset.
+    scene.wire.fetch("echo").await;
+    let other = Site::new("b").await.session(&scene.host).await;
+    drop(std::mem::replace(&mut scene.wire, other));
+    scene.host.reaches(|stats| stats.sessions == 1).await;
+    assert_eq!(scene.notes().await, [0]);
+}

@@ -206,3 +206,20 @@ async fn a_peer_s_calls_wait_while_its_replies_pile_up() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_stop_waits_for_a_slow_reader_on_a_bare_connection() {
+    let (host, reads) = host_with_file(Config::default()).await;
+    let mut wire = Site::new("a").await.session(&host).await;
+    let file = wire.fetch("file").await;
+    for _ in 0..24 {
+        wire.ask(Target::Export(file), vec![]).await;
+    }
+    reads.acquire_many(24).await.unwrap().forget();
+    tokio::join!(host.ocapn.shutdown(), async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        for _ in 0..24 {
+            assert!(matches!(wire.next_call().await, Op::Deliver { .. }));
+        }
+    });
+}
