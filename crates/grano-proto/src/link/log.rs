@@ -169,7 +169,7 @@ impl Log {
     }
 
     #[inline]
-    fn full_len(&self) -> usize {
+    pub fn full_len(&self) -> usize {
         self.batch_bytes.clamp(LEAST_BATCH_BYTES, BATCH_BYTES)
     }
 

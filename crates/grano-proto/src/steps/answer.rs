@@ -65,7 +65,9 @@ impl<H: Host> Endpoint<H> {
                 self.links[l].last_message = self.links[l].log.open_number();
                 self.write_failure(l, self.sessions[s].parties, question, &error, urgency);
             }
-            (Ok(payload), Some(object)) if payload.bytes.len() > limit => {
+            (Ok(payload), Some(object))
+                if payload.bytes.len() > limit || self.is_long_for_path(s, &payload) =>
+            {
                 let (lane, session) = (Lane { session: s, object }, &mut self.sessions[s]);
                 session.unsent_replies += payload.cost();
                 self.accounts.add(session.peer, Resource::ReplyBytes, payload.cost());

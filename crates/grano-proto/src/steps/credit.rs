@@ -58,6 +58,21 @@ fn can_start<H: Host>(queue: &Queue<H>) -> bool {
 
 /// The sender's side.
 impl<H: Host> Endpoint<H> {
+    /// Whether a body that could go whole is cut all the same: it is longer than a batch should be on its path, and
+    /// that is busy. Nothing passes a batch, so such bodies would cost a ledger its lease. Its own are sized by it.
+    #[inline]
+    pub(crate) fn is_long_for_path(&self, s: u32, payload: &Payload<H::Cap>) -> bool {
+        let (session, link) = (&self.sessions[s], &self.links[self.sessions[s].link]);
+        payload.bytes.len() > link.log.full_len()
+            && (link.log.backlog >= link.log.full_len() || !link.uploads.is_empty())
+            && !self.accounts.is_the_nodes(session.peer)
+    }
+
+    #[inline]
+    fn needs_chunks(&self, s: u32, payload: &Payload<H::Cap>) -> bool {
+        is_large(payload) || self.is_long_for_path(s, payload)
+    }
+
     /// Whether the session may write a message to an export. The node's own work waits for no turn.
     #[inline]
     fn may_write(&self, s: u32) -> bool {
@@ -84,13 +99,15 @@ impl<H: Host> Endpoint<H> {
     pub(crate) fn must_wait(&self, lane: Lane, payload: &Payload<H::Cap>) -> bool {
         let is_held =
             |queue: &Queue<H>| queue.is_waiting() && Rule::WaitInOrder.holds() || queue.backlog >= WINDOW;
-        is_large(payload) || !self.may_write(lane.session) || self.queue(lane).is_some_and(is_held)
+        self.needs_chunks(lane.session, payload)
+            || !self.may_write(lane.session)
+            || self.queue(lane).is_some_and(is_held)
     }
 
     /// Piped messages may wait at the host for a long time, so they leave room for the call that frees them.
     pub(crate) fn may_pipe(&self, s: u32, payload: &Payload<H::Cap>) -> bool {
         let fits = self.sessions[s].outstanding as usize + payload.cost() <= WINDOW / 2;
-        fits && !is_large(payload) && self.has_credit(s)
+        fits && !self.needs_chunks(s, payload) && self.has_credit(s)
     }
 
     #[inline]
@@ -312,7 +329,9 @@ impl<H: Host> Endpoint<H> {
 
     fn start(&mut self, l: u32, lane: Lane, waiter: Waiter<H>) {
         match waiter {
-            Waiter::Message { message, _target: target, .. } if is_large(&message.payload) => {
+            Waiter::Message { message, _target: target, .. }
+                if self.needs_chunks(lane.session, &message.payload) =>
+            {
                 let cost = message.payload.cost();
                 self.sessions[lane.session].backlog += cost;
                 let queue = self.queue_mut(lane);

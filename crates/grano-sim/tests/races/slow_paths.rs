@@ -137,8 +137,8 @@ fn a_session_s_call_is_answered_beside_a_backlog_of_another_s_replies() {
 }
 
 /// A ledger's heartbeats must be answered within its lease of 2.5 s.
-#[test]
-fn a_node_s_own_calls_and_replies_pass_its_tenants_backlog() {
+/// While Alice sends Carol `count` messages of `padding` bytes, their nodes' own calls end within a ledger's lease.
+fn own_calls_pass(count: usize, padding: usize) {
     slow_path(0, |s, _| {
         let (near, far) = (Tenant(ALICE.0, 1), Tenant(CAROL.0, 1));
         let ways = [s.open(near, far), s.open(far, near)];
@@ -146,9 +146,8 @@ fn a_node_s_own_calls_and_replies_pass_its_tenants_backlog() {
             s.peer(own).unwrap().set_the_nodes();
         }
         s.wait(5.0);
-        let (object, manner) =
-            (s.object, Manner { wants: Wants::Nothing, padding: 500, ..Manner::default() });
-        (0..1000).for_each(|_| _ = s.post(object, Op::Echo, &[], manner));
+        let (object, manner) = (s.object, Manner { wants: Wants::Nothing, padding, ..Manner::default() });
+        (0..count).for_each(|_| _ = s.post(object, Op::Echo, &[], manner));
         s.wait(10.0);
         for _ in 0..5 {
             let calls = ways.map(|way| s.echo(way));
@@ -157,6 +156,16 @@ fn a_node_s_own_calls_and_replies_pass_its_tenants_backlog() {
         }
         s.wait(60.0);
     });
+}
+
+#[test]
+fn a_node_s_own_calls_and_replies_pass_its_tenants_backlog() {
+    own_calls_pass(1000, 500);
+}
+
+#[test]
+fn a_node_s_own_calls_and_replies_pass_bodies_that_could_go_whole() {
+    own_calls_pass(20, 30_000);
 }
 
 /// Alice sends three times what the path carries, and then lets go.
