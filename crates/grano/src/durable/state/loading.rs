@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 
 use super::graft::Added;
 use super::record::{Depth, Read, Record};
+use super::redo::Unwritten;
 use super::rows::{Oddities, Place, References, place};
 use crate::durable::records::{self, Space, TableId};
 use crate::durable::term::LeaderTerm;
@@ -19,6 +20,7 @@ const ENOUGH_BLANKS: usize = 64;
 /// A load in progress.
 pub struct Loading {
     pub(super) term: Arc<LeaderTerm>,
+    pub(super) unwritten: Unwritten,
     pub(super) space: Space,
     /// The tables that the object's record lists.
     pub(super) tables: BTreeMap<TableId, Oddities>,
@@ -51,7 +53,15 @@ impl Loading {
         }
         let (prefix, mut rows, mut odd) = (self.space.table(table), BTreeMap::new(), Oddities::default());
         let (mut filled_in, mut has_values) = (Vec::new(), false);
-        for row in self.term.scan(prefix.clone()) {
+        let is_replaced = |at: &[u8]| {
+            !self.unwritten.is_empty() && self.unwritten.contains_key(&[&prefix, at].concat()[..])
+        };
+        let stored =
+            self.term.scan(prefix.clone()).filter(|row| !row.as_ref().is_ok_and(|(at, _)| is_replaced(at)));
+        let unwritten = self.unwritten.iter().filter_map(|(key, value)| {
+            Some(Ok((key.strip_prefix(&prefix[..])?.to_vec(), value.as_ref()?.to_vec())))
+        });
+        for row in stored.chain(unwritten) {
             let (found_at, bytes) = row.inspect_err(|error| self.failure = Some(error.clone()))?;
             let record = Record::from_ledger(records::from_bytes(&bytes)?)?;
             let depth = self.depth.max(record.depth);

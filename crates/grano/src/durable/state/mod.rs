@@ -124,13 +124,22 @@ impl Image {
         let Some(ObjectRecord::Saved { state, tables }) = term.read(&image.key)? else {
             return Ok(None);
         };
-        image.log.recover(&term)?;
+        let unwritten = image.log.recover(&term)?;
         let (record, live) = (Record::from_ledger(state)?, references.get(&image.key).to_vec());
         image.hash = (record.spelling == Spelling::Readable).then(|| blake3::hash(&record.bytes));
         let tables = tables.into_iter().map(|id| (id, Oddities::default())).collect();
         let (depth, has_added) = (record.depth, may_save.then_some(false));
-        let loading =
-            Loading { term, space, tables, references, depth, failure: None, has_added, has_state: false };
+        let loading = Loading {
+            term,
+            unwritten,
+            space,
+            tables,
+            references,
+            depth,
+            failure: None,
+            has_added,
+            has_state: false,
+        };
         let (read, loading) = during!(Loading(loading), || record.read::<T>(&live));
         loading.failure.map_or(Ok(()), Err)?;
         let Read { value: state, known, unknown, added } = read.map_err(|error| {

@@ -3,6 +3,8 @@
 //! Its rows are first written to a log. One batch then writes the object's record and seals the log. The rows
 //! follow, and last the log is deleted. Whoever loads the object finishes a sealed log, and discards any other.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use grano_ledger::{Batch, MAX_BATCH};
 use grano_vat::{Error, Result};
@@ -26,6 +28,9 @@ impl Change {
         OVERHEAD + self.0.len() + self.1.as_ref().map_or(0, Bytes::len)
     }
 }
+
+/// Changes that have taken effect but may be only in the log, by their keys in the ledger.
+pub type Unwritten = BTreeMap<Bytes, Option<Bytes>>;
 
 /// One object's log. Its pieces are numbered, and the prefix alone is the key of its seal.
 pub struct Log {
@@ -73,19 +78,26 @@ impl Log {
     }
 
     /// Deals with the log of a save that was cut short, if there is one. It blocks.
-    pub fn recover(&self, term: &LeaderTerm) -> Result<()> {
+    ///
+    /// A [still](LeaderTerm::still) cannot write, so it gets the changes to read in place of the ledger's rows.
+    pub fn recover(&self, term: &LeaderTerm) -> Result<Unwritten> {
         let write = |batch| tokio::runtime::Handle::current().block_on(term.write_in_turn(self.space, batch));
         let sealed: u32 = term.read(&self.prefix)?.unwrap_or(0);
-        let mut pieces = Vec::new();
+        let (mut pieces, mut unwritten) = (Vec::new(), Unwritten::new());
         // One that was never sealed may have left more pieces than the sealed one has.
         for number in 0.. {
             let Some(piece) = term.read::<Vec<Change>>(&self.piece(number))? else { break };
-            if number < sealed {
+            if number < sealed && term.still.is_some() {
+                unwritten.extend(piece.into_iter().map(|Change(key, value)| (key, value)));
+            } else if number < sealed {
                 write(batch(|batch| apply(&piece, batch)))?;
             }
             pieces.push(self.piece(number));
         }
-        if pieces.is_empty() { Ok(()) } else { write(self.clear(pieces.into_iter())) }
+        if !pieces.is_empty() && term.still.is_none() {
+            write(self.clear(pieces.into_iter()))?;
+        }
+        Ok(unwritten)
     }
 
     fn piece(&self, number: u32) -> Vec<u8> {
@@ -114,6 +126,10 @@ fn apply(changes: &[Change], batch: &mut Batch) {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use futures_util::FutureExt;
+
     use super::super::{Image, References};
     use super::*;
     use crate::durable::group::Tenant;
@@ -146,18 +162,24 @@ mod tests {
                 }
                 Result::<()>::Ok(())
             };
-            let load = async || {
-                let (term, name) = (term.clone(), name.clone());
+            let load_in = async |term: Arc<LeaderTerm>| {
+                let name = name.clone();
                 let loading = move || Image::load::<Sheet>(term, space, &name, References::default());
                 tenant.services().blocking(loading).await.map(|loaded| loaded.expect("it was saved"))
             };
+            let load = || load_in(term.clone());
             let (mut sheet, mut image) = (Sheet::default(), Image::empty(space, &name));
             for (version, count) in [(1, usize::MAX), (2, cut)] {
                 fill(&mut sheet, 3, version);
                 write(image.save(&sheet)?, count).await?;
             }
+            // Readers get the same while the ledger takes no writes.
+            let still =
+                term.still(std::future::pending().boxed().shared()).expect("nothing is being written");
+            let for_readers = versions(&load_in(still).await?.0);
             let (mut sheet, mut image) = load().await?;
             let version = sheet.0;
+            assert_eq!(versions(&sheet), for_readers, "after {cut} writes");
             assert_eq!(versions(&sheet), (version, vec![version; 3]), "after {cut} writes");
             outcomes.push(version);
 
