@@ -64,9 +64,13 @@ impl Peer {
 }
 
 async fn keep_open<T: ?Sized + 'static>(peer: Peer, ticket: Ticket, state: watch::Sender<State<T>>) {
-    let mut backoff = FIRST_BACKOFF;
+    let (mut backoff, mut was_revoked) = (FIRST_BACKOFF, false);
     loop {
-        match peer.open::<T>(&ticket).await {
+        let opened = peer.open::<T>(&ticket).await;
+        // That is the end of a reference that it has just opened. Whether the revocation was saved, the next open says.
+        let is_revoked = opened.as_ref().is_err_and(|error| error.kind() == ErrorKind::Revoked);
+        let is_unsure = !std::mem::replace(&mut was_revoked, is_revoked) && is_revoked;
+        match opened {
             Ok(reference) => {
                 let (opened_at, broken) = (Instant::now(), reference.broken());
                 state.send_modify(|state| {
@@ -83,7 +87,7 @@ async fn keep_open<T: ?Sized + 'static>(peer: Peer, ticket: Ticket, state: watch
                     backoff = FIRST_BACKOFF;
                 }
             }
-            Err(error) if is_final(&error) || peer.raw().is_removed() => {
+            Err(error) if is_final(&error) && !is_unsure || peer.raw().is_removed() => {
                 return state.send_modify(|state| state.refusal = Some(error));
             }
             Err(error) => tracing::debug!(error = ?error.message(), "cannot open a ticket yet"),

@@ -332,6 +332,30 @@ mod tests {
         assert_eq!(opened.call_back(client.host(Host)).await, Ok(42));
     }
 
+    /// So many of its opens are met by a revocation, which is then not saved.
+    struct Revoking(u32);
+
+    #[crate::object]
+    impl Revoking {
+        pub fn open(&mut self, _secret: &[u8]) -> Ref<Host> {
+            let Some(left) = self.0.checked_sub(1) else { return Ref::new(Host) };
+            self.0 = left;
+            Ref::from_cap(Cap::broken(Error::new(ErrorKind::Revoked, "revoked by its host")))
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_ticket_is_kept_open_past_a_revocation_that_met_its_open_and_failed() {
+        for (revocations, outcome) in [(1, Ok(())), (u32::MAX, Err(ErrorKind::Revoked))] {
+            let network = Network::new();
+            let (client, host) = (network.peer().await, network.peer().await);
+            host.raw().set_root(host.host(Revoking(revocations)).into_cap());
+            let ticket = Ticket::new(host.key(), Secret([7; 32]), host.raw().vat().contact(), [].into_iter());
+            let opened = client.keep_open::<Host>(&ticket).get().await;
+            assert_eq!(opened.map(drop).map_err(|error| error.kind()), outcome);
+        }
+    }
+
     /// Takes this many seconds to restore its object.
     struct SlowHost(u64);
 
