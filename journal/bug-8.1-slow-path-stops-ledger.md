@@ -21,6 +21,8 @@ Large messages now go to a second object of the keeper's, and the link lets hear
 On three processes, with the home's line cut from 30 Mbit/s to 300 kbit/s during a save of 7 MB, the home lost its ledger in 7 of 8 runs before, and in none of 8 after.
 It still did in one run that fell to 250 kbit/s behind a queue of 50 ms. My reading is that what the transport had already sent then takes longer than a lease to send again, which is an outage like any other.
 That is open, and `line_falls_during_save.py` shows it.
+Sending the node's own small calls as urgently as hand-offs, past what waits to be sent again, did not help: 4 of 4 runs lost the ledger, against 3 of 4 without.
+By reading, a batch behind a gap of more than four must wait for it all the same, since that is how a link tells its process from a copy.
 
 **Tests.** `sim/slow.rs` in grano-ledger: writes at 0.2 to 10 Mbit/s with no election, syncs of 6 s, and parts that are lost, late or repeated. The simulated network gained an uplink for this.
 `a_heartbeat_passes_a_part_that_is_on_its_way`, in `grano/src/durable/node_bootstrap.rs`, shows the second object.

@@ -80,6 +80,11 @@ impl Ledger {
         self.run(|node| async move { node.drain().await }).await
     }
 
+    /// Returns once a keeper serves this node's own group, as one should soon after a [`drain`](Self::drain).
+    pub async fn until_a_keeper_serves(&self) -> Result<()> {
+        self.run(|node| async move { node.until_a_keeper_serves().await }).await
+    }
+
     /// Lets this node serve again, which brings its own group back to it.
     pub fn undrain(&self) {
         // The lock keeps a repair from copying the old value meanwhile.

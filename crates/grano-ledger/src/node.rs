@@ -157,7 +157,7 @@ impl Node {
                 since = self.host.now();
             }
             let (timeout, why) = match held.iter().any(|group| group.is_making_way()) {
-                true => (HAND_OVER_TIMEOUT, "its successor is too slow"),
+                true => (HAND_OVER_TIMEOUT, "this node's disk or its successor is too slow"),
                 false => (DRAIN_TIMEOUT, "no other member is ready"),
             };
             if self.host.now() >= since + timeout {
@@ -171,6 +171,14 @@ impl Node {
             Some(own) if !keeps_any => refusal(own, "it has no keepers"),
             _ => Ok(()),
         }
+    }
+
+    pub(crate) async fn until_a_keeper_serves(&self) -> Result<()> {
+        let own = self.group(self.host.config.me.id)?;
+        while !own.is_served_by_a_keeper().await {
+            tokio::time::sleep(BUSY_TICK / 2).await;
+        }
+        Ok(())
     }
 
     pub(crate) async fn replace_keeper(&self, old: MemberId, new: Member) -> Result<()> {

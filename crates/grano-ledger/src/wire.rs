@@ -100,7 +100,7 @@ pub(crate) enum Response {
 /// What a follower must have to be in step.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Goal {
-    /// How many entries the leader has applied.
+    /// How many entries the leader has applied, or as many as end with its latest change of members.
     pub entries: u64,
     /// A time on the follower's clock from before they were counted.
     pub after: Time,

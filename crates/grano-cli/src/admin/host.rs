@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use grano::{Node, Peer, PublicKey};
-use tokio::time::timeout;
+use grano::{LedgerStatus, Node, Peer, PublicKey};
+use tokio::time::{sleep, timeout};
 
 use crate::config::NodeConfig;
 use crate::failure::{Exit, Failure, Outcome};
@@ -15,6 +15,8 @@ use crate::monitor::Monitor;
 pub(super) const PAGE: usize = 4096;
 /// A node that serves its own ledger lists its tenants with no wait.
 const AT_ONCE: Duration = Duration::from_millis(100);
+/// A keeper that has its copy says so within a few heartbeats.
+const KEEPER_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A running node, and what its operator knows of it.
 pub(crate) struct Host {
@@ -81,6 +83,21 @@ impl Host {
              can be administered there, by a tenant's key. For anything else, wait for them, or `grano undrain`"
         );
         Err(Failure::new(Exit::NotDelivered, message))
+    }
+
+    /// Fails unless a keeper of this node's ledger is soon seen to hold a current copy.
+    pub(super) async fn await_keeper(&self, keeper: PublicKey) -> Outcome {
+        let is_in_step = |own: &LedgerStatus| own.is_serving && !own.absent.contains(&keeper);
+        let waiting = async {
+            while !self.node.ledger_status().first().is_some_and(is_in_step) {
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let message = format!(
+            "{keeper} is a keeper already, but is not known to have a current copy; see `grano status`. \
+             The old key is no keeper's, so nothing was changed"
+        );
+        timeout(KEEPER_PATIENCE, waiting).await.map_err(|_| Failure::new(Exit::Failed, message))
     }
 
     /// The number of the object that an operator named by that number, or as KIND/NAME.

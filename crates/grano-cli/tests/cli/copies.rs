@@ -62,6 +62,21 @@ fn a_restore_drill_leaves_the_real_keepers_alone() {
 }
 
 #[test]
+fn the_manuals_drill_runs_as_it_is_written() {
+    let site = Site::running(3);
+    site.run("tenant add carol").text();
+    site.run("backup FILE").text();
+    let manual = include_str!("../../../../docs/operating.md");
+    let drill = manual.split_once("### Trying out a backup\n\n```sh").unwrap().1.split_once("```").unwrap().0;
+    let drill = drill.replace("127.0.0.1:7300", &site.address(3));
+    let programs = std::path::Path::new(env!("CARGO_BIN_EXE_grano")).parent().unwrap().display();
+    site.sh(&format!(
+        "PATH='{programs}':$PATH; trap 'kill $!; wait' EXIT; set -e; exec > said 2> drill.log{drill}"
+    ));
+    assert!(site.read("said").contains("carol"));
+}
+
+#[test]
 fn a_second_node_with_the_key_of_a_running_one_is_refused() {
     let mut site = Site::running(3);
     site.furnish("node0", "carol", "document", "plan");

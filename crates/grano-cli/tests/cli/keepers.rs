@@ -49,6 +49,20 @@ fn a_replacement_that_did_not_reach_the_file_is_finished_by_repeating_it() {
 }
 
 #[test]
+fn a_replacement_that_the_file_has_already_fails_unless_the_keeper_has_its_copy() {
+    let mut site = Site::running(3);
+    let replace = format!("keeper replace {} {}", "f".repeat(64), id(&site, 2));
+    site.stop(2, Signal::TERM);
+    // A new leader knows nothing of what a silent keeper holds.
+    site.run("drain").text();
+    site.run("undrain").text();
+    site.run(&replace).fails(1, "not known to have a current copy");
+    site.start(2);
+    site.await_ready(2);
+    site.run(&replace).text();
+}
+
+#[test]
 fn a_replacement_is_refused_an_address_at_which_the_keeper_does_not_answer() {
     let mut site = Site::running(3);
     site.run(&format!("init node3 -a {}", site.address(3))).text();

@@ -31,7 +31,7 @@ impl Contents {
             let records = keys::records(home, generation);
             contents.ranges.extend([keys::vote(home), keys::history(home), keys::machine(home)].map(only));
             contents.ranges.push(keys::entry(home, applied.next_index())..keys::entry(home, u64::MAX));
-            contents.ranges.push(records.clone()..keys::end_of(&records));
+            contents.ranges.push(all_of(&records));
             contents.rewritten.extend(applied.map(|applied| (keys::purged(home), codec::encode(&applied))));
             contents.records.push(records);
         }
@@ -45,6 +45,16 @@ impl Contents {
                 self.trash.insert([records, &key[list.len()..]].concat());
                 true
             })?;
+            // Each piece of trash gets a range of its own, so that damage in it costs nothing else.
+            let mut rest = all_of(records);
+            self.ranges.retain(|range| *range != rest);
+            for prefix in self.trash.range(rest.clone()) {
+                if *prefix >= rest.start {
+                    let before = std::mem::replace(&mut rest.start, keys::end_of(prefix));
+                    self.ranges.extend([before..prefix.clone(), all_of(prefix)]);
+                }
+            }
+            self.ranges.push(rest);
         }
         Ok(())
     }
@@ -52,4 +62,8 @@ impl Contents {
     pub(super) fn is_trash(&self, key: &[u8]) -> bool {
         !self.trash.is_empty() && (1..=key.len()).any(|length| self.trash.contains(&key[..length]))
     }
+}
+
+fn all_of(prefix: &[u8]) -> Range<Vec<u8>> {
+    prefix.to_vec()..keys::end_of(prefix)
 }

@@ -6,7 +6,7 @@ mod files;
 use std::{
     ffi::{OsStr, OsString},
     fs::{self, File},
-    io::{self, BufReader, Read as _, Write},
+    io::{self, BufReader, Read as _, Seek, Write},
     os::unix::{ffi::OsStrExt, fs::OpenOptionsExt as _},
     path::{Path, PathBuf},
 };
@@ -92,12 +92,16 @@ impl Backup {
         while size < PIECE_BYTES
             && let Some(range) = self.contents.ranges.pop()
         {
-            self.view.scan(&range.start, &range.end, &mut |key, value| {
+            let scanned = self.view.scan(&range.start, &range.end, &mut |key, value| {
                 let value = if self.contents.is_trash(key) { &[] } else { value };
                 rows.push((key.to_vec().into(), value.to_vec().into()));
                 size += key.len() + value.len();
                 size < PIECE_BYTES
-            })?;
+            });
+            // Deleting what is damaged and taking a backup is the only way off a salvaged store.
+            if !self.contents.is_trash(&range.start) {
+                scanned?;
+            }
             let rest = rows.last().map(|(last, _)| keys::after(last)..range.end);
             self.contents.ranges.extend(rest.filter(|rest| size >= PIECE_BYTES && !rest.is_empty()));
         }
@@ -232,6 +236,8 @@ pub(crate) fn doubt_every_group(store: &dyn Read) -> io::Result<Vec<Put>> {
 
 fn read_pieces(backup: &Path, mut visit: impl FnMut(Piece) -> io::Result<()>) -> io::Result<()> {
     let mut file = BufReader::new(File::open(backup)?);
+    let twice = "it is checked first, and a pipe cannot be read twice; save it to a file";
+    file.rewind().map_err(|_| io::Error::other(twice))?;
     let (mut magic, mut version) = ([0; MAGIC.len()], [0; 4]);
     if file.read_exact(&mut magic).and_then(|()| file.read_exact(&mut version)).is_err() || &magic != MAGIC {
         return Err(io::Error::other("it is not a grano backup"));

@@ -10,7 +10,7 @@ use crate::{
     Error, Member, MemberId,
     raft::{self, Command, Raft},
     time::{BUSY_TICK, ELECTION, HEARTBEAT, HUNG, LEASE, Time, ms},
-    wire::Stance,
+    wire::{Report, Stance},
 };
 
 /// The longest that a hand-over waits for the writes in flight.
@@ -104,6 +104,18 @@ impl Group {
             return None;
         }
         Some(ready).filter(|_| !self.means_to_stay())
+    }
+
+    pub(crate) async fn is_served_by_a_keeper(&self) -> bool {
+        // A member whose disk hangs applies nothing, so it must ask.
+        if self.host.disk.is_hung() {
+            let serves = |(&id, report): (&MemberId, &Report)| {
+                id != self.home && report.leads(id) && report.running.is_some_and(|it| it.serving.is_some())
+            };
+            return self.survey(self.members()).await.iter().any(serves);
+        }
+        let holder = self.machine.tenure().holder.map(|holder| holder.id);
+        holder.is_some_and(|holder| holder != self.home) && holder == self.live_leader()
     }
 
     pub(crate) fn is_finishing(&self) -> bool {

@@ -18,6 +18,7 @@ use crate::{
 
 const ANSWER_TIMEOUT: Duration = ms(3000);
 const TRY_AGAIN: Duration = ms(500);
+const COPY_AGAIN: Duration = ms(3000);
 /// How long `replace_keeper` waits for the keepers to be ready for the change.
 const READY_TIMEOUT: Duration = ms(6000);
 /// How long `replace_keeper` waits for the new keeper to hold everything.
@@ -46,6 +47,13 @@ impl Growth {
     }
 }
 
+/// What is still being copied may be of a history that the member is about to leave.
+impl Drop for Growth {
+    fn drop(&mut self) {
+        self.0.iter().for_each(JoinHandle::abort);
+    }
+}
+
 impl Group {
     /// Meanwhile a write needs two majorities, which one follower may not complete.
     pub(crate) fn is_changing_members(&self) -> bool {
@@ -63,11 +71,19 @@ impl Group {
                 }
             }
             if keepers.len() == 2 && self.is_alone() {
-                if self.has_named_history() {
-                    let _ = raft.change_membership(ChangeMembers::AddVoters(keepers), false).await;
-                } else {
+                if !self.has_named_history() {
                     self.state.lock().needs_name = true;
                     self.wake();
+                } else if let Err(why) =
+                    self.give_head_start(&Vec::from_iter(keepers.values().cloned())).await
+                {
+                    tracing::warn!(
+                        why,
+                        "cannot copy this node's ledger to its keepers, so they have not joined"
+                    );
+                    tokio::time::sleep(COPY_AGAIN).await;
+                } else {
+                    let _ = raft.change_membership(ChangeMembers::AddVoters(keepers), false).await;
                 }
             }
         }

@@ -131,7 +131,11 @@ impl Client {
         }
     }
 
-    async fn send_snapshot(&mut self, vote: Vote, snapshot: Snapshot) -> Result<Vote, Unreachable<Types>> {
+    pub(super) async fn send_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+    ) -> Result<Vote, Unreachable<Types>> {
         self.await_running().await?;
         let group = self.group.clone();
         let _keeps_the_log = group.outgoing.read().await;

@@ -58,7 +58,9 @@ impl Group {
     pub(super) fn goal_for(&self, follower: MemberId, term: u64) -> Option<Goal> {
         let after = self.recent_stance(follower, term)?.now;
         let applied = self.machine.applied();
-        (raft::term_of(applied) == term).then(|| Goal { entries: applied.next_index(), after })
+        // A keeper that is being added counts for nothing until it knows that.
+        let entries = applied.max(*self.membership().log_id()).next_index();
+        (raft::term_of(applied) == term).then_some(Goal { entries, after })
     }
 
     /// The other members that this one knows to be of no help: as a leader, those that are not in step.

@@ -221,7 +221,18 @@ impl<'a> Hearing<'a> {
     /// Whether the best log of `history` has every write that was acknowledged in it.
     pub(super) fn is_whole(&self, history: &History) -> bool {
         let has_start = self.best_log(history) >= history.start.map(|(_, start)| start);
-        has_start && (self.has_majority(history) || !Rule::CountVouchers.holds())
+        has_start
+            && (self.has_majority(history) || !Rule::CountVouchers.holds())
+            && !self.is_home_behind(history)
+    }
+
+    /// Whether a home that is starting alone lacks entries that it had committed, and copied to a keeper to be.
+    fn is_home_behind(&self, history: &History) -> bool {
+        let is_starting_alone = |home: &&Report| home.running.is_none() && home.is_alone();
+        self.reports.get(&self.home).filter(is_starting_alone).is_some_and(|home| {
+            self.membership(history).is_some_and(|newest| newest.voter_ids().eq([self.home]))
+                && home.last_log < self.best_log(history)
+        })
     }
 
     fn has_majority(&self, history: &History) -> bool {

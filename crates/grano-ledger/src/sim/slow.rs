@@ -3,7 +3,7 @@
 use futures_util::FutureExt;
 
 use super::{HOME, Sim, disk::Image, id};
-use crate::{Batch, Lease, MemberId, codec, wire::Reply};
+use crate::{Batch, Lease, MemberId, Phase, codec, wire::Reply};
 
 fn write_kib(sim: &mut Sim, kib: usize, within_ms: u64) {
     let mut batch = Batch::new();
@@ -97,4 +97,67 @@ fn a_refill_ends_though_each_piece_waits_six_seconds_for_the_disk() {
     }
     sim.expect(applied(&sim, 2) >= goal, "the keeper has its copy");
     expect_first_leadership(sim);
+}
+
+/// A home with a megabyte of records has just been given keepers, whose copies take its path over half a minute.
+fn joining_slowly(seed: u64, is_compacted: bool) -> Sim {
+    let mut sim = Sim::cold(seed, true, &[]);
+    sim.compact_entries = if is_compacted { 24 } else { 100_000 };
+    sim.settle();
+    write_kib(&mut sim, 1024, 5000);
+    let goal = sim.status(HOME).unwrap().applied + 3 * 24;
+    sim.expect_within(60_000, "more is written", |sim| sim.status(HOME).unwrap().applied >= goal);
+    (sim.keepers, sim.net.uplink_bytes_per_ms) = (vec![1, 2], Some(60));
+    sim.restart(HOME);
+    sim
+}
+
+fn has_keepers(sim: &Sim) -> bool {
+    sim.status(HOME).is_some_and(|home| home.members.len() == 3)
+}
+
+#[test]
+fn writes_go_on_while_the_first_keepers_copy_the_ledger() {
+    for is_compacted in [true, false] {
+        let mut sim = joining_slowly(0, is_compacted);
+        for _ in 0..45 {
+            sim.expect_write(3000, &[HOME]);
+            sim.run(1000);
+            sim.expect(has_keepers(&sim) || !sim.is_in_step(1), "a keeper to be does not pass for a member");
+        }
+        sim.expect_within(20_000, "they have joined", Sim::is_whole);
+        assert_eq!(sim.finish(), Ok(()));
+    }
+}
+
+#[test]
+fn a_power_cut_while_the_first_keepers_copy_the_ledger_needs_no_force() {
+    for (seed, node) in (0..12).zip([HOME, 1].into_iter().cycle()) {
+        let mut sim = joining_slowly(seed, seed % 4 < 2);
+        sim.run(30_000 + 1000 * seed);
+        sim.cut_power(node);
+        sim.start(node);
+        sim.expect_within(90_000, "they have joined", Sim::is_whole);
+        assert_eq!(sim.finish(), Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_home_that_is_put_back_behind_a_keeper_to_be_can_be_forced_on_from_that() {
+    let mut sim = joining_slowly(0, true);
+    let snapshot = sim.copy_disk(HOME);
+    sim.expect_within(60_000, "a keeper has the records", |sim| {
+        [1, 2].into_iter().any(|node| sim.status(node).unwrap().applied > 0)
+    });
+    sim.expect(!has_keepers(&sim), "it is no member yet");
+    sim.swap_disk(HOME, snapshot);
+    sim.net.uplink_bytes_per_ms = None;
+    sim.start(HOME);
+    sim.expect_within(8000, "the home refuses to go on", |sim| sim.phase(HOME) == Some(Phase::Lost));
+    sim.checker.forget_terms();
+    sim.checker.stale_starts_allowed = 1;
+    assert_eq!(sim.force(HOME), Ok(()));
+    sim.expect_within(20_000, "the group is whole", Sim::is_whole);
+    sim.expect(sim.checker.stale_starts == 1, "the records are marked stale");
+    assert_eq!(sim.finish(), Ok(()));
 }

@@ -82,6 +82,17 @@ fn keepers_take_over_from_a_hung_disk_and_hand_back_once_it_works() {
 }
 
 #[test]
+fn a_home_whose_disk_hangs_learns_that_a_keeper_serves() {
+    let mut sim = Sim::new(0, true);
+    slow_down(&sim, &[HOME], 600_000);
+    let waiting = sim.command(HOME, |node| async move { node.until_a_keeper_serves().await }).unwrap();
+    sim.expect_within(35_000, "the wait ends", |_| waiting.is_finished());
+    sim.expect(sim.checker.leaderships == 2, "a keeper serves");
+    speed_up(&mut sim);
+    assert_eq!(sim.finish(), Ok(()));
+}
+
+#[test]
 fn a_home_whose_disk_hangs_keeps_its_lease_if_nobody_can_take_over() {
     for takeover in [false, true] {
         let mut sim = Sim::new(0, takeover);

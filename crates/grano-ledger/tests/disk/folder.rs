@@ -1,4 +1,10 @@
-use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::Command};
+use std::{
+    fs,
+    io::Write,
+    os::{fd::AsRawFd, unix::fs::PermissionsExt},
+    path::Path,
+    process::Command,
+};
 
 use grano_ledger::{Batch, Config, Folder, Phase, Provenance, restore};
 
@@ -90,6 +96,20 @@ async fn a_damaged_backup_is_refused_before_anything_is_written() {
         assert!(refusal(restore(&cluster.path("bad"), &cluster.path("new"))).contains(cause));
         assert!(!cluster.path("new").exists());
     }
+}
+
+#[tokio::test]
+async fn a_restore_from_a_pipe_is_refused_before_it_touches_the_folder() {
+    let cluster = Cluster::new(&[]);
+    let ledger = cluster.start(0);
+    cluster.leadership(0).await;
+    ledger.backup(&cluster.path("backup")).unwrap();
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    writer.write_all(&fs::read(cluster.path("backup")).unwrap()).unwrap();
+    drop(writer);
+    let pipe = format!("/dev/fd/{}", reader.as_raw_fd());
+    let why = refusal(restore(pipe.as_ref(), &cluster.path("new")));
+    assert!(!cluster.path("new").exists() && why.contains("a pipe"), "{why}");
 }
 
 #[tokio::test]

@@ -139,6 +139,51 @@ async fn a_salvage_does_without_log_entries_that_were_applied() {
     assert!(refusal.contains("ledger.salvage"), "{refusal}");
 }
 
+/// A node with no keepers that serves in spite of a damaged record, and has no log entry that holds it.
+async fn salvaged() -> Cluster {
+    let cluster = Cluster::new(&[]);
+    cluster.start(0);
+    fill(&cluster, &cluster.leadership(0).await).await;
+    cluster.stop(0).await;
+    damage_a_record(&cluster);
+    damage_row(&cluster, |copies| copies.first());
+    fs::write(cluster.path(0).join("ledger.salvage"), "").unwrap();
+    cluster
+}
+
+#[tokio::test]
+async fn a_salvaged_node_can_be_backed_up_once_what_is_damaged_is_trash() {
+    let cluster = salvaged().await;
+    let ledger = cluster.start(0);
+    let leadership = cluster.leadership(0).await;
+    let back_up = || ledger.begin_backup()?.without_trash(b"trash ")?.save(&cluster.path("backup"));
+    for key in ["before", "zebra", "trash row5"] {
+        leadership.write(put(key, "kept")).await.unwrap();
+    }
+    assert!(back_up().unwrap_err().to_string().contains("is damaged"));
+    leadership.write(put("trash row", "")).await.unwrap();
+    back_up().unwrap();
+
+    cluster.wipe(0).await;
+    grano_ledger::restore(&cluster.path("backup"), &cluster.path(0)).unwrap();
+    cluster.start(0);
+    let leadership = cluster.leadership(0).await;
+    assert_eq!(["before", "zebra"].map(|key| get(&leadership, key).unwrap()), ["kept"; 2]);
+}
+
+#[tokio::test]
+async fn a_salvaged_node_goes_on_writing_beside_keepers_that_cannot_copy_it() {
+    let mut cluster = salvaged().await;
+    cluster.keepers = vec![1, 2];
+    let ledger = [0, 1, 2].map(|node| cluster.start(node))[0].clone();
+    let leadership = cluster.leadership(0).await;
+    for _ in 0..20 {
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        eventually(leadership.write(put("key", ""))).await.unwrap();
+    }
+    assert_eq!(ledger.status()[0].members.len(), 1);
+}
+
 #[tokio::test]
 async fn a_store_is_not_set_aside_for_keepers_that_have_yet_to_join() {
     let mut cluster = Cluster::new(&[]);

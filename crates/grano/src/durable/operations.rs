@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use grano_ledger::{Ledger, MemberId, Phase};
+use grano_ledger::{MemberId, Phase};
 use grano_vat::{Contact, Error, PublicKey, Result};
 
 use super::{Durable, contact, ledger_error, member};
@@ -70,7 +70,7 @@ impl Durable {
         all
     }
 
-    /// See [`Ledger::leave`]. The node's own peer must still be there to carry that.
+    /// See [`grano_ledger::Ledger::leave`]. The node's own peer must still be there to carry that.
     pub async fn leave(&self) {
         self.services.ledger.leave().await;
     }
@@ -96,7 +96,10 @@ impl Durable {
                     return Ok(());
                 }
                 let nobody = |_| Error::failed("no keeper has begun to serve this node's peers");
-                tokio::time::timeout(STAND_IN, until_served_elsewhere(&ledger)).await.map_err(nobody)
+                tokio::time::timeout(STAND_IN, ledger.until_a_keeper_serves())
+                    .await
+                    .map_err(nobody)?
+                    .map_err(ledger_error)
             };
             // A drain that has failed must not take effect later.
             drained.await.inspect_err(|_| ledger.undrain())
@@ -133,14 +136,5 @@ impl Durable {
             reopened += peer.reopen_all().await.map_err(|error| error.for_started())?;
         }
         Ok(reopened)
-    }
-}
-
-async fn until_served_elsewhere(ledger: &Ledger) {
-    let is_served = |own: &grano_ledger::GroupStatus| {
-        own.leader.is_some_and(|leader| leader != own.home) && own.serving == own.leader
-    };
-    while !ledger.status().first().is_some_and(is_served) {
-        tokio::time::sleep(Duration::from_millis(10)).await;
     }
 }

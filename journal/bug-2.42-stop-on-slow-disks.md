@@ -1,0 +1,11 @@
+# 2.42 With syncs of a second, a stop leaves tickets down for over 15 s
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** In a rolling restart with syncs of 1 s on all three nodes, opens failed because no node served their host. At 0.8 s that happened in one run of seven. 0.2.0 is no better.
+
+**Cause.** Work stops first, and the hand-over then takes about 18 syncs, one after another: 5.8 s at 0.3 s each.
+
+**Open.** No fix has been tried. Nothing is lost, and the opens fail as not delivered.
+
+**Test.** The expected failure `stop_on_slow_disks.py`.
