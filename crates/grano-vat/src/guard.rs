@@ -140,12 +140,7 @@ impl Membrane {
             // A peer's removal closes no gate, and so waits for no sender who has just passed it.
             until(&peer.vat.ticked, || !gates.is_entered()).await;
             // It names no method, so it is refused when its turn comes.
-            let call = || {
-                let (responder, reply) = Responder::pair();
-                let message = turn::new_message(Payload::default(), responder, false);
-                let _ = end.dispatch(Message { accepted: true, ..message });
-                reply
-            };
+            let call = || end.call_behind(Payload::default());
             while call().await.is_err_and(|error| error.kind() == ErrorKind::Overloaded)
                 && end.failure().is_none()
             {
