@@ -4,12 +4,19 @@ A model testing the clients found it. A tenant got another node's object out of 
 
 The other node holds the ticket's gate, and refuses what still waits once that closes. The ledger was handed over first, and the links were flushed afterwards.
 Both now send Flush before the hand-over (`gated_sends.rs`). A sender cannot tell which imports are behind a lent gate, so it asks in each session with a node that holds any.
-It asks only about what was accepted by then, or a steady sender would use up all the time.
 `a_stop_or_a_move_delivers_the_sends_that_wait_elsewhere_behind_a_gate_of_its_ledger` shows it.
 
-Cost: a slow or stuck listener on such a node holds up the hand-over, within a stop's 40 s, and for 10 s in a move.
+## A backlog of over 10 s
 
-## Still open
+A move gave those 10 s, since the ledger serves nobody meanwhile. So did a send that was held for another ledger's save ([4.15](bug-4.15-held-send-misses-a-move.md)). The rest was lost.
 
-What has not started by then ends with its reference, which breaks. The ledger serves nobody during this wait, so with no limit one listener could stop every tenant ([4.8](bug-4.8-hand-back-drops-sends.md)).
-A whole fix needs a gate that admits its queued messages after its tenure has ended, and that the successor can still revoke. That was not tried.
+Now the move is put off (`postponing.rs`). The ledger serves again, and starts afresh once those messages have gone. A session that was behind takes no new one-way message until the move is over, or it might never catch up.
+Flushed is now said once the messages that came before the Flush have started. It waited for a moment with none at all, which steady calls to a busy object never leave.
+
+Tests: `a_move_serves_on_while_another_node_works_off_what_is_behind_its_gate`, `a_move_waits_for_a_send_that_is_held_for_another_ledgers_save` and `a_move_does_not_wait_for_the_calls_that_keep_such_a_node_busy`.
+
+The first try waited for up to a minute before it stopped the work. A fast sender's backlog only grew in that minute, so more was lost than before.
+A gate that admits its queued messages after its tenure has ended would need no wait. Its successor must still be able to revoke it, and that was not tried.
+
+**Cost.** A slow or stuck listener on a node that holds any gate holds up a stop's hand-over within its 45 s. It puts a move off for up to ten minutes, with 10 s of no service before and after, and its session's one-way sends are refused meanwhile.
+What has not started after ten minutes is dropped, as it is for a peer that has moved. A node that runs 0.2.0 still says Flushed late.

@@ -19,4 +19,4 @@ Letting in only what came before the cut would have been simpler, but an answer 
 `a_stop_or_a_move_lets_in_a_newer_message_only_behind_a_gift_that_has_arrived`, `a_circle_is_ended_by_a_refusal_and_not_by_a_loss` and `an_object_that_stays_does_not_hold_up_a_move_by_passing_other_nodes_calls_on`.
 
 **Cost.** A stop's first step can take 45 s, where it took 40. Each queued message takes 8 bytes more.
-If each call fetches the payee from the very peer that makes the calls, every answer does let in more. That lasts until the refusals begin, and a refused call whose reply was dropped is lost.
+If each call fetches the payee from the very peer that makes the calls, every answer does let in more. That lasts until the refusals begin ([4.33](bug-4.33-answers-let-in-more.md)).

@@ -1,6 +1,6 @@
 # 6.32 A keeper went on delivering for a removed peer
 
-**Found by** a model testing the core library. It is partly fixed.
+**Found by** a model testing the core library. It is fixed, but for a keeper that is stopping.
 
 **How it showed.** A peer was served by a keeper, moved home and was removed. In the 20 s after `remove_peer` returned, 129 of its messages started on another node.
 
@@ -8,10 +8,13 @@
 
 **Fix.** The home calls `forget` on each keeper's root. The keeper breaks those sessions, and answers once the other side has confirmed that. Only a peer's own home may ask.
 
-**Test.** `durable/handing_back.rs`, `a_removal_at_home_ends_what_the_keeper_still_delivers`.
+That missed a keeper which was cut off. So a keeper now delivers only under a lease of 8 s, which it renews with whichever member serves (`stays.rs`). A removal outlasts the lease of a keeper that does not answer, and then that of its links.
+The other cure was for a removal to fail until every keeper has answered. It would have failed for ten minutes after any keeper that had served went down.
 
-**Still open.** The home waits 2 s for the answers and does not ask again, so a keeper that is cut off from it goes on. `keeper_misses_removal.rs` shows that. It first cut only the members' own ports, which left them TCP to fall back on.
-The cure is to deliver only under a lease from the ledger's leader, which a removal outlasts. It was not tried, and would drop accepted sends whenever such a lease lapsed.
-The other cure is for a removal to fail until every keeper has answered. It would then fail for ten minutes after any keeper that had served went down.
+**Tests.** In `durable/handing_back.rs`, `a_removal_at_home_ends_what_the_keeper_still_delivers` and `a_removal_outlasts_a_keeper_that_is_cut_off_and_a_lease_outlasts_a_slow_receiver`.
 
-**Cost.** A removal takes a round trip to each keeper, and up to 2 s if one is down.
+**Still open.** A keeper that is stopping has ended its links with the other members, so it can neither renew nor be told. It delivers for up to 60 s, and a removal waits 18.4 s. `keeper_misses_removal.rs` shows that.
+To hold it to the lease would drop accepted sends in every clean stop behind a slow receiver. It would have to keep those links until the last, and still go on when the whole cluster stops.
+
+**Cost.** A removal waits up to 18.4 s for a silent keeper that has lately served or delivered. A keeper that reaches no serving member for 8 s drops what it had yet to deliver, and so does one that was deposed after such a silence.
+A keeper that runs 0.2.0 takes no lease, and a home that does is asked for none.

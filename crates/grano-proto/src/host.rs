@@ -90,9 +90,11 @@ pub trait Host: Gatekeeper + Sized {
     /// Whether nothing but the endpoint and its caller refers to the promise, or waits on it.
     fn is_forgotten(promise: &Self::Cap) -> bool;
     /// Starts to call [`Endpoint::relabel`](crate::Endpoint) and then `resolve`, as an exported promise moves on.
+    /// If it `is_needed` by a one-way message, it counts as unsent until the result is dropped.
     fn follow(
         &mut self,
         promise: &Self::Cap,
+        is_needed: bool,
         session: &Self::Session,
         at: (LinkId, ExportId),
     ) -> Self::Watcher;
@@ -224,6 +226,8 @@ pub struct Receipt {
     pub peer: PeerId,
     pub(crate) object: ObjectId,
     pub(crate) cost: u32,
+    /// Its session's count of Flushes when it arrived.
+    pub(crate) flush: u32,
     /// It counts in its lane's backlog, and no longer in its session's window.
     pub(crate) in_backlog: bool,
     /// It has been given to the host.

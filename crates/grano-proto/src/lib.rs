@@ -43,6 +43,8 @@ pub use slab::Hasher;
 pub use stats::{LinkStats, Stats, Waits};
 pub use steps::checks::Check;
 pub use steps::delivery::Verdict;
+pub use steps::flush::LONGEST_FLUSH;
+pub use steps::gated_sends::GatedSends;
 pub use steps::handshake::Accepted;
 pub use steps::inspect::{Holding, LinkStatus};
 pub use steps::leave::{LONGEST_LEAVE, Start};

@@ -4,14 +4,36 @@
 //! could have got that before the cut, so it lets in all that had come by then. A later one is let in only if the
 //! object has been given to this node since. The arguments of a call that is held have not, so held calls never let in
 //! newer ones, and the work comes to an end.
+//!
+//! It does not if each call fetches the object from its own caller. So in the last stage a call is refused instead of
+//! being let in, and the senders of one-way messages are [warned off](WarnedOff).
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
-use grano_proto::PeerId;
+use grano_proto::{PeerId, SessionId};
 use grano_wire::ObjectId;
 
-use crate::model::{Cap, Delivery, Mailbox, Sender, Source, Tables};
+use crate::model::{Cap, Delivery, Mailbox, Sender, Source, State, Tables};
 use crate::tenure::Intake;
+
+/// The lanes that have had messages held in the last stage.
+#[derive(Default)]
+pub(crate) struct WarnedOff(BTreeSet<(SessionId, ObjectId)>);
+
+impl WarnedOff {
+    /// Has their senders refuse new one-way messages for a little longer.
+    pub fn renew(&mut self, state: &mut State) {
+        for lanes in state.host.tenants.iter().flatten().map(|tenant| &tenant.mailbox.aside_lanes) {
+            self.0.extend(lanes.iter().filter_map(|&(sender, object)| match sender {
+                Sender::Remote(session) if lanes.contains(&(Sender::Stopped, object)) => {
+                    Some((session, object))
+                }
+                _ => None,
+            }));
+        }
+        self.0.iter().for_each(|&(session, object)| state.warn_off(session, Some(object)));
+    }
+}
 
 impl Mailbox {
     /// The number of the last message that one from this node must follow.
@@ -68,6 +90,19 @@ impl Mailbox {
 }
 
 impl Tables {
+    /// Has every message that was set aside looked at again.
+    pub(crate) fn wake_held(&mut self) {
+        let tenants = (0..).map(PeerId).zip(&self.tenants);
+        let holding = tenants.filter(|(_, it)| it.as_ref().is_some_and(|it| !it.mailbox.aside.is_empty()));
+        self.sleepers.extend(holding.map(|(id, _)| id));
+    }
+
+    /// For a move that is put off. If another is under way, that only lets in more.
+    pub(crate) fn end_cuts(&mut self) {
+        self.tenants.iter_mut().flatten().for_each(|tenant| tenant.mailbox.cuts.clear());
+        self.wake_held();
+    }
+
     /// The number of a message that is about to be queued.
     #[inline]
     pub(crate) fn number(&mut self, peer: PeerId, delivery: &Delivery) -> u64 {

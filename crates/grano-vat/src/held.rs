@@ -9,11 +9,12 @@ use std::sync::{Arc, Weak};
 use grano_proto::{Resource, WINDOW};
 use grano_wire::{Error, Identity, Result};
 
+use crate::errands::Errand;
 use crate::model::{
     BoxFuture, Cap, Charge, Kind, Message, Payload, Peer, Promise, Recipient, Resolver, Responder, Session,
 };
-use crate::moving::note_one_way;
-use crate::tenure::{Errand, Intake};
+use crate::moving::note_held;
+use crate::tenure::Intake;
 use crate::turn::{self, Context};
 
 pub(crate) enum Held {
@@ -145,14 +146,14 @@ impl Cap {
             let pending = promise.pending.lock();
             unless_owed(pending.check_room())?;
             if !is_call {
-                pending.admit_one_way()?;
+                pending.admit_one_way(message.sender.as_ref())?;
             }
         } else if let Some((_, host)) = end.hosted() {
             let state = host.vat.lock();
             state.host.admit_local(host.id, end, &message.responder, false)?;
             unless_owed(state.accounts.admit_many(host.id, Resource::InboxBytes, cost, 0))?;
             // A call's reply may yet be dropped.
-            errand = note_one_way(end).filter(|_| end.intake_of_move() != Intake::Nothing);
+            errand = note_held(end).filter(|_| end.intake_of_move() != Intake::Nothing);
         }
         let Some(sender) = turn::peer() else {
             return Ok(Room { charge: None, session: None, copy, errand });

@@ -282,16 +282,22 @@ impl Host for Tables {
     fn follow(
         &mut self,
         promise: &Cap,
+        is_needed: bool,
         session: &Arc<Session>,
         (link, export): (LinkId, ExportId),
     ) -> Task<()> {
         let (vat, told) = (session.vat.clone(), session.vat.clone());
         let relabel = move |label| told.lock().relabel(link, export, label);
         let mut follower = Follower::new(promise.clone(), vat.clone(), relabel);
+        let needed = is_needed.then(|| session.local.count_as_unsent(promise));
         session.local.spawn(async move {
             match follower.until(|promise| promise.offer().is_some()).await {
                 Ok(_) => vat.lock().resolve(link, export),
                 Err(error) => vat.lock().break_promise(link, export, error),
+            }
+            if let Some(_needed) = needed {
+                // The resolution may be waiting for its turn. This ends once it has been written.
+                std::future::pending::<()>().await;
             }
         })
     }

@@ -25,6 +25,7 @@ mod control;
 mod cut;
 mod cycles;
 mod env;
+mod errands;
 mod exit;
 mod flat;
 mod follow;
@@ -51,6 +52,7 @@ mod once_arc;
 mod party;
 mod passing;
 mod peer;
+mod postponing;
 pub mod probe;
 mod promise;
 mod relay;
@@ -73,6 +75,7 @@ mod watch;
 
 pub use async_task::{Runnable, Task};
 pub use env::{ClockHold, Env};
+pub use errands::Errand;
 pub use gate::{Gate, GateSpec, Gates, MAX_GATES};
 pub use grano_proto::{
     Accepted, Config, Cursor, LinkId, LinkStats, LinkStatus, Quotas, Stats, TICK, Transmit, Urgency, Waits,
@@ -92,5 +95,6 @@ pub use object::{Pause, WeakCap};
 pub use party::Party;
 pub use relay::{Passage, Screen};
 pub use reply::Reply;
-pub use tenure::{Errand, LONGEST_LAPSE, Tenure};
+pub use stopping::LAST_SAVES;
+pub use tenure::{LONGEST_LAPSE, Tenure};
 pub use vat::Links;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use grano_proto::effort::touch;
 use grano_proto::rules::{Rule, mark};
-use grano_proto::{JAM_DEPTH, PeerId, Resource, Start, Verdict, WINDOW, absent};
+use grano_proto::{JAM_DEPTH, PeerId, Resource, Start, Verdict, WINDOW, absent, moving, shutting_down};
 use grano_wire::{Error, ObjectId, Result, Time, TraceContext};
 
 use crate::callbacks::count_down;
@@ -518,6 +518,13 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
     let idles = mailbox.idles;
     let of_move = delivery.target.intake_of_move();
     let intake = state.host.intake(peer).max(of_move);
+    if intake == Intake::Last
+        && delivery.is_followed
+        && matches!(delivery.source, Source::Remote(..))
+        && delivery.may_be_shed()
+    {
+        return Err(Some(if of_move == Intake::Last { moving() } else { shutting_down() }));
+    }
     let is_stopped = match &delivery.source {
         Source::Remote(session, _) if !delivery.is_followed => {
             !session.vat.takes_remote(intake, delivery.object())

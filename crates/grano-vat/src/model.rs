@@ -23,11 +23,12 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::callbacks::Callbacks;
 use crate::env::Env;
+use crate::errands::{Errand, Errands};
 use crate::gate::{Excused, Gate, Gates, OnItsWay};
 use crate::once_arc::OnceArc;
 use crate::party::Slip;
 use crate::tasks::Tasks;
-use crate::tenure::{Intake, SharedIntake, Tenure};
+use crate::tenure::{Intake, Tenure, Unsent};
 use crate::timers::Timers;
 
 // References: see `cap` and `send`, and for membranes `membrane`, `guard`, `offer`, `restore`, `borrow` and `passing`.
@@ -301,11 +302,14 @@ pub(crate) struct Pending {
     /// The copy itself, once messages wait on it.
     pub kept: Option<Arc<Promise>>,
     /// [`Vat::unsent`], if it waits for another node.
-    pub shutdown: Weak<SharedIntake>,
+    pub shutdown: Weak<Unsent>,
     /// A copy of that, once it also has a one-way message.
-    pub unsent: Option<Arc<SharedIntake>>,
-    /// The [`Peer::unsent`] of those messages' senders, and a copy of each once there is one of that.
-    pub senders: Vec<(Weak<()>, Option<Arc<()>>)>,
+    pub unsent: Option<Arc<Unsent>>,
+    /// The [`Peer::unsent`] of those messages' senders, and an errand of each once there is one of that.
+    pub senders: Vec<(Weak<Errands>, Option<Errand>)>,
+    pub has_unknown_sender: bool,
+    /// See [`Unsent::for_any_move`].
+    pub for_any_move: Option<Errand>,
     pub rare: Option<Box<RarelyPending>>,
 }
 
@@ -471,8 +475,8 @@ pub struct Peer {
     pub(crate) presence: Gates,
     /// See [`Peer::keep_for`].
     pub(crate) kept_for: OnceLock<Arc<Tenure>>,
-    /// Each promise on which one of its one-way messages waits has a copy.
-    pub(crate) unsent: Arc<()>,
+    /// Each promise on which one of its one-way messages waits has one.
+    pub(crate) unsent: Arc<Errands>,
     pub(crate) room: Event,
     pub(crate) root: Mutex<Option<Cap>>,
     pub(crate) extension: OnceLock<Box<dyn Any + Send + Sync>>,
@@ -660,7 +664,7 @@ pub struct Vat {
     /// Only then is it worth asking the tables whether a method should wait. See `brake`.
     pub(crate) is_short_of_reply_room: AtomicBool,
     /// Its copies, besides this and the tables', count the promises that a shutdown has to wait for.
-    pub(crate) unsent: Arc<SharedIntake>,
+    pub(crate) unsent: Arc<Unsent>,
 }
 
 /// See `stopping`.
@@ -672,7 +676,7 @@ pub(crate) struct Stopping {
     pub errands: Arc<()>,
     pub searches: Arc<()>,
     /// Like [`Vat::unsent`], for the promises of calls within the node.
-    pub parked_sends: Arc<SharedIntake>,
+    pub parked_sends: Arc<Unsent>,
     pub other_wires: Arc<()>,
     pub callbacks: Arc<Callbacks>,
     /// The stop has begun, or its work is over.
@@ -721,7 +725,7 @@ pub struct Tables {
     pub(crate) is_closed: bool,
     /// Nothing runs the node any more, so an effect that was queued would keep it in memory for ever.
     pub(crate) is_halted: bool,
-    pub(crate) unsent: Arc<SharedIntake>,
+    pub(crate) unsent: Arc<Unsent>,
 }
 
 /// Work that may run user code, and so waits until the lock is released.

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
-use grano_proto::PeerId;
-
-use crate::model::{Cap, Delivery, Peer, Responder, Tables, Tenant, Vat};
+use crate::cut::WarnedOff;
+use crate::errands::{Awaited, Errand, Errands};
+use crate::model::{Cap, Delivery, Peer, Responder, Tables, Vat};
 use crate::stopping::{FOR_ACCEPTED, FOR_METHODS, FOR_SAVES, longest_wait};
-use crate::tenure::{Errand, Intake, Tenure};
+use crate::tenure::{Intake, Tenure};
+use crate::turn::with_turn;
 
 /// How often what a backlog has passed on is worked off in its turn, once [`FOR_ACCEPTED`] has gone by.
 const ROUNDS: u32 = 8;
@@ -56,10 +57,10 @@ impl Tenure {
     pub fn has_errands(&self) -> bool {
         // Either this sees a new errand, or its owner sees that the work has stopped.
         std::sync::atomic::fence(SeqCst);
-        Arc::strong_count(&self.errands) > 1
+        Arc::strong_count(&self.errands) > 1 || self.held.has_any()
     }
 
-    /// Whether [`Vat::finish_work_under`] is over. An errand that is taken after this has been seen is not waited for.
+    /// Whether a move has stopped its objects' work. An errand that is taken after this has been seen is not waited for.
     pub fn has_stopped_work(&self) -> bool {
         std::sync::atomic::fence(SeqCst);
         self.intake() == Intake::Nothing
@@ -92,8 +93,15 @@ pub(crate) fn note_local_start(target: &Cap, responder: &Responder) -> Option<Er
 
 /// A move waits for the result as it does for a save.
 #[inline]
-pub(crate) fn note_one_way(target: &Cap) -> Option<Errand> {
+fn note_one_way(target: &Cap) -> Option<Errand> {
     target.leaderships().next().map(|tenure| tenure.errand())
+}
+
+/// The same for a message that is being held for a save. A move undoes its own ledger's, but must outlast another's.
+pub(crate) fn note_held(target: &Cap) -> Option<Errand> {
+    let tenure = target.leaderships().next()?;
+    let is_own = with_turn(|turn| Some(turn.target.leaderships().any(|it| Arc::ptr_eq(it, tenure))));
+    Some(if is_own == Some(true) { tenure.errand() } else { tenure.held.add() })
 }
 
 /// A move waits for the result as a shutdown does for a method.
@@ -102,47 +110,34 @@ pub(crate) fn note_method(target: &Cap) -> Option<Errand> {
     target.leaderships().next().map(|tenure| Errand(tenure.methods.clone()))
 }
 
-impl Peer {
-    /// Whether any of its one-way messages waits on a promise.
-    pub fn has_unsent(&self) -> bool {
-        Arc::strong_count(&self.unsent) > 1
-    }
-
-    /// Whether it is at a keeper which has given it up in a planned move.
-    pub fn was_handed_on(&self) -> bool {
-        self.kept_for.get().is_some_and(|tenure| tenure.has_stopped_work())
-    }
-
-    /// Starts no more of its messages, and refuses them. It can still send.
-    pub fn stop_serving(self: &Arc<Self>) {
-        self.clear_root();
-        let peer = self.clone();
-        self.stop_turns(move || drop(peer.empty_mailbox()));
-    }
-}
-
 impl Tables {
     /// Lets the messages that a move has held fail, once it is over. Call it every tick.
     pub(crate) fn end_moves(&mut self) {
         if self.moves.extract_if(.., |tenure| tenure.is_ended()).count() > 0 {
-            let holds_any =
-                |tenant: &Option<Box<Tenant>>| tenant.as_ref().is_some_and(|it| !it.mailbox.aside.is_empty());
-            self.sleepers
-                .extend((0..).zip(&self.tenants).filter(|(_, it)| holds_any(it)).map(|(id, _)| PeerId(id)));
+            self.wake_held();
         }
     }
 }
 
 impl Vat {
-    /// Like [`Vat::finish_work`], for the objects that end with `tenure`, which serves `peers`.
-    pub fn finish_work_under(
+    /// The one-way messages on promises that a move of these peers could lose. Such a promise may settle on one of their
+    /// objects, or be behind a gate that ends with the move.
+    pub(crate) fn unsent_of<'a>(&'a self, peers: &'a [Arc<Peer>]) -> impl Iterator<Item = &'a Errands> {
+        let of_node = [&self.unsent, &self.stopping.parked_sends].map(|it| &it.for_any_move);
+        peers.iter().map(|peer| &*peer.unsent).chain(of_node)
+    }
+
+    /// The first stage of [`Vat::prepare_move`]. If it may, it ends without stopping the work rather than drop a message
+    /// that waits on a promise, or is held for another ledger's save.
+    pub(crate) fn finish_work_under(
         self: &Arc<Self>,
         tenure: Arc<Tenure>,
         peers: Vec<Arc<Peer>>,
+        may_postpone: bool,
     ) -> impl FnMut() -> bool + Send + use<> {
-        self.lock().host.moves.push(tenure.clone());
         let (vat, began) = (self.clone(), self.lock().host.refresh());
-        let mut progress = (0, began);
+        let (mut progress, mut warned) = ((0, began), WarnedOff::default());
+        let (mut unsent, mut last_work, mut was_working) = (Awaited::default(), began, true);
         let cutoff = began + FOR_ACCEPTED;
         let mut rounds = Rounds { left: ROUNDS, cutoff, starts: 0, last_busy: began, is_last: false };
         move || {
@@ -164,19 +159,24 @@ impl Vat {
             } else {
                 Duration::ZERO
             };
-            // Such a promise may settle on one of these objects, or be behind a gate that ends with the move.
-            let has_unsent = now < progress.1 + FOR_SAVES && peers.iter().any(|peer| peer.has_unsent());
+            let is_working = now - progress.1 < for_queued.max(for_running);
+            // Later ones are from code that stays, and may never cease. A call back may start until then.
+            if is_working || was_working || progress.1 == now || tenure.intake() < Intake::Accepted {
+                (unsent, last_work) = (Awaited::of(vat.unsent_of(&peers)), now);
+            }
+            was_working = is_working;
+            let has_unsent = !unsent.are_over();
             let is_over = vat.has_stopped_work()
                 || is_late
-                || !has_unsent && now - progress.1 >= for_queued.max(for_running);
-            tenure.set_intake(Intake::after(now - began, rounds.is_last, is_over));
+                || !is_working && (!has_unsent || now >= last_work + FOR_SAVES);
+            let is_postponed =
+                may_postpone && (has_unsent || tenure.held.has_any()) && !vat.has_stopped_work();
+            tenure.set_intake(Intake::after(now - began, rounds.is_last, is_over && !is_postponed));
+            if rounds.is_last {
+                warned.renew(&mut state);
+            }
             is_over
         }
-    }
-
-    /// Like [`Vat::finish_gated_sends`], before a move. It gives up sooner, or one stuck listener would stop every tenant.
-    pub fn finish_gated_sends_for_move(self: &Arc<Self>) -> impl FnMut() -> bool + Send + use<> {
-        self.await_gated_sends(self.now() + FOR_SAVES)
     }
 
     /// Like [`Vat::remove_peer`], but its one-way messages to other nodes still arrive.

@@ -71,6 +71,11 @@ impl Peer {
         self.kept_for.get().is_some_and(|tenure| tenure.has_long_lapsed(now))
     }
 
+    /// When that will be, unless the lease is extended.
+    pub fn outstays_at(&self) -> Option<Time> {
+        self.kept_for.get().map(|tenure| tenure.long_lapse())
+    }
+
     /// A new object hosted by this peer.
     pub fn host(self: &Arc<Self>, servant: Box<dyn Servant>) -> Cap {
         Cap(Kind::Object(Object::new(servant, Some(self))))
@@ -130,9 +135,9 @@ impl Peer {
         self.vat.lock().end_flushes_of(self.id);
     }
 
-    /// Whether another node may still start what it sent before it moved away.
-    pub fn has_flushes(&self) -> bool {
-        self.vat.lock().has_flushes(self.id)
+    /// Whether another node may still start what it has sent.
+    pub fn may_still_deliver(&self) -> bool {
+        !self.is_removed() || self.vat.lock().has_flushes(self.id)
     }
 
     /// Lets nobody call it without a reference.

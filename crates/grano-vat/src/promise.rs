@@ -90,7 +90,7 @@ impl Promise {
         }
         pending.sweep();
         let is_new_send = !message.accepted && !message.responder.wants_reply();
-        let admitted = if is_new_send { pending.admit_one_way() } else { Ok(()) };
+        let admitted = if is_new_send { pending.admit_one_way(message.sender.as_ref()) } else { Ok(()) };
         if let Err(error) = admitted.and_then(|()| pending.charge(&message)) {
             return message.responder.refuse(error);
         }
@@ -100,6 +100,7 @@ impl Promise {
         }
         if message.responder.is_unheard() {
             pending.has_one_way = true;
+            pending.has_unknown_sender |= message.sender.is_none();
             let is_new = |it: &&Arc<Peer>| {
                 pending.senders.last().is_none_or(|last| last.0.as_ptr() != Arc::as_ptr(&it.unsent))
             };
@@ -293,9 +294,12 @@ impl Pending {
         if self.has_one_way && self.unsent.is_none() {
             self.unsent = self.shutdown.upgrade();
         }
-        if self.unsent.is_some() {
+        if let Some(unsent) = &self.unsent {
+            if unsent.is_local || self.has_unknown_sender {
+                self.for_any_move.get_or_insert_with(|| unsent.for_any_move.add());
+            }
             let new = self.senders.iter_mut().rev().take_while(|(_, copy)| copy.is_none());
-            new.for_each(|(sender, copy)| *copy = sender.upgrade());
+            new.for_each(|(sender, copy)| *copy = sender.upgrade().map(|it| it.add()));
         }
     }
 

@@ -9,11 +9,16 @@ use std::time::Duration;
 
 use grano_proto::{Host, LONGEST_LEAVE, PeerId, Resource, moving, shutting_down};
 use grano_wire::{Result, Time};
+use parking_lot::Mutex;
 
+use crate::cut::WarnedOff;
+use crate::errands::Errand;
+use crate::flat;
 use crate::model::{
-    Cap, Delivery, Object, Pending, Promise, Resolver, Responder, Source, State, Tables, Tenant, Vat,
+    Cap, Claim, Delivery, Kind, Object, Peer, Pending, Promise, Resolver, Responder, Route, Source, State,
+    Tables, Tenant, Vat,
 };
-use crate::tenure::{Errand, Intake, SharedIntake};
+use crate::tenure::{Intake, Unsent};
 use crate::turn::{self, Origin, Turn, with_turn};
 use crate::wait::{notify_all, until};
 
@@ -22,6 +27,8 @@ const FOR_TASKS: Duration = Duration::from_secs(1);
 /// For methods that have started, their late answers, and calls within the node.
 pub(crate) const FOR_METHODS: Duration = Duration::from_secs(4);
 pub(crate) const FOR_SAVES: Duration = Duration::from_secs(10);
+/// For the saves that are still under way, once no more methods start.
+pub const LAST_SAVES: Duration = Duration::from_secs(2);
 /// For one-way messages within the node, whose senders would not hear of a loss. And for all of these together.
 pub(crate) const FOR_ACCEPTED: Duration = Duration::from_secs(40);
 /// After that, for what has been queued by then.
@@ -68,7 +75,10 @@ impl Delivery {
     /// How long it is waited for, from when the last message started.
     fn patience(&self) -> Duration {
         match &self.source {
-            Source::Local { responder, .. } if responder.is_unheard() => FOR_ACCEPTED,
+            // A call with a claim may be passing a one-way message on.
+            Source::Local { responder, claim, .. } if responder.is_unheard() || *claim != Claim::None => {
+                FOR_ACCEPTED
+            }
             Source::Local { .. } => FOR_METHODS,
             Source::Remote(..) => Duration::ZERO,
         }
@@ -134,11 +144,17 @@ impl Resolver {
 impl Pending {
     /// Whether it takes a new one-way message from the running code. That may turn out to be for this node.
     #[inline]
-    pub(crate) fn admit_one_way(&self) -> Result<()> {
-        let of_stop = self.shutdown.upgrade().map_or(Intake::Open, |intake| intake.get());
+    pub(crate) fn admit_one_way(&self, sender: Option<&Arc<Peer>>) -> Result<()> {
+        let of_stop = self.shutdown.upgrade().map_or(Intake::Open, |unsent| unsent.intake.get());
+        let asker =
+            if let Some(Route::Question(session, ..)) = &self.route { Some(&session.local) } else { None };
+        // A keeper's guest leaves with the move, tasks and all.
+        let guest_under = sender.or(asker).and_then(|peer| peer.kept_for.get()).filter(|it| !it.is_ended());
         if !of_stop.takes_local(false, turn::is_serving) {
             Err(shutting_down())
-        } else if with_turn(|turn| Some(turn.target.intake_of_move())) >= Some(Intake::Last) {
+        } else if with_turn(|turn| Some(turn.target.intake_of_move())) >= Some(Intake::Last)
+            || guest_under.is_some_and(|tenure| !tenure.intake().takes_local(false, turn::is_serving))
+        {
             Err(moving())
         } else {
             Ok(())
@@ -146,8 +162,29 @@ impl Pending {
     }
 }
 
+/// Counts a promise as if a one-way message of some peer's waited on it.
+type AsUnsent = Arc<Mutex<Option<(Arc<Unsent>, Errand)>>>;
+
+impl Peer {
+    /// For an argument of a one-way message, unless it is pending and waits for no answer.
+    pub(crate) fn count_as_unsent(&self, argument: &Cap) -> AsUnsent {
+        // It counts at once, but its lock cannot be taken under the node's.
+        let counted = Arc::new(Mutex::new(Some((self.vat.unsent.clone(), self.unsent.add()))));
+        let (revised, argument) = (counted.clone(), argument.clone());
+        flat::run(move || {
+            let Kind::Promise(promise) = &argument.end().0 else { return };
+            let (_section, pending) = (flat::Section::locked(), promise.pending.lock());
+            if promise.resolution().is_none() {
+                let mut counted = revised.lock();
+                *counted = pending.shutdown.upgrade().zip(counted.take().map(|(_, errand)| errand));
+            }
+        });
+        counted
+    }
+}
+
 impl Promise {
-    pub(crate) fn wait_at_shutdown(&self, unsent: Weak<SharedIntake>) {
+    pub(crate) fn wait_at_shutdown(&self, unsent: Weak<Unsent>) {
         let mut pending = self.pending.lock();
         if self.resolution().is_none() {
             pending.shutdown = unsent;
@@ -200,7 +237,7 @@ impl Vat {
     /// begun has ended or has had its time. No method starts after that, but those of the node's own peer.
     pub fn finish_work(self: &Arc<Self>) -> impl FnMut() -> bool + Send + use<> {
         let (vat, began) = (self.clone(), *self.stopping.began.get_or_init(|| self.now()));
-        let mut progress = (0, began);
+        let (mut progress, mut warned) = ((0, began), WarnedOff::default());
         move || {
             let (mut state, now) = (vat.lock(), vat.now());
             while state.obey(&vat) {}
@@ -213,7 +250,10 @@ impl Vat {
                 || now - began >= FOR_ACCEPTED + FOR_LAST;
             vat.stopping.has_stopped_work.store(is_over, SeqCst);
             state.host.intake = Intake::after(now - began, now - began >= FOR_ACCEPTED, is_over);
-            vat.unsent.set(state.host.intake);
+            vat.unsent.intake.set(state.host.intake);
+            if state.host.intake == Intake::Last {
+                warned.renew(&mut state);
+            }
             drop(state);
             notify_all(&vat.stopping.changed);
             is_over
@@ -221,13 +261,11 @@ impl Vat {
     }
 
     /// Follows [`Vat::finish_work`], since the ledger's gates end with its hand-over, before the links are flushed.
-    pub fn finish_gated_sends(self: &Arc<Self>) -> impl FnMut() -> bool + Send + use<> {
-        self.await_gated_sends(*self.stopping.began.get_or_init(|| self.now()) + FOR_ACCEPTED + FOR_LAST)
-    }
-
+    ///
     /// Call the result now and then, until it says that no one-way message which has been accepted so far waits at
-    /// another node behind a gate of this one's, or that `limit` has come.
-    pub(crate) fn await_gated_sends(self: &Arc<Self>, limit: Time) -> impl FnMut() -> bool + Send + use<> {
+    /// another node behind a gate of this one's, or that the time is up.
+    pub fn finish_gated_sends(self: &Arc<Self>) -> impl FnMut() -> bool + Send + use<> {
+        let limit = *self.stopping.began.get_or_init(|| self.now()) + FOR_ACCEPTED + FOR_LAST;
         let (vat, mut sends) = (self.clone(), self.lock().gated_sends());
         move || vat.lock().have_started(&mut sends) || vat.now() >= limit
     }

@@ -10,6 +10,7 @@ use grano_proto::rules::Rule;
 use grano_wire::{Error, Time};
 use parking_lot::Mutex;
 
+use crate::errands::Errands;
 use crate::wait::{notify_all, until};
 
 /// For this long after a lease has lapsed, the gates that other nodes hold of it are still renewed.
@@ -31,6 +32,8 @@ pub struct Tenure {
     pub(crate) errands: Arc<()>,
     /// Like `errands`, for the other methods that have started and not ended.
     pub(crate) methods: Arc<()>,
+    /// And for the messages to its objects that are held for another ledger's save.
+    pub(crate) held: Errands,
     pub(crate) local_starts: AtomicU64,
 }
 
@@ -64,9 +67,16 @@ impl SharedIntake {
     }
 }
 
-/// Work that a shutdown or a move should let finish. It lasts until this is dropped.
-#[derive(Clone)]
-pub struct Errand(#[expect(dead_code, reason = "it is counted")] pub(crate) Arc<()>);
+/// Each promise that waits for an answer and has a one-way message has a copy of one of these.
+#[derive(Debug, Default)]
+pub(crate) struct Unsent {
+    /// That of a stop.
+    pub intake: SharedIntake,
+    /// The answer comes from this node, so it may well be an object that is about to move.
+    pub is_local: bool,
+    /// Those that any move waits for: the local ones, and those whose sender is not known.
+    pub for_any_move: Errands,
+}
 
 /// Its gates that other nodes hold.
 #[derive(Debug, Default)]

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use crate::borrow::Borrowed;
 use crate::brake::Brake;
 use crate::callbacks::Given;
+use crate::errands::Errand;
 use crate::gate::{Excused, Gate, Gates};
 pub use crate::held::{Lanes, LateAnswer, Output, WeakPromise, hold_output, spawn_late};
 pub use crate::model::Caller;
@@ -28,7 +29,6 @@ use crate::model::{
     Session,
 };
 use crate::once_arc::OnceArc;
-use crate::tenure::Errand;
 use crate::wait::{either, notify_all, until};
 
 pub(crate) enum Context {

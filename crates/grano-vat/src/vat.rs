@@ -15,8 +15,8 @@ use parking_lot::{Mutex, MutexGuard};
 use crate::env::Env;
 use crate::flat::{self, Section, contain_panic};
 use crate::mailbox::Deliver;
-use crate::model::{Command, Effect, Payload, Peer, Responder, State, Tables, Tenant, Vat};
-use crate::tenure::{Intake, SharedIntake};
+use crate::model::{Command, Effect, Payload, Peer, Responder, State, Stopping, Tables, Tenant, Vat};
+use crate::tenure::{Intake, Unsent};
 use crate::wait::notify_all;
 
 /// A vat's tables, held by this thread. A transport moves packets through it. Hold it for no system call.
@@ -44,7 +44,7 @@ impl DerefMut for Links<'_> {
 impl Vat {
     /// A node with no peers or links, which tells others to find it at `hints`.
     pub fn new(config: Config, secret: SecretKey, hints: Vec<String>, env: Arc<dyn Env>) -> Arc<Vat> {
-        let (key, unsent) = (secret.public(), Arc::new(SharedIntake::default()));
+        let (key, unsent) = (secret.public(), Arc::new(Unsent::default()));
         let tables = |vat: &Weak<Vat>| Tables {
             vat: vat.clone(),
             env: env.clone(),
@@ -84,7 +84,10 @@ impl Vat {
             timers: Default::default(),
             gate_names: Mutex::default(),
             tasks: Arc::default(),
-            stopping: Default::default(),
+            stopping: Stopping {
+                parked_sends: Arc::new(Unsent { is_local: true, ..Unsent::default() }),
+                ..Stopping::default()
+            },
             is_halted: false.into(),
             is_short_of_reply_room: false.into(),
             unsent: unsent.clone(),

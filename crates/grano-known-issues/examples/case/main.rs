@@ -2,7 +2,6 @@
 
 mod ocapn;
 mod stage;
-mod town;
 mod versions;
 
 mod cases {
@@ -16,7 +15,6 @@ mod cases {
     pub mod listener_hears_late;
     pub mod migrated_time_changes;
     pub mod migration_waits_for_keepers;
-    pub mod move_ends_slow_gated_sends;
     pub mod move_loses_document;
     pub mod ocapn_call_after_deadline;
     pub mod reader_panic_breaks_others;
@@ -27,6 +25,7 @@ mod cases {
     pub mod skipped_field_resets;
     pub mod slow_path_backlog;
     pub mod slow_tcp_backlog;
+    pub mod stop_waits_for_itself;
     pub mod swap_moves_fields;
     pub mod tagged_float_overflows;
     pub mod task_mint_outlives_share;
@@ -48,7 +47,6 @@ fn main() -> Fallible<()> {
         "late_free" => finish(real_time()?, late_free::run()),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
         "migration_waits_for_keepers" => finish(real_time()?, migration_waits_for_keepers::run()),
-        "move_ends_slow_gated_sends" => finish(real_time()?, move_ends_slow_gated_sends::run()),
         "move_loses_document" => finish(virtual_time()?, move_loses_document::run()),
         "ocapn_call_after_deadline" => finish(real_time()?, ocapn_call_after_deadline::run()),
         "reader_panic_breaks_others" => finish(real_time()?, reader_panic_breaks_others::run()),
@@ -58,6 +56,7 @@ fn main() -> Fallible<()> {
         "role_queued_writes" => finish(real_time()?, role_queued_writes::run()),
         "skipped_field_resets" => finish(real_time()?, skipped_field_resets::run()),
         "slow_tcp_backlog" => finish(real_time()?, slow_tcp_backlog::run()),
+        "stop_waits_for_itself" => finish(virtual_time()?, stop_waits_for_itself::run()),
         "swap_moves_fields" => finish(real_time()?, swap_moves_fields::run()),
         "task_mint_outlives_share" => finish(real_time()?, task_mint_outlives_share::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),

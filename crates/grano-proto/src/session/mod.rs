@@ -105,9 +105,11 @@ pub struct Session<S> {
     /// Its peer has moved away, and it is in no peer's list.
     pub is_flushing: bool,
     pub earlier: Option<Box<Earlier<S>>>,
-    /// Their messages whose methods have yet to begin, and whether they have asked to hear when none is left.
+    /// Their messages whose methods have yet to begin, and how many of those came before their last Flush.
     pub unstarted: u32,
-    pub owes_flushed: bool,
+    pub asked_after: u32,
+    /// Counts their Flushes that had to wait.
+    pub flush: u32,
 }
 
 impl<S> Listed for Session<S> {
@@ -152,7 +154,8 @@ impl<S> Session<S> {
             is_flushing: false,
             earlier: None,
             unstarted: 0,
-            owes_flushed: false,
+            asked_after: 0,
+            flush: 0,
         }
     }
 

@@ -12,7 +12,7 @@ use crate::accounts::Resource;
 use crate::config::{JAM_DEPTH, TICK, WINDOW};
 use crate::endpoint::{Chore, Endpoint};
 use crate::host::{Described, Host, Receipt};
-use crate::ids::{Import, Lane, LinkId};
+use crate::ids::{Import, Lane, LinkId, SessionId};
 use crate::link::lanes::{Lap, Outgoing, Queue, Since, Waiter};
 use crate::link::log::Urgency;
 use crate::link::uploads::{Large, Upload};
@@ -469,9 +469,13 @@ impl<H: Host> Endpoint<H> {
     ///
     /// Credit alone admits thousands of one-way messages, which a host cannot shed, as nobody would hear of it.
     pub fn warn_behind(&mut self, receipt: &Receipt) {
-        let Some(s) = self.live_session(receipt.session) else { return };
+        self.warn_off(receipt.session, receipt.in_backlog.then_some(receipt.object));
+    }
+
+    /// The same for any session. It must be repeated each tick.
+    pub fn warn_off(&mut self, session: SessionId, object: Option<ObjectId>) {
+        let Some(s) = self.live_session(session) else { return };
         let (l, parties) = (self.sessions[s].link, self.sessions[s].parties);
-        let object = receipt.in_backlog.then_some(receipt.object);
         if self.links[l].warned.insert((s, object)) {
             mark("a host said that it was behind");
             self.write_about(l, parties, Some(Urgency::Normal), |session| Frame::Behind { session, object });

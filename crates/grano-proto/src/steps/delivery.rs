@@ -332,6 +332,7 @@ impl<H: Host> Endpoint<H> {
             peer,
             object,
             cost: cost as u32,
+            flush: self.sessions[s].flush,
             in_backlog: is_large,
             is_queued: false,
             was_parked: false,
@@ -626,7 +627,7 @@ impl<H: Host> Endpoint<H> {
     /// A message has started, or never will.
     #[inline]
     pub fn consume(&mut self, receipt: Receipt) {
-        let Receipt { session, peer, object, cost, is_call, in_backlog, is_queued, .. } = receipt;
+        let Receipt { session, peer, object, cost, flush, is_call, in_backlog, is_queued, .. } = receipt;
         self.accounts.sub(peer, Resource::InboxBytes, cost as usize);
         let Some(s) = self.sessions.find(session.0) else { return };
         let l = self.sessions[s].link;
@@ -636,7 +637,7 @@ impl<H: Host> Endpoint<H> {
         if !is_call || receipt.options.is_some_and(|options| options.is_relayed) {
             self.links[l].undelivered_sends -= 1;
         }
-        self.count_started(s);
+        self.count_started(s, flush);
         match (self.sessions[s].is_live(), in_backlog) {
             (true, true) => self.change_backlog(Lane { session: s, object }, -(cost as isize), 0),
             (true, false) => self.owe(s, cost),

@@ -19,7 +19,7 @@ use crate::steps::chores::Slice;
 use crate::steps::severance::REMOVED;
 
 /// How long such a session waits for a host that does not start its messages.
-const LONGEST_FLUSH: Duration = Duration::from_secs(600);
+pub const LONGEST_FLUSH: Duration = Duration::from_secs(600);
 
 /// The sender.
 impl<H: Host> Endpoint<H> {
@@ -40,7 +40,7 @@ impl<H: Host> Endpoint<H> {
 
     /// Whether another node may still start what the peer sent before it moved away.
     pub fn has_flushes(&self, peer: PeerId) -> bool {
-        self.flushes_of(peer).any(|s| self.sessions[s].reported().is_none())
+        self.removing.contains(&peer) || self.flushes_of(peer).any(|s| self.sessions[s].reported().is_none())
     }
 
     fn flushes_of(&self, peer: PeerId) -> impl Iterator<Item = u32> {
@@ -113,19 +113,35 @@ impl<H: Host> Endpoint<H> {
 impl<H: Host> Endpoint<H> {
     pub(crate) fn on_flush(&mut self, l: u32, parties: Parties) {
         match self.named_session(l, parties) {
-            Some(s) if self.sessions[s].unstarted > 0 => self.sessions[s].owes_flushed = true,
+            // Later messages are not waited for, since a busy object may always have some.
+            Some(s) if self.sessions[s].unstarted > 0 => {
+                let session = &mut self.sessions[s];
+                (session.asked_after, session.flush) = (session.unstarted, session.flush.wrapping_add(1));
+            }
             // The answer could be taken for that of the next session.
             None if self.links[l].is_stale(parties) => {}
             _ => self.say_flushed(l, parties),
         }
     }
 
-    /// A message has started, or never will.
+    /// Counts a message that arrived after this many of the session's Flushes.
     #[inline]
-    pub(crate) fn count_started(&mut self, s: u32) {
+    pub(crate) fn count_unstarted(&mut self, s: u32, flush: u32) {
+        let session = &mut self.sessions[s];
+        session.unstarted += 1;
+        session.asked_after += u32::from(flush != session.flush);
+    }
+
+    /// It has started, or never will.
+    #[inline]
+    pub(crate) fn count_started(&mut self, s: u32, flush: u32) {
         let session = &mut self.sessions[s];
         session.unstarted -= 1;
-        if session.unstarted == 0 && std::mem::take(&mut session.owes_flushed) && session.is_live() {
+        if flush == session.flush {
+            return;
+        }
+        session.asked_after = session.asked_after.saturating_sub(1);
+        if session.asked_after == 0 && session.is_live() {
             let (l, parties) = (session.link, session.parties);
             self.say_flushed(l, parties);
         }

@@ -9,7 +9,14 @@ use crate::ids::SessionId;
 use crate::link::log::Urgency;
 
 /// The sessions that may still have such messages, each with whether its last Flush covered them all.
+#[derive(Default)]
 pub struct GatedSends(Vec<(SessionId, bool)>);
+
+impl GatedSends {
+    pub fn sessions(&self) -> impl Iterator<Item = SessionId> {
+        self.0.iter().map(|&(session, _)| session)
+    }
+}
 
 impl<H: Host> Endpoint<H> {
     /// Those that have been accepted so far.
@@ -20,6 +27,14 @@ impl<H: Host> Endpoint<H> {
                 && !self.links[session.link].gates.loans.rows.is_empty()
         });
         GatedSends(sessions.map(|(s, _)| (self.session_id(s), false)).collect())
+    }
+
+    /// Refuses the session's new one-way messages for a moment, as if its host had said that it was behind. Returns
+    /// whether it is live.
+    pub fn hold_back(&mut self, session: SessionId) -> bool {
+        let Some(s) = self.live_session(session) else { return false };
+        self.on_behind(self.sessions[s].link, self.sessions[s].parties, None);
+        true
     }
 
     /// Asks after them. Returns whether each has started, or never will.

@@ -24,6 +24,7 @@ pub const LONGEST_LEAVE: Duration = Duration::from_secs(60);
 #[derive(Clone, Copy)]
 pub struct Start {
     session: SessionId,
+    flush: u32,
 }
 
 /// Whether anything that was accepted has yet to be written, or might be declined and written again.
@@ -124,19 +125,19 @@ impl<H: Host> Endpoint<H> {
     pub fn begin_start(&mut self, receipt: &Receipt) -> Start {
         if let Some(s) = self.sessions.find(receipt.session.0) {
             self.hold(s);
-            self.sessions[s].unstarted += 1;
+            self.count_unstarted(s, receipt.flush);
             self.links[self.sessions[s].link].undelivered += 1;
         }
-        Start { session: receipt.session }
+        Start { session: receipt.session, flush: receipt.flush }
     }
 
     /// The method has returned, or has come to its first wait.
     #[inline]
-    pub fn end_start(&mut self, Start { session }: Start) {
+    pub fn end_start(&mut self, Start { session, flush }: Start) {
         let Some(s) = self.sessions.find(session.0) else { return };
         let l = self.sessions[s].link;
         self.links[l].undelivered -= 1;
-        self.count_started(s);
+        self.count_started(s, flush);
         self.let_go(s);
         if self.links[l].draining.is_some() {
             self.note_drained(l);

@@ -2,7 +2,7 @@
 //!
 //! Messages on an imported promise wait at their sender until it resolves, so no node forwards one.
 
-use grano_wire::{Descriptor, Error, ExportId, Frame, Malformed, Payload, decode};
+use grano_wire::{Descriptor, Error, ExportId, Frame, Malformed, Payload, decode, each};
 
 use crate::accounts::Resource;
 use crate::endpoint::Endpoint;
@@ -21,6 +21,20 @@ impl<H: Host> Endpoint<H> {
         let l = self.links.find(link.0)?;
         let (s, cap) = self.links[l].export(promise)?;
         self.sessions[s].is_live().then_some((l, s, cap))
+    }
+
+    /// Has a stop or a move wait until the promises among a one-way message's references have been resolved over there.
+    pub(crate) fn note_needed(&mut self, s: u32, references: &[u8]) {
+        let l = self.sessions[s].link;
+        for descriptor in each(references) {
+            if let Ok(Descriptor::SenderPromise { promise }) = descriptor
+                && let Some((_, cap)) = self.links[l].export(promise)
+            {
+                let watcher =
+                    self.host.follow(&cap, true, &self.sessions[s].shared, (self.link_id(l), promise));
+                self.links[l].followers.insert(promise, watcher);
+            }
+        }
     }
 
     /// Says that an exported promise has a higher label.

@@ -142,7 +142,7 @@ impl<H: Host> Endpoint<H> {
                 let (promise, is_new) = self.export(s, path, cap.clone());
                 if is_new {
                     let watcher =
-                        self.host.follow(&cap, &self.sessions[s].shared, (self.link_id(l), promise));
+                        self.host.follow(&cap, false, &self.sessions[s].shared, (self.link_id(l), promise));
                     self.links[l].followers.insert(promise, watcher);
                 }
                 put(&Descriptor::SenderPromise { promise }, &mut out.bytes);

@@ -233,6 +233,9 @@ impl<H: Host> Endpoint<H> {
         }
         let behind = if message.had_promise { Behind::All } else { Behind::Message(number) };
         let described = self.describe(s, &payload.caps, behind);
+        if !payload.caps.is_empty() && (!is_call || options.is_relayed) {
+            self.note_needed(s, &described.bytes);
+        }
         let (session, follows_break) = self.pair(s);
         if upload.is_none() && target != Target::Redeem {
             self.sessions[s].outstanding += payload.cost() as u32;

@@ -119,7 +119,7 @@ fn the_calls_that_a_move_holds_take_no_jobs_until_it_ends() {
     let (holder, guest) = (net.peer(GATEWAY), net.peer(HOST));
     guest.keep_for(tenure.clone());
     let doc = net.ask_each(&[holder], &guest, "new").remove(0);
-    let mut has_finished = net.nodes[HOST].vat.finish_work_under(tenure.clone(), Vec::new());
+    let mut has_finished = net.nodes[HOST].vat.prepare_move(tenure.clone(), Vec::new);
     assert!(has_finished());
     let held = calls(&doc, "ping", 2000);
     net.flow();

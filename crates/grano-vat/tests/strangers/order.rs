@@ -95,7 +95,7 @@ fn a_stop_or_a_move_lets_no_recipient_pass_its_givers_messages() {
         alice.send(&node);
 
         let is_over =
-            if is_move { node.vat.finish_work_under(tenure, Vec::new())() } else { node.vat.finish_work()() };
+            if is_move { node.vat.prepare_move(tenure, Vec::new)() } else { node.vat.finish_work()() };
         drop(busy);
         node.run();
         // Nothing of the node's own is behind her last.
@@ -110,7 +110,7 @@ fn what_a_move_has_held_is_not_passed_as_it_ends() {
     node.peers[0].keep_for(tenure.clone());
     let (mut alice, inbox) = meet(&node, 0);
     let given = pass_home(&node, &mut alice, inbox, inbox);
-    assert!(node.vat.finish_work_under(tenure.clone(), Vec::new())());
+    assert!(node.vat.prepare_move(tenure.clone(), Vec::new)());
     alice.call(Target::Export(inbox.export), After::Nothing, &note(1), &[]);
     alice.send(&node);
     assert_eq!(node.kept().notes.clone(), []);
@@ -155,7 +155,7 @@ fn a_stop_or_a_move_lets_in_a_newer_message_only_behind_a_gift_that_has_arrived(
         let busy = document.pause();
         document.send(Payload::of_bytes(note(1))).unwrap();
         let is_over =
-            if is_move { node.vat.finish_work_under(tenure, Vec::new())() } else { node.vat.finish_work()() };
+            if is_move { node.vat.prepare_move(tenure, Vec::new)() } else { node.vat.finish_work()() };
         assert!(!is_over);
         drop(busy);
 

@@ -239,14 +239,12 @@ impl Group {
         self.let_go(leaves, Vat::remove_peer);
     }
 
-    pub fn evict_moved(&self, leaves: impl Fn(&Peer) -> bool) {
+    pub fn evict_moved(&self) {
         let mut moved = self.moved.lock();
         moved.retain(|peer| peer.strong_count() > 0);
         let leaves = |_: &str, peer: &Peer| {
-            leaves(peer) && {
-                moved.push(Arc::downgrade(peer.raw()));
-                true
-            }
+            moved.push(Arc::downgrade(peer.raw()));
+            true
         };
         self.let_go(leaves, Vat::remove_moved_peer);
     }
@@ -257,7 +255,7 @@ impl Group {
         let mut stays: Vec<_> = self.moved.lock().iter().filter_map(Weak::upgrade).collect();
         stays.retain(|peer| peer.key() == key);
         stays.iter().for_each(|peer| peer.end_flushes());
-        while stays.iter().any(|peer| peer.has_flushes()) {
+        while stays.iter().any(|peer| peer.may_still_deliver()) {
             within(&self.services.runtime, Duration::from_millis(20), std::future::pending::<()>()).await;
         }
     }

@@ -1,20 +1,21 @@
 //! Follows the ledger's leaderships, and serves each as a term.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use grano_ledger::{Leadership, Ledger, Notice};
-use grano_vat::{PublicKey, Result};
+use grano_vat::{LONGEST_LAPSE, PublicKey, Result};
 use tokio::task::JoinSet;
 
 use super::group::Group;
 use super::term::LeaderTerm;
-use super::{grants, sweep};
-use crate::wait::{LAST_SAVES, until};
+use super::{grants, stays, sweep};
+use crate::wait::until;
 
-/// How long peers that a keeper has handed on stay for one-way messages that wait on promises.
-const FOR_PROMISES: Duration = Duration::from_secs(30);
+/// The log says why a move takes longer than this.
+const SLOW_MOVE: Duration = Duration::from_secs(20);
 
 pub(super) async fn run(ledger: Ledger, groups: Arc<HashMap<PublicKey, Arc<Group>>>) {
     let mut serving = JoinSet::new();
@@ -37,28 +38,28 @@ async fn serve(group: Arc<Group>, leadership: Leadership) {
     }
     group.stop_serving();
     if !group.is_own() {
-        see_off(&group).await;
+        see_off(&group);
     }
 }
 
 /// At home the peers stay, because their other objects need no ledger.
-async fn see_off(group: &Group) {
+fn see_off(group: &Arc<Group>) {
     let peers = group.peers();
-    let has_unsent = |peer: &crate::Peer| peer.raw().has_unsent() && peer.raw().was_handed_on();
-    group.evict_moved(|peer| !has_unsent(peer));
-    peers.iter().filter(|peer| has_unsent(peer)).for_each(|peer| peer.raw().stop_serving());
-    let _ = tokio::time::timeout(FOR_PROMISES, until(|| !peers.iter().any(has_unsent))).await;
-    group.evict_moved(|_| true);
+    let outstayed = peers.iter().filter_map(|peer| peer.raw().outstays_at());
+    let expiry = outstayed.fold(group.services.core.now() + LONGEST_LAPSE, Ord::min);
+    let leaving = peers.iter().map(|peer| Arc::downgrade(peer.raw())).collect();
+    group.evict_moved();
+    tokio::spawn(stays::keep_leased(group.clone(), leaving, expiry));
 }
 
 /// Lets the term's objects finish their work before a planned hand-over.
 async fn finish_in_time(group: &Group, term: &LeaderTerm, mut notice: Notice) {
     notice.given().await;
-    let peers = group.peers().iter().map(|peer| peer.raw().clone()).collect();
-    until(group.services.core.finish_work_under(term.tenure.clone(), peers)).await;
-    if !group.services.core.has_stopped_work() {
-        let _ = tokio::time::timeout(LAST_SAVES, until(|| !term.tenure.has_errands())).await;
-        until(group.services.core.finish_gated_sends_for_move()).await;
+    let peers = || group.peers().iter().map(|peer| peer.raw().clone()).collect();
+    let mut preparing = pin!(until(group.services.core.prepare_move(term.tenure.clone(), peers)));
+    if tokio::time::timeout(SLOW_MOVE, &mut preparing).await.is_err() {
+        tracing::warn!(home = %group.home, "the ledger moves once the one-way messages that it has accepted have started");
+        preparing.await;
     }
 }
 

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use grano_ledger::Batch;
-use grano_vat::{LONGEST_LAPSE, Result, Time, Vat};
+use grano_vat::{LONGEST_LAPSE, PublicKey, Result, Time, Vat};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::term::LeaderTerm;
@@ -44,6 +44,15 @@ impl LeaderTerm {
         self.began + if self.was_kept { with_margin(LONGEST_LAPSE) + EVICTION } else { Duration::ZERO }
     }
 
+    /// When these keepers' [leases](super::stays) have run out, and the links that they delivered over have ended.
+    pub fn stays_end(&self, is_meant: impl Fn(&PublicKey) -> bool) -> Instant {
+        let stays = self.stays.lock();
+        let renewals = stays.iter().filter(|(keeper, _)| is_meant(keeper)).map(|(_, renewal)| *renewal);
+        // An earlier leader may have granted one.
+        let last = renewals.chain(self.was_kept.then_some(self.began)).max();
+        last.map_or(self.began, |last| last + with_margin(self.longest_lease(&self.core) + LONGEST_LAPSE))
+    }
+
     /// Waits until no earlier leader runs anything for a peer, on its own node or through a gate on another.
     pub async fn outlast_old_peers(&self) {
         sleep_until(self.keeping_ends()).await;
@@ -65,7 +74,7 @@ impl LeaderTerm {
         let mut is_marked = self.old_lease.is_some();
         let mut is_kept_mark_stale = self.was_kept && self.is_at_home(core);
         loop {
-            if is_kept_mark_stale && self.keeping_ends() <= Instant::now() {
+            if is_kept_mark_stale && self.keeping_ends().max(self.stays_end(|_| true)) <= Instant::now() {
                 let mut batch = Batch::new();
                 batch.delete(records::KEPT);
                 self.write(batch)?.await?;

@@ -10,7 +10,7 @@ use grano_vat::{
 };
 
 use super::group::Group;
-use super::{contact, peers};
+use super::{contact, peers, stays};
 use crate::codec;
 use crate::tickets::requests::{IS_REMOVED, SERVED_BY, request};
 
@@ -18,7 +18,8 @@ const LEDGER: &str = "ledger";
 const ADDRESSES: &str = "addresses";
 const BULK: &str = "bulk";
 const FORGET: &str = "forget";
-const METHODS: [&str; 6] = [LEDGER, IS_REMOVED, ADDRESSES, SERVED_BY, BULK, FORGET];
+const RENEW: &str = "renew";
+const METHODS: [&str; 7] = [LEDGER, IS_REMOVED, ADDRESSES, SERVED_BY, BULK, FORGET, RENEW];
 
 /// A longer message of the ledger goes to a second object. Messages to one object keep their order,
 /// so a heartbeat would wait behind it if the path had just become slow.
@@ -38,6 +39,11 @@ pub(crate) fn addresses_call(member: PublicKey) -> Payload {
 /// From a home to a keeper: this peer was removed. Replies once nothing that it sent from there can start.
 pub(super) fn forget_call(peer: PublicKey) -> Payload {
     request(FORGET, &[&peer.0])
+}
+
+/// From a keeper to the other members: it still delivers for these peers. See [`stays`].
+pub(super) fn renew_call(home: PublicKey, peers: &[PublicKey]) -> Payload {
+    request(RENEW, &[&home.0, &peers.iter().flat_map(|peer| peer.0).collect::<Vec<_>>()])
 }
 
 struct NodeBootstrap {
@@ -66,6 +72,15 @@ impl NodeBootstrap {
         let [peer] = arguments(&call)?;
         group.forget_moved(PublicKey(fixed(peer)?)).await;
         codec::encode(&())
+    }
+
+    fn renew(&self, from: Option<PublicKey>, call: &Payload) -> Result<Payload> {
+        let [home, peers] = arguments(call)?;
+        let (keeper, group) = from
+            .zip(self.groups.get(&PublicKey(fixed(home)?)))
+            .ok_or_else(|| Error::new(ErrorKind::Refused, "only a member of the same ledger may ask that"))?;
+        let peers = peers.chunks(32).map(|key| fixed(key).map(PublicKey)).collect::<Result<Vec<_>>>()?;
+        codec::encode(&stays::renew(group, keeper, &peers)?)
     }
 
     fn is_removed(&self, call: &Payload) -> Result<Payload> {
@@ -111,6 +126,7 @@ impl Servant for NodeBootstrap {
             call.responder.reply(match METHODS[call.method as usize] {
                 LEDGER => self.ledger(from, call.payload).await,
                 FORGET => self.forget(from, call.payload).await,
+                RENEW => self.renew(from, &call.payload),
                 ADDRESSES => self.addresses(&call.payload),
                 BULK => self.bulk.clone().map(Payload::of_cap).ok_or_else(malformed),
                 SERVED_BY => self.served_by(&call.payload),

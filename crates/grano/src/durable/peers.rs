@@ -2,22 +2,17 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures_util::future::join_all;
 use grano_ledger::Batch;
 use grano_vat::{PublicKey, Result, SecretKey};
 use tokio::sync::mpsc;
+use tokio::time::sleep_until;
 
 use super::group::Tenant;
-use super::node_bootstrap::forget_call;
 use super::records::{self, Space};
 use super::term::LeaderTerm;
-use super::{Durable, Services, contact, ledger_error};
+use super::{Durable, Services, ledger_error, stays};
 use crate::Peer;
-
-/// How long a removal waits for the keepers to hear of it. One that is down must not hold it up.
-const FOR_KEEPERS: Duration = Duration::from_secs(2);
 
 impl Durable {
     pub async fn peer(&self, name: &str) -> Result<Peer> {
@@ -72,7 +67,7 @@ impl Durable {
             let key = records::peer_key(&name);
             let Some(seed) = term.read(&key)? else {
                 // An earlier leader may have died in the middle of removing it.
-                term.outlast_old_peers().await;
+                tokio::join!(term.outlast_old_peers(), sleep_until(term.stays_end(|_| false)));
                 return Ok(false);
             };
             let public = SecretKey::from_seed(seed).public();
@@ -90,7 +85,7 @@ impl Durable {
                 peer.raw().drained().await;
             }
             term.close_grants_of(public).await;
-            tokio::join!(tell_keepers(&group.services, public), term.outlast_old_peers());
+            tokio::join!(stays::end_all(&group, &term, public), term.outlast_old_peers());
             Ok(true)
         };
         self.services.finish_within(patience, removing).await
@@ -102,15 +97,6 @@ impl Durable {
         let earlier = self.hosted_peers();
         PeerEvents { earlier, changes, present: HashSet::new() }
     }
-}
-
-/// A keeper that once served a removed peer may still be delivering what it sent.
-async fn tell_keepers(services: &Services, removed: PublicKey) {
-    let Some(node) = services.core.peer(&services.key) else { return };
-    let members = services.ledger.status().into_iter().take(1).flat_map(|own| own.members);
-    let keepers = members.map(contact).filter(|member| member.key != services.key);
-    let calls = keepers.map(|keeper| node.root_of(&keeper, keeper.key).call(forget_call(removed)));
-    let _ = tokio::time::timeout(FOR_KEEPERS, join_all(calls)).await;
 }
 
 /// Whether a peer that this ledger does not hold is known to be gone for good. One that it never

@@ -33,7 +33,7 @@ pub(super) type Commit = BoxFuture<'static, Result<()>>;
 /// change what they stand for.
 pub(super) struct LeaderTerm {
     pub leadership: Leadership,
-    core: Arc<Vat>,
+    pub core: Arc<Vat>,
     /// Grants of any other generation are closed.
     pub generation: u64,
     /// As it was when this term began.
@@ -44,6 +44,8 @@ pub(super) struct LeaderTerm {
     pub old_lease: Option<Duration>,
     /// A keeper has led lately, or does now.
     pub was_kept: bool,
+    /// When each keeper last renewed its lease to deliver for peers that have left it.
+    pub stays: Mutex<HashMap<PublicKey, Instant>>,
     pub gates: GrantGates,
     pub findings: Findings,
     /// Told when a listing has had to skip many grants that have ended.
@@ -102,6 +104,7 @@ impl LeaderTerm {
             began: Instant::now(),
             old_lease: None,
             was_kept: false,
+            stays: Mutex::default(),
             gates: GrantGates::default(),
             findings: Findings::default(),
             cluttered: Notify::new(),
@@ -143,6 +146,7 @@ impl LeaderTerm {
             leadership: self.leadership.clone(),
             core: self.core.clone(),
             tenure: self.tenure.clone(),
+            stays: Mutex::default(),
             gates: GrantGates::default(),
             findings: Findings::default(),
             cluttered: Notify::new(),

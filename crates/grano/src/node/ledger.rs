@@ -29,7 +29,8 @@ impl Node {
     /// Removes a peer for good, with its key, tickets and saved objects, and breaks every
     /// reference to it. Returns whether there was one.
     ///
-    /// If a keeper has just served the peer, this waits up to 10 s until that must have stopped.
+    /// If a keeper has just served the peer, this waits up to 10 s until that must have stopped. It waits up to 18.4 s
+    /// for a silent keeper that may still be delivering what the peer had sent.
     pub async fn remove_peer(&self, name: &str) -> Result<bool> {
         self.durable().remove_peer(name).await
     }

@@ -24,7 +24,7 @@ use tokio::net::ToSocketAddrs;
 #[cfg(feature = "ledger")]
 use crate::durable::{Durable, Folder, Settings};
 use crate::memory::Port;
-use crate::wait::{LAST_SAVES, until};
+use crate::wait::until;
 use crate::{Peer, Result, tickets};
 
 /// The longest that dropping a node blocks.
@@ -305,7 +305,7 @@ impl Node {
 
     async fn finish_work(&self) {
         until(self.raw().finish_work()).await;
-        let _ = tokio::time::timeout(LAST_SAVES, until(|| !self.raw().has_errands())).await;
+        let _ = tokio::time::timeout(grano_vat::LAST_SAVES, until(|| !self.raw().has_errands())).await;
         until(self.raw().finish_gated_sends()).await;
     }
 

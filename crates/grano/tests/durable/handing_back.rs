@@ -30,7 +30,8 @@ struct Town {
     till: Till,
     ticket: Ticket,
     closed: Option<Pause>,
-    _rest: (Network, Node, Ref<Till>, [Site; 3]),
+    network: Network,
+    _rest: (Node, Ref<Till>, [Site; 3]),
 }
 
 impl Town {
@@ -54,7 +55,8 @@ impl Town {
             till,
             ticket,
             closed: hosted.as_cap().pause(),
-            _rest: (network, shop, hosted, sites),
+            network,
+            _rest: (shop, hosted, sites),
         })
     }
 
@@ -126,5 +128,31 @@ async fn a_removal_at_home_ends_what_the_keeper_still_delivers() -> Result<()> {
     town.closed = None;
     sleep(Duration::from_secs(1)).await;
     assert_eq!(town.takings(), 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_removal_outlasts_a_keeper_that_is_cut_off_and_a_lease_outlasts_a_slow_receiver() -> Result<()> {
+    let takings = async |is_removed: bool| -> Result<u32> {
+        let mut town = Town::new().await?;
+        town.move_away().await.open::<Till>(&town.ticket).await?.oneway().credit()?;
+        let keeper = if town.nodes[1].hosted_peers().is_empty() { 2 } else { 1 };
+        town.move_home().await;
+        if is_removed {
+            [0, 3 - keeper]
+                .iter()
+                .for_each(|&other| town.network.cut(&town.nodes[keeper], &town.nodes[other]));
+            assert!(town.nodes[0].remove_peer("carol").await?);
+        } else {
+            sleep(2 * grano_vat::LONGEST_LAPSE).await;
+        }
+        town.closed = None;
+        if !is_removed {
+            eventually("the send arrives", async || town.takings() > 0).await;
+        }
+        sleep(Duration::from_secs(1)).await;
+        Ok(town.takings())
+    };
+    assert_eq!(tokio::try_join!(takings(true), takings(false))?, (0, 1));
     Ok(())
 }

@@ -1,14 +1,16 @@
 //! A node that stops in good order delivers what it has accepted, and keeps no change whose messages it drops.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
 use futures_util::future::join_all;
 use grano::testing::{Network, give};
 use grano::{Bytes, Node, NodeBuilder, Peer, Promise, Ref, Reply, Result, Ticket, Trace};
-use grano_vat::untyped::Raw;
+use grano_vat::untyped::{AsCap, Raw};
 use grano_vat::{Tenure, Time};
 use serde::{Deserialize, Serialize};
 
@@ -439,14 +441,57 @@ async fn a_stop_or_a_move_delivers_the_sends_that_wait_elsewhere_behind_a_gate_o
     Ok(())
 }
 
+#[tokio::test]
+async fn a_move_serves_on_while_another_node_works_off_what_is_behind_its_gate() -> Result<()> {
+    let (bank, wallet) = (Bank::new().await?, Wallet::default());
+    let (carol, alice) = (bank.nodes[0].peer("carol").await?, bank.network.peer().await);
+    let (account, slow) = (alice.open::<Account>(&bank.ticket).await?, alice.host(wallet.clone()));
+    account.set_payee(&slow).await?;
+    let (share, dave) = (carol.mint::<Account>("savings").await?, bank.nodes[0].transient_peer());
+    let payee = dave.open::<Account>(share.ticket()).payee().await?.expect("it is set");
+    payee.credit(Bytes::new()).await?;
+    let closed = slow.as_cap().pause();
+    (0..20).try_for_each(|_| payee.oneway().credit(Bytes::new()))?;
+    let sent = Cell::new(21);
+    let meanwhile = async {
+        // The sender is refused once the move has been put off.
+        while payee.oneway().credit(Bytes::new()).inspect(|()| sent.set(sent.get() + 1)).is_ok() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        account.count().await.inspect(|()| drop(closed))
+    };
+    tokio::try_join!(bank.nodes[0].drain(), meanwhile)?;
+    assert_eq!(wallet.0.load(SeqCst), sent.get());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_move_does_not_wait_for_the_calls_that_keep_such_a_node_busy() -> Result<()> {
+    let (bank, done) = (Bank::new().await?, Wallet::default());
+    let (carol, alice) = (bank.nodes[0].peer("carol").await?, bank.network.peer().await);
+    alice.open::<Account>(&bank.ticket).set_payee(alice.host(done.clone())).await?;
+    let (share, dave) = (carol.mint::<Account>("savings").await?, bank.nodes[0].transient_peer());
+    let payee = dave.open::<Account>(share.ticket()).payee().await?.expect("it is set");
+    let busy = give(&alice, &alice.host(Account::default()), &dave).await?;
+    payee.credit(Bytes::new()).await?;
+    payee.oneway().credit(Bytes::new())?;
+    let calling = join_all((0..16).map(async |_| while busy.count_slowly().await.is_ok() {}));
+    tokio::select! {
+        _ = calling => panic!("the calls were refused"),
+        drained = tokio::time::timeout(Duration::from_secs(60), bank.nodes[0].drain()) => drained.expect("it moves")?,
+    }
+    assert_eq!(done.0.load(SeqCst), 2);
+    Ok(())
+}
+
 /// A peer whose objects end with a tenure, and a function that lets them finish their work as a move does.
 fn guest_of(node: &Node) -> (Peer, impl AsyncFn()) {
     let (peer, tenure) = (node.transient_peer(), Tenure::new());
     tenure.extend(Time(u64::MAX / 2));
     peer.raw().keep_for(tenure.clone());
-    let vat = peer.raw().vat().clone();
+    let raw = peer.raw().clone();
     (peer, async move || {
-        let mut is_over = vat.finish_work_under(tenure.clone(), Vec::new());
+        let mut is_over = raw.vat().prepare_move(tenure.clone(), || vec![raw.clone()]);
         while !is_over() {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
@@ -455,17 +500,22 @@ fn guest_of(node: &Node) -> (Peer, impl AsyncFn()) {
 
 #[tokio::test(start_paused = true)]
 async fn a_move_waits_for_a_send_that_is_held_for_another_ledgers_save() -> Result<()> {
-    let (network, wallet) = (Network::new(), Wallet::default());
-    let node = network.node(Node::builder()).await?;
-    let ((guest, finish_work), resident) = (guest_of(&node), node.transient_peer());
-    let payee = give(&guest, &guest.host(wallet.clone()), &resident).await?;
-    let (sent, output) = grano_vat::turn::hold_output(|| payee.oneway().credit(Bytes::new()));
-    sent?;
-    tokio::join!(finish_work(), async {
-        tokio::time::sleep(Duration::from_secs(5)).await;
-        output.release(resident.raw());
-    });
-    assert_eq!(wallet.0.load(SeqCst), 1);
+    for seconds in [5, 11, 100] {
+        let (network, wallet) = (Network::new(), Wallet::default());
+        let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+        let ((guest, finish_work), resident) = (guest_of(&node), node.transient_peer());
+        let payee = give(&guest, &guest.host(wallet.clone()), &resident).await?;
+        let account = give(&guest, &guest.host(Account::default()), &alice).await?;
+        let (sent, output) = grano_vat::turn::hold_output(|| payee.oneway().credit(Bytes::new()));
+        sent?;
+        tokio::join!(finish_work(), async {
+            let call = account.count();
+            tokio::time::sleep(Duration::from_secs(seconds)).await;
+            assert_eq!(call.now_or_never().is_some(), seconds > 10, "it serves again after 10 s");
+            output.release(resident.raw());
+        });
+        assert_eq!(wallet.0.load(SeqCst), 1, "{seconds} s");
+    }
     Ok(())
 }
 
@@ -594,6 +644,179 @@ async fn a_saved_call_whose_reply_was_dropped_outlasts_a_long_method() -> Result
         node.shutdown().await;
         tokio::time::sleep(Duration::from_secs(30)).await;
         assert_eq!(done.0.load(SeqCst), 2, "local: {is_local}");
+    }
+    Ok(())
+}
+
+/// Pays itself on a directory's answer, as a saved object does that drops the reply.
+#[derive(Clone, Default, Trace)]
+struct Spender {
+    debits: Wallet,
+    credits: Wallet,
+}
+
+#[grano::object]
+impl Spender {
+    pub fn pay(&self, directory: Ref<Spender>) {
+        let ((), output) =
+            grano_vat::turn::hold_output(|| drop(directory.find(grano::this::<Self>()).credit()));
+        output.release(&grano_vat::turn::peer().expect("it is a method"));
+        self.debits.0.fetch_add(1, SeqCst);
+    }
+
+    pub fn credit(&self) {
+        self.credits.0.fetch_add(1, SeqCst);
+    }
+
+    pub async fn find(&self, payee: Ref<Spender>) -> Ref<Spender> {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        payee
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn answers_that_always_let_in_more_are_ended_by_refusing_the_other_node() -> Result<()> {
+    let mut lost = Vec::new();
+    for (is_move, is_one_way) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (network, counts) = (Network::new(), Spender::default());
+        let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+        let (guest, finish_work) = guest_of(&node);
+        let spender = give(&guest, &guest.host(counts.clone()), &alice).await?;
+        let directory = alice.host(Spender::default());
+        let paying = async {
+            loop {
+                if is_one_way {
+                    let _ = spender.oneway().pay(&directory);
+                } else {
+                    drop(spender.pay(&directory));
+                }
+                tokio::time::sleep(Duration::from_millis(70)).await;
+            }
+        };
+        let ending = async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            if is_move {
+                finish_work().await
+            } else {
+                node.shutdown().await
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        };
+        tokio::select! { biased; () = paying => {}, () = ending => {} }
+        assert!(counts.debits.0.load(SeqCst) > 100);
+        lost.push(counts.debits.0.load(SeqCst) - counts.credits.0.load(SeqCst));
+    }
+    assert_eq!(lost, [0; 4]);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_waits_for_a_send_on_a_slow_promise_whoever_sent_it() -> Result<()> {
+    for (is_local, is_guests) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (network, wallet) = (Network::new(), Wallet::default());
+        let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+        let (guest, finish_work) = guest_of(&node);
+        let host = if is_local { &guest } else { &alice };
+        let directory = host.host(Account::default());
+        let closed = directory.as_cap().pause();
+        let directory = if is_local { directory } else { give(host, &directory, &guest).await? };
+        let account = give(&guest, &guest.host(Account::default()), &alice).await?;
+        let payee = guest.host(wallet.clone());
+        let send = || directory.find(&payee).oneway().credit(Bytes::new());
+        if is_guests {
+            guest.raw().enter(send)?
+        } else {
+            send()?
+        }
+        let (_, served) = tokio::join!(finish_work(), async {
+            let call = account.count();
+            tokio::time::sleep(Duration::from_secs(100)).await;
+            drop(closed);
+            call.now_or_never()
+        });
+        assert_eq!(
+            (wallet.0.load(SeqCst), served),
+            (1, Some(Ok(()))),
+            "local: {is_local}, as the guest: {is_guests}"
+        );
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_program_that_goes_on_sending_on_promises_does_not_hold_up_a_move() -> Result<()> {
+    for is_guests in [false, true] {
+        let (network, wallet) = (Network::new(), Wallet::default());
+        let (node, carol) = (network.node(Node::builder()).await?, network.peer().await);
+        let (guest, finish_work) = guest_of(&node);
+        let sender = if is_guests { guest } else { node.transient_peer() };
+        let directory = give(&carol, &carol.host(Account::default()), &sender).await?;
+        let (own, mut sent) = (sender.host(wallet.clone()), 0);
+        let sending = async {
+            loop {
+                sent += u32::from(directory.find(&own).oneway().credit(Bytes::new()).is_ok());
+                tokio::time::sleep(Duration::from_millis(300)).await;
+            }
+        };
+        let began = tokio::time::Instant::now();
+        tokio::select! { biased; () = sending => {}, () = finish_work() => {} }
+        let (arrived, took) = (wallet.0.load(SeqCst), began.elapsed().as_secs());
+        // Only a peer that leaves is refused, and the move waits for no send that is made after 4 s.
+        assert_eq!((arrived, sent > arrived, took), if is_guests { (4, false, 6) } else { (14, true, 9) });
+    }
+    Ok(())
+}
+
+#[derive(Trace)]
+struct Secretary(Ref<Clerk>);
+
+#[grano::object]
+impl Secretary {
+    pub fn work(&self) -> Reply<()> {
+        self.0.work(0)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_that_a_facet_has_passed_on_as_a_call_outlasts_a_long_method() -> Result<()> {
+    for is_move in [false, true] {
+        let (network, done) = (Network::new(), Wallet::default());
+        let node = network.node(Node::builder()).await?;
+        let (guest, finish_work) = guest_of(&node);
+        let clerk = guest.host(Clerk(done.clone(), None));
+        clerk.oneway().work(20)?;
+        guest.host(Secretary(clerk)).oneway().work()?;
+        if is_move {
+            finish_work().await
+        } else {
+            node.shutdown().await
+        }
+        assert_eq!(done.0.load(SeqCst), 2, "move: {is_move}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_or_a_move_first_resolves_the_arguments_of_its_sends() -> Result<()> {
+    for is_move in [false, true] {
+        let (network, wallet) = (Network::new(), Wallet::default());
+        let (node, bob, carol) =
+            (network.node(Node::builder()).await?, network.peer().await, network.peer().await);
+        let (guest, finish_work) = guest_of(&node);
+        let payer = give(&bob, &bob.host(Account::default()), &guest).await?;
+        let directory = give(&carol, &carol.host(Account::default()), &guest).await?;
+        let payee = give(&carol, &carol.host(wallet.clone()), &guest).await?;
+        payer.oneway().tip(directory.find(&payee).into_ref())?;
+        let began = tokio::time::Instant::now();
+        if is_move {
+            finish_work().await;
+            guest.raw().vat().remove_moved_peer(guest.raw());
+        } else {
+            node.shutdown().await;
+        }
+        assert!(began.elapsed() < Duration::from_secs(8));
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        assert_eq!(wallet.0.load(SeqCst), 1, "move: {is_move}");
     }
     Ok(())
 }

@@ -1,22 +1,50 @@
-//! Nothing that a peer sent starts after its removal, even from a keeper that its home cannot reach.
+//! Nothing that a peer sent starts after its removal, even from a keeper that is stopping.
 
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
-use grano::Fallible;
+use grano::{Fallible, Node};
+use tokio::sync::Notify;
 
-use crate::stage::{check, drop_packets, is_control, pause};
-use crate::town::{OPENING, TAKINGS, Town};
+use crate::stage::{check, eventually, home_with, is_control, members, pause, secs};
+
+static TAKINGS: AtomicU32 = AtomicU32::new(0);
+static OPENING: Notify = Notify::const_new();
+
+struct Till;
+
+#[grano::object]
+impl Till {
+    pub async fn stay_closed(&mut self) {
+        OPENING.notified().await;
+    }
+
+    pub fn credit(&mut self) {
+        TAKINGS.fetch_add(1, SeqCst);
+    }
+}
 
 pub async fn run() -> Fallible<()> {
-    let town = Town::after_a_visit().await?;
-    let port = town.visited;
+    let ((home, keepers), (_shop, owner)) =
+        (members(Node::builder).await?, home_with(Node::builder()).await?);
+    home.peer("carol").await?;
+    let till = owner.host(Till);
+    till.oneway().stay_closed()?;
+    let ticket = owner.mint_for(&till, "till").await?.into_ticket();
+
+    let is_in_step = |node: &Node| node.ledger_status().iter().all(|it| it.is_in_step);
+    assert!(eventually(secs(30), || keepers.iter().chain([&home]).all(is_in_step)).await);
+    home.drain().await?;
+    let server = || keepers.iter().find(|keeper| !keeper.hosted_peers().is_empty());
+    assert!(eventually(secs(30), || server().is_some()).await);
+    let keeper = server().expect("just seen").clone();
+    keeper.hosted_peers()[0].open::<Till>(&ticket).await?.oneway().credit()?;
     if !is_control() {
-        drop_packets(&format!("th sport 20000 th dport {port}"));
-        drop_packets(&format!("th sport {port} th dport 20000"));
-        // Or they would fall back on TCP, from other ports.
-        drop_packets("meta l4proto tcp");
+        tokio::spawn(async move { keeper.shutdown().await });
     }
-    town.home.remove_peer("carol").await?;
+    home.undrain();
+    assert!(eventually(secs(30), || home.ledger_status()[0].is_serving).await);
+
+    home.remove_peer("carol").await?;
     OPENING.notify_one();
     pause(1000).await;
     check!(TAKINGS.load(SeqCst) == 0, "a removed peer's message started");

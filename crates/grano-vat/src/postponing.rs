@@ -1,0 +1,103 @@
+//! The stages of a planned move, which is put off while accepted messages wait for somebody else.
+//!
+//! They may be at another node behind one of the ledger's gates, wait on a promise, or be held for another ledger's
+//! save. The ledger serves nobody while it waits, so after a short while it opens again, and starts afresh once they
+//! have gone.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use grano_proto::{GatedSends, LONGEST_FLUSH, SessionId};
+use grano_wire::Time;
+
+use crate::errands::Awaited;
+use crate::model::{Peer, Vat};
+use crate::stopping::{FOR_SAVES, LAST_SAVES};
+use crate::tenure::{Intake, Tenure};
+
+enum Stage {
+    Working(Box<dyn FnMut() -> bool + Send>),
+    /// These two end by that time.
+    Saving(Time),
+    Flushing(GatedSends, Time),
+    Postponed(GatedSends, Awaited),
+}
+
+struct Move<P> {
+    vat: Arc<Vat>,
+    tenure: Arc<Tenure>,
+    peers: P,
+    /// It is not put off beyond this.
+    limit: Time,
+    /// Those that were too far behind take no new one-way message until the end, or they might never catch up.
+    laggards: BTreeSet<SessionId>,
+}
+
+impl<P: Fn() -> Vec<Arc<Peer>>> Move<P> {
+    fn begin_work(&self) -> Stage {
+        let may_postpone = self.vat.now() < self.limit;
+        Stage::Working(Box::new(self.vat.finish_work_under(
+            self.tenure.clone(),
+            (self.peers)(),
+            may_postpone,
+        )))
+    }
+
+    fn postpone(&mut self, sends: GatedSends) -> Stage {
+        self.laggards.extend(sends.sessions());
+        let awaited = Awaited::of(self.vat.unsent_of(&(self.peers)()).chain([&self.tenure.held]));
+        let mut state = self.vat.lock();
+        self.tenure.set_intake(Intake::Open);
+        state.host.end_cuts();
+        Stage::Postponed(sends, awaited)
+    }
+
+    /// Returns whether the ledger may be handed over.
+    fn advance(&mut self, stage: &mut Stage) -> bool {
+        let (vat, now) = (self.vat.clone(), self.vat.now());
+        self.laggards.retain(|&session| vat.lock().hold_back(session));
+        loop {
+            *stage = match stage {
+                Stage::Working(is_over) => match is_over() {
+                    false => return false,
+                    // A stop has done the rest.
+                    true if vat.has_stopped_work() && self.tenure.has_stopped_work() => return true,
+                    true if self.tenure.has_stopped_work() => Stage::Saving(now + LAST_SAVES),
+                    true => self.postpone(GatedSends::default()),
+                },
+                Stage::Saving(end) if now < *end && self.tenure.has_errands() => return false,
+                Stage::Saving(_) => Stage::Flushing(vat.lock().gated_sends(), now + FOR_SAVES),
+                Stage::Flushing(sends, end) => {
+                    if vat.lock().have_started(sends) || now >= self.limit.max(*end) {
+                        return true;
+                    } else if now < *end {
+                        return false;
+                    }
+                    self.postpone(std::mem::take(sends))
+                }
+                Stage::Postponed(sends, awaited) => {
+                    let have_gone = vat.lock().have_started(sends) && awaited.are_over();
+                    if !have_gone && now < self.limit && !vat.has_stopped_work() {
+                        return false;
+                    }
+                    self.begin_work()
+                }
+            };
+        }
+    }
+}
+
+impl Vat {
+    /// Like [`Vat::finish_work`] and the steps after it, for the objects that end with `tenure`, which serves `peers`.
+    pub fn prepare_move<P: Fn() -> Vec<Arc<Peer>> + Send>(
+        self: &Arc<Self>,
+        tenure: Arc<Tenure>,
+        peers: P,
+    ) -> impl FnMut() -> bool + Send + use<P> {
+        self.lock().host.moves.push(tenure.clone());
+        let limit = self.now() + LONGEST_FLUSH;
+        let mut plan = Move { vat: self.clone(), tenure, peers, limit, laggards: BTreeSet::new() };
+        let mut stage = plan.begin_work();
+        move || plan.advance(&mut stage)
+    }
+}
