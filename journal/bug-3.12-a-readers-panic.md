@@ -8,3 +8,6 @@ They are now stopped after 2 s, since their calls have failed already, and no re
 **Still open:** those calls fail, though nothing was changed. serde gives no way to look inside a poisoned lock, so I could not tell this from a panic halfway through a change, which they may have seen.
 
 A second look found no way round. The guard poisons the lock as it unwinds, and a panic hook runs while it is still held. Only code that names the field can clear that, and the state need derive no more than serde. The other calls cannot be run again, since they may have sent messages.
+
+A third look, on paper, let the waiting readers finish on the old instance while a new one served. A reader that takes the lock with `PoisonError::into_inner` could then show the half change,
+or make a change of its own that is acknowledged and lost. Nothing can tell it from one that leaves the lock alone.

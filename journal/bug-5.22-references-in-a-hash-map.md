@@ -10,6 +10,7 @@ growing while it was written. But the table grows just before.
 **Fix.** The fingerprint knows a reference by its type.
 
 The finder foresaw what that uncovers. A record that cannot be changed keeps its stored numbers, while the live references were kept in the new order, so undoing a panic would have exchanged them.
-Such a record's references now come back broken from a rollback, if it has several.
+The first remedy let them come back broken, even from a `Vec`, where they had always worked. They are now given the stored numbers (`state/renumber.rs`).
+Only one with no certain place in such a record, as in a renamed field, comes back broken.
 
 **Tests.** `fidelity/references.rs`.

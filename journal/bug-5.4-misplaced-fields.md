@@ -50,7 +50,7 @@ passed with 1,500 seeds.
 ## What no fix can reach
 
 Take two structs that older code reads as equal, such as two `Seat { row: 1 }`. Swapping them changes no bit in memory, and the
-compiler may leave the swap out: with `rustc -O`, a method that swaps two structs with no known fields and raises a counter is merged with one that only raises the counter. So a runtime that refused that method would have to refuse every method of the object, readers
-included. The same holds for a struct that is moved and then has every field overwritten that told it from the one it replaced,
+compiler may leave the swap out: with `rustc -O`, a method that swaps two structs with no known fields and raises a counter is merged with one that only raises the counter. So a runtime that refused that method would have to refuse every change to an object with two such values,
+and for ever in a program that has deleted a field outright, as every release's docs allow. The same holds for a struct that is moved and then has every field overwritten that told it from the one it replaced,
 one of them with that one's value: the program is then the same as one that edits in place, which must work. A copy that is
 written over another struct is such an edit too. Only a token inside each struct could tell, and the structs are the user's.

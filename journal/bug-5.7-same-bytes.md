@@ -31,7 +31,7 @@ A wrong guess: that question was to answer "no" for a result that borrows. It co
 
 ## What is left
 
-Two variants of the very same type, in an `Option`, a `Box`, a lock or a buffered type. The decoder is never told the type inside those. There `Debit(5)` makes exactly the serializer calls of `Credit(5)`.
+Two variants of the very same type, in an `Option`, a `Box`, a lock, a `transparent` type or a buffered one. The decoder is never told the type inside those. There `Debit(5)` makes exactly the serializer calls of `Credit(5)`.
 
 | Tried | Outcome |
 |---|---|

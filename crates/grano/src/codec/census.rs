@@ -28,6 +28,12 @@ impl Census {
     pub fn of_copy(types: Types, copy: &impl Serialize) -> Result<Self, Fault> {
         let mut census = Self { types, counts: HashMap::default(), step: -1 };
         table::lend(&mut Vec::new(), || census.part(copy))?;
+        // A key that has turned into another key is not in the copy.
+        for (&(name, variant), read) in &census.types.read {
+            let count =
+                census.counts.entry((name, hash(DISCRIMINANT))).or_default().entry(variant).or_default();
+            *count = (*count).min(-read);
+        }
         Ok(census)
     }
 
@@ -48,7 +54,7 @@ impl Census {
         let shape = value.serialize(Part { census: self, name, shape: 0, place: 0, has_keys: false })?;
         self.count(name, "shape", shape.unwrap_or_else(|| hash(OPTION)));
         if let Some(variant) = self.types.variant(value) {
-            self.count(name, "discriminant", variant);
+            self.count(name, DISCRIMINANT, variant);
         }
         Ok(shape)
     }
@@ -59,6 +65,7 @@ impl Census {
 }
 
 const OPTION: &str = "option";
+const DISCRIMINANT: &str = "discriminant";
 
 /// The original may borrow what the copy owns.
 fn name<T: ?Sized>() -> &'static str {

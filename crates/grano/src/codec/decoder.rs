@@ -1,4 +1,6 @@
 //! Reads a serde value from MessagePack.
+//!
+//! A value that fails is passed over whole, since a lenient type may go on to the next.
 
 use std::any::type_name;
 use std::cell::RefCell;
@@ -75,7 +77,7 @@ impl<'de> Decoder<'de> {
     fn part<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, Fault> {
         let start = self.input.as_ptr().addr();
         let value = seed.deserialize(&mut *self);
-        self.note(|survey, _| survey.part::<S::Value>(start));
+        self.note(|survey, _| survey.part(start, value.as_ref().ok()));
         value
     }
 
@@ -90,14 +92,24 @@ impl<'de> Decoder<'de> {
     #[inline(always)]
     fn items<T>(
         &mut self,
-        count: usize,
+        head: Head<'_>,
         read: impl FnOnce(&mut Items<'_, 'de>) -> Result<T, Fault>,
     ) -> Result<T, Fault> {
-        self.nested(self.nesting.within(count == 0)?, |decoder| {
-            let mut items = Items { decoder, left: count };
-            let value = read(&mut items)?;
-            if items.left == 0 { Ok(value) } else { Err(too_many(count, items.left)) }
+        let parts = head.parts();
+        let nesting = self.nesting.within(parts == 0).inspect_err(|_| self.skip(parts))?;
+        self.nested(nesting, |decoder| {
+            let mut items = Items { decoder, left: parts };
+            let value = read(&mut items);
+            if items.left == 0 {
+                return value;
+            }
+            items.decoder.skip(items.left);
+            value.and_then(|_| Err(too_many(head, items.left)))
         })
+    }
+
+    fn skip(&mut self, values: usize) {
+        Head::skip(&mut self.input, values);
     }
 
     /// Gives the visitor whatever comes next. The other ways in try the likely case, then fall back on this.
@@ -112,11 +124,11 @@ impl<'de> Decoder<'de> {
             Head::F64(number) => visitor.visit_f64(number),
             Head::Text(text) => visitor.visit_borrowed_str(str::from_utf8(text).map_err(Fault::new)?),
             Head::Bytes(bytes) => visitor.visit_borrowed_bytes(bytes),
-            Head::List(count) => self.items(count, |items| visitor.visit_seq(items)),
-            Head::Map(count) => self.items(count, |pairs| visitor.visit_map(pairs)),
+            head @ Head::List(_) => self.items(head, |items| visitor.visit_seq(items)),
+            head @ Head::Map(_) => self.items(head, |pairs| visitor.visit_map(pairs)),
             Head::Extension(SOME, inner) => {
                 let nested = Self::new(inner, self.spelling, self.nesting.wrapped()?);
-                let mut nested = Self { taken: self.taken, limit: self.limit, ..nested };
+                let mut nested = Self { taken: self.taken, limit: self.limit, survey: self.survey, ..nested };
                 visitor.visit_some(&mut nested).inspect(|_| self.taken = nested.taken)
             }
             Head::Extension(BIG_INTEGER, digits) => big_integer(digits, visitor),
@@ -148,7 +160,9 @@ fn too_large() -> Fault {
 }
 
 #[cold]
-fn too_many(count: usize, left: usize) -> Fault {
+fn too_many(head: Head<'_>, left: usize) -> Fault {
+    let (count, left) =
+        if let Head::Map(pairs) = head { (pairs, left.div_ceil(2)) } else { (head.parts(), left) };
     Fault::new(format_args!("there are {count} items, and only {} fit", count - left))
 }
 
@@ -253,6 +267,7 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
             && number.is_finite()
             && (number as f32).is_infinite()
         {
+            self.skip(1);
             return Err(Fault::new(format_args!("{number:e} does not fit in an f32")));
         }
         self.any(visitor)
@@ -297,7 +312,10 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
         if name == EXTENSION {
             return match Head::read(&mut { self.input })? {
                 Head::Extension(..) => self.any(visitor),
-                _ => Err(Fault::new("found plain data")),
+                _ => {
+                    self.skip(1);
+                    Err(Fault::new("found plain data"))
+                }
             };
         }
         let start = self.input.as_ptr().addr();
@@ -372,6 +390,7 @@ fn is_some(mut input: &[u8]) -> bool {
 
 struct Items<'a, 'de> {
     decoder: &'a mut Decoder<'de>,
+    /// A map's keys and values count apart.
     left: usize,
 }
 
@@ -403,13 +422,14 @@ impl<'de> de::MapAccess<'de> for Items<'_, 'de> {
 
     #[inline]
     fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, seed: V) -> Result<V::Value, Fault> {
+        self.left = self.left.saturating_sub(1);
         self.decoder.take_room(size_of::<V::Value>())?;
         self.decoder.part(seed)
     }
 
     #[inline]
     fn size_hint(&self) -> Option<usize> {
-        de::SeqAccess::size_hint(self)
+        de::SeqAccess::size_hint(self).map(|parts| parts / 2)
     }
 }
 
@@ -453,7 +473,8 @@ impl<'de> de::EnumAccess<'de> for Variant<'_, 'de> {
 
     #[inline]
     fn variant_seed<V: DeserializeSeed<'de>>(self, seed: V) -> Result<(V::Value, Self), Fault> {
-        Ok((seed.deserialize(&mut *self.decoder)?, self))
+        let name = seed.deserialize(&mut *self.decoder);
+        Ok((name.inspect_err(|_| self.decoder.skip(self.has_content.into()))?, self))
     }
 }
 

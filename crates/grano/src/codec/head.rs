@@ -38,6 +38,25 @@ impl<'a> Head<'a> {
         Self::take(input).ok_or_else(|| Fault::new("the value is cut short or malformed"))
     }
 
+    /// Passes over so many values, or over all that is left if one is malformed.
+    #[cold]
+    pub fn skip(input: &mut &'a [u8], mut values: usize) {
+        while values > 0 {
+            let Some(head) = Self::take(input) else { return *input = &[] };
+            values = (values - 1).saturating_add(head.parts());
+        }
+    }
+
+    /// How many items, or keys and values, follow it.
+    #[inline(always)]
+    pub fn parts(self) -> usize {
+        match self {
+            Self::List(items) => items,
+            Self::Map(pairs) => pairs.saturating_mul(2),
+            _ => 0,
+        }
+    }
+
     #[inline(always)]
     fn take(input: &mut &'a [u8]) -> Option<Self> {
         macro_rules! number {

@@ -27,8 +27,10 @@ pub struct Survey {
 impl Survey {
     /// Notes a `T` that has been read from this address.
     #[cold]
-    pub(crate) fn part<T>(&mut self, start: usize) {
-        self.types.note::<T>(self.is_buffered(start));
+    pub(crate) fn part<T>(&mut self, start: usize, value: Option<&T>) {
+        let is_buffered = self.is_buffered(start);
+        self.types.note::<T>(is_buffered);
+        value.filter(|_| is_buffered).into_iter().for_each(|value| self.types.count(value));
     }
 
     /// Notes a newtype that has been read from this address.

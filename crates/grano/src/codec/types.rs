@@ -15,6 +15,8 @@ pub struct Types {
     /// Those that were read with no type, as an untagged enum is. Each function takes a value of its key's type.
     variants: HashMap<TypeId, unsafe fn(*const ()) -> u64>,
     pointers: Vec<TypeId>,
+    /// How often each variant of those was read, by its type's name. A set or a map may then have merged two.
+    pub read: HashMap<(&'static str, u64), i64>,
 }
 
 impl Types {
@@ -28,6 +30,12 @@ impl Types {
         }
         if looks_like_a_pointer::<T>(size_of::<T>()) && !self.pointers.contains(&typeid::of::<&T>()) {
             self.pointers.push(typeid::of::<&T>());
+        }
+    }
+
+    pub fn count<T>(&mut self, value: &T) {
+        if let Some(variant) = self.variant(value) {
+            *self.read.entry((type_name::<T>(), variant)).or_default() += 1;
         }
     }
 

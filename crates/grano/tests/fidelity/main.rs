@@ -6,6 +6,7 @@ mod collections;
 mod floats;
 mod keys;
 mod large;
+mod lenient;
 mod model;
 mod moves;
 mod references;

@@ -39,12 +39,12 @@ macro_rules! version {
                     panic!("on purpose");
                 }
 
-                pub async fn count_strangers(&self) -> usize {
-                    let mut strangers = 0;
+                pub async fn count_in_place(&self) -> usize {
+                    let mut in_place = 0;
                     for (key, listener) in &self.listeners {
-                        strangers += usize::from(listener.number().await.is_ok_and(|number| number != *key));
+                        in_place += usize::from(listener.number().await == Ok(*key));
                     }
-                    strangers
+                    in_place
                 }
             }
         }
@@ -62,12 +62,18 @@ async fn a_hash_map_of_references_is_saved() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_rollback_of_a_record_that_cannot_be_changed_exchanges_no_references() -> Result<()> {
-    let mut disk = Disk::new();
-    disk.create(new::Room { limits: [(Role::Owner, 1)].into(), ..Default::default() }).await?.fill().await?;
-    let room = disk.restart::<old::Room>().await?;
-    room.fill().await?;
-    room.fail_halfway().await.unwrap_err();
-    assert_eq!(room.count_strangers().await?, 0);
+async fn a_rollback_leaves_each_reference_in_its_place() -> Result<()> {
+    // Older code cannot write a record with an unknown variant in a key, whose numbers then stay as they are stored.
+    for role in [Role::Reader, Role::Owner] {
+        let mut disk = Disk::new();
+        disk.create(new::Room { limits: [(role, 1)].into(), ..Default::default() }).await?.fill().await?;
+        let room = disk.restart::<old::Room>().await?;
+        for _ in 0..2 {
+            room.fill().await?;
+            room.fail_halfway().await.unwrap_err();
+            room.fail_halfway().await.unwrap_err();
+            assert_eq!(room.count_in_place().await?, 20);
+        }
+    }
     Ok(())
 }

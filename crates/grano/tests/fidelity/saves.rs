@@ -1,10 +1,12 @@
 //! Fields and rows, across a restart.
 
+use std::borrow::Cow;
 use std::collections::{BinaryHeap, HashMap, HashSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
 use grano::{Result, Table};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::shapes::{Level, samples};
 use crate::support::{Age, Data, Disk, Holder, accepted, accepted_anywhere};
@@ -278,5 +280,26 @@ async fn a_panic_that_has_changed_nothing_undoes_nothing_after_a_load() -> Resul
     let stock = disk.restart::<Stock>().await?;
     stock.take(99).await.unwrap_err();
     assert_eq!(stock.cache().await?, 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_age_that_ticks_just_after_it_is_written_is_saved() -> Result<()> {
+    static HAS_TICKED: AtomicBool = AtomicBool::new(false);
+    /// The clock ticks once, when it is first read. A copy has not aged.
+    #[derive(Debug, Deserialize)]
+    struct Seconds(u8, #[serde(skip)] bool);
+    impl Serialize for Seconds {
+        fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+            (self.0 + u8::from(self.1 && HAS_TICKED.swap(true, Relaxed)),).serialize(to)
+        }
+    }
+    Disk::new().create(Holder { value: Seconds(4, true) }).await.map(drop)
+}
+
+#[tokio::test]
+async fn borrowed_json_is_saved() -> Result<()> {
+    static JSON: serde_json::Value = serde_json::Value::Bool(true);
+    assert_eq!(accepted([Cow::Borrowed(&JSON)]).await?, [true]);
     Ok(())
 }

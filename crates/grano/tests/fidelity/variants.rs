@@ -168,6 +168,32 @@ async fn the_second_of_two_variants_of_one_type_is_refused() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_key_that_would_turn_into_another_key_is_refused() -> Result<()> {
+    #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Key {
+        Row { row: u8 },
+        Seat { row: u8, seat: u8 },
+    }
+    arrives(|| BTreeMap::from([(Key::Row { row: 1 }, 1u8), (Key::Row { row: 2 }, 2)])).await?;
+    let merged = || BTreeMap::from([(Key::Row { row: 1 }, 1u8), (Key::Seat { row: 1, seat: 2 }, 2)]);
+    assert_eq!(arrival(merged).await?, None);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_variant_that_holds_nothing_is_refused_in_an_option() -> Result<()> {
+    #[derive(Debug, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Blank {
+        Number(Option<u8>),
+        Text(Option<String>),
+    }
+    assert_eq!(arrival(|| Blank::Text(None)).await?, None);
+    Ok(())
+}
+
 /// serde cannot read an `i128` there, and goes on to the next variant.
 #[tokio::test(start_paused = true)]
 async fn a_first_variant_that_would_arrive_as_a_later_one_is_refused() -> Result<()> {

@@ -6,7 +6,7 @@
 //! which an edit may really be a move: see [`Rivals`].
 
 use std::any::type_name;
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::mem::discriminant;
 
 use grano_vat::{Error, Result};
@@ -128,11 +128,13 @@ impl Carrier {
             }
             return old.clone();
         }
-        let mut writer = Writer { carrier: self, old, names: old.full.names.clone(), out: Vec::new() };
+        let mut writer =
+            Writer { carrier: self, old, names: old.full.names.clone(), out: Vec::new(), caught: Vec::new() };
         carry(&mut writer, Was { full: &old.full.tree(), known: &known }, &tree);
         let full = Record {
             references: old.full.references.max(new.references),
             names: writer.names,
+            caught: writer.caught,
             ..new.with_bytes(writer.out)
         };
         Unknown { full, known: new, buffered_fields: old.buffered_fields.clone(), stranded: None }
@@ -155,8 +157,8 @@ impl Carrier {
         if was.has_unknown() {
             let name = was.name();
             self.leave(was, &name);
-            // A number that is overwritten takes its digits with it.
-            if !was.known.is_float() {
+            // A number that is overwritten takes its digits with it, and a fallback what it stood for.
+            if !was.known.is_float() && !was.full.is_caught {
                 self.dropped.get_or_insert(name);
             }
         }
@@ -184,6 +186,7 @@ struct Writer<'c> {
     old: &'c Unknown,
     names: Names,
     out: Vec<u8>,
+    caught: Vec<usize>,
 }
 
 impl Writer<'_> {
@@ -191,14 +194,23 @@ impl Writer<'_> {
         let is_same = was.known.hash == new.hash;
         match (was.known.head, new.head) {
             _ if is_same && !was.has_unknown() => self.out.extend(new.bytes),
-            (Head::Text(_) | Head::F32(_) | Head::F64(_), _) if is_same => self.out.extend(was.full.bytes),
+            _ if was.full.is_caught && is_same => self.keep(was.full),
+            _ if was.full.is_caught => self.replace(was, new),
+            (Head::Text(_) | Head::F32(_) | Head::F64(_), _) if is_same => self.keep(was.full),
             (Head::Map(_), Head::Map(_)) if !is_another_variant(was, new) => self.edit(was, new, Self::map),
             (Head::List(_), Head::List(_)) => self.edit(was, new, Self::list),
-            _ => {
-                self.carrier.remove(was);
-                self.add(new);
-            }
+            _ => self.replace(was, new),
         }
+    }
+
+    fn keep(&mut self, part: &Tree<'_>) {
+        self.caught.extend(part.is_caught.then_some(self.out.len()));
+        self.out.extend(part.bytes);
+    }
+
+    fn replace(&mut self, was: Was<'_, '_>, new: &Tree<'_>) {
+        self.carrier.remove(was);
+        self.add(new);
     }
 
     fn edit(&mut self, was: Was<'_, '_>, new: &Tree<'_>, write: fn(&mut Self, Was<'_, '_>, &Tree<'_>)) {
@@ -216,7 +228,7 @@ impl Writer<'_> {
         let (stored, taken, mut extra) = (was.full.by_key(), new.by_key(), was.extra());
         // A field that was skipped is kept whole for the unknown parts in it, and is now written.
         for (key, kept) in extra.extract_if(.., |(key, _)| taken.contains_key(&key.hash)) {
-            if kept.text().is_none() {
+            if kept.text().is_none() && !kept.is_caught {
                 self.carrier.refused = Some(key.name());
             }
         }
@@ -254,7 +266,7 @@ impl Writer<'_> {
                 None => self.add(value),
             }
         }
-        extra.into_iter().for_each(|(key, value)| self.out.extend([key.bytes, value.bytes].concat()));
+        extra.into_iter().flat_map(<[_; 2]>::from).for_each(|part| self.keep(part));
         for (key, value) in to_park {
             Head::Text(key.as_bytes()).write(&mut self.out);
             self.out.extend(value.bytes);
@@ -293,13 +305,17 @@ impl Writer<'_> {
             origins = (0..old.len()).map(Some).collect();
         }
         let mut left = Vec::from_iter(old.into_iter().map(Some));
-        new.head.write(&mut self.out);
-        for (item, origin) in new.parts.iter().zip(origins) {
+        let mut left_out = places_of_left_out(was, &origins);
+        Head::List(new.parts.len() + left_out.len()).write(&mut self.out);
+        for (index, (item, origin)) in new.parts.iter().zip(origins).enumerate() {
+            let ahead = left_out.drain(..left_out.partition_point(|(place, _)| *place <= index));
+            ahead.for_each(|(_, item)| self.keep(item));
             match origin.and_then(|at| left[at].take()) {
                 Some(was) => self.carry(was, item),
                 None => self.add(item),
             }
         }
+        left_out.into_iter().for_each(|(_, item)| self.keep(item));
         left.into_iter().flatten().for_each(|gone| self.carrier.remove(gone));
     }
 
@@ -307,6 +323,23 @@ impl Writer<'_> {
         self.carrier.arrive(new);
         self.out.extend(new.bytes);
     }
+}
+
+/// The items that loading has left out of a list. Each goes behind all that were ahead of it, and are still there.
+fn places_of_left_out<'t, 'a>(
+    was: Was<'t, 'a>,
+    origins: &[Option<usize>],
+) -> VecDeque<(usize, &'t Tree<'a>)> {
+    let mut ends = vec![0; was.known.parts.len()];
+    origins.iter().zip(1..).for_each(|(origin, end)| origin.iter().for_each(|&at| ends[at] = end));
+    let (mut ends, mut place, mut left_out) = (ends.into_iter(), 0, VecDeque::new());
+    for item in &was.full.parts {
+        match was.leaves_out(item) {
+            true => left_out.push_back((place, item)),
+            false => place = place.max(ends.next().unwrap_or(0)),
+        }
+    }
+    left_out
 }
 
 /// An enum that is flattened into a struct changes only the fields that are its own, but an unknown one may be.

@@ -3,7 +3,7 @@
 //! Every such part gets a place that is certain, or goes with a member that loading has filtered out. Otherwise the
 //! graft fails with the part's name.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::mem::discriminant;
 
 use super::pairing::{Fate, fates, holds_all_of};
@@ -35,6 +35,8 @@ pub enum Unwritten {
 #[derive(Default)]
 pub struct Graft {
     pub bytes: Vec<u8>,
+    /// Where its [`caught`](super::caught) parts start.
+    pub caught: Vec<usize>,
     /// The keys of unread fields in what serde buffers.
     pub buffered_fields: HashSet<u64>,
     pub added: Added,
@@ -66,6 +68,10 @@ impl Grafter<'_> {
     fn part(&mut self, stored: &Tree<'_>, known: &Tree<'_>) -> Result<(), String> {
         let bytes = match (stored.head, known.head) {
             _ if stored.hash == known.hash => known.bytes,
+            _ if self.unread.is_caught(stored) => {
+                self.keep(stored);
+                return Ok(());
+            }
             (Head::Text(_), Head::Text(_)) if self.unread.is(stored) => stored.bytes,
             // The field is `skip_deserializing`.
             _ if self.unread.is_value(stored) => known.bytes,
@@ -82,6 +88,11 @@ impl Grafter<'_> {
         };
         self.graft.bytes.extend(bytes);
         Ok(())
+    }
+
+    fn keep(&mut self, stored: &Tree<'_>) {
+        self.graft.caught.extend(self.unread.is_caught(stored).then_some(self.graft.bytes.len()));
+        self.graft.bytes.extend(stored.bytes);
     }
 
     fn add(&mut self, value: &Tree<'_>) {
@@ -108,6 +119,10 @@ impl Grafter<'_> {
         for (key, value) in stored.entries().filter(|(key, _)| !written.contains_key(&key.hash)) {
             if self.unread.is_value(value) {
                 self.graft.buffered_fields.extend(self.unread.is_buffered(value).then_some(key.hash));
+                kept.push([key, value]);
+                continue;
+            }
+            if self.unread.is_caught(value) {
                 kept.push([key, value]);
                 continue;
             }
@@ -145,14 +160,20 @@ impl Grafter<'_> {
                 self.part(origin.unwrap_or(value), value)?;
             }
         }
-        kept.into_iter().flatten().for_each(|part| self.graft.bytes.extend(part.bytes));
+        kept.into_iter().flatten().for_each(|part| self.keep(part));
         Ok(())
     }
 
     fn members(&mut self, stored: &Tree<'_>, known: &Tree<'_>) -> Result<(), String> {
-        let mut origins = HashMap::new();
+        let (mut origins, mut left_out) = (HashMap::new(), VecDeque::new());
+        let has_shrunk = stored.parts.len() > known.parts.len();
         for (member, fate) in stored.members().zip(fates(stored, known, &|part| self.unread.is(part))) {
             let (value, key) = member.split_last().expect("a member has a value");
+            if has_shrunk && self.unread.is_caught(value) {
+                let Fate::Filtered = fate else { return self.give_up(value) };
+                left_out.push_back((origins.len(), member));
+                continue;
+            }
             key.iter().try_for_each(|key| self.give_up(key))?;
             match fate {
                 Fate::Became(index) => _ = origins.insert(index, value),
@@ -167,12 +188,16 @@ impl Grafter<'_> {
         if known.form() == Some(Form::Tuple) {
             known.parts.iter().skip(stored.parts.len()).for_each(|field| self.add(field));
         }
-        known.head.write(&mut self.graft.bytes);
+        let count = known.members().len() + left_out.len();
+        if known.is_map() { Head::Map(count) } else { Head::List(count) }.write(&mut self.graft.bytes);
         for (index, member) in known.members().enumerate() {
+            let ahead = left_out.drain(..left_out.partition_point(|(place, _)| *place <= index));
+            ahead.flat_map(|(_, member)| member).for_each(|part| self.keep(part));
             let (value, key) = member.split_last().expect("a member has a value");
             key.iter().for_each(|key| self.graft.bytes.extend(key.bytes));
             self.part(origins.get(&index).unwrap_or(&value), value)?;
         }
+        left_out.into_iter().flat_map(|(_, member)| member).for_each(|part| self.keep(part));
         Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! Turns a saved object's state into ledger records, and back.
 
 mod carry;
+mod caught;
 pub(super) mod fingerprint;
 mod graft;
 mod loading;
@@ -11,6 +12,7 @@ mod parked;
 mod record;
 mod redo;
 mod renamed;
+mod renumber;
 mod rivals;
 mod rows;
 mod salvage;
@@ -62,7 +64,7 @@ pub(super) struct Image {
     /// Of the state in memory, which is quicker to find.
     fingerprint: Option<u64>,
     /// The state's unknown parts, if it or any of its rows has some.
-    unknown: Option<Unknown>,
+    unknown: Option<Box<Unknown>>,
     /// Whether the state's `Deserialize` may look at its rows, so that a change to them could keep it from loading.
     reads_rows: bool,
     /// The save of what loading has added to the state. It goes first, when a method has run and could show that.
@@ -147,7 +149,7 @@ impl Image {
         })?;
         (image.tables, image.references, image.depth) = (loading.tables, loading.references, loading.depth);
         let in_rows = image.tables.values().any(|odd| !odd.unknown.is_empty());
-        image.unknown = unknown.or(in_rows.then(|| Unknown::none(known)));
+        image.unknown = unknown.or(in_rows.then(|| Unknown::none(known))).map(Box::new);
         image.fingerprint = image.probe(&state, false);
         Ok(Some((state, image, added > Added::Nothing || loading.has_added == Some(true))))
     }
@@ -203,14 +205,14 @@ impl Image {
             carrier: self.unknown.as_ref().map(|_| Box::default()),
             changes: Vec::new(),
         };
-        let spelling = Unknown::spelling(self.unknown.as_ref());
+        let spelling = Unknown::spelling(self.unknown.as_deref());
         let (encoded, saving) = during!(Saving(saving), || Record::encode(state, spelling, self.depth));
         let (known, caps) = encoded?;
         let mut record = known.clone();
         let Saving { before: mut dropped, after: mut tables, references, mut carrier, changes, .. } = saving;
         let hash = Some(blake3::hash(&record.bytes));
         if let (Some(carrier), Some(unknown)) = (&mut carrier, &mut self.unknown) {
-            *unknown = carrier.state(unknown, record);
+            **unknown = carrier.state(unknown, record);
             record = unknown.full.clone();
         }
         if !dropped.is_empty() {
@@ -246,7 +248,7 @@ impl Image {
         // Only now, so that a refused save leaves the references of the last good one.
         dropped.keys().for_each(|&id| self.references.forget_under(&self.space.table(id)));
         references.into_iter().for_each(|(key, caps)| self.references.set(&key, caps));
-        self.references.set(&self.key, Unknown::references(self.unknown.as_ref(), caps));
+        self.references.set(&self.key, renumber::references(self.unknown.as_deref(), &known, caps));
         (self.tables, self.hash, self.fingerprint) = (tables, hash, fingerprint);
         Ok(take(&mut self.owed).into_iter().chain(batches).collect())
     }

@@ -11,9 +11,10 @@ use serde::de::DeserializeOwned;
 use super::graft::Added;
 use super::names::Names;
 use super::session::Session;
+use super::steady::Steady;
 use super::tree::Tree;
 use super::unknown::Unknown;
-use super::{fingerprint, parked, renamed, salvage, session, steady, tree};
+use super::{fingerprint, parked, renamed, salvage, session, tree};
 use crate::codec::census::Census;
 use crate::codec::outline::Outline;
 use crate::codec::survey::Survey;
@@ -44,10 +45,10 @@ impl Depth {
 
     pub(super) fn are_alike(self, value: &impl Serialize, copy: &impl Serialize) -> bool {
         let print = fingerprint::comparable(value, self.nesting());
+        // A value that is written differently each time, such as an age, does not even print as itself.
         print.is_ok_and(|print| self.prints_as(copy, print) || !self.prints_as(value, print))
     }
 
-    /// A value that is written differently each time, such as an age, does not even print as itself.
     fn prints_as(self, value: &impl Serialize, print: u64) -> bool {
         fingerprint::comparable(value, self.nesting()).is_ok_and(|it| it == print)
     }
@@ -62,6 +63,14 @@ pub struct Record {
     pub(super) names: Names,
     /// Empty unless the bytes are as this program has just encoded them.
     pub(super) outline: Arc<Outline>,
+    /// Where its [`caught`](super::caught) parts start, once they have been found.
+    pub(super) caught: Vec<usize>,
+}
+
+/// What a saved reference loads as.
+pub(super) fn broken() -> Cap {
+    let why = "this reference was saved in an object's state, where only tickets last";
+    Cap::broken(Error::new(ErrorKind::NotDelivered, why))
 }
 
 /// What was made of a record.
@@ -79,7 +88,8 @@ impl Record {
         let encoder = &mut Encoder::new(&mut bytes, spelling, depth.nesting()).outlined(&mut outline);
         table::lend(&mut caps, || value.serialize(encoder)).map_err(|fault| codec::not_encoded(&fault))?;
         let (references, names) = (caps.len() as u32, Names::default());
-        Ok((Self { bytes: bytes.into(), spelling, depth, references, names, outline: outline.into() }, caps))
+        let (bytes, outline) = (bytes.into(), outline.into());
+        Ok((Self { bytes, spelling, depth, references, names, outline, caught: Vec::new() }, caps))
     }
 
     pub fn from_ledger(Encoded { references, bytes }: Encoded) -> Result<Self> {
@@ -91,7 +101,7 @@ impl Record {
         let depth = Depth(tree::depth(&mut rest).map_err(unreadable)?).max(Depth::USUAL);
         let names = if rest.is_empty() { Names::default() } else { records::from_bytes(rest)? };
         let bytes = bytes.slice(..bytes.len() - rest.len());
-        Ok(Self { bytes, spelling, depth, references, names, outline: Arc::default() })
+        Ok(Self { bytes, spelling, depth, references, names, outline: Arc::default(), caught: Vec::new() })
     }
 
     pub fn for_ledger(&self) -> Encoded {
@@ -101,11 +111,19 @@ impl Record {
     }
 
     pub fn with_bytes(&self, bytes: Vec<u8>) -> Self {
-        Self { bytes: bytes.into(), names: self.names.clone(), outline: Arc::default(), ..*self }
+        Self {
+            bytes: bytes.into(),
+            names: self.names.clone(),
+            outline: Arc::default(),
+            caught: Vec::new(),
+            ..*self
+        }
     }
 
     pub(super) fn tree(&self) -> Tree<'_> {
-        Tree::parse(&self.bytes, &self.outline.containers)
+        let mut tree = Tree::parse(&self.bytes, &self.outline.containers);
+        self.caught.iter().for_each(|start| tree.mark_caught(tree.address() + start));
+        tree
     }
 
     /// Its references are the `live` ones, or broken where those run out.
@@ -119,16 +137,12 @@ impl Record {
     }
 
     fn survey_with<T: DeserializeOwned>(&self, survey: Survey, live: &[Cap]) -> Result<(T, Survey)> {
-        let broken = || {
-            let why = "this reference was saved in an object's state, where only tickets last";
-            Cap::broken(Error::new(ErrorKind::NotDelivered, why))
-        };
         let caps = live.iter().cloned().chain(std::iter::repeat_with(broken));
         let (mut caps, survey) = (caps.take(self.references as usize).collect(), RefCell::new(survey));
         let decoder = &mut Decoder::new(&self.bytes, self.spelling, self.depth.nesting()).surveyed(&survey);
         let (value, faults) = Fault::count(|| codec::decode_with(decoder, &mut caps));
         let mut survey = Survey { faults, ..survey.into_inner() };
-        survey.part::<T>(self.bytes.as_ptr().addr());
+        survey.part(self.bytes.as_ptr().addr(), value.as_ref().ok());
         Ok((value?, survey))
     }
 
@@ -176,12 +190,15 @@ impl Record {
         loaded();
         let (copy, survey) =
             copy.map_err(|error| Error::failed(format!("it would not load again: {}", error.message())))?;
-        let keeps_the_rest = || -> Result<bool> {
-            let copy = Self::encode(&copy, known.spelling, self.depth)?.0;
-            Ok(steady::is_kept(known, &copy, &Self::encode(value, known.spelling, self.depth)?.0))
+        let differs_only_in_time = || -> Result<bool> {
+            // `known` has only the id of a table, where these have a hash of its rows.
+            let again = || Self::encode(value, known.spelling, self.depth).map(|(record, _)| record);
+            let (second, copy) = (again()?, Self::encode(&copy, known.spelling, self.depth)?.0);
+            let steady = Steady::of(&[known, &second], &again()?);
+            Ok(!steady.is_all() && steady.is_kept_in(&copy))
         };
         let is_copy = fingerprint::comparable(&copy, self.depth.nesting()).map_err(failed)? == original;
-        if !is_copy && (self.depth.prints_as(value, original) || !keeps_the_rest()?) {
+        if !is_copy && !differs_only_in_time()? {
             return Err(Error::failed(format!(
                 "it would load as another value: `Deserialize` does not undo `Serialize` somewhere in `{}`",
                 std::any::type_name::<T>()
@@ -193,17 +210,23 @@ impl Record {
         let opened = survey.has_buffered_newtype.then(opened).flatten();
         let types = opened.map_or(survey.types, |(_, survey)| survey.types);
         if !types.is_empty() || !is_copy {
-            self.check_types(types, value, &copy).map_err(failed)?;
+            self.check_types(types, value, &copy, !is_copy).map_err(failed)?;
         }
         Ok(copy)
     }
 
     /// Compares them again, with what the copy's load has shown of their types.
-    fn check_types<T: Serialize>(&self, types: Types, value: &impl Serialize, copy: &T) -> Result<(), Fault> {
+    fn check_types<T: Serialize>(
+        &self,
+        types: Types,
+        value: &impl Serialize,
+        copy: &T,
+        has_ticked: bool,
+    ) -> Result<(), Fault> {
         let print = || fingerprint::comparable_with(&types, value, self.depth.nesting());
         let original = print()?;
         if fingerprint::comparable_with(&types, copy, self.depth.nesting())? == original
-            || print()? != original && Census::of_copy(types, copy)?.changed(value)?.is_none()
+            || (has_ticked || print()? != original) && Census::of_copy(types, copy)?.changed(value)?.is_none()
         {
             return Ok(());
         }

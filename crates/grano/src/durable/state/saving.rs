@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use super::carry::Carrier;
 use super::record::{Depth, Record};
 use super::redo::Change;
+use super::renumber;
 use super::rows::{Oddities, Place, place};
 use super::unknown::Unknown;
 use crate::durable::records::{self, Space, TableId};
@@ -82,7 +83,8 @@ impl Saving {
             (Some(row), carrier, unknown) => {
                 let at = place(row.0, self.depth)?;
                 let (known, caps) = Record::encode(&row, Unknown::spelling(unknown.as_ref()), self.depth)?;
-                let (mut record, caps) = (known.clone(), Unknown::references(unknown.as_ref(), caps));
+                let (mut record, caps) =
+                    (known.clone(), renumber::references(unknown.as_ref(), &known, caps));
                 if let Some(carrier) = carrier {
                     let unknown = carrier.row::<V>(table, unknown.as_ref(), record, is_in_place);
                     carrier.check()?;

@@ -1,23 +1,42 @@
 //! Compares a copy with a value that is written differently each time, as one with an age in it is.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use super::fingerprint::hash;
 use super::record::Record;
 use super::tree::Tree;
 use crate::codec::outline::Form;
 
-/// Whether the copy has all that stayed the same between the value's `first` encoding, which it was made from, and its `last`.
-///
-/// The copy must be encoded between the two. An age that reads the same in both then does in the copy too.
-pub fn is_kept(first: &Record, copy: &Record, last: &Record) -> bool {
-    let [first, copy, last] = [first, copy, last].map(|record| {
-        let mut sums = HashMap::new();
-        add(&record.tree(), 0, &mut sums);
-        sums
-    });
-    let is_kept = |path| first.get(path) != last.get(path) || first.get(path) == copy.get(path);
-    first.keys().chain(copy.keys()).all(is_kept)
+/// What stays the same from one encoding of a value to the next.
+pub struct Steady {
+    last: HashMap<u64, u64>,
+    changing: HashSet<u64>,
+}
+
+impl Steady {
+    pub fn of(earlier: &[&Record], last: &Record) -> Self {
+        let (last, earlier) = (sums(last), earlier.iter().flat_map(|record| sums(record)));
+        let changing = earlier.filter(|(path, sum)| last.get(path).is_some_and(|now| now != sum));
+        Self { changing: changing.map(|(path, _)| path).collect(), last }
+    }
+
+    pub fn is_all(&self) -> bool {
+        self.changing.is_empty()
+    }
+
+    /// The copy must be made from the first encoding, and encoded before the last. An age that reads the same in both
+    /// then does in the copy too.
+    pub fn is_kept_in(&self, copy: &Record) -> bool {
+        let copy = sums(copy);
+        let is_kept = |path| self.changing.contains(path) || self.last.get(path) == copy.get(path);
+        self.last.keys().chain(copy.keys()).all(is_kept)
+    }
+}
+
+fn sums(record: &Record) -> HashMap<u64, u64> {
+    let mut sums = HashMap::new();
+    add(&record.tree(), 0, &mut sums);
+    sums
 }
 
 /// Sums the scalars by the fields that lead to them. A collection's members share a path, since a copy's may be in another order.

@@ -18,6 +18,8 @@ pub struct Tree<'a> {
     pub hash: u64,
     /// For a list or a map that this program has written.
     pub container: Option<Container>,
+    /// See [`caught`](super::caught).
+    pub is_caught: bool,
 }
 
 impl<'a> Tree<'a> {
@@ -32,7 +34,7 @@ impl<'a> Tree<'a> {
         let head = Head::read(input)?;
         let container =
             matches!(head, Head::List(_) | Head::Map(_)).then(|| outline.next().copied()).flatten();
-        let parts = (0..parts_of(head)).map(|_| Self::read(input, outline)).collect::<Result<Vec<_>, _>>()?;
+        let parts = (0..head.parts()).map(|_| Self::read(input, outline)).collect::<Result<Vec<_>, _>>()?;
         let bytes = &start[..start.len() - input.len()];
         let hash = match head {
             Head::List(_) => parts.iter().fold(hash("list"), |sum, item| hash((sum, item.hash))),
@@ -42,7 +44,15 @@ impl<'a> Tree<'a> {
             Head::Extension(REFERENCE, _) => hash("reference"),
             _ => hash(bytes),
         };
-        Ok(Self { head, bytes, parts, hash, container })
+        Ok(Self { head, bytes, parts, hash, container, is_caught: false })
+    }
+
+    /// Marks the part at this address.
+    pub fn mark_caught(&mut self, address: usize) {
+        match self.parts.partition_point(|part| part.address() <= address).checked_sub(1) {
+            Some(holder) => self.parts[holder].mark_caught(address),
+            None => self.is_caught = true,
+        }
     }
 
     pub fn address(&self) -> usize {
@@ -147,14 +157,6 @@ impl<'a> Tree<'a> {
     }
 }
 
-fn parts_of(head: Head<'_>) -> usize {
-    match head {
-        Head::List(items) => items,
-        Head::Map(pairs) => 2 * pairs,
-        _ => 0,
-    }
-}
-
 /// The keys of the map that these bytes start with, as far as they are text.
 pub fn keys(mut bytes: &[u8]) -> Result<Vec<&[u8]>, Fault> {
     let (Head::Map(count), mut keys) = (Head::read(&mut bytes)?, Vec::new()) else { return Ok(Vec::new()) };
@@ -162,10 +164,7 @@ pub fn keys(mut bytes: &[u8]) -> Result<Vec<&[u8]>, Fault> {
         if let Head::Text(key) = Head::read(&mut { bytes })? {
             keys.push(key);
         }
-        let mut left = 2;
-        while left > 0 {
-            left = left - 1 + parts_of(Head::read(&mut bytes)?);
-        }
+        Head::skip(&mut bytes, 2);
     }
     Ok(keys)
 }
@@ -181,7 +180,7 @@ pub fn depth(bytes: &mut &[u8]) -> Result<u32, Fault> {
         }
         *expected -= 1;
         deepest = deepest.max(open.len() - 1);
-        open.push(parts_of(Head::read(bytes)?));
+        open.push(Head::read(bytes)?.parts());
     }
     Ok(deepest as u32)
 }

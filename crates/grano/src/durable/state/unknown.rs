@@ -1,18 +1,17 @@
 //! What another version of the program saved in a record, and this one has no place for.
 //!
-//! That is a field which it ignores, a variant's name which it reads as `#[serde(other)]`, or digits that its
-//! float has no room for. A field that it reads but does not write, as with an alias or a migration, is not unknown.
+//! That is a field which it ignores, a variant's name which it reads as `#[serde(other)]`, a part that it has
+//! [`caught`], or digits that its float has no room for. A field that it reads but does not write, as with an alias or a migration, is not unknown.
 
 use std::collections::HashSet;
 
-use bytes::Bytes;
-use grano_vat::Cap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::caught;
 use super::graft::{Added, Graft, Unwritten};
 use super::record::Record;
-use super::unread::Unread;
+use super::unread::{Trial, Unread};
 use crate::codec::Spelling;
 use crate::codec::survey::Survey;
 
@@ -40,24 +39,34 @@ impl Unknown {
             return (None, Added::Nothing);
         }
         let (trees, faults) = ((stored.tree(), known.tree()), survey.faults);
-        let load = |bytes, wants_encoding: bool| {
+        let may_catch = faults > 0 || !survey.buffered.is_empty();
+        let copy = |bytes| {
             let (copy, survey) = stored.with_bytes(bytes).survey::<T>(&[]).ok()?;
-            match (survey.faults <= faults, wants_encoding) {
-                (false, _) => None,
-                (true, false) => Some(Bytes::new()),
-                (true, true) => Some(Record::encode(&copy, known.spelling, known.depth).ok()?.0.bytes),
-            }
+            (survey.faults <= faults).then_some(copy)
         };
-        let unread = Unread::find(&trees.0, &trees.1, survey, &load);
+        let trial = Trial {
+            stored: &trees.0,
+            known: &trees.1,
+            loads: &|bytes| copy(bytes).is_some(),
+            loads_at_all: &|bytes| stored.with_bytes(bytes).decode::<T>(&[]).is_ok(),
+            load: &|bytes| Some(Record::encode(&copy(bytes)?, known.spelling, known.depth).ok()?.0),
+        };
+        let mut unread = Unread::find(&trial, survey);
+        if may_catch && let Ok(unread) = &mut unread {
+            unread.caught = caught::find(&trial, known, unread, faults > 0);
+        }
         // A migration is saved with the next change, unless it makes something up.
         let made_up = || if stored.loads_as(value) { Added::Nothing } else { Added::Values };
         let graft = |unwritten| {
             let unread = unread.as_ref().map_err(Clone::clone)?;
-            let Graft { bytes, buffered_fields, added, is_reshaped, to_confirm } =
+            let Graft { bytes, caught, buffered_fields, added, is_reshaped, to_confirm } =
                 Graft::of(&trees.0, &trees.1, unread, unwritten)?;
             let added = if is_reshaped && added < Added::Values { added.max(made_up()) } else { added };
-            let full =
-                Record { references: stored.references.max(known.references), ..stored.with_bytes(bytes) };
+            let full = Record {
+                references: stored.references.max(known.references),
+                caught,
+                ..stored.with_bytes(bytes)
+            };
             match to_confirm {
                 Some(name) if !full.loads_as(value) => Err(name),
                 _ => Ok((Self { full, known: known.clone(), buffered_fields, stranded: None }, added)),
@@ -82,11 +91,6 @@ impl Unknown {
 
     pub fn is_some(&self) -> bool {
         self.full.bytes != self.known.bytes
-    }
-
-    /// The references for `full` to be loaded with, given those of `known`. Stranded bytes may number them in another order.
-    pub fn references(unknown: Option<&Self>, caps: Vec<Cap>) -> Vec<Cap> {
-        if caps.len() > 1 && unknown.is_some_and(|it| it.stranded.is_some()) { Vec::new() } else { caps }
     }
 
     /// Unknown parts cannot be respelled, so the rest of their record is spelled as they are.

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use super::fingerprint::hash;
 use super::pairing::{Fate, fates};
+use super::record::Record;
 use super::tree::Tree;
 use crate::codec::head::Head;
 use crate::codec::outline::Form;
@@ -17,12 +18,12 @@ use crate::codec::survey::Survey;
 
 /// An extension of no known type. Only code that ignores a value can load this in its place.
 const VALUE: &[u8] = b"\xd4\x7f\0";
-const TEXT: &[u8] = b"\xb0\0no such variant";
+pub const TEXT: &[u8] = b"\xb0\0no such variant";
 /// Bytes that are not text, alone and as a key. An enum or a tag takes one of them for a name, and a string neither.
 const NAMES: [&[u8]; 2] = [b"\xc4\x01\xff", b"\x81\xc4\x01\xff\xc0"];
 
 /// A type falls back on one name, so a field that gives many others is being migrated.
-const MOST_NAMES_PER_FIELD: usize = 16;
+pub const MOST_NAMES_PER_FIELD: usize = 16;
 /// How much may be loaded again for fields whose type is not known, and how many may be tried in any case.
 const LOOSE_BYTES: usize = 128 << 20;
 const LEAST_LOOSE: usize = 64;
@@ -35,27 +36,22 @@ pub struct Unread {
     values: Vec<usize>,
     names: Vec<usize>,
     buffered: Vec<usize>,
+    pub caught: Vec<usize>,
 }
-
-/// Loads other bytes in the record's place, and gives the value encoded again if asked. `None` if reading them met
-/// more errors than reading the record did.
-pub type Load<'l> = &'l dyn Fn(Vec<u8>, bool) -> Option<bytes::Bytes>;
 
 impl Unread {
     /// It fails with what an error should call the parts that it could not try.
-    pub fn find(stored: &Tree<'_>, known: &Tree<'_>, survey: Survey, load: Load<'_>) -> Result<Self, String> {
-        let mut unread =
-            Self { values: survey.ignored, names: survey.strange_names, buffered: survey.buffered };
-        let (trial, tries) =
-            (Trial { stored, known, load }, (LOOSE_BYTES / stored.bytes.len()).max(LEAST_LOOSE));
+    pub fn find(trial: &Trial<'_, '_>, survey: Survey) -> Result<Self, String> {
+        let Survey { ignored: values, strange_names: names, buffered, .. } = survey;
+        let mut unread = Self { values, names, buffered, caught: Vec::new() };
         let mut suspects = Suspects {
             unread: &unread,
-            trial: &trial,
-            tries,
+            trial,
+            tries: trial.most_tries(),
             groups: HashMap::new(),
             collections: HashMap::new(),
         };
-        suspects.compare(stored, known, Site::default());
+        suspects.compare(trial.stored, trial.known, Site::default());
         let values = suspects.groups.iter().filter(|(group, _)| group.test == Test::Value);
         let values = Vec::from_iter(values.flat_map(|(_, parts)| parts).copied());
         let all_values = !values.is_empty() && trial.is_unread(Test::Value, &values);
@@ -78,7 +74,11 @@ impl Unread {
     }
 
     pub fn is(&self, part: &Tree<'_>) -> bool {
-        self.is_value(part) || self.names.binary_search(&part.address()).is_ok()
+        self.is_value(part) || self.is_caught(part) || self.names.binary_search(&part.address()).is_ok()
+    }
+
+    pub fn is_caught(&self, part: &Tree<'_>) -> bool {
+        self.caught.binary_search(&part.address()).is_ok()
     }
 
     pub fn is_buffered(&self, part: &Tree<'_>) -> bool {
@@ -91,7 +91,7 @@ impl Unread {
             let next = addresses.get(addresses.partition_point(|&address| address < part.address()));
             next.is_some_and(|address| address - part.address() < part.bytes.len())
         };
-        if ![&self.values, &self.names].into_iter().any(is_within) {
+        if ![&self.values, &self.names, &self.caught].into_iter().any(is_within) {
             return None;
         }
         let field = part.entries().find(|(_, value)| part.is_map() && self.is_value(value));
@@ -229,14 +229,8 @@ impl<'a> Suspects<'_, 'a> {
     /// Whether the type reads every entry of this map. A struct passes over one that it has no name for.
     fn is_collection(&mut self, map: &Tree<'a>, site: Site) -> bool {
         *self.collections.entry((site.field, shape(map))).or_insert_with(|| {
-            let mut longer = Vec::new();
-            Head::Map(map.members().len() + 1).write(&mut longer);
-            [TEXT, VALUE]
-                .into_iter()
-                .chain(map.parts.iter().map(|part| part.bytes))
-                .for_each(|it| longer.extend(it));
             self.tries = self.tries.saturating_sub(1);
-            self.tries > 0 && (self.trial.load)(self.trial.spoil(&[map.bytes], &longer), false).is_none()
+            self.tries > 0 && self.trial.reads_every_entry(map)
         })
     }
 
@@ -271,17 +265,36 @@ impl<'a> Suspects<'_, 'a> {
     }
 }
 
-struct Trial<'t, 'a> {
-    stored: &'t Tree<'a>,
-    known: &'t Tree<'a>,
-    load: Load<'t>,
+/// Loads other bytes in a record's place. That fails if it meets more errors than loading the record did.
+pub struct Trial<'t, 'a> {
+    pub stored: &'t Tree<'a>,
+    pub known: &'t Tree<'a>,
+    pub loads: &'t dyn Fn(Vec<u8>) -> bool,
+    /// With any number of errors.
+    pub loads_at_all: &'t dyn Fn(Vec<u8>) -> bool,
+    /// Gives the value, encoded again.
+    pub load: &'t dyn Fn(Vec<u8>) -> Option<Record>,
 }
 
 impl Trial<'_, '_> {
+    pub fn most_tries(&self) -> usize {
+        (LOOSE_BYTES / self.stored.bytes.len()).max(LEAST_LOOSE)
+    }
+
+    pub fn reads_every_entry(&self, map: &Tree<'_>) -> bool {
+        let mut longer = Vec::new();
+        Head::Map(map.members().len() + 1).write(&mut longer);
+        [TEXT, VALUE]
+            .into_iter()
+            .chain(map.parts.iter().map(|part| part.bytes))
+            .for_each(|it| longer.extend(it));
+        !(self.loads)(self.spoil(&[map.bytes], &longer))
+    }
+
     fn is_unread(&self, test: Test, parts: &[&[u8]]) -> bool {
         let keeps_its_texts = |spoiled| self.keeps_its_texts(self.spoil(parts, spoiled));
         match test {
-            Test::Value => (self.load)(self.spoil(parts, VALUE), false).is_some(),
+            Test::Value => (self.loads)(self.spoil(parts, VALUE)),
             Test::Text => keeps_its_texts(TEXT),
             Test::Name => NAMES.into_iter().any(keeps_its_texts),
         }
@@ -289,7 +302,7 @@ impl Trial<'_, '_> {
 
     /// A text that differs from load to load, such as a time, proves nothing.
     fn keeps_its_texts(&self, record: Vec<u8>) -> bool {
-        let texts_of = |record| (self.load)(record, true).map(|bytes| texts(&Tree::parse(&bytes, &[])));
+        let texts_of = |record| (self.load)(record).map(|copy| texts(&copy.tree()));
         let (Some(now), before) = (texts_of(record), texts(self.known)) else { return false };
         if now == before || now.values().sum::<usize>() != before.values().sum() {
             return now == before;
@@ -298,7 +311,7 @@ impl Trial<'_, '_> {
         before.iter().all(|(text, count)| now.get(text) >= Some(count) || again.get(text) != Some(count))
     }
 
-    fn spoil(&self, parts: &[&[u8]], spoiled: &[u8]) -> Vec<u8> {
+    pub fn spoil(&self, parts: &[&[u8]], spoiled: &[u8]) -> Vec<u8> {
         let places = parts.iter().map(|part| (part.as_ptr().addr() - self.stored.address(), part.len()));
         let (mut out, mut copied) = (Vec::new(), 0);
         for (at, length) in BTreeMap::from_iter(places) {
@@ -313,7 +326,7 @@ impl Trial<'_, '_> {
     }
 }
 
-fn shape(map: &Tree<'_>) -> u64 {
+pub fn shape(map: &Tree<'_>) -> u64 {
     map.entries().fold(0, |sum, (key, _)| sum.wrapping_add(key.hash))
 }
 

@@ -16,8 +16,11 @@ impl<'t, 'a> Was<'t, 'a> {
 
     /// A list's items, or a map's known values. Each has its key, or itself if it is an item.
     pub fn parts(self) -> Vec<(&'t Tree<'a>, Self)> {
+        if self.full.is_caught {
+            return Self { full: self.known, ..self }.parts();
+        }
         if !self.known.is_map() {
-            let items = self.full.parts.iter().zip(&self.known.parts);
+            let items = self.full.parts.iter().filter(|item| !self.leaves_out(item)).zip(&self.known.parts);
             return items.map(|(full, known)| (known, Self { full, known })).collect();
         }
         let full = self.full.by_key();
@@ -25,13 +28,21 @@ impl<'t, 'a> Was<'t, 'a> {
         self.known.entries().map(|(key, known)| (key, was(key, known))).collect()
     }
 
-    /// A struct's unknown fields.
+    /// Whether loading has left this item out of the list.
+    pub fn leaves_out(self, item: &Tree<'_>) -> bool {
+        item.is_caught && self.full.parts.len() > self.known.parts.len()
+    }
+
+    /// A struct's unknown fields, or the entries that loading has left out of a map.
     pub fn extra(self) -> Vec<(&'t Tree<'a>, &'t Tree<'a>)> {
-        if !self.known.is_struct() || !self.has_unknown() {
+        if !self.known.is_map() || self.full.is_caught || !self.has_unknown() {
             return Vec::new();
         }
         let known = self.known.by_key();
-        self.full.entries().filter(|(key, _)| !known.contains_key(&key.hash)).collect()
+        let is_extra = |key: &Tree<'_>, value: &Tree<'_>| {
+            !known.contains_key(&key.hash) && (self.known.is_struct() || value.is_caught)
+        };
+        self.full.entries().filter(|(key, value)| is_extra(key, value)).collect()
     }
 
     /// The name of an unknown part of it.
@@ -43,18 +54,22 @@ impl<'t, 'a> Was<'t, 'a> {
             }
             (None, Some((_, part))) => part.name(),
             (None, None) if self.known.is_float() => "the digits of a number".to_owned(),
-            (None, None) => self.full.name(),
+            (None, None) => self.full.parts.iter().find(|part| part.is_caught).unwrap_or(self.full).name(),
         }
     }
 
-    /// Whether it has an unknown part that no method can remove, being in no `Option` or collection.
+    /// Whether it has an unknown part that no method can remove, being in no `Option` and no member of a collection.
     pub fn has_fixed_unknown(self) -> bool {
         self.has_unknown()
             && self.known.container.is_none_or(|container| {
                 let holds_one = || self.parts().into_iter().any(|(_, part)| part.has_fixed_unknown());
-                matches!(container.form, Form::Struct | Form::OpenStruct | Form::Tuple)
-                    && !container.is_optional
-                    && (!self.extra().is_empty() || holds_one())
+                !container.is_optional
+                    && match container.form {
+                        Form::Struct | Form::OpenStruct | Form::Tuple => {
+                            !self.extra().is_empty() || holds_one()
+                        }
+                        _ => self.full.parts.len() > self.known.parts.len(),
+                    }
             })
     }
 }

@@ -81,7 +81,8 @@ where
         match stand_in.map_err(|error| ser::Error::custom(error.message()))? {
             StandIn::Id(id) => id.serialize(serializer),
             StandIn::Rows => self.rows.serialize(serializer),
-            StandIn::Token(token) => serializer.serialize_newtype_struct("Table", &token),
+            // In a tuple, so that it is not taken for an id that has changed with time.
+            StandIn::Token(token) => serializer.serialize_newtype_struct("Table", &(token,)),
         }
     }
 }
