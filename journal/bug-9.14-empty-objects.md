@@ -9,4 +9,8 @@ tokio threads meanwhile. That table and the node's list of instances also grew b
 
 **Test.** `a_sweep_lets_others_in_and_looks_at_each_slot_once`, in `grano/src/durable/slots.rs`.
 
-**Still open.** The memory, which was not tried. It is spread over an object's gate and row, its outbox, its image, a `watch` channel and six copies of its name.
+**The memory.** Counted by block size over 100,000 objects, each took 3,444 bytes of heap, and now takes 2,680. Its unknown parts are boxed, a semaphore replaces a `watch` channel, and two copies of its name are gone.
+`memory/saved_objects.rs` holds it to that.
+
+**Still open.** The rest is some twenty blocks, none over 352 bytes: the object and its row, its gate and that gate's tree of rows, its outbox, its image, and the trees that find it. The allocator adds about half again.
+Halving that would take objects that share one gate and one outbox until they are used, which was not built.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use grano_vat::{Cap, Gate, Pause, Result, WeakCap};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::Semaphore;
 
 use super::Services;
 use super::records::{ObjectName, Space};
@@ -23,7 +23,7 @@ type Key = (Space, ObjectName);
 /// The instances of saved and restored objects whose `Drop` has not returned.
 #[derive(Default)]
 pub(super) struct Instances {
-    named: Arc<Mutex<BTreeMap<Key, Vec<Instance>>>>,
+    named: Arc<Mutex<BTreeMap<Arc<Key>, Vec<Instance>>>>,
     /// The objects that nothing can rebuild, by the numbers that their grants bear.
     unique: Mutex<HashMap<u128, Unique>>,
 }
@@ -43,8 +43,8 @@ pub(super) fn is_fit(object: &WeakCap, gates: &[Arc<Gate>]) -> bool {
 struct Instance {
     object: WeakCap,
     maker: Maker,
-    /// Closes once it has been dropped.
-    dropped: watch::Receiver<()>,
+    /// It has no permits, and closes once the instance has been dropped. A `watch` channel is six times as large.
+    dropped: Arc<Semaphore>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -57,15 +57,16 @@ pub(super) enum Maker {
 
 impl Instances {
     pub fn enrol(&self, space: Space, name: &ObjectName, object: &Cap, maker: Maker) {
-        let (key, (alive, dropped)) = ((space, name.clone()), watch::channel(()));
-        let instance = Instance { object: object.downgrade().unwrap_or_default(), maker, dropped };
+        let (key, alive) = (Arc::new((space, name.clone())), Arc::new(Semaphore::new(0)));
+        let instance =
+            Instance { object: object.downgrade().unwrap_or_default(), maker, dropped: alive.clone() };
         self.named.lock().entry(key.clone()).or_insert_with(|| Vec::with_capacity(1)).push(instance);
         let all = self.named.clone();
         object.keep_until_dropped(scopeguard::guard(alive, move |alive| {
-            drop(alive);
+            alive.close();
             let mut all = all.lock();
             if let Some(instances) = all.get_mut(&key) {
-                instances.retain(|instance| instance.dropped.has_changed().is_ok());
+                instances.retain(|instance| !instance.dropped.is_closed());
                 if instances.is_empty() {
                     all.remove(&key);
                 }
@@ -100,9 +101,9 @@ impl Services {
         if term.is_ended() {
             return Err(moved());
         }
-        for mut instance in earlier.into_iter().flatten() {
+        for instance in earlier.into_iter().flatten() {
             match instance.object.upgrade() {
-                None => _ = instance.dropped.changed().await,
+                None => _ = instance.dropped.acquire().await,
                 // Whoever keeps a broken reference must not keep the state, to be dropped at any time.
                 Some(object) if instance.maker == Maker::Node => {
                     self.blocking(move || Ok(object.pause().is_some_and(|pause| evict(&pause)))).await?;

@@ -32,7 +32,7 @@ pub(super) struct Outbox {
     pub tenant: Arc<Tenant>,
     pub term: Arc<LeaderTerm>,
     pub peer: Peer,
-    name: ObjectName,
+    pub name: ObjectName,
     /// Told whenever changes are lost, to a panic or to a failed save.
     pub loss: Notify,
     admission: Admission,

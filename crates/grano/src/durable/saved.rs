@@ -54,8 +54,7 @@ impl Peer {
             for batch in image.save(&object)? {
                 term.write_in_turn(tenant.space, batch).await?;
             }
-            let resident =
-                host(Outbox::new(tenant.clone(), term, name.clone())?, name.clone(), object, image);
+            let resident = host(Outbox::new(tenant.clone(), term, name.clone())?, object, image);
             let _held = tenant.settle_in(&mut slot, &name, resident);
             slot.as_mut().and_then(Loaded::reference).ok_or_else(moved)
         };

@@ -41,13 +41,13 @@ pub(super) struct Resident {
 /// Reads a saved object from the ledger and hosts it. This blocks.
 pub(super) fn load<O: Savable>(outbox: Arc<Outbox>, name: ObjectName) -> Result<Resident> {
     let (object, image) = read::<O>(&outbox, &name, References::default())?;
-    Ok(host(outbox, name, object, image))
+    Ok(host(outbox, object, image))
 }
 
-pub(super) fn host<O: Savable>(outbox: Arc<Outbox>, name: ObjectName, object: O, image: Image) -> Resident {
+pub(super) fn host<O: Savable>(outbox: Arc<Outbox>, object: O, image: Image) -> Resident {
     let warmth = Warmth::default();
     let visitors = O::holds_references().then(|| Visitors::new(&outbox));
-    let home = Home { name, outbox: outbox.clone(), warmer: warmth.warmer(), visitors: visitors.clone() };
+    let home = Home { outbox: outbox.clone(), warmer: warmth.warmer(), visitors: visitors.clone() };
     let object = outbox.peer.raw().host(Saved::boxed(object, image, home));
     outbox.belong_to(&object);
     Resident { object, outbox, warmth, visitors }
@@ -84,7 +84,6 @@ type Outcome = std::thread::Result<()>;
 /// What stays the same when the state is read again.
 #[derive(Clone)]
 struct Home {
-    name: ObjectName,
     outbox: Arc<Outbox>,
     warmer: Warmer,
     /// `None` if its type holds no references.
@@ -241,7 +240,7 @@ async fn roll_back<O: Savable>(
         if spoiled.has_lost_one_way() {
             return Err(Error::failed("a method panicked, which undid a one-way message that ran beside it"));
         }
-        let (object, image) = read::<O>(&home.outbox, &home.name, references)?;
+        let (object, image) = read::<O>(&home.outbox, &home.outbox.name, references)?;
         paused.fill(Saved::boxed(object, image, home));
         Ok(())
     };

@@ -7,6 +7,7 @@ mod heap;
 mod large_values;
 mod listings;
 mod pending_promises;
+mod saved_objects;
 mod scans;
 mod stopped_nodes;
 #[path = "../cases/support.rs"]
