@@ -17,6 +17,8 @@ use crate::turn;
 
 /// How many of a method's calls may be the one that passes its message on. A flood of its own can still be refused.
 const PLACES: u8 = 16;
+/// A call may be this much longer than twice its method's message, and still count as that message.
+const WRAPPING: usize = 1024;
 
 impl Claim {
     /// For the next call of a method whose message had this claim, and which has taken that many places.
@@ -47,11 +49,25 @@ impl Message {
         if matches!(&target.end().0, Kind::Remote(remote) if remote.export == ExportId::ROOT) {
             return self.claim = Claim::NotShed;
         }
+        // Small messages that have all been admitted could otherwise make any number of large calls.
+        let cost = self.payload.cost();
+        if cost > 2 * turn::cost() + WRAPPING && turn::peer().is_some_and(|peer| !peer.has_inbox_room(cost)) {
+            return self.claim = Claim::NotShed;
+        }
         let is_elsewhere =
             |peer: &Arc<Peer>| target.hosted().is_none_or(|(_, host)| !Arc::ptr_eq(host, peer));
-        let room = turn::peer().filter(is_elsewhere).map(|peer| InboxRoom::take(peer, self.payload.cost()));
+        let room = turn::peer().filter(is_elsewhere).map(|peer| InboxRoom::take(peer, cost));
         self.responder =
             Responder(Recipient::PassedOn(Box::new((room, std::mem::take(&mut self.responder)))));
+    }
+}
+
+impl Peer {
+    fn has_inbox_room(&self, bytes: usize) -> bool {
+        let mut state = self.vat.lock();
+        // The last calls' room may not have been counted yet.
+        state.obey(&self.vat);
+        state.accounts.admit_many(self.id, Resource::InboxBytes, bytes, 0).is_ok()
     }
 }
 

@@ -128,6 +128,7 @@ impl Cleared {
         }
         (turn.tally.inherited, turn.tally.wants_reply) =
             (responder.served_through(), responder.wants_reply());
+        turn.tally.cost = payload.cost() as u32;
         if turn.has_exit() {
             responder = turn.admit(&mut payload, responder);
         }

@@ -59,6 +59,8 @@ pub(crate) struct Tally {
     /// What its message was owed, and how many of its calls have taken that message's place.
     pub claim: Claim,
     places: AtomicU8,
+    /// What that message cost.
+    pub cost: u32,
     rare: OnceArc<Mutex<Rare>>,
     /// Zero until it is needed.
     number: AtomicU64,
@@ -140,6 +142,7 @@ impl Tally {
             is_for_share: self.is_for_share,
             claim: self.claim,
             places: self.places.load(Relaxed).into(),
+            cost: self.cost,
             rare,
             number: self.number.load(Relaxed).into(),
             has_exit: self.has_exit,
@@ -283,6 +286,11 @@ fn giver() -> Option<ObjectId> {
 /// Whether a method of another object than this is running, and has yet to wait for anything.
 pub(crate) fn is_passing_on_to(object: ObjectId) -> bool {
     with_call(|call| call.object != object && !call.tally.is_late.load(Relaxed)) == Some(true)
+}
+
+/// What the message being served cost.
+pub(crate) fn cost() -> usize {
+    with_call(|call| call.tally.cost as usize).unwrap_or_default()
 }
 
 /// Whether the running code is part of a call.

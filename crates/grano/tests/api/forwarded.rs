@@ -50,6 +50,10 @@ impl Editor {
     pub fn append_slowly(&self, number: usize) -> Reply<()> {
         self.0.as_ref().unwrap().append_slowly(number)
     }
+
+    pub fn append_blank_page(&self, number: usize) -> Reply<()> {
+        self.append(number, Bytes::from(vec![0; 256 << 10]))
+    }
 }
 
 async fn editor(carol: &Peer, dave: &Peer, own: &Ref<Doc>) -> Ref<Editor> {
@@ -141,4 +145,19 @@ async fn a_full_inbox_leaves_no_gap_in_what_a_saved_facet_passes_on() {
     let (own, saved) = (dave.host(doc.clone()), carol.create("editor", Editor::default()).await.unwrap());
     saved.point_at(give(&dave, &own, &carol).await.unwrap()).await.unwrap();
     assert!(flood_busy(&doc, &own, &give(&carol, &saved, &alice).await.unwrap()).await >= 16);
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_one_way_messages_cannot_make_a_facet_pass_every_limit_with_large_calls() {
+    let (network, doc) = (Network::new(), Doc::default());
+    let node = node(&network, small_inbox()).await;
+    let (carol, dave) = (node.transient_peer(), node.transient_peer());
+    let own = dave.host(doc.clone());
+    let editor = editor(&carol, &dave, &own).await;
+    let busy = own.stay_busy();
+    (0..200).try_for_each(|number| editor.oneway().append_blank_page(number)).unwrap();
+    busy.await.unwrap();
+    sleep(SECOND).await;
+    let queued = doc.0.lock().len();
+    assert!((3..=5).contains(&queued), "{queued} pages of 256 KiB waited in an inbox of 1 MiB");
 }
