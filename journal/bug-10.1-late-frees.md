@@ -25,11 +25,29 @@ A sender that awaits `ready` has an empty lane, and one with a few calls in flig
 
 **Cost.** That refusal. A burst of over 64 KiB on a quiet link waits at its sender, where calls cannot be pipelined on it. The wait was not measured on a fast path. Through a policer, small calls take up to 7% longer in the simulator.
 
-**What is left.**
-
-- A burst that was accepted at once takes as long as the path needs. Nothing can mend that: commit 832e36d failed such messages, and broke 1.3 million references in `rush-hour`.
-- A dead holder's exports stay for 42.5 s. So if a sender is killed, its messages must not have waited over 17.5 s. At three times what the path carries, spread over 60,000 objects, some wait 45 s: each empty lane still takes a train.
-  That run still frees about 110 objects late, after up to 89 s. Refusing by session, once a round of turns takes too long, should mend it. It needs `ready` to wait for the session too, and was not built.
-
 **Tests.** `an_object_whose_last_message_is_sent_beside_a_backlog_is_freed_in_time`, `a_certificate_does_not_expire_behind_a_backlog`, `a_large_message_takes_turns_with_a_backlog_of_small_ones` and
 `a_steady_overload_of_the_path_is_refused_before_it_keeps_an_object_for_a_minute`, in the same file.
+
+## An overload that is spread thin
+
+A dead holder's exports stay for 42.5 s. So if a sender is killed, its messages must not have waited over 17.5 s. On one core the two `late-frees` workloads still freed 101 and 144 objects late, after up to 87 s.
+
+| Cause | Fix |
+|---|---|
+| Refusals began once a message had waited 8 s. At k times what the path carries, the last to be accepted then waits 8k s. A wait for credit did not count at all. | The wait is foretold. With over 1,024 on its link, a session takes no more if a round of its lanes would take over 4 s at its pace, or at its share of the link's. `ready` waits from half of that. |
+| A lane sent one message in each round, so a train of four waited for four rounds. | After a second of waiting, a lane's turn is 32 KiB or more. |
+| A session whose turn was cut short by a full link went to the back. With 1,300 sessions, the rest waited 25 s more. | It finishes its turn first. |
+
+The clock of that rule stops while nothing is acknowledged, and a session that began to wait in an outage is judged that much later.
+
+**Wrong guesses.** The first form judged after 4 s, allowed 8 s, and never refused a session with under 4 KiB waiting. It left from 10 to 140 late objects: one session was offered 16 times its pace, and 1,300 modest sessions made a round of 25 s.
+Not judging for 4 s after any second with no acknowledgement let a flood in whenever a path narrowed, since one old batch then takes that long.
+
+**Cost.** That refusal, which also meets a quiet reference in the flooding session. The slow path's workload had 7% more errors. A link with waiting messages asks for up to ten more acknowledgements a second.
+
+**Tests.** The three in `grano-sim/tests/races/rounds.rs`.
+
+## What is left
+
+- A burst that was accepted at once takes as long as the path needs, and the path may slow down afterwards. Its messages must reach their object, so nothing can mend that: commit 832e36d failed them, and broke 1.3 million references in `rush-hour`.
+- A flood of a few objects is still refused only once its first message has waited 8 s. If its sender then dies, they can be late.

@@ -6,6 +6,7 @@ use crate::effort::Deque;
 use crate::gatekeeper::Change;
 use crate::host::Host;
 use crate::ids::{Import, LinkId, SessionId};
+use crate::link::rounds::TURN;
 
 /// One of our messages that has its number. It is encoded only when it goes.
 pub struct Outgoing<H: Host> {
@@ -108,11 +109,25 @@ pub struct Lap {
     pub next: u32,
     /// How many slots it has yet to pass. Zero once it is over.
     pub left: u64,
+    /// The session whose turn a full link cut short, and the bytes that are left of that.
+    interrupted: Option<(u32, usize)>,
 }
 
 impl Lap {
     /// Every slot, and one more, so that `left` is zero only when [`Self::go_to`] has said so.
     pub const WHOLE: u64 = (1 << u32::BITS) + 1;
+
+    /// The bytes that a session may send now.
+    pub fn turn_of(&mut self, slot: u32) -> usize {
+        self.interrupted.take().filter(|it| it.0 == slot).map_or(TURN, |it| it.1)
+    }
+
+    /// A session goes on when the link has room, or the `rest` of its turn would wait for another whole round.
+    pub fn interrupt(&mut self, slot: u32, rest: usize) {
+        if rest > 0 {
+            (self.next, self.interrupted) = (slot, Some((slot, rest)));
+        }
+    }
 
     /// Moves past a slot, unless that would complete the round. `None` ends it too.
     pub fn go_to(&mut self, slot: Option<u32>) -> Option<u32> {

@@ -5,6 +5,8 @@
 
 use grano_wire::{Frame, Target};
 
+use crate::link::rounds::Rounds;
+
 /// Even a link that has been quiet takes this much at once.
 const LEAST_MESSAGES: usize = 64 << 10;
 /// Replies get this many times the room of messages, since holding their calls back costs more.
@@ -27,6 +29,7 @@ pub struct Pace {
     pub is_full_of_replies: bool,
     /// For how many ticks in all it has been full of messages.
     pub full_ticks: u32,
+    pub rounds: Rounds,
 }
 
 impl Pace {

@@ -15,6 +15,7 @@ use crate::host::{Described, Host, Receipt};
 use crate::ids::{Import, Lane, LinkId, SessionId};
 use crate::link::lanes::{Lap, Outgoing, Queue, Since, Waiter};
 use crate::link::log::Urgency;
+use crate::link::rounds::lane_turn;
 use crate::link::uploads::{Large, Upload};
 use crate::rules::{Rule, mark};
 use crate::session::Parties;
@@ -30,12 +31,12 @@ const LARGE_WINDOW: usize = 8 << 20;
 const SESSION_BACKLOG: usize = 128 << 20;
 /// With this much of a session's messages waiting for it, a host says so.
 const FULL: usize = WINDOW / 2;
-/// What a session sends in one turn, while others may be waiting for its link.
-const TURN: usize = 32 << 10;
 /// A waiting message keeps objects from being freed. So with this many on a link, a lane that has waited this long
 /// for the path takes no more. That is twice the outage which must go unnoticed.
 const PATH_JAM: usize = 1024;
 const PATH_DELAY: Duration = Duration::from_secs(8);
+/// So does a session that would take this long over a round of its lanes. If it dies, they stay for 42.5 s more.
+const LONGEST_ROUND: Duration = Duration::from_secs(4);
 /// How long a host's word that it is behind stands.
 const BEHIND: Duration = Duration::from_millis(200);
 
@@ -154,12 +155,27 @@ impl<H: Host> Endpoint<H> {
         }
         let first = self.queue(lane).and_then(|queue| queue.waiters.front());
         let is_jammed = link.waiters > PATH_JAM && !self.accounts.is_the_nodes(session.peer);
-        if is_jammed && (is_stuck(first) || is_stuck(in_rotation)) {
+        if is_jammed
+            && (is_stuck(first)
+                || is_stuck(in_rotation)
+                || self.is_round_long(lane.session, LONGEST_ROUND, Duration::ZERO))
+        {
             return Err(Error::overloaded(
                 "the path to the host is not keeping up; `ready` waits until it does",
             ));
         }
         Ok(())
+    }
+
+    fn is_round_long(&self, s: u32, limit: Duration, ahead: Duration) -> bool {
+        let (session, link) = (&self.sessions[s], &self.links[self.sessions[s].link]);
+        let lanes = link.rotations.get(&s).map_or(0, |rotation| rotation.len());
+        link.log.pace.rounds.is_long(
+            s,
+            session.waiting.min(lanes * lane_turn(lanes)),
+            limit.max(self.config.quotas.queue_delay),
+            ahead,
+        )
     }
 
     /// The part of that which is about memory.
@@ -194,9 +210,17 @@ impl<H: Host> Endpoint<H> {
         session.reported().is_some() || session.is_live() && flows && has_spare
     }
 
-    /// The same for what all the peer's sessions share. The host is not told when this changes.
+    /// The same for the path, and for what all the peer's sessions share. The host is not told when this changes.
     pub fn has_shared_room(&self, import: Import) -> bool {
-        let Some(session) = self.live_session(import.session).map(|s| &self.sessions[s]) else { return true };
+        let Some(s) = self.live_session(import.session) else { return true };
+        let session = &self.sessions[s];
+        let is_crowded = self.links[session.link].waiters > PATH_JAM / 4 * 3;
+        if is_crowded
+            && !self.accounts.is_the_nodes(session.peer)
+            && self.is_round_long(s, LONGEST_ROUND / 2, 3 * TICK)
+        {
+            return false;
+        }
         let (peer, resource) = (session.peer, Resource::WaitingBytes);
         let waiting = self.accounts.used(peer, resource);
         waiting == 0
@@ -295,11 +319,29 @@ impl<H: Host> Endpoint<H> {
             if can_start(queue) {
                 let waiter = queue.pop().expect("it can start");
                 self.links[l].waiters -= 1;
+                let bytes =
+                    if let Waiter::Message { message, .. } = &waiter { message.payload.cost() } else { 0 };
                 self.start(l, lane, waiter);
+                self.go_on_with_turn(lane, bytes);
             }
             self.review(lane);
         }
+        let link = &mut self.links[l];
+        link.log.pace.rounds.set_waiting(s, link.rotations.contains_key(&s));
         false
+    }
+
+    /// A message of this many `bytes` has left its lane.
+    fn go_on_with_turn(&mut self, lane: Lane, bytes: usize) {
+        let link = &mut self.links[self.sessions[lane.session].link];
+        let queue = link.queues.get_mut(&lane).filter(|queue| !queue.has_turn && can_start(queue));
+        let lanes = link.rotations.get(&lane.session).map_or(0, |rotation| rotation.len());
+        let turn = if queue.is_some() { lane_turn(lanes) } else { 0 };
+        let keeps_turn = link.log.pace.rounds.count(lane.session, bytes, turn);
+        if let Some(queue) = queue.filter(|_| keeps_turn) {
+            queue.has_turn = true;
+            link.rotations.entry(lane.session).or_default().push_front(lane.object);
+        }
     }
 
     /// Gives turns to the sessions that waited for the link.
@@ -320,8 +362,12 @@ impl<H: Host> Endpoint<H> {
             let Some(s) = link.lap.go_to(next.map(|(&s, _)| s).filter(|_| !is_full)) else {
                 return Ok(());
             };
-            if self.pump_some(s, TURN) {
+            let (turn, waiting) = (link.lap.turn_of(s), self.sessions[s].waiting);
+            if self.pump_some(s, turn) {
                 self.links[l].lap.left = Lap::WHOLE;
+            } else if self.links[l].log.pace.is_full_of_messages && self.has_credit(s) {
+                let sent = waiting.saturating_sub(self.sessions[s].waiting);
+                self.links[l].lap.interrupt(s, turn.saturating_sub(sent));
             }
             slice.take(1 + waiters.saturating_sub(self.links[l].waiters))?;
         }

@@ -214,6 +214,7 @@ impl<H: Host> Endpoint<H> {
             self.drop_upload(l, s);
         }
         self.links[l].rotations.remove(&s);
+        self.links[l].log.pace.rounds.set_waiting(s, false);
         while let Some((&lane, queue)) = self.links[l].queues.range_mut(Lane::of(s)).next() {
             slice.row()?;
             let Some(waiter) = queue.pop() else {

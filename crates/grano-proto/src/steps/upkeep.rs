@@ -69,6 +69,7 @@ impl<H: Host> Endpoint<H> {
         let (link, sessions) = (&mut self.links[l], &self.sessions);
         link.imports.ripen();
         link.log.pace.tick();
+        link.wants_prompt |= link.log.pace.rounds.tick(link.log.acknowledged);
         link.warned.clear();
         link.exempt.retain(|lane, _| sessions.get(lane.session).is_some_and(|it| it.undelivered > 0));
         for ((s, _), _) in link.behind.extract_if(|_, until| *until <= now) {

@@ -9,6 +9,7 @@ mod identity;
 mod idle_links;
 mod links;
 mod promises;
+mod rounds;
 mod slow_paths;
 mod tables;
 
