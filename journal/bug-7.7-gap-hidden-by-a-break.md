@@ -38,3 +38,15 @@ A one-way message that fits no method is still dropped while later ones run. Tha
 
 **Still open.** If the object is on another node than the endpoint, the relay acknowledges the refusal before the client has it. All the relay's clients share one session with that host, so waiting for one would stall the others,
 and a client that never answers could be cut off only by breaking them all. A fix needs a session for each client, and a frame that confirms a refusal. It has not been built. A foreign host waits for nobody.
+
+**A fix at the endpoint alone was tried, and taken out.** After a call to another node's object, the session kept its later operations, except replies, until that call was answered or a nameless call had followed it. The expected failure then passed. In a debug build on loopback:
+
+| One client | Without | With |
+|---|---|---|
+| 1,000 small `put`s to another node's share | 0.07 s | 1.8 s |
+| A call to an idle object, while a far one is busy for 3 s | 2 ms | 3 s |
+| 80 `put`s of 7 MB at once | The session lasts. | It is aborted for memory. |
+
+The time could be borne, but not the rest. An object that waits for the client's next call to another would wait for ever, and the session must read on for the sake of replies. Calls that are pipelined on an answer were not covered either.
+
+A queue for each object would avoid the hang. But a reference that is passed on, or a promise that settles on it, must then wait behind that queue, and so must a stop. That has not been built.

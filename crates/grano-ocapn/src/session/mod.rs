@@ -172,7 +172,7 @@ impl Session {
             self.calls.party.cut_off()
         }
         // A clean close would tell it that all its one-way messages start.
-        let gap = self.calls.party.gap().now_or_never().filter(|_| reason.is_none());
+        let gap = self.calls.party.gap().now_or_never().or(self.closing.take()).filter(|_| reason.is_none());
         let (why, reason) = gap.map_or((why, reason), |gap| (gap.clone(), Some(gap)));
         let why = grano::internals::redact(&why);
         tracing::info!(peer = %self.handle.locator, by_us = reason.is_some(), ?why, "an OCapN session has ended");

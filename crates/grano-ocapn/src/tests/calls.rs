@@ -244,3 +244,28 @@ async fn a_revoked_reference_keeps_its_error_but_not_its_object() {
         assert_broken(wire.outcome().await, "revoked");
     }
 }
+
+#[tokio::test]
+async fn a_goodbye_that_crosses_the_news_of_a_break_is_not_closed_cleanly() {
+    use grano_vat::untyped::AsCap;
+
+    let host =
+        Host::with(Config { listen: "127.0.0.1:0".parse().ok(), ..Config::default() }, PATIENCE / 2).await;
+    let ((keep, mut kept), gate) =
+        (tokio::sync::mpsc::unbounded_channel(), grano_vat::Gate::new(Default::default()));
+    let feed = host.ocapn.function(move |args| Ok(keep.send(args).is_ok().into()));
+    host.ocapn.publish_as("feed", &Ref::<Any>::from_cap(feed.as_cap().through(&gate).unwrap()));
+    let hints = vec!["127.0.0.1:1".into()];
+    let (websocket, _) = WebSocket::bind(&Config::default(), KeyPair::generate(), hints).await.unwrap();
+    let connection = websocket.dial(host.ocapn.locator()).await.unwrap();
+    let mut wire = Site::new("a").await.wire(connection).greeted().await;
+    let feed = wire.fetch("feed").await;
+    wire.call(feed, vec![import(1)]).await.unwrap();
+    let [Value::Ref(listener)] = &kept.recv().await.unwrap()[..] else { panic!("no listener") };
+
+    // The session begins to end, but waits for the pong behind that reply.
+    gate.close(grano::Error::not_delivered("its ledger has moved"));
+    timeout(PATIENCE, listener.broken()).await.unwrap();
+    wire.send(Op::Abort("goodbye".into())).await;
+    wire.expect_abort("fetch it again").await;
+}
