@@ -6,11 +6,9 @@
 
 **Cause.** A reshaped record was saved at once only if a second load differed from the first. Both fell in the same second.
 
-**Fix.** A reshaped part is also saved if it has gained more values than it has lost (`state/graft.rs`). Saving every reshaped record was rejected: older code that reads a newer value
-loosely would then destroy it merely by reading.
+**Fix.** A reshaped part is also saved if it has gained a reading of the present time, and lost none that could have been converted to it (`state/graft.rs`, `state/clock.rs`).
+Saving every reshaped record was rejected: older code that reads a newer value loosely would then destroy it merely by reading. The first fix saved one that had gained more values than it had lost, and did just that: [5.31](bug-5.31-written-by-reading.md).
 
-**Cost.** A migration that splits a value is also written at the first call, and not at the next change.
-
-**What is left.** One that trades a value for one from a coarse clock, under the same field name, looks like any conversion. It is saved with the record's next change.
+**What is left.** A time that is neither a Unix time nor a date, or that takes the place of another, looks like any conversion. It is saved with the record's next change.
 
 **Test.** `fidelity/rollbacks.rs`: `a_time_that_a_migration_adds_is_saved_before_it_is_shown`.

@@ -16,6 +16,6 @@ Refusing all changes to such a record would have been shorter. But a program may
 **Cost.** Such a program keeps that data until it overwrites the default, and meets the refusals that any unknown part brings, such as that of editing a list's item that holds one.
 A record whose load loses a value, and has a buffered part or met an error, is loaded once more for each field that lost one or holds one. If that field is lenient, it is loaded up to four times more for each of up to 16 defaults.
 
-**Not carried.** A default that differs between loads, or could be a clock's reading. It must be saved, or it would change at each start.
+**Not carried.** A default that differs between loads, or is the present time. It must be saved, or it would change at each start.
 
 **Test.** `fidelity/lenient.rs`: `a_catch_all_erases_nothing_that_it_could_not_read`, with three kinds of catch-all and three of variant.

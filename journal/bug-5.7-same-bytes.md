@@ -32,6 +32,7 @@ A wrong guess: that question was to answer "no" for a result that borrows. It co
 ## What is left
 
 Two variants of the very same type, in an `Option`, a `Box`, a lock, a `transparent` type or a buffered one. The decoder is never told the type inside those. There `Debit(5)` makes exactly the serializer calls of `Credit(5)`.
+So do two flattened variants that write the same fields, since serde gives the flattening serializer no name and no skipped field.
 
 | Tried | Outcome |
 |---|---|

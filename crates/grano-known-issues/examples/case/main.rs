@@ -7,6 +7,7 @@ mod versions;
 mod cases {
     pub mod cycle_through_shared_state;
     pub mod empty_objects_fill_memory;
+    pub mod flattened_field_refused;
     pub mod forwarded_poll_never_ends;
     pub mod hidden_arc_unsaved;
     pub mod keeper_misses_removal;
@@ -41,6 +42,7 @@ fn main() -> Fallible<()> {
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "forwarded_poll_never_ends" => finish(virtual_time()?, forwarded_poll_never_ends::run()),
+        "flattened_field_refused" => finish(virtual_time()?, flattened_field_refused::run()),
         "hidden_arc_unsaved" => finish(real_time()?, hidden_arc_unsaved::run()),
         "keeper_misses_removal" => finish(real_time()?, keeper_misses_removal::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),

@@ -14,19 +14,21 @@ use serde::ser::{self, Serialize};
 use super::types::{Types, is_dynamic};
 use super::{Fault, encode, table};
 
-/// A hash of what a part first says to a serializer, without its values. It is `None` for a `None`.
-type Shape = Result<Option<u64>, Fault>;
+/// A hash of what a part first says to a serializer, without its values.
+type Shape = Result<u64, Fault>;
 
 pub struct Census {
     types: Types,
     /// By type and question, how many more times each answer was given in the value than in the copy.
     counts: HashMap<(&'static str, u64), HashMap<u64, i64>>,
+    /// The same for each key of a type with a flattened part, and with no key for the type itself.
+    keys: HashMap<(&'static str, Option<u64>), i64>,
     step: i64,
 }
 
 impl Census {
     pub fn of_copy(types: Types, copy: &impl Serialize) -> Result<Self, Fault> {
-        let mut census = Self { types, counts: HashMap::default(), step: -1 };
+        let mut census = Self { types, counts: HashMap::default(), keys: HashMap::default(), step: -1 };
         table::lend(&mut Vec::new(), || census.part(copy))?;
         // A key that has turned into another key is not in the copy.
         for (&(name, variant), read) in &census.types.read {
@@ -43,16 +45,21 @@ impl Census {
         table::lend(&mut Vec::new(), || self.part(original))?;
         let has_moved =
             |counts: &HashMap<_, i64>| counts.values().any(|it| *it < 0) && counts.values().any(|it| *it > 0);
-        Ok(self.counts.iter().filter(|(_, counts)| has_moved(counts)).map(|((name, _), _)| *name).min())
+        let moved = self.counts.iter().filter(|(_, counts)| has_moved(counts)).map(|((name, _), _)| *name);
+        // A flattened variant shows only in its keys. A default may add one, and a filter may take all.
+        let lost =
+            self.keys.iter().filter(|((name, _), count)| **count > 0 && self.keys[&(*name, None)] == 0);
+        Ok(moved.chain(lost.map(|((name, _), _)| *name)).min())
     }
 
     fn part<T: Serialize + ?Sized>(&mut self, value: &T) -> Shape {
         if is_dynamic::<T>() {
-            return Ok(Some(0));
+            return Ok(0);
         }
         let name = name::<T>();
-        let shape = value.serialize(Part { census: self, name, shape: 0, place: 0, has_keys: false })?;
-        self.count(name, "shape", shape.unwrap_or_else(|| hash(OPTION)));
+        let shape =
+            value.serialize(Part { census: self, name, shape: 0, place: 0, has_keys: false, read: None })?;
+        self.count(name, "shape", shape);
         if let Some(variant) = self.types.variant(value) {
             self.count(name, DISCRIMINANT, variant);
         }
@@ -82,13 +89,21 @@ struct Part<'a> {
     shape: u64,
     /// Tells its next item or value from the others.
     place: u64,
-    /// It is a struct with a flattened field, whose keys are its shape.
+    /// It is a struct with a flattened field.
     has_keys: bool,
+    /// For a struct, the name under which its fields may be listed.
+    read: Option<&'static str>,
 }
 
 impl Part<'_> {
     fn open(self, shape: impl Hash) -> Result<Self, Fault> {
         Ok(Self { shape: hash(&shape), place: hash(shape), ..self })
+    }
+
+    fn count_key(&mut self, key: Option<u64>) {
+        if self.has_keys {
+            *self.census.keys.entry((self.name, key)).or_default() += self.census.step;
+        }
     }
 
     /// A field of another type is another variant's.
@@ -98,7 +113,7 @@ impl Part<'_> {
     }
 
     fn wrap<T: Serialize + ?Sized>(mut self, shape: &str, variant: &str, value: &T) -> Shape {
-        self.field(variant, value).map(|_| Some(hash(shape)))
+        self.field(variant, value).map(|_| hash(shape))
     }
 
     fn item<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), Fault> {
@@ -114,13 +129,13 @@ impl Part<'_> {
 macro_rules! scalars {
     ($($method:ident($ty:ty))*) => {$(
         fn $method(self, _: $ty) -> Shape {
-            Ok(Some(hash(stringify!($ty))))
+            Ok(hash(stringify!($ty)))
         }
     )*};
 }
 
 impl ser::Serializer for Part<'_> {
-    type Ok = Option<u64>;
+    type Ok = u64;
     type Error = Fault;
     type SerializeSeq = Self;
     type SerializeTuple = Self;
@@ -138,7 +153,7 @@ impl ser::Serializer for Part<'_> {
     }
 
     fn serialize_none(self) -> Shape {
-        Ok(None)
+        Ok(hash(OPTION))
     }
 
     fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Shape {
@@ -150,12 +165,12 @@ impl ser::Serializer for Part<'_> {
     }
 
     fn serialize_unit_struct(self, name: &'static str) -> Shape {
-        Ok(Some(hash(name)))
+        Ok(hash(name))
     }
 
     /// An enum that names its variants is read by those names, so they all count as one shape.
     fn serialize_unit_variant(self, name: &'static str, _: u32, _: &'static str) -> Shape {
-        Ok(Some(hash(name)))
+        Ok(hash(name))
     }
 
     fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: &'static str, value: &T) -> Shape {
@@ -177,7 +192,7 @@ impl ser::Serializer for Part<'_> {
         if name::<I::Item>().contains("::") {
             items.into_iter().try_for_each(|item| self.census.part(&item).map(drop))?;
         }
-        Ok(Some(hash(("list", name::<I::Item>()))))
+        Ok(hash(("list", name::<I::Item>())))
     }
 
     fn collect_map<K: Serialize, V: Serialize, I: IntoIterator<Item = (K, V)>>(self, entries: I) -> Shape {
@@ -185,7 +200,7 @@ impl ser::Serializer for Part<'_> {
             self.census.part(&key)?;
             self.census.part(&value)?;
         }
-        Ok(Some(hash((name::<K>(), name::<V>()))))
+        Ok(hash((name::<K>(), name::<V>())))
     }
 
     fn serialize_seq(self, _: Option<usize>) -> Result<Self, Fault> {
@@ -211,11 +226,13 @@ impl ser::Serializer for Part<'_> {
     }
 
     fn serialize_map(self, length: Option<usize>) -> Result<Self, Fault> {
-        Self { has_keys: length.is_none(), ..self }.open("map")
+        let mut map = Self { has_keys: length.is_none(), ..self };
+        map.count_key(None);
+        map.open("map")
     }
 
     fn serialize_struct(self, name: &'static str, _: usize) -> Result<Self, Fault> {
-        self.open(name)
+        Self { read: Some(name), ..self }.open(name)
     }
 
     fn serialize_struct_variant(
@@ -232,13 +249,13 @@ impl ser::Serializer for Part<'_> {
 macro_rules! parts {
     ($($kind:ident { $($methods:tt)* })*) => {$(
         impl ser::$kind for Part<'_> {
-            type Ok = Option<u64>;
+            type Ok = u64;
             type Error = Fault;
 
             $($methods)*
 
             fn end(self) -> Shape {
-                Ok(Some(self.shape))
+                Ok(self.shape)
             }
         }
     )*};
@@ -273,7 +290,9 @@ parts! {
     SerializeStruct {
         fn serialize_field<T: Serialize + ?Sized>(&mut self, field: &'static str, value: &T) -> Result<(), Fault> {
             self.skip_field(field)?;
-            self.named(field, value)
+            // A `skip_deserializing` field is dropped on purpose.
+            let read = self.read.and_then(|name| self.census.types.fields.get(name));
+            if read.is_none_or(|fields| fields.contains(&field)) { self.named(field, value) } else { Ok(()) }
         }
 
         fn skip_field(&mut self, field: &'static str) -> Result<(), Fault> {
@@ -290,11 +309,8 @@ parts! {
         }
 
         fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), Fault> {
-            // serde reads a flattened `None` as a struct of `None`s, and nothing is lost by that.
-            if self.field((), value)?.is_some() && self.has_keys {
-                self.shape = self.shape.wrapping_add(self.place);
-            }
-            Ok(())
+            self.count_key(Some(self.place));
+            self.field((), value).map(drop)
         }
     }
 }

@@ -235,11 +235,11 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
     #[inline]
     fn deserialize_struct<V: Visitor<'de>>(
         self,
-        _: &str,
+        name: &'static str,
         fields: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, Fault> {
-        self.note(|survey, input| survey.fields(input, fields));
+        self.note(|survey, input| survey.fields(input, name, fields));
         self.any(visitor)
     }
 

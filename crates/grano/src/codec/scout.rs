@@ -23,8 +23,9 @@ pub fn may_guess<T: DeserializeOwned>() -> bool {
     let known = KNOWN.try_with(|known| {
         let answer = known.borrow().get(&id).copied();
         answer.unwrap_or_else(|| {
-            // A `Deserialize` that unwraps its errors cannot be asked.
-            let answer = catch_unwind(|| explore(|scout| drop(T::deserialize(scout)))).unwrap_or(false);
+            // A `Deserialize` that unwraps its errors cannot be asked, and must not end the program.
+            let ask = || catch_unwind(|| explore(|scout| drop(T::deserialize(scout)))).unwrap_or(true);
+            let answer = cfg!(panic = "abort") || ask();
             known.borrow_mut().insert(id, answer);
             answer
         })

@@ -54,9 +54,10 @@ impl Survey {
     }
 
     #[cold]
-    pub(super) fn fields(&mut self, input: &[u8], fields: &'static [&'static str]) {
+    pub(super) fn fields(&mut self, input: &[u8], name: &'static str, fields: &'static [&'static str]) {
         if self.structs.iter().all(|(_, seen)| !std::ptr::eq(*seen, fields)) {
             self.structs.push((input.as_ptr().addr(), fields));
+            self.types.fields.entry(name).or_default().extend(fields);
         }
     }
 }

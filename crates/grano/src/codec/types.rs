@@ -17,6 +17,8 @@ pub struct Types {
     pointers: Vec<TypeId>,
     /// How often each variant of those was read, by its type's name. A set or a map may then have merged two.
     pub read: HashMap<(&'static str, u64), i64>,
+    /// The fields that the structs of each name would read.
+    pub fields: HashMap<&'static str, Vec<&'static str>>,
 }
 
 impl Types {

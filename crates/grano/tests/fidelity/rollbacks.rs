@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::mem::replace;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Instant, UNIX_EPOCH};
 
 use grano::{Result, Table};
 use serde::{Deserialize, Serialize};
@@ -354,7 +354,8 @@ async fn what_a_tuple_gains_or_a_migration_makes_up_is_saved_before_it_is_shown(
 #[tokio::test]
 async fn a_time_that_a_migration_adds_is_saved_before_it_is_shown() -> Result<()> {
     /// As a clock's seconds do, it stays the same throughout one load.
-    static NOW: AtomicUsize = AtomicUsize::new(1);
+    static NOW: AtomicUsize = AtomicUsize::new(0);
+    NOW.store(UNIX_EPOCH.elapsed().unwrap().as_secs() as usize, Relaxed);
     types! {
         #[serde(from = "Stored")]
         struct Invite { to: String, since: usize }
@@ -373,8 +374,31 @@ async fn a_time_that_a_migration_adds_is_saved_before_it_is_shown() -> Result<()
     let (mut disk, ann) = (Disk::new(), || "ann".to_owned());
     disk.create(Holder { value: (Table::from_iter([(1u8, ann())]), vec![ann()]) }).await?;
     let shown = disk.restart::<New>().await?.show().await?;
-    NOW.store(2, Relaxed);
+    NOW.fetch_add(1, Relaxed);
     assert_eq!(disk.restart::<New>().await?.show().await?, shown);
+    Ok(())
+}
+
+#[tokio::test]
+async fn older_code_that_reads_a_value_loosely_does_not_write_it_by_reading() -> Result<()> {
+    types! {
+        #[serde(from = "Stored")]
+        struct Old { per_hour: u64, burst: u8 }
+        #[serde(untagged)]
+        enum Stored { Custom { per_hour: u64, burst: u8 }, Plan(u8) }
+    }
+    impl From<Stored> for Old {
+        fn from(stored: Stored) -> Self {
+            match stored {
+                Stored::Custom { per_hour, burst } => Self { per_hour, burst },
+                Stored::Plan(_) => Self { per_hour: 10_000_000_000, burst: 10 },
+            }
+        }
+    }
+    let mut disk = Disk::new();
+    disk.create(Holder { value: 7u8 }).await?;
+    disk.restart::<Holder<Old>>().await?.show().await?;
+    assert_eq!(disk.copy::<u8>().await?, 7);
     Ok(())
 }
 

@@ -303,3 +303,27 @@ async fn borrowed_json_is_saved() -> Result<()> {
     assert_eq!(accepted([Cow::Borrowed(&JSON)]).await?, [true]);
     Ok(())
 }
+
+#[tokio::test]
+async fn an_age_excuses_another_clock_but_not_another_variant() -> Result<()> {
+    #[derive(Debug, Serialize, Deserialize)]
+    enum Slot {
+        Since(Age),
+        Left(#[serde(deserialize_with = "rounded_down")] u64),
+        Name(#[serde(deserialize_with = "lower_case")] String),
+    }
+    /// Some time has passed when a copy's seconds are written.
+    fn rounded_down<'de, D: Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
+        u64::deserialize(from).map(|seconds| seconds - 1)
+    }
+    fn lower_case<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {
+        String::deserialize(from).map(|name| name.to_lowercase())
+    }
+    for (slot, is_saved) in
+        [(Slot::Left(3599), true), (Slot::Left(1), true), (Slot::Name("Ann".into()), false)]
+    {
+        let value = vec![Slot::Since(Age(Instant::now())), slot];
+        assert_eq!(Disk::new().create(Holder { value }).await.is_ok(), is_saved);
+    }
+    Ok(())
+}

@@ -304,3 +304,55 @@ async fn a_result_may_still_be_borrowed_or_only_written() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_field_that_is_dropped_or_filled_in_beside_a_flattened_one_is_not_refused() -> Result<()> {
+    #[derive(Debug, Default, Serialize, Deserialize)]
+    #[serde(tag = "type")]
+    enum Status {
+        #[default]
+        New,
+        Paid {
+            cents: u64,
+        },
+    }
+    #[derive(Debug, Serialize, Deserialize)]
+    struct Order {
+        #[serde(skip_deserializing)]
+        status: Status,
+        query: Query,
+    }
+    #[derive(Debug, Serialize, Deserialize)]
+    struct Query {
+        #[serde(skip_deserializing)]
+        id: Option<u64>,
+        #[serde(default = "twenty", skip_serializing_if = "Option::is_none")]
+        limit: Option<u8>,
+        #[serde(flatten)]
+        rest: Field<u8>,
+    }
+    fn twenty() -> Option<u8> {
+        Some(20)
+    }
+    let order = || Order {
+        status: Status::Paid { cents: 1 },
+        query: Query { id: Some(7), limit: None, rest: Field { number: 1, value: 2 } },
+    };
+    assert!(arrival(order).await?.is_some());
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_type_that_unwraps_its_errors_is_read_back() -> Result<()> {
+    fn unwrapped<'de, D: Deserializer<'de>>(from: D) -> Result<u8, D::Error> {
+        Ok(u8::deserialize(from).unwrap())
+    }
+    #[derive(Debug, Serialize, Deserialize)]
+    struct Sloppy {
+        entry: Entry,
+        #[serde(deserialize_with = "unwrapped")]
+        number: u8,
+    }
+    assert_eq!(arrival(|| Sloppy { entry: signed(), number: 1 }).await?, None);
+    Ok(())
+}

@@ -1,4 +1,4 @@
-//! A time that a migration puts in the place of another value is the same after a restart.
+//! A time that a migration makes up is the same after a restart, also if it is no Unix time.
 
 use std::time::UNIX_EPOCH;
 
@@ -7,6 +7,9 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::stage::{check, pause};
 use crate::versions::{create, with};
+
+/// The program counts from the year 2020.
+const LAUNCH: u64 = 1_577_836_800;
 
 mod old {
     #[derive(serde::Serialize, serde::Deserialize)]
@@ -33,7 +36,7 @@ fn time_or_flag<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Er
     }
     Ok(match Stored::deserialize(from)? {
         Stored::Time(time) => time,
-        Stored::Flag(flag) => UNIX_EPOCH.elapsed().ok().filter(|_| flag).map(|now| now.as_secs()),
+        Stored::Flag(flag) => UNIX_EPOCH.elapsed().ok().filter(|_| flag).map(|now| now.as_secs() - LAUNCH),
     })
 }
 

@@ -8,6 +8,7 @@ use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 
+use super::clock;
 use super::fingerprint::hash;
 use super::pairing::{Fate, fates};
 use super::record::Record;
@@ -91,7 +92,8 @@ impl<'t, 'a> Suspects<'t, 'a> {
             }
             _ => stored.head != Head::Nil,
         };
-        if has_lost && self.may_fail(stored, site) && !may_show_a_clock(known) {
+        // A time would be another at the next save, which must then write it.
+        if has_lost && self.may_fail(stored, site) && !clock::is_in(known) {
             self.note(stored, site.path, known.hash).fallback = Some(known.hash);
         }
         has_lost
@@ -152,17 +154,5 @@ impl<'t, 'a> Suspects<'t, 'a> {
         let group = self.groups.entry((path, look)).or_default();
         group.parts.push(part.bytes);
         group
-    }
-}
-
-/// A clock's seconds are the same in every trial, but would not be at the next save, which must then write them.
-fn may_show_a_clock(part: &Tree<'_>) -> bool {
-    /// The year 2001, in seconds.
-    const RECENT: u64 = 1_000_000_000;
-    match part.head {
-        Head::Unsigned(number) => number >= RECENT,
-        Head::F64(number) => number >= RECENT as f64,
-        Head::Text(text) => text.iter().filter(|letter| letter.is_ascii_digit()).count() >= 4,
-        _ => part.parts.iter().any(may_show_a_clock),
     }
 }

@@ -6,6 +6,7 @@
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::mem::discriminant;
 
+use super::clock;
 use super::pairing::{Fate, fates, holds_all_of};
 use super::parked;
 use super::tree::Tree;
@@ -99,10 +100,12 @@ impl Grafter<'_> {
         self.graft.added = self.graft.added.max(if value.is_blank() { Added::Blanks } else { Added::Values });
     }
 
-    /// More new values than lost ones cannot all have come from those. A second load would not show a clock's seconds.
+    /// A time is made up, unless a lost one could have been converted to it. Nothing else is saved for being new: older
+    /// code that reads a value loosely would destroy it.
     fn reshape(&mut self, stored: &Tree<'_>, known: &Tree<'_>) {
         self.graft.is_reshaped = true;
-        let (gained, lost) = (values_not_in(known, &stored.hashes()), values_not_in(stored, &known.hashes()));
+        let gained = values_not_in(known, &stored.hashes(), clock::is_now);
+        let lost = values_not_in(stored, &known.hashes(), clock::may_be_a_time);
         if gained > lost || stored.is_blank() && !known.is_blank() {
             self.graft.added = Added::Values;
         }
@@ -202,10 +205,12 @@ impl Grafter<'_> {
     }
 }
 
-/// Counts the scalars that are no keys, are not blank, and have none of these hashes.
-fn values_not_in(part: &Tree<'_>, hashes: &HashSet<u64>) -> usize {
+/// Counts the scalars of one kind that are no keys, and have none of these hashes.
+fn values_not_in(part: &Tree<'_>, hashes: &HashSet<u64>, counts: fn(&Tree<'_>) -> bool) -> usize {
     match part.parts.is_empty() {
-        true => usize::from(!part.is_blank() && !hashes.contains(&part.hash)),
-        false => part.members().filter_map(<[_]>::last).map(|value| values_not_in(value, hashes)).sum(),
+        true => usize::from(!hashes.contains(&part.hash) && counts(part)),
+        false => {
+            part.members().filter_map(<[_]>::last).map(|value| values_not_in(value, hashes, counts)).sum()
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 mod carry;
 mod caught;
+mod clock;
 pub(super) mod fingerprint;
 mod graft;
 mod loading;

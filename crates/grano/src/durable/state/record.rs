@@ -195,7 +195,7 @@ impl Record {
             let again = || Self::encode(value, known.spelling, self.depth).map(|(record, _)| record);
             let (second, copy) = (again()?, Self::encode(&copy, known.spelling, self.depth)?.0);
             let steady = Steady::of(&[known, &second], &again()?);
-            Ok(!steady.is_all() && steady.is_kept_in(&copy))
+            Ok(!steady.is_all() && steady.is_roughly_kept_in(&copy))
         };
         let is_copy = fingerprint::comparable(&copy, self.depth.nesting()).map_err(failed)? == original;
         if !is_copy && !differs_only_in_time()? {

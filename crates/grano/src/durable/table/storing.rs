@@ -81,8 +81,9 @@ where
         match stand_in.map_err(|error| ser::Error::custom(error.message()))? {
             StandIn::Id(id) => id.serialize(serializer),
             StandIn::Rows => self.rows.serialize(serializer),
-            // In a tuple, so that it is not taken for an id that has changed with time.
-            StandIn::Token(token) => serializer.serialize_newtype_struct("Table", &(token,)),
+            // As bytes in a tuple, so that it is taken neither for a clock nor for an id that has changed with time.
+            StandIn::Token(token) => serializer
+                .serialize_newtype_struct("Table", &(serde_bytes::ByteArray::new(token.to_be_bytes()),)),
         }
     }
 }
