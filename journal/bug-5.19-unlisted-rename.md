@@ -8,7 +8,7 @@
 
 **Fix.** A skip counts only for structs of its own kind (`state/names.rs`). Matching by the struct's name was rejected: with `#[serde(from)]`, the reader's name is not the writer's.
 
-**Cost.** A record with a skipped field is parsed twice more at each save.
+**Cost.** A record with a skipped field is parsed twice more at each save. On a busy machine, a save of 100,000 tagged items with one took 790 ms, against 245 ms in 0.2.0, with every other fix since then.
 
 **What is left** is part of [5.5](bug-5.5-renamed-field.md): both values are kept, and the load is refused. serde shows no aliases in a type that it buffers. So a rename is still missed if
 the struct has gained a flattened part that the older code lacks, or if it is in a buffered type and any struct of the record skips that name. The first could be fixed by listing every field of every flattened struct in every

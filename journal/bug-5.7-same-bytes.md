@@ -40,7 +40,7 @@ So do two flattened variants that write the same fields, since serde gives the f
 | Refuse the type (on paper) | Spoiling the value makes each variant say what it expected, and twins say the same. But so do `Known(Code)` and `Other(u16)`, which work, because the first validates its number. It would also refuse every `Credit`. |
 
 **Cost.** Two more hashes of each saved record that has a buffered part, one more load if that is in a newtype, and one `unsafe` cast. Each argument and result costs one look-up in a thread's table. One with a tagged, untagged or
-flattened part is also decoded and walked twice at its sender, and is refused even where the earlier variant would have done, as `Small(7)` for `Big(7)`. None of this was timed.
+flattened part is also decoded and walked twice at its sender, and is refused even where the earlier variant would have done, as `Small(7)` for `Big(7)`. On a busy machine, a result of 100,000 tagged items took 340 ms, against 83 ms in 0.2.0.
 
 **Tests.** `fidelity/saves.rs`: `a_change_to_another_value_with_the_same_bytes_is_refused` and `the_second_of_two_untagged_variants_of_one_type_is_refused`;
 `fidelity/calls.rs`: `an_argument_that_would_arrive_as_another_variant_is_refused`; and `fidelity/variants.rs`.
