@@ -1,11 +1,16 @@
-# 10.14: round trips of over 2 s break a link over TCP (open)
+# 10.14: round trips of over 2 s broke a link over TCP
 
 **Found by** a model testing the clients.
 
-**How it shows.** With UDP blocked, a download on a 2 Mbit/s path broke when its round trip rose to between 2.0 and 2.4 s for 12 s, five times in five. 1.8 s held, and so did UDP.
+**How it showed.** With UDP blocked, a download on a 2 Mbit/s path broke when its round trip rose to between 2.0 and 2.4 s for 12 s, five times in five. 1.8 s held, and so did UDP.
 
-**Likely cause, not traced.** Since 10.3 a dialler ends a connection that has gone unacknowledged for a quarter of the lease, which is 2.5 s. No new one connects within `CONNECT_DEADLINE`, which is 2 s.
+| Cause | Fix |
+|---|---|
+| A dialler ended a connection that had gone unacknowledged for a quarter of the lease. No new one could connect within its 2 s. | It dials again, and keeps the old connection until another opens. |
+| The socket held what had lately left in 400 ms, about 80 kB. BBR keeps its window, so the rate fell to 14 kB/s, and then lower while it probed the round trip. Echoes waited behind all that. | The socket gets what has lately left in 100 ms, and less [behind a queue](bug-10.4-upload-breaks-its-link.md#a-deep-queue-over-tcp). |
 
-**No fix has been tried.** A longer timeout would bring 10.3 back. A dialler could instead keep the old connection until a new one works, or give later dials longer.
+**Wrong guess.** That the first cause was the only one. With just its fix, the script that showed the bug still did. The kernel's figures for the connection, read each second, showed the second.
 
-**Test.** The expected failure `tcp_delay_spike.py`.
+**Cost.** Below about 10 Mbit/s, writes and chunks over TCP are a quarter of the size. Throughput on fast paths was not measured again.
+
+**Tests.** `a_tcp_connection_that_is_not_heard_is_kept_while_no_other_opens` and `an_upload_over_tcp_outlives_a_path_that_slows_to_a_crawl`, in `grano/tests/links/routes.rs`.

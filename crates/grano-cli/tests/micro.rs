@@ -66,7 +66,7 @@ fn overload_finds_a_peak_and_breaks_no_reference_or_asks_for_more_cores() {
         let figures = figures(args);
         assert!(figures["peak_per_s"].as_f64() > Some(0.0), "{figures}");
         assert!(figures["goodput_2x"].is_f64() && figures["goodput_5x"].is_f64(), "{figures}");
-        assert_eq!(figures["broken_refs"], 0);
+        assert_eq!(figures["broken_refs"], 0, "{figures}");
         let count = |field| figures["burst_5x"][field].as_u64().unwrap();
         assert!((1..count("arrivals")).contains(&count("dropped_arrivals")), "{figures}");
     } else {
@@ -84,7 +84,7 @@ fn hotspot_saturates_one_host_and_breaks_no_reference_or_asks_for_more_cores() {
         for calls in ["calls", "bystander_calls"] {
             assert!(figures["burst_2x"][calls]["succeeded"].as_u64() > Some(0), "{figures}");
         }
-        assert_eq!(figures["broken_refs"], 0);
+        assert_eq!(figures["broken_refs"], 0, "{figures}");
     } else {
         assert!(String::from_utf8_lossy(&bench(args).output().unwrap().stderr).contains("4 cores"));
     }

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::AsRawFd;
 
 use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, Socket, Type};
@@ -55,25 +54,6 @@ fn for_stream(address: SocketAddr) -> io::Result<Socket> {
 /// The socket reports room only while it holds fewer unsent bytes than this.
 pub(crate) fn limit_unsent(socket: &Socket, bytes: usize) -> io::Result<()> {
     socket.set_tcp_notsent_lowat(bytes.min(UNSENT_LIMIT) as u32)
-}
-
-/// Whether the kernel has timed out on something that it sent, and has had no acknowledgement of that since.
-pub(crate) fn is_retrying(socket: &Socket) -> bool {
-    // The first fields of `tcp_info`.
-    let mut info = [0_u8; 4];
-    let mut length = size_of_val(&info) as libc::socklen_t;
-    // SAFETY: the kernel writes at most `length` bytes. If it refuses, they stay zero.
-    unsafe {
-        libc::getsockopt(
-            socket.as_raw_fd(),
-            libc::IPPROTO_TCP,
-            libc::TCP_INFO,
-            info.as_mut_ptr().cast(),
-            &mut length,
-        )
-    };
-    let [_state, _congestion, retransmits, probes] = info;
-    retransmits > 0 || probes > 0
 }
 
 /// Accepted sockets inherit the listener's options.

@@ -14,6 +14,7 @@ use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use smallvec::SmallVec;
 
+use super::flight::Flight;
 use super::framing;
 use super::portion::Portion;
 use super::stream::Stream;
@@ -53,8 +54,8 @@ pub(super) struct Connection {
     /// Output is waiting for the socket to report room.
     backlogged: bool,
     portion: Portion,
-    /// Since when the kernel has been retrying in vain, and whether that has been too long.
-    retrying_since: Option<Instant>,
+    flight: Flight,
+    /// The kernel has been retrying in vain for too long.
     is_unheard: bool,
 }
 
@@ -94,7 +95,7 @@ impl Connection {
             stream,
             phase: dialled_for.map_or(Phase::Answering, |(link, remote)| Phase::Dialling(link, remote)),
             backlogged: true,
-            retrying_since: None,
+            flight: Flight::default(),
             is_unheard: false,
         })
     }
@@ -161,6 +162,7 @@ impl Connection {
 
     /// Writes what is queued, and then more for as long as the socket has room.
     pub(super) fn write(&mut self, context: &Context) -> io::Result<()> {
+        self.portion.limit(self.flight.largest_portion());
         let (mut written, mut has_more, portion) = (0, true, self.portion.bytes());
         loop {
             self.backlogged = !self.stream.write(&context.counters)?;
@@ -183,6 +185,9 @@ impl Connection {
                 self.backlogged = true;
                 self.portion.give();
                 return self.requeue(context);
+            }
+            if !self.flight.admit(self.stream.socket()) {
+                return Ok(());
             }
             let (mut batches, mut links, limit) =
                 (Batches::new(), context.vat.links(), portion.min(written + WRITE_SIZE));
@@ -211,24 +216,23 @@ impl Connection {
         self.write(context)
     }
 
-    /// Changes keys that are old, and fails if it is late.
-    pub(super) fn tick(&mut self, now: Instant) -> io::Result<()> {
+    /// Changes keys that are old, sends what has waited for the path, and fails if it is late.
+    pub(super) fn tick(&mut self, context: &Context, now: Instant) -> io::Result<()> {
         if self.is_late(now) {
             return Err(ErrorKind::TimedOut.into());
-        } else if matches!(self.phase, Phase::Open(..)) && now >= self.keyed + KEY_LIFETIME {
+        } else if !matches!(self.phase, Phase::Open(..)) {
+            return Ok(());
+        } else if now >= self.keyed + KEY_LIFETIME {
             self.keyed = now;
             self.stream.change_keys()?;
         }
-        Ok(())
+        if self.flight.tick(self.stream.socket(), now) { self.flush(context) } else { Ok(()) }
     }
 
     /// Whether a dialled connection has gone unacknowledged for `patience`, each time that the answer changes.
     pub(super) fn check_if_unheard(&mut self, now: Instant, patience: Duration) -> Option<bool> {
-        let is_retrying = self.dialled
-            && matches!(self.phase, Phase::Open(..))
-            && socket::is_retrying(self.stream.socket());
-        self.retrying_since = is_retrying.then(|| self.retrying_since.unwrap_or(now));
-        let is_unheard = self.retrying_since.is_some_and(|since| now >= since + patience);
+        let is_unheard =
+            self.dialled && self.flight.retrying_since.is_some_and(|since| now >= since + patience);
         (std::mem::replace(&mut self.is_unheard, is_unheard) != is_unheard).then_some(is_unheard)
     }
 

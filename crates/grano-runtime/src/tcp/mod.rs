@@ -2,6 +2,7 @@
 
 mod cipher;
 mod connection;
+mod flight;
 mod framing;
 mod portion;
 mod randomness;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 const SMALLEST: usize = 2 * 1024;
 const LARGEST: usize = 128 * 1024;
 /// A portion should leave within this time. One that leaves in a quarter of it is doubled.
-const TARGET: Duration = Duration::from_millis(400);
+const TARGET: Duration = Duration::from_millis(100);
 
 pub(super) struct Portion {
     bytes: usize,
@@ -24,6 +24,10 @@ impl Default for Portion {
 impl Portion {
     pub(super) fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    pub(super) fn limit(&mut self, most: usize) {
+        self.bytes = self.bytes.min(most).max(SMALLEST);
     }
 
     pub(super) fn is_leaving(&self) -> bool {

@@ -238,8 +238,10 @@ impl TcpTransport {
     /// Enforces deadlines, changes old keys, and looks for connections that are not heard.
     pub(crate) fn tick(&mut self, now: Instant) {
         self.accept();
-        let failed =
-            self.connections.iter_mut().filter_map(|(token, it)| Some((*token, it.tick(now).err()?)));
+        let failed = self
+            .connections
+            .iter_mut()
+            .filter_map(|(token, it)| Some((*token, it.tick(&self.context, now).err()?)));
         for (token, error) in failed.collect::<Vec<_>>() {
             self.close(token, error);
         }

@@ -168,6 +168,38 @@ fn a_backlog_of_small_calls_over_a_slow_tcp_path_outlives_its_lease() {
 }
 
 #[test]
+fn a_backlog_over_tcp_does_not_fill_a_deep_queue_until_its_own_lease_lapses() {
+    on_own_machine(async {
+        run("ip link set lo mtu 1500 gso_max_segs 1");
+        run("tc qdisc add dev lo root tbf rate 256kbit burst 3000 limit 500000");
+        firewall("meta l4proto udp drop");
+        let (alice, carol) = (Site::start().await?, Site::start().await?);
+        let mirror = alice.mirror_at(&carol).await?;
+        (0..500).try_for_each(|_| mirror.oneway().echo(Bytes::from(vec![7; 1000])))?;
+        mirror.echo(Bytes::new()).await.map(drop)
+    });
+}
+
+/// So it does for a while when round trips grow to seconds.
+#[test]
+fn an_upload_over_tcp_outlives_a_path_that_slows_to_a_crawl() {
+    on_own_machine(async {
+        let shape =
+            |verb, rate| run(&format!("tc qdisc {verb} dev lo root tbf rate {rate} burst 3000 limit 8000"));
+        run("ip link set lo mtu 1500 gso_max_segs 1");
+        shape("add", "2mbit");
+        firewall("meta l4proto udp drop");
+        let (alice, carol) = (Site::start().await?, Site::start().await?);
+        let upload = alice.mirror_at(&carol).await?.echo(Bytes::from(vec![7; 2_000_000]));
+        for (seconds, rate) in [(3, "64kbit"), (12, "100mbit")] {
+            tokio::time::sleep(Duration::from_secs(seconds)).await;
+            shape("change", rate);
+        }
+        upload.await.map(drop)
+    });
+}
+
+#[test]
 fn an_upload_over_a_slow_tcp_path_outlives_its_lease() {
     on_own_machine(async {
         run("ip link set lo mtu 1500 gso_max_segs 1");
