@@ -16,6 +16,15 @@ And with a small window each acknowledged short datagram made room for just one 
 
 **Cost.** Behind any queue of 100 ms, a call or a share may wait for as long again, and a repair three times as long. Neither wait exceeds a tenth of the lease.
 
-**What is left.** Eight nodes with the load of `rush-hour` on one core broke nothing here even before the fix, so that test says nothing about it. `storm` was not run on a slow machine. A node that cannot take a few datagrams a second from each link still falls behind.
+**What is left.** Eight nodes with the load of `rush-hour` on one core broke nothing here even before the fix, so that test says nothing about it. A node that cannot take a few datagrams a second from each link still falls behind.
+
+With [the fixes of 10.15](bug-10.15-rush-hour-short-of-cpu.md), each workload ran once beside c7a24b3, both on the same four cores and beside builds. All were invalid. These breaks have not been traced.
+
+| Workload | Broken references | c7a24b3 | Late frees | c7a24b3 |
+|---|---|---|---|---|
+| `gc-churn` | 0 | 0 | 0 | 0 |
+| `handoff-race` | 12 | 0 | 0 | 0 |
+| `stale-restore` | 197 | 1,297 | 0 | 0 |
+| `storm` | 11,934 | 32,293 | 3 | 1,305 |
 
 **Test.** `an_end_that_is_short_of_cpu_is_sent_fewer_datagrams_and_keeps_up`, in `grano-transport`. Without the fix its slowest batch takes 18 s, and with it under 4.

@@ -9,4 +9,6 @@
 **Likely cause.** The brake holds a late answer back while replies are short of room. But the reply that it is waiting for has arrived by then, and
 is charged to nobody. Charging it could only fail calls whose methods have run. A fix must hold back the node that sends it, and replies have no credit.
 
+A forwarded reply could skip the brake, since it exists already. By reading, that keeps the budget only by failing calls that now succeed, and then a bystander's large reply fails too. It was not built.
+
 The `subscribe` of concepts.md, which a caller can hold for 30 s, was not changed.

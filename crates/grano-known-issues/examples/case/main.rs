@@ -25,7 +25,7 @@ mod cases {
     pub mod role_queued_writes;
     pub mod skipped_field_resets;
     pub mod slow_path_backlog;
-    pub mod slow_tcp_backlog;
+    pub mod slow_udp_backlog;
     pub mod stop_waits_for_itself;
     pub mod swap_moves_fields;
     pub mod tagged_float_overflows;
@@ -57,7 +57,7 @@ fn main() -> Fallible<()> {
         "revoked_holders" => finish(virtual_time()?, revoked_holders::run()),
         "role_queued_writes" => finish(real_time()?, role_queued_writes::run()),
         "skipped_field_resets" => finish(real_time()?, skipped_field_resets::run()),
-        "slow_tcp_backlog" => finish(real_time()?, slow_tcp_backlog::run()),
+        "slow_udp_backlog" => finish(real_time()?, slow_udp_backlog::run()),
         "stop_waits_for_itself" => finish(virtual_time()?, stop_waits_for_itself::run()),
         "swap_moves_fields" => finish(real_time()?, swap_moves_fields::run()),
         "task_mint_outlives_share" => finish(real_time()?, task_mint_outlives_share::run()),
