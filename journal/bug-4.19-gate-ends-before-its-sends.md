@@ -20,3 +20,7 @@ A gate that admits its queued messages after its tenure has ended would need no 
 
 **Cost.** A slow or stuck listener on a node that holds any gate holds up a stop's hand-over within its 45 s. It puts a move off for up to ten minutes, with 10 s of no service before and after, and its session's one-way sends are refused meanwhile.
 What has not started after ten minutes is dropped, as it is for a peer that has moved. A node that runs 0.2.0 still says Flushed late.
+
+## Still open
+
+A move is put off only once for this, since each try shuts the ledger for 10 s ([4.36](bug-4.36-move-never-ends.md)). Another session that falls behind meanwhile gets only those 10 s. `move_ends_slow_gated_sends.rs` shows that.

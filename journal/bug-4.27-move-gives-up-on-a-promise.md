@@ -6,7 +6,7 @@
 
 **Cause.** A move gave promises 10 s, because its ledger serves nobody meanwhile. A keeper then kept the peer for 30 s more, but by then its objects took nothing.
 
-**Fix.** The move is put off until they have settled, as in [4.19](bug-4.19-gate-ends-before-its-sends.md). It waits for any promise of a call within the node too, whoever sent on it, since that may settle on an object that moves.
+**Fix.** The move is put off until they have settled, as in [4.19](bug-4.19-gate-ends-before-its-sends.md). That goes for the promise of any call to one of its peers, whoever sent on it.
 
 **Test.** `a_move_waits_for_a_send_on_a_slow_promise_whoever_sent_it`.
 

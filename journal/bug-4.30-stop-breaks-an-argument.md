@@ -6,8 +6,8 @@
 
 **Cause.** A stop waited for sends on a promise, but not for a promise that it had exported in one. It left before it could say what that had settled on, so the method started with a broken argument.
 
-**Fix.** Such a promise counts as one with a send on it, until its resolution has been written. A move waits for it too.
+**Fix.** Such a promise counts as one with a send on it, until its resolution has been written. A move waits for it too. An OCapN endpoint waits until its peer has listened, and the promise has settled.
 
-**Test.** `a_stop_or_a_move_first_resolves_the_arguments_of_its_sends`.
+**Test.** `a_stop_or_a_move_first_resolves_the_arguments_of_its_sends`, and `a_stop_first_resolves_the_arguments_of_its_sends` in grano-ocapn.
 
-**Cost.** An argument whose answer never comes makes a stop take its whole 60 s. A promise that the program itself must resolve is not waited for.
+**Cost.** It is waited for until 10 s after its send ([4.39](bug-4.39-old-argument-holds-a-stop.md)). A promise that the program itself must resolve is not waited for.

@@ -17,4 +17,4 @@ The other cure was for a removal to fail until every keeper has answered. It wou
 To hold it to the lease would drop accepted sends in every clean stop behind a slow receiver. It would have to keep those links until the last, and still go on when the whole cluster stops.
 
 **Cost.** A removal waits up to 18.4 s for a silent keeper that has lately served or delivered. A keeper that reaches no serving member for 8 s drops what it had yet to deliver, and so does one that was deposed after such a silence.
-A keeper that runs 0.2.0 takes no lease, and a home that does is asked for none.
+A keeper that runs 0.2.0 takes no lease, and a member that does is asked for none ([4.40](bug-4.40-old-keeper-grants-no-lease.md)).

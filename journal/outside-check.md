@@ -223,6 +223,10 @@ Each full run had three cores on a busy machine, and its processes were short of
 The last was a stop that used all of its first step while its program went on sending, probably on promises, and one node was cut off. That is within the documented 60 s,
 but the checker counts from the signal and allows 25 s. It has been left so. No earlier release was run beside these, so it is not known whether `Overloaded` has become commoner.
 
+Three more runs of seed 701 followed while [moves came to be put off](bug-4.19-gate-ends-before-its-sends.md), on four cores beside a compiler. None reached its end, because a home was not ready within 60 s.
+None showed a lost save, a wrong order or a delivery after a revocation. A trace of the moves found three causes, all in [4.36](bug-4.36-move-never-ends.md): unrelated sends on promises counted, each late start renewed the wait, and a move was put off again and again.
+The runs also had `Overloaded`, revocations that gave up after 30 s, and in one, 66 objects freed after 60 to 70 s. Those were not traced.
+
 ### Whether it sees saved output escape
 
 Each fault was patched into the runtime, and run for 20 s with seed 711 at a rate of 1. With none there was no violation.

@@ -21,6 +21,10 @@ impl Shelf {
         vec![self.0.clone()]
     }
 
+    pub fn fetch(&self) -> Promise<Doc> {
+        self.0.clone().into()
+    }
+
     /// It answers once a stopping node has begun to refuse its tasks' messages.
     pub async fn search(&self) -> Ref<Doc> {
         sleep(5 * MOMENT).await;
@@ -154,4 +158,45 @@ async fn a_stop_delivers_its_sends_to_a_peer_that_goes_on_talking() {
         bot.oneway().take().unwrap();
     });
     has_two_lines(&doc).await;
+}
+
+async fn gets_a_line(doc: &Ref<Doc>) {
+    let written = async {
+        while doc.summary().await.unwrap().lines == 0 {
+            sleep(MOMENT / 10).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(20), written).await.expect("the send was lost");
+}
+
+#[tokio::test]
+async fn a_stop_first_resolves_the_arguments_of_its_sends() {
+    for whole_node in [false, true] {
+        let (alice, bob, carol) = tokio::join!(Party::start(), Party::start(), Party::start());
+        let (doc, writer) = (carol.peer.host(Doc::default()), bob.ocapn.publish(&bob.peer.host(Writer)));
+        let shelf = alice.ocapn.open::<Shelf>(&carol.ocapn.publish(&carol.peer.host(Shelf(doc.clone()))));
+        let (shelf, writer) = (shelf.await.unwrap(), alice.ocapn.open::<Writer>(&writer).await.unwrap());
+        writer.oneway().write(shelf.search().into_ref()).unwrap();
+        tokio::time::timeout(Duration::from_secs(25), stop(&alice, whole_node)).await.unwrap();
+        gets_a_line(&doc).await;
+    }
+}
+
+#[tokio::test]
+async fn a_stop_waits_for_an_answer_on_which_the_other_side_has_sent() {
+    let (alice, bob, carol) = tokio::join!(Party::start(), Party::start(), Party::start());
+    let ((promise, resolver), doc) = (Promise::<Doc>::pending(), bob.peer.host(Doc::default()));
+    let found = carol.ocapn.open::<Doc>(&bob.ocapn.publish(&doc)).await.unwrap();
+    let shelf = carol.ocapn.publish(&carol.peer.host(Shelf(promise.into_ref())));
+    let shelf = alice.ocapn.open::<Shelf>(&shelf).await.unwrap();
+    shelf.fetch().oneway().append("on an answer").unwrap();
+    // The send has passed its proxy after one round trip, and has arrived after two.
+    for _ in 0..2 {
+        shelf.list().await.unwrap();
+    }
+    tokio::join!(carol.node.shutdown(), async {
+        sleep(5 * MOMENT).await;
+        resolver.resolve(Ok(found));
+    });
+    gets_a_line(&doc).await;
 }

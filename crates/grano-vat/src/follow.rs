@@ -58,6 +58,8 @@ pub(crate) struct Follower<F> {
     vat: Arc<Vat>,
     /// Tells the copy.
     relabel: F,
+    /// If that is on this node.
+    copy: Weak<Promise>,
     /// The address of the promise that it waits for.
     awaited: usize,
     told: u64,
@@ -66,7 +68,15 @@ pub(crate) struct Follower<F> {
 
 impl<F: FnMut(u64)> Follower<F> {
     pub fn new(original: Cap, vat: Arc<Vat>, relabel: F) -> Self {
-        Follower { awaited: original.address().addr(), original, vat, relabel, told: 0, own: None }
+        Follower {
+            awaited: original.address().addr(),
+            original,
+            vat,
+            relabel,
+            copy: Weak::new(),
+            told: 0,
+            own: None,
+        }
     }
 
     /// Waits until the original has settled, or has become a promise that `will_do`.
@@ -87,7 +97,16 @@ impl<F: FnMut(u64)> Follower<F> {
                 self.told = heard;
                 (self.relabel)(heard);
             }
-            end.until(|| end.resolution().is_some() || end.label.load(SeqCst) > heard).await;
+            // A stop waits for the copy's sends if it would for the original's.
+            let unsent = || end.pending.lock().shutdown.clone();
+            let known = unsent();
+            self.copy
+                .upgrade()
+                .filter(|_| known.strong_count() > 0)
+                .into_iter()
+                .for_each(|copy| copy.wait_at_shutdown(known.clone()));
+            let has_news = || end.label.load(SeqCst) > heard || !unsent().ptr_eq(&known);
+            end.until(|| end.resolution().is_some() || has_news()).await;
         }
         Ok(self.original.shortened())
     }
@@ -164,7 +183,12 @@ impl Peer {
         let copy = Promise::new(awaits);
         let (told, resolved) = (Arc::downgrade(&copy), Arc::downgrade(&copy));
         let relabel = move |label| told.upgrade().into_iter().for_each(|copy| copy.relabel(label));
-        let outcome = Box::pin(follow(Follower::new(original.clone(), self.vat.clone(), Box::new(relabel))));
+        let follower = Follower::new(
+            original.clone(),
+            self.vat.clone(),
+            Box::new(relabel) as Box<dyn FnMut(u64) + Send>,
+        );
+        let outcome = Box::pin(follow(Follower { copy: Arc::downgrade(&copy), ..follower }));
         // If the node halts, the resolver that this makes breaks the copy.
         let resolved = scopeguard::guard(resolved, |copy: Weak<Promise>| drop(Resolver(copy.upgrade())));
         self.vat.command(Command::Charge(self.clone(), Resource::Promises, COPY_WEIGHT));

@@ -290,16 +290,19 @@ impl Host for Tables {
         let relabel = move |label| told.lock().relabel(link, export, label);
         let mut follower = Follower::new(promise.clone(), vat.clone(), relabel);
         let needed = is_needed.then(|| session.local.count_as_unsent(promise));
-        session.local.spawn(async move {
+        let telling = async move {
             match follower.until(|promise| promise.offer().is_some()).await {
                 Ok(_) => vat.lock().resolve(link, export),
                 Err(error) => vat.lock().break_promise(link, export, error),
             }
-            if let Some(_needed) = needed {
-                // The resolution may be waiting for its turn. This ends once it has been written.
-                std::future::pending::<()>().await;
+        };
+        match needed {
+            // The resolution may have to wait for its turn. The task is dropped once that has been written.
+            Some(needed) => {
+                session.local.spawn(async { _ = futures_lite::future::zip(telling, needed).await })
             }
-        })
+            None => session.local.spawn(telling),
+        }
     }
 
     fn takes_echoes(&self, session: &Arc<Session>) -> bool {

@@ -95,6 +95,6 @@ pub use object::{Pause, WeakCap};
 pub use party::Party;
 pub use relay::{Passage, Screen};
 pub use reply::Reply;
-pub use stopping::LAST_SAVES;
+pub use stopping::{FOR_ARGUMENTS, LAST_SAVES};
 pub use tenure::{LONGEST_LAPSE, Tenure};
 pub use vat::Links;

@@ -308,6 +308,8 @@ pub(crate) struct Pending {
     /// The [`Peer::unsent`] of those messages' senders, and an errand of each once there is one of that.
     pub senders: Vec<(Weak<Errands>, Option<Errand>)>,
     pub has_unknown_sender: bool,
+    /// That of the peer which has asked another node, or which answers on this one. It is counted as a sender.
+    pub party: Weak<Errands>,
     /// See [`Unsent::for_any_move`].
     pub for_any_move: Option<Errand>,
     pub rare: Option<Box<RarelyPending>>,
@@ -672,6 +674,8 @@ pub struct Vat {
 pub(crate) struct Stopping {
     pub began: OnceLock<Time>,
     pub has_stopped_work: AtomicBool,
+    /// [`Vat::finish_gated_sends`] is over.
+    pub has_flushed_gates: AtomicBool,
     /// Each [`Errand`](crate::Errand) is a copy of one of these.
     pub errands: Arc<()>,
     pub searches: Arc<()>,

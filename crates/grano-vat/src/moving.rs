@@ -8,9 +8,9 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use crate::cut::WarnedOff;
-use crate::errands::{Awaited, Errand, Errands};
+use crate::errands::{Awaited, Errand};
 use crate::model::{Cap, Delivery, Peer, Responder, Tables, Vat};
-use crate::stopping::{FOR_ACCEPTED, FOR_METHODS, FOR_SAVES, longest_wait};
+use crate::stopping::{FOR_ACCEPTED, FOR_METHODS, FOR_SAVES, FOR_TASKS, longest_wait};
 use crate::tenure::{Intake, Tenure};
 use crate::turn::with_turn;
 
@@ -70,7 +70,7 @@ impl Tenure {
 impl Cap {
     /// The leaderships that this reference to a local object ends with.
     #[inline]
-    fn leaderships(&self) -> impl Iterator<Item = &Arc<Tenure>> {
+    pub(crate) fn leaderships(&self) -> impl Iterator<Item = &Arc<Tenure>> {
         let kept_for = self.hosted().and_then(|(_, host)| host.kept_for.get());
         self.gates().tenures().chain(kept_for)
     }
@@ -120,15 +120,8 @@ impl Tables {
 }
 
 impl Vat {
-    /// The one-way messages on promises that a move of these peers could lose. Such a promise may settle on one of their
-    /// objects, or be behind a gate that ends with the move.
-    pub(crate) fn unsent_of<'a>(&'a self, peers: &'a [Arc<Peer>]) -> impl Iterator<Item = &'a Errands> {
-        let of_node = [&self.unsent, &self.stopping.parked_sends].map(|it| &it.for_any_move);
-        peers.iter().map(|peer| &*peer.unsent).chain(of_node)
-    }
-
     /// The first stage of [`Vat::prepare_move`]. If it may, it ends without stopping the work rather than drop a message
-    /// that waits on a promise, or is held for another ledger's save.
+    /// of its peers' that waits on a promise, or one that is held for another ledger's save.
     pub(crate) fn finish_work_under(
         self: &Arc<Self>,
         tenure: Arc<Tenure>,
@@ -137,7 +130,8 @@ impl Vat {
     ) -> impl FnMut() -> bool + Send + use<> {
         let (vat, began) = (self.clone(), self.lock().host.refresh());
         let (mut progress, mut warned) = ((0, began), WarnedOff::default());
-        let (mut unsent, mut last_work, mut was_working) = (Awaited::default(), began, true);
+        let (mut own, mut others) = (Awaited::default(), Awaited::default());
+        let (mut last_work, mut was_working) = (began, true);
         let cutoff = began + FOR_ACCEPTED;
         let mut rounds = Rounds { left: ROUNDS, cutoff, starts: 0, last_busy: began, is_last: false };
         move || {
@@ -160,17 +154,25 @@ impl Vat {
                 Duration::ZERO
             };
             let is_working = now - progress.1 < for_queued.max(for_running);
-            // Later ones are from code that stays, and may never cease. A call back may start until then.
-            if is_working || was_working || progress.1 == now || tenure.intake() < Intake::Accepted {
-                (unsent, last_work) = (Awaited::of(vat.unsent_of(&peers)), now);
+            // A promise may settle on one of these objects, or be behind a gate that ends with the move. Sends that
+            // follow the work are from code that stays, and may never cease.
+            let has_worked =
+                std::mem::replace(&mut was_working, is_working) || is_working || progress.1 == now;
+            if has_worked {
+                others = Awaited::of([&vat.unsent, &vat.stopping.parked_sends].map(|it| &it.for_any_move));
             }
-            was_working = is_working;
-            let has_unsent = !unsent.are_over();
-            let is_over = vat.has_stopped_work()
-                || is_late
-                || !is_working && (!has_unsent || now >= last_work + FOR_SAVES);
-            let is_postponed =
-                may_postpone && (has_unsent || tenure.held.has_any()) && !vat.has_stopped_work();
+            // A call back may start until then.
+            if has_worked || tenure.intake() < Intake::Accepted {
+                (own, last_work) = (Awaited::of(peers.iter().map(|peer| &*peer.unsent)), now);
+            }
+            let has_own = !own.are_over();
+            // A busy node always has some of the others, and the ledger serves nobody meanwhile.
+            let has_time = now < (began + FOR_METHODS).max(progress.1 + FOR_TASKS);
+            let has_unsent = has_own || has_time && !others.are_over();
+            // A trickle of work must not keep the ledger shut while it could be serving.
+            let since = if may_postpone && has_own { began } else { last_work };
+            let is_over = is_late || !is_working && (!has_unsent || now >= since + FOR_SAVES);
+            let is_postponed = may_postpone && (has_own || tenure.held.has_any());
             tenure.set_intake(Intake::after(now - began, rounds.is_last, is_over && !is_postponed));
             if rounds.is_last {
                 warned.renew(&mut state);

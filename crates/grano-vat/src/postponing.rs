@@ -2,10 +2,11 @@
 //!
 //! They may be at another node behind one of the ledger's gates, wait on a promise, or be held for another ledger's
 //! save. The ledger serves nobody while it waits, so after a short while it opens again, and starts afresh once they
-//! have gone.
+//! have gone. Each try costs that wait, so it is put off once at most for gates, and once for the rest.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use grano_proto::{GatedSends, LONGEST_FLUSH, SessionId};
 use grano_wire::Time;
@@ -35,7 +36,7 @@ struct Move<P> {
 
 impl<P: Fn() -> Vec<Arc<Peer>>> Move<P> {
     fn begin_work(&self) -> Stage {
-        let may_postpone = self.vat.now() < self.limit;
+        let may_postpone = self.vat.now() < self.limit && !self.tenure.refuses_promises.load(SeqCst);
         Stage::Working(Box::new(self.vat.finish_work_under(
             self.tenure.clone(),
             (self.peers)(),
@@ -45,7 +46,8 @@ impl<P: Fn() -> Vec<Arc<Peer>>> Move<P> {
 
     fn postpone(&mut self, sends: GatedSends) -> Stage {
         self.laggards.extend(sends.sessions());
-        let awaited = Awaited::of(self.vat.unsent_of(&(self.peers)()).chain([&self.tenure.held]));
+        let peers = (self.peers)();
+        let awaited = Awaited::of(peers.iter().map(|peer| &*peer.unsent).chain([&self.tenure.held]));
         let mut state = self.vat.lock();
         self.tenure.set_intake(Intake::Open);
         state.host.end_cuts();
@@ -55,20 +57,27 @@ impl<P: Fn() -> Vec<Arc<Peer>>> Move<P> {
     /// Returns whether the ledger may be handed over.
     fn advance(&mut self, stage: &mut Stage) -> bool {
         let (vat, now) = (self.vat.clone(), self.vat.now());
+        // A stop does the same work.
+        if vat.has_stopped_work() {
+            self.tenure.set_intake(Intake::Nothing);
+            return vat.stopping.has_flushed_gates.load(SeqCst);
+        }
         self.laggards.retain(|&session| vat.lock().hold_back(session));
         loop {
             *stage = match stage {
                 Stage::Working(is_over) => match is_over() {
                     false => return false,
-                    // A stop has done the rest.
-                    true if vat.has_stopped_work() && self.tenure.has_stopped_work() => return true,
                     true if self.tenure.has_stopped_work() => Stage::Saving(now + LAST_SAVES),
-                    true => self.postpone(GatedSends::default()),
+                    true => {
+                        self.tenure.refuses_promises.store(true, SeqCst);
+                        self.postpone(GatedSends::default())
+                    }
                 },
                 Stage::Saving(end) if now < *end && self.tenure.has_errands() => return false,
                 Stage::Saving(_) => Stage::Flushing(vat.lock().gated_sends(), now + FOR_SAVES),
                 Stage::Flushing(sends, end) => {
-                    if vat.lock().have_started(sends) || now >= self.limit.max(*end) {
+                    let is_last_try = now >= self.limit || !self.laggards.is_empty();
+                    if vat.lock().have_started(sends) || is_last_try && now >= *end {
                         return true;
                     } else if now < *end {
                         return false;
@@ -77,7 +86,7 @@ impl<P: Fn() -> Vec<Arc<Peer>>> Move<P> {
                 }
                 Stage::Postponed(sends, awaited) => {
                     let have_gone = vat.lock().have_started(sends) && awaited.are_over();
-                    if !have_gone && now < self.limit && !vat.has_stopped_work() {
+                    if !have_gone && now < self.limit {
                         return false;
                     }
                     self.begin_work()

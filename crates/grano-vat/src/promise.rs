@@ -17,7 +17,9 @@ use parking_lot::Mutex;
 use crate::flat::{self, Section};
 use crate::gate;
 use crate::held::{self, Held};
-use crate::model::{Awaits, Cap, Charge, Command, Kind, Message, Peer, Pending, Promise, Resolver, Route};
+use crate::model::{
+    Awaits, Cap, Charge, Claim, Command, Kind, Message, Peer, Pending, Promise, Resolver, Route,
+};
 use crate::wait::{notify_all, until};
 
 const MAX_PARKED_BYTES: usize = 2 * MAX_MESSAGE;
@@ -98,7 +100,7 @@ impl Promise {
         if pending.follower.is_some() {
             pending.kept.get_or_insert_with(|| self.clone());
         }
-        if message.responder.is_unheard() {
+        if message.responder.is_unheard() || message.claim == Claim::Place {
             pending.has_one_way = true;
             pending.has_unknown_sender |= message.sender.is_none();
             let is_new = |it: &&Arc<Peer>| {
@@ -143,7 +145,8 @@ impl Promise {
         // A resolution under way has taken older messages out to send them.
         if self.resolution().is_none() && !pending.is_resolving {
             if let Route::Question(session, ..) = &route {
-                pending.shutdown = Arc::downgrade(&session.vat.unsent);
+                pending.party = Arc::downgrade(&session.local.unsent);
+                pending.wait_at_shutdown(self, Arc::downgrade(&session.vat.unsent));
             }
             pending.route = Some(route);
             pending.pipe(self);
@@ -297,6 +300,9 @@ impl Pending {
         if let Some(unsent) = &self.unsent {
             if unsent.is_local || self.has_unknown_sender {
                 self.for_any_move.get_or_insert_with(|| unsent.for_any_move.add());
+                self.senders.extend(
+                    Some((std::mem::take(&mut self.party), None)).filter(|it| it.0.strong_count() > 0),
+                );
             }
             let new = self.senders.iter_mut().rev().take_while(|(_, copy)| copy.is_none());
             new.for_each(|(sender, copy)| *copy = sender.upgrade().map(|it| it.add()));

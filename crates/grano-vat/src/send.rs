@@ -229,8 +229,12 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
     }
     host.take_over(&mut payload, sender.as_ref());
     if let Some(promise) = responder.promise().cloned() {
-        let parked_sends = Arc::downgrade(&host.vat.stopping.parked_sends);
-        flat::run(move || promise.wait_at_shutdown(parked_sends));
+        let (parked_sends, party) =
+            (Arc::downgrade(&host.vat.stopping.parked_sends), Arc::downgrade(&host.unsent));
+        flat::run(move || {
+            promise.pending.lock().party = party;
+            promise.wait_at_shutdown(parked_sends);
+        });
     }
     target.prefetch_servant();
     let id = sender.as_ref().map(|sender| sender.id);

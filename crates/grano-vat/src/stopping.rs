@@ -18,12 +18,12 @@ use crate::model::{
     Cap, Claim, Delivery, Kind, Object, Peer, Pending, Promise, Resolver, Responder, Route, Source, State,
     Tables, Tenant, Vat,
 };
-use crate::tenure::{Intake, Unsent};
+use crate::tenure::{Intake, Tenure, Unsent};
 use crate::turn::{self, Origin, Turn, with_turn};
 use crate::wait::{notify_all, until};
 
 /// How long a stopping node waits for tasks.
-const FOR_TASKS: Duration = Duration::from_secs(1);
+pub(crate) const FOR_TASKS: Duration = Duration::from_secs(1);
 /// For methods that have started, their late answers, and calls within the node.
 pub(crate) const FOR_METHODS: Duration = Duration::from_secs(4);
 pub(crate) const FOR_SAVES: Duration = Duration::from_secs(10);
@@ -33,6 +33,8 @@ pub const LAST_SAVES: Duration = Duration::from_secs(2);
 pub(crate) const FOR_ACCEPTED: Duration = Duration::from_secs(40);
 /// After that, for what has been queued by then.
 const FOR_LAST: Duration = Duration::from_secs(5);
+/// For an answer that a one-way message has as an argument, from when that was sent. It may be a long poll's.
+pub const FOR_ARGUMENTS: Duration = Duration::from_secs(10);
 /// How long the tasks of a node that has closed have to tell of its breaks.
 const FOR_BREAKS: Duration = Duration::from_millis(250);
 /// The longest that a node spends on dropping its objects.
@@ -119,7 +121,8 @@ impl Tables {
         }
         match target.intake_of_move() {
             // It fails with the break in a moment, and its caller then looks for the peer's new place.
-            Intake::Nothing if responder.wants_reply() => Ok(()),
+            // If the move is put off instead, an accepted message must not have left a gap.
+            Intake::Nothing if responder.wants_reply() || is_accepted => Ok(()),
             intake if intake.takes_local(is_accepted, || is_passed_on() && !serves_outside_move()) => Ok(()),
             _ => Err(moving()),
         }
@@ -135,13 +138,31 @@ impl Resolver {
     /// Says that the promise is being looked for on other nodes, so that a shutdown waits for its one-way messages.
     ///
     /// Until the result is dropped, the node also stays when it has no link.
-    pub fn search_from(&self, vat: &Vat) -> Errand {
+    pub fn search_from(&self, peer: &Peer) -> Errand {
+        let vat = &peer.vat;
+        self.promise().pending.lock().party = Arc::downgrade(&peer.unsent);
         self.promise().wait_at_shutdown(Arc::downgrade(&vat.unsent));
         Errand(vat.stopping.searches.clone())
     }
 }
 
 impl Pending {
+    /// The promise has come to wait for an answer. So have its copies, and the results of the calls that wait on it.
+    pub(crate) fn wait_at_shutdown(&mut self, promise: &Arc<Promise>, unsent: Weak<Unsent>) {
+        let is_new = std::mem::replace(&mut self.shutdown, unsent).strong_count() == 0;
+        self.count_unsent();
+        if is_new && self.shutdown.strong_count() > 0 {
+            for next in self.parked.iter().filter_map(|it| it.responder.promise()) {
+                let (next, unsent) = (next.clone(), self.shutdown.clone());
+                flat::run(move || next.wait_at_shutdown(unsent));
+            }
+            if promise.changed.total_listeners() > 0 {
+                let promise = promise.clone();
+                flat::run(move || notify_all(&promise.changed));
+            }
+        }
+    }
+
     /// Whether it takes a new one-way message from the running code. That may turn out to be for this node.
     #[inline]
     pub(crate) fn admit_one_way(&self, sender: Option<&Arc<Peer>>) -> Result<()> {
@@ -149,11 +170,17 @@ impl Pending {
         let asker =
             if let Some(Route::Question(session, ..)) = &self.route { Some(&session.local) } else { None };
         // A keeper's guest leaves with the move, tasks and all.
-        let guest_under = sender.or(asker).and_then(|peer| peer.kept_for.get()).filter(|it| !it.is_ended());
+        let guest_under = sender.or(asker).and_then(|peer| peer.kept_for.get());
+        let is_refused = |tenure: &Arc<Tenure>, is_serving| {
+            !tenure.is_ended()
+                && (tenure.refuses_promises.load(SeqCst)
+                    || !tenure.intake().takes_local(false, || is_serving))
+        };
+        let is_moving = |turn: &Turn| Some(turn.target.leaderships().any(|tenure| is_refused(tenure, true)));
         if !of_stop.takes_local(false, turn::is_serving) {
             Err(shutting_down())
-        } else if with_turn(|turn| Some(turn.target.intake_of_move())) >= Some(Intake::Last)
-            || guest_under.is_some_and(|tenure| !tenure.intake().takes_local(false, turn::is_serving))
+        } else if with_turn(is_moving) == Some(true)
+            || guest_under.is_some_and(|it| is_refused(it, turn::is_serving()))
         {
             Err(moving())
         } else {
@@ -162,12 +189,19 @@ impl Pending {
     }
 }
 
-/// Counts a promise as if a one-way message of some peer's waited on it.
-type AsUnsent = Arc<Mutex<Option<(Arc<Unsent>, Errand)>>>;
+impl Cap {
+    /// Whether this is a promise that waits for no answer, and so may never settle in a stop.
+    pub fn awaits_program(&self) -> bool {
+        let Kind::Promise(promise) = &self.end().0 else { return false };
+        let (_section, pending) = (flat::Section::locked(), promise.pending.lock());
+        promise.resolution().is_none() && pending.shutdown.strong_count() == 0
+    }
+}
 
 impl Peer {
-    /// For an argument of a one-way message, unless it is pending and waits for no answer.
-    pub(crate) fn count_as_unsent(&self, argument: &Cap) -> AsUnsent {
+    /// Counts an argument of a one-way message as if that waited on it, unless it is pending and waits for no answer.
+    /// That lasts while the result runs.
+    pub(crate) fn count_as_unsent(&self, argument: &Cap) -> impl Future<Output = ()> + Send + use<> {
         // It counts at once, but its lock cannot be taken under the node's.
         let counted = Arc::new(Mutex::new(Some((self.vat.unsent.clone(), self.unsent.add()))));
         let (revised, argument) = (counted.clone(), argument.clone());
@@ -179,16 +213,19 @@ impl Peer {
                 *counted = pending.shutdown.upgrade().zip(counted.take().map(|(_, errand)| errand));
             }
         });
-        counted
+        let (vat, end) = (self.vat.clone(), self.vat.now() + FOR_ARGUMENTS);
+        async move {
+            vat.timers.until(end).await;
+            drop(counted);
+        }
     }
 }
 
 impl Promise {
-    pub(crate) fn wait_at_shutdown(&self, unsent: Weak<Unsent>) {
-        let mut pending = self.pending.lock();
+    pub(crate) fn wait_at_shutdown(self: &Arc<Self>, unsent: Weak<Unsent>) {
+        let (_section, mut pending) = (flat::Section::locked(), self.pending.lock());
         if self.resolution().is_none() {
-            pending.shutdown = unsent;
-            pending.count_unsent();
+            pending.wait_at_shutdown(self, unsent);
         }
     }
 }
@@ -267,7 +304,11 @@ impl Vat {
     pub fn finish_gated_sends(self: &Arc<Self>) -> impl FnMut() -> bool + Send + use<> {
         let limit = *self.stopping.began.get_or_init(|| self.now()) + FOR_ACCEPTED + FOR_LAST;
         let (vat, mut sends) = (self.clone(), self.lock().gated_sends());
-        move || vat.lock().have_started(&mut sends) || vat.now() >= limit
+        move || {
+            let is_over = vat.lock().have_started(&mut sends) || vat.now() >= limit;
+            vat.stopping.has_flushed_gates.fetch_or(is_over, SeqCst);
+            is_over
+        }
     }
 
     /// How long what is under way deserves to be waited for, from when the last message started.

@@ -29,6 +29,8 @@ pub struct Tenure {
     pub(crate) loans_changed: Event,
     /// See `moving`.
     intake: SharedIntake,
+    /// Its move has been put off for sends on promises, and new ones would put it off again.
+    pub(crate) refuses_promises: AtomicBool,
     pub(crate) errands: Arc<()>,
     /// Like `errands`, for the other methods that have started and not ended.
     pub(crate) methods: Arc<()>,
@@ -74,7 +76,7 @@ pub(crate) struct Unsent {
     pub intake: SharedIntake,
     /// The answer comes from this node, so it may well be an object that is about to move.
     pub is_local: bool,
-    /// Those that any move waits for: the local ones, and those whose sender is not known.
+    /// Those that any move gives a little time: the local ones, and those whose sender is not known.
     pub for_any_move: Errands,
 }
 

@@ -16,6 +16,7 @@ mod cases {
     pub mod listener_hears_late;
     pub mod migrated_time_changes;
     pub mod migration_waits_for_keepers;
+    pub mod move_ends_slow_gated_sends;
     pub mod move_loses_document;
     pub mod ocapn_call_after_deadline;
     pub mod reader_panic_breaks_others;
@@ -49,6 +50,7 @@ fn main() -> Fallible<()> {
         "late_free" => finish(real_time()?, late_free::run()),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
         "migration_waits_for_keepers" => finish(real_time()?, migration_waits_for_keepers::run()),
+        "move_ends_slow_gated_sends" => finish(real_time()?, move_ends_slow_gated_sends::run()),
         "move_loses_document" => finish(virtual_time()?, move_loses_document::run()),
         "ocapn_call_after_deadline" => finish(real_time()?, ocapn_call_after_deadline::run()),
         "reader_panic_breaks_others" => finish(real_time()?, reader_panic_breaks_others::run()),

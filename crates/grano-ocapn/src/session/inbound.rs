@@ -23,6 +23,11 @@ impl Session {
             Op::Deliver { to, args, answer, resolver } => self.deliver(to, args, answer, resolver, size),
             Op::Listen { to, resolver } => {
                 let promise = self.target(to)?;
+                if let Target::Export(position) = to
+                    && let Ok(Exported::Promise(_, listen)) = self.exported(position)
+                {
+                    listen.0.cancel();
+                }
                 let reply = self.expect(None, Some(resolver), 0)?;
                 self.answered(reply, Ok(Payload::of_cap(promise)))
             }
@@ -40,7 +45,7 @@ impl Session {
             Target::Answer(position) => self.answers.get(position)?.clone(),
             Target::Export(BOOTSTRAP) => Cap::broken(invalid("the bootstrap object cannot be passed on")),
             Target::Export(position) => match self.exported(position)? {
-                Exported::Object(cap) | Exported::Promise(cap) => cap.clone(),
+                Exported::Object(cap) | Exported::Promise(cap, _) => cap.clone(),
                 Exported::Resolver { resolver, .. } => {
                     self.endpoint.peer.host(resolver.clone().into_servant())
                 }
@@ -58,6 +63,7 @@ impl Session {
         let budget = &self.handle.budget;
         let answer = answer
             .zip(answer.map(|at| self.answers.open(at, resolver.is_some(), budget.charge(0))).transpose()?);
+        answer.iter().for_each(|(_, answer)| answer.delay_shutdown(self.endpoint.peer.vat()));
         Ok(Reply {
             answer,
             resolver,
@@ -241,7 +247,7 @@ impl Session {
                 Ok(value) => [Value::symbol("fulfill"), value],
                 Err(error) => [Value::symbol("break"), value::reason(&error)],
             };
-            let args = self.marshal_all(args.into());
+            let args = self.marshal_all(args.into(), false);
             if reply.asked == Asked::Fetch
                 && let Some(position) = op::position(&args[1], IMPORT_OBJECT)
                 && let Some(object) = self.exported(position)?.cap().cloned()

@@ -31,11 +31,11 @@ const ERROR: &str = "desc:error";
 type Unmarshalled<T> = Result<Result<T>, Violation>;
 
 impl Session {
-    pub(super) fn marshal_all(&mut self, values: Vec<Value>) -> Vec<Syrup> {
-        values.into_iter().map(|value| self.marshal(value)).collect()
+    pub(super) fn marshal_all(&mut self, values: Vec<Value>, is_one_way: bool) -> Vec<Syrup> {
+        values.into_iter().map(|value| self.marshal(value, is_one_way)).collect()
     }
 
-    fn marshal(&mut self, value: Value) -> Syrup {
+    fn marshal(&mut self, value: Value, is_one_way: bool) -> Syrup {
         match value {
             Value::Null => Syrup::record("null", []),
             Value::Bool(truth) => Syrup::Bool(truth),
@@ -46,26 +46,28 @@ impl Session {
             Value::Text(text) => Syrup::String(text),
             Value::Symbol(name) => Syrup::symbol(name),
             Value::Bytes(bytes) => Syrup::Bytes(bytes.into()),
-            Value::List(items) => Syrup::List(self.marshal_all(items)),
+            Value::List(items) => Syrup::List(self.marshal_all(items, is_one_way)),
             Value::Map(fields) => Syrup::structure(fields.into_iter().map(|(key, value)| match key {
-                Value::Text(name) => (name, self.marshal(value)),
+                Value::Text(name) => (name, self.marshal(value, is_one_way)),
                 _ => unreachable!("{CHECKED}"),
             })),
-            Value::Tagged(tag, value) => Syrup::record(TAGGED, [Syrup::symbol(tag), self.marshal(*value)]),
+            Value::Tagged(tag, value) => {
+                Syrup::record(TAGGED, [Syrup::symbol(tag), self.marshal(*value, is_one_way)])
+            }
             Value::Error(text) => Syrup::record(ERROR, [Syrup::String(text)]),
-            Value::Ref(reference) => self.describe(reference.into_cap()),
+            Value::Ref(reference) => self.describe(reference.into_cap(), is_one_way),
             other => SturdyRef::from_value(&other).expect(CHECKED).to_syrup(),
         }
     }
 
-    fn describe(&mut self, cap: Cap) -> Syrup {
+    fn describe(&mut self, cap: Cap, is_one_way: bool) -> Syrup {
         let Some(object) = self.endpoint.objects.as_object(&cap) else {
-            return op::descriptor(IMPORT_PROMISE, self.export(Exported::Promise(cap)));
+            return self.describe_promise(cap, is_one_way);
         };
         match self.endpoint.objects.origin(&object) {
             // It has only just resolved, so the messages that waited for that have yet to leave.
             Some(origin) if origin.session.id == self.handle.id && !ptr::eq(&cap, cap.shortest()) => {
-                op::descriptor(IMPORT_PROMISE, self.export(Exported::Promise(cap)))
+                self.describe_promise(cap, is_one_way)
             }
             Some(origin) if origin.session.id == self.handle.id => origin.to.to_syrup(),
             // A hand-off would leave its guard behind.
@@ -74,6 +76,25 @@ impl Session {
             }
             _ => op::descriptor(IMPORT_OBJECT, self.export(Exported::Object(object))),
         }
+    }
+
+    /// A stop waits to tell of an answer that a one-way message has as its argument, or that would start with a broken one.
+    fn describe_promise(&mut self, cap: Cap, is_one_way: bool) -> Syrup {
+        let is_needed = is_one_way && !cap.awaits_program();
+        let position = self.export(Exported::promise(cap));
+        if is_needed && let Ok(Exported::Promise(cap, listen)) = self.exported(position) {
+            let (cap, listen) = (cap.clone(), listen.0.clone());
+            let told = async move {
+                listen.cancelled().await;
+                cap.settled().await
+            };
+            self.endpoint.spawn(
+                self.endpoint
+                    .unsent
+                    .track_future(async { _ = timeout(grano_vat::FOR_ARGUMENTS, told).await }),
+            );
+        }
+        op::descriptor(IMPORT_PROMISE, position)
     }
 
     /// Whether the other side can be expected to dial `exporter`. If not, its messages go through us.

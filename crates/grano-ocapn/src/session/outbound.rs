@@ -20,7 +20,7 @@ impl Session {
     pub(super) fn obey(&mut self, command: Command) -> Result<(), Violation> {
         match command {
             Command::Call { to, args, responder, room, passage } => {
-                let args = self.marshal_all(args);
+                let args = self.marshal_all(args, !responder.wants_reply());
                 self.ask(to, args, responder, room);
                 passage.into_iter().for_each(|passage| self.keep_until_read(passage));
             }

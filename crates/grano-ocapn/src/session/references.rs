@@ -7,6 +7,7 @@ use grano_vat::{
     Cap,
     wire::{ExportId, ObjectId},
 };
+use tokio_util::sync::CancellationToken;
 
 use super::{Session, Violation};
 use crate::{
@@ -21,7 +22,7 @@ const ONLY: u32 = 0;
 
 pub(super) enum Exported {
     Object(Cap),
-    Promise(Cap),
+    Promise(Cap, Listen),
     /// Waits for the outcome of one of our calls or listens. It may also have the call's answer to release.
     Resolver {
         resolver: ResolverObject,
@@ -29,10 +30,24 @@ pub(super) enum Exported {
     },
 }
 
+/// Cancelled once the other side has asked what a promise settles on, or never will.
+#[derive(Default)]
+pub(super) struct Listen(pub CancellationToken);
+
+impl Drop for Listen {
+    fn drop(&mut self) {
+        self.0.cancel();
+    }
+}
+
 impl Exported {
+    pub fn promise(cap: Cap) -> Self {
+        Self::Promise(cap, Listen::default())
+    }
+
     pub fn cap(&self) -> Option<&Cap> {
         match self {
-            Self::Object(cap) | Self::Promise(cap) => Some(cap),
+            Self::Object(cap) | Self::Promise(cap, _) => Some(cap),
             Self::Resolver { .. } => None,
         }
     }
@@ -44,7 +59,7 @@ impl Exported {
     fn tombstone(&self) -> Option<Self> {
         match self {
             Self::Object(cap) => cap.tombstone().map(Self::Object),
-            Self::Promise(cap) => cap.tombstone().map(Self::Promise),
+            Self::Promise(cap, _) => cap.tombstone().map(Self::promise),
             Self::Resolver { .. } => None,
         }
     }
@@ -53,7 +68,7 @@ impl Exported {
     /// cut both, or neither.
     fn has_same_path(&self, other: &Self) -> bool {
         match (self, other) {
-            (Self::Object(one), Self::Object(other)) | (Self::Promise(one), Self::Promise(other)) => {
+            (Self::Object(one), Self::Object(other)) | (Self::Promise(one, _), Self::Promise(other, _)) => {
                 one.has_same_path(other)
             }
             _ => false,
@@ -62,7 +77,7 @@ impl Exported {
 
     fn path_hash(&self) -> u64 {
         match self {
-            Self::Object(cap) | Self::Promise(cap) => cap.path_hash(),
+            Self::Object(cap) | Self::Promise(cap, _) => cap.path_hash(),
             Self::Resolver { resolver, .. } => resolver.address() as u64,
         }
     }

@@ -32,6 +32,11 @@ fn other_members(group: &Group) -> Vec<Contact> {
     members.filter(|member| member.key != group.services.key).collect()
 }
 
+fn serves(group: &Group, member: PublicKey) -> bool {
+    let mut status = group.services.ledger.status().into_iter();
+    status.any(|it| it.home.0 == group.home.0 && it.serving.is_some_and(|server| server.0 == member.0))
+}
+
 /// At a keeper whose leadership has just ended: keeps the lease for as long as anything of these peers' may start.
 pub(super) async fn keep_leased(group: Arc<Group>, mut peers: Vec<Weak<Peer>>, mut expiry: Time) {
     let core = &group.services.core;
@@ -75,8 +80,13 @@ async fn ask(group: &Group, member: Option<Contact>, peers: Arc<[PublicKey]>) ->
     let Some(member) = member else { return renew(group, group.services.key, &peers).ok()? };
     let node = group.services.core.peer(&group.services.key)?;
     match node.root_of(&member, member.key).call(renew_call(group.home, &peers)).await {
-        // A home of release 0.2.0 has no such method, and waits for no lease.
-        Err(error) if error.kind() == ErrorKind::Invalid && member.key == group.home => Some(Vec::new()),
+        // Release 0.2.0 has no such method. Its home waits for no lease, and no peer is removed while a keeper serves.
+        Err(error)
+            if error.kind() == ErrorKind::Invalid
+                && (member.key == group.home || serves(group, member.key)) =>
+        {
+            Some(Vec::new())
+        }
         answer => answer.and_then(codec::decode::<Renewal>).ok()?,
     }
 }

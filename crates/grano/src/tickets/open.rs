@@ -96,7 +96,7 @@ impl Opening {
         };
         // Until a call is made, this attempt can still be given up without waiting for a fence.
         let (promise, resolver) = Cap::promise();
-        let errand = resolver.search_from(self.peer.raw().vat());
+        let errand = resolver.search_from(self.peer.raw());
         self.peer.clone().spawn(async move {
             let target = tokio::select! {
                 biased;
@@ -159,7 +159,7 @@ impl Opening {
                 search: OnceLock::new(),
                 end: self.end,
             };
-            let errand = resolver.search_from(self.peer.raw().vat());
+            let errand = resolver.search_from(self.peer.raw());
             self.peer.spawn(async move {
                 resolver.resolve(opening.ask_all().await.unwrap_or_else(Cap::broken));
                 drop(errand);

@@ -117,6 +117,10 @@ struct Wallet(#[trace(skip)] Arc<AtomicU32>);
 
 #[grano::object]
 impl Wallet {
+    pub fn itself(&self) -> Ref<Wallet> {
+        grano::this()
+    }
+
     pub async fn credit(&mut self, memo: Bytes) {
         self.0.fetch_add(1, SeqCst);
         if !memo.is_empty() {
@@ -453,6 +457,15 @@ async fn a_move_serves_on_while_another_node_works_off_what_is_behind_its_gate()
     let closed = slow.as_cap().pause();
     (0..20).try_for_each(|_| payee.oneway().credit(Bytes::new()))?;
     let sent = Cell::new(21);
+    // This one reaches its object while the move waits, and must not be lost when that is put off.
+    let (promise, resolver) = Promise::<Account>::pending();
+    promise.oneway().count()?;
+    let own = carol.load::<Account>("savings").await?;
+    let resolving = async {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        resolver.resolve(Ok(own));
+        Ok(())
+    };
     let meanwhile = async {
         // The sender is refused once the move has been put off.
         while payee.oneway().credit(Bytes::new()).inspect(|()| sent.set(sent.get() + 1)).is_ok() {
@@ -460,8 +473,8 @@ async fn a_move_serves_on_while_another_node_works_off_what_is_behind_its_gate()
         }
         account.count().await.inspect(|()| drop(closed))
     };
-    tokio::try_join!(bank.nodes[0].drain(), meanwhile)?;
-    assert_eq!(wallet.0.load(SeqCst), sent.get());
+    tokio::try_join!(bank.nodes[0].drain(), meanwhile, resolving)?;
+    assert_eq!((wallet.0.load(SeqCst), bank.paid().await?), (sent.get(), 2));
     Ok(())
 }
 
@@ -761,8 +774,8 @@ async fn a_program_that_goes_on_sending_on_promises_does_not_hold_up_a_move() ->
         let began = tokio::time::Instant::now();
         tokio::select! { biased; () = sending => {}, () = finish_work() => {} }
         let (arrived, took) = (wallet.0.load(SeqCst), began.elapsed().as_secs());
-        // Only a peer that leaves is refused, and the move waits for no send that is made after 4 s.
-        assert_eq!((arrived, sent > arrived, took), if is_guests { (4, false, 6) } else { (14, true, 9) });
+        // Only a peer that leaves is refused, and the move gives the sends of one that stays 4 s.
+        assert_eq!((arrived, sent > arrived, took), if is_guests { (4, false, 6) } else { (0, true, 4) });
     }
     Ok(())
 }
@@ -774,6 +787,10 @@ struct Secretary(Ref<Clerk>);
 impl Secretary {
     pub fn work(&self) -> Reply<()> {
         self.0.work(0)
+    }
+
+    pub fn pay(&self, directory: Ref<Account>, payee: Ref<Wallet>) -> Reply<()> {
+        directory.find(payee).credit(Bytes::new())
     }
 }
 
@@ -818,5 +835,122 @@ async fn a_stop_or_a_move_first_resolves_the_arguments_of_its_sends() -> Result<
         tokio::time::sleep(Duration::from_secs(10)).await;
         assert_eq!(wallet.0.load(SeqCst), 1, "move: {is_move}");
     }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_or_a_move_waits_for_a_promise_that_comes_to_wait_for_an_answer() -> Result<()> {
+    for (is_move, is_piped) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (network, wallet) = (Network::new(), Wallet::default());
+        let (node, carol) = (network.node(Node::builder()).await?, network.peer().await);
+        let ((guest, finish_work), neighbour) = (guest_of(&node), node.transient_peer());
+        let directory = give(&carol, &carol.host(Account::default()), &neighbour).await?;
+        let payee = give(&carol, &carol.host(wallet.clone()), &neighbour).await?;
+        let (promise, resolver) = Promise::<Wallet>::pending();
+        let account = neighbour.host(Account { paid: 0, payee: Some(promise.into_ref()) });
+        let copy = guest.raw().enter(|| account.payee()).await?.expect("it is set");
+        // One step further, the send is on the result of a call that waits on the copy.
+        guest.raw().enter(|| match is_piped {
+            true => copy.itself().oneway().credit(Bytes::new()),
+            false => copy.oneway().credit(Bytes::new()),
+        })?;
+        resolver.resolve(Ok(directory.find(&payee).into_ref()));
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        if is_move {
+            finish_work().await
+        } else {
+            node.shutdown().await
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert_eq!(wallet.0.load(SeqCst), 1, "move: {is_move}, piped: {is_piped}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_neighbours_send_on_a_slow_promise_does_not_put_a_move_off() -> Result<()> {
+    let network = Network::new();
+    let (node, carol) = (network.node(Node::builder()).await?, network.peer().await);
+    let ((_guest, finish_work), neighbour) = (guest_of(&node), node.transient_peer());
+    let directory = carol.host(Account::default());
+    let _closed = directory.as_cap().pause();
+    give(&carol, &directory, &neighbour).await?.itself().oneway().count()?;
+    let began = tokio::time::Instant::now();
+    finish_work().await;
+    assert_eq!(began.elapsed().as_secs(), 4);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn steady_sends_on_slow_promises_put_a_move_off_only_once() -> Result<()> {
+    let (network, wallet) = (Network::new(), Wallet::default());
+    let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+    let (guest, finish_work) = guest_of(&node);
+    let directory = give(&alice, &alice.host(Account::default()), &guest).await?;
+    let (payee, mut sent) = (guest.host(wallet.clone()), 0);
+    let sending = async {
+        loop {
+            let slowly = directory.itself_slowly().itself_slowly();
+            sent += u32::from(slowly.find(&payee).oneway().credit(Bytes::new()).is_ok());
+            tokio::time::sleep(Duration::from_millis(300)).await;
+        }
+    };
+    let began = tokio::time::Instant::now();
+    tokio::select! { biased; () = sending => {}, () = finish_work() => {} }
+    assert_eq!((wallet.0.load(SeqCst), began.elapsed().as_secs()), (sent, 26));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_that_a_facet_has_passed_on_to_a_promise_outlasts_its_answer() -> Result<()> {
+    for is_move in [false, true] {
+        let (network, wallet) = (Network::new(), Wallet::default());
+        let node = network.node(Node::builder()).await?;
+        let (guest, finish_work) = guest_of(&node);
+        let secretary = guest.host(Secretary(guest.host(Clerk(wallet.clone(), None))));
+        secretary.oneway().pay(guest.host(Account::default()), guest.host(wallet.clone()))?;
+        if is_move {
+            finish_work().await
+        } else {
+            node.shutdown().await
+        }
+        assert_eq!(wallet.0.load(SeqCst), 1, "move: {is_move}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_argument_that_has_yet_to_settle_holds_up_no_stop() -> Result<()> {
+    let network = Network::new();
+    let (node, carol) = (network.node(Node::builder()).await?, network.peer().await);
+    let (alice, directory) = (node.transient_peer(), carol.host(Account::default()));
+    let board = give(&carol, &carol.host(Account::default()), &alice).await?;
+    let (_closed, own) = (directory.as_cap().pause(), alice.host(Wallet::default()));
+    board.oneway().set_payee(give(&carol, &directory, &alice).await?.find(&own).into_ref())?;
+    tokio::time::sleep(Duration::from_secs(11)).await;
+    let began = tokio::time::Instant::now();
+    node.shutdown().await;
+    assert!(began.elapsed() < Duration::from_secs(10), "{:?}", began.elapsed());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_move_does_not_end_the_gates_that_a_stop_is_waiting_behind() -> Result<()> {
+    let (bank, wallet) = (Bank::new().await?, Wallet::default());
+    let (carol, alice) = (bank.nodes[0].peer("carol").await?, bank.network.peer().await);
+    let slow = alice.host(wallet.clone());
+    alice.open::<Account>(&bank.ticket).set_payee(&slow).await?;
+    let (share, dave) = (carol.mint::<Account>("savings").await?, bank.nodes[0].transient_peer());
+    let payee = dave.open::<Account>(share.ticket()).payee().await?.expect("it is set");
+    payee.credit(Bytes::new()).await?;
+    let closed = slow.as_cap().pause();
+    payee.oneway().credit(Bytes::new())?;
+    let draining = async {
+        dave.raw().vat().until_work_stopped().await;
+        let _ = tokio::time::timeout(Duration::from_secs(3), bank.nodes[0].drain()).await;
+        drop(closed);
+    };
+    tokio::join!(bank.nodes[0].shutdown(), draining);
+    assert_eq!(wallet.0.load(SeqCst), 2);
     Ok(())
 }
