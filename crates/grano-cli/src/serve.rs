@@ -73,8 +73,8 @@ pub(crate) async fn run(config: NodeConfig, kinds: Kinds, supervised: bool, outp
     check_the_rest_can_start(&config)?;
     let listening = kinds.register(builder(&config, key.clone())).listen(config.listen.to_string()).await;
     let node = listening.map_err(|error| {
-        let is_port = error.message().starts_with("cannot listen on");
-        let failure = if is_port { Failure::new(Exit::Io, error) } else { error.into() };
+        let is_io = error.message().starts_with("cannot listen on") || error.message().contains("(os error ");
+        let failure = if is_io { Failure::new(Exit::Io, error) } else { error.into() };
         failure.context(format_args!("cannot start {}", config.path.display()))
     })?;
     admin::remove_staged_copies(&config.data_dir);

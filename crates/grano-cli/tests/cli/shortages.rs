@@ -119,3 +119,12 @@ fn a_large_file_reaches_keepers_with_the_smallest_memory_budget() {
     }
     site.pipe(&vec![b'x'; 7_000_000], "call files.ticket put large @-").text();
 }
+
+#[test]
+fn a_start_on_a_disk_that_takes_no_more_exits_as_for_any_unusable_disk() {
+    let mut site = Site::empty();
+    site.run(&format!("init node0 -a {}", site.address(0))).text();
+    site.set(0, "metrics", "false");
+    site.start_after("trap '' XFSZ && ulimit -f 64", 0);
+    site.await_exit(0).fails(74, "File too large");
+}
