@@ -13,8 +13,8 @@ use openraft::{
 use super::{Group, network::Network};
 use crate::{
     Member,
-    raft::{LogId, Vote},
-    time::ms,
+    raft::{LogId, Raft, Vote},
+    time::{BUSY_TICK, ms},
     wire::{Appended, Request, Response},
 };
 
@@ -31,18 +31,43 @@ enum Progress {
 
 impl Group {
     /// Returns once the keepers lack as little as they can while the writes go on. It fails only if both copies do.
-    pub(super) async fn give_head_start(self: &Arc<Self>, keepers: &[Member]) -> Result<(), String> {
+    pub(super) async fn give_head_start(
+        self: &Arc<Self>,
+        raft: &Raft,
+        keepers: &[Member],
+    ) -> Result<(), String> {
         let _keeps_the_log = self.outgoing.read().await;
-        let mut last_round = Duration::MAX;
-        loop {
-            let began = self.host.now();
-            let copies = join_all(keepers.iter().map(|keeper| self.copy_to(keeper))).await;
-            copies.into_iter().reduce(Result::or).transpose()?;
-            let round = self.host.now() - began;
-            if round < SHORT_ROUND || round >= last_round {
-                return Ok(());
+        let first = self.copy_to_both(keepers).await?;
+        let mut last = first;
+        while last >= SHORT_ROUND {
+            // Writes that outrun the copy pile up more entries than there are records.
+            let Ok(round) = tokio::time::timeout(first, self.copy_to_both(keepers)).await else {
+                self.purge_applied(raft).await;
+                break;
+            };
+            let round = round?;
+            if round >= last {
+                break;
             }
-            last_round = round;
+            last = round;
+        }
+        Ok(())
+    }
+
+    /// Returns how long it took.
+    async fn copy_to_both(self: &Arc<Self>, keepers: &[Member]) -> Result<Duration, String> {
+        let began = self.host.now();
+        let copies = join_all(keepers.iter().map(|keeper| self.copy_to(keeper))).await;
+        copies.into_iter().reduce(Result::or).transpose()?;
+        Ok(self.host.now() - began)
+    }
+
+    /// Raft then sends the records to a member that lacks any of those entries.
+    async fn purge_applied(&self, raft: &Raft) {
+        let Some(upto) = self.machine.applied() else { return };
+        while self.log.purged() < Some(upto) && raft.trigger().snapshot().await.is_ok() {
+            let _ = raft.trigger().purge_log(upto.index).await;
+            tokio::time::sleep(BUSY_TICK).await;
         }
     }
 
@@ -59,6 +84,7 @@ impl Group {
     }
 
     /// Sends the entries after `held`, or the records if those entries are gone or do not fit.
+    /// An empty keeper gets the records, so that the term of its last entry shows which run of the home sent them.
     async fn send_next(
         self: &Arc<Self>,
         keeper: &Member,
@@ -68,7 +94,7 @@ impl Group {
     ) -> Result<Progress, String> {
         let entries = self.log.clone().limited_get_log_entries(held.next_index(), goal.next_index()).await;
         let entries = entries.map_err(|error| error.to_string())?;
-        if entries.first().is_some_and(|first| first.log_id.index == held.next_index()) {
+        if held.is_some() && entries.first().is_some_and(|first| first.log_id.index == held.next_index()) {
             let request = AppendEntriesRequest { vote, prev_log_id: held, entries, leader_commit: goal };
             // With no goal it is never in step, and so does not pass for a member.
             match self.call(keeper, Request::Append { request, goal: None }, TIMEOUT).await? {

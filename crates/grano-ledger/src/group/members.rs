@@ -12,7 +12,7 @@ use tokio::{sync::oneshot, task::JoinHandle};
 use super::Group;
 use crate::{
     Error, Member, MemberId, Phase, Result,
-    raft::Raft,
+    raft::{self, Raft},
     time::{BUSY_TICK, ms},
 };
 
@@ -39,7 +39,8 @@ pub(super) struct Growth(Option<JoinHandle<()>>);
 
 impl Growth {
     pub(super) fn step(&mut self, group: &Arc<Group>, raft: &Raft) {
-        let can_grow = group.is_alone() && !group.host.keepers().is_empty();
+        let has_own_entry = raft::term_of(group.machine.applied()) == group.log.term();
+        let can_grow = group.is_alone() && has_own_entry && !group.host.keepers().is_empty();
         let is_unfinished = group.membership().get_joint_config().len() > 1;
         if (can_grow || is_unfinished) && self.0.as_ref().is_none_or(JoinHandle::is_finished) {
             self.0 = Some(tokio::spawn(group.clone().grow(raft.clone())));
@@ -75,7 +76,7 @@ impl Group {
                     self.state.lock().needs_name = true;
                     self.wake();
                 } else if let Err(why) =
-                    self.give_head_start(&Vec::from_iter(keepers.values().cloned())).await
+                    self.give_head_start(&raft, &Vec::from_iter(keepers.values().cloned())).await
                 {
                     tracing::warn!(
                         why,
@@ -98,7 +99,8 @@ impl Group {
         let is_known = history.is_named()
             || report.last_log.is_none()
             || self.membership().get_node(&keeper.id).is_some();
-        if is_known && report.vouches_for(&history) && (report.running.is_some() || !must_run) {
+        let is_old = self.is_alone() && report.is_head_start_before(self.log.term());
+        if is_known && !is_old && report.vouches_for(&history) && (report.running.is_some() || !must_run) {
             return Ok(());
         }
         Err("it is not ready, and its status says why".into())

@@ -146,7 +146,8 @@ impl<'a> Hearing<'a> {
                 return Some(Verdict::Outside);
             }
             let enlisting = (!own.vouches_for(history)).then(|| Verdict::Enlist(history.clone()));
-            let unproven = own.held().filter(|own| !own.is_named()).map(|_| Verdict::SetAside);
+            let is_unproven = |held: &&History| !held.is_named() || own.is_head_start_before(leader.term);
+            let unproven = own.held().filter(is_unproven).map(|_| Verdict::SetAside);
             self.dispute(self.me).or(unproven).or(enlisting).or((!is_founder).then_some(Verdict::Outside))
         })
     }
@@ -161,6 +162,9 @@ impl<'a> Hearing<'a> {
         if let Some(verdict) = self.split_before_names(id).filter(|_| !own.is_named()) {
             return Some(verdict);
         }
+        if let Some(verdict) = self.put_back_before_keepers(id).filter(|_| own.is_named()) {
+            return Some(verdict);
+        }
         let rivals = || self.holders().filter_map(|(_, it)| it.held()).filter(|&other| other != own);
         // A descendant that exists only as a backup may be a drill's.
         let outranks = |later, earlier| self.vouchers(later) > 0 || self.vouchers(earlier) == 0;
@@ -169,7 +173,7 @@ impl<'a> Hearing<'a> {
             let is_inherited = report.last_log <= Some(base);
             return Some(match () {
                 () if !outranks(heir, own) => Verdict::Clash,
-                () if is_inherited && own.is_named() => Verdict::Follow(heir.clone()),
+                () if is_inherited && own.is_named() && !report.is_alone() => Verdict::Follow(heir.clone()),
                 () if is_inherited || is_doubted || self.vouchers(heir) >= 2 => Verdict::SetAside,
                 () => Verdict::Clash,
             });
@@ -200,6 +204,22 @@ impl<'a> Hearing<'a> {
         } else {
             Some(if is_later(&self.reports[&id]) { Verdict::Clash } else { Verdict::SetAside })
         }
+    }
+
+    /// A home that is put back to before it had keepers may run alone, and write other entries under the same ids.
+    /// So its log is never taken for the start of theirs.
+    fn put_back_before_keepers(&self, id: MemberId) -> Option<Verdict> {
+        let home =
+            Some(&self.reports[&id]).filter(|it| id == self.home && it.running.is_none() && it.is_alone())?;
+        let kept = newest(self.reports.values().filter(|it| it.held() == home.held()))?;
+        let (added, last) = kept.log_id().filter(|_| kept.voter_ids().count() > 1).zip(home.last_log)?;
+        // The first half of that change is what a power cut can take from it, in the same term.
+        let has_joined = kept.get_joint_config().len() == 1;
+        let is_of_that_term = has_joined && last.leader_id.term == added.leader_id.term;
+        if last >= added || last.index >= added.index || is_of_that_term {
+            return Some(if home.doubt.is_some() { Verdict::SetAside } else { Verdict::Clash });
+        }
+        has_joined.then_some(Verdict::SetAside)
     }
 
     /// The history of the members whose records stand. There is at most one.
@@ -330,6 +350,12 @@ impl Report {
 
     pub(super) fn leads(&self, id: MemberId) -> bool {
         self.running.is_some_and(|running| running.leader == Some(id))
+    }
+
+    /// Whether it is no member, and holds what a home that was alone sent it before `term`. That home may have been
+    /// put back since, and have other entries under the same ids.
+    pub(super) fn is_head_start_before(&self, term: u64) -> bool {
+        self.is_alone() && raft::term_of(self.last_log) < term
     }
 
     fn is_alone(&self) -> bool {

@@ -536,3 +536,55 @@ fn a_replaced_keeper_does_not_vouch_for_writes_that_came_after_it() {
         sim.expect_within(15_000, "the records are marked stale", |sim| sim.checker.stale_starts == 1);
     });
 }
+
+/// A home is given keepers, which may get as far as joining. It is put back to before that, and writes alone for
+/// `millis`. Then it is given them again.
+fn put_back_and_given_keepers_again(seed: u64, they_join: bool, millis: u64) -> Sim {
+    let mut sim = Sim::cold(seed, true, &[]);
+    sim.compact_entries = 100_000;
+    sim.settle();
+    sim.checker.writing = false;
+    sim.run(1000);
+    let (snapshot, acknowledged) = (sim.copy_disk(HOME), sim.checker.acknowledged.clone());
+    let adds_keepers =
+        |entry: &Entry| matches!(&entry.payload, EntryPayload::Membership(it) if it.nodes().count() > 1);
+    sim.net.block(move |_, _, request| {
+        !they_join && matches!(request, Some(Request::Append { request, .. }) if request.entries.iter().any(adds_keepers))
+    });
+    sim.keepers = vec![1, 2];
+    sim.restart(HOME);
+    write_for(&mut sim, 4000);
+    sim.expect(sim.status(1).unwrap().applied > 0 && sim.is_whole() == they_join, "the keepers have records");
+
+    [1, 2].into_iter().for_each(|node| sim.kill(node));
+    sim.keepers.clear();
+    put(&mut sim, [(HOME, snapshot)]);
+    sim.net.heal();
+    sim.checker.forget_terms();
+    sim.checker.acknowledged = acknowledged;
+    write_for(&mut sim, millis);
+    sim.keepers = vec![1, 2];
+    sim.checker.forget_terms();
+    (0..3).for_each(|node| sim.restart(node));
+    sim
+}
+
+#[test]
+fn keepers_to_be_keep_nothing_that_a_home_sent_before_it_was_put_back() {
+    for seed in 0..4 {
+        let mut sim = put_back_and_given_keepers_again(seed, false, 6000);
+        expect_whole(&mut sim);
+        put(&mut sim, [(HOME, Image::default())]);
+        assert_eq!(sim.finish(), Ok(()));
+    }
+}
+
+#[test]
+fn a_home_that_was_put_back_to_before_its_keepers_joined_and_went_on_alone_stops() {
+    for (seed, millis) in (0..4).zip([100, 6000].into_iter().cycle()) {
+        let mut sim = put_back_and_given_keepers_again(seed, true, millis);
+        sim.checker.writing = false;
+        sim.run(2000);
+        assert_eq!((sim.checker.verdict(), sim.phase(HOME)), (Ok(()), Some(Phase::Clash)));
+    }
+}

@@ -161,3 +161,20 @@ fn a_home_that_is_put_back_behind_a_keeper_to_be_can_be_forced_on_from_that() {
     sim.expect(sim.checker.stale_starts == 1, "the records are marked stale");
     assert_eq!(sim.finish(), Ok(()));
 }
+
+#[test]
+fn writes_that_outrun_the_copy_wait_only_for_the_records_when_the_keepers_join() {
+    let mut sim = Sim::cold(0, true, &[]);
+    sim.compact_entries = 100_000;
+    sim.settle();
+    write_kib(&mut sim, 256, 5000);
+    (sim.keepers, sim.net.uplink_bytes_per_ms) = (vec![1, 2], Some(200));
+    sim.restart(HOME);
+    sim.expect_write(3000, &[HOME]);
+    for _ in 0..40 {
+        write_kib(&mut sim, 256, 9000);
+        sim.run(500);
+    }
+    sim.expect(has_keepers(&sim), "they have joined");
+    assert_eq!(sim.finish(), Ok(()));
+}
