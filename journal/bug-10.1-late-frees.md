@@ -40,6 +40,8 @@ A dead holder's exports stay for 42.5 s. So if a sender is killed, its messages 
 
 The clock of that rule stops while nothing is acknowledged, and a session that began to wait in an outage is judged that much later.
 
+Both workloads now keep every promise on one core, with seeds 201 to 203 and a debug build. The slowest free took 53 s. In earlier runs messages waited for up to 16.5 s, so the margin is thin.
+
 **Wrong guesses.** The first form judged after 4 s, allowed 8 s, and never refused a session with under 4 KiB waiting. It left from 10 to 140 late objects: one session was offered 16 times its pace, and 1,300 modest sessions made a round of 25 s.
 Not judging for 4 s after any second with no acknowledgement let a flood in whenever a path narrowed, since one old batch then takes that long.
 

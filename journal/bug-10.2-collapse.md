@@ -27,4 +27,7 @@ With [the fixes of 10.15](bug-10.15-rush-hour-short-of-cpu.md), each workload ra
 | `stale-restore` | 197 | 1,297 | 0 | 0 |
 | `storm` | 11,934 | 32,293 | 3 | 1,305 |
 
+A debug build on two cores broke 2,041 in `handoff-race`. Nearly all were to the node that had been killed and restarted over 20 s earlier, with "the other node has restarted, or given this link up".
+Whether it gave up new links, or the checker misdates references, is not known.
+
 **Test.** `an_end_that_is_short_of_cpu_is_sent_fewer_datagrams_and_keeps_up`, in `grano-transport`. Without the fix its slowest batch takes 18 s, and with it under 4.
