@@ -28,6 +28,7 @@ mod cases {
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
     pub mod stop_waits_for_itself;
+    pub mod stuck_send_keeps_ledger_away;
     pub mod swap_moves_fields;
     pub mod tagged_float_overflows;
     pub mod task_mint_outlives_share;
@@ -61,6 +62,7 @@ fn main() -> Fallible<()> {
         "skipped_field_resets" => finish(real_time()?, skipped_field_resets::run()),
         "slow_udp_backlog" => finish(real_time()?, slow_udp_backlog::run()),
         "stop_waits_for_itself" => finish(virtual_time()?, stop_waits_for_itself::run()),
+        "stuck_send_keeps_ledger_away" => finish(real_time()?, stuck_send_keeps_ledger_away::run()),
         "swap_moves_fields" => finish(real_time()?, swap_moves_fields::run()),
         "task_mint_outlives_share" => finish(real_time()?, task_mint_outlives_share::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
