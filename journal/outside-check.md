@@ -227,6 +227,8 @@ Three more runs of seed 701 followed while [moves came to be put off](bug-4.19-g
 None showed a lost save, a wrong order or a delivery after a revocation. A trace of the moves found three causes, all in [4.36](bug-4.36-move-never-ends.md): unrelated sends on promises counted, each late start renewed the wait, and a move was put off again and again.
 The runs also had `Overloaded`, revocations that gave up after 30 s, and in one, 66 objects freed after 60 to 70 s. Those were not traced.
 
+With those mended, seed 701 ran to its end, short of cores for 794 seconds. It had 185 `Overloaded`, and 10 holders heard of one death later than the checker allows. Neither was traced.
+
 ### Whether it sees saved output escape
 
 Each fault was patched into the runtime, and run for 20 s with seed 711 at a rate of 1. With none there was no violation.
