@@ -9,7 +9,6 @@ use grano_wire::{Error, ObjectId, Result, Time};
 use parking_lot::Mutex;
 
 use crate::flat;
-use crate::model::{Awaits, Cap, Promise, Resolver};
 use crate::wait::{notify_all, until};
 
 /// How long others may wait, in all, for a party to hear of its refusals. Nothing else would make it read them.
@@ -39,7 +38,7 @@ struct Standing {
     waiting: BTreeSet<u64>,
     /// Those that are in mailboxes, and the references that it has given away behind them.
     queued: BTreeSet<(ObjectId, u64)>,
-    gifts: BTreeMap<u64, Vec<(Resolver, Cap)>>,
+    gifts: BTreeMap<u64, Vec<Gift>>,
     /// The bytes of its large replies that have yet to leave, and whether those are too many.
     unsent: (usize, bool),
     /// Its refused calls, until it has heard of them. A break could take the refusal and leave a gap that it cannot see.
@@ -59,8 +58,11 @@ pub(crate) struct Slip {
     object: Option<ObjectId>,
 }
 
-fn lost_gift() -> Cap {
-    Cap::broken(Error::not_delivered("the giver's earlier messages on this reference were lost"))
+/// Is told that the messages ahead of it have started, or that they never will.
+type Gift = Box<dyn FnOnce(Result<()>) + Send>;
+
+fn lost_gift() -> Error {
+    Error::not_delivered("the giver's earlier messages on this reference were lost")
 }
 
 impl Party {
@@ -121,23 +123,22 @@ impl Party {
         standing.unsent.1
     }
 
-    /// `cap`, once the messages that wait at its object have started. It breaks if they never will.
-    ///
-    /// They may have been forwarded for whoever gets it, whose later messages would then hide their loss.
-    pub fn behind_messages(&self, cap: Cap) -> Cap {
-        let Some(object) = cap.object().map(|object| object.id()) else { return cap };
+    /// If any of its messages wait at `object`, puts the gift that `make` gives behind them, and returns the rest.
+    pub(crate) fn queue_gift<T>(
+        &self,
+        object: ObjectId,
+        make: impl FnOnce() -> (T, Gift),
+    ) -> Result<Option<T>> {
         let mut standing = self.standing.lock();
         if self.gap.get().is_some() || standing.cut.is_some() && !standing.has_left {
-            drop(standing);
-            return lost_gift();
+            return Err(lost_gift());
         }
-        let Some(last) = standing.last_queued(object, u64::MAX) else { return cap };
+        let Some(last) = standing.last_queued(object, u64::MAX) else { return Ok(None) };
         // So that a goodbye does not drop them.
         standing.last_send = standing.last_send.max(Some(last));
-        // As a hand-off, which a caller does not wait for. It may be the very method that those are behind.
-        let (promise, resolver) = Promise::open(Awaits::Gift(None));
-        standing.gifts.entry(last).or_default().push((resolver, cap));
-        promise
+        let (rest, gift) = make();
+        standing.gifts.entry(last).or_default().push(gift);
+        Ok(Some(rest))
     }
 
     pub(crate) fn add_unsent(&self, bytes: usize, room: usize) {
@@ -204,7 +205,7 @@ impl Standing {
     }
 
     /// A message has left its mailbox. Returns the gifts that waited for nothing else, and whether they are good.
-    fn leave_queue(&mut self, object: ObjectId, number: u64) -> Option<(Vec<(Resolver, Cap)>, bool)> {
+    fn leave_queue(&mut self, object: ObjectId, number: u64) -> Option<(Vec<Gift>, bool)> {
         self.queued.remove(&(object, number));
         let (gifts, is_good) = (self.gifts.remove(&number)?, self.admit(number).is_ok());
         let Some(earlier) = self.last_queued(object, number).filter(|_| is_good) else {
@@ -299,7 +300,7 @@ impl Drop for Slip {
         drop(standing);
         if let Some((gifts, is_good)) = gifts {
             flat::run(move || {
-                gifts.into_iter().for_each(|(to, cap)| to.resolve(if is_good { cap } else { lost_gift() }))
+                gifts.into_iter().for_each(|gift| gift(is_good.then_some(()).ok_or_else(lost_gift)))
             });
         }
         if is_awaited {

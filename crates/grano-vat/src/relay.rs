@@ -8,7 +8,9 @@ use grano_wire::{Error, Result};
 
 use crate::flat::Section;
 use crate::gate::{Gates, Lent};
-use crate::model::{Cap, Control, Kind, Message, Payload, Peer, Resolver, Responder, Sender, Stage, Vat};
+use crate::model::{
+    Awaits, Cap, Control, Kind, Message, Payload, Peer, Promise, Resolver, Responder, Sender, Stage, Vat,
+};
 use crate::party::Party;
 use crate::turn::{self, Context};
 
@@ -202,5 +204,20 @@ impl Control {
     pub fn orphan(&self) {
         self.state.lock().is_orphan = true;
         crate::wait::notify_all(&self.changed);
+    }
+}
+
+impl Party {
+    /// `cap`, once the messages that wait at its object have started. It breaks if they never will.
+    ///
+    /// They may have been forwarded for whoever gets it, whose later messages would then hide their loss.
+    pub fn behind_messages(&self, cap: Cap) -> Cap {
+        let Some(object) = cap.object().map(|object| object.id()) else { return cap };
+        let queued = self.queue_gift(object, || {
+            // As a hand-off, which a caller does not wait for. It may be the very method that those are behind.
+            let ((promise, resolver), cap) = (Promise::open(Awaits::Gift(None)), cap.clone());
+            (promise, Box::new(|started| resolver.resolve(started.map_or_else(Cap::broken, |()| cap))))
+        });
+        queued.map_or_else(Cap::broken, |promise| promise.unwrap_or(cap))
     }
 }
