@@ -5,8 +5,11 @@ mod stage;
 mod versions;
 
 mod cases {
+    pub mod burst_of_saves_refused;
+    pub mod burst_refuses_other_objects;
     pub mod cycle_through_shared_state;
     pub mod empty_objects_fill_memory;
+    pub mod facet_loses_enlarged_send;
     pub mod flattened_field_refused;
     pub mod forwarded_poll_never_ends;
     pub mod hidden_arc_unsaved;
@@ -41,8 +44,11 @@ use tokio::runtime::{Builder, Runtime};
 
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
+        "burst_of_saves_refused" => finish(real_time()?, burst_of_saves_refused::run()),
+        "burst_refuses_other_objects" => finish(real_time()?, burst_refuses_other_objects::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
+        "facet_loses_enlarged_send" => finish(virtual_time()?, facet_loses_enlarged_send::run()),
         "forwarded_poll_never_ends" => finish(virtual_time()?, forwarded_poll_never_ends::run()),
         "flattened_field_refused" => finish(virtual_time()?, flattened_field_refused::run()),
         "hidden_arc_unsaved" => finish(real_time()?, hidden_arc_unsaved::run()),
