@@ -1,4 +1,4 @@
-# 12.3 The README's figures were of old builds (partly fixed)
+# 12.3 The README's figures were of old builds
 
 **Found by** the models that reviewed `c7a24b3` and its documents.
 
@@ -9,6 +9,6 @@ The page of figures said "default settings", and its runs had `cert_ttl_s = 5`.
 
 **Fix.** The README and `docs/scale.md` say that the full load does not fit, with the latest runs and their settings. The older ones are in [earlier-fleets.md](earlier-fleets.md).
 
-**Left.** The figures on one machine are still of an earlier build, and say so.
+`docs/performance.md` gives the release's own figures on one machine, measured in turn with `c7a24b3`. Those that were not measured again moved to [earlier-figures.md](earlier-figures.md).
 
 **Test.** None: it concerns measurements.
