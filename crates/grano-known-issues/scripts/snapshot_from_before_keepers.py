@@ -1,17 +1,27 @@
-"""A home that was put back to before it had keepers, and went on alone, does not give its writes up unasked."""
+"""A home that was put back to before it had keepers, and went on alone with a slow clock, keeps its writes."""
+
+from pathlib import Path
 
 from rig import CONTROL, Node, bug, call, lone, must, shell, soon, start_all
 
+Path("late.c").write_text("""#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int failed = syscall(SYS_clock_gettime, clock, time);
+    if (clock == CLOCK_REALTIME) time->tv_sec -= 3600;
+    return failed;
+}""")
+shell("cc -shared -fPIC -o late.so late.c")
 home = lone()
 plan = home.make("document", "plan")
 home.stop()
 # Links keep the seals' identity, as a snapshot does.
 shell("cp -a node snapshot; ln -f node/admin.witness snapshot; ln -f node/data/ledger.seal snapshot/data")
-if not CONTROL:
-    home.start().wait_ready()
-    for _ in range(20):
-        must(call(plan, "append", "rolled back"))
-    home.stop()
+home.start().wait_ready()
+for _ in range(20):
+    must(call(plan, "append", "rolled back"))
+home.stop()
 keepers = [Node(f"keeper{index}", keeps_for=[home]) for index in (1, 2)]
 home.set(keepers=keepers)
 start_all([home, *keepers])
@@ -22,6 +32,8 @@ for node in (home, *keepers):
     node.kill()
 
 shell("rm -r node; mv snapshot node")
+if not CONTROL:
+    home.prefix = ["env", f"LD_PRELOAD={Path('late.so').absolute()}"]
 home.start().wait_ready()
 must(call(plan, "append", "confirmed"))
 home.stop()

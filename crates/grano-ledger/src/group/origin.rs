@@ -104,7 +104,10 @@ impl Group {
         is_whole: bool,
     ) -> Result<()> {
         let highest_term = reports.values().map(|report| report.term).max().unwrap_or(0);
-        let term = highest_term + if is_whole { 1 } else { SKIPPED_TERMS };
+        let term = match is_whole {
+            true => highest_term + 1,
+            false => (highest_term + SKIPPED_TERMS).max(self.host.term_of_today()),
+        };
         let mark = if Rule::MarkStale.holds() {
             EntryPayload::Normal(Command::MarkStale)
         } else {

@@ -326,8 +326,12 @@ impl Group {
     async fn join(&self, hearing: &Hearing<'_>, history: History, is_new: bool) -> Result<()> {
         let best_log = hearing.best_log(&history);
         let terms = hearing.reports.values().filter(|it| it.history.as_ref() == Some(&history));
-        let highest_term = terms.map(|report| report.term).max().unwrap_or(0);
+        let mut highest_term = terms.map(|report| report.term).max().unwrap_or(0);
         let own = &hearing.reports[&self.me()];
+        // A home that is alone hears nobody, and may have been put back to before it had keepers.
+        if self.is_home() && own.is_alone() && own.last_log >= best_log {
+            highest_term = highest_term.max(self.host.term_of_today());
+        }
         let doubt = match own.doubt {
             _ if is_new || own.vouches_for(&history) => None,
             // It has acknowledged nothing since that could have been forgotten.

@@ -171,8 +171,13 @@ impl<'a> Hearing<'a> {
         let heirs = rivals().filter_map(|heir| Some((heir, heir.inherits_from(own)?)));
         if let Some((heir, base)) = heirs.max_by_key(|(heir, _)| self.vouchers(heir)) {
             let is_inherited = report.last_log <= Some(base);
+            // Its terms follow the wall clock while it is alone, so this is no old disk: it has served since.
+            let has_gone_on = id == self.home
+                && report.is_alone()
+                && !is_doubted
+                && raft::term_of(report.last_log) > raft::term_of(heir.start.map(|(_, start)| start));
             return Some(match () {
-                () if !outranks(heir, own) => Verdict::Clash,
+                () if !outranks(heir, own) || has_gone_on => Verdict::Clash,
                 () if is_inherited && own.is_named() && !report.is_alone() => Verdict::Follow(heir.clone()),
                 () if is_inherited || is_doubted || self.vouchers(heir) >= 2 => Verdict::SetAside,
                 () => Verdict::Clash,
@@ -206,8 +211,8 @@ impl<'a> Hearing<'a> {
         }
     }
 
-    /// A home that is put back to before it had keepers may run alone, and write other entries under the same ids.
-    /// So its log is never taken for the start of theirs.
+    /// A home that is put back to before it had keepers may run alone, so its log is never taken for the start of
+    /// theirs. If it has, its last term follows the wall clock, and is after the one in which they joined.
     fn put_back_before_keepers(&self, id: MemberId) -> Option<Verdict> {
         let home =
             Some(&self.reports[&id]).filter(|it| id == self.home && it.running.is_none() && it.is_alone())?;
@@ -358,7 +363,7 @@ impl Report {
         self.is_alone() && raft::term_of(self.last_log) < term
     }
 
-    fn is_alone(&self) -> bool {
+    pub(super) fn is_alone(&self) -> bool {
         self.membership.voter_ids().count() == 1
     }
 }

@@ -540,12 +540,24 @@ fn a_replaced_keeper_does_not_vouch_for_writes_that_came_after_it() {
 /// A home is given keepers, which may get as far as joining. It is put back to before that, and writes alone for
 /// `millis`. Then it is given them again.
 fn put_back_and_given_keepers_again(seed: u64, they_join: bool, millis: u64) -> Sim {
+    put_back_after(seed, they_join, millis, |disk| disk, |_| ())
+}
+
+/// The same, from a disk as `age` leaves it. What `meanwhile` does comes between the snapshot and the keepers.
+fn put_back_after(
+    seed: u64,
+    they_join: bool,
+    millis: u64,
+    age: fn(Image) -> Image,
+    meanwhile: fn(&mut Sim),
+) -> Sim {
     let mut sim = Sim::cold(seed, true, &[]);
     sim.compact_entries = 100_000;
     sim.settle();
     sim.checker.writing = false;
     sim.run(1000);
-    let (snapshot, acknowledged) = (sim.copy_disk(HOME), sim.checker.acknowledged.clone());
+    let (snapshot, acknowledged) = (age(sim.copy_disk(HOME)), sim.checker.acknowledged.clone());
+    meanwhile(&mut sim);
     let adds_keepers =
         |entry: &Entry| matches!(&entry.payload, EntryPayload::Membership(it) if it.nodes().count() > 1);
     sim.net.block(move |_, _, request| {
@@ -586,5 +598,49 @@ fn a_home_that_was_put_back_to_before_its_keepers_joined_and_went_on_alone_stops
         sim.checker.writing = false;
         sim.run(2000);
         assert_eq!((sim.checker.verdict(), sim.phase(HOME)), (Ok(()), Some(Phase::Clash)));
+    }
+}
+
+#[test]
+fn a_home_that_was_put_back_stops_though_it_went_on_alone_for_less_than_it_had_before() {
+    let run_thrice = |sim: &mut Sim| {
+        for _ in 0..3 {
+            sim.restart(HOME);
+            write_for(sim, 2000);
+        }
+    };
+    for seed in 0..4 {
+        let mut sim = match seed % 2 {
+            0 => put_back_after(seed, true, 500, |disk| disk, run_thrice),
+            _ => put_back_after(
+                seed,
+                true,
+                500,
+                |disk| disk.unnamed(id(HOME)),
+                |sim| forget_names(sim, &[HOME]),
+            ),
+        };
+        sim.checker.writing = false;
+        sim.run(2000);
+        assert_eq!((sim.checker.verdict(), sim.phase(HOME)), (Ok(()), Some(Phase::Clash)), "seed {seed}");
+    }
+}
+
+#[test]
+fn an_old_disk_from_before_a_restore_and_before_keepers_catches_up_unasked() {
+    for seed in 0..4 {
+        let mut sim = Sim::cold(seed, true, &[]);
+        sim.settle();
+        let monday = sim.copy_disk(HOME);
+        write_for(&mut sim, 5000);
+        sim.restart(HOME);
+        write_for(&mut sim, 2000);
+        let tuesday = sim.copy_disk(HOME);
+        sim.keepers = vec![1, 2];
+        restore_the_site(&mut sim, monday);
+        expect_whole(&mut sim);
+        put(&mut sim, [(HOME, tuesday)]);
+        expect_whole(&mut sim);
+        assert_eq!(sim.finish(), Ok(()));
     }
 }
