@@ -44,6 +44,8 @@ async fn write_lone(archive: &Path) -> Result<()> {
     node.peer("carol").await?.reopen(reopened.id()).await?;
     let tickets = [("closed", closed.into_ticket()), ("reopened", reopened.into_ticket())];
     furnish(&node, folder, tickets.into()).await?;
+    // `tar` fails if the store is still merging its tables.
+    tokio::time::sleep(Duration::from_secs(5)).await;
     pack(folder, archive)
 }
 
