@@ -8,4 +8,4 @@
 
 **Fix.** The prefix is also found across one gap, and whatever parses as a ticket is taken for one.
 
-**Test.** The test in `crates/grano/src/tickets/redact.rs` cuts the prefix at each place.
+**Test.** The test in `crates/grano/src/tickets/redact.rs` cuts the prefix at each place, and fails on the code from before the fix. `tickets_work_however_they_are_pasted` calls with a ticket that is cut early.

@@ -8,4 +8,4 @@
 
 **Fix.** It counts if a word starts as a ticket does, or if 80 characters would be blanked, as for a ticket that was wrapped.
 
-**Test.** `a_long_word_behind_the_bare_prefix_is_no_ticket`. The finder's script passes.
+**Test.** `a_long_word_behind_the_bare_prefix_is_no_ticket`, which fails on the code from before the fix. The finder's script passes.

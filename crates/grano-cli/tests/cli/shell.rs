@@ -40,6 +40,9 @@ fn tickets_work_however_they_are_pasted_and_never_show_in_errors_logs_or_metrics
         site.pipe(pasted.as_bytes(), "call - append x").text();
     }
     assert_eq!(site.run("call @plan.ticket read").text(), "x\n".repeat(6));
+    for (head, tail) in [3, 10].map(|at| ticket.split_at(at)) {
+        site.run(&format!("call '{head}\n{tail}' read")).text();
+    }
 
     let mut said = [
         site.run(&format!("call {} read", &ticket[..ticket.len() - 3])).fails(65, "damaged"),
