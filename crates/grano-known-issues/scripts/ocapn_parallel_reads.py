@@ -23,7 +23,9 @@ async def main():
         time.sleep(at_once / 10)
         await asyncio.gather(*reads, return_exceptions=True)
     if client.ended:
-        bug(f"the reader's session ended: {client.ended}")
+        # A client that is behind with its reading never gets the `op:abort`, so only the log has the reason.
+        ends = [line for line in node.log().splitlines() if "an OCapN session has ended" in line]
+        bug(f"the reader's session ended: {ends}")
 
 
 asyncio.run(main())
