@@ -1,11 +1,26 @@
-# 7.27: a one-way message that a facet enlarges can be lost in silence (open)
+# 7.27: a one-way message that a facet enlarges can be lost in silence
 
-**Found by** a model reading the fix of [9.19](bug-9.19-small-messages-make-large-calls.md).
+**Fixed for messages from another node or an OCapN peer, and otherwise open.** Found by a model reading the fix of [9.19](bug-9.19-small-messages-make-large-calls.md).
 
 **How it showed.** A facet passed each of 40 small one-way messages on as a call of 256 KiB, to a busy object. Most were refused, a later call ran, and the sender heard nothing.
 
 **Cause.** It is what 9.19 gave back of [7.15](bug-7.15-folder-sends-vanish.md). A call of over twice its message's length stands for that message only while its peer's inbox has room. Its refusal goes to a reply that nobody awaits.
 
-**Fix.** None has been tried. Queueing such calls regardless is 9.19. A refusal could instead break the session of the message that it stood for, as a refusal by another node does.
+**Fix.** When such a call finds no room, the session on which the message came is broken, as if the message itself had found the inbox full. A method knows that session after a wait too, and so do the facets on that node that it calls.
+The break comes before the call is tried, since a refusal by another node could come after later messages had started. Nothing more is queued than before, so 9.19 stays fixed.
 
-**Test.** The expected failure `facet_loses_enlarged_send.rs`.
+**Cost.** The session breaks even if the call then succeeds, or its method would have tried again. For an OCapN client's message to another node, that session is the endpoint's, which its other clients share.
+Messages that a first facet has already passed to a second still start, but the sender gets no answer after them.
+
+**Tests.** `a_sender_hears_that_a_facet_had_no_room_to_enlarge_her_one_way_message` and `a_peer_hears_that_a_facet_had_no_room_to_enlarge_its_one_way_message`.
+
+**What is left.** A sender on the facet's own node has no session to break. If the target is waiting for a call to the facet, which is behind the accepted messages, the node has three choices:
+
+| Choice | Trouble |
+|---|---|
+| Queue every call | That is 9.19. |
+| Hold the facet's messages until there is room | The two wait for each other for ever. Nor does it stop methods that are already running. |
+| Refuse the call | That is this bug. |
+
+A message that a facet on another node has passed on arrives as a call, with the flag that also marks every OCapN call. To break that session would cut an endpoint's clients off for a plain call, whose caller does hear of its failure.
+A second flag would end rolling upgrades. Neither was built. The expected failure `facet_loses_enlarged_send.rs` shows the first case.

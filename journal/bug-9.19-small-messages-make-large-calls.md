@@ -10,6 +10,6 @@
 
 **Not tried.** Holding back the methods instead. The bot had all 2,000 running before its first large call, and a method may be waiting for a message that is behind it.
 
-**Cost.** Such a long call can be refused as overloaded, and only its method hears of that.
+**Cost.** Such a long call can be refused as overloaded, and only its method hears of that: see [7.27](bug-7.27-enlarged-send-is-lost.md).
 
 **Test.** `small_one_way_messages_cannot_make_a_facet_pass_every_limit_with_large_calls`.

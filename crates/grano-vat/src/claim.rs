@@ -3,16 +3,20 @@
 //! A method that serves a one-way message may be passing that on, and then nobody would hear of a refusal. So such a
 //! call is treated as the message would be: it is queued whatever is full, or else its session breaks. Until it is
 //! answered it takes the message's room in its own peer's inbox, so that a flood is stopped where it comes in.
+//! A much longer call that finds no such room is an ordinary one, and the session that the message came on breaks.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
 
 use grano_proto::Resource;
-use grano_wire::ExportId;
+use grano_wire::{Error, ExportId, Result};
 
 use crate::flat::Section;
-use crate::model::{Cap, Claim, Command, InboxRoom, Kind, Message, Peer, Recipient, Responder, Waiter};
+use crate::model::{
+    Cap, Claim, Command, InboxRoom, Kind, Message, Peer, Recipient, Responder, Upstream, Waiter,
+};
+use crate::party::Slip;
 use crate::turn;
 
 /// How many of a method's calls may be the one that passes its message on. A flood of its own can still be refused.
@@ -51,23 +55,40 @@ impl Message {
         }
         // Small messages that have all been admitted could otherwise make any number of large calls.
         let cost = self.payload.cost();
-        if cost > 2 * turn::cost() + WRAPPING && turn::peer().is_some_and(|peer| !peer.has_inbox_room(cost)) {
+        if cost > 2 * turn::cost() + WRAPPING
+            && let Some(Err(why)) = turn::peer().map(|peer| peer.check_inbox_room(cost))
+        {
+            // Now, since a refusal could come after later messages have started.
+            turn::upstream().into_iter().for_each(|upstream| upstream.cut_off(&why));
             return self.claim = Claim::NotShed;
         }
         let is_elsewhere =
             |peer: &Arc<Peer>| target.hosted().is_none_or(|(_, host)| !Arc::ptr_eq(host, peer));
         let room = turn::peer().filter(is_elsewhere).map(|peer| InboxRoom::take(peer, cost));
-        self.responder =
-            Responder(Recipient::PassedOn(Box::new((room, std::mem::take(&mut self.responder)))));
+        let passed = (room, std::mem::take(&mut self.responder), turn::upstream());
+        self.responder = Responder(Recipient::PassedOn(Box::new(passed)));
+    }
+}
+
+impl Upstream {
+    /// Treats its message as one that has found the inbox full.
+    fn cut_off(&self, why: &Error) {
+        match self {
+            Upstream::Remote(session) => {
+                let why = format!("a call for a one-way message found no room: {}", why.message());
+                session.vat.lock().break_session(session.id, &why);
+            }
+            Upstream::Party(party, number) => party.leave_gap(*number, why),
+        }
     }
 }
 
 impl Peer {
-    fn has_inbox_room(&self, bytes: usize) -> bool {
+    fn check_inbox_room(&self, bytes: usize) -> Result<()> {
         let mut state = self.vat.lock();
         // The last calls' room may not have been counted yet.
         state.obey(&self.vat);
-        state.accounts.admit_many(self.id, Resource::InboxBytes, bytes, 0).is_ok()
+        state.accounts.admit_many(self.id, Resource::InboxBytes, bytes, 0)
     }
 }
 
@@ -138,6 +159,21 @@ impl Responder {
             Recipient::Inside(inside) => inside.1.is_unheard(),
             Recipient::Serving(serving) => serving.1.is_unheard(),
             _ => false,
+        }
+    }
+
+    /// For a message from this node, which has `slip` if it is a party's.
+    #[inline]
+    pub(crate) fn upstream(&self, slip: Option<&Slip>) -> Option<Upstream> {
+        match &self.0 {
+            Recipient::Nobody => {
+                slip.map(Slip::party_and_number).map(|(party, number)| Upstream::Party(party, number))
+            }
+            Recipient::PassedOn(passed) => passed.2.clone(),
+            Recipient::Peer(peer) => peer.1.upstream(None),
+            Recipient::Own(own) => own.1.upstream(None),
+            Recipient::Inside(inside) => inside.1.upstream(None),
+            _ => None,
         }
     }
 

@@ -359,7 +359,8 @@ impl Deliver for State {
                         tally.errand = note_method(&target);
                         (Some(self.begin_start(receipt)), None)
                     }
-                    Source::Local { on_its_way, responder, .. } => {
+                    Source::Local { on_its_way, responder, slip, .. } => {
+                        tally.upstream = responder.upstream(slip.as_deref());
                         tally.errand = note_local_start(&target, responder);
                         (None, on_its_way.take())
                     }

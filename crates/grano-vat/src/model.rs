@@ -26,7 +26,7 @@ use crate::env::Env;
 use crate::errands::{Errand, Errands};
 use crate::gate::{Excused, Gate, Gates, OnItsWay};
 use crate::once_arc::OnceArc;
-use crate::party::Slip;
+use crate::party::{Party, Slip};
 use crate::tasks::Tasks;
 use crate::tenure::{Intake, Tenure, Unsent};
 use crate::timers::Timers;
@@ -364,7 +364,15 @@ pub(crate) enum Recipient {
     /// A saved method that has dropped the reply. A stop or a move treats its call as a one-way message.
     Gone,
     /// A method whose call has [`Claim::Place`]. One to an object of its own peer needs no more room.
-    PassedOn(Box<(Option<InboxRoom>, Responder)>),
+    PassedOn(Box<(Option<InboxRoom>, Responder, Option<Upstream>)>),
+}
+
+/// The session on which a one-way message came to this node. See `claim`.
+#[derive(Clone)]
+pub(crate) enum Upstream {
+    Remote(Arc<Session>),
+    /// With the message's number.
+    Party(Arc<Party>, u64),
 }
 
 /// Bytes of a peer's inbox, until this is dropped.

@@ -244,6 +244,10 @@ impl Slip {
         standing.unsent.1 && standing.cut.is_none() && !standing.waiting_sends.contains(&self.number)
     }
 
+    pub fn party_and_number(&self) -> (Arc<Party>, u64) {
+        (self.party.clone(), self.number)
+    }
+
     pub fn party_address(&self) -> usize {
         self.party.address()
     }

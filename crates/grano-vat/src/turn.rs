@@ -26,7 +26,7 @@ pub use crate::held::{Lanes, LateAnswer, Output, WeakPromise, hold_output, spawn
 pub use crate::model::Caller;
 use crate::model::{
     Borrowing, Cap, Claim, Control, Kind, Membrane, Message, Payload, Peer, Promise, Recipient, Responder,
-    Session,
+    Session, Upstream,
 };
 use crate::once_arc::OnceArc;
 use crate::wait::{either, notify_all, until};
@@ -61,6 +61,8 @@ pub(crate) struct Tally {
     places: AtomicU8,
     /// What that message cost.
     pub cost: u32,
+    /// Where the one-way message came from that it is or passes on, unless its turn's origin says so.
+    pub upstream: Option<Upstream>,
     rare: OnceArc<Mutex<Rare>>,
     /// Zero until it is needed.
     number: AtomicU64,
@@ -143,6 +145,7 @@ impl Tally {
             claim: self.claim,
             places: self.places.load(Relaxed).into(),
             cost: self.cost,
+            upstream: upstream(),
             rare,
             number: self.number.load(Relaxed).into(),
             has_exit: self.has_exit,
@@ -291,6 +294,16 @@ pub(crate) fn is_passing_on_to(object: ObjectId) -> bool {
 /// What the message being served cost.
 pub(crate) fn cost() -> usize {
     with_call(|call| call.tally.cost as usize).unwrap_or_default()
+}
+
+/// Present if the message being served is a one-way message from outside this node, or may be passing one on.
+pub(crate) fn upstream() -> Option<Upstream> {
+    with(|context| match context? {
+        Context::Turn(Turn { origin: Origin::Remote(session, None, _), .. }) => {
+            Some(Upstream::Remote(session.clone()))
+        }
+        context => context.tally()?.upstream.clone(),
+    })
 }
 
 /// Whether the running code is part of a call.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use grano_vat::untyped::AsCap;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -61,6 +62,34 @@ async fn a_backlog_of_one_way_messages_counts_against_its_session() {
         stuck_log(Config { session_bytes: 2 << 20, ..Config::default() }).await;
     send_lines(&mut wire, position, 0..50, 100_000).await;
     wire.expect_abort("more memory").await;
+}
+
+#[derive(grano::Trace)]
+struct Padder(Ref<Log>);
+
+#[grano::object]
+impl Padder {
+    pub fn append(&self, number: u64, _text: String) -> grano::Reply<()> {
+        self.0.append(number, " ".repeat(256 << 10))
+    }
+}
+
+#[tokio::test]
+async fn a_peer_hears_that_a_facet_had_no_room_to_enlarge_its_one_way_message() {
+    let quotas = grano::Quotas { inbox_bytes: 1 << 20, ..Default::default() };
+    let host = Host::on(Node::builder().threads(1).quotas(quotas), Config::default()).await;
+    let carol = host.node.transient_peer();
+    let log = carol.host(Log { permits: Arc::new(Semaphore::new(0)), lines: Arc::default() });
+    let padder = carol.host(Padder(log));
+    host.ocapn.publish_as("padder", &padder);
+    let mut wire = Site::new("a").await.session(&host).await;
+    let position = wire.fetch("padder").await;
+    // All are accepted before the first is enlarged.
+    let busy = padder.as_cap().pause();
+    send_lines(&mut wire, position, 0..10, 1).await;
+    wire.fetch("echo").await;
+    drop(busy);
+    wire.expect_abort("a one-way message was refused").await;
 }
 
 #[tokio::test]

@@ -54,6 +54,24 @@ impl Editor {
     pub fn append_blank_page(&self, number: usize) -> Reply<()> {
         self.append(number, Bytes::from(vec![0; 256 << 10]))
     }
+
+    pub fn append_blank_page_later(&self, number: usize) -> Reply<()> {
+        let doc = self.0.clone().unwrap();
+        Reply::later(async move {
+            sleep(SECOND / 10).await;
+            doc.append(number, Bytes::from(vec![0; 256 << 10])).await
+        })
+    }
+}
+
+#[derive(Trace)]
+struct Front(Ref<Editor>);
+
+#[grano::object]
+impl Front {
+    pub fn append_blank_page(&self, number: usize) -> Reply<()> {
+        self.0.append_blank_page(number)
+    }
 }
 
 async fn editor(carol: &Peer, dave: &Peer, own: &Ref<Doc>) -> Ref<Editor> {
@@ -160,4 +178,30 @@ async fn small_one_way_messages_cannot_make_a_facet_pass_every_limit_with_large_
     sleep(SECOND).await;
     let queued = doc.0.lock().len();
     assert!((3..=5).contains(&queued), "{queued} pages of 256 KiB waited in an inbox of 1 MiB");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sender_hears_that_a_facet_had_no_room_to_enlarge_her_one_way_message() {
+    for way in ["at once", "later", "saved", "behind another"] {
+        let (network, doc) = (Network::new(), Doc::default());
+        let node = node(&network, small_inbox()).await;
+        let (alice, carol) = (network.peer().await, node.peer("carol").await.unwrap());
+        let dave = node.transient_peer();
+        let own = dave.host(doc.clone());
+        let editor = match way {
+            "saved" => carol.create("editor", Editor::default()).await.unwrap(),
+            _ => carol.host(Editor::default()),
+        };
+        editor.point_at(give(&dave, &own, &carol).await.unwrap()).await.unwrap();
+        let front = give(&carol, &carol.host(Front(editor.clone())), &alice).await.unwrap();
+        let editor = give(&carol, &editor, &alice).await.unwrap();
+        let _busy = own.stay_busy();
+        let send = |number| match way {
+            "later" => editor.oneway().append_blank_page_later(number),
+            "behind another" => front.oneway().append_blank_page(number),
+            _ => editor.oneway().append_blank_page(number),
+        };
+        let pages = flood(&doc, &editor, send).await;
+        assert!((3..=5).contains(&pages), "{way}: {pages} pages of 256 KiB in an inbox of 1 MiB");
+    }
 }

@@ -1,4 +1,4 @@
-//! A one-way message that a facet passes on as a much longer call arrives, or else no later one does.
+//! A neighbour's one-way message that a facet passes on as a much longer call arrives, or else no later one does.
 
 use grano::testing::{Network, give};
 use grano::{Bytes, Fallible, Node, Quotas, Ref, Reply};
@@ -34,7 +34,7 @@ impl Editor {
 pub async fn run() -> Fallible<()> {
     let (network, quotas) = (Network::new(), Quotas { inbox_bytes: 1 << 20, ..Quotas::default() });
     let node = network.node(Node::builder().quotas(quotas)).await?;
-    let (carol, dave, alice) = (node.transient_peer(), node.transient_peer(), network.peer().await);
+    let (carol, dave, alice) = (node.transient_peer(), node.transient_peer(), node.transient_peer());
     let book = dave.host(Book(0));
     let editor = give(&carol, &carol.host(Editor(give(&dave, &book, &carol).await?)), &alice).await?;
     let busy = book.stay_busy();
