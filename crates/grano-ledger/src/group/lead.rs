@@ -179,7 +179,15 @@ impl Group {
             && self.is_current(&leadership)
             && let Some(contact) = self.quorum_contact(term)
         {
-            leadership.extend(contact + LEASE);
+            let (until, now, mut state) = (contact + LEASE, self.host.now(), self.state.lock());
+            if until > now {
+                state.usable_until = until;
+            }
+            // One that is already over only puts off giving up, and callers must not wait for ever.
+            if now <= state.usable_until + GIVE_UP {
+                drop(state);
+                leadership.extend(until);
+            }
         }
     }
 
@@ -221,6 +229,7 @@ impl Group {
         let lease = if leased { self.host.now().saturating_sub(LEASE) } else { Time::MAX };
         let leadership = Leadership::begin(self.home, epoch, self.machine.clone(), raft.clone(), lease);
         leadership.set_members(self.members());
+        self.state.lock().usable_until = self.host.now();
         self.state.lock().leadership = Some(leadership.clone());
         self.renew_lease();
         tracing::info!(home = %self.home, term, "serving a ledger group");

@@ -18,7 +18,7 @@ use super::{Group, feed::Feed, hand_over::SILENCE, origin::NOBODY};
 use crate::{
     Batch, Member, MemberId, keys,
     raft::{Image, Snapshot, Types, Vote},
-    time::{HUNG, ms},
+    time::{GIVE_UP, HUNG, ms},
     wire::{Appended, Request, Response, SnapshotPiece},
 };
 
@@ -70,15 +70,46 @@ fn mismatch() -> Unreachable<Types> {
 
 impl Client {
     async fn call(&mut self, request: Request) -> Result<Response, Unreachable<Types>> {
-        let is_heartbeat = matches!(request, Request::Append { .. }) && self.timeout == HEARTBEAT_TIMEOUT;
-        let call = self.group.call_within(self.history, &self.to, request, self.timeout);
+        let heartbeat_term = match &request {
+            Request::Append { request, .. } if self.timeout == HEARTBEAT_TIMEOUT => {
+                Some(request.vote.leader_id.term)
+            }
+            _ => None,
+        };
+        let call = match heartbeat_term {
+            Some(term) => self.beat(request, term).left_future(),
+            None => self.group.call_within(self.history, &self.to, request, self.timeout).right_future(),
+        };
         let reply = if self.is_silent { self.unless_it_returns(call).await } else { call.await };
-        if let (Err(why), true, false) = (&reply, is_heartbeat, self.is_silent) {
+        if let (Err(why), true, false) = (&reply, heartbeat_term.is_some(), self.is_silent) {
             let (home, member) = (self.group.home, self.to.id);
             tracing::warn!(%home, %member, ?why, "a member of a ledger group has stopped taking its writes");
         }
         self.is_silent = reply.is_err();
         reply.map_err(unreachable)
+    }
+
+    /// The next heartbeat must leave before its follower looks for a new leader. But an answer that comes after that
+    /// still renews the lease, or a home that is short of CPU would give up a group that follows it.
+    async fn beat(&self, request: Request, term: u64) -> Result<Response, String> {
+        let (group, history, sent) = (self.group.clone(), self.history, self.group.host.now());
+        let mut call = Box::pin({
+            let (group, to) = (group.clone(), self.to.clone());
+            async move { group.call_within(history, &to, request, GIVE_UP).await }
+        });
+        if let Ok(reply) = tokio::time::timeout(HEARTBEAT_TIMEOUT, &mut call).await {
+            return reply;
+        }
+        let to = self.to.id;
+        tokio::spawn(async move {
+            if let Ok(Response::Append { result, stance }) = call.await
+                && !matches!(result, Appended::HigherVote(_))
+                && (group.history_id(), group.leading_term()) == (history, Some(term))
+            {
+                group.acknowledged(to, term, sent, stance);
+            }
+        });
+        Err("it did not answer".into())
     }
 
     /// A later vote for this member was for another of its processes. Raft would lead on it, with the wrong log.

@@ -41,6 +41,39 @@ fn a_large_write_crosses_a_slow_path_once_and_heartbeats_pass_it() {
     }
 }
 
+/// As when the home is short of CPU. Each heartbeat is answered after twice the `delay`.
+fn answered_late(delay: u64) -> Sim {
+    let mut sim = Sim::new(delay, true);
+    sim.checker.writing = false;
+    sim.run(2000);
+    // By steps, so that the keepers are never without a heartbeat for long.
+    while sim.net.home_delay < delay {
+        sim.net.home_delay += 500;
+        sim.run(500);
+    }
+    sim
+}
+
+#[test]
+fn a_home_whose_heartbeats_are_answered_late_keeps_its_leadership() {
+    for (delay, millis) in [(1000, 40_000), (2000, 12_000)] {
+        let mut sim = answered_late(delay);
+        sim.run(millis);
+        (sim.net.home_delay, sim.checker.writing) = (0, true);
+        sim.expect_write(8000, &[HOME]);
+        expect_first_leadership(sim);
+    }
+}
+
+#[test]
+fn a_home_whose_leases_all_come_too_late_gives_up() {
+    let mut sim = answered_late(2000);
+    let first = sim.node(HOME).unwrap().own_leadership().unwrap();
+    sim.expect_within(17_000, "its callers stop waiting", |_| first.is_ended());
+    (sim.net.home_delay, sim.checker.writing) = (0, true);
+    assert_eq!(sim.finish(), Ok(()));
+}
+
 #[test]
 fn a_large_write_is_whole_after_lost_late_and_repeated_parts() {
     for seed in 0..4 {
