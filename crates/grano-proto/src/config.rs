@@ -141,3 +141,6 @@ pub const JAM_DEPTH: usize = 64;
 /// A session may start a message while less than this much of its messages is uncredited. So may a lane,
 /// while less than this waits at its object.
 pub const WINDOW: usize = 1 << 20;
+
+/// What a session sends in one turn, while others may be waiting for its link.
+pub(crate) const TURN: usize = 32 << 10;

@@ -2,11 +2,11 @@
 
 use grano_wire::{CallOptions, ExportId, Payload};
 
+use crate::config::TURN;
 use crate::effort::Deque;
 use crate::gatekeeper::Change;
 use crate::host::Host;
 use crate::ids::{Import, LinkId, SessionId};
-use crate::link::rounds::TURN;
 
 /// One of our messages that has its number. It is encoded only when it goes.
 pub struct Outgoing<H: Host> {
@@ -50,6 +50,8 @@ pub struct HandOver<H: Host> {
 pub struct Queue<H: Host> {
     /// In the order of the link's numbers.
     pub waiters: Deque<(u64, Waiter<H>)>,
+    /// The cost of the messages among those.
+    pub bytes: usize,
     /// How much waits at the object.
     pub backlog: usize,
     /// The number of a large message that is going out in chunks, ahead of the waiters.
@@ -60,7 +62,7 @@ pub struct Queue<H: Host> {
 
 impl<H: Host> Default for Queue<H> {
     fn default() -> Self {
-        Queue { waiters: Deque::default(), backlog: 0, uploading: None, has_turn: false }
+        Queue { waiters: Deque::default(), bytes: 0, backlog: 0, uploading: None, has_turn: false }
     }
 }
 

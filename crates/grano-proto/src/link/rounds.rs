@@ -5,11 +5,9 @@
 
 use std::time::Duration;
 
-use crate::config::TICK;
+use crate::config::{TICK, TURN};
 use crate::effort::Sorted;
 
-/// What a session sends in one turn, while others may be waiting for its link.
-pub const TURN: usize = 32 << 10;
 /// A session is judged once it has had lanes waiting for this long, and for as long again as its link has stalled.
 const JUDGED_AFTER: Duration = Duration::from_secs(1);
 /// A pace is that of the last one to two of these.

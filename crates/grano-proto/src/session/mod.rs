@@ -3,6 +3,7 @@
 pub mod answers;
 pub mod exports;
 pub mod imports;
+mod next_turns;
 pub mod questions;
 pub mod running;
 
@@ -11,6 +12,7 @@ use grano_wire::{Error, Pair, Time};
 use crate::accounts::Resource;
 use crate::ids::PeerId;
 use crate::list::{List, Listed, Place};
+use crate::session::next_turns::NextTurns;
 use crate::session::running::Running;
 
 /// The two peers of a session, as rows of its link's table of names.
@@ -86,6 +88,7 @@ pub struct Session<S> {
     pub backlog: usize,
     /// Our messages that wait here.
     pub waiting: usize,
+    pub next_turns: NextTurns,
     /// Our replies that wait here.
     pub unsent_replies: usize,
     /// No later batch has a reply of ours.
@@ -142,6 +145,7 @@ impl<S> Session<S> {
             outstanding: 0,
             backlog: 0,
             waiting: 0,
+            next_turns: NextTurns::default(),
             unsent_replies: 0,
             last_reply: 0,
             undelivered: 0,

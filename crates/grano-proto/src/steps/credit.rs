@@ -9,7 +9,7 @@ use std::time::Duration;
 use grano_wire::{Error, Frame, MAX_MESSAGE, ObjectId, Payload, Result};
 
 use crate::accounts::Resource;
-use crate::config::{JAM_DEPTH, TICK, WINDOW};
+use crate::config::{JAM_DEPTH, TICK, TURN, WINDOW};
 use crate::endpoint::{Chore, Endpoint};
 use crate::host::{Described, Host, Receipt};
 use crate::ids::{Import, Lane, LinkId, SessionId};
@@ -158,7 +158,7 @@ impl<H: Host> Endpoint<H> {
         if is_jammed
             && (is_stuck(first)
                 || is_stuck(in_rotation)
-                || self.is_round_long(lane.session, LONGEST_ROUND, Duration::ZERO))
+                || self.is_round_long(lane, LONGEST_ROUND, Duration::ZERO))
         {
             return Err(Error::overloaded(
                 "the path to the host is not keeping up; `ready` waits until it does",
@@ -167,15 +167,23 @@ impl<H: Host> Endpoint<H> {
         Ok(())
     }
 
-    fn is_round_long(&self, s: u32, limit: Duration, ahead: Duration) -> bool {
+    fn is_round_long(&self, lane: Lane, limit: Duration, ahead: Duration) -> bool {
+        let s = lane.session;
         let (session, link) = (&self.sessions[s], &self.links[self.sessions[s].link]);
         let lanes = link.rotations.get(&s).map_or(0, |rotation| rotation.len());
-        link.log.pace.rounds.is_long(
-            s,
-            session.waiting.min(lanes * lane_turn(lanes)),
-            limit.max(self.config.quotas.queue_delay),
-            ahead,
-        )
+        let mut bytes = session.waiting.min(lanes * lane_turn(lanes));
+        // A message in a short lane waits for one round. In a long one it also waits while the others fill up.
+        if self.queue(lane).is_none_or(|queue| queue.bytes <= TURN) {
+            bytes = bytes.min(session.next_turns.most(lane_turn(lanes)));
+        }
+        link.log.pace.rounds.is_long(s, bytes, limit.max(self.config.quotas.queue_delay), ahead)
+    }
+
+    fn count_in_lane(&mut self, lane: Lane, change: isize) {
+        let queue = self.queue_mut(lane);
+        let (before, after) = (queue.bytes, queue.bytes.strict_add_signed(change));
+        queue.bytes = after;
+        self.sessions[lane.session].next_turns.change(before, after);
     }
 
     /// The part of that which is about memory.
@@ -217,7 +225,7 @@ impl<H: Host> Endpoint<H> {
         let is_crowded = self.links[session.link].waiters > PATH_JAM / 4 * 3;
         if is_crowded
             && !self.accounts.is_the_nodes(session.peer)
-            && self.is_round_long(s, LONGEST_ROUND / 2, 3 * TICK)
+            && self.is_round_long(Lane { session: s, object: import.object }, LONGEST_ROUND / 2, 3 * TICK)
         {
             return false;
         }
@@ -238,6 +246,7 @@ impl<H: Host> Endpoint<H> {
         let (link, number) = (&mut self.links[session.link], message.number);
         let since = Since { host: session.full_ticks, path: link.log.pace.full_ticks };
         link.waiters += 1;
+        self.count_in_lane(lane, message.payload.cost() as isize);
         self.queue_mut(lane).waiters.push_back((number, Waiter::Message { message, _target: target, since }));
         self.review(lane);
         self.pump(lane.session);
@@ -262,6 +271,7 @@ impl<H: Host> Endpoint<H> {
         let found = self.queue_mut(lane).withdraw(number);
         if let Some(Waiter::Message { message, .. }) = &found {
             self.links[self.sessions[lane.session].link].waiters -= 1;
+            self.count_in_lane(lane, -(message.payload.cost() as isize));
             self.end_wait(lane.session, &message.payload);
         }
         self.review(lane);
@@ -321,6 +331,7 @@ impl<H: Host> Endpoint<H> {
                 self.links[l].waiters -= 1;
                 let bytes =
                     if let Waiter::Message { message, .. } = &waiter { message.payload.cost() } else { 0 };
+                self.count_in_lane(lane, -(bytes as isize));
                 self.start(l, lane, waiter);
                 self.go_on_with_turn(lane, bytes);
             }

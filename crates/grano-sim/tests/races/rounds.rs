@@ -66,3 +66,16 @@ fn the_backlog_of_a_short_outage_is_no_overload() {
     assert!(calls.into_iter().all(|call| s.outcome(call) == Some(Ok(()))));
     assert_eq!(s.finish(), Vec::<String>::new());
 }
+
+#[test]
+fn a_burst_at_one_object_gets_no_call_to_another_refused() {
+    let (mut s, mut objects) = crowd(1);
+    s.squeeze(ALICE.0, CAROL.0, 200_000.0, secs(0.05));
+    let (busy, manner) = (objects.next().unwrap(), Manner { padding: 1000, ..Manner::default() });
+    let mut calls: Vec<_> = (0..2500).map(|_| s.post(busy, Op::Echo, &[], manner).0).collect();
+    s.wait(4.0);
+    calls.extend(objects.take(100).map(|it| s.post(it, Op::Echo, &[], Manner::default()).0));
+    s.wait(15.0);
+    assert_eq!(calls.into_iter().filter(|&call| s.outcome(call) != Some(Ok(()))).count(), 0);
+    assert_eq!(s.finish(), Vec::<String>::new());
+}
