@@ -10,4 +10,4 @@
 
 **Cost.** Beside an age, a number that loading alters to another is accepted, as it was in 0.2.0.
 
-**Test.** `fidelity/saves.rs`: `an_age_excuses_another_clock_but_not_another_variant`.
+**Test.** `fidelity/saves.rs`: `an_age_excuses_another_clock_but_not_another_variant`. The finder's program, on a folder that its build with 0.2.0 wrote, now has every read and write answered.

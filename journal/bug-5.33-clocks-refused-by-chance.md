@@ -8,4 +8,9 @@
 
 **Fix.** That of [5.32](bug-5.32-second-clock.md), and of 5.29. The finder's program then had no failure in 320 calls with each.
 
-**Tests.** Theirs.
+That was too few, and its state had 21 clocks, which seldom all agree. With one, 237 of 10,000 calls still failed in 0.3.0, since all three encodings came out the same.
+A value that differs from its copy is now encoded up to 32 more times, until it shows a change (`state/record.rs`).
+
+**Cost.** A save that is refused for differing from its copy first encodes up to 4 MiB more, and hashes its tables each time if its `Deserialize` looks at them.
+
+**Tests.** `fidelity/saves.rs`: `a_clock_that_mostly_reads_the_same_is_saved` and `an_age_that_ticks_just_after_it_is_written_is_saved`.

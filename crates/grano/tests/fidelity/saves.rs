@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::{BinaryHeap, HashMap, HashSet};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Instant;
 
 use grano::{Result, Table};
@@ -295,6 +295,33 @@ async fn an_age_that_ticks_just_after_it_is_written_is_saved() -> Result<()> {
         }
     }
     Disk::new().create(Holder { value: Seconds(4, true) }).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_clock_that_mostly_reads_the_same_is_saved() -> Result<()> {
+    /// As the present time less an age is, it is a nanosecond off now and then, and a copy is off by more.
+    #[derive(Debug, Deserialize)]
+    #[serde(from = "u32")]
+    struct Wall {
+        nanos: u32,
+        looks: AtomicU32,
+    }
+    impl From<u32> for Wall {
+        fn from(nanos: u32) -> Self {
+            Self { nanos: nanos + 40, looks: 0.into() }
+        }
+    }
+    impl Serialize for Wall {
+        fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+            (self.nanos + u32::from(self.looks.fetch_add(1, Relaxed).is_multiple_of(12))).serialize(to)
+        }
+    }
+    let mut disk = Disk::new();
+    let carol = disk.start::<Holder<Wall>>().await?;
+    for looks in 0..12 {
+        carol.create(&looks.to_string(), Holder { value: Wall { nanos: 500, looks: looks.into() } }).await?;
+    }
+    Ok(())
 }
 
 #[tokio::test]

@@ -26,6 +26,10 @@ use crate::durable::records::{self, Encoded, unreadable};
 /// loading it, and then erasing the fields that it does not know.
 const READABLE: u8 = 0xc1;
 
+/// How long a value that differs from its copy is watched for a clock, before it is refused.
+const MOST_LOOKS: usize = 32;
+const MOST_BYTES_LOOKED_AT: usize = 4 << 20;
+
 /// How deeply an object's records may nest. Version 0.1.0 saved any depth, and what it saved can stay as deep.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Depth(u32);
@@ -194,7 +198,15 @@ impl Record {
             // `known` has only the id of a table, where these have a hash of its rows.
             let again = || Self::encode(value, known.spelling, self.depth).map(|(record, _)| record);
             let (second, copy) = (again()?, Self::encode(&copy, known.spelling, self.depth)?.0);
-            let steady = Steady::of(&[known, &second], &again()?);
+            // The difference of two clocks can come out the same several times in a row.
+            let mut last = again()?;
+            for _ in 0..MOST_LOOKS.min(MOST_BYTES_LOOKED_AT / second.bytes.len().max(1)) {
+                if last.bytes != second.bytes {
+                    break;
+                }
+                last = again()?;
+            }
+            let steady = Steady::of(&[known, &second], &last);
             Ok(!steady.is_all() && steady.is_roughly_kept_in(&copy))
         };
         let is_copy = fingerprint::comparable(&copy, self.depth.nesting()).map_err(failed)? == original;
