@@ -10,10 +10,13 @@ use rmp::Marker;
 use serde::de::value::{BorrowedBytesDeserializer, SeqAccessDeserializer, SeqDeserializer};
 use serde::de::{self, Deserialize, DeserializeSeed, Deserializer, IntoDeserializer, Visitor};
 
+use super::fault::STAND_IN;
 use super::head::{BIG_INTEGER, EXTENSION, Head, SOME};
 use super::survey::Survey;
+use super::types::is_dynamic;
 use super::{Fault, Nesting, Spelling};
 
+#[derive(Clone)]
 pub struct Decoder<'de> {
     input: &'de [u8],
     spelling: Spelling,
@@ -24,6 +27,9 @@ pub struct Decoder<'de> {
     /// About what the items that it has read take in memory, besides their text and bytes, and the most that they may.
     taken: usize,
     limit: usize,
+    /// How many numbers that are too large for an `f32` it has read with no type, and which of them it replaces.
+    wide_numbers: u32,
+    replaced: Option<u32>,
 }
 
 /// One byte of a message can become dozens, so a message's own limit is no bound.
@@ -32,7 +38,18 @@ const MAX_DECODED: usize = 4 * grano_vat::wire::MAX_MESSAGE;
 impl<'de> Decoder<'de> {
     #[inline]
     pub(crate) fn new(input: &'de [u8], spelling: Spelling, nesting: Nesting) -> Self {
-        Self { input, spelling, nesting, survey: None, spare: None, taken: 0, limit: usize::MAX }
+        let (taken, limit, wide_numbers) = (0, usize::MAX, 0);
+        Self {
+            input,
+            spelling,
+            nesting,
+            survey: None,
+            spare: None,
+            taken,
+            limit,
+            wide_numbers,
+            replaced: None,
+        }
     }
 
     /// For what another peer has sent. Saved state has no such limit, since it must always load.
@@ -48,6 +65,31 @@ impl<'de> Decoder<'de> {
     #[inline]
     pub(crate) fn taken(&self) -> usize {
         self.taken
+    }
+
+    pub(super) fn left(&self) -> usize {
+        self.input.len()
+    }
+
+    #[inline]
+    pub(super) fn wide_numbers(&self) -> u32 {
+        self.wide_numbers
+    }
+
+    pub(super) fn with_stand_in_for(self, wide_number: u32) -> Self {
+        Self { replaced: Some(wide_number), ..self }
+    }
+
+    /// The next value of a message, if it is a number that would be infinite as an `f32`.
+    #[inline(always)]
+    fn wide_number(&self) -> Option<f64> {
+        if self.marker() == Some(Marker::F64)
+            && self.is_message()
+            && let Ok(Head::F64(number)) = Head::read(&mut { self.input })
+        {
+            return (number.is_finite() && (number as f32).is_infinite()).then_some(number);
+        }
+        None
     }
 
     #[inline(always)]
@@ -127,9 +169,11 @@ impl<'de> Decoder<'de> {
             head @ Head::List(_) => self.items(head, |items| visitor.visit_seq(items)),
             head @ Head::Map(_) => self.items(head, |pairs| visitor.visit_map(pairs)),
             Head::Extension(SOME, inner) => {
-                let nested = Self::new(inner, self.spelling, self.nesting.wrapped()?);
-                let mut nested = Self { taken: self.taken, limit: self.limit, survey: self.survey, ..nested };
-                visitor.visit_some(&mut nested).inspect(|_| self.taken = nested.taken)
+                let mut nested =
+                    Self { input: inner, nesting: self.nesting.wrapped()?, spare: None, ..*self };
+                let value = visitor.visit_some(&mut nested)?;
+                (self.taken, self.wide_numbers) = (nested.taken, nested.wide_numbers);
+                Ok(value)
             }
             Head::Extension(BIG_INTEGER, digits) => big_integer(digits, visitor),
             Head::Extension(kind, data) => extension(kind, data, visitor),
@@ -224,6 +268,13 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
     #[inline]
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Fault> {
         self.note(|survey, input| survey.buffered.push(input.as_ptr().addr()));
+        if self.wide_number().is_some() && !is_dynamic::<V::Value>() {
+            self.wide_numbers += 1;
+            if self.replaced == Some(self.wide_numbers - 1) {
+                self.skip(1);
+                return visitor.visit_char(STAND_IN);
+            }
+        }
         self.any(visitor)
     }
 
@@ -262,11 +313,7 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
     /// Saved state must always load, and keeps the digits that it has no room for.
     #[inline]
     fn deserialize_f32<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Fault> {
-        if self.is_message()
-            && let Ok(Head::F64(number)) = Head::read(&mut { self.input })
-            && number.is_finite()
-            && (number as f32).is_infinite()
-        {
+        if let Some(number) = self.wide_number() {
             self.skip(1);
             return Err(Fault::new(format_args!("{number:e} does not fit in an f32")));
         }

@@ -3,8 +3,27 @@
 use std::cell::Cell;
 use std::fmt;
 
+use serde::de::{self, Expected, Unexpected};
+
+/// Takes a number's place, to show what that is read as. Nothing else in a message is a `char` to serde.
+pub const STAND_IN: char = char::MAX;
+
 thread_local! {
     static MADE: Cell<usize> = const { Cell::new(0) };
+    static WANTED: Cell<Wanted> = const { Cell::new(Wanted::NOTHING) };
+}
+
+/// What was expected where the [`STAND_IN`] was found.
+#[derive(Clone, Copy)]
+pub struct Wanted {
+    pub f32: bool,
+    pub f64: bool,
+    /// An `f32`, before any other fault.
+    pub f32_first: bool,
+}
+
+impl Wanted {
+    const NOTHING: Self = Self { f32: false, f64: false, f32_first: false };
 }
 
 /// One pointer wide, because every step of encoding and decoding returns it.
@@ -20,10 +39,15 @@ impl Fault {
     }
 
     /// Runs `work`, and counts the faults that it makes, whether or not it returns them.
-    #[cfg(feature = "ledger")]
     pub fn count<R>(work: impl FnOnce() -> R) -> (R, usize) {
         let outer = MADE.replace(0);
         (work(), MADE.replace(outer))
+    }
+
+    /// Runs `work`, and notes its faults at the [`STAND_IN`], whether or not it returns them.
+    pub fn listen<R>(work: impl FnOnce() -> R) -> (R, Wanted) {
+        let outer = WANTED.replace(Wanted::NOTHING);
+        (Self::count(work).0, WANTED.replace(outer))
     }
 }
 
@@ -41,8 +65,20 @@ impl serde::ser::Error for Fault {
     }
 }
 
-impl serde::de::Error for Fault {
+impl de::Error for Fault {
     fn custom<T: fmt::Display>(why: T) -> Self {
         Self::new(why)
+    }
+
+    #[cold]
+    fn invalid_type(found: Unexpected<'_>, expected: &dyn Expected) -> Self {
+        if found == Unexpected::Char(STAND_IN) {
+            let (mut wanted, name) = (WANTED.get(), expected.to_string());
+            wanted.f32 |= name == "f32";
+            wanted.f64 |= name == "f64";
+            wanted.f32_first |= name == "f32" && MADE.get() == 0;
+            WANTED.set(wanted);
+        }
+        Self::new(de::value::Error::invalid_type(found, expected))
     }
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::head::Head;
 use crate::codec::untagged::ReadBack;
-use crate::codec::{Decoder, Nesting, invalid, table};
+use crate::codec::{Decoder, Nesting, floats, invalid, table};
 use crate::{Reply, Result, options};
 
 /// What waiting for a late answer takes, beyond what any running method does.
@@ -108,7 +108,7 @@ impl<'de> Arguments<'_, 'de> {
             return absent.map_err(|_| invalid(format!("the argument `{name}` is missing")));
         };
         self.left = left;
-        T::deserialize(&mut *self.decoder).map_err(|fault| invalid(format!("bad argument `{name}`: {fault}")))
+        floats::read(self.decoder).map_err(|fault| invalid(format!("bad argument `{name}`: {fault}")))
     }
 }
 

@@ -9,6 +9,7 @@ mod large;
 mod lenient;
 mod model;
 mod moves;
+mod narrowing;
 mod references;
 mod released;
 mod rollbacks;
