@@ -85,6 +85,11 @@ impl Ledger {
         self.run(|node| async move { node.until_a_keeper_serves().await }).await
     }
 
+    /// Whether a [`drain`](Self::drain) has begun, and has not been undone.
+    pub fn is_draining(&self) -> bool {
+        self.0.shared.current.read().0.host.is_draining()
+    }
+
     /// Lets this node serve again, which brings its own group back to it.
     pub fn undrain(&self) {
         // The lock keeps a repair from copying the old value meanwhile.

@@ -1,8 +1,10 @@
 //! What a node says of its keepers, and recoveries that involve them.
 
 use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
 
-use rustix::process::Signal;
+use rustix::process::{Signal, kill_process};
 
 use crate::site::{Site, eventually, get};
 
@@ -76,6 +78,22 @@ fn a_replacement_is_refused_an_address_at_which_the_keeper_does_not_answer() {
     let replace = site.run(&format!("keeper replace {} {new}", &id(&site, 2)[..12]));
     assert!(replace.code != 0 && replace.stderr.contains(&wrong), "{replace:?}");
     assert_eq!(site.read("node0/grano.toml"), config);
+}
+
+#[test]
+fn a_repeated_drain_that_fails_leaves_the_node_drained() {
+    let site = Site::running(3);
+    site.furnish("node0", "carol", "document", "plan");
+    site.run("drain").text();
+    let own = || site.run("status --json").json()["ledgers"][0].clone();
+    let signal_keepers = |signal| [1, 2].map(|node| kill_process(site.pid(node), signal).unwrap());
+    signal_keepers(Signal::STOP);
+    eventually("it is cut off", || own()["phase"].as_str().unwrap().contains("waiting for a majority"));
+    site.run("drain").fails(1, "no keeper has begun to serve");
+    signal_keepers(Signal::CONT);
+    eventually("the ticket works", || site.run("call plan.ticket append later").code == 0);
+    sleep(Duration::from_secs(3));
+    assert_eq!(own()["serving_here"], false);
 }
 
 #[test]

@@ -90,19 +90,26 @@ impl Durable {
             return Err(Error::failed("cannot hand over this node's own peers: it has no keepers"));
         }
         let draining = async move {
+            let is_repeat = ledger.is_draining();
             let drained = async {
                 ledger.drain().await.map_err(ledger_error)?;
                 if is_alone {
                     return Ok(());
                 }
-                let nobody = |_| Error::failed("no keeper has begun to serve this node's peers");
+                let nobody = |_| {
+                    Error::failed("no keeper has begun to serve this node's peers, as far as it can tell")
+                };
                 tokio::time::timeout(STAND_IN, ledger.until_a_keeper_serves())
                     .await
                     .map_err(nobody)?
                     .map_err(ledger_error)
             };
-            // A drain that has failed must not take effect later.
-            drained.await.inspect_err(|_| ledger.undrain())
+            let outcome = drained.await;
+            // A drain that has failed must not take effect later, nor end an earlier one.
+            if outcome.is_err() && !is_repeat {
+                ledger.undrain();
+            }
+            outcome
         };
         // No limit: the ledger's objects first work off what they have accepted.
         self.spawn(draining).await
