@@ -68,12 +68,17 @@ impl Group {
         self.leading_term().is_some_and(|term| self.state.lock().making_way_in == Some(term))
     }
 
+    /// Whether any other member should rather lead. A keeper with damaged records can neither serve nor copy them all.
+    pub(super) fn is_stepping_aside(&self) -> bool {
+        self.host.is_draining() || (!self.is_home() && self.host.store.is_damaged())
+    }
+
     /// The members that should lead instead of this one, which won at `since`, and seem ready to. The best is first.
     pub(super) fn successors(&self, raft: &Raft, term: u64, since: Time) -> Vec<Member> {
         if self.means_to_stay() {
             return Vec::new();
         }
-        let draining = self.host.is_draining();
+        let wants_any = self.is_stepping_aside();
         // Nothing is written while it leads, and the other keeper may be able to hand the group back.
         let is_in_the_way = !self.may_serve()
             && self.recent_stance(self.home, term).is_none()
@@ -83,7 +88,7 @@ impl Group {
         let mut members = self.members();
         members.retain(|&Member { id, .. }| {
             self.stance_within(2 * HEARTBEAT, id, term).is_some_and(|stance| {
-                let is_wanted = draining || id == self.home || (is_in_the_way && stance.hears_home);
+                let is_wanted = wants_any || id == self.home || (is_in_the_way && stance.hears_home);
                 is_wanted && stance.willing && (stance.is_in_step || is_close(id))
             })
         });
@@ -98,7 +103,7 @@ impl Group {
             |id: &MemberId| reports.get(id).and_then(|it| it.running).is_some_and(|it| it.willing);
         let ready = successors.iter().map(|member| member.id).find(is_willing)?;
         // A home that is only slow to sync acknowledges nothing for a while, but does report.
-        if let Some(home) = self.host.find(self.home).filter(|it| it.id != ready && !self.host.is_draining())
+        if let Some(home) = self.host.find(self.home).filter(|it| it.id != ready && !self.is_stepping_aside())
             && self.ask(&home, LEASE).await.is_ok()
         {
             return None;

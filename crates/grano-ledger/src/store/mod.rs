@@ -41,6 +41,10 @@ pub(crate) trait Store: Read {
     fn view(&self) -> io::Result<Box<dyn Read>>;
     /// The error that stopped the store, if any. Nothing is written after one.
     fn failure(&self) -> Option<String>;
+    /// Whether a read has met damage that nobody will repair.
+    fn is_damaged(&self) -> bool {
+        false
+    }
     /// Says whether keepers hold a copy of the node's own group. Only then may a damaged store be replaced.
     fn set_kept(&self, _is_kept: bool) -> io::Result<()> {
         Ok(())

@@ -87,6 +87,10 @@ impl Store for Timed {
         self.store.failure()
     }
 
+    fn is_damaged(&self) -> bool {
+        self.store.is_damaged()
+    }
+
     fn set_kept(&self, is_kept: bool) -> io::Result<()> {
         self.store.set_kept(is_kept)
     }

@@ -11,16 +11,16 @@ use grano_ledger::{Error, Leadership};
 use crate::{
     cluster::{Cluster, eventually, get, put, until},
     files::contents,
-    rows::{fill, first_table, read_all, value},
+    rows::{fill, first_table, has_table, read_all, value},
 };
 
 /// Flips a bit of the record `row42`, which comes after its log entry in the table.
 fn damage_a_record(cluster: &Cluster) {
-    damage_row(cluster, |copies| copies.last());
+    damage_row(cluster, 0, |copies| copies.last());
 }
 
-fn damage_row(cluster: &Cluster, pick: fn(&[usize]) -> Option<&usize>) {
-    let table = first_table(cluster);
+fn damage_row(cluster: &Cluster, node: u8, pick: fn(&[usize]) -> Option<&usize>) {
+    let table = first_table(cluster, node);
     let (bytes, row) = (fs::read(&table).unwrap(), value(42));
     let copies: Vec<_> = (0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(&row[..16])).collect();
     let offset = *pick(&copies).unwrap();
@@ -83,6 +83,23 @@ async fn a_repair_that_a_shutdown_cuts_short_goes_on_at_the_next_start() {
 }
 
 #[tokio::test]
+async fn a_keeper_that_cannot_repair_its_damage_leaves_the_group_to_the_other() {
+    let (cluster, leadership) = Cluster::of_three().await;
+    fill(&cluster, &leadership).await;
+    // A drain that runs out of time on a busy machine carries on in the background.
+    let _ = cluster.ledger(0).drain().await;
+    let (keeper, damaged) = tokio::select! { found = cluster.leadership(1) => (1, found), found = cluster.leadership(2) => (2, found) };
+    until(|| has_table(&cluster, keeper)).await;
+    damage_row(&cluster, keeper, |copies| copies.last());
+    until(|| read_all(&damaged).is_err()).await;
+    read_all(&cluster.leadership(3 - keeper).await).unwrap();
+
+    cluster.wipe(0).await;
+    cluster.start(0);
+    read_all(&cluster.leadership(0).await).unwrap();
+}
+
+#[tokio::test]
 async fn with_no_keepers_damage_that_a_compaction_finds_costs_only_those_records() {
     let cluster = Cluster::new(&[]);
     cluster.start(0);
@@ -124,7 +141,7 @@ async fn a_salvage_does_without_log_entries_that_were_applied() {
     cluster.start(0);
     fill(&cluster, &cluster.leadership(0).await).await;
     cluster.stop(0).await;
-    damage_row(&cluster, |copies| copies.first());
+    damage_row(&cluster, 0, |copies| copies.first());
     let refusal = cluster.try_start(0).err().unwrap().to_string();
 
     fs::write(cluster.path(0).join("ledger.salvage"), "").unwrap();
@@ -146,7 +163,7 @@ async fn salvaged() -> Cluster {
     fill(&cluster, &cluster.leadership(0).await).await;
     cluster.stop(0).await;
     damage_a_record(&cluster);
-    damage_row(&cluster, |copies| copies.first());
+    damage_row(&cluster, 0, |copies| copies.first());
     fs::write(cluster.path(0).join("ledger.salvage"), "").unwrap();
     cluster
 }

@@ -20,8 +20,7 @@ pub async fn fill(cluster: &Cluster, leadership: &Leadership) {
     for row in 0..ROWS {
         leadership.write(put(&format!("row{row}"), value(row))).await.unwrap();
     }
-    let version = || std::fs::read(cluster.path(0).join("ledger/keyspaces/1/current")).unwrap()[0];
-    until(|| version() > 0).await;
+    until(|| has_table(cluster, 0)).await;
     leadership.write(put("last", "written")).await.unwrap();
 }
 
@@ -34,6 +33,10 @@ pub fn read_all(leadership: &Leadership) -> Result<()> {
     Ok(())
 }
 
-pub fn first_table(cluster: &Cluster) -> PathBuf {
-    walk(&cluster.path(0).join(TABLES)).remove(0)
+pub fn has_table(cluster: &Cluster, node: u8) -> bool {
+    std::fs::read(cluster.path(node).join("ledger/keyspaces/1/current")).unwrap()[0] > 0
+}
+
+pub fn first_table(cluster: &Cluster, node: u8) -> PathBuf {
+    walk(&cluster.path(node).join(TABLES)).remove(0)
 }

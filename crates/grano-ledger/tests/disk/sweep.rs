@@ -174,7 +174,7 @@ async fn a_damaged_count_in_a_tables_list_of_contents_does_not_abort_the_process
     let cluster = Cluster::new(&[]);
     cluster.start(0);
     prepare(&cluster).await;
-    let table = first_table(&cluster);
+    let table = first_table(&cluster, 0);
     let list = fs::read(&table).unwrap().windows(4).rposition(|bytes| bytes == b"TOC!").unwrap();
     File::options().write(true).open(table).unwrap().write_all_at(&[0xff; 4], list as u64 + 4).unwrap();
     assert!(is_whole_or_refused_untouched(&cluster, "a table's list of contents").await);

@@ -126,6 +126,8 @@ pub(super) struct Health {
     pub path: PathBuf,
     /// Whether keepers can repair it.
     pub is_kept: AtomicBool,
+    /// Whether a read has met damage that they cannot.
+    pub is_damaged: AtomicBool,
     pub count: Count,
     pub failure: SetOnce<Failure>,
 }
@@ -158,6 +160,8 @@ impl Health {
     pub(super) fn read_failed(&self, fault: Fault) -> io::Error {
         if self.is_repairable(&fault) {
             self.fail(&fault);
+        } else if matches!(fault, Fault::Damaged(_)) && !self.is_damaged.swap(true, SeqCst) {
+            tracing::error!(why = fault.describe(&self.path), "some of the ledger's records cannot be read");
         }
         io::Error::other(fault.describe(&self.path))
     }

@@ -88,6 +88,7 @@ impl FileStore {
         let health = Arc::new(Health {
             path,
             is_kept: (on_damage == OnDamage::Replace).into(),
+            is_damaged: false.into(),
             count,
             failure: SetOnce::new(),
         });
@@ -183,6 +184,10 @@ impl Store for FileStore {
 
     fn failure(&self) -> Option<String> {
         self.health.failure.get().map(|failure| failure.why.clone())
+    }
+
+    fn is_damaged(&self) -> bool {
+        self.health.is_damaged.load(SeqCst)
     }
 
     fn set_kept(&self, is_kept: bool) -> io::Result<()> {
