@@ -9,6 +9,8 @@
 **Fix.** A session keeps a running count of up to 32 KiB for each lane, and of the lanes that have more. That bounds a round, and a message for a short lane is judged by it.
 One for a lane that already holds over 32 KiB may wait for several rounds, so it is judged as before.
 
+Both `late-frees` workloads still keep every promise on one core, with seeds 201 and 202 and a debug build. The slowest free took 53 s.
+
 **Cost.** Three more words of counts.
 
 **Test.** `a_burst_at_one_object_gets_no_call_to_another_refused`, in `grano-sim/tests/races/rounds.rs`. Without the fix 74 calls are refused.

@@ -18,7 +18,7 @@ And with a small window each acknowledged short datagram made room for just one 
 
 **What is left.** Eight nodes with the load of `rush-hour` on one core broke nothing here even before the fix, so that test says nothing about it. A node that cannot take a few datagrams a second from each link still falls behind.
 
-With [the fixes of 10.15](bug-10.15-rush-hour-short-of-cpu.md), each workload ran once beside c7a24b3, both on the same four cores and beside builds. All were invalid. These breaks have not been traced.
+With [the fixes of 10.15](bug-10.15-rush-hour-short-of-cpu.md), each workload ran once beside c7a24b3, both on the same four cores and beside builds. All were invalid. Those of `handoff-race` were probably [miscounted](bug-10.18-late-word-of-a-restart.md), and one cause of others was [10.17](bug-10.17-late-heartbeat-answers.md). The rest have not been traced.
 
 | Workload | Broken references | c7a24b3 | Late frees | c7a24b3 |
 |---|---|---|---|---|

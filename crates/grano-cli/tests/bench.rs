@@ -183,6 +183,13 @@ fn a_step_of_setup_that_is_refused_is_an_error_and_breaks_nothing() {
 }
 
 #[test]
+fn late_word_of_a_restart_counts_no_working_reference_as_broken() {
+    let folder = TempDir::new().unwrap();
+    let (report, _) = report_of(bench(folder.path(), "run", &[]).args(["--plant", "LateNews"]));
+    assert_eq!(report["bystander_broken_refs"], 0);
+}
+
+#[test]
 fn catches_a_recipient_who_misses_the_write_before_a_share() {
     let report = fails_with(
         "LostOneWay",

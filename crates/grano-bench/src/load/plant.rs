@@ -35,6 +35,8 @@ pub enum Plant {
     LostSave,
     /// Nodes start at different times, and one in 200 steps of setup is refused. That breaks no promise.
     RoughSetup,
+    /// Word of restarts comes long after the references that they broke were replaced. That breaks nothing.
+    LateNews,
 }
 
 impl Run {
@@ -73,6 +75,7 @@ impl Run {
                 // Only the recipient says that the object was needed.
                 return self.disown(tenant.index, &other.label, false, self.now());
             }
+            Some(Plant::LateNews) => self.harness.repeat_restarts(),
             _ => {}
         }
         self.release(tenant.index, held);

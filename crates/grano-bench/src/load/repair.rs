@@ -184,10 +184,15 @@ impl Run {
                 .as_ref()
                 .map(|(desk, era)| (desk.broken(), *era));
             if let Some((broken, era)) = watch {
+                let is_suspect =
+                    || self.plan.schedule.blame(&[tenant.index, host], era, self.now()).is_some();
                 tokio::select! {
                     // The slots are searched beside the reopening, which must not wait for that.
                     _ = broken => drop(self.repairers.next().spawn(self.inspect(tenant, slots.clone()))),
-                    _ = restarts.changed() => {}
+                    // Under overload the word can come long after the desk has been opened again.
+                    _ = restarts.changed() => if !is_suspect() {
+                        continue;
+                    },
                 }
                 if self.is_draining(self.now()) {
                     return;
