@@ -67,7 +67,9 @@ impl Peer {
     /// It waits out a short outage of the keepers.
     pub fn open_here<T: ?Sized>(&self, ticket: &Ticket) -> Promise<T> {
         let bootstrap = self.raw().root_of(&self.raw().vat().contact(), ticket.host());
-        Promise::from_cap(bootstrap.call_for_cap(open_here_call(ticket.secret())))
+        Promise::from_cap(bootstrap.clone().call_for_cap_or(open_here_call(ticket.secret()), move |error| {
+            Cap::broken(unless_gone(&bootstrap, error))
+        }))
     }
 }
 
@@ -88,8 +90,11 @@ impl Opening {
             return self.search();
         }
         let first = bootstrap.call_for_cap_or(open_call(self.ticket.secret()), {
-            let opening = self.clone();
-            move |error| if error.is_broken() { opening.search() } else { Cap::broken(error) }
+            let (opening, bootstrap) = (self.clone(), bootstrap.clone());
+            move |error| match unless_gone(&bootstrap, error) {
+                error if error.is_broken() => opening.search(),
+                error => Cap::broken(error),
+            }
         });
         let Some(link) = link else {
             return first;
@@ -267,6 +272,7 @@ impl Opening {
         let (bootstrap, link) = self.bootstrap(node);
         let asking = async {
             let opened = bootstrap.call(open_call(self.ticket.secret())).await;
+            let opened = opened.map_err(|error| unless_gone(&bootstrap, error));
             if !opened.as_ref().is_err_and(Error::is_broken) {
                 self.found_at(node);
                 return Ok(Some(opened.and_then(Payload::into_cap)));
@@ -284,6 +290,15 @@ impl Opening {
             () = until(|| link.is_some_and(|link| self.link_is(link, |it| it.is_bound && it.is_closed))) => Ok(None),
         }
     }
+}
+
+/// A host that leaves this node during an open has its reply withheld. That is no verdict on the ticket.
+fn unless_gone(bootstrap: &Cap, error: Error) -> Error {
+    let has_left = || bootstrap.local_peer().is_some_and(|host| host.is_removed());
+    if error.kind() == ErrorKind::Failed && has_left() {
+        return not_opened("the ticket's host has left this node".into());
+    }
+    error
 }
 
 async fn until(holds: impl Fn() -> bool) {
@@ -364,6 +379,24 @@ mod tests {
         pub async fn open(&self, _secret: bytes::Bytes) -> Ref<Host> {
             sleep(Duration::from_secs(self.0)).await;
             Ref::new(Host)
+        }
+
+        pub async fn open_here(&self, secret: bytes::Bytes) -> Ref<Host> {
+            self.open(secret).await
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_open_whose_host_leaves_its_node_meanwhile_is_not_delivered() {
+        let node = Network::new().node(crate::Node::builder()).await.unwrap();
+        let (client, host) = (node.transient_peer(), node.transient_peer());
+        host.raw().set_root(host.host(SlowHost(2)).into_cap());
+        let ticket = Ticket::new(host.key(), Secret([7; 32]), host.raw().vat().contact(), [].into_iter());
+        let opens = [client.open_here::<Host>(&ticket), client.open(&ticket)];
+        sleep(Duration::from_secs(1)).await;
+        node.remove_transient_peer(&host).await.unwrap();
+        for open in opens {
+            assert_eq!(open.await.unwrap_err().kind(), ErrorKind::NotDelivered);
         }
     }
 
