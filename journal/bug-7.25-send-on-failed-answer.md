@@ -6,6 +6,6 @@
 
 **Cause.** The fix of [7.18](bug-7.18-sends-vanish-after-move.md) watched only known objects. A client hears of a failed answer through its resolver, and this one had none.
 
-**Fix.** If such an answer is a broken reference and has been sent a one-way message, the session is aborted. One that breaks only after the goodbye cannot be told.
+**Fix.** If such an answer is a broken reference and has been sent a one-way message, the session is aborted. For one that breaks after the goodbye, see [7.30](bug-7.30-fetch-fails-in-hand-back.md).
 
 **Test.** `a_peer_that_asked_for_no_result_hears_that_its_one_way_message_to_it_was_lost`.

@@ -3,7 +3,7 @@
 //! Endo releases one only when JavaScript next collects, which can be hundreds of large results later. So of the
 //! plain data that it has already been sent, only the latest is kept.
 
-use std::collections::{BTreeMap, HashMap, HashSet, hash_map::Entry};
+use std::collections::{BTreeMap, HashMap, hash_map::Entry};
 
 use grano_vat::{Cap, Resolver};
 
@@ -16,8 +16,8 @@ pub(super) struct Answers {
     /// The sizes of those that may go. Peers count upwards, so the first is the oldest.
     told: BTreeMap<Position, usize>,
     told_bytes: usize,
-    /// Those whose calls had no resolver, and to which no one-way message has been sent.
-    untold: HashSet<Position>,
+    /// Those to which no one-way message has been sent, each with whether its call had a resolver.
+    without_sends: HashMap<Position, bool>,
 }
 
 impl Answers {
@@ -39,18 +39,18 @@ impl Answers {
         };
         let (promise, resolver) = Cap::promise();
         entry.insert((promise, charge));
-        self.untold.extend((!is_told).then_some(position));
+        self.without_sends.insert(position, is_told);
         Ok(resolver)
     }
 
-    /// Whether a one-way message is the first to an answer whose failure the other side would not hear of.
-    pub fn take_untold(&mut self, position: Position) -> bool {
-        self.untold.remove(&position)
+    /// For the first one-way message to an answer, whether the other side would hear of that answer's failure.
+    pub fn note_send(&mut self, position: Position) -> Option<bool> {
+        self.without_sends.remove(&position)
     }
 
     pub fn release(&mut self, position: Position) -> Result<(), Violation> {
         self.told_bytes -= self.told.remove(&position).unwrap_or_default();
-        self.untold.remove(&position);
+        self.without_sends.remove(&position);
         self.all.remove(&position).map(drop).ok_or("no such answer")
     }
 

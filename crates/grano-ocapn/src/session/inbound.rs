@@ -148,9 +148,13 @@ impl Session {
         {
             self.watches.sent_to(position, &target, &self.handle.budget);
         }
-        let is_untold = is_one_way && matches!(to, Target::Answer(at) if self.answers.take_untold(at));
-        if is_untold && queued.is_ok() {
-            self.watches.sent_to_answer(target.clone(), &self.handle.budget);
+        let is_told = match to {
+            Target::Answer(position) if is_one_way => self.answers.note_send(position),
+            _ => None,
+        };
+        let is_untold = is_told == Some(false);
+        if is_untold || is_told.is_some() && target.is_pending() {
+            self.piped_sends.watch(target.clone(), !is_untold, &self.handle.budget);
         }
         match queued {
             Ok(()) => self.pressure.delivered(target, charge, &self.handle.budget),

@@ -9,6 +9,7 @@ mod connect;
 mod inbound;
 mod marshal;
 mod outbound;
+mod piped_sends;
 mod pipeline;
 mod pressure;
 mod references;
@@ -37,6 +38,7 @@ pub(crate) use self::connect::Netlayer;
 use self::{
     answers::Answers,
     bootstrap::UsedCounts,
+    piped_sends::PipedSends,
     pressure::Pressure,
     references::Exported,
     refusals::Refusals,
@@ -93,6 +95,7 @@ struct Session {
     calls: Calls,
     refusals: Refusals,
     watches: Watches,
+    piped_sends: PipedSends,
     waits: Waits,
     releases: Releases,
     has_pings: bool,
@@ -142,6 +145,7 @@ impl Session {
             calls: Calls::default(),
             refusals: Refusals::default(),
             watches: Watches::default(),
+            piped_sends: PipedSends::default(),
             waits: Waits::new(),
             releases: Releases::default(),
             has_pings,
@@ -189,8 +193,13 @@ impl Session {
             resolver.finish(Err(unknown.clone()));
         }
         self.wind_up(queue);
+        let piped_sends = reason.is_none().then(|| std::mem::take(&mut self.piped_sends));
         let has_pings = self.has_pings;
         if let Some(outgoing) = self.into_writer().stop().await {
+            let reason = match piped_sends {
+                Some(sends) => sends.last_word().await,
+                None => reason,
+            };
             Connection { incoming, outgoing, has_pings }.close(reason).await;
         }
     }
@@ -248,6 +257,7 @@ impl Session {
                 Some(()) = self.calls.passed.next() => Ok(()),
                 () = self.pressure.eased() => Ok(()),
                 why = &mut gap => self.close_for(why),
+                why = self.piped_sends.lost() => self.close_for(why),
                 () = self.watches.broken(lag, &self.handle.budget) => {
                     self.close_for("an object has moved or restarted: fetch it again".into())
                 }

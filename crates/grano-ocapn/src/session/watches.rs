@@ -123,15 +123,6 @@ impl Watches {
         }
     }
 
-    /// For an answer of whose failure the peer would not hear.
-    pub fn sent_to_answer(&mut self, answer: Cap, budget: &Arc<Budget>) {
-        let charge = budget.charge(0);
-        self.ends.push(Box::pin(async move {
-            let _charge = charge;
-            (None, answer.settled().await.is_err_and(|why| why.is_broken()))
-        }));
-    }
-
     fn watch_export(&mut self, position: Position, object: &Cap, budget: &Arc<Budget>) {
         if let Entry::Vacant(entry) = self.exports.entry(position) {
             let released = CancellationToken::new();

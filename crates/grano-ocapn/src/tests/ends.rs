@@ -341,6 +341,57 @@ async fn a_peer_that_asked_for_no_result_hears_that_its_one_way_message_to_it_wa
     }
 }
 
+/// Fetches a promise and sends it a one-way message, which the host has read.
+async fn send_on_fetch(host: &Host, promise: &grano::Promise<Any>, is_told: bool) -> Wire {
+    host.ocapn.publish_as("promise", promise);
+    let mut wire = Site::new("a").await.session(host).await;
+    let (to, resolver) = (Target::Export(BOOTSTRAP), is_told.then_some(1));
+    wire.send(Op::Deliver { to, args: fetch("promise"), answer: Some(1), resolver }).await;
+    wire.send(Op::Deliver { to: Target::Answer(1), args: vec![], answer: None, resolver: None }).await;
+    wire.fetch("echo").await;
+    wire
+}
+
+#[tokio::test]
+async fn a_peer_that_asked_for_no_result_hears_of_a_one_way_message_behind_a_refused_call() {
+    let (host, (promise, resolver)) = (Host::start().await, grano::Promise::pending());
+    let mut wire = send_on_fetch(&host, &promise, false).await;
+    resolver.resolve(Err(grano::Error::overloaded("the node is stopping")));
+    wire.expect_abort("the node is stopping").await;
+}
+
+#[tokio::test]
+async fn a_methods_failure_ends_no_session_but_the_goodbye_tells_of_the_send_behind_it() {
+    let (host, (promise, resolver)) = (Host::start().await, grano::Promise::pending());
+    let mut wire = send_on_fetch(&host, &promise, false).await;
+    resolver.resolve(Err(grano::Error::failed("no such folder")));
+    wire.listen(Target::Answer(1)).await;
+    wire.outcome().await.unwrap_err();
+    wire.fetch("echo").await;
+    wire.send(goodbye()).await;
+    wire.expect_abort("no such folder").await;
+}
+
+#[tokio::test]
+async fn a_goodbye_is_answered_once_the_results_that_have_one_way_messages_are_known() {
+    let host = Host::start().await;
+    for (is_told, fails) in [(false, true), (true, true), (false, false)] {
+        let (promise, resolver) = grano::Promise::pending();
+        let mut wire = send_on_fetch(&host, &promise, is_told).await;
+        wire.send(goodbye()).await;
+        host.reaches(|stats| stats.sessions == 0).await;
+        if fails {
+            resolver.resolve(Err(grano::Error::not_delivered("its tenant is away")));
+            wire.expect_abort("its tenant is away").await;
+        } else {
+            resolver.resolve(Ok(host.ocapn.function(|_| Ok(Value::Null))));
+            while let Some(message) = wire.next_raw().await {
+                assert!(!matches!(Op::from_syrup(message), Some(Op::Abort(_))));
+            }
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_bare_connection_that_ends_is_no_goodbye() {
     let mut scene = Scene::start(false).await;
