@@ -6,6 +6,7 @@ mod versions;
 
 mod cases {
     pub mod burst_of_saves_refused;
+    pub mod compared_values_panic;
     pub mod cycle_through_shared_state;
     pub mod empty_objects_fill_memory;
     pub mod facet_loses_enlarged_send;
@@ -44,6 +45,7 @@ use tokio::runtime::{Builder, Runtime};
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
         "burst_of_saves_refused" => finish(real_time()?, burst_of_saves_refused::run()),
+        "compared_values_panic" => finish(virtual_time()?, compared_values_panic::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "facet_loses_enlarged_send" => finish(virtual_time()?, facet_loses_enlarged_send::run()),

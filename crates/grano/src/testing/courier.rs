@@ -22,7 +22,7 @@ pub async fn give<T: ?Sized>(from: &Peer, reference: &Ref<T>, to: &Peer) -> Resu
     let gift = to.spawn(async move { courier.collect().await });
     // A peer with an entry point is never freed.
     let _entry_point = scopeguard::guard((), |()| from.raw().clear_root());
-    gift.await?.map(Ref::cast)
+    gift.await?.map(|(gift,)| gift.cast())
 }
 
 /// A peer has one entry point, so its gifts take turns.
@@ -39,7 +39,8 @@ struct Courier(Option<Ref<Any>>);
 
 #[crate::object]
 impl Courier {
-    pub fn collect(&mut self) -> Result<Ref<Any>> {
-        self.0.take().ok_or_else(|| Error::failed("the gift has been collected"))
+    /// In a tuple, since awaiting a bare promise would wait until it settles.
+    pub fn collect(&mut self) -> Result<(Ref<Any>,)> {
+        self.0.take().map(|gift| (gift,)).ok_or_else(|| Error::failed("the gift has been collected"))
     }
 }

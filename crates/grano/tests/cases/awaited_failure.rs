@@ -1,6 +1,9 @@
 //! Awaiting a promise gives its error, also when the method got that promise from another call.
 
+use std::time::Duration;
+
 use crate::support::{case, offer, site, site_with};
+use grano::testing::give;
 use grano::{Error, Node, Peer, Promise, Ref, Result, Ticket, Trace};
 
 struct Doc;
@@ -68,4 +71,15 @@ fn a_revoked_ticket_is_an_error() {
         );
         Ok(())
     });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_promise_can_be_given_before_it_settles() -> Result<()> {
+    let network = grano::testing::Network::new();
+    let (alice, carol) = (network.peer().await, network.peer().await);
+    let (doc, resolver) = Promise::<Doc>::pending();
+    let gift = tokio::time::timeout(Duration::from_secs(60), give(&carol, &doc, &alice));
+    let read = gift.await.expect("`give` waited for the promise")?.read();
+    resolver.resolve(Ok(carol.host(Doc)));
+    read.await
 }
