@@ -9,8 +9,10 @@
 **Fix.** That of [5.32](bug-5.32-second-clock.md), and of 5.29. The finder's program then had no failure in 320 calls with each.
 
 That was too few, and its state had 21 clocks, which seldom all agree. With one, 237 of 10,000 calls still failed in 0.3.0, since all three encodings came out the same.
-A value that differs from its copy is now encoded up to 32 more times, until it shows a change (`state/record.rs`).
+A value that differs from its copy only in numbers is now encoded up to 256 more times, until it shows a change (`state/record.rs`).
 
-**Cost.** A save that is refused for differing from its copy first encodes up to 4 MiB more, and hashes its tables each time if its `Deserialize` looks at them.
+**A wrong guess.** With 32 more, 2 of 30,000 still failed. On a clock with steps of 10 ns, 86 of 300,000 runs of equal readings were 32 or longer, and none reached 64.
+
+**Cost.** A save that is refused for such a difference first looks at up to 4 MiB more of the state, for each of up to three copies. So a record of over 16 kB gets fewer looks.
 
 **Tests.** `fidelity/saves.rs`: `a_clock_that_mostly_reads_the_same_is_saved` and `an_age_that_ticks_just_after_it_is_written_is_saved`.

@@ -313,12 +313,12 @@ async fn a_clock_that_mostly_reads_the_same_is_saved() -> Result<()> {
     }
     impl Serialize for Wall {
         fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-            (self.nanos + u32::from(self.looks.fetch_add(1, Relaxed).is_multiple_of(12))).serialize(to)
+            (self.nanos + u32::from(self.looks.fetch_add(1, Relaxed).is_multiple_of(100))).serialize(to)
         }
     }
     let mut disk = Disk::new();
     let carol = disk.start::<Holder<Wall>>().await?;
-    for looks in 0..12 {
+    for looks in (0..100).step_by(7) {
         carol.create(&looks.to_string(), Holder { value: Wall { nanos: 500, looks: looks.into() } }).await?;
     }
     Ok(())

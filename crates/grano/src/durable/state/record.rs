@@ -26,8 +26,8 @@ use crate::durable::records::{self, Encoded, unreadable};
 /// loading it, and then erasing the fields that it does not know.
 const READABLE: u8 = 0xc1;
 
-/// How long a value that differs from its copy is watched for a clock, before it is refused.
-const MOST_LOOKS: usize = 32;
+/// How long a value whose numbers differ from its copy's is watched for a clock, before it is refused.
+const MOST_LOOKS: usize = 256;
 const MOST_BYTES_LOOKED_AT: usize = 4 << 20;
 
 /// How deeply an object's records may nest. Version 0.1.0 saved any depth, and what it saved can stay as deep.
@@ -198,16 +198,8 @@ impl Record {
             // `known` has only the id of a table, where these have a hash of its rows.
             let again = || Self::encode(value, known.spelling, self.depth).map(|(record, _)| record);
             let (second, copy) = (again()?, Self::encode(&copy, known.spelling, self.depth)?.0);
-            // The difference of two clocks can come out the same several times in a row.
-            let mut last = again()?;
-            for _ in 0..MOST_LOOKS.min(MOST_BYTES_LOOKED_AT / second.bytes.len().max(1)) {
-                if last.bytes != second.bytes {
-                    break;
-                }
-                last = again()?;
-            }
-            let steady = Steady::of(&[known, &second], &last);
-            Ok(!steady.is_all() && steady.is_roughly_kept_in(&copy))
+            let steady = Steady::of(&[known, &second], &again()?);
+            Ok(steady.is_roughly_kept_in(&copy) && (!steady.is_all() || second.is_ever_different(again)?))
         };
         let is_copy = fingerprint::comparable(&copy, self.depth.nesting()).map_err(failed)? == original;
         if !is_copy && !differs_only_in_time()? {
@@ -225,6 +217,22 @@ impl Record {
             self.check_types(types, value, &copy, !is_copy).map_err(failed)?;
         }
         Ok(copy)
+    }
+
+    /// Whether the value that this encodes is ever written differently. The difference of two clocks can come out the
+    /// same dozens of times in a row.
+    fn is_ever_different(&self, again: impl Fn() -> Result<Self>) -> Result<bool> {
+        let rows = session::with(|session| match session {
+            Some(Session::Trial(trial)) => trial.rows.values().flatten().map(|row| row.bytes.len()).sum(),
+            _ => 0,
+        });
+        for _ in 0..MOST_LOOKS.min(MOST_BYTES_LOOKED_AT / (self.bytes.len() + rows).max(1)) {
+            let next = again()?;
+            if next.bytes != self.bytes {
+                return Ok(!Steady::of(&[self], &next).is_all());
+            }
+        }
+        Ok(false)
     }
 
     /// Compares them again, with what the copy's load has shown of their types.
