@@ -201,7 +201,15 @@ async fn a_sender_hears_that_a_facet_had_no_room_to_enlarge_her_one_way_message(
             "behind another" => front.oneway().append_blank_page(number),
             _ => editor.oneway().append_blank_page(number),
         };
-        let pages = flood(&doc, &editor, send).await;
-        assert!((3..=5).contains(&pages), "{way}: {pages} pages of 256 KiB in an inbox of 1 MiB");
+        // All at once, since one that came to a full inbox would break the session by itself.
+        (0..LINES).try_for_each(send).unwrap();
+        sleep(4 * SECOND).await;
+        let last = editor.append(LINES, Bytes::default()).await;
+        let pages = doc.0.lock().clone();
+        assert!(last.is_err_and(|error| error.is_broken()), "{way}: {pages:?}");
+        assert!(
+            (3..=5).contains(&pages.len()) && pages.iter().copied().eq(0..pages.len()),
+            "{way}: {pages:?}"
+        );
     }
 }
