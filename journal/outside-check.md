@@ -229,6 +229,17 @@ The runs also had `Overloaded`, revocations that gave up after 30 s, and in one,
 
 With those mended, seed 701 ran to its end, short of cores for 794 seconds. It had 185 `Overloaded`, and 10 holders heard of one death later than the checker allows. Neither was traced.
 
+Of four seeds at 0.3.0, run at once on busy cores, two had violations. All kinds were traced:
+
+| Seed | Violations | Cause |
+|---|---|---|
+| 2 | 6 `Overloaded` | Just after outages of 4 s, one-way messages were warned off. The three that were followed were to one object, which had hundreds waiting. Every node waited for a core about half of the time. |
+| 3 | 22 `Overloaded` | The five that were followed were to one node, which was also short of cores and serving a second ledger or had just handed it back. |
+| 3 | A home was not ready, and 2 removals gave up after 30 s | Hand-backs were put off: 4.41. |
+| 3 | 2 objects freed after up to 71 s | [10.19](bug-10.19-move-holds-last-message.md). |
+
+A stop that takes over 60 s ends the audit before that fault is recorded. The objects that the stopping node drops are then reported as `FreedEarly`, wrongly.
+
 ### Whether it sees saved output escape
 
 Each fault was patched into the runtime, and run for 20 s with seed 711 at a rate of 1. With none there was no violation.

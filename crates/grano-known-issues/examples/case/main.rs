@@ -20,6 +20,7 @@ mod cases {
     pub mod migrated_time_changes;
     pub mod migration_waits_for_keepers;
     pub mod move_ends_slow_gated_sends;
+    pub mod move_holds_last_message;
     pub mod move_loses_document;
     pub mod ocapn_call_after_deadline;
     pub mod reader_panic_breaks_others;
@@ -55,6 +56,7 @@ fn main() -> Fallible<()> {
         "keeper_misses_removal" => finish(real_time()?, keeper_misses_removal::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
+        "move_holds_last_message" => finish(real_time()?, move_holds_last_message::run()),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
         "migration_waits_for_keepers" => finish(real_time()?, migration_waits_for_keepers::run()),
         "move_ends_slow_gated_sends" => finish(real_time()?, move_ends_slow_gated_sends::run()),
