@@ -143,11 +143,12 @@ impl Cap {
                 errand,
             });
         } else if let Kind::Promise(promise) = &end.0 {
-            let pending = promise.pending.lock();
+            let mut pending = promise.pending.lock();
             unless_owed(pending.check_room())?;
             if !is_call {
                 pending.admit_one_way(message.sender.as_ref())?;
             }
+            pending.has_held_input = true;
         } else if let Some((_, host)) = end.hosted() {
             let state = host.vat.lock();
             state.host.admit_local(host.id, end, &message.responder, false)?;
@@ -283,6 +284,8 @@ impl Output {
 pub struct Lanes {
     known: BTreeSet<Identity>,
     promised: Vec<Cap>,
+    /// Promises whose resolutions are held. Each holds up its messages too, once it has any.
+    resolved: Vec<Arc<Promise>>,
 }
 
 impl Lanes {
@@ -293,13 +296,18 @@ impl Lanes {
 
     fn add_one(&mut self, held: &Held) {
         match held {
-            Held::Message(target, ..) if let Some(identity) = identity(target) => {
-                _ = self.known.insert(identity)
-            }
-            Held::Message(target, ..) if self.promised.last().map(Cap::address) != Some(target.address()) => {
-                self.promised.push(target.clone());
-            }
-            _ => {}
+            Held::Message(target, ..) => self.add_target(target),
+            Held::Resolution(resolver, _) => self.resolved.push(resolver.promise().clone()),
+            Held::Reply(..) => {}
+        }
+    }
+
+    fn add_target(&mut self, target: &Cap) {
+        let Some(target) = target.destination() else { return };
+        if let Some(identity) = identity(&target) {
+            self.known.insert(identity);
+        } else if self.promised.last().map(Cap::address) != Some(target.address()) {
+            self.promised.push(target);
         }
     }
 
@@ -315,12 +323,29 @@ impl Lanes {
     }
 
     fn has(&mut self, cap: &Cap) -> bool {
-        if self.promised.iter().any(|it| it.address() == cap.address()) {
-            return true;
+        while let Some(cap) = cap.destination() {
+            self.follow_promises();
+            if self.promised.iter().any(|it| it.address() == cap.address())
+                || identity(&cap).is_some_and(|identity| self.known.contains(&identity))
+            {
+                return true;
+            }
+            // If it has settled meanwhile, the two sides may have been seen at different stops.
+            if cap.next_stop().is_none() {
+                break;
+            }
         }
-        // Only now, so that no promise can settle unseen between the two looks.
-        self.promised.retain(|it| identity(it).map(|identity| self.known.insert(identity)).is_none());
-        identity(cap).is_some_and(|identity| self.known.contains(&identity))
+        false
+    }
+
+    fn follow_promises(&mut self) {
+        let has_messages = |promise: &mut Arc<Promise>| {
+            let pending = promise.pending.lock();
+            pending.has_held_input || !pending.parked.is_empty()
+        };
+        let mut targets = take(&mut self.promised);
+        targets.extend(self.resolved.extract_if(.., has_messages).map(|it| Cap(Kind::Promise(it))));
+        targets.iter().for_each(|target| self.add_target(target));
     }
 }
 

@@ -24,6 +24,7 @@ mod claim;
 mod control;
 mod cut;
 mod cycles;
+mod destination;
 mod env;
 mod errands;
 mod exit;

@@ -297,6 +297,8 @@ pub(crate) struct Pending {
     pub has_piped: bool,
     pub is_resolving: bool,
     pub has_one_way: bool,
+    /// Held output has had a message for it, or has resolved another promise to it.
+    pub has_held_input: bool,
     /// What resolves a copy. It stops when nobody holds that.
     pub follower: Option<Task<()>>,
     /// The copy itself, once messages wait on it.
@@ -320,6 +322,8 @@ pub(crate) struct Pending {
 pub(crate) struct RarelyPending {
     /// The one-way messages on it that wait elsewhere. See [`Cap::screen_held`].
     pub held: Vec<Weak<Payload>>,
+    /// What it has been resolved to, while that is held. See `destination`.
+    pub destination: Option<Cap>,
     /// See [`Cap::call_for_cap_or`].
     pub recover: Option<Box<dyn FnOnce(Error) -> Cap + Send>>,
 }

@@ -20,6 +20,7 @@ mod panics;
 mod paused;
 mod payments;
 mod peers;
+mod resolutions;
 mod saved;
 mod sites;
 mod stopping;
