@@ -21,6 +21,17 @@ A gate that admits its queued messages after its tenure has ended would need no 
 **Cost.** A slow or stuck listener on a node that holds any gate holds up a stop's hand-over within its 45 s. It puts a move off for up to ten minutes, with 10 s of no service before and after, and its session's one-way sends are refused meanwhile.
 What has not started after ten minutes is dropped, as it is for a peer that has moved. A node that runs 0.2.0 still says Flushed late.
 
+## A second session
+
+A move was put off only once for gates, since each try shuts the ledger for 10 s ([4.36](bug-4.36-move-never-ends.md)). Another session that fell behind meanwhile got only those 10 s.
+
+It is now put off again whenever that lets it refuse more: the sends of a session that was not behind before, or else those on promises. So the tries are finite, and still end after ten minutes.
+`a_move_is_put_off_again_for_a_second_session_that_falls_behind_its_gates` shows it. Each further try costs 10 s or more of service.
+
 ## Still open
 
-A move is put off only once for this, since each try shuts the ledger for 10 s ([4.36](bug-4.36-move-never-ends.md)). Another session that falls behind meanwhile gets only those 10 s. `move_ends_slow_gated_sends.rs` shows that.
+A session can fall behind again while all that is refused, by calls whose replies were dropped. More tries would only repeat 4.36.
+
+A send on a promise that none of the ledger's peers has sent on, asked for or must answer gets 4 s. `move_ends_neighbours_send.rs` shows that.
+Until it settles, nothing tells it from a send that has nothing to do with the ledger. To wait for all of those was tried, and under load no move ended (4.36).
+To make them finite, a move would have to refuse every tenant's sends on promises, and any one of them could then hold it up ([4.41](bug-4.41-stuck-send-keeps-ledger-away.md)).

@@ -12,4 +12,4 @@ They got 10 s from each start at first. Under the audit's load there is always o
 
 **Tests.** `steady_sends_on_slow_promises_put_a_move_off_only_once` and `a_neighbours_send_on_a_slow_promise_does_not_put_a_move_off`.
 
-**Cost.** Those sends are refused for as long as the move waits. What falls behind only in the last try is dropped after 10 s, so [4.19](bug-4.19-gate-ends-before-its-sends.md) is open for that.
+**Cost.** Those sends are refused for as long as the move waits. [4.19](bug-4.19-gate-ends-before-its-sends.md) says what becomes of a session that falls behind later.

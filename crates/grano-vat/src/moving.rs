@@ -67,6 +67,13 @@ impl Tenure {
     }
 }
 
+impl Peer {
+    /// Whether a move would wait for a one-way message on a promise that it has sent on, asked for or must answer.
+    pub fn has_unsent(&self) -> bool {
+        self.unsent.has_any()
+    }
+}
+
 impl Cap {
     /// The leaderships that this reference to a local object ends with.
     #[inline]
@@ -111,6 +118,16 @@ pub(crate) fn note_method(target: &Cap) -> Option<Errand> {
 }
 
 impl Tables {
+    fn queued_under(&self, tenure: &Arc<Tenure>) -> impl Iterator<Item = &Delivery> {
+        let queued = self.tenants.iter().flatten().flat_map(|it| it.mailbox.startable());
+        queued.filter(move |it| it.target.leaderships().any(|it| Arc::ptr_eq(it, tenure)))
+    }
+
+    /// Whether a one-way message from this node to one of its objects, which had arrived by `time`, has yet to start.
+    pub(crate) fn has_sends_under(&self, tenure: &Arc<Tenure>, time: Duration) -> bool {
+        longest_wait(self.queued_under(tenure).filter(|it| it.arrived <= time)) == FOR_ACCEPTED
+    }
+
     /// Lets the messages that a move has held fail, once it is over. Call it every tick.
     pub(crate) fn end_moves(&mut self) {
         if self.moves.extract_if(.., |tenure| tenure.is_ended()).count() > 0 {
@@ -120,14 +137,15 @@ impl Tables {
 }
 
 impl Vat {
-    /// The first stage of [`Vat::prepare_move`]. If it may, it ends without stopping the work rather than drop a message
-    /// of its peers' that waits on a promise, or one that is held for another ledger's save.
+    /// The first stage of [`Vat::prepare_move`]. If it is in time, it ends without stopping the work rather than drop a
+    /// message of its peers' that waits on a promise, or one that is held for another ledger's save or is behind a long method.
     pub(crate) fn finish_work_under(
         self: &Arc<Self>,
         tenure: Arc<Tenure>,
         peers: Vec<Arc<Peer>>,
-        may_postpone: bool,
+        is_in_time: bool,
     ) -> impl FnMut() -> bool + Send + use<> {
+        let may_postpone = is_in_time && !tenure.refuses_promises.load(SeqCst);
         let (vat, began) = (self.clone(), self.lock().host.refresh());
         let (mut progress, mut warned) = ((0, began), WarnedOff::default());
         let (mut own, mut others) = (Awaited::default(), Awaited::default());
@@ -140,9 +158,7 @@ impl Vat {
             if starts != progress.0 {
                 progress = (starts, now);
             }
-            let is_under = |it: &&Delivery| it.target.leaderships().any(|it| Arc::ptr_eq(it, &tenure));
-            let tenants = || state.host.tenants.iter().flatten();
-            let queued = || tenants().flat_map(|it| it.mailbox.startable()).filter(is_under);
+            let queued = || state.host.queued_under(&tenure);
             let for_queued = longest_wait(queued());
             let is_busy = longest_wait(queued().filter(|it| it.arrived <= rounds.cutoff)) > Duration::ZERO;
             let is_late = rounds.are_used_up(is_busy, starts, now);
@@ -172,7 +188,8 @@ impl Vat {
             // A trickle of work must not keep the ledger shut while it could be serving.
             let since = if may_postpone && has_own { began } else { last_work };
             let is_over = is_late || !is_working && (!has_unsent || now >= since + FOR_SAVES);
-            let is_postponed = may_postpone && (has_own || tenure.held.has_any());
+            let is_stalled = for_queued == FOR_ACCEPTED && !is_late && is_in_time;
+            let is_postponed = is_stalled || may_postpone && (has_own || tenure.held.has_any());
             tenure.set_intake(Intake::after(now - began, rounds.is_last, is_over && !is_postponed));
             if rounds.is_last {
                 warned.renew(&mut state);

@@ -1,12 +1,13 @@
 //! The stages of a planned move, which is put off while accepted messages wait for somebody else.
 //!
-//! They may be at another node behind one of the ledger's gates, wait on a promise, or be held for another ledger's
-//! save. The ledger serves nobody while it waits, so after a short while it opens again, and starts afresh once they
-//! have gone. Each try costs that wait, so it is put off once at most for gates, and once for the rest.
+//! They may be at another node behind one of the ledger's gates, wait on a promise or behind a long method, or be held
+//! for another ledger's save. The ledger serves nobody while it waits, so after a while it opens again, and starts
+//! afresh once they have gone. Each try costs that wait, so it refuses meanwhile what would put it off again.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use grano_proto::{GatedSends, LONGEST_FLUSH, SessionId};
 use grano_wire::Time;
@@ -21,7 +22,17 @@ enum Stage {
     /// These two end by that time.
     Saving(Time),
     Flushing(GatedSends, Time),
-    Postponed(GatedSends, Awaited),
+    Postponed(Arrears),
+}
+
+/// What a move has been put off for.
+struct Arrears {
+    gated: GatedSends,
+    /// The removal of a peer ends the wait for its promises.
+    promises: Vec<(Arc<Peer>, Awaited)>,
+    held: Awaited,
+    /// And for the one-way messages that had been queued within the node by then.
+    since: Duration,
 }
 
 struct Move<P> {
@@ -36,22 +47,18 @@ struct Move<P> {
 
 impl<P: Fn() -> Vec<Arc<Peer>>> Move<P> {
     fn begin_work(&self) -> Stage {
-        let may_postpone = self.vat.now() < self.limit && !self.tenure.refuses_promises.load(SeqCst);
-        Stage::Working(Box::new(self.vat.finish_work_under(
-            self.tenure.clone(),
-            (self.peers)(),
-            may_postpone,
-        )))
+        let (tenure, peers) = (self.tenure.clone(), (self.peers)());
+        Stage::Working(Box::new(self.vat.finish_work_under(tenure, peers, self.vat.now() < self.limit)))
     }
 
     fn postpone(&mut self, sends: GatedSends) -> Stage {
         self.laggards.extend(sends.sessions());
-        let peers = (self.peers)();
-        let awaited = Awaited::of(peers.iter().map(|peer| &*peer.unsent).chain([&self.tenure.held]));
+        let promises = (self.peers)().into_iter().map(|peer| (peer.clone(), Awaited::of([&*peer.unsent])));
+        let (promises, held) = (promises.collect(), Awaited::of([&self.tenure.held]));
         let mut state = self.vat.lock();
         self.tenure.set_intake(Intake::Open);
         state.host.end_cuts();
-        Stage::Postponed(sends, awaited)
+        Stage::Postponed(Arrears { gated: sends, promises, held, since: state.host.refresh() })
     }
 
     /// Returns whether the ledger may be handed over.
@@ -76,16 +83,25 @@ impl<P: Fn() -> Vec<Arc<Peer>>> Move<P> {
                 Stage::Saving(end) if now < *end && self.tenure.has_errands() => return false,
                 Stage::Saving(_) => Stage::Flushing(vat.lock().gated_sends(), now + FOR_SAVES),
                 Stage::Flushing(sends, end) => {
-                    let is_last_try = now >= self.limit || !self.laggards.is_empty();
-                    if vat.lock().have_started(sends) || is_last_try && now >= *end {
+                    if vat.lock().have_started(sends) {
                         return true;
                     } else if now < *end {
                         return false;
                     }
+                    // Another try helps only if more can be refused: a new session's sends, or else those on promises.
+                    let may_help = sends.sessions().any(|session| !self.laggards.contains(&session))
+                        || !self.tenure.refuses_promises.swap(true, SeqCst);
+                    if now >= self.limit || !may_help {
+                        return true;
+                    }
                     self.postpone(std::mem::take(sends))
                 }
-                Stage::Postponed(sends, awaited) => {
-                    let have_gone = vat.lock().have_started(sends) && awaited.are_over();
+                Stage::Postponed(Arrears { gated, promises, held, since }) => {
+                    promises.retain_mut(|(peer, awaited)| !peer.is_removed() && !awaited.are_over());
+                    let have_gone = vat.lock().have_started(gated)
+                        && promises.is_empty()
+                        && held.are_over()
+                        && !vat.lock().host.has_sends_under(&self.tenure, *since);
                     if !have_gone && now < self.limit {
                         return false;
                     }

@@ -31,11 +31,15 @@ pub(crate) struct Host {
     pub making: tokio::sync::RwLock<()>,
 }
 
+fn has_key(peer: &Peer, start: &str) -> bool {
+    start.len() >= 12 && peer.key().to_string().starts_with(start)
+}
+
 impl Host {
     /// A tenant that is served here, by its name or by the start of its key. That includes those taken over, whose
     /// tickets must be revocable while their home is down.
     pub(super) async fn tenant(&self, name: &str) -> Outcome<Peer> {
-        let has_key = |peer: &Peer| name.len() >= 12 && peer.key().to_string().starts_with(name);
+        let has_key = |peer: &Peer| has_key(peer, name);
         let knows_its_own = matches!(timeout(AT_ONCE, self.node.peers()).await, Ok(Ok(_)));
         let mut found = self.node.hosted_peers();
         found.retain(|peer| peer.name() == Some(name) || has_key(peer));
@@ -51,6 +55,13 @@ impl Host {
             }
             _ => self.own_tenant(found.first().and_then(Peer::name).unwrap_or(name)).await,
         }
+    }
+
+    /// Whether a keeper serves this node's tenants, and `name` cannot mean one that this node has taken over.
+    pub(super) fn is_away(&self, name: &str) -> bool {
+        let is_meant = |peer: &Peer| peer.name() == Some(name) || has_key(peer, name);
+        self.monitor.stand_in().is_some()
+            && !self.node.hosted_peers().iter().any(|peer| self.other_home(peer).is_some() && is_meant(peer))
     }
 
     /// The home of a tenant that this node has taken over.

@@ -38,6 +38,10 @@ fn a_keeper_takes_none_of_its_own_tenants_for_one_that_it_has_taken_over() {
     site.run(&format!("-c {keeper} tenant add carol")).fails(65, "is here already");
     site.run(&format!("-c {keeper} ticket reopen --all")).fails(65, "name a tenant");
     (0..3).for_each(|node| drop(site.run(&format!("call log{node}.ticket read")).text()));
+
+    site.run("tenant remove carol").fails(69, "serves this node's tenants");
+    site.run("tenant remove carol --force").text();
+    assert!(!list(keeper).contains("carol"));
 }
 
 #[test]

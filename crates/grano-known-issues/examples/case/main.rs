@@ -19,7 +19,7 @@ mod cases {
     pub mod listener_hears_late;
     pub mod migrated_time_changes;
     pub mod migration_waits_for_keepers;
-    pub mod move_ends_slow_gated_sends;
+    pub mod move_ends_neighbours_send;
     pub mod move_holds_last_message;
     pub mod move_loses_document;
     pub mod ocapn_call_after_deadline;
@@ -59,7 +59,7 @@ fn main() -> Fallible<()> {
         "move_holds_last_message" => finish(real_time()?, move_holds_last_message::run()),
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
         "migration_waits_for_keepers" => finish(real_time()?, migration_waits_for_keepers::run()),
-        "move_ends_slow_gated_sends" => finish(real_time()?, move_ends_slow_gated_sends::run()),
+        "move_ends_neighbours_send" => finish(real_time()?, move_ends_neighbours_send::run()),
         "move_loses_document" => finish(virtual_time()?, move_loses_document::run()),
         "ocapn_call_after_deadline" => finish(real_time()?, ocapn_call_after_deadline::run()),
         "reader_panic_breaks_others" => finish(real_time()?, reader_panic_breaks_others::run()),

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use grano_vat::{Error, ErrorKind, PublicKey, Result, SecretKey, Vat};
+use grano_vat::{Contact, Error, ErrorKind, PublicKey, Result, SecretKey, Vat};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -13,7 +13,7 @@ use super::objects::Loaded;
 use super::records::{self, ObjectName, Space};
 use super::slots::Slots;
 use super::term::{LeaderTerm, moved};
-use super::{PATIENCE, PeerEvent, Services, bootstrap, within};
+use super::{PATIENCE, PeerEvent, Services, bootstrap, contact, within};
 use crate::Peer;
 use crate::tickets::GrantId;
 
@@ -96,6 +96,13 @@ impl Group {
 
     pub fn is_own(&self) -> bool {
         self.home == self.services.key
+    }
+
+    /// At the home: the keeper that serves its ledger, as far as it knows.
+    pub fn stand_in(&self) -> Option<Contact> {
+        let own = self.services.ledger.status().into_iter().next().filter(|_| self.is_own())?;
+        let server = own.members.into_iter().find(|it| Some(it.id) == own.serving);
+        server.map(contact).filter(|it| it.key != self.services.key)
     }
 
     /// Whether what `term` has read so far is still the truth.
@@ -246,7 +253,12 @@ impl Group {
             moved.push(Arc::downgrade(peer.raw()));
             true
         };
-        self.let_go(leaves, Vat::remove_moved_peer);
+        self.let_go(leaves, |core, peer| {
+            // A node that is stopping starts none of its methods, and has yet to deliver what it has sent.
+            if !core.has_stopped_work() {
+                core.remove_moved_peer(peer);
+            }
+        });
     }
 
     /// At a keeper: the home has removed this peer. Returns once nothing that it sent from here can start.
@@ -263,10 +275,7 @@ impl Group {
     fn let_go(&self, mut leaves: impl FnMut(&str, &Peer) -> bool, remove: fn(&Vat, &Arc<grano_vat::Peer>)) {
         let left: Vec<_> = self.peers.lock().extract_if(|name, peer| leaves(name, peer)).collect();
         for (_, peer) in left {
-            // A node that is stopping starts none of its methods, and has yet to deliver what it has sent.
-            if !self.services.core.has_stopped_work() {
-                remove(&self.services.core, peer.raw());
-            }
+            remove(&self.services.core, peer.raw());
             self.services.announce(&PeerEvent::Left(peer));
         }
     }

@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use super::group::Group;
 use super::term::LeaderTerm;
 use super::{grants, stays, sweep};
+use crate::Peer;
 use crate::wait::until;
 
 /// The log says why a move takes longer than this.
@@ -58,7 +59,10 @@ async fn finish_in_time(group: &Group, term: &LeaderTerm, mut notice: Notice) {
     let peers = || group.peers().iter().map(|peer| peer.raw().clone()).collect();
     let mut preparing = pin!(until(group.services.core.prepare_move(term.tenure.clone(), peers)));
     if tokio::time::timeout(SLOW_MOVE, &mut preparing).await.is_err() {
-        tracing::warn!(home = %group.home, "the ledger moves once the one-way messages that it has accepted have started");
+        let peers = group.peers();
+        let on_promises: Vec<_> =
+            peers.iter().filter(|it| it.raw().has_unsent()).filter_map(Peer::name).collect();
+        tracing::warn!(home = %group.home, ?on_promises, "the ledger moves once the one-way messages that it has accepted have started");
         preparing.await;
     }
 }

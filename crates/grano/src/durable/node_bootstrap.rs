@@ -10,7 +10,7 @@ use grano_vat::{
 };
 
 use super::group::Group;
-use super::{contact, peers, stays};
+use super::{contact, peers, removal, stays};
 use crate::codec;
 use crate::tickets::requests::{IS_REMOVED, SERVED_BY, request};
 
@@ -19,7 +19,8 @@ const ADDRESSES: &str = "addresses";
 const BULK: &str = "bulk";
 const FORGET: &str = "forget";
 const RENEW: &str = "renew";
-const METHODS: [&str; 7] = [LEDGER, IS_REMOVED, ADDRESSES, SERVED_BY, BULK, FORGET, RENEW];
+const REMOVE: &str = "remove";
+const METHODS: [&str; 8] = [LEDGER, IS_REMOVED, ADDRESSES, SERVED_BY, BULK, FORGET, RENEW, REMOVE];
 
 /// A longer message of the ledger goes to a second object. Messages to one object keep their order,
 /// so a heartbeat would wait behind it if the path had just become slow.
@@ -39,6 +40,11 @@ pub(crate) fn addresses_call(member: PublicKey) -> Payload {
 /// From a home to a keeper: this peer was removed. Replies once nothing that it sent from there can start.
 pub(super) fn forget_call(peer: PublicKey) -> Payload {
     request(FORGET, &[&peer.0])
+}
+
+/// From a home to a keeper: remove this peer. Replies whether there was one, or `None` if the keeper does not serve.
+pub(super) fn remove_call(name: &str) -> Payload {
+    request(REMOVE, &[name.as_bytes()])
 }
 
 /// From a keeper to the other members: it still delivers for these peers. See [`stays`].
@@ -65,10 +71,24 @@ impl NodeBootstrap {
         codec::encode(&bytes::Bytes::from(reply))
     }
 
+    fn kept_for(&self, caller: Option<PublicKey>) -> Result<&Arc<Group>> {
+        let group = caller.and_then(|home| self.groups.get(&home)).filter(|group| !group.is_own());
+        group.ok_or_else(|| Error::new(ErrorKind::Refused, "only a peer's home may remove it"))
+    }
+
+    async fn remove(&self, from: Option<PublicKey>, call: Payload) -> Result<Payload> {
+        let group = self.kept_for(from)?;
+        let [name] = arguments(&call)?;
+        let name = String::from_utf8(name.to_vec()).map_err(|_| malformed())?;
+        let found = match group.leased() {
+            Some(term) => Some(removal::remove(group.clone(), term, name).await?),
+            None => None,
+        };
+        codec::encode(&found)
+    }
+
     async fn forget(&self, from: Option<PublicKey>, call: Payload) -> Result<Payload> {
-        let group = from.and_then(|home| self.groups.get(&home)).filter(|group| !group.is_own());
-        let group =
-            group.ok_or_else(|| Error::new(ErrorKind::Refused, "only a peer's home may remove it"))?;
+        let group = self.kept_for(from)?;
         let [peer] = arguments(&call)?;
         group.forget_moved(PublicKey(fixed(peer)?)).await;
         codec::encode(&())
@@ -126,6 +146,7 @@ impl Servant for NodeBootstrap {
             call.responder.reply(match METHODS[call.method as usize] {
                 LEDGER => self.ledger(from, call.payload).await,
                 FORGET => self.forget(from, call.payload).await,
+                REMOVE => self.remove(from, call.payload).await,
                 RENEW => self.renew(from, &call.payload),
                 ADDRESSES => self.addresses(&call.payload),
                 BULK => self.bulk.clone().map(Payload::of_cap).ok_or_else(malformed),
@@ -207,18 +228,20 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn only_a_peers_home_can_make_a_keeper_forget_it() -> Result<()> {
+    async fn only_a_peers_home_can_make_a_keeper_forget_or_remove_it() -> Result<()> {
         let (network, builder, data) = (Network::new(), crate::Node::builder, tempfile::tempdir().unwrap());
         let (home, stranger) = (network.node(builder()).await?, network.node(builder()).await?);
         let keeper = network.node(builder().data_dir(data.path()).keeps_for([home.contact()])).await?;
         let ask = async |caller: &Arc<Peer>| {
             let root = caller.root_of(&keeper.contact(), keeper.key());
-            root.call(forget_call(PublicKey([7; 32]))).await.map(drop).map_err(|error| error.kind())
+            let calls = [forget_call(PublicKey([7; 32])), remove_call("carol")].map(|call| root.call(call));
+            let answers = futures_util::future::join_all(calls).await.into_iter();
+            answers.map(|answer| answer.map(drop).map_err(|error| error.kind())).collect::<Vec<_>>()
         };
         let own_peer = |node: &crate::Node| node.raw().peer(&node.key()).unwrap();
-        assert_eq!(ask(&own_peer(&home)).await, Ok(()));
-        assert_eq!(ask(&own_peer(&stranger)).await, Err(ErrorKind::Refused));
-        assert_eq!(ask(home.transient_peer().raw()).await, Err(ErrorKind::Refused));
+        assert_eq!(ask(&own_peer(&home)).await, [Ok(()); 2]);
+        assert_eq!(ask(&own_peer(&stranger)).await, [Err(ErrorKind::Refused); 2]);
+        assert_eq!(ask(home.transient_peer().raw()).await, [Err(ErrorKind::Refused); 2]);
         Ok(())
     }
 

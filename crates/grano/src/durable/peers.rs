@@ -6,12 +6,11 @@ use std::sync::Arc;
 use grano_ledger::Batch;
 use grano_vat::{PublicKey, Result, SecretKey};
 use tokio::sync::mpsc;
-use tokio::time::sleep_until;
 
 use super::group::Tenant;
-use super::records::{self, Space};
+use super::records;
 use super::term::LeaderTerm;
-use super::{Durable, Services, ledger_error, stays};
+use super::{Durable, Services, ledger_error};
 use crate::Peer;
 
 impl Durable {
@@ -55,40 +54,6 @@ impl Durable {
         let mut peers = group.peers();
         peers.sort_by(|a, b| a.name().cmp(&b.name()));
         Ok(peers)
-    }
-
-    pub async fn remove_peer(&self, name: &str) -> Result<bool> {
-        records::check_name("the peer's name", name)?;
-        let (group, name) = (self.own.clone(), name.to_owned());
-        let term = group.serving().await?;
-        let patience = term.patience_for_revoking(&self.services.core);
-        let removing = async move {
-            let _name = group.names.lock(name.clone()).await;
-            let key = records::peer_key(&name);
-            let Some(seed) = term.read(&key)? else {
-                // An earlier leader may have died in the middle of removing it.
-                tokio::join!(term.outlast_old_peers(), sleep_until(term.stays_end(|_| false)));
-                return Ok(false);
-            };
-            let public = SecretKey::from_seed(seed).public();
-            let space = Space::of(&public);
-            let mut batch = Batch::new();
-            batch.delete(&key);
-            batch.put(&records::tombstone_key(&public), &[]);
-            batch.put(&records::trash_key(space.all()), &[]);
-            term.write_removal(space, batch)?.await?;
-            let peer = group.peer(&name);
-            group.evict(|other, _| other == name);
-            term.forget(space);
-            if let Some(peer) = peer {
-                peer.raw().removed().await;
-                peer.raw().drained().await;
-            }
-            term.close_grants_of(public).await;
-            tokio::join!(stays::end_all(&group, &term, public), term.outlast_old_peers());
-            Ok(true)
-        };
-        self.services.finish_within(patience, removing).await
     }
 
     pub fn peer_events(&self) -> PeerEvents {

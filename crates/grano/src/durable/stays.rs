@@ -80,7 +80,7 @@ async fn ask(group: &Group, member: Option<Contact>, peers: Arc<[PublicKey]>) ->
     let Some(member) = member else { return renew(group, group.services.key, &peers).ok()? };
     let node = group.services.core.peer(&group.services.key)?;
     match node.root_of(&member, member.key).call(renew_call(group.home, &peers)).await {
-        // Release 0.2.0 has no such method. Its home waits for no lease, and no peer is removed while a keeper serves.
+        // Release 0.2.0 has no such method. Its home waits for no lease, and no peer is removed while it serves.
         Err(error)
             if error.kind() == ErrorKind::Invalid
                 && (member.key == group.home || serves(group, member.key)) =>
@@ -107,7 +107,8 @@ pub(super) fn renew(group: &Group, keeper: PublicKey, peers: &[PublicKey]) -> Re
     Ok(group.is_leased(&term).then_some(removed))
 }
 
-/// At the home, once a removal has committed: returns when no keeper can be delivering what that peer sent.
+/// Once a removal has committed: returns when no other keeper can be delivering what that peer sent. Only the home can
+/// tell them, so a keeper outlasts their leases.
 pub(super) async fn end_all(group: &Group, term: &LeaderTerm, removed: PublicKey) {
     let Some(node) = group.services.core.peer(&group.services.key) else { return };
     let keepers = other_members(group);

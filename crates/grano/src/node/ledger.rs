@@ -30,7 +30,7 @@ impl Node {
     /// reference to it. Returns whether there was one.
     ///
     /// If a keeper has just served the peer, this waits up to 10 s until that must have stopped. It waits up to 18.4 s
-    /// for a silent keeper that may still be delivering what the peer had sent.
+    /// for a silent keeper that may still be delivering what the peer had sent. While a keeper serves the peer, this asks that keeper.
     pub async fn remove_peer(&self, name: &str) -> Result<bool> {
         self.durable().remove_peer(name).await
     }

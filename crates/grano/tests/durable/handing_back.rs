@@ -8,7 +8,7 @@ use std::time::Duration;
 use grano::testing::Network;
 use grano::{Node, Peer, Ref, Result, Ticket, Trace};
 use grano_vat::Pause;
-use grano_vat::untyped::AsCap;
+use grano_vat::untyped::{AsCap, Raw};
 use tokio::time::{sleep, timeout};
 
 use crate::objects::eventually;
@@ -21,6 +21,10 @@ struct Till(#[trace(skip)] Arc<AtomicU32>);
 impl Till {
     pub fn credit(&mut self) {
         self.0.fetch_add(1, SeqCst);
+    }
+
+    pub async fn never(&self) -> Ref<Till> {
+        std::future::pending().await
     }
 }
 
@@ -155,4 +159,27 @@ async fn a_removal_outlasts_a_keeper_that_is_cut_off_and_a_lease_outlasts_a_slow
     };
     assert_eq!(tokio::try_join!(takings(true), takings(false))?, (0, 1));
     Ok(())
+}
+
+#[tokio::test]
+async fn a_home_removes_the_guest_whose_stuck_send_keeps_its_ledger_away() -> Result<()> {
+    let remove = async |is_local: bool| -> Result<()> {
+        let mut town = Town::new().await?;
+        let (at_home, guest) = (town.nodes[0].peer("carol").await?, town.move_away().await);
+        let till = guest.open::<Till>(&town.ticket).await?;
+        till.oneway().credit()?;
+        let slow = if is_local { guest.host(Till::default()) } else { till };
+        slow.never().oneway().credit()?;
+        town.nodes[0].undrain();
+        // By then the hand-back has been put off.
+        sleep(Duration::from_secs(11)).await;
+        assert!(town.nodes[0].remove_peer("carol").await?);
+        assert!(at_home.raw().is_removed() && guest.raw().is_removed());
+        town.closed = None;
+        town.move_home().await;
+        assert!(town.nodes[0].peers().await?.is_empty());
+        assert_eq!(town.takings(), 0);
+        Ok(())
+    };
+    tokio::try_join!(remove(false), remove(true)).map(drop)
 }

@@ -954,3 +954,58 @@ async fn a_move_does_not_end_the_gates_that_a_stop_is_waiting_behind() -> Result
     assert_eq!(wallet.0.load(SeqCst), 2);
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_move_serves_on_while_a_send_waits_behind_a_long_method() -> Result<()> {
+    let (network, done) = (Network::new(), Wallet::default());
+    let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+    let (guest, finish_work) = guest_of(&node);
+    let account = give(&guest, &guest.host(Account::default()), &alice).await?;
+    let clerk = guest.host(Clerk(done.clone(), None));
+    [100, 100, 0].into_iter().try_for_each(|seconds| clerk.oneway().work(seconds))?;
+    let (_, served) = tokio::join!(finish_work(), async {
+        let call = account.count();
+        tokio::time::sleep(Duration::from_secs(45)).await;
+        call.now_or_never()
+    });
+    assert_eq!((done.0.load(SeqCst), served), (3, Some(Ok(()))));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_move_is_put_off_again_for_a_second_session_that_falls_behind_its_gates() -> Result<()> {
+    let (bank, wallet) = (Bank::new().await?, Wallet::default());
+    let (carol, alice) = (bank.nodes[0].peer("carol").await?, bank.network.peer().await);
+    let (account, slow) = (alice.open::<Account>(&bank.ticket).await?, alice.host(wallet.clone()));
+    account.set_payee(&slow).await?;
+    let share = carol.mint::<Account>("savings").await?;
+    let open = async || -> Result<Ref<Wallet>> {
+        let holder = bank.nodes[0].transient_peer();
+        let payee = holder.open::<Account>(share.ticket()).payee().await?.expect("it is set");
+        payee.credit(Bytes::new()).await.map(|()| payee)
+    };
+    let first = open().await?;
+    let other = alice.host(wallet.clone());
+    account.set_payee(&other).await?;
+    let second = open().await?;
+    let (closed, sent) = ([slow.as_cap().pause(), other.as_cap().pause()], Cell::new(2));
+    let send =
+        |payee: &Ref<Wallet>| payee.oneway().credit(Bytes::new()).inspect(|()| sent.set(sent.get() + 1));
+    send(&first)?;
+    let meanwhile = async {
+        // Each sender is refused once the move has been put off for it.
+        while send(&first).is_ok() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        send(&second)?;
+        let [first_closed, _second_closed] = closed;
+        drop(first_closed);
+        while send(&second).is_ok() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        Ok(())
+    };
+    tokio::try_join!(bank.nodes[0].drain(), meanwhile)?;
+    assert_eq!(wallet.0.load(SeqCst), sent.get());
+    Ok(())
+}

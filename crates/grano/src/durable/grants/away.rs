@@ -7,7 +7,7 @@ use grano_vat::{ErrorKind, Result};
 
 use crate::codec;
 use crate::durable::group::Tenant;
-use crate::durable::{contact, task_error, within};
+use crate::durable::{task_error, within};
 use crate::tickets::GrantId;
 use crate::tickets::requests::revoke_call;
 
@@ -19,9 +19,7 @@ impl Tenant {
     pub(super) async fn revoke_at_keeper(&self, id: GrantId, is_unsure: &mut bool) -> Result<bool> {
         let services = self.services();
         loop {
-            let own = services.ledger.status().into_iter().next().filter(|_| self.group.is_own());
-            let server = own.and_then(|own| own.members.into_iter().find(|it| Some(it.id) == own.serving));
-            if let Some(keeper) = server.map(contact).filter(|it| it.key != services.key)
+            if let Some(keeper) = self.group.stand_in()
                 && let Some(node) = services.core.peer(&services.key)
             {
                 let (host, was_unsure) = (self.key, std::mem::replace(is_unsure, true));

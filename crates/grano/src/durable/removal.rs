@@ -1,0 +1,99 @@
+//! Removing a named peer. While a keeper serves it, its home asks that keeper, whose hand-back may be waiting for
+//! that very peer's messages.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use grano_ledger::Batch;
+use grano_vat::{Error, ErrorKind, Result, SecretKey};
+use tokio::time::sleep_until;
+
+use super::group::Group;
+use super::node_bootstrap::remove_call;
+use super::records::{self, Space};
+use super::term::LeaderTerm;
+use super::{Durable, stays, task_error, within};
+use crate::codec;
+
+/// How long a home waits for its ledger before it asks a keeper, and before it asks again.
+const FOR_HAND_BACK: Duration = Duration::from_secs(2);
+
+impl Durable {
+    pub async fn remove_peer(&self, name: &str) -> Result<bool> {
+        records::check_name("the peer's name", name)?;
+        let (group, runtime) = (&self.own, &self.services.runtime);
+        let (mut serving, mut is_unsure) = (pin!(group.serving()), false);
+        let outcome = loop {
+            if let Some(term) = within(runtime, FOR_HAND_BACK, &mut serving).await {
+                break async { remove(group.clone(), term?, name.to_owned()).await }.await;
+            }
+            // In a task, so that it is the node's own call, and ends even if its caller gives up.
+            match runtime.spawn(ask_keeper(group.clone(), name.to_owned())).await.map_err(task_error)? {
+                Ok(Some(found)) => break Ok(found),
+                Ok(None) => {}
+                // A release before 0.3.1 has no such method.
+                Err(error) if matches!(error.kind(), ErrorKind::NotDelivered | ErrorKind::Invalid) => {}
+                Err(_) => is_unsure = true,
+            }
+        };
+        match outcome {
+            Ok(false) | Err(_) if is_unsure => {
+                let why = outcome.err().map_or("its answer was lost".into(), |it| it.message().to_owned());
+                Err(Error::new(ErrorKind::OutcomeUnknown, format!("a keeper may have removed it: {why}")))
+            }
+            outcome => outcome,
+        }
+    }
+}
+
+/// `None` if no keeper serves.
+async fn ask_keeper(group: Arc<Group>, name: String) -> Result<Option<bool>> {
+    let node = group.services.core.peer(&group.services.key);
+    let Some((keeper, node)) = group.stand_in().zip(node) else { return Ok(None) };
+    let at_home = group.peer(&name);
+    let found: Option<bool> =
+        codec::decode(node.root_of(&keeper, keeper.key).call(remove_call(&name)).await?)?;
+    if let Some(peer) = found.and(at_home) {
+        group.evict(|_, other| other.key() == peer.key());
+        peer.raw().removed().await;
+        peer.raw().drained().await;
+    }
+    Ok(found)
+}
+
+/// At the member that serves.
+pub(super) async fn remove(group: Arc<Group>, term: Arc<LeaderTerm>, name: String) -> Result<bool> {
+    let services = group.services.clone();
+    let patience = term.patience_for_revoking(&services.core);
+    let removing = async move {
+        let _name = group.names.lock(name.clone()).await;
+        let key = records::peer_key(&name);
+        let Some(seed) = term.read(&key)? else {
+            // An earlier leader may have died in the middle of removing it.
+            tokio::join!(term.outlast_old_peers(), sleep_until(term.stays_end(|_| false)));
+            return Ok(false);
+        };
+        let public = SecretKey::from_seed(seed).public();
+        let space = Space::of(&public);
+        let mut batch = Batch::new();
+        batch.delete(&key);
+        batch.put(&records::tombstone_key(&public), &[]);
+        batch.put(&records::trash_key(space.all()), &[]);
+        let peer = group.peer(&name);
+        term.write_removal(space, batch)?.await?;
+        let peer = group.peer(&name).or(peer);
+        group.evict(|other, _| other == name);
+        term.forget(space);
+        // At a keeper, earlier stays may still be delivering.
+        group.forget_moved(public).await;
+        if let Some(peer) = peer {
+            peer.raw().removed().await;
+            peer.raw().drained().await;
+        }
+        term.close_grants_of(public).await;
+        tokio::join!(stays::end_all(&group, &term, public), term.outlast_old_peers());
+        Ok(true)
+    };
+    services.finish_within(patience, removing).await
+}
