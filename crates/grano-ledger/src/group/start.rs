@@ -87,7 +87,7 @@ impl Group {
     /// Asks, and acts on the answers, until this member may run or turns out to be none.
     async fn gather(&self, start: &mut Start) -> Result<bool> {
         let (mut asking, mut answers) = (BTreeSet::new(), FuturesUnordered::new());
-        let mut known = BTreeMap::new();
+        let (mut known, mut lost_since) = (BTreeMap::new(), None);
         loop {
             if self.renew_run() {
                 (start.reports, start.has_run, asking, answers) = Default::default();
@@ -124,6 +124,11 @@ impl Group {
                 }
                 Step::Stop(phase) => phase,
             };
+            // An old report beside a new one can look like a loss, until its member has answered again.
+            let now = self.host.now();
+            lost_since = (phase == Phase::Lost).then(|| lost_since.unwrap_or(now));
+            let is_unsure = lost_since.is_some_and(|since| now < since + ANSWER_TIMEOUT + REFRESH);
+            let phase = if is_unsure { Phase::Starting(Vec::new()) } else { phase };
             // Anyone may call a node that is no member, and that alone changes nothing.
             if start.reports.len() > 1 || !matches!(self.state.lock().stage, Stage::Stopped(Phase::Outside)) {
                 self.state.lock().stage = Stage::Stopped(phase.clone());

@@ -217,6 +217,25 @@ fn a_keeper_that_has_repaired_itself_does_not_keep_a_group_from_being_founded() 
 }
 
 #[test]
+fn a_member_that_is_slow_while_its_group_is_founded_does_not_say_that_disks_are_lost() {
+    for seed in 0..4 {
+        let mut sim = Sim::cold(seed, true, &[1, 2]);
+        sim.net.separate(HOME, 1);
+        (0..3).for_each(|node| sim.start(node));
+        sim.run(1000);
+        // It has heard that the other keeper is empty, and hears next that the home has written.
+        let is_lost = |sim: &Sim| (0..3).any(|node| sim.phase(node) == Some(Phase::Lost));
+        sim.net.heal();
+        sim.expect_within(5000, "the home founds it", |sim| sim.history(HOME).is_some());
+        sim.net.block(|from, to, request| (from, to) == (1, 2) && request.is_none());
+        assert!(!sim.run_until(1500, is_lost), "seed {seed}");
+        sim.net.heal();
+        assert!(!sim.run_until(5000, is_lost), "seed {seed}");
+        assert_eq!(sim.finish(), Ok(()));
+    }
+}
+
+#[test]
 fn a_live_keeper_is_not_replaced_while_the_other_is_down() {
     for_each_seed(true, |sim| {
         sim.kill(1);
