@@ -6,6 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
+    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -99,10 +100,8 @@ impl Host {
         self.clock.now()
     }
 
-    /// A term after all that were used before now, even by runs that this disk does not know of.
-    pub(crate) fn term_of_today(&self) -> u64 {
-        // An epoch has 44 bits for its term.
-        self.clock.date().as_millis().min(1 << 43) as u64
+    pub(crate) fn date(&self) -> Duration {
+        self.clock.date()
     }
 
     pub(crate) fn random(&self) -> u64 {

@@ -45,6 +45,7 @@ mod seal;
 mod sim;
 mod status;
 mod store;
+mod term;
 mod time;
 mod wire;
 

@@ -10,6 +10,7 @@ use crate::{
     raft::{Command, Entry, LogId, Vote},
     rule::Rule,
     store::{Put, Until},
+    term,
 };
 
 /// Holds the vote of a term in which this member may already have voted. No candidate has this id.
@@ -106,7 +107,7 @@ impl Group {
         let highest_term = reports.values().map(|report| report.term).max().unwrap_or(0);
         let term = match is_whole {
             true => highest_term + 1,
-            false => (highest_term + SKIPPED_TERMS).max(self.host.term_of_today()),
+            false => term::dated(highest_term + SKIPPED_TERMS, self.host.date()),
         };
         let mark = if Rule::MarkStale.holds() {
             EntryPayload::Normal(Command::MarkStale)

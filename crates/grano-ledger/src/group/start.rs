@@ -23,6 +23,7 @@ use crate::{
     history::{Doubt, History},
     raft::Vote,
     rule::Rule,
+    term,
     time::{ELECTION, LEASE, Time, ms},
     wire::{Report, Request, Response},
 };
@@ -335,7 +336,7 @@ impl Group {
         let own = &hearing.reports[&self.me()];
         // A home that is alone hears nobody, and may have been put back to before it had keepers.
         if self.is_home() && own.is_alone() && own.last_log >= best_log {
-            highest_term = highest_term.max(self.host.term_of_today());
+            highest_term = term::dated(highest_term, self.host.date());
         }
         let doubt = match own.doubt {
             _ if is_new || own.vouches_for(&history) => None,

@@ -11,6 +11,7 @@ use crate::{
     history::{Doubt, History},
     raft::{self, LogId, Membership},
     rule::Rule,
+    term,
     wire::Report,
 };
 
@@ -220,8 +221,9 @@ impl<'a> Hearing<'a> {
         let (added, last) = kept.log_id().filter(|_| kept.voter_ids().count() > 1).zip(home.last_log)?;
         // The first half of that change is what a power cut can take from it, in the same term.
         let has_joined = kept.get_joint_config().len() == 1;
-        let is_of_that_term = has_joined && last.leader_id.term == added.leader_id.term;
-        if last >= added || last.index >= added.index || is_of_that_term {
+        let (own, theirs) = (last.leader_id.term, added.leader_id.term);
+        let has_run_as_often = if own == theirs { has_joined } else { !term::counts_fewer(own, theirs) };
+        if last >= added || last.index >= added.index || has_run_as_often {
             return Some(if home.doubt.is_some() { Verdict::SetAside } else { Verdict::Clash });
         }
         has_joined.then_some(Verdict::SetAside)

@@ -1,6 +1,6 @@
 //! Restores, forces and repairs, each of which could mix two histories.
 
-use std::{cell::Cell, rc::Rc};
+use std::{cell::Cell, rc::Rc, sync::atomic::Ordering::Relaxed};
 
 use openraft::EntryPayload;
 
@@ -661,5 +661,35 @@ fn an_old_disk_from_before_a_restore_and_before_keepers_catches_up_unasked() {
         put(&mut sim, [(HOME, tuesday)]);
         expect_whole(&mut sim);
         assert_eq!(sim.finish(), Ok(()));
+    }
+}
+
+#[test]
+fn a_home_that_was_put_back_to_an_earlier_release_and_went_on_alone_stops() {
+    for (seed, starts) in (0..4).zip([1, 2].into_iter().cycle()) {
+        let mut sim = Sim::cold(seed, true, &[]);
+        sim.settle();
+        let snapshot = sim.copy_disk(HOME);
+        write_for(&mut sim, 10_000);
+        sim.keepers = vec![1, 2];
+        sim.restart(HOME);
+        expect_whole(&mut sim);
+
+        [1, 2].into_iter().for_each(|node| sim.kill(node));
+        sim.keepers.clear();
+        sim.swap_disk(HOME, snapshot);
+        sim.checker.forget_terms();
+        sim.checker.acknowledged.clear();
+        sim.computers[HOME].clock.has_date.store(false, Relaxed);
+        for _ in 0..starts {
+            sim.restart(HOME);
+            sim.expect_write(3000, &[HOME]);
+        }
+        sim.computers[HOME].clock.has_date.store(true, Relaxed);
+        sim.keepers = vec![1, 2];
+        sim.checker.writing = false;
+        (0..3).for_each(|node| sim.restart(node));
+        sim.run(2000);
+        assert_eq!((sim.checker.verdict(), sim.phase(HOME)), (Ok(()), Some(Phase::Clash)), "seed {seed}");
     }
 }
