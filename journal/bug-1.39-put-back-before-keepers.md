@@ -14,7 +14,7 @@ When its disk was lost, confirmed lines were gone and a revoked ticket worked. I
 - Nor does such a log follow a later history without being set aside.
 
 That left a home that had gone on alone for fewer starts and entries than it had before. It looked just like an old disk, which must catch up unasked, and what it had confirmed went to `ledger.superseded`.
-So a home that starts alone now takes the wall clock's milliseconds as its term, unless its own is higher. A run after the rollback then has a later term than the one in which the keepers joined, and an old disk has not.
+So a home that starts alone now puts the wall clock's seconds in its term ([1.41](bug-1.41-put-back-to-an-earlier-release.md) has the form). A run after the rollback then has a later term than the one in which the keepers joined, and an old disk has not.
 
 - The same mistake was made where the keepers' history descends from the home's, as when the home named its history to add them. There too, a lone home stops if its last term is after that history's first.
 - A restore or a force takes its term from the clock as well. Otherwise an old disk of the abandoned history would have the later term, and would stop.
@@ -30,5 +30,5 @@ and `a_home_that_was_put_back_stops_though_it_went_on_alone_for_less_than_it_had
 **Cost.** A restart of the home begins the copy again, and leaves a file of superseded records at each keeper. A snapshot from the very run in which the keepers joined, but from before they did, needs a force.
 So does one that has been started with no keepers, even if nothing was written. Terms have 13 digits, which is about 10 bytes more for each log entry.
 
-**Open.** A home that runs alone while its wall clock is also back before the time at which its keepers joined still passes for an old disk, if it has fewer entries than it had then.
-Before this fix, having made as many starts would have stopped it too. Nothing on its disk or in its clock is then new, so only keepers that remembered every term could tell. The expected failure is `snapshot_from_before_keepers.py`.
+**Open.** A home that runs alone on an earlier release, or while its wall clock is also back before the time at which its keepers joined, still passes for an old disk if it has made fewer starts and entries than it had then.
+Nothing on its disk or in its clock is then new, so only keepers that remembered every term could tell. The expected failure is `snapshot_from_before_keepers.py`.

@@ -14,6 +14,10 @@ pub(crate) fn dated(term: u64, date: Duration) -> u64 {
     term.max(date.as_secs().min(LAST_SECOND) * COUNTS + term % COUNTS)
 }
 
+pub(crate) fn have_one_date(term: u64, other: u64) -> bool {
+    term / COUNTS == other / COUNTS
+}
+
 /// Whether fewer elections led to `term` than to `other`. The count goes round.
 pub(crate) fn counts_fewer(term: u64, other: u64) -> bool {
     (1..COUNTS / 2).contains(&(other.wrapping_sub(term) % COUNTS))

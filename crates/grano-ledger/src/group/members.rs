@@ -99,7 +99,8 @@ impl Group {
         let is_known = history.is_named()
             || report.last_log.is_none()
             || self.membership().get_node(&keeper.id).is_some();
-        let is_old = self.is_alone() && report.is_head_start_before(self.log.term());
+        let is_old =
+            self.is_alone() && (report.is_head_start_before(self.log.term()) || report.joined_at().is_some());
         if is_known && !is_old && report.vouches_for(&history) && (report.running.is_some() || !must_run) {
             return Ok(());
         }

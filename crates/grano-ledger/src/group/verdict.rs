@@ -166,12 +166,19 @@ impl<'a> Hearing<'a> {
         if let Some(verdict) = self.put_back_before_keepers(id).filter(|_| own.is_named()) {
             return Some(verdict);
         }
+        if self.is_passed_over(id) {
+            return Some(Verdict::Clash);
+        }
         let rivals = || self.holders().filter_map(|(_, it)| it.held()).filter(|&other| other != own);
         // A descendant that exists only as a backup may be a drill's.
         let outranks = |later, earlier| self.vouchers(later) > 0 || self.vouchers(earlier) == 0;
         let heirs = rivals().filter_map(|heir| Some((heir, heir.inherits_from(own)?)));
         if let Some((heir, base)) = heirs.max_by_key(|(heir, _)| self.vouchers(heir)) {
-            let is_inherited = report.last_log <= Some(base);
+            // Nobody dates a term once keepers have joined, so a later date is of a home that was put back to before.
+            let is_in_line = report.is_alone()
+                || report.last_log < own.start.map(|(_, start)| start)
+                || term::have_one_date(raft::term_of(report.last_log), base.leader_id.term);
+            let is_inherited = report.last_log <= Some(base) && is_in_line;
             // Its terms follow the wall clock while it is alone, so this is no old disk: it has served since.
             let has_gone_on = id == self.home
                 && report.is_alone()
@@ -227,6 +234,16 @@ impl<'a> Hearing<'a> {
             return Some(if home.doubt.is_some() { Verdict::SetAside } else { Verdict::Clash });
         }
         has_joined.then_some(Verdict::SetAside)
+    }
+
+    /// Whether `id` is a keeper whose home was put back to before it joined, was forced on, and would add it again.
+    fn is_passed_over(&self, id: MemberId) -> bool {
+        let keeper = &self.reports[&id];
+        self.reports.get(&self.home).zip(keeper.joined_at()).is_some_and(|(home, joined)| {
+            let is_adding = home.running.is_some() && home.founders.iter().any(|it| it.id == id);
+            let has_gone_on = home.is_alone() && raft::term_of(home.last_log) > joined.leader_id.term;
+            is_adding && has_gone_on && home.held() == keeper.held()
+        })
     }
 
     /// The history of the members whose records stand. There is at most one.
@@ -363,6 +380,13 @@ impl Report {
     /// put back since, and have other entries under the same ids.
     pub(super) fn is_head_start_before(&self, term: u64) -> bool {
         self.is_alone() && raft::term_of(self.last_log) < term
+    }
+
+    /// The entry that ended the latest change of keepers, if that was within its own history.
+    pub(super) fn joined_at(&self) -> Option<LogId> {
+        let (_, start) = self.history.as_ref()?.start?;
+        let has_keepers = !self.is_alone() && self.membership.get_joint_config().len() == 1;
+        self.membership.log_id().filter(|&joined| has_keepers && joined > start)
     }
 
     pub(super) fn is_alone(&self) -> bool {

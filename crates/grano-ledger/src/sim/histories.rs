@@ -693,3 +693,31 @@ fn a_home_that_was_put_back_to_an_earlier_release_and_went_on_alone_stops() {
         assert_eq!((sim.checker.verdict(), sim.phase(HOME)), (Ok(()), Some(Phase::Clash)), "seed {seed}");
     }
 }
+
+#[test]
+fn keepers_can_give_way_to_a_home_that_was_put_back_and_went_on_alone() {
+    for (seed, is_restored) in (0..4).zip([false, true].into_iter().cycle()) {
+        let mut sim = put_back_and_given_keepers_again(seed, true, 6000);
+        sim.checker.writing = false;
+        let confirmed = sim.checker.acknowledged.clone();
+        expect_phase(&mut sim, HOME, Phase::Clash);
+        [1, 2].into_iter().for_each(|node| sim.kill(node));
+        let disk = sim.copy_disk(HOME);
+        put(&mut sim, [(HOME, if is_restored { disk.restored() } else { disk })]);
+        sim.checker.stale_starts_allowed = is_restored.into();
+        assert_eq!(sim.force(HOME), Ok(()));
+        sim.run(1000);
+        [1, 2].into_iter().for_each(|node| sim.start(node));
+        [1, 2].into_iter().for_each(|node| expect_phase(&mut sim, node, Phase::Clash));
+        for node in [1, 2] {
+            assert_eq!(sim.checker.verdict(), Ok(()), "seed {seed}");
+            if !sim.run_until(3000, Sim::is_whole) {
+                assert_eq!(sim.force(node), Ok(()));
+            }
+        }
+        expect_whole(&mut sim);
+        sim.checker.acknowledged = confirmed;
+        put(&mut sim, [(HOME, Image::default())]);
+        assert_eq!(sim.finish(), Ok(()));
+    }
+}
