@@ -3,6 +3,7 @@
 //! A stop or a move waits for the messages whose loss nobody would hear of, and so must keep their number finite. It
 //! holds what comes from other nodes (`cut`), and refuses this node's own senders in stages ([`Intake`]).
 
+use std::cell::LazyCell;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -115,7 +116,8 @@ impl Tables {
         is_accepted: bool,
     ) -> Result<()> {
         let object = target.object().expect("the target is local");
-        let is_passed_on = || turn::is_passing_on_to(object.id());
+        let verdict = LazyCell::new(|| turn::is_passing_on_to(object.id(), responder));
+        let is_passed_on = || *verdict;
         if !self.intake(peer).takes_local(is_accepted, is_passed_on) {
             return Err(shutting_down());
         }

@@ -46,7 +46,7 @@ pub(crate) enum Intake {
     FromThisNode,
     /// Or the program could keep the node busy until its time is up.
     FromMethods,
-    /// What saved objects and promises still hold, and what methods pass on as they start. Or a loop could.
+    /// What saved objects and promises still hold, and what methods pass on. Or a loop could.
     Accepted,
     /// Only what they still hold, so that a circle ends at a sender who is told, and not in a queue.
     Last,

@@ -286,9 +286,20 @@ fn giver() -> Option<ObjectId> {
     })
 }
 
-/// Whether a method of another object than this is running, and has yet to wait for anything.
-pub(crate) fn is_passing_on_to(object: ObjectId) -> bool {
-    with_call(|call| call.object != object && !call.tally.is_late.load(Relaxed)) == Some(true)
+/// Whether a method of another object than this is running, and may be passing its message on with `responder`.
+///
+/// After a wait that holds only if nobody would hear of a refusal, and not for long, or a loop could go on for ever:
+/// for the calls that [take its message's place](Claim::Place), and for one send if it has made no call.
+pub(crate) fn is_passing_on_to(object: ObjectId, responder: &Responder) -> bool {
+    let is_first_send = |tally: &Tally| {
+        tally.claim == Claim::Place
+            && !responder.wants_reply()
+            && tally.places.compare_exchange(0, 1, Relaxed, Relaxed).is_ok()
+    };
+    let may_pass_on = |Serving { object: own, tally, .. }: Serving<'_>| {
+        own != object && (!tally.is_late.load(Relaxed) || responder.is_passed_on() || is_first_send(tally))
+    };
+    with_call(may_pass_on) == Some(true)
 }
 
 /// What the message being served cost.

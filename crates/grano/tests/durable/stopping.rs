@@ -1009,3 +1009,40 @@ async fn a_move_is_put_off_again_for_a_second_session_that_falls_behind_its_gate
     assert_eq!(wallet.0.load(SeqCst), sent.get());
     Ok(())
 }
+
+#[derive(Trace)]
+struct Porter(Ref<Wallet>);
+
+#[grano::object]
+impl Porter {
+    pub async fn carry(&mut self, is_one_way: bool) -> Result<()> {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        if is_one_way { self.0.oneway().credit(Bytes::new()) } else { self.0.credit(Bytes::new()).await }
+    }
+
+    pub async fn carry_for_ever(&mut self, is_one_way: bool) -> Result<()> {
+        loop {
+            self.carry(is_one_way).await?;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_facet_that_waits_first_passes_its_backlog_on_but_a_loop_is_still_refused() -> Result<()> {
+    for (is_move, is_one_way) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (network, wallet) = (Network::new(), Wallet::default());
+        let node = network.node(Node::builder()).await?;
+        let (guest, finish_work) = guest_of(&node);
+        guest.host(Porter(guest.host(Wallet::default()))).oneway().carry_for_ever(is_one_way)?;
+        let (porter, began) = (guest.host(Porter(guest.host(wallet.clone()))), tokio::time::Instant::now());
+        (0..20).try_for_each(|_| porter.oneway().carry(is_one_way))?;
+        if is_move {
+            finish_work().await
+        } else {
+            node.shutdown().await
+        }
+        let outcome = (wallet.0.load(SeqCst), began.elapsed().as_secs());
+        assert_eq!(outcome, (20, 20), "move: {is_move}, one-way: {is_one_way}");
+    }
+    Ok(())
+}
