@@ -11,10 +11,22 @@ and 8 s after the last lease the home gave up.
 **Fix.** The next heartbeat leaves as before, but the answer to the last still counts, for 8 s. The lease still runs from the sending, so none is longer.
 A lease that is over when it comes only puts off giving up, and does so for at most 8 s after the last one that could be used.
 
+**Revocation's waits are unchanged.** A lease ends 2.5 s after a heartbeat that a majority acknowledged was sent, however late the answer, so it still ends before any successor begins. The node keeps that time even if it is past (`on_the_clock_of`).
+Each wait counts 8 s from it, and none from the end of the leadership:
+
+| Wait | At the old leader | At its successor |
+|---|---|---|
+| Lent gates, also at a deposed home | Renewed until the lease's end plus 8 s (`long_lapse`) | A link's lease plus 8 s from its beginning (`old_loans_end`) |
+| A removed peer at a keeper | Starts no method after that same time (`has_outstayed`) | 8 s from its beginning (`keeping_ends`) |
+| What such a peer had sent | Dropped by that time, unless a serving member renews its stay | 18.4 s from its beginning or the last renewal (`stays_end`) |
+
+Calls through tickets need a lease that is in force, as before. The 16 s is only how long they can wait.
+
 **Not taken.** A longer timeout would have left the followers without a heartbeat for nearly the 3 s after which they stand. Counting late answers without that last bound left callers waiting for ever at a round trip of 4 s.
 
 **Cost.** While the keepers answer, but always later than 2.5 s, calls through tickets wait for up to 16 s before they fail, where it was 8 s.
 
-**What is left.** A home that gets no heartbeat out for 5.6 s is still taken over, as if it had been paused. See [10.2](bug-10.2-collapse.md).
+**What is left.** A node that is left about a hundredth of its core for 14 to 18 s, under a load that was sized for more, still loses its ledger, and once lost a link. With 75 spinning processes for that long, `hotspot` broke references in
+3 runs of 18 with the fix, and in 1 of 6 without. So that test can still fail on such a machine, and these runs show no gain at that extreme. Nothing more was tried: see [10.2](bug-10.2-collapse.md).
 
 **Tests.** `a_home_whose_heartbeats_are_answered_late_keeps_its_leadership` and `a_home_whose_leases_all_come_too_late_gives_up`, in `grano-ledger/src/sim/slow.rs`. The first fails without the fix, and the second without its bound.
