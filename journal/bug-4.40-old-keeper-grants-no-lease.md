@@ -8,6 +8,6 @@
 
 **Fix.** It is also excused in the keeper that serves.
 
-**Test.** There is none, since it takes a running node of 0.2.0. The tester's script has not been run again.
+**Test.** `a_keeper_goes_on_delivering_while_one_serves_that_grants_no_lease`. It gives the keeper that serves a root with no such method, in place of a running node of 0.2.0.
 
 **Cost.** Until all three are upgraded, a keeper that is cut off from the home can miss a removal.

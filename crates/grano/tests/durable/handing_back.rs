@@ -183,3 +183,20 @@ async fn a_home_removes_the_guest_whose_stuck_send_keeps_its_ledger_away() -> Re
     };
     tokio::try_join!(remove(false), remove(true)).map(drop)
 }
+
+#[tokio::test]
+async fn a_keeper_goes_on_delivering_while_one_serves_that_grants_no_lease() -> Result<()> {
+    let mut town = Town::new().await?;
+    town.move_away().await.open::<Till>(&town.ticket).await?.oneway().credit()?;
+    let first = if town.nodes[1].hosted_peers().is_empty() { 2 } else { 1 };
+    town.nodes[first].drain().await?;
+    let second = &town.nodes[3 - first];
+    eventually("the other keeper has her", async || !second.hosted_peers().is_empty()).await;
+    // Like that of release 0.2.0, this root has no method that renews.
+    let own = second.hosted_peers()[0].raw().vat().peer(&second.key()).expect("a node has its own peer");
+    own.set_root(Ref::new(Till::default()).as_cap().clone());
+    sleep(grano_vat::LONGEST_LAPSE + Duration::from_secs(2)).await;
+    town.closed = None;
+    eventually("the send arrives", async || town.takings() == 1).await;
+    Ok(())
+}
