@@ -89,6 +89,8 @@ pub struct Endpoint<H: Host> {
     /// No more links are made, and no new messages taken.
     pub(crate) is_closing: bool,
     pub(crate) is_closed: bool,
+    /// The peer and the nodes that this does not hold for yet. See [`Self::leave_all_but`].
+    pub(crate) spared: Option<(PeerId, Vec<PublicKey>)>,
 }
 
 impl<H: Host> Endpoint<H> {
@@ -121,6 +123,7 @@ impl<H: Host> Endpoint<H> {
             totals: Stats::default(),
             is_closing: false,
             is_closed: false,
+            spared: None,
             hasher,
         }
     }

@@ -43,6 +43,7 @@ mod inspect;
 mod invoke;
 mod last_check;
 mod lending;
+mod lingering;
 mod mailbox;
 mod membrane;
 mod model;

@@ -5,7 +5,7 @@
 
 use crate::endpoint::Endpoint;
 use crate::host::Host;
-use crate::ids::SessionId;
+use crate::ids::{PeerId, SessionId};
 use crate::link::log::Urgency;
 
 /// The sessions that may still have such messages, each with whether its last Flush covered them all.
@@ -27,6 +27,18 @@ impl<H: Host> Endpoint<H> {
                 && !self.links[session.link].gates.loans.rows.is_empty()
         });
         GatedSends(sessions.map(|(s, _)| (self.session_id(s), false)).collect())
+    }
+
+    /// Like [`Self::gated_sends`], for all the messages of these peers', behind a gate or not. With `calls`, it also
+    /// covers the calls that are unanswered now.
+    pub fn sends_of(&mut self, is_meant: impl Fn(PeerId) -> bool, calls: bool) -> GatedSends {
+        let sessions = self.sessions.iter().filter(|(_, it)| it.is_live() && is_meant(it.peer));
+        let sessions: Vec<_> = sessions.map(|(s, _)| s).collect();
+        for &s in &sessions {
+            let session = &mut self.sessions[s];
+            session.has_sent_one_way |= calls && session.lists.questions.first().is_some();
+        }
+        GatedSends(sessions.into_iter().map(|s| (self.session_id(s), false)).collect())
     }
 
     /// Refuses the session's new one-way messages for a moment, as if its host had said that it was behind. Returns

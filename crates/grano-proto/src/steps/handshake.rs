@@ -53,7 +53,7 @@ impl<H: Host> Endpoint<H> {
             }
             return Ok(l);
         }
-        if !self.may_dial() {
+        if !self.may_dial() && (self.is_closed || !self.spares_node(&node)) {
             return Err(Error::not_delivered("this node has shut down"));
         } else if node == self.key {
             return Err(Error::refused("a node does not link to itself"));
@@ -67,7 +67,8 @@ impl<H: Host> Endpoint<H> {
         let lease = Lease::new(self.host.now(), self.config.lease);
         let mut link = Link::new(node, nonce, self.accounts.open(), lease, &self.hasher);
         link.learn_hints(hints);
-        link.leaving = self.is_closing.then(|| Leaving { since: self.host.now(), announced: None });
+        let is_leaving = self.is_closing && !self.spares_node(&node);
+        link.leaving = is_leaving.then(|| Leaving { since: self.host.now(), announced: None });
         if let Some(sponsor) = sponsor {
             self.links[sponsor].dials += 1;
             link.sponsor = Some(self.links.id(sponsor));

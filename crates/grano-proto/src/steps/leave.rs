@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use grano_wire::{Frame, Time};
+use grano_wire::{Frame, PublicKey, Time};
 
 use crate::endpoint::Endpoint;
 use crate::host::{Host, Receipt};
-use crate::ids::SessionId;
+use crate::ids::{PeerId, SessionId};
 use crate::link::log::Urgency;
 use crate::link::state::{Leaving, Link};
 use crate::rules::mark;
@@ -36,9 +36,31 @@ fn has_unwritten<H: Host>(host: &H, link: &Link<H>) -> bool {
 impl<H: Host> Endpoint<H> {
     /// Takes no new messages, and ends each link once the other side has started all those sent to it.
     pub fn leave(&mut self) {
+        self.spared = None;
+        self.leave_links();
+    }
+
+    /// The same, but `peer` can still call `nodes`, whose links stay until [`Self::leave`].
+    pub fn leave_all_but(&mut self, peer: PeerId, nodes: Vec<PublicKey>) {
+        self.spared = Some((peer, nodes));
+        self.leave_links();
+    }
+
+    pub(crate) fn spares_node(&self, node: &PublicKey) -> bool {
+        self.spared.as_ref().is_some_and(|(_, nodes)| nodes.contains(node))
+    }
+
+    pub(crate) fn spares_peer(&self, peer: PeerId) -> bool {
+        self.spared.as_ref().is_some_and(|(spared, _)| *spared == peer)
+    }
+
+    fn leave_links(&mut self) {
         self.is_closing = true;
         let since = self.host.now();
         for l in self.links.slots() {
+            if self.spares_node(&self.links[l].remote) {
+                continue;
+            }
             let link = &mut self.links[l];
             if link.sessions.is_empty()
                 && link.last_message <= link.log.acknowledged

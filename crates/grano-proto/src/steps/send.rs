@@ -141,7 +141,7 @@ impl<H: Host> Endpoint<H> {
         let (session, is_passed_on) = (&self.sessions[s], caller.is_some_and(H::is_passed_on));
         if let Some(error) = session.reported() {
             return Err(error.clone());
-        } else if self.is_closing && !accepted {
+        } else if self.is_closing && !accepted && !self.spares_peer(session.peer) {
             return Err(shutting_down());
         } else if session.is_flushing && !accepted {
             return Err(moving());

@@ -264,12 +264,24 @@ impl Group {
     /// At a keeper: the home has removed this peer. Returns once nothing that it sent from here can start.
     pub async fn forget_moved(&self, key: PublicKey) {
         self.evict(|_, peer| peer.key() == key);
-        let mut stays: Vec<_> = self.moved.lock().iter().filter_map(Weak::upgrade).collect();
+        let mut stays = self.moved_peers();
         stays.retain(|peer| peer.key() == key);
-        stays.iter().for_each(|peer| peer.end_flushes());
+        stays.iter().for_each(|peer| self.end_stay(peer));
         while stays.iter().any(|peer| peer.may_still_deliver()) {
             within(&self.services.runtime, Duration::from_millis(20), std::future::pending::<()>()).await;
         }
+    }
+
+    pub fn moved_peers(&self) -> Vec<Arc<grano_vat::Peer>> {
+        self.moved.lock().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    /// Drops what one of those has sent that has yet to start.
+    pub fn end_stay(&self, peer: &Arc<grano_vat::Peer>) {
+        if self.services.core.has_stopped_work() && !peer.is_removed() {
+            self.services.core.remove_peer(peer);
+        }
+        peer.end_flushes();
     }
 
     fn let_go(&self, mut leaves: impl FnMut(&str, &Peer) -> bool, remove: fn(&Vat, &Arc<grano_vat::Peer>)) {

@@ -10,12 +10,12 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use grano_vat::{Contact, ErrorKind, LONGEST_LAPSE, Peer, PublicKey, Result, Time};
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until, timeout_at};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout_at};
 
-use super::contact;
 use super::group::Group;
 use super::node_bootstrap::{forget_call, renew_call};
 use super::term::LeaderTerm;
+use super::{Durable, contact};
 use crate::codec;
 
 const RENEW_EVERY: Duration = Duration::from_millis(250);
@@ -49,19 +49,19 @@ pub(super) async fn keep_leased(group: Arc<Group>, mut peers: Vec<Weak<Peer>>, m
             _ = ticks.tick() => None,
         };
         peers.retain(|peer| peer.upgrade().is_some_and(|peer| peer.may_still_deliver()));
-        // A node that is stopping can ask nobody, and would drop what it has accepted.
-        if peers.is_empty() || core.has_stopped_work() {
+        if peers.is_empty() || core.peer(&group.services.key).is_none() {
             return;
         }
         let (now, peers) = (core.now(), peers.iter().filter_map(Weak::upgrade));
         match answer {
-            _ if now >= expiry => {
+            // The other members may be stopping too, and a stop must not drop what it has accepted.
+            _ if now >= expiry && !core.has_stopped_work() => {
                 tracing::warn!(home = %group.home, "nobody serves the ledger, so what its peers had sent from here is dropped");
                 return peers.for_each(|peer| peer.end_flushes());
             }
             Some((since, Some(removed))) => {
                 expiry = expiry.max(since + LONGEST_LAPSE);
-                peers.filter(|peer| removed.contains(&peer.key().0)).for_each(|peer| peer.end_flushes());
+                peers.filter(|peer| removed.contains(&peer.key().0)).for_each(|peer| group.end_stay(&peer));
             }
             Some((_, None)) => {}
             None => {
@@ -70,6 +70,28 @@ pub(super) async fn keep_leased(group: Arc<Group>, mut peers: Vec<Weak<Peer>>, m
                     let renewal = ask(&group, member, keys.clone());
                     asked.push(async move { (now, renewal.await) });
                 }
+            }
+        }
+    }
+}
+
+impl Durable {
+    /// At a keeper that is stopping, and has left its ledgers: goes on renewing while its guests' messages start.
+    pub async fn see_guests_off(&self) {
+        let (mut members, mut guests) = (Vec::new(), Vec::new());
+        for group in self.groups.values().filter(|group| !group.is_own()) {
+            // In the order in which they pass from one to the other.
+            let mut own: Vec<_> = group.peers().iter().map(|peer| peer.raw().clone()).collect();
+            own.extend(group.moved_peers().into_iter().filter(|peer| peer.may_still_deliver()));
+            if !own.is_empty() {
+                members.extend(other_members(group).iter().map(|member| member.key));
+                guests.extend(own);
+            }
+        }
+        if !guests.is_empty() {
+            let mut is_over = self.services.core.linger(&self.system, members, guests);
+            while !is_over() {
+                sleep(Duration::from_millis(20)).await;
             }
         }
     }

@@ -316,6 +316,7 @@ impl Node {
             let (durable, runtime) = (self.0.durable.clone(), tokio::runtime::Handle::current());
             let closing = async move {
                 durable.leave().await;
+                durable.see_guests_off().await;
                 durable.shutdown().await;
             };
             let _ = tokio::task::spawn_blocking(move || runtime.block_on(closing)).await;

@@ -200,3 +200,35 @@ async fn a_keeper_goes_on_delivering_while_one_serves_that_grants_no_lease() -> 
     eventually("the send arrives", async || town.takings() == 1).await;
     Ok(())
 }
+
+#[tokio::test]
+async fn a_keeper_that_is_stopping_delivers_for_a_guest_until_she_is_removed() -> Result<()> {
+    let takings = async |is_removed: bool, has_left: bool| -> Result<u32> {
+        let mut town = Town::new().await?;
+        town.move_away().await.open::<Till>(&town.ticket).await?.oneway().credit()?;
+        let keeper = town.nodes[if town.nodes[1].hosted_peers().is_empty() { 2 } else { 1 }].clone();
+        if has_left {
+            town.move_home().await;
+        }
+        let stopping = tokio::spawn(async move { keeper.shutdown().await });
+        sleep(Duration::from_secs(1)).await;
+        town.move_home().await;
+        if is_removed {
+            assert!(town.nodes[0].remove_peer("carol").await?);
+        } else {
+            sleep(grano_vat::LONGEST_LAPSE + Duration::from_secs(2)).await;
+        }
+        town.closed = None;
+        timeout(Duration::from_secs(20), stopping).await.expect("it waits no longer").unwrap();
+        sleep(Duration::from_secs(1)).await;
+        Ok(town.takings())
+    };
+    let all = tokio::try_join!(
+        takings(true, false),
+        takings(true, true),
+        takings(false, false),
+        takings(false, true)
+    );
+    assert_eq!(all?, (0, 0, 1, 1));
+    Ok(())
+}

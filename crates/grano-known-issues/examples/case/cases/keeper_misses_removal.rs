@@ -1,11 +1,12 @@
-//! Nothing that a peer sent starts after its removal, even from a keeper that is stopping.
+//! Nothing that a peer sent starts after its removal, even from a keeper that is stopping and cut off.
 
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
+use grano::testing::Network;
 use grano::{Fallible, Node};
 use tokio::sync::Notify;
 
-use crate::stage::{check, eventually, home_with, is_control, members, pause, secs};
+use crate::stage::{check, eventually, is_control, member_of, pause, secs};
 
 static TAKINGS: AtomicU32 = AtomicU32::new(0);
 static OPENING: Notify = Notify::const_new();
@@ -24,8 +25,11 @@ impl Till {
 }
 
 pub async fn run() -> Fallible<()> {
-    let ((home, keepers), (_shop, owner)) =
-        (members(Node::builder).await?, home_with(Node::builder()).await?);
+    let network = Network::new();
+    let start = async |index| network.node(member_of(index, Node::builder())).await;
+    let (home, keepers) = (start(0).await?, [start(1).await?, start(2).await?]);
+    let shop = network.node(Node::builder().temporary()).await?;
+    let owner = shop.peer("owner").await?;
     home.peer("carol").await?;
     let till = owner.host(Till);
     till.oneway().stay_closed()?;
@@ -38,11 +42,16 @@ pub async fn run() -> Fallible<()> {
     assert!(eventually(secs(30), || server().is_some()).await);
     let keeper = server().expect("just seen").clone();
     keeper.hosted_peers()[0].open::<Till>(&ticket).await?.oneway().credit()?;
-    if !is_control() {
-        tokio::spawn(async move { keeper.shutdown().await });
-    }
     home.undrain();
     assert!(eventually(secs(30), || home.ledger_status()[0].is_serving).await);
+    if !is_control() {
+        keepers
+            .iter()
+            .chain([&home])
+            .filter(|it| it.key() != keeper.key())
+            .for_each(|it| network.cut(it, &keeper));
+    }
+    tokio::spawn(async move { keeper.shutdown().await });
 
     home.remove_peer("carol").await?;
     OPENING.notify_one();
