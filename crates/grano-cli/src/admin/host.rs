@@ -31,6 +31,10 @@ pub(crate) struct Host {
     pub making: tokio::sync::RwLock<()>,
 }
 
+fn several(name: &str) -> Failure {
+    bad_input(format!("several tenants here are called `{name}`; give the key of one"))
+}
+
 fn has_key(peer: &Peer, start: &str) -> bool {
     start.len() >= 12 && peer.key().to_string().starts_with(start)
 }
@@ -50,9 +54,7 @@ impl Host {
                  For the `{name}` that it has taken over, give the key {}",
                 peer.key()
             ))),
-            [_, _, ..] => {
-                Err(bad_input(format!("several tenants here are called `{name}`; give the key of one")))
-            }
+            [_, _, ..] => Err(several(name)),
             _ => self.own_tenant(found.first().and_then(Peer::name).unwrap_or(name)).await,
         }
     }
@@ -62,6 +64,16 @@ impl Host {
         let is_meant = |peer: &Peer| peer.name() == Some(name) || has_key(peer, name);
         self.monitor.stand_in().is_some()
             && !self.node.hosted_peers().iter().any(|peer| self.other_home(peer).is_some() && is_meant(peer))
+    }
+
+    /// The name of the tenant here that `name` means by its key, or else `name` itself.
+    pub(super) fn name_for(&self, name: String) -> Outcome<String> {
+        let mut found = self.node.hosted_peers();
+        found.retain(|peer| peer.name() == Some(&name) || has_key(peer, &name));
+        match &found[..] {
+            [_, _, ..] => Err(several(&name)),
+            _ => Ok(found.first().and_then(Peer::name).map_or(name, str::to_owned)),
+        }
     }
 
     /// The home of a tenant that this node has taken over.

@@ -26,7 +26,7 @@ fn a_keeper_takes_none_of_its_own_tenants_for_one_that_it_has_taken_over() {
     let site = Site::running(3);
     (0..3)
         .for_each(|node| site.furnish(&format!("node{node}"), "support", "document", &format!("log{node}")));
-    site.run("tenant add carol").text();
+    let carol = site.run("tenant add carol --json").json()["key"].as_str().unwrap().to_owned();
     site.run("drain").text();
     site.run("call log0.ticket append elsewhere").text();
     site.run("tenant list").fails(69, "serves this node's tenants");
@@ -40,7 +40,7 @@ fn a_keeper_takes_none_of_its_own_tenants_for_one_that_it_has_taken_over() {
     (0..3).for_each(|node| drop(site.run(&format!("call log{node}.ticket read")).text()));
 
     site.run("tenant remove carol").fails(69, "serves this node's tenants");
-    site.run("tenant remove carol --force").text();
+    site.run(&format!("tenant remove {carol} --force")).text();
     assert!(!list(keeper).contains("carol"));
 }
 
