@@ -1,6 +1,12 @@
 //! How openraft reaches the other members of a group.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures_util::{FutureExt, Stream, StreamExt, stream};
 use openraft::{
@@ -18,7 +24,7 @@ use super::{Group, feed::Feed, hand_over::SILENCE, origin::NOBODY};
 use crate::{
     Batch, Member, MemberId, keys,
     raft::{Image, Snapshot, Types, Vote},
-    time::{GIVE_UP, HUNG, ms},
+    time::{GIVE_UP, HUNG, LEASE, ms},
     wire::{Appended, Request, Response, SnapshotPiece},
 };
 
@@ -39,6 +45,8 @@ pub(crate) struct Client {
     timeout: Duration,
     /// Whether the last call failed.
     is_silent: bool,
+    /// Whether a heartbeat has been answered late, but within a lease, since the last one left.
+    was_late: Arc<AtomicBool>,
 }
 
 impl RaftNetworkFactory<Types> for Network {
@@ -46,7 +54,14 @@ impl RaftNetworkFactory<Types> for Network {
 
     async fn new_client(&mut self, _: MemberId, to: &Member) -> Client {
         self.0.favour(None);
-        Client { group: self.0.clone(), history: self.1, to: to.clone(), timeout: TIMEOUT, is_silent: false }
+        Client {
+            group: self.0.clone(),
+            history: self.1,
+            to: to.clone(),
+            timeout: TIMEOUT,
+            is_silent: false,
+            was_late: Arc::default(),
+        }
     }
 
     async fn new_heartbeat_client(&mut self, _: MemberId, to: &Member) -> Client {
@@ -56,6 +71,7 @@ impl RaftNetworkFactory<Types> for Network {
             to: to.clone(),
             timeout: HEARTBEAT_TIMEOUT,
             is_silent: false,
+            was_late: Arc::default(),
         }
     }
 }
@@ -97,15 +113,18 @@ impl Client {
             let (group, to) = (group.clone(), self.to.clone());
             async move { group.call_within(history, &to, request, GIVE_UP).await }
         });
-        if let Ok(reply) = tokio::time::timeout(HEARTBEAT_TIMEOUT, &mut call).await {
+        // Raft takes no write without a lease of its own, so on a long path it must see some of the answers.
+        let patience = if self.was_late.swap(false, Relaxed) { LEASE } else { HEARTBEAT_TIMEOUT };
+        if let Ok(reply) = tokio::time::timeout(patience, &mut call).await {
             return reply;
         }
-        let to = self.to.id;
+        let (to, was_late) = (self.to.id, self.was_late.clone());
         tokio::spawn(async move {
             if let Ok(Response::Append { result, stance }) = call.await
                 && !matches!(result, Appended::HigherVote(_))
                 && (group.history_id(), group.leading_term()) == (history, Some(term))
             {
+                was_late.store(group.host.now() < sent + LEASE, Relaxed);
                 group.acknowledged(to, term, sent, stance);
             }
         });
@@ -135,7 +154,7 @@ impl Client {
     /// again, for a member that is down.
     async fn await_running(&self) -> Result<(), Unreachable<Types>> {
         let asking = async {
-            let ask = || self.unless_it_returns(self.group.ask(&self.to, HEARTBEAT_TIMEOUT));
+            let ask = || self.unless_it_returns(self.group.ask(&self.to, TIMEOUT));
             while !ask().await.is_ok_and(|report| report.running.is_some()) {
                 tokio::time::sleep(ASK_AGAIN).await;
             }

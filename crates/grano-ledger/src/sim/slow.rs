@@ -3,7 +3,10 @@
 use futures_util::FutureExt;
 
 use super::{HOME, Sim, disk::Image, id};
-use crate::{Batch, Lease, MemberId, Phase, codec, wire::Reply};
+use crate::{
+    Batch, Lease, MemberId, Phase, codec,
+    wire::{Reply, Request},
+};
 
 fn write_kib(sim: &mut Sim, kib: usize, within_ms: u64) {
     let mut batch = Batch::new();
@@ -63,6 +66,22 @@ fn a_home_whose_heartbeats_are_answered_late_keeps_its_leadership() {
         sim.expect_write(8000, &[HOME]);
         expect_first_leadership(sim);
     }
+}
+
+#[test]
+fn writes_go_on_over_a_long_path_after_a_timeout_and_after_a_pause() {
+    let mut sim = answered_late(1000);
+    sim.checker.writing = true;
+    sim.net.block(|_, _, request| matches!(request, Some(Request::Append { request, .. }) if !request.entries.is_empty()));
+    sim.run(6000);
+    sim.net.heal();
+    sim.expect_write(20_000, &[HOME]);
+    sim.checker.writing = false;
+    sim.run(15_000);
+    sim.checker.writing = true;
+    sim.expect_write(10_000, &[HOME]);
+    sim.net.home_delay = 0;
+    expect_first_leadership(sim);
 }
 
 #[test]
