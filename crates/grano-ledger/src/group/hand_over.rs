@@ -10,7 +10,7 @@ use crate::{
     Error, Member, MemberId,
     raft::{self, Command, Raft},
     time::{BUSY_TICK, ELECTION, HEARTBEAT, HUNG, LEASE, Time, ms},
-    wire::{Report, Stance},
+    wire::Report,
 };
 
 /// The longest that a hand-over waits for the writes in flight.
@@ -158,14 +158,19 @@ impl Group {
             self.state.lock().silent_in = None;
         } else if let Some(term) = self.leading_term()
             && (self.host.config.takeover || !self.is_home())
-            && raft::is_quorum(&self.membership(), |id| {
-                matches!(self.recent_stance(id, term), Some(Stance { willing: true, .. }))
-            })
+            && self.others_can_go_on(term)
             && !self.has_fallen_silent(term, SILENCE + HUNG)
         {
             self.state.lock().silent_in = Some((term, self.host.now()));
             tracing::error!(home = %self.home, "a write has not ended for {HUNG:?}, so the other members take over");
         }
+    }
+
+    /// One of them must be willing to serve. The rest of the majority need only vote and take its writes.
+    fn others_can_go_on(&self, term: u64) -> bool {
+        let (membership, stance) = (self.membership(), |id| self.recent_stance(id, term));
+        membership.voter_ids().filter_map(stance).any(|it| it.willing)
+            && raft::is_quorum(&membership, |id| stance(id).is_some_and(|it| it.willing || it.is_in_step))
     }
 
     pub(super) fn has_fallen_silent(&self, term: u64, within: Duration) -> bool {

@@ -82,6 +82,18 @@ fn keepers_take_over_from_a_hung_disk_and_hand_back_once_it_works() {
 }
 
 #[test]
+fn a_keeper_takes_over_from_a_hung_disk_though_the_other_will_only_vote() {
+    for unwilling in [1, 2] {
+        let mut sim = Sim::new(0, true);
+        sim.node(unwilling).unwrap().set_draining(true);
+        slow_down(&sim, &[HOME], 600_000);
+        sim.expect_write(35_000, &[3 - unwilling]);
+        speed_up(&mut sim);
+        assert_eq!(sim.finish(), Ok(()));
+    }
+}
+
+#[test]
 fn a_home_whose_disk_hangs_learns_that_a_keeper_serves() {
     let mut sim = Sim::new(0, true);
     slow_down(&sim, &[HOME], 600_000);
