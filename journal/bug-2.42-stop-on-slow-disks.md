@@ -6,6 +6,7 @@
 
 **Cause.** Work stops first, and the hand-over then takes about 18 syncs, one after another: 5.8 s at 0.3 s each.
 
-**Open.** No fix has been tried. Nothing is lost, and the opens fail as not delivered.
+**Open.** At 1.5 s a sync, 12.7 s pass between the end of one leadership and the start of the next. Leaving out the two syncs that only mark a vote as won would save about 3 s.
+That would only move the limit, and changes what Raft is told is on the disk, so it was not built. Nothing is lost, and the opens fail as not delivered.
 
 **Test.** The expected failure `stop_on_slow_disks.py`.
