@@ -95,7 +95,7 @@ impl Resource {
             Questions | Answers => (Kind::Calls, 256),
             Sessions => (Kind::Calls, 384),
             Promises => (Kind::Calls, 640),
-            RunningMethods => (Kind::Calls, 512),
+            RunningMethods => (Kind::Calls, 640),
             LinkRows => (Kind::Calls, 1),
             LinkGates => (Kind::Gates, 1),
             InboxBytes | RunningBytes | LinkBytes => (Kind::Messages, 1),
