@@ -6,7 +6,7 @@
 
 **Cause.** A move worked a queue off only while something started every 40 s, and was not put off for it.
 
-**Fix.** It is put off until those messages have started, as in [4.19](bug-4.19-gate-ends-before-its-sends.md).
+**Fix.** It is put off until that queue is empty, as in [4.19](bug-4.19-gate-ends-before-its-sends.md).
 
 **Test.** `a_move_serves_on_while_a_send_waits_behind_a_long_method`.
 

@@ -3,9 +3,12 @@
 //! While the lease still holds, the ledger's objects finish their work as those of a stopping node do. A peer that
 //! then leaves a keeper keeps its sessions until their messages have started.
 
+use std::iter::once;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
+
+use grano_wire::ObjectId;
 
 use crate::cut::WarnedOff;
 use crate::errands::{Awaited, Errand};
@@ -123,9 +126,11 @@ impl Tables {
         queued.filter(move |it| it.target.leaderships().any(|it| Arc::ptr_eq(it, tenure)))
     }
 
-    /// Whether a one-way message from this node to one of its objects, which had arrived by `time`, has yet to start.
-    pub(crate) fn has_sends_under(&self, tenure: &Arc<Tenure>, time: Duration) -> bool {
-        longest_wait(self.queued_under(tenure).filter(|it| it.arrived <= time)) == FOR_ACCEPTED
+    /// The object of each one-way message from this node that has yet to start under `tenure`.
+    pub(crate) fn sends_under(&self, tenure: &Arc<Tenure>) -> impl Iterator<Item = ObjectId> {
+        self.queued_under(tenure)
+            .filter(|&it| longest_wait(once(it)) == FOR_ACCEPTED)
+            .map(|it| it.object().id())
     }
 
     /// Lets the messages that a move has held fail, once it is over. Call it every tick.

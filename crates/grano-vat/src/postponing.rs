@@ -7,10 +7,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
 
 use grano_proto::{GatedSends, LONGEST_FLUSH, SessionId};
-use grano_wire::Time;
+use grano_wire::{ObjectId, Time};
 
 use crate::errands::Awaited;
 use crate::model::{Peer, Vat};
@@ -31,8 +30,8 @@ struct Arrears {
     /// The removal of a peer ends the wait for its promises.
     promises: Vec<(Arc<Peer>, Awaited)>,
     held: Awaited,
-    /// And for the one-way messages that had been queued within the node by then.
-    since: Duration,
+    /// These objects' queues had stalled. A try would stall again while they have any one-way message, old or new.
+    stalled: BTreeSet<ObjectId>,
 }
 
 struct Move<P> {
@@ -56,9 +55,10 @@ impl<P: Fn() -> Vec<Arc<Peer>>> Move<P> {
         let promises = (self.peers)().into_iter().map(|peer| (peer.clone(), Awaited::of([&*peer.unsent])));
         let (promises, held) = (promises.collect(), Awaited::of([&self.tenure.held]));
         let mut state = self.vat.lock();
+        let stalled = state.host.sends_under(&self.tenure).collect();
         self.tenure.set_intake(Intake::Open);
         state.host.end_cuts();
-        Stage::Postponed(Arrears { gated: sends, promises, held, since: state.host.refresh() })
+        Stage::Postponed(Arrears { gated: sends, promises, held, stalled })
     }
 
     /// Returns whether the ledger may be handed over.
@@ -96,12 +96,12 @@ impl<P: Fn() -> Vec<Arc<Peer>>> Move<P> {
                     }
                     self.postpone(std::mem::take(sends))
                 }
-                Stage::Postponed(Arrears { gated, promises, held, since }) => {
+                Stage::Postponed(Arrears { gated, promises, held, stalled }) => {
                     promises.retain_mut(|(peer, awaited)| !peer.is_removed() && !awaited.are_over());
                     let have_gone = vat.lock().have_started(gated)
                         && promises.is_empty()
                         && held.are_over()
-                        && !vat.lock().host.has_sends_under(&self.tenure, *since);
+                        && !vat.lock().host.sends_under(&self.tenure).any(|it| stalled.contains(&it));
                     if !have_gone && now < self.limit {
                         return false;
                     }

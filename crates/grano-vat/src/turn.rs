@@ -291,13 +291,15 @@ fn giver() -> Option<ObjectId> {
 /// After a wait that holds only if nobody would hear of a refusal, and not for long, or a loop could go on for ever:
 /// for the calls that [take its message's place](Claim::Place), and for one send if it has made no call.
 pub(crate) fn is_passing_on_to(object: ObjectId, responder: &Responder) -> bool {
-    let is_first_send = |tally: &Tally| {
-        tally.claim == Claim::Place
-            && !responder.wants_reply()
-            && tally.places.compare_exchange(0, 1, Relaxed, Relaxed).is_ok()
+    let takes_place = |tally: &Tally| match tally.claim {
+        Claim::None => false,
+        _ if !responder.wants_reply() => tally.places.compare_exchange(0, 1, Relaxed, Relaxed).is_ok(),
+        Claim::Place => responder.is_passed_on(),
+        // Such as a saved object's call whose reply was dropped. Its own calls have not been counted.
+        Claim::NotShed => Claim::Place.for_call(&tally.places) == Claim::Place,
     };
     let may_pass_on = |Serving { object: own, tally, .. }: Serving<'_>| {
-        own != object && (!tally.is_late.load(Relaxed) || responder.is_passed_on() || is_first_send(tally))
+        own != object && (!tally.is_late.load(Relaxed) || takes_place(tally))
     };
     with_call(may_pass_on) == Some(true)
 }

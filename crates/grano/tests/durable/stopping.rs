@@ -1029,20 +1029,49 @@ impl Porter {
 
 #[tokio::test(start_paused = true)]
 async fn a_facet_that_waits_first_passes_its_backlog_on_but_a_loop_is_still_refused() -> Result<()> {
-    for (is_move, is_one_way) in [(false, false), (false, true), (true, false), (true, true)] {
+    for (is_move, is_one_way, drops_reply) in (0..8).map(|bits| (bits & 1 > 0, bits & 2 > 0, bits & 4 > 0)) {
         let (network, wallet) = (Network::new(), Wallet::default());
         let node = network.node(Node::builder()).await?;
         let (guest, finish_work) = guest_of(&node);
         guest.host(Porter(guest.host(Wallet::default()))).oneway().carry_for_ever(is_one_way)?;
         let (porter, began) = (guest.host(Porter(guest.host(wallet.clone()))), tokio::time::Instant::now());
-        (0..20).try_for_each(|_| porter.oneway().carry(is_one_way))?;
+        if drops_reply {
+            let ((), saved) =
+                grano_vat::turn::hold_output(|| (0..20).for_each(|_| drop(porter.carry(is_one_way))));
+            saved.release(guest.raw());
+        } else {
+            (0..20).try_for_each(|_| porter.oneway().carry(is_one_way))?;
+        }
         if is_move {
             finish_work().await
         } else {
             node.shutdown().await
         }
         let outcome = (wallet.0.load(SeqCst), began.elapsed().as_secs());
-        assert_eq!(outcome, (20, 20), "move: {is_move}, one-way: {is_one_way}");
+        assert_eq!(outcome, (20, 20), "move: {is_move}, one-way: {is_one_way}, dropped: {drops_reply}");
     }
     Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_of_long_jobs_does_not_shut_a_moving_ledger_again_and_again() -> Result<()> {
+    let (network, done) = (Network::new(), Wallet::default());
+    let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+    let (guest, finish_work) = guest_of(&node);
+    let bystander = give(&guest, &guest.host(Account::default()), &alice).await?;
+    let clerk = guest.host(Clerk(done.clone(), None));
+    (0..2).try_for_each(|_| clerk.oneway().work(45))?;
+    let meanwhile = async {
+        tokio::time::sleep(Duration::from_secs(42)).await;
+        for _ in 0..3 {
+            clerk.oneway().work(45)?;
+            for _ in 0..45 {
+                let call = bystander.count();
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                assert_eq!(call.now_or_never(), Some(Ok(())), "it serves");
+            }
+        }
+        Ok(())
+    };
+    tokio::join!(finish_work(), meanwhile).1
 }
