@@ -15,4 +15,4 @@ Nobody else may wait for a client to read. So a call goes on if its object has b
 **Tests.** `a_peer_s_calls_wait_while_its_replies_pile_up` and `idle_peers_that_each_hold_a_large_answer_keep_their_sessions`. The script that showed the first case passes.
 
 **What is left.** Calls to another node's object have all left before the first reply comes, and the endpoint takes replies as fast as that link brings them. All its clients share the link, so it cannot be slowed for one.
-The expected failure `ocapn_parallel_reads.py` now shows that case.
+The expected failure `ocapn_parallel_reads.py` shows that case, and checks that the node's log gives memory as the reason.

@@ -6,15 +6,15 @@
 
 **Cause.** It is what 9.19 gave back of [7.15](bug-7.15-folder-sends-vanish.md). A call of over twice its message's length stands for that message only while its peer's inbox has room. Its refusal goes to a reply that nobody awaits.
 
-**Fix.** When such a call finds no room, the session on which the message came is broken, as if the message itself had found the inbox full. A method knows that session after a wait too, and so do the facets on that node that it calls.
-The break comes before the call is tried, since a refusal by another node could come after later messages had started. Nothing more is queued than before, so 9.19 stays fixed.
+**Fix.** When such a call is refused as overloaded, the session on which the message came is broken, as if the message itself had found the inbox full. A method knows that session after a wait too, and so do the facets on that node that it calls.
+Breaking it before the call was tried [lost messages](bug-7.32-cut-drops-good-messages.md) that would have arrived. Nothing more is queued than before, so 9.19 stays fixed.
 
-**Cost.** The session breaks even if the call then succeeds, or its method would have tried again. For an OCapN client's message to another node, that session is the endpoint's, which its other clients share.
-Messages that a first facet has already passed to a second still start, but the sender gets no answer after them.
+**Cost.** The session breaks even if the method would have tried again. For an OCapN client's message to another node, that session is the endpoint's, which its other clients share.
+Later messages can start before the break, if the refusal comes from another node or waits for a save, or if a first facet has already passed them to a second.
 
 **Tests.** `a_sender_hears_that_a_facet_had_no_room_to_enlarge_her_one_way_message` and `a_peer_hears_that_a_facet_had_no_room_to_enlarge_its_one_way_message`.
 
-**What is left.** A sender on the facet's own node has no session to break. If the target is waiting for a call to the facet, which is behind the accepted messages, the node has three choices:
+**What is left.** A sender who has gone cannot be told. A sender on the facet's own node has no session to break. If the target is waiting for a call to the facet, which is behind the accepted messages, the node has three choices:
 
 | Choice | Trouble |
 |---|---|

@@ -3,18 +3,18 @@
 //! A method that serves a one-way message may be passing that on, and then nobody would hear of a refusal. So such a
 //! call is treated as the message would be: it is queued whatever is full, or else its session breaks. Until it is
 //! answered it takes the message's room in its own peer's inbox, so that a flood is stopped where it comes in.
-//! A much longer call that finds no such room is an ordinary one, and the session that the message came on breaks.
+//! A much longer call that finds no such room is an ordinary one, whose refusal breaks the message's session.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
 
 use grano_proto::Resource;
-use grano_wire::{Error, ExportId, Result};
+use grano_wire::{Error, ErrorKind, ExportId};
 
 use crate::flat::Section;
 use crate::model::{
-    Cap, Claim, Command, InboxRoom, Kind, Message, Peer, Recipient, Responder, Upstream, Waiter,
+    Cap, Claim, Command, Footing, InboxRoom, Kind, Message, Peer, Recipient, Responder, Upstream, Waiter,
 };
 use crate::party::Slip;
 use crate::turn;
@@ -55,40 +55,45 @@ impl Message {
         }
         // Small messages that have all been admitted could otherwise make any number of large calls.
         let cost = self.payload.cost();
-        if cost > 2 * turn::cost() + WRAPPING
-            && let Some(Err(why)) = turn::peer().map(|peer| peer.check_inbox_room(cost))
+        let footing = if cost > 2 * turn::cost() + WRAPPING
+            && turn::peer().is_some_and(|peer| !peer.has_inbox_room(cost))
         {
-            // Now, since a refusal could come after later messages have started.
-            turn::upstream().into_iter().for_each(|upstream| upstream.cut_off(&why));
-            return self.claim = Claim::NotShed;
-        }
-        let is_elsewhere =
-            |peer: &Arc<Peer>| target.hosted().is_none_or(|(_, host)| !Arc::ptr_eq(host, peer));
-        let room = turn::peer().filter(is_elsewhere).map(|peer| InboxRoom::take(peer, cost));
-        let passed = (room, std::mem::take(&mut self.responder), turn::upstream());
+            self.claim = Claim::NotShed;
+            Footing::Ordinary
+        } else {
+            let is_elsewhere =
+                |peer: &Arc<Peer>| target.hosted().is_none_or(|(_, host)| !Arc::ptr_eq(host, peer));
+            Footing::Placed {
+                _room: turn::peer().filter(is_elsewhere).map(|peer| InboxRoom::take(peer, cost)),
+            }
+        };
+        let passed = (footing, std::mem::take(&mut self.responder), turn::upstream());
         self.responder = Responder(Recipient::PassedOn(Box::new(passed)));
     }
 }
 
 impl Upstream {
-    /// Treats its message as one that has found the inbox full.
-    fn cut_off(&self, why: &Error) {
+    /// A call that may have been passing its message on has failed.
+    pub fn cut_off_if_refused(&self, why: &Error) {
         match self {
+            _ if why.kind() != ErrorKind::Overloaded => {}
             Upstream::Remote(session) => {
-                let why = format!("a call for a one-way message found no room: {}", why.message());
+                let why = format!("a call for a one-way message was refused: {}", why.message());
                 session.vat.lock().break_session(session.id, &why);
             }
+            // It could not be told, and counts on its other messages.
+            Upstream::Party(party, _) if party.has_left() => {}
             Upstream::Party(party, number) => party.leave_gap(*number, why),
         }
     }
 }
 
 impl Peer {
-    fn check_inbox_room(&self, bytes: usize) -> Result<()> {
+    fn has_inbox_room(&self, bytes: usize) -> bool {
         let mut state = self.vat.lock();
         // The last calls' room may not have been counted yet.
         state.obey(&self.vat);
-        state.accounts.admit_many(self.id, Resource::InboxBytes, bytes, 0)
+        state.accounts.admit_many(self.id, Resource::InboxBytes, bytes, 0).is_ok()
     }
 }
 
@@ -181,7 +186,7 @@ impl Responder {
     #[inline]
     pub(crate) fn is_passed_on(&self) -> bool {
         match &self.0 {
-            Recipient::PassedOn(_) => true,
+            Recipient::PassedOn(passed) => matches!(passed.0, Footing::Placed { .. }),
             Recipient::Peer(peer) => peer.1.is_passed_on(),
             Recipient::Own(own) => own.1.is_passed_on(),
             Recipient::Inside(inside) => inside.1.is_passed_on(),

@@ -367,8 +367,16 @@ pub(crate) enum Recipient {
     Serving(Box<(Result<Gates>, Responder)>),
     /// A saved method that has dropped the reply. A stop or a move treats its call as a one-way message.
     Gone,
-    /// A method whose call has [`Claim::Place`]. One to an object of its own peer needs no more room.
-    PassedOn(Box<(Option<InboxRoom>, Responder, Option<Upstream>)>),
+    /// A method whose call may be passing a one-way message on.
+    PassedOn(Box<(Footing, Responder, Option<Upstream>)>),
+}
+
+/// How such a call was queued.
+pub(crate) enum Footing {
+    /// With [`Claim::Place`]. One to an object of its own peer needs no more room.
+    Placed { _room: Option<InboxRoom> },
+    /// It is much longer than its message and found no room, so it can be refused.
+    Ordinary,
 }
 
 /// The session on which a one-way message came to this node. See `claim`.

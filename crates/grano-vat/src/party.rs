@@ -159,6 +159,10 @@ impl Party {
         !self.standing.lock().waiting.is_empty()
     }
 
+    pub(crate) fn has_left(&self) -> bool {
+        self.standing.lock().has_left
+    }
+
     pub(crate) fn address(&self) -> usize {
         std::ptr::from_ref(self).addr()
     }

@@ -13,8 +13,8 @@ use crate::flat;
 use crate::gate::Gates;
 use crate::held::{self, Held};
 use crate::model::{
-    Cap, Claim, Control, Forwarded, Membrane, Message, Payload, Promise, Recipient, Resolver, Responder,
-    Route, Slot, Stage, Tables, Waiter,
+    Cap, Claim, Control, Footing, Forwarded, Membrane, Message, Payload, Promise, Recipient, Resolver,
+    Responder, Route, Slot, Stage, Tables, Waiter,
 };
 use crate::turn;
 
@@ -268,7 +268,12 @@ impl Recipient {
             Recipient::Outside(exit) => exit.give(result),
             Recipient::Own(mut own) => std::mem::take(&mut own.1.0).give(result),
             Recipient::Serving(mut serving) => std::mem::take(&mut serving.1.0).give(result),
-            Recipient::PassedOn(mut passed) => std::mem::take(&mut passed.1.0).give(result),
+            Recipient::PassedOn(mut passed) => {
+                if let ((Footing::Ordinary, _, Some(upstream)), Err(why)) = (&*passed, &result) {
+                    upstream.cut_off_if_refused(why);
+                }
+                std::mem::take(&mut passed.1.0).give(result);
+            }
             Recipient::Inside(mut inside) => {
                 result.iter_mut().for_each(|payload| inside.0.let_result_in(payload, &inside.1));
                 std::mem::take(&mut inside.1.0).give(result);

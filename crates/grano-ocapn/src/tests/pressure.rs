@@ -65,31 +65,47 @@ async fn a_backlog_of_one_way_messages_counts_against_its_session() {
 }
 
 #[derive(grano::Trace)]
-struct Padder(Ref<Log>);
+struct Padder(Ref<Log>, #[trace(skip)] Arc<Semaphore>);
 
 #[grano::object]
 impl Padder {
     pub fn append(&self, number: u64, _text: String) -> grano::Reply<()> {
+        self.1.add_permits(1);
         self.0.append(number, " ".repeat(256 << 10))
     }
 }
 
-#[tokio::test]
-async fn a_peer_hears_that_a_facet_had_no_room_to_enlarge_its_one_way_message() {
+/// A peer has sent ten messages to a padder that is paused, and whose log has room for four. It counts its starts.
+async fn flooded_padder() -> (Host, Wire, impl Sized, Arc<Semaphore>) {
     let quotas = grano::Quotas { inbox_bytes: 1 << 20, ..Default::default() };
     let host = Host::on(Node::builder().threads(1).quotas(quotas), Config::default()).await;
     let carol = host.node.transient_peer();
     let log = carol.host(Log { permits: Arc::new(Semaphore::new(0)), lines: Arc::default() });
-    let padder = carol.host(Padder(log));
+    let starts = Arc::new(Semaphore::new(0));
+    let padder = carol.host(Padder(log, starts.clone()));
     host.ocapn.publish_as("padder", &padder);
     let mut wire = Site::new("a").await.session(&host).await;
     let position = wire.fetch("padder").await;
-    // All are accepted before the first is enlarged.
     let busy = padder.as_cap().pause();
     send_lines(&mut wire, position, 0..10, 1).await;
     wire.fetch("echo").await;
+    (host, wire, busy, starts)
+}
+
+#[tokio::test]
+async fn a_peer_hears_that_a_facet_had_no_room_to_enlarge_its_one_way_message() {
+    let (_host, mut wire, busy, _) = flooded_padder().await;
     drop(busy);
     wire.expect_abort("a one-way message was refused").await;
+}
+
+#[tokio::test]
+async fn a_facets_refused_call_drops_no_message_of_a_peer_that_has_said_goodbye() {
+    let (host, mut wire, busy, starts) = flooded_padder().await;
+    wire.send(Op::Abort("goodbye".into())).await;
+    host.reaches(|stats| stats.sessions == 0).await;
+    drop(busy);
+    timeout(PATIENCE, starts.acquire_many(10)).await.unwrap().unwrap().forget();
 }
 
 #[tokio::test]

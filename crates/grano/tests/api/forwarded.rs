@@ -213,3 +213,17 @@ async fn a_sender_hears_that_a_facet_had_no_room_to_enlarge_her_one_way_message(
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_sender_keeps_her_session_if_the_enlarged_calls_find_room_elsewhere() {
+    let (network, doc) = (Network::new(), Doc::default());
+    let node = node(&network, small_inbox()).await;
+    let (alice, carol, dave) = (network.peer().await, node.transient_peer(), network.peer().await);
+    let own = dave.host(doc.clone());
+    let editor = give(&carol, &editor(&carol, &dave, &own).await, &alice).await.unwrap();
+    let _busy = own.stay_busy();
+    (0..LINES).try_for_each(|number| editor.oneway().append_blank_page(number)).unwrap();
+    sleep(4 * SECOND).await;
+    editor.append(LINES, Bytes::default()).await.unwrap();
+    assert!(doc.0.lock().iter().copied().eq(0..=LINES));
+}
