@@ -10,5 +10,5 @@
 
 **Test.** `a_facet_that_waits_first_passes_its_backlog_on_but_a_loop_is_still_refused`.
 
-**Cost.** Two objects that wait and then send to each other are now a circle like any other, which is ended only after 40 s. A loop gets one more send, or the rest of its 16 calls.
+**Cost.** Two objects that wait and then send to each other are now a circle like any other, which is ended only after 40 s. With 8 s jobs, such a pair held a drain and its tenants' calls for 104 s, where it took 8. A loop gets one more send, or the rest of its 16 calls.
 A facet that waits and then sends twice, or calls and then sends, is still refused that send, as the manual says.
