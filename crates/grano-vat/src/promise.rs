@@ -209,7 +209,7 @@ impl Promise {
             }
             for message in parked {
                 // Its sender cannot be told any more, so the reference that it was sent on breaks.
-                if let Err(why) = target.screen(&message) {
+                if let Err(why) = target.screen(&message).and_then(|()| target.expect_host(&message)) {
                     target = Cap::broken(Error::not_delivered(why.message()));
                 }
                 let _ = target.dispatch(message);

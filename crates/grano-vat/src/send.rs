@@ -206,6 +206,19 @@ impl Session {
     }
 }
 
+fn no_host() -> Error {
+    let why = "the object has no host yet: make it with `peer.host`, or pass it in a message first";
+    Error::new(ErrorKind::Invalid, why)
+}
+
+impl Cap {
+    /// Fails if a one-way message would be dropped, since it has no sender to become its object's host.
+    pub(crate) fn expect_host(&self, message: &Message) -> Result<()> {
+        let has_none = message.sender.is_none() && self.object().is_some_and(|it| it.owner().is_none());
+        if has_none && !message.responder.wants_reply() { Err(no_host()) } else { Ok(()) }
+    }
+}
+
 /// Queues a message from this node for a local object.
 fn post_local(target: &Cap, message: Message) -> Result<()> {
     if !message.accepted {
@@ -217,8 +230,7 @@ fn post_local(target: &Cap, message: Message) -> Result<()> {
         message;
     let object = target.object().expect("the target is local");
     let Some(host) = sender.as_ref().map(|sender| object.adopt(sender)).or_else(|| object.owner()) else {
-        let why = "the object has no host yet: make it with `peer.host`, or pass it in a message first";
-        return responder.refuse(Error::new(ErrorKind::Invalid, why));
+        return responder.refuse(no_host());
     };
     let on_its_way = match target.holder().map(|holder| holder.set_out()).transpose() {
         Ok(on_its_way) => on_its_way,

@@ -83,3 +83,16 @@ async fn a_promise_can_be_given_before_it_settles() -> Result<()> {
     resolver.resolve(Ok(carol.host(Doc)));
     read.await
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_promise_breaks_if_its_object_has_no_host_for_a_one_way_message() -> Result<()> {
+    let network = grano::testing::Network::new();
+    let carol = network.peer().await;
+    let (doc, resolver) = Promise::<Doc>::pending();
+    doc.oneway().read()?;
+    resolver.resolve(Ok(Ref::new(Doc)));
+    // A peer's call would give it a host, and run after the message that was dropped.
+    let later = carol.spawn(async move { doc.read().await }).await?;
+    assert_eq!(later.map_err(|it| it.kind()), Err(grano::ErrorKind::NotDelivered));
+    Ok(())
+}
