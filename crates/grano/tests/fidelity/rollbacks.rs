@@ -380,40 +380,6 @@ async fn a_time_that_a_migration_adds_is_saved_before_it_is_shown() -> Result<()
 }
 
 #[tokio::test]
-async fn a_time_that_a_migration_puts_in_the_place_of_another_is_saved_but_a_converted_one_is_not()
--> Result<()> {
-    static NOW: AtomicUsize = AtomicUsize::new(0);
-    let now = UNIX_EPOCH.elapsed().unwrap().as_secs() as usize;
-    NOW.store(now, Relaxed);
-    types! {
-        #[serde(from = "Stored")]
-        struct Lease { since: usize }
-        #[serde(untagged)]
-        enum Stored { New { since: usize }, Millis(usize), Ended([usize; 1]) }
-    }
-    impl From<Stored> for Lease {
-        fn from(stored: Stored) -> Self {
-            match stored {
-                Stored::New { since } => Self { since },
-                Stored::Millis(millis) => Self { since: millis / 1000 },
-                Stored::Ended(_) => Self { since: NOW.load(Relaxed) },
-            }
-        }
-    }
-    let mut disk = Disk::new();
-    disk.create(Holder { value: [1_600_000_000] }).await?;
-    let shown = disk.restart::<Holder<Lease>>().await?.show().await?;
-    NOW.fetch_add(1, Relaxed);
-    assert_eq!(disk.restart::<Holder<Lease>>().await?.show().await?, shown);
-
-    let (mut disk, millis) = (Disk::new(), now * 1000 + 7);
-    disk.create(Holder { value: millis }).await?;
-    disk.restart::<Holder<Lease>>().await?.show().await?;
-    assert_eq!(disk.copy::<usize>().await?, millis);
-    Ok(())
-}
-
-#[tokio::test]
 async fn older_code_that_reads_a_value_loosely_does_not_write_it_by_reading() -> Result<()> {
     types! {
         #[serde(from = "Stored")]
@@ -433,6 +399,29 @@ async fn older_code_that_reads_a_value_loosely_does_not_write_it_by_reading() ->
     disk.create(Holder { value: 7u8 }).await?;
     disk.restart::<Holder<Old>>().await?.show().await?;
     assert_eq!(disk.copy::<u8>().await?, 7);
+    Ok(())
+}
+
+#[tokio::test]
+async fn older_code_that_reads_a_time_as_the_present_does_not_write_it_by_reading() -> Result<()> {
+    types! {
+        #[serde(from = "Stored")]
+        struct Old { until: u64 }
+        #[serde(untagged)]
+        enum Stored { Known { until: u64 }, Unknown([u64; 1]) }
+    }
+    impl From<Stored> for Old {
+        fn from(stored: Stored) -> Self {
+            match stored {
+                Stored::Known { until } => Self { until },
+                Stored::Unknown(_) => Self { until: UNIX_EPOCH.elapsed().unwrap().as_secs() },
+            }
+        }
+    }
+    let mut disk = Disk::new();
+    disk.create(Holder { value: [1_600_000_000u64] }).await?;
+    disk.restart::<Holder<Old>>().await?.show().await?;
+    assert_eq!(disk.copy::<[u64; 1]>().await?, [1_600_000_000]);
     Ok(())
 }
 

@@ -8,34 +8,18 @@ use crate::codec::head::Head;
 const DAY: f64 = 86_400.0;
 const YEAR: f64 = 365.2425 * DAY;
 /// In seconds.
-const UNITS: [f64; 7] = [1e-9, 1e-6, 0.001, 1.0, 60.0, 3600.0, DAY];
-
-fn now() -> f64 {
-    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
-}
-
-fn is_unix_time_within(seconds: f64, scalar: &Tree<'_>) -> bool {
-    let is_near = |number: f64| {
-        let now = now();
-        UNITS.iter().any(|unit| *unit <= seconds && (number * unit - now).abs() <= seconds)
-    };
-    match scalar.head {
-        Head::Unsigned(number) => is_near(number as f64),
-        Head::F64(number) => is_near(number),
-        _ => false,
-    }
-}
-
-/// Whether this is a Unix time within two minutes of the present.
-pub fn is_just_now(scalar: &Tree<'_>) -> bool {
-    is_unix_time_within(120.0, scalar)
-}
+const UNITS: [f64; 5] = [0.001, 1.0, 60.0, 3600.0, DAY];
 
 /// Whether this is a Unix time within a day of the present, or a text with the present year in it.
 pub fn is_now(scalar: &Tree<'_>) -> bool {
-    let years = || [-2.0 * DAY, 2.0 * DAY].map(|slack| 1970 + ((now() + slack) / YEAR) as u32);
-    is_unix_time_within(DAY, scalar)
-        || scalar.text().is_some_and(|text| years().iter().any(|year| text.contains(&year.to_string())))
+    let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+    let is_near = |number: f64| UNITS.iter().any(|unit| (number * unit - now).abs() <= DAY);
+    let years = [now - 2.0 * DAY, now + 2.0 * DAY].map(|time| 1970 + (time / YEAR) as u32);
+    match scalar.head {
+        Head::Unsigned(number) => is_near(number as f64),
+        Head::F64(number) => is_near(number),
+        _ => scalar.text().is_some_and(|text| years.iter().any(|year| text.contains(&year.to_string()))),
+    }
 }
 
 /// Whether it could be any time since 2001.

@@ -104,13 +104,9 @@ impl Grafter<'_> {
     /// code that reads a value loosely would destroy it.
     fn reshape(&mut self, stored: &Tree<'_>, known: &Tree<'_>) {
         self.graft.is_reshaped = true;
-        let (before, after) = (stored.hashes(), known.hashes());
-        let gains =
-            |time, source| values_not_in(known, &before, time) > values_not_in(stored, &after, source);
-        if gains(clock::is_now, clock::may_be_a_time)
-            || gains(clock::is_just_now, clock::is_now)
-            || stored.is_blank() && !known.is_blank()
-        {
+        let gained = values_not_in(known, &stored.hashes(), clock::is_now);
+        let lost = values_not_in(stored, &known.hashes(), clock::may_be_a_time);
+        if gained > lost || stored.is_blank() && !known.is_blank() {
             self.graft.added = Added::Values;
         }
     }
