@@ -17,13 +17,23 @@ thread_local! {
 #[derive(Clone, Copy)]
 pub struct Wanted {
     pub f32: bool,
-    pub f64: bool,
+    /// Something else that may take a wide number.
+    pub wider: bool,
     /// An `f32`, before any other fault.
     pub f32_first: bool,
 }
 
 impl Wanted {
-    const NOTHING: Self = Self { f32: false, f64: false, f32_first: false };
+    const NOTHING: Self = Self { f32: false, wider: false, f32_first: false };
+}
+
+/// Only serde's own expectations are known. A hand-written visitor may take anything.
+fn takes_no_float(expected: &str) -> bool {
+    let is_integer =
+        expected.strip_prefix(['i', 'u']).is_some_and(|it| it == "size" || it.parse::<u8>().is_ok());
+    is_integer
+        || expected.starts_with("struct ")
+        || ["a boolean", "a string", "a sequence", "a map", "unit"].contains(&expected)
 }
 
 /// One pointer wide, because every step of encoding and decoding returns it.
@@ -75,7 +85,7 @@ impl de::Error for Fault {
         if found == Unexpected::Char(STAND_IN) {
             let (mut wanted, name) = (WANTED.get(), expected.to_string());
             wanted.f32 |= name == "f32";
-            wanted.f64 |= name == "f64";
+            wanted.wider |= name != "f32" && !takes_no_float(&name);
             wanted.f32_first |= name == "f32" && MADE.get() == 0;
             WANTED.set(wanted);
         }

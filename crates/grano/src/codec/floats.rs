@@ -37,7 +37,7 @@ fn check<'de>(
     for number in (start.wide_numbers()..end.wide_numbers()).take(tries) {
         let (is_read, wanted) = Fault::listen(|| reads(start.clone().with_stand_in_for(number)));
         // If the type gets over some fault, then what wanted an `f32` may be a variant that is not taken.
-        if if faults == 0 { wanted.f32_first } else { wanted.f32 && !wanted.f64 && !is_read } {
+        if if faults == 0 { wanted.f32_first } else { wanted.f32 && !wanted.wider && !is_read } {
             return Err(Fault::new("a number does not fit in an f32"));
         }
     }

@@ -89,3 +89,15 @@ fn it_arrives_wherever_it_fits() {
     let many = read::<Vec<Shape>>(vec![circle(f64::MAX, 1.0); 10_000].into());
     assert_eq!(many.unwrap()[9_999], Shape::Circle { limit: f64::MAX, radius: 1.0 });
 }
+
+#[test]
+fn it_arrives_in_a_later_variant_that_reads_numbers_by_hand() {
+    #[derive(Debug, PartialEq, Deserialize)]
+    #[serde(untagged)]
+    enum Sample {
+        Point { value: f32, unit: String },
+        Raw { value: serde_json::Number },
+    }
+    let value = serde_json::Number::from_f64(1e300).unwrap();
+    assert_eq!(read(json!({ "value": 1e300 })), Ok(Sample::Raw { value }));
+}
