@@ -4,7 +4,7 @@
 
 **How it showed.** An untagged enum had a variant with an `f32`, and a later one with a `serde_json::Number`. `1e300` in the later one was `Invalid` as an argument, and `Failed` as a result.
 
-**Cause.** The check took only the expectation "f64" for another taker of the number. A hand-written visitor words its own.
+**Cause.** The check took only the expectation "f64" for another taker of the number. A hand-written visitor words its own, and is given the stand-in as text. My first fix missed the second part.
 
 **Fix.** Every expectation counts as a taker, but for those of serde's own that take no float.
 

@@ -82,7 +82,9 @@ impl de::Error for Fault {
 
     #[cold]
     fn invalid_type(found: Unexpected<'_>, expected: &dyn Expected) -> Self {
-        if found == Unexpected::Char(STAND_IN) {
+        // A visitor that knows no `char` gets it as text.
+        if found == Unexpected::Char(STAND_IN) || found == Unexpected::Str(STAND_IN.encode_utf8(&mut [0; 4]))
+        {
             let (mut wanted, name) = (WANTED.get(), expected.to_string());
             wanted.f32 |= name == "f32";
             wanted.wider |= name != "f32" && !takes_no_float(&name);
