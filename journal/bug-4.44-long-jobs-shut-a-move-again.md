@@ -11,3 +11,6 @@
 **Test.** `a_stream_of_long_jobs_does_not_shut_a_moving_ledger_again_and_again`.
 
 **Cost.** If that queue is never empty, the move takes ten minutes, and then drops what does not start within 40 s ([4.41](bug-4.41-stuck-send-keeps-ledger-away.md)).
+
+**Open.** If each job queues its successor only after it has started, the queue is empty for a moment, and the move tries again. The same tester showed that on the fix.
+To wait for the running method as well would let any endless one put every move off, and was not built. 4.42's fix stays, since without it those messages are lost. The expected failure is `job_chain_shuts_ledger.rs`.

@@ -13,6 +13,7 @@ mod cases {
     pub mod flattened_field_refused;
     pub mod forwarded_poll_never_ends;
     pub mod hidden_arc_unsaved;
+    pub mod job_chain_shuts_ledger;
     pub mod keeper_misses_removal;
     pub mod late_answers_pass_budget;
     pub mod late_free;
@@ -53,6 +54,7 @@ fn main() -> Fallible<()> {
         "forwarded_poll_never_ends" => finish(virtual_time()?, forwarded_poll_never_ends::run()),
         "flattened_field_refused" => finish(virtual_time()?, flattened_field_refused::run()),
         "hidden_arc_unsaved" => finish(real_time()?, hidden_arc_unsaved::run()),
+        "job_chain_shuts_ledger" => finish(real_time()?, job_chain_shuts_ledger::run()),
         "keeper_misses_removal" => finish(real_time()?, keeper_misses_removal::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => finish(real_time()?, late_free::run()),
