@@ -31,3 +31,7 @@ A debug build on two cores broke 2,041 in `handoff-race`. Nearly all were to the
 Whether it gave up new links, or the checker misdates references, is not known.
 
 **Test.** `an_end_that_is_short_of_cpu_is_sent_fewer_datagrams_and_keeps_up`, in `grano-transport`. Without the fix its slowest batch takes 18 s, and with it under 4.
+
+**The audit, short of cores.** With one core for each seed of five nodes, or half of one, six seeds in six broke over a thousand references that no fault explained, and four did not reach their end.
+They also reported 7 frees after up to 66 s, 10 overtaken hand-offs, 3 early frees and 80 one-way messages that never came. The checker expects a break only near a fault that it made.
+Each of those early frees came after its holder had seen a break. None of the overtaken messages that were looked at ran later, and for eight of the ten the giver had seen a break. The other two had dropped their references, as had the two senders of lost messages who saw none.

@@ -11,7 +11,7 @@ use grano_audit::Plan;
 /// Runs nodes that fail under load, and checks what they recorded against every promise.
 #[derive(Parser)]
 struct Arguments {
-    /// One cluster runs for each seed, all at once. Each takes about a core.
+    /// One cluster runs for each seed, all at once. Each needs about three cores.
     #[arg(long, value_delimiter = ',', default_value = "1,2,3,4")]
     seeds: Vec<u64>,
     /// Seconds of outages that must break nothing.
