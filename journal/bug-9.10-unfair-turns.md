@@ -9,3 +9,6 @@ Models writing programs as users found all three.
 - One job took 64 objects to drop. It now takes each as it comes to it, so other threads get the rest: `a_slow_drop_holds_up_no_other`.
 
 Cost: an allocation for each poll, and a hold of the node's lock for each drop. As in a tokio task, a foreign executor's `block_on` inside an async method can spin once the budget is spent.
+
+**Open.** The reviewers' case `async_backlog` still misses its bound of 8 s: in four runs the slowest accepted call took 8.0 to 8.7 s, while about 4,100 of 7,500 were refused. Its form with a plain method passes.
+Ten short sleeps take longer than one long one, which may be all of the difference. That has not been shown, and no further fix was tried. The expected failure is `async_backlog_waits.rs`.
