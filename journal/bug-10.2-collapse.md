@@ -35,3 +35,6 @@ Whether it gave up new links, or the checker misdates references, is not known.
 **The audit, short of cores.** With one core for each seed of five nodes, or half of one, six seeds in six broke over a thousand references that no fault explained, and four did not reach their end.
 They also reported 7 frees after up to 66 s, 10 overtaken hand-offs, 3 early frees and 80 one-way messages that never came. The checker expects a break only near a fault that it made.
 Each of those early frees came after its holder had seen a break. None of the overtaken messages that were looked at ran later, and for eight of the ten the giver had seen a break. The other two had dropped their references, as had the two senders of lost messages who saw none.
+
+With three and a half cores for each seed, on a machine that other work kept busy, one seed in four was clean, and two had only refusals as overloaded: 3 and 428.
+The fourth had 1,992 needless failures, 10 frees after up to 71 s or more, and 43 lost one-way messages or unreported deaths. Most came in one move of a ledger, probably a [late hand-back](bug-4.41-stuck-send-keeps-ledger-away.md). That was not traced.

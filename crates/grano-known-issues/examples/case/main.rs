@@ -13,6 +13,7 @@ mod cases {
     pub mod facet_loses_enlarged_send;
     pub mod flattened_field_refused;
     pub mod forwarded_poll_never_ends;
+    pub mod good_float_refused;
     pub mod hidden_arc_unsaved;
     pub mod job_chain_shuts_ledger;
     pub mod keeper_misses_removal;
@@ -55,6 +56,7 @@ fn main() -> Fallible<()> {
         "facet_loses_enlarged_send" => finish(virtual_time()?, facet_loses_enlarged_send::run()),
         "forwarded_poll_never_ends" => finish(virtual_time()?, forwarded_poll_never_ends::run()),
         "flattened_field_refused" => finish(virtual_time()?, flattened_field_refused::run()),
+        "good_float_refused" => finish(virtual_time()?, good_float_refused::run()),
         "hidden_arc_unsaved" => finish(real_time()?, hidden_arc_unsaved::run()),
         "job_chain_shuts_ledger" => finish(real_time()?, job_chain_shuts_ledger::run()),
         "keeper_misses_removal" => finish(real_time()?, keeper_misses_removal::run()),
