@@ -259,7 +259,7 @@ async fn a_killed_nodes_folder_opens_whole_and_takes_changes(version: Version) -
     node.peers().await?;
     assert_eq!(
         fs::read_to_string(release.path().join("data/FORMAT")).unwrap(),
-        "grano data folder, format 4\n"
+        "grano data folder, format 5\n"
     );
     release.check_tickets().await?;
     release.check_that_revoking_reaches_descendants(&node).await?;
