@@ -118,7 +118,13 @@ pub trait Host: Gatekeeper + Sized {
     fn answer_later(&mut self, promise: Self::Cap, session: &Self::Session, question: u64);
 
     /// Queues a message. The messages of one session to one object come in order.
-    fn deliver(&mut self, session: &Self::Session, message: Incoming<Self::Cap>);
+    ///
+    /// One that it turns away is given back at once, so that the refusal is recorded before the next is queued.
+    fn deliver(
+        &mut self,
+        session: &Self::Session,
+        message: Incoming<Self::Cap>,
+    ) -> Result<(), (Receipt, Error)>;
     /// An object of the peer `host` passes from the first of these hands to the second. If the giver `has_sent`
     /// messages that have yet to start, one of them may get [`Verdict::Hold`](crate::Verdict).
     fn handed(&mut self, host: PeerId, object: ObjectId, hands: [Hand; 2], has_sent: bool);

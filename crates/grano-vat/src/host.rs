@@ -7,8 +7,8 @@ use std::time::Duration;
 use async_task::Task;
 use event_listener::Event;
 use grano_proto::{
-    Arrival, Declined, Described, Hand, Host, Import, Incoming, LinkId, Origin, PeerId, Promised, SessionId,
-    WatchedSet, absent, prefetch,
+    Arrival, Declined, Described, Hand, Host, Import, Incoming, LinkId, Origin, PeerId, Promised, Receipt,
+    SessionId, WatchedSet, absent, prefetch,
 };
 use grano_wire::{Error, ExportId, ObjectId, Result, Signature, Time};
 use ptr_union::Union4;
@@ -349,7 +349,11 @@ impl Host for Tables {
     }
 
     #[inline]
-    fn deliver(&mut self, session: &Arc<Session>, Incoming { target, payload, receipt }: Incoming<Cap>) {
+    fn deliver(
+        &mut self,
+        session: &Arc<Session>,
+        Incoming { target, payload, receipt }: Incoming<Cap>,
+    ) -> Result<(), (Receipt, Error)> {
         let (peer, is_urgent) = (receipt.peer, receipt.is_urgent || payload.caps.iter().any(Cap::is_gift));
         let source = Source::Remote(session.clone(), receipt);
         let delivery = Delivery {
@@ -365,11 +369,16 @@ impl Host for Tables {
         // A refusal is a break, which must wait for the turns that are starting.
         let has_ended = matches!(self.tenant(peer), Tenant { ending: Some(_), starting: 0, .. })
             || Self::has_left(&delivery.target, session);
-        if let Some(why) = has_ended.then(absent).or_else(|| delivery.target.epitaph()) {
-            self.refused.push_back((peer, delivery, why));
-            self.env.wake();
-        } else {
-            self.post(peer, delivery);
+        let refusal = has_ended.then(absent).or_else(|| delivery.target.epitaph());
+        match refusal.or_else(|| self.sheds(peer, &delivery)) {
+            Some(why) => {
+                let Source::Remote(_, receipt) = delivery.source else { unreachable!("it was made above") };
+                Err((receipt, why))
+            }
+            None => {
+                self.post(peer, delivery);
+                Ok(())
+            }
         }
     }
 

@@ -118,14 +118,21 @@ impl Cleared {
         };
         let answers_later = !method.is_async && servant.is_some_and(|it| it.answers_later(method.index));
         turn.tally.may_forward = answers_later && !method.exclusive && responder.wants_reply();
-        if answers_later
-            && let peer = object.owner().expect("it is hosted")
-            && let Err(error) = peer.admit_method(&turn, responder.wants_reply()).map(drop)
-        {
-            drop((writer, reader));
-            contain_panic(|| responder.reply(Err(error)));
-            return Some(object);
-        }
+        // Before the exit is put on, where a refusal could wait for a lease while the next message starts.
+        let running = (answers_later || method.is_async).then(|| {
+            let peer = object.owner().expect("it is hosted");
+            let mut state = peer.admit_method(&turn, responder.wants_reply())?;
+            let count = || peer.count_method(&mut state, payload.cost(), Some((object.clone(), method)));
+            Ok(method.is_async.then(count))
+        });
+        let running = match running.unwrap_or(Ok(None)) {
+            Ok(running) => running,
+            Err(error) => {
+                drop((writer, reader));
+                contain_panic(|| responder.reply(Err(error)));
+                return Some(object);
+            }
+        };
         (turn.tally.inherited, turn.tally.wants_reply) =
             (responder.served_through(), responder.wants_reply());
         turn.tally.cost = payload.cost() as u32;
@@ -133,11 +140,11 @@ impl Cleared {
             responder = turn.admit(&mut payload, responder);
         }
         let (context, call) = (Context::Turn(turn), Call { method: method.index, payload, responder });
-        if method.is_async {
+        if let Some(running) = running {
             drop((writer, reader));
-            let mut is_held = false;
-            contain_panic(|| is_held = start_async(context, &object, method, call));
-            return (!is_held).then_some(object);
+            contain_panic(|| start_async(context, &object, method, call, running));
+            // Its task keeps the object to itself, until `running` is dropped.
+            return (!method.exclusive).then_some(object);
         }
         contain_panic(|| {
             context.enter(|| match (writer.as_deref_mut(), reader.as_deref()) {
@@ -152,21 +159,13 @@ impl Cleared {
     }
 }
 
-/// Polls an async method once. Returns whether its task keeps the object to itself.
+/// Polls an async method once.
 #[expect(
     clippy::await_holding_lock,
     reason = "the object's flags keep other turns from waiting for this lock"
 )]
-fn start_async(context: Context, object: &Arc<Object>, method: Method, call: Call) -> bool {
+fn start_async(context: Context, object: &Arc<Object>, method: Method, call: Call, running: Running) {
     let peer = object.owner().expect("it is hosted");
-    let turn = context.turn().expect("it is a turn");
-    let running = match peer.admit_method(turn, call.responder.wants_reply()) {
-        Ok(mut state) => peer.count_method(&mut state, call.payload.cost(), Some((object.clone(), method))),
-        Err(error) => {
-            call.responder.reply(Err(error));
-            return false;
-        }
-    };
     // A method that has its object to itself holds back the next one's start anyway.
     let mut brake = context.brake().filter(|_| !method.exclusive);
     let object = object.clone();
@@ -200,5 +199,4 @@ fn start_async(context: Context, object: &Arc<Object>, method: Method, call: Cal
     });
     task.detach();
     peer.vat.env.poll(first_poll);
-    method.exclusive
 }

@@ -247,18 +247,21 @@ impl Mailbox {
 }
 
 impl Tables {
+    /// Why a message that has just come may not join its peer's queue. The caller refuses it in this hold of the lock.
+    #[inline]
+    pub(crate) fn sheds(&mut self, peer: PeerId, delivery: &Delivery) -> Option<Error> {
+        let limit = self.queue_delay;
+        is_jammed(&self.tenant(peer).mailbox.queue, delivery, limit).then(jammed)
+    }
+
     /// Queues a message that has been charged to its peer.
     #[inline]
     pub(crate) fn post(&mut self, peer: PeerId, delivery: Delivery) {
-        let (limit, number) = (self.queue_delay, self.number(peer, &delivery));
+        let number = self.number(peer, &delivery);
         if self.tenant(peer).mailbox.queue.capacity() == 0 {
             self.tenant(peer).mailbox.queue = self.spare_queues.pop().unwrap_or_default();
         }
         let mailbox = &mut self.tenant(peer).mailbox;
-        if is_jammed(&mailbox.queue, &delivery, limit) {
-            self.refused.push_back((peer, delivery, jammed()));
-            return self.env.wake();
-        }
         mailbox.queue_bytes += delivery.payload.cost();
         mailbox.urgent += usize::from(delivery.is_urgent);
         mailbox.changes +=

@@ -103,10 +103,9 @@ impl Vat {
             return true;
         }
         let state = self.state.lock();
-        let Tables { runnable, effects, refused, next_wake, .. } = &state.host;
+        let Tables { runnable, effects, next_wake, .. } = &state.host;
         runnable.iter().any(|peers| !peers.is_empty())
             || !effects.is_empty()
-            || !refused.is_empty()
             || has_protocol_jobs(&state)
             || *next_wake != Time::NEVER && self.now() >= *next_wake
     }
@@ -220,14 +219,7 @@ fn next_urgent_job(state: &mut State, now: Time) -> Option<Job> {
 fn next_job(state: &mut State, now: Time) -> Option<Job> {
     state.host.step += 1;
     let step = state.host.step;
-    let effects = |state: &mut State| {
-        let refusal = state.host.refused.pop_front().map(|(peer, delivery, error)| {
-            state.refuse(peer, delivery, Some(error));
-            Job::Done
-        });
-        // Under overload the refusals never end, so the replies to this node's own calls must not wait for them.
-        (!state.host.effects.is_empty()).then_some(Job::Effects).or(refusal)
-    };
+    let effects = |state: &mut State| (!state.host.effects.is_empty()).then_some(Job::Effects);
     let tenants = |state: &mut State| next_tenant_job(state, ALL, now);
     let urgent = |state: &mut State| next_urgent_job(state, now);
     let job = match step % 4 {

@@ -366,7 +366,14 @@ impl<H: Host> Endpoint<H> {
         let link = &mut self.links[self.sessions[s].link];
         link.last_queued = link.last_queued.max(receipt.number);
         let target = target.expect("a message in an object's line has its target");
-        self.host.deliver(&self.sessions[s].shared, Incoming { target, payload, receipt });
+        let queued = self.host.deliver(&self.sessions[s].shared, Incoming { target, payload, receipt });
+        if let Err((receipt, error)) = queued {
+            let question = receipt.is_call.then_some(receipt.number);
+            self.consume(receipt);
+            if let Some(question) = question.filter(|_| self.sessions[s].is_live()) {
+                self.reply(self.sessions[s].link, question, Err(error));
+            }
+        }
     }
 
     fn park(&mut self, l: u32, line: Line, number: u64, after: After, item: Item<H>) {

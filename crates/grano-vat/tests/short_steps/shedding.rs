@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use grano_vat::{Config, Error, ErrorKind, Payload, Peer, TICK, Tenure, Time};
+use grano_vat::{Cap, Config, Error, ErrorKind, Payload, Peer, Reply, TICK, Tenure, Time};
 
-use crate::doc::Doc;
+use crate::doc::{Doc, note};
 use crate::net::{GATEWAY, HOST, Net, THIRD, calls, ready, results};
 use crate::node::key;
 
@@ -28,11 +28,7 @@ fn run_slowly(net: &Net, jobs: usize) {
 fn a_host_hears_its_replies_while_it_sheds_calls() {
     let mut net = Net::new();
     let (crowded, elsewhere) = (net.ask(GATEWAY, HOST, "new"), net.ask(HOST, THIRD, "new"));
-    let _queued = calls(&crowded, "ping", 100);
-    carry(&mut net, GATEWAY, HOST);
-    for _ in 0..=Config::default().quotas.queue_delay.div_duration_f64(TICK).ceil() as usize {
-        net.nodes[HOST].pass(TICK);
-    }
+    let _queued = jam(&mut net, &crowded);
     let shed = calls(&crowded, "ping", 500);
     carry(&mut net, GATEWAY, HOST);
 
@@ -130,4 +126,36 @@ fn the_calls_that_a_move_holds_take_no_jobs_until_it_ends() {
     tenure.end(Error::not_delivered("the ledger has moved"));
     net.wait(TICK);
     assert_eq!(results(held).count(), 2000);
+}
+
+/// Leaves the host with a queue that has been stuck for long enough to shed calls.
+fn jam(net: &mut Net, target: &Cap) -> Vec<Reply> {
+    let queued = calls(target, "ping", 100);
+    carry(net, GATEWAY, HOST);
+    for _ in 0..=Config::default().quotas.queue_delay.div_duration_f64(TICK).ceil() as usize {
+        net.nodes[HOST].pass(TICK);
+    }
+    queued
+}
+
+/// A break could swallow the refusal, and leave a gap that its sender cannot see.
+#[test]
+fn no_message_passes_a_shed_call_while_the_host_sheds_many_others() {
+    let mut net = Net::new();
+    let (holders, host) = (net.peers(GATEWAY, 2), net.peer(HOST));
+    let [doc, crowded] = net.ask_each(&holders, &host, "new").try_into().ok().unwrap();
+    let _queued = jam(&mut net, &crowded);
+    let _others = calls(&crowded, "ping", 1000);
+    let mut shed = doc.call(note(1));
+    doc.send(note(2)).unwrap();
+    carry(&mut net, GATEWAY, HOST);
+
+    net.muted = Some(HOST);
+    net.flow();
+    assert_eq!(net.shelf(HOST).notes, [], "a message ran before its sender could know of the gap");
+
+    net.muted = None;
+    net.flow();
+    assert_eq!(ready(&mut shed).unwrap().unwrap_err().kind(), ErrorKind::Overloaded);
+    assert_eq!(net.shelf(HOST).notes, [2]);
 }
