@@ -171,9 +171,12 @@ Examples:
         /// Its arguments, one word each. Put -- before any that starts with a dash
         #[arg(allow_negative_numbers = true)]
         arguments: Vec<String>,
-        /// Give up after this long. The call never starts later, but may be running by then
+        /// Stop waiting after this long. The call may have run by then, or may yet
         #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
         timeout: Duration,
+        /// Never start the call later than this. It is refused if its object is behind OCapN
+        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+        start_within: Option<Duration>,
     },
 }
 

@@ -2,7 +2,7 @@
 
 mod support;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::{FutureExt, future::join_all};
 use grano::{Any, CallOptions, ErrorKind, Node, Ref, Result};
@@ -103,6 +103,38 @@ async fn a_call_that_waits_for_the_connection_is_not_sent_after_its_deadline() {
     assert_eq!(late.unwrap_err().kind(), ErrorKind::TimedOut);
     line.release();
     has_lines(&doc, 0).await;
+}
+
+#[tokio::test]
+async fn a_call_that_must_start_in_time_is_not_sent_over_ocapn() {
+    let (alice, bob) = tokio::join!(Party::start(), Party::start());
+    let line = Line::to(bob.ocapn.publish(&bob.peer.host(Doc::default()))).await;
+    let doc = alice.ocapn.open::<Doc>(&line.link).await.unwrap();
+    // Carol is a native caller, whose call learns only at Alice's node where it would go.
+    let carol = Node::builder().temporary().threads(1).listen("127.0.0.1:0").await.unwrap();
+    let holder = alice.peer.host(Holder(doc.clone()));
+    let grant = alice.peer.mint_for(&holder, "holder").await.unwrap();
+    let holder = carol.peer("carol").await.unwrap().open::<Holder>(grant.ticket()).await.unwrap();
+    let carols = holder.get().await.unwrap();
+
+    line.hold();
+    let (fork, soon) = (doc.fork(), CallOptions::new().start_by(Instant::now() + MOMENT));
+    let calls = soon.apply(|| {
+        let nested = CallOptions::new().timeout(100 * MOMENT).apply(|| doc.append("nested"));
+        let piped = [fork.append("piped here"), holder.get().append("piped there")];
+        [doc.append("local"), carols.append("remote"), nested].into_iter().chain(piped).collect::<Vec<_>>()
+    });
+    sleep(2 * MOMENT).await;
+    line.release();
+    for outcome in join_all(calls).await {
+        let error = outcome.expect_err("it started late");
+        // On a busy machine it may be late before it reaches the proxy.
+        assert!(matches!(error.kind(), ErrorKind::Invalid | ErrorKind::Cancelled), "{error}");
+    }
+    let relaxed = CallOptions::new().start_by(Instant::now() + 1000 * MOMENT);
+    assert_eq!(relaxed.apply(|| carols.append("")).await.unwrap_err().kind(), ErrorKind::Invalid);
+    has_lines(&carols, 0).await;
+    has_lines(&fork.await.unwrap(), 0).await;
 }
 
 #[tokio::test]

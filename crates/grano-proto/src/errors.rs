@@ -39,5 +39,5 @@ pub fn moving() -> Error {
 
 /// For a call whose caller stopped waiting.
 pub fn timed_out() -> Error {
-    Error::new(ErrorKind::TimedOut, "no answer came by the deadline")
+    Error::new(ErrorKind::TimedOut, "no answer came in time")
 }

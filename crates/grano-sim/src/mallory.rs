@@ -269,8 +269,11 @@ impl Mallory {
             _ => {
                 let asked = (rng.u8(..3) > 0).then(|| Asked { pipelined: rng.bool() });
                 let deadline = rng.bool().then(|| Time(rng.u64(..) >> rng.u32(..64)));
-                let deadline =
-                    deadline.map(|at| grano_vat::wire::Deadline { at, is_on_hosts_clock: at.0 % 2 == 0 });
+                let deadline = deadline.map(|at| grano_vat::wire::Deadline {
+                    at,
+                    is_on_hosts_clock: at.0 % 2 == 0,
+                    is_binding: at.0 % 3 == 0,
+                });
                 let (after, options) = (self.after(rng), CallOptions { deadline, ..CallOptions::default() });
                 Frame::Call { session, number: question, after, target, asked, options, content }
             }

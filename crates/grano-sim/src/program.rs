@@ -178,7 +178,7 @@ impl World {
         };
         let deadline = within.map(|within| self.machines[holder.0].env.instant() + within);
         let (promise, controls) = self.act_as(holder, || match cancellable || deadline.is_some() {
-            true => turn::with_options(Options { deadline, trace: None }, send),
+            true => turn::with_options(Options { deadline, ..Options::default() }, send),
             false => (send(), Vec::new()),
         });
         self.shared.hands.lock().controls.extend(controls.into_iter().map(|control| (id, (holder, control))));

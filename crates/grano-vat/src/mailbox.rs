@@ -601,6 +601,6 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
     }
     match gates.failure(now).filter(|_| Rule::GateAtDelivery.holds()) {
         Some(error) => Err(Some(error)),
-        None => Ok(true),
+        None => delivery.screen_deadline().map(|()| true).map_err(Some),
     }
 }

@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use grano_proto::Resource;
-use grano_wire::{Error, Result};
+use grano_wire::{Error, ErrorKind, Result};
 
 use crate::flat::Section;
 use crate::gate::{Gates, Lent};
 use crate::model::{
-    Awaits, Cap, Control, Kind, Message, Payload, Peer, Promise, Resolver, Responder, Sender, Stage, Vat,
+    Awaits, Cap, Control, Delivery, Kind, Message, Payload, Peer, Promise, Resolver, Responder, Sender,
+    Source, Stage, Vat,
 };
 use crate::party::Party;
 use crate::turn::{self, Context};
@@ -167,6 +168,25 @@ impl Cap {
         let (_, host) = self.hosted()?;
         let is_half_full = host.vat.lock().accounts.is_half_full(host.id, Resource::InboxBytes);
         self.bytes_ahead().filter(|_| is_half_full)
+    }
+}
+
+impl Delivery {
+    /// A relay's wire carries no time, and can delay a message without bound.
+    #[inline]
+    pub(crate) fn screen_deadline(&self) -> Result<()> {
+        let is_binding = match &self.source {
+            Source::Remote(_, receipt) => {
+                receipt.options.as_ref().and_then(|it| it.deadline).is_some_and(|it| it.is_binding)
+            }
+            Source::Local { responder, .. } => responder.control().is_some_and(|it| it.is_binding),
+        };
+        if is_binding && self.target.keepsake::<Screen>().is_some() {
+            let why =
+                "an OCapN host cannot be held to a time by which a call must start: give it only a timeout";
+            return Err(Error::new(ErrorKind::Invalid, why));
+        }
+        Ok(())
     }
 }
 

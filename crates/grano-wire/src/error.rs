@@ -28,7 +28,7 @@ pub enum ErrorKind {
     Failed,
     /// The call was cancelled, or its deadline passed, before it started. It did not run, and never will.
     Cancelled,
-    /// The caller stopped waiting at its deadline. The call may have run, or may still. The reference works.
+    /// The caller stopped waiting at its timeout. The call may have run, or may still. The reference works.
     TimedOut,
 }
 

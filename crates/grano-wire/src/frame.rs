@@ -215,13 +215,8 @@ pub struct Deadline {
     pub at: Time,
     /// If not, it is on the caller's. It is sent so only by a caller that has yet to hear of the host's.
     pub is_on_hosts_clock: bool,
-}
-
-impl Deadline {
-    /// By the caller's clock.
-    pub fn at(at: Time) -> Deadline {
-        Deadline { at, is_on_hosts_clock: false }
-    }
+    /// The caller relies on it, so a relay whose wire cannot carry it refuses the call.
+    pub is_binding: bool,
 }
 
 /// What a call may carry besides its arguments.

@@ -1,4 +1,4 @@
-//! `grano call --timeout`.
+//! `grano call --timeout` and `--start-within`.
 
 use std::io::Write;
 use std::thread::sleep;
@@ -32,6 +32,14 @@ async fn a_late_call_tells_its_method() -> Result<()> {
     tokio::task::block_in_place(|| Site::empty().run(&line)).fails(76, "no answer within 2s");
     assert_eq!(tokio::time::timeout(Duration::from_secs(30), heard.recv()).await, Ok(Some("abandoned")));
     Ok(())
+}
+
+#[test]
+fn a_call_that_cannot_start_in_time_never_does() {
+    let site = Site::running(1);
+    site.furnish("node0", "carol", "document", "plan");
+    site.run("call plan.ticket append late --start-within 1ns").fails(69, "deadline passed");
+    assert_eq!(site.run("call plan.ticket read --start-within 50s").text(), "");
 }
 
 #[test]

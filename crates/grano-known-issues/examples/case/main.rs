@@ -1,6 +1,5 @@
 //! The expected failures that use the library: `case NAME`. Each exits with 0 if the right behaviour holds.
 
-mod ocapn;
 mod stage;
 mod versions;
 
@@ -25,7 +24,6 @@ mod cases {
     pub mod move_ends_neighbours_send;
     pub mod move_holds_last_message;
     pub mod move_loses_document;
-    pub mod ocapn_call_after_deadline;
     pub mod reader_panic_breaks_others;
     pub mod renamed_option_never_loads;
     pub mod returned_listener_is_sent_more;
@@ -67,7 +65,6 @@ fn main() -> Fallible<()> {
         "migration_waits_for_keepers" => finish(real_time()?, migration_waits_for_keepers::run()),
         "move_ends_neighbours_send" => finish(real_time()?, move_ends_neighbours_send::run()),
         "move_loses_document" => finish(virtual_time()?, move_loses_document::run()),
-        "ocapn_call_after_deadline" => finish(real_time()?, ocapn_call_after_deadline::run()),
         "reader_panic_breaks_others" => finish(real_time()?, reader_panic_breaks_others::run()),
         "renamed_option_never_loads" => finish(real_time()?, renamed_option_never_loads::run()),
         "returned_listener_is_sent_more" => finish(virtual_time()?, returned_listener_is_sent_more::run()),

@@ -6,8 +6,8 @@
 use std::ops::ControlFlow;
 
 use grano_wire::{
-    After, Asked, Barrier, Body, CallOptions, Content, Crossing, Deadline, Descriptor, Error, ErrorKind,
-    ExportId, Frame, Malformed, ObjectId, Pair, Result, Target, Time, cost, each,
+    After, Asked, Barrier, Body, CallOptions, Content, Crossing, Descriptor, Error, ErrorKind, ExportId,
+    Frame, Malformed, ObjectId, Pair, Result, Target, Time, cost, each,
 };
 
 use crate::accounts::Resource;
@@ -87,8 +87,7 @@ impl<H: Host> Endpoint<H> {
         let l = context.link;
         if let Some(deadline) = call.options.deadline.as_mut().filter(|it| !it.is_on_hosts_clock) {
             // When our clock showed the echo, theirs had yet to show the stamp.
-            *deadline =
-                Deadline { at: context.echo + (deadline.at - context.stamp), is_on_hosts_clock: true };
+            (deadline.at, deadline.is_on_hosts_clock) = (context.echo + (deadline.at - context.stamp), true);
         }
         let body = self.take_body(l, content.body)?;
         let link = &self.links[l];

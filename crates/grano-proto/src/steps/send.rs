@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use grano_wire::{
-    After, Asked, Body, Contact, Content, Deadline, Descriptor, Error, ErrorKind, ExportId, Fault, Frame,
-    Malformed, ObjectId, Payload, PublicKey, Result, Target, each,
+    After, Asked, Body, Contact, Content, Descriptor, Error, ErrorKind, ExportId, Fault, Frame, Malformed,
+    ObjectId, Payload, PublicKey, Result, Target, each,
 };
 
 use crate::accounts::Resource;
@@ -229,7 +229,7 @@ impl<H: Host> Endpoint<H> {
             && !self.links[l].is_parting
             && let Some(at) = self.links[l].lease.their_time(deadline.at, self.host.now())
         {
-            *deadline = Deadline { at, is_on_hosts_clock: true };
+            (deadline.at, deadline.is_on_hosts_clock) = (at, true);
         }
         let behind = if message.had_promise { Behind::All } else { Behind::Message(number) };
         let described = self.describe(s, &payload.caps, behind);

@@ -305,7 +305,7 @@ impl Sharing {
         };
         let deadline = within.map(|within| self.run.world.machines[holder.0].env.instant() + within);
         let (promise, controls) = probe::as_object(&peer, from, || match is_controlled {
-            true => turn::with_options(Options { deadline, trace: None }, send),
+            true => turn::with_options(Options { deadline, ..Options::default() }, send),
             false => (send(), Vec::new()),
         });
         self.controls.extend(controls.into_iter().map(|control| (id, control)));

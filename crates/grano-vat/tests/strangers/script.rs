@@ -431,7 +431,11 @@ impl Play<'_> {
         };
         let (number, after) = (side.stranger.number, wait.after(side.stranger.batch));
         let options = CallOptions {
-            deadline: ms.map(|ms| grano_wire::Deadline::at(Time(u64::from(ms) * 1_000_000))),
+            deadline: ms.map(|ms| grano_wire::Deadline {
+                at: Time(u64::from(ms) * 1_000_000),
+                is_on_hosts_clock: false,
+                is_binding: false,
+            }),
             ..CallOptions::default()
         };
         self.carry(message, &bytes, session, |content| Frame::Call {

@@ -126,6 +126,23 @@ async fn a_call_that_is_late_in_its_hosts_queue_never_runs() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn start_by_bounds_the_start_and_not_the_wait() {
+    for is_remote in [false, true] {
+        let Scene { desk, log, .. } = &scene(is_remote).await;
+        let soon = CallOptions::new().start_by(Instant::now() + SECOND);
+        let (slow, late) = soon.apply(|| (desk.occupy(3), desk.note("late")));
+        let nested = soon.apply(|| within(9).apply(|| desk.note("nested")));
+
+        assert_eq!(kind(slow).await, None);
+        assert_eq!([kind(late).await, kind(nested).await], [Some(ErrorKind::Cancelled); 2]);
+        let both = within(2).start_by(Instant::now() + SECOND);
+        assert_eq!(kind(both.apply(|| desk.occupy(3))).await, Some(ErrorKind::TimedOut));
+        desk.note("next").await.unwrap();
+        assert_eq!(log.lines(), ["next"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_host_keeps_a_deadline_when_it_cannot_hear_the_caller() {
     let Scene { network, alice, carol, desk, log, .. } = &scene(true).await;
     let _busy = desk.occupy(2);
@@ -159,7 +176,7 @@ async fn a_call_whose_deadline_has_passed_never_runs() {
     for is_remote in [false, true] {
         let Scene { desk, log, .. } = &scene(is_remote).await;
         sleep(2 * SECOND).await;
-        for options in [within(0), CallOptions::new().deadline(Instant::now() - SECOND)] {
+        for options in [within(0), CallOptions::new().start_by(Instant::now() - SECOND)] {
             assert!(options.apply(|| desk.note("late")).await.is_err());
         }
         CallOptions::new().timeout(Duration::MAX).apply(|| desk.note("next")).await.unwrap();

@@ -28,3 +28,7 @@ fn a_reference_cannot_be_compared(one: Ref<Doc>, other: Ref<Doc>, promised: gran
 fn nor_be_a_key(doc: Ref<Doc>) {
     std::collections::HashSet::from([doc]); //~ Hash` is not satisfied
 }
+
+pub fn the_old_deadline(when: std::time::Instant) -> grano::CallOptions {
+    grano::CallOptions::new().deadline(when) //~ write `start_by(instant)`
+}
