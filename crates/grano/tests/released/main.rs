@@ -63,6 +63,7 @@ versions! {
     from_c80e62b: Version { commit: "c80e62b", has_sharing: true, ends_with_desk: true },
     from_041c74f: Version { commit: "041c74f", has_sharing: true, ends_with_desk: true },
     from_493204e: Version { commit: "493204e", has_sharing: true, ends_with_desk: true },
+    from_d110e4e: Version { commit: "d110e4e", has_sharing: true, ends_with_desk: true },
 }
 
 /// An unpacked fixture, and a client that holds its tickets.
