@@ -18,3 +18,22 @@ Giving shared methods a tokio runtime of their own would show that, but not the 
 **Cost.** The bit is on the wire, so this is protocol 4, and the upgrade cannot roll. Programs that mint in such places must mint in the method, or outright. So must a worker that a shared call starts with a clone of the handle.
 
 **Tests.** `crates/grano/tests/cases/spawned_mint.rs`, and `a_method_that_a_shared_call_reaches` and `a_task_of_a_shared_call` in `tests/sharing/passing_on.rs`.
+
+## 0.4.0: the mint says it
+
+"No fix is possible" above was wrong. It assumed that a mint must have a default, and asked how the node could guess it. The node cannot, but the program knows.
+
+| Option | Verdict |
+|---|---|
+| More marks: on handles in an `Arc`, on a runtime for shared methods | Each closes one route, and a channel stays open. This was the second patch in one place. |
+| Default to outright only outside any call | That is the leak: a worker is outside any call. |
+| Fail at run time unless the mint has said which | The same change for users, found later. |
+| A type state: `.under(&access)` or `.outright()` | Chosen. No default is left, and tasks can now mint for a share, which they could not. |
+
+It changed about 300 mints in this tree, of which about 35 are in methods. The mark on `Peer` handles is gone. The bit on messages stays, so that `access()` fails
+in a method whose share is unknown there, instead of giving an access that never ends.
+
+`Mint` was an `IntoFuture`. With a bound on that impl, rustc 1.95 says only "is not a future" and advises removing the `.await`, since the blanket impl is a second candidate.
+As a `Future` it shows our message, which names both cures.
+
+What remains is no leak of a default: a tokio task that *calls* a minting method makes a call of the peer's own, and the ticket that it gets is a gift, like any existing ticket.

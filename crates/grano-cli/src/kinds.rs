@@ -71,7 +71,7 @@ impl Kind {
 
     /// Mints a ticket, once it is clear that the ticket would open.
     pub(crate) async fn mint(&self, peer: Peer, name: String, options: GrantOptions) -> Result<Grant> {
-        let mut minting = (self.mint)(&peer, &name).checked().label(options.label);
+        let mut minting = (self.mint)(&peer, &name).checked().label(options.label).outright();
         if let Some(lifetime) = options.expires_in {
             minting = minting.expires_in(lifetime);
         }

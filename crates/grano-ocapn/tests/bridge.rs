@@ -93,8 +93,10 @@ async fn hand_offs_go_direct_and_everything_is_reclaimed() {
 async fn a_foreign_bob_uses_a_native_carols_object_until_it_is_revoked() {
     let (alice, bob, carol) = (Party::start().await, Party::start().await, Party::start().await);
     let plan = carol.peer.host(Doc::default());
-    let (lent, given) =
-        (carol.peer.mint_for(&plan, "a").await.unwrap(), carol.peer.mint_for(&plan, "a").await.unwrap());
+    let (lent, given) = (
+        carol.peer.mint_for(&plan, "a").outright().await.unwrap(),
+        carol.peer.mint_for(&plan, "a").outright().await.unwrap(),
+    );
     let lent_doc = alice.peer.open::<Doc>(lent.ticket()).await.unwrap();
     let given_doc = alice.peer.open::<Doc>(given.ticket()).await.unwrap();
     let bots = [(); 2].map(|()| bob.peer.host(Bot::default()));
@@ -115,7 +117,7 @@ async fn a_foreign_bob_uses_a_native_carols_object_until_it_is_revoked() {
 async fn a_native_bob_uses_a_foreign_carols_object_until_she_goes() {
     let (alice, bob, carol) = (Party::start().await, Party::start().await, Party::start().await);
     let local_bot = bob.peer.host(Bot::default());
-    let bot = alice.peer.open::<Bot>(bob.peer.mint_for(&local_bot, "bot").await.unwrap().ticket());
+    let bot = alice.peer.open::<Bot>(bob.peer.mint_for(&local_bot, "bot").outright().await.unwrap().ticket());
     let (doc, census) = counted_doc();
     let doc = alice.ocapn.open::<Doc>(&carol.ocapn.publish(&carol.peer.host(doc))).await.unwrap();
     assert_eq!(bot.review(doc.fork().await.unwrap()).await.unwrap(), ["Approved."]);
@@ -138,7 +140,7 @@ async fn a_ticket_is_a_sturdy_reference_that_survives_a_restart_but_not_revocati
         )
     };
     let (alice, carol) = (Party::start().await, start().await);
-    let grant = carol.node.peer("tenant").await.unwrap().mint::<Doc>("plan").await.unwrap();
+    let grant = carol.node.peer("tenant").await.unwrap().mint::<Doc>("plan").outright().await.unwrap();
     let mut sturdy = carol.ocapn.sturdy_ref(grant.ticket());
     let before = alice.ocapn.open::<Doc>(&sturdy).await.unwrap();
     carol.ocapn.shutdown().await;
@@ -160,7 +162,7 @@ async fn a_ticket_is_a_sturdy_reference_that_survives_a_restart_but_not_revocati
 async fn another_nodes_ticket_is_not_opened_for_a_stranger() {
     let (alice, gateway, carol) = (Party::start().await, Party::start().await, Party::start().await);
     let doc = carol.peer.host(Doc::default());
-    let grant = carol.peer.mint_for(&doc, "plan").await.unwrap();
+    let grant = carol.peer.mint_for(&doc, "plan").outright().await.unwrap();
     let error = alice.ocapn.open::<Doc>(&gateway.ocapn.sturdy_ref(grant.ticket())).await.unwrap_err();
     assert!(error.message().contains("Swiss number"), "{error}");
     assert!(gateway.node.raw().link_stats().is_empty());

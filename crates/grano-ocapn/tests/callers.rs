@@ -52,7 +52,7 @@ async fn a_foreign_caller_is_the_endpoint_s_peer_on_every_node() {
     let (tenant, gateway) = (carol.node.peer("tenant").await.unwrap(), Some(carol.peer.key()));
     let daves = give(&dave.peer, &dave.peer.host(Porter::default()), &tenant).await.unwrap();
     let own = tenant.host(Porter { next: Some(daves.clone()), ..Porter::default() });
-    let grant = tenant.mint_for(&own, "porter").await.unwrap();
+    let grant = tenant.mint_for(&own, "porter").outright().await.unwrap();
 
     let porter = alice.ocapn.open::<Porter>(&carol.ocapn.sturdy_ref(grant.ticket()));
     porter.oneway().knock().unwrap();
@@ -78,7 +78,7 @@ async fn a_long_poll_ends_with_its_caller_s_session() {
 async fn a_ticket_whose_tenant_is_not_there_yet_is_not_refused() {
     let (alice, carol) = tokio::join!(Party::start(), Party::start());
     let tenant = carol.node.peer("tenant").await.unwrap();
-    let grant = tenant.mint_for(&tenant.host(Doc::default()), "doc").await.unwrap();
+    let grant = tenant.mint_for(&tenant.host(Doc::default()), "doc").outright().await.unwrap();
     tenant.raw().vat().remove_peer(tenant.raw());
     let error = alice.ocapn.open::<Doc>(&carol.ocapn.sturdy_ref(grant.ticket())).await.unwrap_err();
     assert!(error.message().contains("not delivered"), "{error}");
@@ -90,8 +90,10 @@ async fn a_session_ends_when_a_ticket_s_object_breaks_but_not_when_it_is_revoked
     let (alice, carol) = tokio::join!(Party::with(Node::builder().temporary(), dialling), Party::start());
     let tenant = carol.node.peer("tenant").await.unwrap();
     let own = tenant.host(Doc::default());
-    let (kept, revoked) =
-        (tenant.mint_for(&own, "doc").await.unwrap(), tenant.mint_for(&own, "doc").await.unwrap());
+    let (kept, revoked) = (
+        tenant.mint_for(&own, "doc").outright().await.unwrap(),
+        tenant.mint_for(&own, "doc").outright().await.unwrap(),
+    );
     let open = |grant: &grano::Grant| alice.ocapn.open::<Doc>(&carol.ocapn.sturdy_ref(grant.ticket()));
     let (doc, _other) = (open(&kept).await.unwrap(), open(&revoked).await.unwrap());
     tenant.revoke(revoked.id()).await.unwrap();

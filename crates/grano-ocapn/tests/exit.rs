@@ -69,7 +69,7 @@ async fn native_and_plain_websocket_handshakes_never_use_aws_lcs_generator() {
     }
     let (alice, carol) = (Party::start().await, Party::start().await);
     let doc = carol.peer.host(Doc::default());
-    let grant = carol.peer.mint_for(&doc, "doc").await.unwrap();
+    let grant = carol.peer.mint_for(&doc, "doc").outright().await.unwrap();
     exit_during(Duration::from_secs(60), async move {
         alice.peer.open::<Doc>(grant.ticket()).append("native").await.unwrap();
         alice.ocapn.open::<Doc>(&carol.ocapn.publish(&doc)).append("foreign").await.unwrap();

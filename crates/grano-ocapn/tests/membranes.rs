@@ -58,7 +58,7 @@ async fn revoking_ends_all_that_a_foreign_peer_got_through_a_ticket() {
         let foreign = carol.ocapn.open(&dave.ocapn.publish(&dave.peer.host(Doc::default()))).await.unwrap();
         let own =
             host.host(Folder { docs: vec![host.host(Doc::default()), native, foreign], watchers: vec![] });
-        let grant = host.mint_for(&own, "folder").await.unwrap();
+        let grant = host.mint_for(&own, "folder").outright().await.unwrap();
 
         let folder = bob.ocapn.open::<Folder>(&carol.ocapn.sturdy_ref(grant.ticket()));
         let (listener, erins) = (bob.peer.host(Bot::default()), erin.peer.host(Bot::default()));

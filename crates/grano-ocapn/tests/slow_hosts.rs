@@ -113,7 +113,7 @@ async fn a_call_that_must_start_in_time_is_not_sent_over_ocapn() {
     // Carol is a native caller, whose call learns only at Alice's node where it would go.
     let carol = Node::builder().temporary().threads(1).listen("127.0.0.1:0").await.unwrap();
     let holder = alice.peer.host(Holder(doc.clone()));
-    let grant = alice.peer.mint_for(&holder, "holder").await.unwrap();
+    let grant = alice.peer.mint_for(&holder, "holder").outright().await.unwrap();
     let holder = carol.peer("carol").await.unwrap().open::<Holder>(grant.ticket()).await.unwrap();
     let carols = holder.get().await.unwrap();
 
@@ -148,7 +148,7 @@ async fn a_call_that_waits_for_the_connection_is_sent_though_its_foreign_caller_
     // A reference with a gate of Alice's on it is relayed by her, and not handed off.
     let tenant = alice.node.peer("tenant").await.unwrap();
     let holder = tenant.host(Holder(doc.clone()));
-    let grant = tenant.mint_for(&holder, "holder").await.unwrap();
+    let grant = tenant.mint_for(&holder, "holder").outright().await.unwrap();
     let relayed = carol.ocapn.open::<Holder>(&alice.ocapn.sturdy_ref(grant.ticket())).get().await.unwrap();
     line.hold();
     (0..2).for_each(|_| busy.oneway().append("x".repeat(15 << 20)).unwrap());

@@ -118,7 +118,7 @@ async fn a_stop_delivers_its_sends_to_a_peer_that_has_fetched_a_ticket() {
     let (bot, doc) = (carol.peer.host(Bot::default()), alice.peer.host(Doc::default()));
     let tenant = carol.node.peer("tenant").await.unwrap();
     let own = tenant.host(Doc::default());
-    let grant = tenant.mint_for(&own, "doc").await.unwrap();
+    let grant = tenant.mint_for(&own, "doc").outright().await.unwrap();
     let line = Line::to(carol.ocapn.publish(&bot)).await;
     alice.ocapn.open::<Bot>(&line.link).keep(&doc).await.unwrap();
     alice.ocapn.open::<Doc>(&carol.ocapn.sturdy_ref(grant.ticket())).await.unwrap();

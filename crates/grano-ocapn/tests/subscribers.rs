@@ -78,7 +78,7 @@ async fn a_ticket_is_watched_only_while_it_is_held() {
     let desk = alice.ocapn.open::<Desk>(&carol.ocapn.publish(&carol.peer.host(Desk(vec![])))).await.unwrap();
     let tenant = carol.node.peer("tenant").await.unwrap();
     let own = tenant.host(Doc::default());
-    let grant = tenant.mint_for(&own, "doc").await.unwrap();
+    let grant = tenant.mint_for(&own, "doc").outright().await.unwrap();
     alice.ocapn.open::<Doc>(&carol.ocapn.sturdy_ref(grant.ticket())).await.unwrap();
     eventually("it is released", || carol.ocapn.stats().exports == 1).await;
     tenant.raw().vat().remove_peer(tenant.raw());

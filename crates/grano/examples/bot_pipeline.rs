@@ -56,7 +56,7 @@ async fn serve<O: Object>(name: &str, object: O) -> Result<Service<O::Interface>
     let node = Node::builder().temporary().listen("127.0.0.1:0").await?;
     let peer = node.peer(name).await?;
     let object = peer.host(object);
-    let ticket = peer.mint_for(&object, name).await?.ticket().clone();
+    let ticket = peer.mint_for(&object, name).outright().await?.ticket().clone();
     Ok(Service { node, ticket, _object: object })
 }
 

@@ -79,8 +79,8 @@ async fn main() -> Result<()> {
     let node = Node::builder().temporary().listen("127.0.0.1:0").await?;
     let carol = node.peer("carol").await?;
     let doc = carol.host(Doc::default());
-    let alices = carol.mint_for(&doc, "minutes").label("Alice").await?;
-    let bobs = carol.mint_for(&doc, "minutes").label("Bob").await?;
+    let alices = carol.mint_for(&doc, "minutes").label("Alice").outright().await?;
+    let bobs = carol.mint_for(&doc, "minutes").label("Bob").outright().await?;
 
     let mut alice = Editor::open(alices.ticket()).await?;
     alice.doc.append("Agenda: the roof.").await?;

@@ -29,7 +29,12 @@ impl Thing {
     }
 
     pub async fn share(&self) -> Result<Ticket> {
-        Ok(Peer::current().expect("a method runs as its peer").mint::<Thing>("thing").await?.into_ticket())
+        Ok(Peer::current()
+            .expect("a method runs as its peer")
+            .mint::<Thing>("thing")
+            .under(&grano::access()?)
+            .await?
+            .into_ticket())
     }
 }
 
@@ -58,9 +63,9 @@ async fn main() -> Result<()> {
     let (carol, bobs_node) = (node.peer("carol").await?, Node::builder().threads(1).start().await?);
     let bob = bobs_node.transient_peer();
 
-    let inbox = carol.mint::<Thing>("thing").first_contact().await?;
+    let inbox = carol.mint::<Thing>("thing").first_contact().outright().await?;
     report("no gate", &bob.open::<Thing>(inbox.ticket()).create().await?).await?;
-    let grant = carol.mint::<Thing>("thing").await?;
+    let grant = carol.mint::<Thing>("thing").outright().await?;
     let first = bob.open::<Thing>(grant.ticket()).await?;
     report("one grant", &first.create().await?).await?;
     let mut last = first.clone();

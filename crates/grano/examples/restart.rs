@@ -44,7 +44,7 @@ async fn main() -> Result<()> {
     let host = start_host(data.path(), ([127, 0, 0, 1], 0).into()).await?;
     let carol = host.peer("carol").await?;
     carol.create("guests", GuestBook::default()).await?;
-    let grant = carol.mint::<GuestBook>("guests").await?;
+    let grant = carol.mint::<GuestBook>("guests").outright().await?;
 
     let client = Node::builder().start().await?;
     let mut book = client.transient_peer().keep_open::<GuestBook>(grant.ticket());

@@ -57,12 +57,12 @@ async fn main() -> Result<()> {
     let folder = carol.host(Folder::default());
     folder.put("plan.txt", b"Fix the roof.").await?;
     let view = carol.host(ReadOnly(folder.clone()));
-    let grant = carol.mint_for(&view, "view").await?;
+    let grant = carol.mint_for(&view, "view").outright().await?;
 
     let bobs_node = Node::builder().temporary().listen("127.0.0.1:0").await?;
     let bob = bobs_node.peer("bob").await?;
     let reader = bob.host(Reader::default());
-    let bobs_address = bob.mint_for(&reader, "reader").await?;
+    let bobs_address = bob.mint_for(&reader, "reader").outright().await?;
 
     let alices_node = Node::builder().start().await?;
     let alice = alices_node.transient_peer();

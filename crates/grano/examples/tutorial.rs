@@ -29,7 +29,7 @@ async fn host_doc(address: &str, folder: &str) -> Result<(Node, Ticket)> {
     if carol.saved_objects().await?.is_empty() {
         carol.create("plan", Doc::default()).await?;
     }
-    let grant = carol.mint::<Doc>("plan").await?;
+    let grant = carol.mint::<Doc>("plan").outright().await?;
     Ok((node, grant.ticket().clone()))
 }
 
@@ -45,7 +45,7 @@ impl Bot {
 
 async fn host_bot(address: &str, folder: &str) -> Result<(Node, Ticket)> {
     let node = Node::builder().data_dir(folder).restore(|_key: &str| Ok(Bot)).listen(address).await?;
-    let grant = node.peer("bob").await?.mint::<Bot>("bot").first_contact().await?;
+    let grant = node.peer("bob").await?.mint::<Bot>("bot").first_contact().outright().await?;
     Ok((node, grant.ticket().clone()))
 }
 

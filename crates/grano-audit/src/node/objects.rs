@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use grano::{Error, GrantId, Mint, Peer, Promise, Ref, Reply, Result, Table, Ticket};
+use grano::{Decided, Error, GrantId, Mint, Peer, Promise, Ref, Reply, Result, Table, Ticket};
 use grano_vat::untyped::Raw;
 use serde::{Deserialize, Serialize};
 
@@ -215,11 +215,8 @@ impl Cell {
 
     /// A ticket that depends on the ticket that the call came through.
     pub fn sublet(&self, parent: Authority) -> Reply<Pass> {
-        Reply::later(mint(
-            me().mint_for(&grano::this::<Cell>(), &self.id.to_string()),
-            parent.reshared(),
-            None,
-        ))
+        let ticket = me().mint_for(&grano::this::<Cell>(), &self.id.to_string());
+        Reply::later(async move { mint(ticket.under(&grano::access()?), parent.reshared(), None).await })
     }
 
     /// Makes a saved cell, and a ticket for it.
@@ -252,10 +249,11 @@ async fn create(authority: Authority, is_outright: bool, lifetime: Option<Durati
     let (peer, key) = (me(), authority.object.to_string());
     peer.create(&key, Cell::new(authority.object)).await?;
     let ticket = peer.mint::<Cell>(&key);
-    mint(if is_outright { ticket.outright() } else { ticket }, authority, lifetime).await
+    mint(if is_outright { ticket.outright() } else { ticket.under(&grano::access()?) }, authority, lifetime)
+        .await
 }
 
-async fn mint(mut mint: Mint, parent: Authority, lifetime: Option<Duration>) -> Result<Pass> {
+async fn mint(mut mint: Mint<Decided>, parent: Authority, lifetime: Option<Duration>) -> Result<Pass> {
     let gate = new_id();
     if let Some(lifetime) = lifetime {
         // The margins allow for a wall clock that is read apart from ours, and may be rounded.

@@ -127,7 +127,7 @@ impl Witness {
 
 pub async fn install(host: &Peer, till: Id) -> Result<Ticket> {
     host.create(&till.to_string(), Till::default()).await?;
-    Ok(host.mint::<Till>(&till.to_string()).first_contact().await?.into_ticket())
+    Ok(host.mint::<Till>(&till.to_string()).first_contact().outright().await?.into_ticket())
 }
 
 /// Any call here may fail. Only what is shown is judged.

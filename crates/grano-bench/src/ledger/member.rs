@@ -52,7 +52,7 @@ pub async fn run(args: Args) -> Result<()> {
         .listen(args.listen.as_ref().unwrap_or(address))
         .await?;
     if args.index == 0 {
-        let mint = async || node.peer("host").await?.mint::<Desk>("desk").await;
+        let mint = async || node.peer("host").await?.mint::<Desk>("desk").outright().await;
         loop {
             match mint().await {
                 Ok(grant) => break println!("{}", grant.ticket()),
@@ -74,11 +74,11 @@ pub struct Desk;
 #[grano::object]
 impl Desk {
     pub async fn mint(&self, key: String) -> grano::Result<Ticket> {
-        Ok(host().mint::<Token>(&key).await?.into_ticket())
+        Ok(host().mint::<Token>(&key).under(&grano::access()?).await?.into_ticket())
     }
 
     pub async fn reshare(&self) -> grano::Result<Ticket> {
-        Ok(host().mint::<Desk>("desk").await?.into_ticket())
+        Ok(host().mint::<Desk>("desk").under(&grano::access()?).await?.into_ticket())
     }
 
     pub async fn grants_of(&self, key: String, limit: usize) -> grano::Result<Vec<GrantInfo>> {
@@ -101,7 +101,7 @@ impl Desk {
 
     pub async fn create_diary(&self, key: String) -> grano::Result<Ticket> {
         let diary = host().create(&key, Diary::default()).await?;
-        Ok(host().mint_for(&diary, &key).await?.into_ticket())
+        Ok(host().mint_for(&diary, &key).under(&grano::access()?).await?.into_ticket())
     }
 
     pub fn ping(&self) {}

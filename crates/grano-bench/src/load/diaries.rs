@@ -47,7 +47,7 @@ pub async fn mint_diary(host: Peer) -> Result<Ticket> {
     match host.create(KEY, Diary::default()).await {
         // `Invalid` says that it exists.
         Err(error) if error.kind() != ErrorKind::Invalid => Err(error),
-        _ => Ok(host.mint::<Diary>(KEY).await?.into_ticket()),
+        _ => Ok(host.mint::<Diary>(KEY).outright().await?.into_ticket()),
     }
 }
 

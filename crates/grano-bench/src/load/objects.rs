@@ -206,7 +206,9 @@ impl Thing {
     pub fn mint(&mut self, request: Padded<Request>) -> Reply<Ticket> {
         self.witness(run(), &request.header.stamp);
         let (host, this, key) = (host(), grano::this::<Thing>(), self.id.to_string());
-        Reply::later(async move { Ok(host.mint_for(&this, &key).await?.ticket().clone()) })
+        Reply::later(async move {
+            Ok(host.mint_for(&this, &key).under(&grano::access()?).await?.ticket().clone())
+        })
     }
 }
 
@@ -291,5 +293,5 @@ impl Desk {
 pub async fn mint_desk(peer: &Peer, index: u32) -> Result<Ticket> {
     let mint = peer.mint::<Desk>(&index.to_string());
     let mint = if run().plan.workload.desk_membranes { mint } else { mint.first_contact() };
-    Ok(mint.await?.into_ticket())
+    Ok(mint.outright().await?.into_ticket())
 }

@@ -36,7 +36,7 @@ pub struct Desk {
 pub async fn add_tenant(node: &Node, name: &str) -> Result<Ticket> {
     let peer = node.peer(name).await?;
     let desk = keep(peer.host(Desk { node: node.clone(), peer: peer.clone() }));
-    Ok(peer.mint_for(&desk, "desk").first_contact().await?.into_ticket())
+    Ok(peer.mint_for(&desk, "desk").first_contact().outright().await?.into_ticket())
 }
 
 /// Gives this process's UDP sockets the buffers that they would get from a stock kernel.
@@ -78,13 +78,19 @@ impl Desk {
     /// Shares a folder that holds an object of another desk.
     pub async fn share_folder(&self, desk: Ticket) -> Result<Ticket> {
         let folder = keep(Ref::new(Folder(self.peer.open::<Desk>(&desk).object().await?)));
-        Ok(self.peer.mint_for(&folder, "folder").await?.into_ticket())
+        Ok(self.peer.mint_for(&folder, "folder").under(&grano::access()?).await?.into_ticket())
     }
 
     /// A grant of this desk, and of all that comes from it, which expires tomorrow.
     pub async fn share_for_a_day(&self) -> Result<Ticket> {
         let desk = keep(Ref::new(self.clone()));
-        Ok(self.peer.mint_for(&desk, "for a day").expires_in(DAY).await?.into_ticket())
+        Ok(self
+            .peer
+            .mint_for(&desk, "for a day")
+            .expires_in(DAY)
+            .under(&grano::access()?)
+            .await?
+            .into_ticket())
     }
 
     pub async fn revoke(&self, grant: GrantId) -> Result<bool> {

@@ -216,7 +216,7 @@ impl Agent {
     }
 
     pub async fn mint(&self, key: String) -> grano::Result<(Ticket, GrantId)> {
-        let grant = self.peer.mint::<Object>(&key).await?;
+        let grant = self.peer.mint::<Object>(&key).under(&grano::access()?).await?;
         Ok((grant.ticket().clone(), grant.id()))
     }
 
@@ -226,7 +226,15 @@ impl Agent {
 
     /// Makes a new peer, and gives a ticket to an object of its own.
     pub async fn add_peer(&self, name: String) -> grano::Result<Ticket> {
-        Ok(self.node.peer(&name).await?.mint::<Object>("only").await?.ticket().clone())
+        Ok(self
+            .node
+            .peer(&name)
+            .await?
+            .mint::<Object>("only")
+            .under(&grano::access()?)
+            .await?
+            .ticket()
+            .clone())
     }
 
     /// Makes a new peer, and gives a ticket to its desk.

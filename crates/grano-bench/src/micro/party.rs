@@ -197,7 +197,7 @@ pub async fn serve(builder: NodeBuilder, threads: usize, address: &str) -> Resul
     let node = start_node(builder, threads, address).await?;
     let peer = node.peer("party").await?;
     let agent = peer.host(Agent::new(node.clone(), peer.clone()));
-    println!("{}", peer.mint_for(&agent, "agent").await?.ticket());
+    println!("{}", peer.mint_for(&agent, "agent").outright().await?.ticket());
     tokio::task::spawn_blocking(|| io::copy(&mut io::stdin(), &mut io::sink())).await??;
     node.shutdown().await;
     Ok(())

@@ -28,7 +28,7 @@ impl Mirror {
 async fn numbers_keep_every_digit_and_an_alias_of_text_is_text() -> Result<()> {
     let builder = Node::builder().threads(2).temporary().restore(|_: &str| Ok(Mirror));
     let node = builder.listen("127.0.0.1:0").await?;
-    let ticket = node.peer("carol").await?.mint::<Mirror>("only").await?.ticket().to_string();
+    let ticket = node.peer("carol").await?.mint::<Mirror>("only").outright().await?.ticket().to_string();
     let call = |words: &str| block_in_place(|| Site::empty().run(&format!("call {ticket} {words}")));
 
     let numbers = r#"{"z":[931.7299906672035,18446744073709551617,-18446744073709551617],"a":-0.0}"#;
@@ -44,7 +44,7 @@ async fn a_link_in_json_is_passed_as_a_reference() -> Result<()> {
     let builder = Node::builder().threads(2).temporary().restore(|_: &str| Ok(Mirror));
     let node = builder.listen("127.0.0.1:0").await?;
     let carol = node.peer("carol").await?;
-    let grant = carol.mint::<Mirror>("only").await?;
+    let grant = carol.mint::<Mirror>("only").outright().await?;
     let config = grano_ocapn::Config { listen: "127.0.0.1:0".parse().ok(), ..Default::default() };
     let link = grano_ocapn::Ocapn::start(&carol, config).await?.sturdy_ref(grant.ticket()).to_string();
     let ticket = grant.ticket().to_string();

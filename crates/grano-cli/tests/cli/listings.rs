@@ -23,7 +23,7 @@ fn listings_come_whole_however_long_they_are() {
         let names: Vec<_> = (0..5000).map(|n| format!("{n:04}")).chain([name.clone()]).collect();
         try_join_all(names.iter().map(|name| carol.create(name, Document::default()))).await?;
         while minted.len() < MANY {
-            let grants = try_join_all((0..2000).map(|_| carol.mint::<Document>(&name).into_future())).await?;
+            let grants = try_join_all((0..2000).map(|_| carol.mint::<Document>(&name).outright())).await?;
             minted.extend(grants.iter().map(|grant| grant.id().to_string()));
         }
         Ok(())
@@ -49,7 +49,7 @@ fn listing_grants_does_not_read_a_file_for_each() {
     site.with_library(Node::builder().saved::<Share>(), async |node| {
         let carol = node.peer("carol").await?;
         let share = carol.create("files", Share::default()).await?;
-        try_join_all((0..2000).map(|_| carol.mint::<Share>("files").into_future())).await?;
+        try_join_all((0..2000).map(|_| carol.mint::<Share>("files").outright())).await?;
         // Enough to push the share's own record out of memory, and onto the disk beside a file.
         for n in 0..8 {
             let mut noise = vec![0; FILE];

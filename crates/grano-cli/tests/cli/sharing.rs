@@ -46,7 +46,13 @@ struct Club;
 #[grano::object]
 impl Club {
     pub async fn invite(&self, guest: String) -> Result<Ticket> {
-        Ok(Peer::current().unwrap().mint::<Club>("club").label(guest).await?.into_ticket())
+        Ok(Peer::current()
+            .unwrap()
+            .mint::<Club>("club")
+            .label(guest)
+            .under(&grano::access()?)
+            .await?
+            .into_ticket())
     }
 }
 
@@ -57,7 +63,7 @@ fn the_tree_shows_each_reshare_below_its_parent_until_that_is_revoked() {
     let mut ids = Vec::new();
     site.with_library(Node::builder().restore(|_| Ok(Club)), async |node| {
         let carol = node.peer("carol").await?;
-        let mut ticket = carol.mint::<Club>("club").label("bob").await?.into_ticket();
+        let mut ticket = carol.mint::<Club>("club").label("bob").outright().await?.into_ticket();
         for guest in ["erin", "frank"] {
             ids.push(ticket.grant_id());
             ticket = carol.open::<Club>(&ticket).invite(guest).await?;

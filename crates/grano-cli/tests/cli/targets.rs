@@ -79,7 +79,7 @@ fn a_folders_listing_has_the_tickets_that_spell_it_otherwise() {
         grano::Node::builder().restore(|_| Err::<Folder, _>(grano::Error::failed("it is not opened")));
     site.with_library(builder, async |node| {
         for name in ["files/reports/", "files//reports", "files/reports", "files/reports2"] {
-            node.peer("carol").await?.mint::<Folder>(name).await?;
+            node.peer("carol").await?.mint::<Folder>(name).outright().await?;
         }
         Ok(())
     });
@@ -199,7 +199,7 @@ fn a_far_expiry_is_listed() {
     site.stop(0, Signal::TERM);
     site.with_library(grano::Node::builder().saved::<Document>(), async |node| {
         let far = std::time::Duration::from_secs(1 << 40);
-        node.peer("carol").await?.mint::<Document>("plan").expires_in(far).await.map(drop)
+        node.peer("carol").await?.mint::<Document>("plan").expires_in(far).outright().await.map(drop)
     });
     site.start(0);
     site.await_ready(0);

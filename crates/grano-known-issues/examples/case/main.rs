@@ -36,7 +36,6 @@ mod cases {
     pub mod stuck_send_keeps_ledger_away;
     pub mod swap_moves_fields;
     pub mod tagged_float_overflows;
-    pub mod task_mint_outlives_share;
     pub mod untagged_twins;
 }
 
@@ -75,7 +74,6 @@ fn main() -> Fallible<()> {
         "stop_waits_for_itself" => finish(virtual_time()?, stop_waits_for_itself::run()),
         "stuck_send_keeps_ledger_away" => finish(real_time()?, stuck_send_keeps_ledger_away::run()),
         "swap_moves_fields" => finish(real_time()?, swap_moves_fields::run()),
-        "task_mint_outlives_share" => finish(real_time()?, task_mint_outlives_share::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "migrated_time_changes" => finish(real_time()?, migrated_time_changes::run()),
         "tagged_float_overflows" => finish(virtual_time()?, tagged_float_overflows::run()),

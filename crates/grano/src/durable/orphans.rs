@@ -64,9 +64,9 @@ mod tests {
         let node = builder().restore(|_| Ok(Renamed)).start().await?;
         let carol = node.peer("carol").await?;
         for key in ["one", "two"] {
-            carol.mint::<Kept>(key).await?;
-            carol.mint::<Renamed>(key).await?;
-            carol.mint_for(&carol.host(InHand), key).await?;
+            carol.mint::<Kept>(key).outright().await?;
+            carol.mint::<Renamed>(key).outright().await?;
+            carol.mint_for(&carol.host(InHand), key).outright().await?;
         }
         node.shutdown().await;
 

@@ -135,7 +135,7 @@ mod tests {
     #[crate::object]
     impl Thing {
         pub async fn share(&self) -> Result<Ticket> {
-            Ok(Peer::current().unwrap().mint::<Thing>("thing").await?.into_ticket())
+            Ok(Peer::current().unwrap().mint::<Thing>("thing").under(&crate::access()?).await?.into_ticket())
         }
     }
 
@@ -147,7 +147,7 @@ mod tests {
         let term = tenant.serving().await?;
         let records = || term.scan(tenant.space.all().to_vec()).collect::<Result<Vec<_>>>();
         let chain = async || {
-            let first = carol.mint::<Thing>("thing").await?;
+            let first = carol.mint::<Thing>("thing").outright().await?;
             let mut last = first.ticket().clone();
             for _ in 0..10 {
                 last = carol.open::<Thing>(&last).share().await?;

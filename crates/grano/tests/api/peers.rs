@@ -87,7 +87,7 @@ async fn a_gift_that_is_passed_on_at_once_within_a_node_outlives_its_first_recip
     let site = Site::with(Node::builder().temporary().restore(|_| Ok(Bot::default()))).await;
     let bob = site.node.peer("bob").await?;
     for round in 0..20 {
-        let ticket = bob.mint::<Bot>(&round.to_string()).await?.ticket().clone();
+        let ticket = bob.mint::<Bot>(&round.to_string()).outright().await?.ticket().clone();
         // In odd rounds the open has to restore the bot, which the forwarder then keeps in memory.
         let _early = if round % 2 == 0 { Some(bob.open::<Bot>(&ticket).await?) } else { None };
         let alice = site.node.transient_peer();

@@ -25,7 +25,7 @@ impl Scene {
         let nodes = [network.node(brief()).await.unwrap(), network.node(brief().temporary()).await.unwrap()];
         let (alice, carol) = (nodes[0].transient_peer(), nodes[1].peer("carol").await.unwrap());
         let doc = carol.host(Doc::counted(&census));
-        let grant = carol.mint_for(&doc, "doc").await.unwrap();
+        let grant = carol.mint_for(&doc, "doc").outright().await.unwrap();
         Self { network, _nodes: nodes, alice, carol, doc, grant, census }
     }
 

@@ -60,7 +60,7 @@ fn a_revoked_ticket_is_an_error() {
         let ((_a, alice), (_b, bob)) = (site().await?, site().await?);
         let (host, _) = site_with(Node::builder().temporary().restore(|_: &str| Ok(Doc))).await?;
         let carol = host.peer("carol").await?;
-        let grant = carol.mint::<Doc>("plan").await?;
+        let grant = carol.mint::<Doc>("plan").outright().await?;
         carol.revoke(grant.id()).await?;
         assert!(bob.open::<Doc>(grant.ticket()).await.is_err());
         let desk = offer(&bob, Desk(offer(&carol, Store, &bob).await?), &alice).await?;

@@ -63,7 +63,7 @@ fn restore_waits_for_the_old_drop() {
             Ok(Journal)
         });
         let node = start(builder).await?;
-        let grant = node.peer("carol").await?.mint::<Journal>("daily").await?;
+        let grant = node.peer("carol").await?.mint::<Journal>("daily").outright().await?;
         let alice = node.transient_peer();
 
         let (began, mut tries) = (Instant::now(), 0);

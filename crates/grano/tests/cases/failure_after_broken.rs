@@ -14,7 +14,7 @@ fn a_reference_that_was_reported_revoked_has_a_failure() {
         let node = start(Node::builder().temporary()).await?;
         let (carol, (_node, alice)) = (node.peer("carol").await?, site().await?);
         let own = carol.host(Doc);
-        let grant = carol.mint_for(&own, "doc").await?;
+        let grant = carol.mint_for(&own, "doc").outright().await?;
         let doc = alice.open::<Doc>(grant.ticket()).await?;
 
         carol.revoke(grant.id()).await?;

@@ -74,9 +74,9 @@ async fn workspace() -> Result<Workspace> {
     let (dave, carol) = (daves_node.peer("dave").await?, carols_node.peer("carol").await?);
     let (alices_node, alice) = site().await?;
     let daves_doc = dave.host(Doc::default());
-    let ticket = dave.mint_for(&daves_doc, "doc").await?.into_ticket();
+    let ticket = dave.mint_for(&daves_doc, "doc").outright().await?.into_ticket();
     let folder = carol.host(Folder(carol.open(&ticket).await?));
-    let grant = carol.mint_for(&folder, "folder").await?;
+    let grant = carol.mint_for(&folder, "folder").outright().await?;
     let shared = alice.open(grant.ticket()).await?;
     Ok(Workspace {
         daves_doc,

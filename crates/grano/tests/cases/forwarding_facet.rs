@@ -33,7 +33,12 @@ impl Doc {
     }
 
     pub async fn share(&self) -> Result<Ticket> {
-        Ok(Peer::current().unwrap().mint_for(&grano::this::<Doc>(), "doc").await?.into_ticket())
+        Ok(Peer::current()
+            .unwrap()
+            .mint_for(&grano::this::<Doc>(), "doc")
+            .under(&grano::access()?)
+            .await?
+            .into_ticket())
     }
 }
 
@@ -68,8 +73,8 @@ async fn workspace() -> Result<Workspace> {
     let (dave, carol) = (daves_node.peer("dave").await?, carols_node.peer("carol").await?);
     let (alices_node, alice) = site().await?;
     let doc = dave.host(Doc::default());
-    let own = carol.host(Role(carol.open(dave.mint_for(&doc, "doc").await?.ticket()).await?));
-    let grant = carol.mint_for(&own, "role").await?;
+    let own = carol.host(Role(carol.open(dave.mint_for(&doc, "doc").outright().await?.ticket()).await?));
+    let grant = carol.mint_for(&own, "role").outright().await?;
     let role = alice.open(grant.ticket()).await?;
     Ok(Workspace { doc, carol, grant, alice, role, _kept: ([daves_node, carols_node, alices_node], own) })
 }

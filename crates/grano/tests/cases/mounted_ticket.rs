@@ -45,8 +45,8 @@ fn a_document_that_went_through_a_mounted_box_ends_with_the_share() {
         let (carol, (_node, alice)) = (node.peer("carol").await?, site().await?);
         let secret = carol.host(Folder { doc: Some(carol.host(Doc)), mounted: None });
         let public = carol.host(Folder::default());
-        let share = carol.mint_for(&secret, "secret").await?;
-        let drop_box = carol.mint_for(&public, "public").first_contact().await?.into_ticket();
+        let share = carol.mint_for(&secret, "secret").outright().await?;
+        let drop_box = carol.mint_for(&public, "public").first_contact().outright().await?.into_ticket();
 
         let folder = alice.open::<Folder>(share.ticket()).await?;
         folder.mount(drop_box.clone()).await?;

@@ -37,7 +37,7 @@ fn the_owner_keeps_a_document_that_a_revoked_editor_had_moved() {
         let node = start(Node::builder().temporary()).await?;
         let (carol, (_node, alice)) = (node.peer("carol").await?, site().await?);
         let folder = carol.host(Folder([("draft".into(), carol.host(Doc))].into()));
-        let grant = carol.mint_for(&folder, "folder").await?;
+        let grant = carol.mint_for(&folder, "folder").outright().await?;
 
         let shared = alice.open::<Folder>(grant.ticket()).await?;
         shared.put("final", shared.take("draft").await?).await?;

@@ -24,7 +24,7 @@ impl Shelf {
 
     pub async fn share(&self) -> grano::Result<grano::Ticket> {
         let peer = grano::Peer::current().unwrap();
-        Ok(peer.mint_for(&grano::this::<Self>(), "folder").await?.into_ticket())
+        Ok(peer.mint_for(&grano::this::<Self>(), "folder").under(&grano::access()?).await?.into_ticket())
     }
 
     pub fn whose(&self) -> Option<GrantId> {
@@ -41,8 +41,10 @@ fn an_object_that_another_node_hands_out_keeps_its_own_grant() {
             (site_with(Node::builder().temporary()).await?, site().await?, site().await?);
         let carol = host.peer("carol").await?;
         let (folder, office) = (carol.host(Shelf::default()), carol.host(Shelf::default()));
-        let (hers, his) =
-            (carol.mint_for(&folder, "folder").await?, carol.mint_for(&office, "office").await?);
+        let (hers, his) = (
+            carol.mint_for(&folder, "folder").outright().await?,
+            carol.mint_for(&office, "office").outright().await?,
+        );
         let shelf = dave.host(Shelf(Some(dave.open(his.ticket()).await?)));
         folder.put(give(&dave, &shelf, &carol).await?).await?;
 
@@ -67,7 +69,7 @@ fn a_gate_that_another_node_puts_on_hides_no_grant_that_the_reference_had() {
         let carol = host.peer("carol").await?;
         let (folder, shelf) = (carol.host(Shelf::default()), dave.host(Shelf::default()));
         folder.put(give(&dave, &shelf, &carol).await?).await?;
-        let hers = carol.mint_for(&folder, "folder").await?;
+        let hers = carol.mint_for(&folder, "folder").outright().await?;
         let shared = alice.open::<Shelf>(hers.ticket()).await?;
         give(&dave, &shelf, &alice).await?.put(&shared).await?;
 

@@ -29,7 +29,8 @@ fn two_restores_that_need_each_other() {
         };
         let node = start(Node::builder().temporary().restore_with(restore)).await?;
         let carol = node.peer("carol").await?;
-        let (left, right) = (carol.mint::<Page>("left").await?, carol.mint::<Page>("right").await?);
+        let (left, right) =
+            (carol.mint::<Page>("left").outright().await?, carol.mint::<Page>("right").outright().await?);
         tickets.set([left.ticket().clone(), right.into_ticket()]).unwrap();
 
         let (_a, alice) = site().await?;
@@ -53,7 +54,7 @@ fn a_restore_that_hangs_once() {
             }
         };
         let node = start(Node::builder().temporary().restore_with(restore)).await?;
-        let grant = node.peer("carol").await?.mint::<Page>("home").await?;
+        let grant = node.peer("carol").await?.mint::<Page>("home").outright().await?;
 
         let (_a, alice) = site().await?;
         let retrying = async {

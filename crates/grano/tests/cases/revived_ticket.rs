@@ -40,7 +40,7 @@ fn a_ticket_that_was_refused_stays_refused_after_a_restart() {
         };
         let (node, alice, dave) = (carols_node().await?, network.peer().await, network.peer().await);
         let carol = node.peer("carol").await?;
-        let grant = carol.mint::<Folder>("plans").await?;
+        let grant = carol.mint::<Folder>("plans").outright().await?;
         let folder = alice.open::<Folder>(grant.ticket()).await?;
         folder.put(&give(&dave, &dave.host(Doc), &alice).await?).await?;
         let doc = folder.get().await?;

@@ -51,7 +51,7 @@ async fn scene() -> Result<Scene> {
     let carol = c.peer("carol").await?;
     let (latest, told) = (watch::Sender::new(String::new()), Arc::<AtomicUsize>::default());
     let hosted = carol.host(Feed { latest: latest.clone(), told: told.clone() });
-    let grant = carol.mint_for(&hosted, "feed").await?;
+    let grant = carol.mint_for(&hosted, "feed").outright().await?;
     let feed = alice.open(grant.ticket()).await?;
     Ok(Scene { _nodes: [a, c], carol, grant, feed, _hosted: hosted, latest, told })
 }
@@ -115,7 +115,8 @@ fn a_revocation_does_not_wait_out_a_method_that_blocks() {
             })
         };
         let store = carol.host(Store(meeting.clone()));
-        let (grant, (lent, revoker)) = (carol.mint_for(&store, "store").await?, store.revocable()?);
+        let (grant, (lent, revoker)) =
+            (carol.mint_for(&store, "store").outright().await?, store.revocable()?);
         let opened = alice.open::<Store>(grant.ticket()).await?;
         for (shared, is_ticket) in [(opened, true), (lent, false)] {
             let query = shared.query();

@@ -51,7 +51,7 @@ fn a_job_that_has_started_is_finished() {
         let host = start(builder()).await?;
         let (address, bob) = (host.local_addr(), host.peer("bob").await?);
         bob.create("bot", Bot { done: 0 }).await?;
-        let grant = bob.mint::<Bot>("bot").first_contact().await?;
+        let grant = bob.mint::<Bot>("bot").first_contact().outright().await?;
         let ((_a, alice), (_c, carol)) = (site().await?, site().await?);
         let doc = offer(&carol, Doc(0), &alice).await?;
 

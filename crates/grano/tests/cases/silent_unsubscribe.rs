@@ -50,7 +50,7 @@ fn a_subscriber_is_told_or_still_hears() {
         let (carol, (_alices, alice), (_bobs, bob)) =
             (node.peer("carol").await?, site().await?, site().await?);
         let own = carol.create("plan", Doc { text: "Draft.".into(), ..Doc::default() }).await?;
-        let ticket = carol.mint::<Doc>("plan").await?.into_ticket();
+        let ticket = carol.mint::<Doc>("plan").outright().await?.into_ticket();
         let (doc, listener) = (alice.open::<Doc>(&ticket).await?, alice.host(Listener::default()));
         doc.subscribe(&listener).await?;
 
@@ -84,7 +84,7 @@ fn a_rollback_that_drops_no_subscriber_breaks_nothing_and_one_who_is_told_can_re
         let node = start(Node::builder().temporary().saved::<Doc>()).await?;
         let (carol, (_alices, alice)) = (node.peer("carol").await?, site().await?);
         carol.create("plan", Doc { text: "Draft.".into(), ..Doc::default() }).await?;
-        let ticket = carol.mint::<Doc>("plan").await?.into_ticket();
+        let ticket = carol.mint::<Doc>("plan").outright().await?.into_ticket();
         let (doc, listener) = (alice.open::<Doc>(&ticket).await?, alice.host(Listener::default()));
         assert!(doc.write("").await.is_err());
         doc.subscribe(&listener).await?;

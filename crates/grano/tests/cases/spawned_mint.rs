@@ -1,26 +1,40 @@
-//! A ticket that a method mints in a task of its own peer ends with the caller's access, or the mint fails.
+//! A ticket that is minted for a shared call ends with the caller's access, whichever task or worker mints it.
+
+use std::sync::Arc;
+
+use grano::{Access, ErrorKind, Node, Peer, Result, Ticket, Trace};
+use tokio::sync::{mpsc, oneshot};
 
 use crate::support::{case, site, start};
-use grano::{Node, Peer, Result, Ticket};
 
 struct Doc;
 
 #[grano::object]
-impl Doc {
-    pub fn read(&self) {}
+impl Doc {}
 
-    /// Mints side by side, so that the tickets share one write to the ledger.
-    pub async fn invite(&self, guests: Vec<String>) -> Result<Vec<Ticket>> {
-        let owner = Peer::current().unwrap();
-        let mint = |guest| {
-            let peer = owner.clone();
-            owner.spawn(async move { peer.mint::<Doc>("plan").label(guest).await })
-        };
-        let mut tickets = Vec::new();
-        for task in guests.into_iter().map(mint).collect::<Vec<_>>() {
-            tickets.push(task.await??.into_ticket());
-        }
-        Ok(tickets)
+type Job = (Access, oneshot::Sender<Result<Ticket>>);
+
+#[derive(Trace)]
+struct Desk {
+    /// No shared call cloned this handle.
+    #[trace(skip)]
+    owner: Arc<Peer>,
+    #[trace(skip)]
+    worker: mpsc::UnboundedSender<Job>,
+}
+
+async fn invitation(owner: Arc<Peer>, access: Access) -> Result<Ticket> {
+    Ok(owner.mint::<Doc>("plan").under(&access).await?.into_ticket())
+}
+
+#[grano::object]
+impl Desk {
+    pub async fn invite(&self) -> Result<Vec<Ticket>> {
+        let (access, (answer, from_worker)) = (grano::access()?, oneshot::channel());
+        let in_task = self.owner.spawn(invitation(self.owner.clone(), access.clone()));
+        let in_tokio = tokio::spawn(invitation(self.owner.clone(), access.clone()));
+        self.worker.send((access, answer)).unwrap();
+        Ok(vec![in_task.await??, in_tokio.await.unwrap()?, from_worker.await.unwrap()?])
     }
 }
 
@@ -28,43 +42,30 @@ impl Doc {
 fn an_invitation_ends_with_the_inviter() {
     case(async {
         let node = start(Node::builder().temporary().restore(|_| Ok(Doc))).await?;
-        let (carol, (_node, alice)) = (node.peer("carol").await?, site().await?);
-        let grant = carol.mint::<Doc>("plan").await?;
-        let Ok(tickets) = alice.open::<Doc>(grant.ticket()).invite(vec!["Frank".to_owned()]).await else {
-            return Ok(());
-        };
+        let (carol, (_node, alice)) = (Arc::new(node.peer("carol").await?), site().await?);
+        let ((worker, mut jobs), owner) = (mpsc::unbounded_channel::<Job>(), carol.clone());
+        tokio::spawn(async move {
+            while let Some((access, answer)) = jobs.recv().await {
+                _ = answer.send(invitation(owner.clone(), access).await);
+            }
+        });
+        let desk = carol.host(Desk { owner: carol.clone(), worker });
+        let grant = carol.mint_for(&desk, "desk").outright().await?;
+        let (hers, own) = (alice.open::<Desk>(grant.ticket()).invite().await?, desk.invite().await?);
+        for ticket in &hers {
+            alice.open::<Doc>(ticket).await?;
+        }
         carol.revoke(grant.id()).await?;
 
-        assert!(alice.open::<Doc>(&tickets[0]).read().await.is_err(), "the invitation still works");
+        for (hers, own) in hers.iter().zip(&own) {
+            assert_eq!(alice.open::<Doc>(hers).await.unwrap_err().kind(), ErrorKind::Refused);
+            alice.open::<Doc>(own).await?;
+        }
         Ok(())
     });
-}
-
-struct Desk(Peer);
-
-#[grano::object]
-impl Desk {
-    pub async fn invite(&self) -> Result<Ticket> {
-        let owner = self.0.clone();
-        let minting = tokio::spawn(async move { owner.mint::<Doc>("plan").await });
-        Ok(minting.await.unwrap()?.into_ticket())
-    }
-
-    pub fn another(&self) -> grano::Ref<Desk> {
-        grano::Ref::outright(&grano::Ref::new(Desk(self.0.clone())))
-    }
 }
 
 #[test]
-fn a_tokio_task_mints_nothing_with_a_handle_that_a_shared_call_cloned() {
-    case(async {
-        let node = start(Node::builder().temporary().restore(|_| Ok(Doc))).await?;
-        let (carol, (_node, alice)) = (node.peer("carol").await?, site().await?);
-        let desk = carol.host(Desk(carol.clone()));
-        let shared = alice.open::<Desk>(carol.mint_for(&desk, "desk").await?.ticket()).await?;
-        assert!(shared.invite().await.unwrap_err().message().contains("mint in the shared method itself"));
-        desk.invite().await?;
-        shared.another().invite().await?;
-        Ok(())
-    });
+fn there_is_no_access_outside_a_call() {
+    assert_eq!(grano::access().unwrap_err().kind(), ErrorKind::Invalid);
 }

@@ -51,7 +51,7 @@ async fn pipelined_large_puts_are_all_saved() -> Result<()> {
     let (host, client) = (builder(&site).start().await?, Node::builder().threads(2).start().await?);
     let carol = host.peer("carol").await?;
     carol.create("store", Store::default()).await?;
-    let grant = carol.mint::<Store>("store").await?;
+    let grant = carol.mint::<Store>("store").outright().await?;
     let store = client.transient_peer().open::<Store>(grant.ticket()).await?;
     let (content, mut puts) = (filler(7_000_000), Vec::new());
     for name in 0..20 {
@@ -105,7 +105,7 @@ async fn a_tenants_burst_neither_fails_nor_holds_up_its_neighbours() -> Result<(
     let burst = tokio::spawn(try_join_all(bumps));
     let mut passed = 0;
     while !burst.is_finished() {
-        tokio::try_join!(small.bump(), large.bump(), dave.mint::<Store>("large").into_future())?;
+        tokio::try_join!(small.bump(), large.bump(), dave.mint::<Store>("large").outright())?;
         passed += 1;
     }
     burst.await.unwrap()?;

@@ -22,11 +22,17 @@ impl Binder {
     }
 
     pub async fn share(&self, key: String) -> Result<Ticket> {
-        Ok(Peer::current().unwrap().mint::<Binder>(&key).await?.into_ticket())
+        Ok(Peer::current().unwrap().mint::<Binder>(&key).under(&grano::access()?).await?.into_ticket())
     }
 
     pub async fn invite(&self, key: String) -> Result<Ticket> {
-        Ok(Peer::current().unwrap().mint::<Binder>(&key).first_contact().await?.into_ticket())
+        Ok(Peer::current()
+            .unwrap()
+            .mint::<Binder>(&key)
+            .first_contact()
+            .under(&grano::access()?)
+            .await?
+            .into_ticket())
     }
 }
 
@@ -42,7 +48,7 @@ async fn a_deletion_revives_no_descendant_of_a_revoked_grant() -> Result<()> {
     for key in ["top", "plans", "budget"] {
         carol.create(key, Binder::default()).await?;
     }
-    let top = carol.mint::<Binder>("top").await?;
+    let top = carol.mint::<Binder>("top").outright().await?;
     let opened = alice.open::<Binder>(top.ticket()).await?;
     let plans = try_join_all((0..1000).map(|_| opened.share("plans".to_owned()))).await?;
     let first = plans.iter().min_by_key(|ticket| ticket.grant_id().to_string()).unwrap();
@@ -58,7 +64,7 @@ async fn a_deletion_revives_no_descendant_of_a_revoked_grant() -> Result<()> {
 
 /// Has `peer`'s binder hold one of `other`'s, by a grant of his.
 async fn mount(peer: &Peer, other: &Peer) -> Result<GrantId> {
-    let grant = other.mint::<Binder>("own").await?;
+    let grant = other.mint::<Binder>("own").outright().await?;
     peer.load::<Binder>("own").await?.hold(peer.open(grant.ticket()).await?).await?;
     Ok(grant.id())
 }
@@ -76,7 +82,7 @@ async fn a_method_is_never_told_a_neighbours_grant() -> Result<()> {
     let node = node().await?;
     let ([carol, dave], frank) = (tenants(&node, ["carol", "dave"]).await?, node.transient_peer());
     let daves = mount(&carol, &dave).await?;
-    let bobs = carol.mint::<Binder>("own").await?;
+    let bobs = carol.mint::<Binder>("own").outright().await?;
     let franks = frank.open::<Binder>(bobs.ticket()).share("own").await?;
     assert_eq!(frank.open::<Binder>(&franks).inner().grant().await?, Some(daves));
     Ok(())
@@ -89,9 +95,9 @@ async fn a_tenants_removal_ends_no_neighbours_grant() -> Result<()> {
     let start = async || site.builder().saved::<Binder>().listen(&site.contact().hints[0]).await;
     let node = start().await?;
     let [carol, dave, _] = tenants(&node, ["carol", "dave", "erin"]).await?;
-    let daves = dave.mint::<Binder>("own").first_contact().await?;
+    let daves = dave.mint::<Binder>("own").first_contact().outright().await?;
     carol.load::<Binder>("own").await?.hold(carol.open(daves.ticket()).await?).await?;
-    let carols = carol.mint::<Binder>("own").await?;
+    let carols = carol.mint::<Binder>("own").outright().await?;
     let under = node.transient_peer().open::<Binder>(carols.ticket()).inner().invite("own").await?;
     node.shutdown().await;
 

@@ -21,7 +21,7 @@ fn host() -> Peer {
 }
 
 async fn share_note() -> Result<Ticket> {
-    Ok(host().mint::<Note>("note").await?.into_ticket())
+    Ok(host().mint::<Note>("note").under(&grano::access()?).await?.into_ticket())
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,7 +64,7 @@ impl Role {
 
     pub async fn share_itself(&mut self, is_outright: bool) -> Result<Ticket> {
         let mint = host().mint_for(&grano::this::<Self>(), "roof");
-        Ok(if is_outright { mint.outright() } else { mint }.await?.into_ticket())
+        Ok(if is_outright { mint.outright() } else { mint.under(&grano::access()?) }.await?.into_ticket())
     }
 
     pub async fn linger(&self) {
@@ -136,10 +136,10 @@ async fn a_deletion_ends_what_came_through_any_facet_before_it_returns() -> Resu
     let in_hand: Vec<_> =
         try_join_all(in_hand).await?.into_iter().map(|it| carol.host(Role(Some(it)))).collect();
     let grants = [
-        carol.mint_for(&in_hand[0], "roof/member").await?,
-        carol.mint_for(&in_hand[1], "member@roof").await?,
-        carol.mint::<Role>("alice@roof").await?,
-        carol.mint::<Role>("roof/busy").await?,
+        carol.mint_for(&in_hand[0], "roof/member").outright().await?,
+        carol.mint_for(&in_hand[1], "member@roof").outright().await?,
+        carol.mint::<Role>("alice@roof").outright().await?,
+        carol.mint::<Role>("roof/busy").outright().await?,
     ];
     let roles = grants.each_ref().map(|grant| alice.open::<Role>(grant.ticket()).into_ref());
     let children = try_join_all(roles.iter().map(|role| role.share())).await?;
@@ -160,7 +160,8 @@ async fn a_deletion_ends_what_came_through_any_facet_before_it_returns() -> Resu
 async fn a_deletion_finds_a_facet_that_was_last_opened_before_a_restart() -> Result<()> {
     let site = Site::new();
     let (node, carol, alice) = office(&site).await?;
-    let child = alice.open::<Role>(carol.mint::<Role>("alice@roof").await?.ticket()).share().await?;
+    let child =
+        alice.open::<Role>(carol.mint::<Role>("alice@roof").outright().await?.ticket()).share().await?;
     node.shutdown().await;
 
     let (_node, carol, alice) = office(&site).await?;
@@ -181,7 +182,7 @@ async fn a_restart_resumes_revoking_the_grants_of_a_deleted_objects_facets() -> 
         })
     };
     let (node, carol, alice) = start(builder(), &site).await?;
-    let child = alice.open::<Role>(carol.mint::<Role>("roof").await?.ticket()).share().await?;
+    let child = alice.open::<Role>(carol.mint::<Role>("roof").outright().await?.ticket()).share().await?;
 
     is_stuck.store(true, SeqCst);
     let is_gone = eventually("the plan is gone", async || carol.saved_objects().await == Ok(vec![]));
@@ -201,7 +202,7 @@ async fn a_restart_resumes_revoking_the_grants_of_a_deleted_objects_facets() -> 
 async fn a_facet_outlasts_its_objects_idling_and_not_its_deletion() -> Result<()> {
     let site = Site::new();
     let (_node, carol, alice) = office(&site).await?;
-    let grant = carol.mint::<Role>("roof/preview").await?;
+    let grant = carol.mint::<Role>("roof/preview").outright().await?;
     let preview = alice.open::<Role>(grant.ticket()).await?;
     let objects = carol.raw().stats().objects;
     let has_idled = async || {
@@ -231,7 +232,7 @@ async fn a_facet_may_stand_on_more_objects_than_a_reference_has_gates() -> Resul
     let node = Node::builder().temporary().saved::<Plan>().restore_with(index).start().await?;
     let carol = node.peer("carol").await?;
     try_join_all((0..1100).map(async |key| carol.create(&key.to_string(), Plan).await)).await?;
-    carol.open::<Visit>(carol.mint::<Visit>("index").await?.ticket()).await.map(drop)
+    carol.open::<Visit>(carol.mint::<Visit>("index").outright().await?.ticket()).await.map(drop)
 }
 
 #[tokio::test]
@@ -239,7 +240,7 @@ async fn a_ticket_for_a_cast_reference_ends_with_its_saved_object() -> Result<()
     let site = Site::new();
     let (_node, carol, alice) = office(&site).await?;
     let plan = carol.load::<Plan>("roof").await?;
-    let grant = carol.mint_for(&plan.clone().cast::<Any>(), "for Alice").await?;
+    let grant = carol.mint_for(&plan.clone().cast::<Any>(), "for Alice").outright().await?;
     let opened = alice.open::<Plan>(grant.ticket()).await?;
     assert_eq!(opened.serving().await?.0.unwrap(), "roof");
 
@@ -253,7 +254,8 @@ async fn a_reshare_ends_with_a_parents_object_that_nothing_can_rebuild() -> Resu
     let site = Site::new();
     let (node, carol, alice) = office(&site).await?;
     let visit = carol.host(Visit);
-    let child = alice.open::<Visit>(carol.mint_for(&visit, "alice").await?.ticket()).share().await?;
+    let child =
+        alice.open::<Visit>(carol.mint_for(&visit, "alice").outright().await?.ticket()).share().await?;
     alice.open::<Note>(&child).await?;
     node.shutdown().await;
 
@@ -268,7 +270,8 @@ async fn a_facet_that_mints_itself_is_no_other_holders() -> Result<()> {
     let site = Site::new();
     let (_node, carol, alice) = office(&site).await?;
     for is_outright in [false, true] {
-        let (alices, bobs) = (carol.mint::<Plan>("roof").await?, carol.mint::<Role>("roof").await?);
+        let (alices, bobs) =
+            (carol.mint::<Plan>("roof").outright().await?, carol.mint::<Role>("roof").outright().await?);
         let hers = alice.open::<Plan>(alices.ticket()).role().await?;
         hers.share_itself(is_outright).await?;
         let his = alice.open::<Role>(bobs.ticket()).await?;
@@ -283,7 +286,7 @@ async fn a_facet_that_mints_itself_is_no_other_holders() -> Result<()> {
 async fn a_facet_that_is_minted_under_a_revocable_reference_is_no_other_holders() -> Result<()> {
     let site = Site::new();
     let (_node, carol, alice) = office(&site).await?;
-    let bobs = carol.mint::<Role>("roof").await?;
+    let bobs = carol.mint::<Role>("roof").outright().await?;
     let (shared, revoker) = carol.load::<Plan>("roof").await?.revocable()?;
     let _hers = grano::testing::give(&carol, &shared, &alice).await?.publish_role().await?;
     let his = alice.open::<Role>(bobs.ticket()).await?;
@@ -297,7 +300,7 @@ async fn a_facet_that_is_minted_under_another_nodes_share_is_no_other_holders() 
     let site = Site::new();
     let (_node, carol, alice) = office(&site).await?;
     let far = Node::builder().listen("127.0.0.1:0").await?;
-    let (bobs, dave) = (carol.mint::<Role>("roof").await?, far.transient_peer());
+    let (bobs, dave) = (carol.mint::<Role>("roof").outright().await?, far.transient_peer());
     let plan = grano::testing::give(&carol, &carol.load::<Plan>("roof").await?, &dave).await?;
     let (shelf, revoker) = dave.host(Shelf(plan)).revocable()?;
     let _hers = grano::testing::give(&dave, &shelf, &alice).await?.plan().publish_role().await?;
@@ -312,7 +315,7 @@ async fn deleting_a_namesake_excuses_a_call_from_no_revocation() -> Result<()> {
     let site = Site::new();
     let (_node, carol, alice) = start(with_types(site.builder()).restore(|_| Ok(Namesake)), &site).await?;
     carol.create("draft", Plan).await?;
-    let grant = carol.mint::<Namesake>("draft").await?;
+    let grant = carol.mint::<Namesake>("draft").outright().await?;
     let waiting = alice.open::<Namesake>(grant.ticket()).delete_and_linger();
     eventually("the draft is gone", async || carol.saved_objects().await.is_ok_and(|it| it.len() == 1)).await;
     carol.revoke(grant.id()).await?;
@@ -328,7 +331,7 @@ async fn a_facet_that_deletes_its_namesake_answers_only_a_caller_who_was_not_rev
     let mut calls = Vec::new();
     for key in ["draft", "memo"] {
         carol.create(key, Plan).await?;
-        let grant = carol.mint::<Role>(key).await?;
+        let grant = carol.mint::<Role>(key).outright().await?;
         calls.push((alice.open::<Role>(grant.ticket()).delete_and_linger(), grant));
     }
     eventually("both are gone", async || carol.saved_objects().await.is_ok_and(|it| it.len() == 1)).await;
@@ -364,14 +367,16 @@ impl Window {
 async fn a_facet_is_restored_again_only_once_a_reference_from_its_restore_has_broken() -> Result<()> {
     let site = Site::new();
     let daves = site.start().await;
-    let entry = daves.peer("dave").await?.mint::<Note>("plan").await?.into_ticket();
+    let entry = daves.peer("dave").await?.mint::<Note>("plan").outright().await?.into_ticket();
     let restore = move |carol: Peer, _| {
         let note = carol.open(&entry);
         async move { Ok(Window(note.await?, Vec::new())) }
     };
     let node = Node::builder().temporary().restore_with(restore).listen("127.0.0.1:0").await?;
-    let (ticket, alice) =
-        (node.peer("carol").await?.mint::<Window>("plan").await?.into_ticket(), node.transient_peer());
+    let (ticket, alice) = (
+        node.peer("carol").await?.mint::<Window>("plan").outright().await?.into_ticket(),
+        node.transient_peer(),
+    );
     let held = alice.open::<Window>(&ticket).await?;
 
     let bobs = Node::builder().start().await?;
@@ -403,7 +408,8 @@ async fn a_reshares_open_references_end_with_its_parents_object() -> Result<()> 
     let site = Site::new();
     let (_node, carol, alice) = office(&site).await?;
     let visit = carol.host(Visit);
-    let child = alice.open::<Visit>(carol.mint_for(&visit, "alice").await?.ticket()).share().await?;
+    let child =
+        alice.open::<Visit>(carol.mint_for(&visit, "alice").outright().await?.ticket()).share().await?;
     let note = alice.open::<Note>(&child).await?;
     drop(visit);
     let ended = timeout(Duration::from_secs(60), note.broken()).await.expect("it goes on working");
@@ -417,7 +423,7 @@ async fn a_deletion_ends_a_facet_whose_restore_rewords_the_refusal() -> Result<(
     let reworded =
         |peer, key| async { Role::load(peer, key).await.map_err(|it| grano::Error::new(it.kind(), "gone")) };
     let (_node, carol, alice) = start(site.builder().saved::<Plan>().restore_with(reworded), &site).await?;
-    let child = alice.open::<Role>(carol.mint::<Role>("roof").await?.ticket()).share().await?;
+    let child = alice.open::<Role>(carol.mint::<Role>("roof").outright().await?.ticket()).share().await?;
     assert!(carol.delete::<Plan>("roof").await?);
     assert_refused(&alice, &child).await;
     Ok(())
@@ -436,9 +442,9 @@ async fn a_deletion_ends_a_facet_in_memory_however_that_came_by_its_object() -> 
     let (carol, alice) = (node.peer("carol").await?, node.transient_peer());
     let (in_hand, mut roles) = (carol.host(Role(None)), Vec::new());
     for key in ["creator", "roof/preview", "alice@roof"] {
-        roles.push(alice.open::<Role>(carol.mint::<Role>(key).await?.ticket()).await?);
+        roles.push(alice.open::<Role>(carol.mint::<Role>(key).outright().await?.ticket()).await?);
     }
-    roles.push(alice.open::<Role>(carol.mint_for(&in_hand, "roof").await?.ticket()).await?);
+    roles.push(alice.open::<Role>(carol.mint_for(&in_hand, "roof").outright().await?.ticket()).await?);
 
     assert!(carol.delete::<Plan>("roof").await?);
     assert!(roles.iter().all(|role| Ref::failure(role).is_some()));
@@ -457,7 +463,7 @@ impl Veil {
     }
 
     pub async fn share_itself(&mut self) -> Result<Ticket> {
-        Ok(host().mint_for(&grano::this::<Self>(), "roof").await?.into_ticket())
+        Ok(host().mint_for(&grano::this::<Self>(), "roof").under(&grano::access()?).await?.into_ticket())
     }
 }
 
@@ -471,13 +477,17 @@ impl Tailor {
     }
 
     pub async fn share_veil(&self) -> Result<Ticket> {
-        Ok(host().mint_for(&self.veil(), "roof").await?.into_ticket())
+        Ok(host().mint_for(&self.veil(), "roof").under(&grano::access()?).await?.into_ticket())
     }
 
     /// A role in front of a role in front of this.
     pub async fn share_layers(&self) -> Result<Ticket> {
         let inner = Ref::new(Role(Some(grano::this())));
-        Ok(host().mint_for(&Ref::new(Role(Some(inner.cast()))), "roof").await?.into_ticket())
+        Ok(host()
+            .mint_for(&Ref::new(Role(Some(inner.cast()))), "roof")
+            .under(&grano::access()?)
+            .await?
+            .into_ticket())
     }
 }
 
@@ -488,13 +498,13 @@ async fn a_facet_that_may_hide_the_sharers_reference_is_no_other_holders() -> Re
     let (_node, carol, alice) =
         start(with_types(site.builder()).saved::<Tailor>().restore_with(veil), &site).await?;
     carol.create("tailor", Tailor).await?;
-    let tailor = alice.open::<Tailor>(carol.mint::<Tailor>("tailor").await?.ticket()).await?;
+    let tailor = alice.open::<Tailor>(carol.mint::<Tailor>("tailor").outright().await?.ticket()).await?;
     for refused in [tailor.share_veil().await, tailor.share_layers().await] {
         assert!(refused.unwrap_err().message().contains("use `mint` with its key"));
     }
 
     // A busy object cannot be looked into until it is opened.
-    let (bobs, hers) = (carol.mint::<Veil>("roof").await?, tailor.veil().await?);
+    let (bobs, hers) = (carol.mint::<Veil>("roof").outright().await?, tailor.veil().await?);
     hers.share_itself().await?;
     let refused = alice.open::<Veil>(bobs.ticket()).await.unwrap_err();
     assert!(refused.message().contains("use `mint` with its key"));

@@ -45,7 +45,7 @@ async fn chain(holder: &Peer, first: &Ticket, length: usize) -> Result<Vec<Ticke
 #[tokio::test]
 async fn a_ticket_that_a_method_mints_ends_with_the_grant_of_its_call_unless_it_is_outright() -> Result<()> {
     let (site, [host, _client], carol, alice) = pair().await?;
-    let bobs = carol.mint::<Cabinet>("cabinet").await?;
+    let bobs = carol.mint::<Cabinet>("cabinet").outright().await?;
     let cabinet = alice.open::<Cabinet>(bobs.ticket()).await?;
     let shared = [
         cabinet.share("plan").await?,
@@ -91,7 +91,7 @@ async fn under_a_revocable_reference_only_an_outright_ticket_is_minted() -> Resu
 #[tokio::test]
 async fn a_first_contact_ticket_ends_only_itself_but_hides_no_membrane_above_it() -> Result<()> {
     let (_site, _nodes, carol, alice) = pair().await?;
-    let inbox = carol.mint::<Cabinet>("inbox").first_contact().await?;
+    let inbox = carol.mint::<Cabinet>("inbox").first_contact().outright().await?;
     assert!(carol.grant(inbox.id()).await?.unwrap().first_contact);
     let cabinet = alice.open::<Cabinet>(inbox.ticket()).await?;
     let (note, ticket) = (cabinet.note("draft").await?, cabinet.share("plan").await?);
@@ -100,7 +100,7 @@ async fn a_first_contact_ticket_ends_only_itself_but_hides_no_membrane_above_it(
     assert_eq!(note.key().await?, "draft");
     assert_eq!(alice.open::<Note>(&ticket).key().await?, "plan");
 
-    let bobs = carol.mint::<Cabinet>("cabinet").await?;
+    let bobs = carol.mint::<Cabinet>("cabinet").outright().await?;
     let invitation = alice.open::<Cabinet>(bobs.ticket()).invite().await?;
     let cabinet = alice.open::<Cabinet>(&invitation).await?;
     let (note, ticket) = (cabinet.note("draft").await?, cabinet.share("plan").await?);
@@ -118,7 +118,7 @@ async fn a_ticket_ends_when_an_ancestor_expires() -> Result<()> {
     // On a busy machine a short grant can expire before it is used.
     let mut lifetime = Duration::from_millis(500);
     let (ticket, note) = loop {
-        let grant = carol.mint::<Cabinet>("cabinet").expires_in(lifetime).await?;
+        let grant = carol.mint::<Cabinet>("cabinet").expires_in(lifetime).outright().await?;
         let using = async {
             let last = chain(&alice, grant.ticket(), 2).await?.remove(1);
             let ticket = alice.open::<Cabinet>(&last).share("plan").await?;
@@ -144,7 +144,7 @@ async fn another_tenants_ticket_ends_with_the_grant_or_the_peer_that_led_to_it()
     let deputy = carol.host(Deputy(dave.clone())).cast::<Cabinet>();
     let mut grants = Vec::new();
     for label in ["revoked", "removed"] {
-        let grant = carol.mint_for(&deputy, "deputy").label(label).await?;
+        let grant = carol.mint_for(&deputy, "deputy").label(label).outright().await?;
         grants.push((grant.id(), alice.open::<Deputy>(grant.ticket()).share().await?));
     }
     let page = carol.grant_tree(Some(grants[0].0)).await?.next_page(10).await?;
@@ -180,7 +180,7 @@ struct Deputy(Peer);
 #[grano::object]
 impl Deputy {
     pub async fn share(&self) -> Result<Ticket> {
-        Ok(self.0.mint::<Note>("dave's").await?.into_ticket())
+        Ok(self.0.mint::<Note>("dave's").under(&grano::access()?).await?.into_ticket())
     }
 }
 
@@ -188,7 +188,7 @@ impl Deputy {
 async fn a_chain_is_cut_at_a_keeper_and_stays_cut_at_home() -> Result<()> {
     let mut cluster = Cluster::on_sockets().await;
     let alice = cluster.alice.clone();
-    let first = cluster.carol().await.mint::<Cabinet>("cabinet").await?;
+    let first = cluster.carol().await.mint::<Cabinet>("cabinet").outright().await?;
     let tickets = chain(&alice, first.ticket(), 100).await?;
     cluster.close(0).await;
 
@@ -212,7 +212,7 @@ async fn a_chain_is_cut_at_a_keeper_and_stays_cut_at_home() -> Result<()> {
 #[tokio::test]
 async fn the_longest_chain_opens_after_a_restart_and_takes_no_more() -> Result<()> {
     let (site, [host, _client], carol, alice) = pair().await?;
-    let first = carol.mint::<Cabinet>("cabinet").await?;
+    let first = carol.mint::<Cabinet>("cabinet").outright().await?;
     let last = chain(&alice, first.ticket(), 1000).await?.pop().unwrap();
     host.shutdown().await;
 
@@ -229,11 +229,11 @@ async fn the_longest_chain_opens_after_a_restart_and_takes_no_more() -> Result<(
 #[tokio::test]
 async fn the_tree_shows_who_reshared_to_whom() -> Result<()> {
     let (_site, _nodes, carol, alice) = pair().await?;
-    let bob = carol.mint::<Cabinet>("cabinet").label("bob").await?;
+    let bob = carol.mint::<Cabinet>("cabinet").label("bob").outright().await?;
     let reshare = async |ticket: &Ticket, to: &str| alice.open::<Cabinet>(ticket).reshare(to).await;
     let (erin, frank) = (reshare(bob.ticket(), "erin").await?, reshare(bob.ticket(), "frank").await?);
     reshare(&erin, "grace").await?;
-    carol.mint::<Note>("plan").label("heidi").await?;
+    carol.mint::<Note>("plan").label("heidi").outright().await?;
 
     let mut branches =
         [(erin.grant_id(), vec![(1, "erin"), (2, "grace")]), (frank.grant_id(), vec![(1, "frank")])];
@@ -256,9 +256,9 @@ async fn the_tree_shows_who_reshared_to_whom() -> Result<()> {
 async fn a_grant_with_two_parents_is_shown_once_and_ends_with_either() -> Result<()> {
     let (_site, _nodes, carol, alice) = pair().await?;
     for revoked in 0..2 {
-        let given = carol.mint::<Note>("plan").await?;
+        let given = carol.mint::<Note>("plan").outright().await?;
         let courier = carol.host(Courier(carol.open(given.ticket()).await?));
-        let through = carol.mint_for(&courier, &format!("courier {revoked}")).await?;
+        let through = carol.mint_for(&courier, &format!("courier {revoked}")).outright().await?;
         let ticket = alice.open::<Courier>(through.ticket()).share().await?;
         let listed = carol.grant(ticket.grant_id()).await?.unwrap().parents;
         assert_eq!(BTreeSet::from_iter(listed), [through.id(), given.id()].into());
@@ -276,7 +276,7 @@ struct Courier(Ref<Note>);
 #[grano::object]
 impl Courier {
     pub async fn share(&self) -> Result<Ticket> {
-        Ok(Peer::current().unwrap().mint_for(&self.0, "plan").await?.into_ticket())
+        Ok(Peer::current().unwrap().mint_for(&self.0, "plan").under(&grano::access()?).await?.into_ticket())
     }
 }
 
@@ -284,10 +284,10 @@ impl Courier {
 async fn the_grants_of_one_object_come_in_pages_with_their_labels() -> Result<()> {
     let (_site, _nodes, carol, _) = pair().await?;
     for neighbour in ["", "pla", "plan\0", "plan/a", "plans"] {
-        carol.mint::<Note>(neighbour).await?;
+        carol.mint::<Note>(neighbour).outright().await?;
     }
-    carol.mint::<Cabinet>("plan").await?;
-    let mint = |n: usize| carol.mint::<Note>("plan").label(format!("für {n}\n")).into_future();
+    carol.mint::<Cabinet>("plan").outright().await?;
+    let mint = |n: usize| carol.mint::<Note>("plan").label(format!("für {n}\n")).outright();
     let minted = try_join_all((0..30).map(mint)).await?;
     try_join_all(minted[..10].iter().map(|grant| carol.revoke(grant.id()))).await?;
 
@@ -300,7 +300,7 @@ async fn the_grants_of_one_object_come_in_pages_with_their_labels() -> Result<()
     let expected: BTreeSet<_> = (10..30).map(|n| (minted[n].id(), format!("für {n}\n"))).collect();
     assert!(listed.into_iter().map(|grant| (grant.id, grant.label)).eq(expected));
 
-    let error = carol.mint::<Note>("plan").label("x".repeat(1025)).await.unwrap_err();
+    let error = carol.mint::<Note>("plan").label("x".repeat(1025)).outright().await.unwrap_err();
     assert!(error.kind() == ErrorKind::Invalid && error.message().contains("label"), "{error}");
     Ok(())
 }
@@ -311,12 +311,16 @@ async fn deleting_an_object_ends_its_grants_its_facets_grants_and_their_descenda
     for key in ["shelf", "shelf/other"] {
         carol.create(key, Shelf::default()).await?;
     }
-    let ended = try_join_all((0..1500).map(|_| carol.mint::<Shelf>("shelf").into_future())).await?;
-    let (opened, _unopened) = (carol.mint::<Reader>("shelf").await?, carol.mint::<Reader>("shelf").await?);
+    let ended = try_join_all((0..1500).map(|_| carol.mint::<Shelf>("shelf").outright())).await?;
+    let (opened, _unopened) =
+        (carol.mint::<Reader>("shelf").outright().await?, carol.mint::<Reader>("shelf").outright().await?);
     let reader = alice.open::<Reader>(opened.ticket()).await?;
     let descendant = alice.open::<Shelf>(ended[0].ticket()).share_note().await?;
     let note = alice.open::<Note>(&descendant).await?;
-    let kept = [carol.mint::<Note>("shelf").await?, carol.mint::<Reader>("shelf/other").await?];
+    let kept = [
+        carol.mint::<Note>("shelf").outright().await?,
+        carol.mint::<Reader>("shelf/other").outright().await?,
+    ];
 
     assert!(carol.delete::<Shelf>("shelf").await?);
     assert_revoked(&note).await;
@@ -335,7 +339,8 @@ async fn deleting_an_object_ends_its_grants_its_facets_grants_and_their_descenda
 async fn a_facet_is_shared_twice_and_each_ticket_ends_with_its_own_sharer() -> Result<()> {
     let (_site, _nodes, carol, alice) = pair().await?;
     carol.create("shelf", Shelf::default()).await?;
-    let (bob, erin) = (carol.mint::<Shelf>("shelf").await?, carol.mint::<Shelf>("shelf").await?);
+    let (bob, erin) =
+        (carol.mint::<Shelf>("shelf").outright().await?, carol.mint::<Shelf>("shelf").outright().await?);
     let mut shares = Vec::new();
     for editor in [&bob, &bob, &erin] {
         let (view, ticket) = alice.open::<Shelf>(editor.ticket()).share_reader("shelf").await?;
@@ -356,10 +361,10 @@ async fn a_grant_is_listed_as_ending_with_the_first_of_its_ancestors_to_expire()
     let (_site, _nodes, carol, alice) = pair().await?;
     let [soon, late] = [10, 11].map(|count| UNIX_EPOCH + Duration::from_secs(count * 1_000_000_000));
     for (first, last) in [(soon, late), (late, soon)] {
-        let root = carol.mint::<Cabinet>("cabinet").expires_at(first).await?;
+        let root = carol.mint::<Cabinet>("cabinet").expires_at(first).outright().await?;
         let tickets = chain(&alice, root.ticket(), 2).await?;
         let cabinet = carol.open::<Cabinet>(&tickets[1]).await?;
-        let leaf = carol.mint_for(&cabinet, "cabinet").expires_at(last).await?;
+        let leaf = carol.mint_for(&cabinet, "cabinet").expires_at(last).outright().await?;
         let expiry = async |id| Result::<_>::Ok(carol.grant(id).await?.unwrap().expires);
         assert_eq!(expiry(tickets[1].grant_id()).await?, Some(first));
         assert_eq!(expiry(leaf.id()).await?, Some(soon));
@@ -370,7 +375,7 @@ async fn a_grant_is_listed_as_ending_with_the_first_of_its_ancestors_to_expire()
 #[tokio::test]
 async fn a_grant_is_listed_as_closed_while_an_ancestor_is() -> Result<()> {
     let (site, [host, _client], carol, alice) = pair().await?;
-    let root = carol.mint::<Cabinet>("cabinet").await?;
+    let root = carol.mint::<Cabinet>("cabinet").outright().await?;
     let tickets = chain(&alice, root.ticket(), 2).await?;
     let host = restore(&site, host).await?;
     let (carol, leaf) = (host.peer("carol").await?, tickets[1].grant_id());

@@ -53,7 +53,7 @@ impl Town {
         let (shop, till) = (network.node(Node::builder().temporary()).await?, Till::default());
         let owner = shop.peer("owner").await?;
         let hosted = owner.host(till.clone());
-        let ticket = owner.mint_for(&hosted, "till").await?.into_ticket();
+        let ticket = owner.mint_for(&hosted, "till").outright().await?.into_ticket();
         Ok(Self {
             nodes,
             till,

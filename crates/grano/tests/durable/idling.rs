@@ -113,7 +113,7 @@ async fn what_one_instance_handed_out_comes_back_to_the_next() -> Result<()> {
     let (carol, alice, dave) = (node.peer("carol").await?, node.transient_peer(), far.transient_peer());
     let daves = grano::testing::give(&dave, &dave.host(Tally::default()), &carol).await?;
     let store = store.get_or_init(|| carol.host(Store(vec![carol.host(Tally::default()), daves])));
-    let grant = carol.mint::<Tray>("tray").await?;
+    let grant = carol.mint::<Tray>("tray").outright().await?;
 
     for _ in 0..2 {
         let item = alice.open::<Tray>(grant.ticket()).take().resolved().await?;

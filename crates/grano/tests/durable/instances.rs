@@ -54,7 +54,7 @@ async fn a_restore_waits_for_the_last_instances_drop() -> Result<()> {
     let node = builder().restore(move |_| Ok(opened.open())).start().await?;
     let carol = node.peer("carol").await?;
     // The first instance is the program's own, and the others are restored.
-    let grant = carol.mint_for(&carol.host(file.open()), "daily").await?;
+    let grant = carol.mint_for(&carol.host(file.open()), "daily").outright().await?;
     for times in 1..4 {
         file.starts_closing(times).await;
         carol.open::<Journal>(grant.ticket()).await?;
@@ -131,7 +131,7 @@ async fn a_broken_reference_keeps_no_instance_from_before_a_takeover() -> Result
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_reference_to_an_emptied_instance_takes_messages() -> Result<()> {
     let cluster = Cluster::in_memory(true).await;
-    let grant = cluster.carol().await.mint::<Note>("plan").await?;
+    let grant = cluster.carol().await.mint::<Note>("plan").outright().await?;
     let note = cluster.alice.open::<Note>(grant.ticket()).await?;
     note.pin(&note).await?;
     cluster.node(0).drain().await?;
@@ -163,7 +163,8 @@ async fn restores_that_wait_for_each_other_fail_and_stop() -> Result<()> {
     };
     let node = impatient().restore_with(restore).start().await?;
     let carol = node.peer("carol").await?;
-    let (left, right) = (carol.mint::<Page>("left").await?, carol.mint::<Page>("right").await?);
+    let (left, right) =
+        (carol.mint::<Page>("left").outright().await?, carol.mint::<Page>("right").outright().await?);
     tickets.set([left.ticket().clone(), right.into_ticket()]).unwrap();
 
     let error = carol.open::<Page>(left.ticket()).await.unwrap_err();
@@ -189,7 +190,7 @@ async fn a_restore_that_hangs_once_frees_its_key() -> Result<()> {
         // Before the node, which waits for its threads.
         let _release = _release;
         let carol = node.peer("carol").await?;
-        let grant = carol.mint::<Page>("home").await?;
+        let grant = carol.mint::<Page>("home").outright().await?;
         assert!(carol.open::<Page>(grant.ticket()).await.is_err());
         carol.open::<Page>(grant.ticket()).await?;
     }

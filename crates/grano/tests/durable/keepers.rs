@@ -18,7 +18,8 @@ impl Facts {
     async fn establish(cluster: &Cluster) -> Result<Self> {
         let carol = cluster.carol().await;
         carol.create("shelf", Shelf::default()).await?.bump().await?;
-        let (shelf, revoked) = (carol.mint::<Shelf>("shelf").await?, carol.mint::<Note>("plan").await?);
+        let (shelf, revoked) =
+            (carol.mint::<Shelf>("shelf").outright().await?, carol.mint::<Note>("plan").outright().await?);
         carol.revoke(revoked.id()).await?;
         Ok(Self { shelf, revoked })
     }
@@ -45,7 +46,7 @@ async fn a_home_that_lost_its_disk_gets_everything_back() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_old_copy_of_the_home_revives_nothing() -> Result<()> {
     let mut cluster = Cluster::on_sockets().await;
-    let doomed = cluster.carol().await.mint::<Note>("doomed").await?;
+    let doomed = cluster.carol().await.mint::<Note>("doomed").outright().await?;
     let backup = cluster.sites[0].scratch.path().join("backup");
     cluster.node(0).backup(&backup).await?;
     cluster.close(0).await;
@@ -87,7 +88,7 @@ async fn a_keeper_takes_over_and_hands_back() -> Result<()> {
     assert!(matches!(events.next().await, Some(PeerEvent::Arrived(peer)) if peer == carol));
     assert_eq!((carol.name(), carol.home()), (Some("carol"), Some(cluster.sites[0].contact().key)));
     facts.check(&cluster, 2).await?;
-    let abroad = carol.mint::<Note>("abroad").await?;
+    let abroad = carol.mint::<Note>("abroad").outright().await?;
     let stale = cluster.alice.open::<Note>(abroad.ticket()).await?;
 
     cluster.network().heal();
@@ -104,11 +105,12 @@ async fn a_deposed_home_delivers_nothing_and_keeps_nothing_in_memory() -> Result
     let cluster = Cluster::in_memory(true).await;
     let facts = Facts::establish(&cluster).await?;
     let (alice, carol) = (&cluster.alice, cluster.carol().await);
-    let doomed = carol.mint::<Note>("doomed").await?;
+    let doomed = carol.mint::<Note>("doomed").outright().await?;
     let (note, shelf) =
         (alice.open::<Note>(doomed.ticket()).await?, alice.open::<Shelf>(facts.shelf.ticket()).await?);
     let tally = carol.host(Tally::default());
-    let (lent, listener) = (carol.mint_for(&tally, "tally").await?, carol.load::<Shelf>("shelf").await?);
+    let (lent, listener) =
+        (carol.mint_for(&tally, "tally").outright().await?, carol.load::<Shelf>("shelf").await?);
 
     for keeper in [1, 2] {
         cluster.network().cut(cluster.node(0), cluster.node(keeper));
@@ -137,7 +139,7 @@ async fn without_takeover_a_home_outlasts_its_keepers_but_holds_its_output() -> 
     let cluster = Cluster::in_memory(false).await;
     let facts = Facts::establish(&cluster).await?;
     let (alice, carol) = (&cluster.alice, cluster.carol().await);
-    let grant = carol.mint::<Note>("plan").await?;
+    let grant = carol.mint::<Note>("plan").outright().await?;
     let (note, shelf) =
         (alice.open::<Note>(grant.ticket()).await?, alice.open::<Shelf>(facts.shelf.ticket()).await?);
 
@@ -188,7 +190,7 @@ async fn a_replaced_keeper_holds_the_whole_ledger() -> Result<()> {
     cluster.node(0).replace_keeper(old.key, new.clone()).await?;
     cluster.keepers = [1, 3];
     assert!(cluster.node(0).ledger_status()[0].members.contains(&new));
-    assert!(cluster.carol().await.mint::<Note>("plan").await?.ticket().nodes().contains(&new));
+    assert!(cluster.carol().await.mint::<Note>("plan").outright().await?.ticket().nodes().contains(&new));
 
     // In turn, every other copy is lost.
     for index in [1, 0] {
@@ -207,7 +209,7 @@ async fn a_shutdown_hands_over_first() -> Result<()> {
     let facts = Facts::establish(&cluster).await?;
     let carol = cluster.carol().await;
     cluster.node(0).shutdown().await;
-    assert_eq!(carol.mint::<Note>("plan").await.unwrap_err().kind(), ErrorKind::NotDelivered);
+    assert_eq!(carol.mint::<Note>("plan").outright().await.unwrap_err().kind(), ErrorKind::NotDelivered);
     facts.check(&cluster, 1).await
 }
 
@@ -295,7 +297,7 @@ async fn a_home_that_was_stopped_beside_a_dead_keeper_comes_back() -> Result<()>
 async fn a_home_that_is_away_revokes_through_its_keeper() -> Result<()> {
     let cluster = Cluster::in_memory(true).await;
     let (alice, carol) = (&cluster.alice, cluster.carol().await);
-    let grant = carol.mint::<Note>("plan").await?;
+    let grant = carol.mint::<Note>("plan").outright().await?;
     cluster.node(0).drain().await?;
     let kept = cluster.await_takeover().await;
     let note = alice.open::<Note>(grant.ticket()).await?;

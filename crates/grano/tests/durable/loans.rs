@@ -60,7 +60,7 @@ impl Scene {
         let (count, news) = (Arc::<AtomicU64>::default(), watch::Sender::default());
         let tally = give(&dave, &dave.host(Tally(count.clone())), &carol).await?;
         let own = carol.host(Desk { tally, news: news.clone() });
-        let grant = carol.mint_for(&own, "desk").await?;
+        let grant = carol.mint_for(&own, "desk").outright().await?;
         let desk = cluster.alice.open(grant.ticket()).await?;
         Ok(Self { cluster, dave, count, news, own, grant, desk })
     }
@@ -103,7 +103,7 @@ impl Scene {
             Result::<_>::Ok(count)
         };
         let other_work = async {
-            let note = carol.mint::<Note>("plan").await?;
+            let note = carol.mint::<Note>("plan").outright().await?;
             self.cluster.alice.open::<Note>(note.ticket()).key().await
         };
         let calling = async {
@@ -125,7 +125,7 @@ async fn a_deletion_waits_for_a_revocation_of_its_grant_that_is_under_way() -> R
     let it = Scene::new().await?;
     let carol = it.cluster.carol().await;
     carol.create("shelf", Shelf::default()).await?;
-    let grant = carol.mint::<Shelf>("shelf").await?;
+    let grant = carol.mint::<Shelf>("shelf").outright().await?;
     let note = give(&it.dave, &it.dave.host(Cabinet), &carol).await?.note("plan").await?;
     carol.load::<Shelf>("shelf").await?.hold(&note).await?;
     let note = it.cluster.alice.open::<Shelf>(grant.ticket()).held().await?.remove(0);
@@ -184,7 +184,7 @@ async fn a_revocation_outlasts_held_gates_of_a_long_lease_with_no_keepers() -> R
     let (carol, dave, alice) = (node.peer("carol").await?, daves_node.transient_peer(), network.peer().await);
     let tally = give(&dave, &dave.host(Tally::default()), &carol).await?;
     let desk = carol.host(Desk { tally, news: watch::Sender::default() });
-    let grant = carol.mint_for(&desk, "desk").await?;
+    let grant = carol.mint_for(&desk, "desk").outright().await?;
     let tally = alice.open::<Desk>(grant.ticket()).tally().await?;
     tally.add().await?;
     network.cut(&node, &dave);
@@ -200,7 +200,7 @@ async fn a_revocation_outlasts_held_gates_of_a_long_lease_with_no_keepers() -> R
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_ledger_that_has_lent_no_gate_revokes_at_once_after_a_move() -> Result<()> {
     let mut it = Scene::new().await?;
-    let spare = it.cluster.carol().await.mint::<Note>("plan").await?;
+    let spare = it.cluster.carol().await.mint::<Note>("plan").outright().await?;
     // One that has lent waits for 18 s.
     let revoke = async |carol: Peer, grant: &Grant| {
         timeout(Config::default().lease, carol.revoke(grant.id())).await.expect("it waits for nothing")
@@ -258,7 +258,7 @@ async fn removing_a_named_peer_outlasts_the_gates_that_it_lent() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_expired_grant_ends_at_a_host_that_cannot_hear_of_it() -> Result<()> {
     let (it, life) = (Scene::new().await?, Duration::from_secs(6));
-    let grant = it.cluster.carol().await.mint_for(&it.own, "desk").expires_in(life).await?;
+    let grant = it.cluster.carol().await.mint_for(&it.own, "desk").expires_in(life).outright().await?;
     let (end, tally) = (Instant::now() + life, it.cluster.alice.open::<Desk>(grant.ticket()).tally().await?);
     tally.add().await?;
     it.cut_dave_off_from_the_home();

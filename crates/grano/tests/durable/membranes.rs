@@ -52,11 +52,13 @@ impl Doc {
     }
 
     pub async fn share(&self) -> Result<Ticket> {
-        Ok(host().mint::<Doc>(&grano::key().unwrap()).await?.into_ticket())
+        Ok(host().mint::<Doc>(&grano::key().unwrap()).under(&grano::access()?).await?.into_ticket())
     }
 
     pub fn share_read_only(&self) -> Reply<Ticket> {
-        Reply::later(async { Ok(host().mint::<View>(&grano::key().unwrap()).await?.into_ticket()) })
+        Reply::later(async {
+            Ok(host().mint::<View>(&grano::key().unwrap()).under(&grano::access()?).await?.into_ticket())
+        })
     }
 
     pub async fn give(&self) -> Result<Ticket> {
@@ -151,7 +153,7 @@ struct Access {
 
 impl Shares {
     async fn make(carol: &Peer, editor: &Peer) -> Result<Self> {
-        let grant = carol.mint::<Folder>("folder").await?;
+        let grant = carol.mint::<Folder>("folder").outright().await?;
         let own = editor.open::<Folder>(grant.ticket()).doc("plan").share().await?;
         let franks = editor.open::<Doc>(&own).share_read_only().await?;
         let graces = editor.open::<View>(&franks).share().await?;
@@ -245,7 +247,7 @@ async fn a_method_knows_its_key_and_the_grant_that_its_call_came_through() -> Re
     assert_eq!(access.fetched.who().await?, (key.clone(), Some(shares.grant.id())));
     assert_eq!(access.reopened.who().await?, (key.clone(), Some(shares.own.grant_id())));
     assert_eq!(access.fork.who().await?, (None, None));
-    let inbox = carol.mint::<Doc>("plan").first_contact().await?;
+    let inbox = carol.mint::<Doc>("plan").first_contact().outright().await?;
     assert_eq!(bob.open::<Doc>(inbox.ticket()).who().await?, (key, Some(inbox.id())));
     Ok(())
 }
@@ -260,7 +262,7 @@ struct Visit {
 impl Visit {
     async fn to(desk: &Ref<Desk>, carol: &Peer, bob: &Peer, is_first_contact: bool) -> Result<Self> {
         let mint = carol.mint_for(desk, "desk");
-        let grant = if is_first_contact { mint.first_contact() } else { mint }.await?;
+        let grant = if is_first_contact { mint.first_contact() } else { mint }.outright().await?;
         let (desk, listener) = (bob.open::<Desk>(grant.ticket()), Listener::default());
         desk.doc().subscribe(bob.host(listener.clone())).await?;
         Ok(Self { tally: desk.tally().await?, grant, listener })
@@ -282,7 +284,7 @@ async fn a_ticket_minted_at_another_peers_object_ends_with_the_grant_or_is_not_m
         let dave = node.peer("dave").await?;
         let daves = grano::testing::give(&dave, &dave.create("plan", Doc::default()).await?, &carol).await?;
         let desk = carol.host(Desk(carol.host(Tally::default()), daves.clone()));
-        let grant = carol.mint_for(&desk, key).await?;
+        let grant = carol.mint_for(&desk, key).outright().await?;
         let doc = bob.open::<Desk>(grant.ticket()).doc().await?;
         let (tickets, gift) = ([doc.share().await, doc.share_read_only().await], doc.give().await?);
         carol.revoke(grant.id()).await?;

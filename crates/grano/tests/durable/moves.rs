@@ -25,7 +25,7 @@ async fn a_late_answer_that_a_move_cuts_off_is_a_break() -> Result<()> {
     let cluster = Cluster::in_memory(true).await;
     let carol = cluster.carol().await;
     let own = carol.host(Queue);
-    let queue = cluster.alice.open::<Queue>(carol.mint_for(&own, "queue").await?.ticket()).await?;
+    let queue = cluster.alice.open::<Queue>(carol.mint_for(&own, "queue").outright().await?.ticket()).await?;
     let waiting = queue.wait();
     queue.ping().await?;
     cluster.node(0).drain().await?;

@@ -29,13 +29,16 @@ mod other {
 async fn a_ticket_for_a_live_object_opens_no_later_one_of_that_name() -> Result<()> {
     let (site, [host, _client], carol, alice) = pair().await?;
     let first = carol.host(Tally::default());
-    let (old, twin) = (carol.mint_for(&first, "draft").await?, carol.mint_for(&first, "draft").await?);
+    let (old, twin) = (
+        carol.mint_for(&first, "draft").outright().await?,
+        carol.mint_for(&first, "draft").outright().await?,
+    );
     let opened = Ref::identity(&carol.open::<Tally>(old.ticket())).await?;
     assert_eq!(opened, Ref::identity(&carol.open::<Tally>(twin.ticket())).await?);
     drop(first);
     let second = carol.host(Tally::default());
-    eventually("the name is free", async || carol.mint_for(&second, "draft").await.is_ok()).await;
-    let new = carol.mint_for(&second, "draft").await?;
+    eventually("the name is free", async || carol.mint_for(&second, "draft").outright().await.is_ok()).await;
+    let new = carol.mint_for(&second, "draft").outright().await?;
     assert!(alice.open::<Tally>(old.ticket()).await.is_err());
     assert_eq!(alice.open::<Tally>(new.ticket()).add().await?, 1);
     host.shutdown().await;
@@ -43,7 +46,7 @@ async fn a_ticket_for_a_live_object_opens_no_later_one_of_that_name() -> Result<
     let host = site.start().await;
     let carol = host.peer("carol").await?;
     let third = carol.host(Tally::default());
-    let newest = carol.mint_for(&third, "draft").await?;
+    let newest = carol.mint_for(&third, "draft").outright().await?;
     assert_eq!(Ref::identity(&carol.open::<Tally>(newest.ticket())).await?, Ref::identity(&third).await?);
     assert!(carol.open::<Tally>(old.ticket()).await.is_err());
     assert!(carol.open::<Tally>(new.ticket()).await.is_err());
@@ -53,7 +56,7 @@ async fn a_ticket_for_a_live_object_opens_no_later_one_of_that_name() -> Result<
 #[tokio::test]
 async fn nor_does_it_open_one_that_a_later_program_saves() -> Result<()> {
     let (site, [host, _client], carol, _) = pair().await?;
-    let grant = carol.mint_for(&carol.host(Tally::default()), "draft").await?;
+    let grant = carol.mint_for(&carol.host(Tally::default()), "draft").outright().await?;
     let key = host.key();
     host.shutdown().await;
 
@@ -71,9 +74,9 @@ async fn a_type_cannot_stand_in_for_a_registered_one_of_its_name() -> Result<()>
     let (_site, _nodes, carol, _) = pair().await?;
     carol.create("shelf", crate::objects::Shelf::default()).await?;
     let outcomes = [
-        carol.mint::<other::Note>("plan").await.map(drop),
-        carol.mint_for(&carol.host(other::Note), "plan").await.map(drop),
-        carol.mint::<other::Shelf>("shelf").await.map(drop),
+        carol.mint::<other::Note>("plan").outright().await.map(drop),
+        carol.mint_for(&carol.host(other::Note), "plan").outright().await.map(drop),
+        carol.mint::<other::Shelf>("shelf").outright().await.map(drop),
         carol.load::<other::Shelf>("shelf").await.map(drop),
         carol.delete::<other::Shelf>("shelf").await.map(drop),
         carol.create("other", other::Shelf).await.map(drop),

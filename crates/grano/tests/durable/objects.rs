@@ -59,7 +59,7 @@ impl Note {
 
     pub async fn mint_again(&self) -> Result<Ticket> {
         let (peer, this) = (Peer::current().unwrap(), grano::this::<Note>());
-        Ok(peer.mint_for(&this, &self.key).await?.into_ticket())
+        Ok(peer.mint_for(&this, &self.key).under(&grano::access()?).await?.into_ticket())
     }
 }
 
@@ -77,22 +77,22 @@ impl Cabinet {
     }
 
     pub async fn share(&self, key: String) -> Result<Ticket> {
-        Ok(host().mint::<Note>(&key).await?.into_ticket())
+        Ok(host().mint::<Note>(&key).under(&grano::access()?).await?.into_ticket())
     }
 
     pub fn share_later(&self, key: String) -> Reply<Ticket> {
         Reply::later(async move {
             tokio::time::sleep(Duration::from_millis(1)).await;
-            Ok(host().mint::<Note>(&key).await?.into_ticket())
+            Ok(host().mint::<Note>(&key).under(&grano::access()?).await?.into_ticket())
         })
     }
 
     pub async fn reshare(&self, label: String) -> Result<Ticket> {
-        Ok(host().mint::<Self>("cabinet").label(label).await?.into_ticket())
+        Ok(host().mint::<Self>("cabinet").label(label).under(&grano::access()?).await?.into_ticket())
     }
 
     pub async fn invite(&self) -> Result<Ticket> {
-        Ok(host().mint::<Self>("cabinet").first_contact().await?.into_ticket())
+        Ok(host().mint::<Self>("cabinet").first_contact().under(&grano::access()?).await?.into_ticket())
     }
 
     pub async fn give(&self, key: String) -> Result<Ticket> {
@@ -195,12 +195,12 @@ impl Shelf {
     }
 
     pub async fn share_note(&self) -> Result<Ticket> {
-        Ok(host().mint::<Note>("plan").await?.into_ticket())
+        Ok(host().mint::<Note>("plan").under(&grano::access()?).await?.into_ticket())
     }
 
     pub async fn share_reader(&self, key: String) -> Result<(Ref<Reader>, Ticket)> {
         let reader = Ref::new(Reader(grano::this()));
-        let grant = host().mint_for(&reader, &key).await?;
+        let grant = host().mint_for(&reader, &key).under(&grano::access()?).await?;
         Ok((reader, grant.into_ticket()))
     }
 

@@ -21,7 +21,8 @@ async fn readers_are_served_while_an_unloaded_objects_save_waits() -> Result<()>
     let cluster = Cluster::in_memory(false).await;
     let (alice, carol) = (&cluster.alice, cluster.carol().await);
     let own = carol.create("shelf", Shelf::default()).await?;
-    let (grant, facet) = (carol.mint::<Shelf>("shelf").await?, carol.mint::<Reader>("shelf").await?);
+    let (grant, facet) =
+        (carol.mint::<Shelf>("shelf").outright().await?, carol.mint::<Reader>("shelf").outright().await?);
     own.bump().await?;
 
     cut_keepers_off(&cluster);
@@ -47,7 +48,7 @@ async fn revocations_that_fill_the_queue_undo_no_neighbours_write() -> Result<()
     let cluster = Cluster::in_memory(false).await;
     let (carol, dave) = (cluster.carol().await, cluster.node(0).peer("dave").await?);
     let shelf = dave.create("shelf", Shelf::default()).await?;
-    let grant = carol.mint::<Note>(&"k".repeat(250)).await?.id();
+    let grant = carol.mint::<Note>(&"k".repeat(250)).outright().await?.id();
 
     cut_keepers_off(&cluster);
     // None commits, so each queues the same deletion again.

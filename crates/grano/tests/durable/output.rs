@@ -369,7 +369,8 @@ async fn a_reply_takes_no_gate_from_the_call_that_is_running_when_it_leaves() ->
     let node = Node::builder().threads(4).temporary().saved::<Account>().start().await?;
     let carol = node.peer("carol").await?;
     carol.create("joint", Account::default()).await?;
-    let (alices, bobs) = (carol.mint::<Account>("joint").await?, carol.mint::<Account>("joint").await?);
+    let (alices, bobs) =
+        (carol.mint::<Account>("joint").outright().await?, carol.mint::<Account>("joint").outright().await?);
     let alices_account = node.transient_peer().open::<Account>(alices.ticket()).await?;
     let found = alices_account.itself_after_a_change();
     alices_account.balance().await?;

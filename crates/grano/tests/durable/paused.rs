@@ -18,7 +18,7 @@ async fn the_clock_waits_for_saves() -> Result<()> {
     let (alice, node) = (network.peer().await, start().await?);
     let carol = node.peer("carol").await?;
     let shelf = give(&carol, &carol.create("shelf", Shelf::default()).await?, &alice).await?;
-    let grant = carol.mint::<Shelf>("shelf").await?;
+    let grant = carol.mint::<Shelf>("shelf").outright().await?;
     for count in 1..=50 {
         assert_eq!(shelf.bump().await?, count);
     }
@@ -46,9 +46,9 @@ async fn a_grant_expires_by_it_also_across_a_restart() -> Result<()> {
     let (alice, node) = (network.peer().await, start().await?);
     let carol = node.peer("carol").await?;
     carol.create("shelf", Shelf::default()).await?;
-    let short = carol.mint::<Shelf>("shelf").expires_in(MINUTE).await?;
+    let short = carol.mint::<Shelf>("shelf").expires_in(MINUTE).outright().await?;
     sleep(2 * MINUTE).await;
-    let long = carol.mint::<Shelf>("shelf").expires_in(2 * MINUTE).await?;
+    let long = carol.mint::<Shelf>("shelf").expires_in(2 * MINUTE).outright().await?;
     assert_eq!(alice.open::<Shelf>(short.ticket()).await.unwrap_err().kind(), ErrorKind::Refused);
     node.shutdown().await;
 

@@ -125,10 +125,10 @@ impl Bank {
         let (carol, mut accounts) = (nodes[0].peer("carol").await?, Vec::new());
         for name in ["one", "other"] {
             carol.create(name, Account::default()).await?;
-            accounts.push(carol.mint::<Account>(name).first_contact().await?.into_ticket());
+            accounts.push(carol.mint::<Account>(name).first_contact().outright().await?.into_ticket());
         }
         carol.create("office", Account::default()).await?;
-        let share = carol.mint::<Account>("office").await?.into_ticket();
+        let share = carol.mint::<Account>("office").outright().await?.into_ticket();
         let is_in_step = |node: &Node| node.ledger_status().iter().all(|it| it.is_in_step);
         eventually("the members are in step", async || nodes.iter().all(is_in_step)).await;
         let shop = network.peer().await;

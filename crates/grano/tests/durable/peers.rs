@@ -37,13 +37,13 @@ async fn a_removed_peer_takes_its_tickets_and_objects_with_it() -> Result<()> {
     let (carol, alice) = (node.peer("carol").await?, client.transient_peer());
     let mut events = node.peer_events();
     carol.create("shelf", Shelf::default()).await?;
-    let grant = carol.mint::<Note>("plan").await?;
+    let grant = carol.mint::<Note>("plan").outright().await?;
     let note = alice.open::<Note>(grant.ticket()).await?;
 
     assert!(node.remove_peer("carol").await?);
     assert!(!node.remove_peer("carol").await?);
     assert!(note.key().await.is_err());
-    assert!(carol.mint::<Note>("plan").await.is_err());
+    assert!(carol.mint::<Note>("plan").outright().await.is_err());
     let refusal = alice.open::<Note>(grant.ticket()).key().await.unwrap_err();
     assert!(refusal.to_string().contains("removed"), "{refusal}");
     assert!(matches!(events.next().await, Some(PeerEvent::Arrived(peer)) if peer == carol));
@@ -62,9 +62,9 @@ async fn a_removed_peer_takes_its_tickets_and_objects_with_it() -> Result<()> {
 #[tokio::test]
 async fn settings_that_cannot_work_say_why() -> Result<()> {
     let node = builder().start().await?;
-    let error = node.peer("carol").await?.mint::<Note>("plan").await.unwrap_err();
+    let error = node.peer("carol").await?.mint::<Note>("plan").outright().await.unwrap_err();
     assert!(error.to_string().contains("data_dir"), "{error}");
-    let error = node.transient_peer().mint::<Note>("plan").await.unwrap_err();
+    let error = node.transient_peer().mint::<Note>("plan").outright().await.unwrap_err();
     assert!(error.to_string().contains("node.peer"), "{error}");
     assert_eq!(node.peer(&"x".repeat(5000)).await.unwrap_err().kind(), ErrorKind::Invalid);
 
@@ -82,7 +82,7 @@ async fn a_node_on_port_0_comes_back_where_its_tickets_look() -> Result<()> {
     let any_port = site.contact().hints[0].replace(":7400", ":0");
     let host = site.builder().listen(&any_port).await?;
     let (address, backup) = (host.local_addr(), site.scratch.path().join("backup"));
-    let grant = host.peer("carol").await?.mint::<Note>("plan").await?;
+    let grant = host.peer("carol").await?.mint::<Note>("plan").outright().await?;
     host.backup(&backup).await?;
     host.close().await;
 

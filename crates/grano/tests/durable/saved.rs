@@ -12,8 +12,9 @@ async fn state_comes_back_after_a_restart() -> Result<()> {
     let (site, [host, _client], carol, alice) = pair().await?;
     let files = [("old".to_owned(), "gone".to_owned())].into_iter().collect();
     let shelf = carol.create("shelf", Shelf { files, ..Shelf::default() }).await?;
-    let (grant, reader) = (carol.mint_for(&shelf, "shelf").await?, carol.mint::<Reader>("shelf").await?);
-    let note = alice.open::<Note>(carol.mint::<Note>("four").await?.ticket()).await?;
+    let (grant, reader) =
+        (carol.mint_for(&shelf, "shelf").outright().await?, carol.mint::<Reader>("shelf").outright().await?);
+    let note = alice.open::<Note>(carol.mint::<Note>("four").outright().await?.ticket()).await?;
     let shelf = alice.open::<Shelf>(grant.ticket());
     shelf.clear().await?;
     let mut expected: BTreeMap<_, _> =
@@ -40,7 +41,7 @@ async fn state_comes_back_after_a_restart() -> Result<()> {
 #[tokio::test]
 async fn saved_references_come_back_broken_and_tickets_usable() -> Result<()> {
     let (site, [host, _client], carol, _) = pair().await?;
-    let ticket = carol.mint::<Note>("plan").await?.into_ticket();
+    let ticket = carol.mint::<Note>("plan").outright().await?.into_ticket();
     let note = carol.open::<Note>(&ticket).await?;
     let state = Shelf { held: vec![note; 50_000], ticket: Some(ticket), ..Shelf::default() };
     assert_eq!(carol.create("shelf", state).await?.count_broken().await?, (0, 50_000));
@@ -57,7 +58,7 @@ async fn saved_references_come_back_broken_and_tickets_usable() -> Result<()> {
 async fn a_turn_that_saves_nothing_does_not_overtake_one_that_does() -> Result<()> {
     let (_site, _nodes, carol, _) = pair().await?;
     let shelf = carol.create("shelf", Shelf::default()).await?;
-    let note = carol.open::<Note>(carol.mint::<Note>("log").await?.ticket()).await?;
+    let note = carol.open::<Note>(carol.mint::<Note>("log").outright().await?.ticket()).await?;
     let turns = (1..=500).flat_map(|n| [shelf.bump_and_tell(&note), shelf.tell(&note, 1000 + n)]);
     try_join_all(turns).await?;
     assert_eq!(note.lines().await?, Vec::from_iter((1..=500).flat_map(|n| [n, 1000 + n])));
@@ -80,7 +81,7 @@ async fn a_put_writes_only_its_own_row() -> Result<()> {
 async fn a_change_that_cannot_be_saved_is_undone_with_all_after_it() -> Result<()> {
     let (_site, _nodes, carol, _) = pair().await?;
     let shelf = carol.create("shelf", Shelf::default()).await?;
-    let grant = carol.mint::<Reader>("shelf").await?;
+    let grant = carol.mint::<Reader>("shelf").outright().await?;
     let old_reader = carol.open::<Reader>(grant.ticket()).await?;
     let (before, huge, after) = (shelf.put("a", "kept"), shelf.put_huge("b"), shelf.put("c", "lost"));
     before.await?;
@@ -103,9 +104,9 @@ async fn a_deleted_object_stays_deleted() -> Result<()> {
     assert!(
         carol.create("shelf", Shelf::default()).await.unwrap_err().to_string().contains("already exists")
     );
-    assert!(carol.mint::<Shelf>("never made").await.is_err());
-    assert!(carol.mint_for(&shelf, "other").await.is_err());
-    let grant = carol.mint::<Shelf>("shelf").await?;
+    assert!(carol.mint::<Shelf>("never made").outright().await.is_err());
+    assert!(carol.mint_for(&shelf, "other").outright().await.is_err());
+    let grant = carol.mint::<Shelf>("shelf").outright().await?;
 
     let writer =
         carol.spawn(async move { while try_join_all((0..20).map(|_| shelf.bump())).await.is_ok() {} });
@@ -114,7 +115,7 @@ async fn a_deleted_object_stays_deleted() -> Result<()> {
     assert!(!carol.delete::<Shelf>("shelf").await?);
     assert_refused(&alice, grant.ticket()).await;
     assert!(carol.grants().await?.is_empty());
-    assert_refused(&alice, carol.mint::<Reader>("shelf").await?.ticket()).await;
+    assert_refused(&alice, carol.mint::<Reader>("shelf").outright().await?.ticket()).await;
     assert_eq!(carol.saved_objects().await?.iter().map(|name| &*name.key).collect::<Vec<_>>(), ["other"]);
     assert!(carol.create("shelf", Shelf::default()).await.unwrap_err().to_string().contains("deleted"));
     Ok(())
@@ -143,7 +144,7 @@ async fn an_unused_object_leaves_memory_and_a_cleared_table_leaves_the_ledger() 
 async fn a_saved_object_hears_at_once_that_a_send_is_on_a_broken_reference() -> Result<()> {
     let (_site, _nodes, carol, _) = pair().await?;
     let shelf = carol.create("shelf", Shelf::default()).await?;
-    let grant = carol.mint::<Note>("log").await?;
+    let grant = carol.mint::<Note>("log").outright().await?;
     let note = carol.open::<Note>(grant.ticket()).await?;
     carol.revoke(grant.id()).await?;
     assert!(shelf.tell(&note, 1).await.is_err());

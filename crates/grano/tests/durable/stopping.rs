@@ -181,7 +181,7 @@ impl Bank {
         }
         let carol = nodes[0].peer("carol").await?;
         carol.create("savings", Account::default()).await?;
-        let ticket = carol.mint::<Account>("savings").first_contact().await?.into_ticket();
+        let ticket = carol.mint::<Account>("savings").first_contact().outright().await?.into_ticket();
         let is_in_step = |node: &Node| node.ledger_status().iter().all(|it| it.is_in_step);
         eventually("the members are in step", async || nodes.iter().all(is_in_step)).await;
         Ok(Self { network, nodes, _sites: sites, ticket })
@@ -397,7 +397,7 @@ async fn a_move_either_way_first_works_off_the_messages_between_saved_objects() 
     let bank = Bank::new().await?;
     let carol = bank.nodes[0].peer("carol").await?;
     carol.create("payer", Account::default()).await?;
-    let payer = carol.mint::<Account>("payer").first_contact().await?.into_ticket();
+    let payer = carol.mint::<Account>("payer").first_contact().outright().await?.into_ticket();
     for round in 1..=2 {
         let alice = bank.network.peer().await;
         alice.open::<Account>(&payer).pay_often(alice.open::<Account>(&bank.ticket).await?, 50u32).await?;
@@ -417,7 +417,7 @@ async fn a_move_lets_a_method_end_that_another_node_has_called() -> Result<()> {
     let (bank, begun) = (Bank::new().await?, Wallet::default());
     let (carol, alice) = (bank.nodes[0].peer("carol").await?, bank.network.peer().await);
     let own = carol.host(Teller(begun.clone()));
-    let ticket = carol.mint_for(&own, "teller").first_contact().await?.into_ticket();
+    let ticket = carol.mint_for(&own, "teller").first_contact().outright().await?.into_ticket();
     let job = alice.open::<Teller>(&ticket).transfer(alice.open::<Account>(&bank.ticket).await?);
     eventually("the job is half done", async || begun.0.load(SeqCst) == 1).await;
     bank.nodes[0].drain().await?;
@@ -431,7 +431,8 @@ async fn a_stop_or_a_move_delivers_the_sends_that_wait_elsewhere_behind_a_gate_o
         let (bank, wallet) = (Bank::new().await?, Wallet::default());
         let (carol, alice) = (bank.nodes[0].peer("carol").await?, bank.network.peer().await);
         alice.open::<Account>(&bank.ticket).set_payee(alice.host(wallet.clone())).await?;
-        let (share, dave) = (carol.mint::<Account>("savings").await?, bank.nodes[0].transient_peer());
+        let (share, dave) =
+            (carol.mint::<Account>("savings").outright().await?, bank.nodes[0].transient_peer());
         let payee = dave.open::<Account>(share.ticket()).payee().await?.expect("it is set");
         payee.credit(Bytes::new()).await?;
         (0..100).try_for_each(|_| payee.oneway().credit(Bytes::from_static(b"memo")))?;
@@ -451,7 +452,7 @@ async fn a_move_serves_on_while_another_node_works_off_what_is_behind_its_gate()
     let (carol, alice) = (bank.nodes[0].peer("carol").await?, bank.network.peer().await);
     let (account, slow) = (alice.open::<Account>(&bank.ticket).await?, alice.host(wallet.clone()));
     account.set_payee(&slow).await?;
-    let (share, dave) = (carol.mint::<Account>("savings").await?, bank.nodes[0].transient_peer());
+    let (share, dave) = (carol.mint::<Account>("savings").outright().await?, bank.nodes[0].transient_peer());
     let payee = dave.open::<Account>(share.ticket()).payee().await?.expect("it is set");
     payee.credit(Bytes::new()).await?;
     let closed = slow.as_cap().pause();
@@ -483,7 +484,7 @@ async fn a_move_does_not_wait_for_the_calls_that_keep_such_a_node_busy() -> Resu
     let (bank, done) = (Bank::new().await?, Wallet::default());
     let (carol, alice) = (bank.nodes[0].peer("carol").await?, bank.network.peer().await);
     alice.open::<Account>(&bank.ticket).set_payee(alice.host(done.clone())).await?;
-    let (share, dave) = (carol.mint::<Account>("savings").await?, bank.nodes[0].transient_peer());
+    let (share, dave) = (carol.mint::<Account>("savings").outright().await?, bank.nodes[0].transient_peer());
     let payee = dave.open::<Account>(share.ticket()).payee().await?.expect("it is set");
     let busy = give(&alice, &alice.host(Account::default()), &dave).await?;
     payee.credit(Bytes::new()).await?;
@@ -940,7 +941,7 @@ async fn a_move_does_not_end_the_gates_that_a_stop_is_waiting_behind() -> Result
     let (carol, alice) = (bank.nodes[0].peer("carol").await?, bank.network.peer().await);
     let slow = alice.host(wallet.clone());
     alice.open::<Account>(&bank.ticket).set_payee(&slow).await?;
-    let (share, dave) = (carol.mint::<Account>("savings").await?, bank.nodes[0].transient_peer());
+    let (share, dave) = (carol.mint::<Account>("savings").outright().await?, bank.nodes[0].transient_peer());
     let payee = dave.open::<Account>(share.ticket()).payee().await?.expect("it is set");
     payee.credit(Bytes::new()).await?;
     let closed = slow.as_cap().pause();
@@ -978,7 +979,7 @@ async fn a_move_is_put_off_again_for_a_second_session_that_falls_behind_its_gate
     let (carol, alice) = (bank.nodes[0].peer("carol").await?, bank.network.peer().await);
     let (account, slow) = (alice.open::<Account>(&bank.ticket).await?, alice.host(wallet.clone()));
     account.set_payee(&slow).await?;
-    let share = carol.mint::<Account>("savings").await?;
+    let share = carol.mint::<Account>("savings").outright().await?;
     let open = async || -> Result<Ref<Wallet>> {
         let holder = bank.nodes[0].transient_peer();
         let payee = holder.open::<Account>(share.ticket()).payee().await?.expect("it is set");

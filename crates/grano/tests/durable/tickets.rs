@@ -26,7 +26,8 @@ pub async fn assert_refused(peer: &Peer, ticket: &Ticket) {
 #[tokio::test]
 async fn mints_and_revocations_survive_a_restart() -> Result<()> {
     let (site, [host, _client], carol, alice) = pair().await?;
-    let (kept, revoked) = (carol.mint::<Note>("kept").await?, carol.mint::<Note>("revoked").await?);
+    let (kept, revoked) =
+        (carol.mint::<Note>("kept").outright().await?, carol.mint::<Note>("revoked").outright().await?);
     let ticket: Ticket = format!("  \"{}\"\n", kept.ticket()).parse()?;
     let before = alice.open::<Note>(&ticket).await?;
     assert!(carol.revoke(revoked.id()).await?);
@@ -45,7 +46,7 @@ async fn mints_and_revocations_survive_a_restart() -> Result<()> {
 #[tokio::test]
 async fn the_disk_holds_no_secret() -> Result<()> {
     let (site, [host, _client], carol, _) = pair().await?;
-    let grant = carol.mint::<Note>("a key to look for").await?;
+    let grant = carol.mint::<Note>("a key to look for").outright().await?;
     let backup = site.scratch.path().join("backup");
     host.backup(&backup).await?;
     let disk = std::fs::read(backup).unwrap();
@@ -61,7 +62,7 @@ async fn the_disk_holds_no_secret() -> Result<()> {
 async fn opens_share_one_object_which_is_freed_afterwards() -> Result<()> {
     let (_site, [host, _client], carol, alice) = pair().await?;
     let idle = carol.raw().stats().objects;
-    let grants = try_join_all((0..50).map(|_| carol.mint::<Note>("plan").into_future())).await?;
+    let grants = try_join_all((0..50).map(|_| carol.mint::<Note>("plan").outright())).await?;
     let neighbour = host.peer("dave").await?;
     let openers = [&alice, &carol, &neighbour].into_iter().cycle();
     let notes: Vec<_> =
@@ -80,7 +81,7 @@ async fn nothing_starts_after_a_revocation_is_acknowledged() -> Result<()> {
     for _ in 0..20 {
         let calls = Arc::new(AtomicU64::new(0));
         let tally = carol.host(Tally(calls.clone()));
-        let grant = carol.mint_for(&tally, &format!("{}", rand::random::<u64>())).await?;
+        let grant = carol.mint_for(&tally, &format!("{}", rand::random::<u64>())).outright().await?;
         let remote = alice.open::<Tally>(grant.ticket()).await?;
         let flood = alice.spawn(async move {
             loop {
@@ -102,7 +103,7 @@ async fn nothing_starts_after_a_revocation_is_acknowledged() -> Result<()> {
 async fn an_open_that_races_a_revocation_gets_nothing_lasting() -> Result<()> {
     let (_site, _nodes, carol, _) = pair().await?;
     for _ in 0..50 {
-        let grant = carol.mint::<Note>("plan").await?;
+        let grant = carol.mint::<Note>("plan").outright().await?;
         let (opener, ticket) = (carol.clone(), grant.ticket().clone());
         let racing = carol.spawn(async move {
             let mut last = None;
@@ -126,7 +127,8 @@ async fn an_open_that_races_a_revocation_gets_nothing_lasting() -> Result<()> {
 #[tokio::test]
 async fn revocation_reaches_copies_and_tickets_minted_from_them() -> Result<()> {
     let (site, [host, _client], carol, alice) = pair().await?;
-    let (parent, sibling) = (carol.mint::<Note>("plan").await?, carol.mint::<Note>("plan").await?);
+    let (parent, sibling) =
+        (carol.mint::<Note>("plan").outright().await?, carol.mint::<Note>("plan").outright().await?);
     let copy = alice.open::<Note>(parent.ticket()).itself().await?;
     let child = copy.mint_again().await?;
     let grandchild = alice.open::<Note>(&child).mint_again().await?;
@@ -153,11 +155,11 @@ async fn revocation_reaches_copies_and_tickets_minted_from_them() -> Result<()> 
 #[tokio::test]
 async fn an_expired_grant_ends_its_references_too() -> Result<()> {
     let (_site, _nodes, carol, alice) = pair().await?;
-    let lasting = carol.mint::<Note>("plan").expires_in(Duration::MAX).await?;
+    let lasting = carol.mint::<Note>("plan").expires_in(Duration::MAX).outright().await?;
     // On a busy machine a short grant can expire before it is opened.
     let mut lifetime = Duration::from_millis(250);
     let (grant, note) = loop {
-        let grant = carol.mint::<Note>("plan").expires_in(lifetime).await?;
+        let grant = carol.mint::<Note>("plan").expires_in(lifetime).outright().await?;
         match alice.open::<Note>(grant.ticket()).await {
             Ok(note) => break (grant, note),
             Err(_) => lifetime *= 2,
@@ -176,19 +178,21 @@ async fn no_ticket_is_minted_that_could_not_keep_its_promise() -> Result<()> {
     let (_site, [host, _client], carol, alice) = pair().await?;
     let why = |minted: Result<grano::Grant>| minted.unwrap_err().to_string();
     let tally = carol.host(Tally::default());
-    let grant = carol.mint_for(&tally, "tally").await?;
-    assert!(why(carol.mint::<Tally>("tally").await).contains("register"));
+    let grant = carol.mint_for(&tally, "tally").outright().await?;
+    assert!(why(carol.mint::<Tally>("tally").outright().await).contains("register"));
     assert!(
-        why(carol.mint_for(&carol.host(Tally::default()), "tally").await).contains("another live object")
+        why(carol.mint_for(&carol.host(Tally::default()), "tally").outright().await)
+            .contains("another live object")
     );
-    assert!(why(carol.mint_for(&tally.revocable()?.0, "tally").await).contains("only in memory"));
-    assert!(why(host.peer("dave").await?.mint_for(&tally, "tally").await).contains("host"));
+    assert!(why(carol.mint_for(&tally.revocable()?.0, "tally").outright().await).contains("only in memory"));
+    assert!(why(host.peer("dave").await?.mint_for(&tally, "tally").outright().await).contains("host"));
     assert_eq!(carol.grants().await?.len(), 1);
 
     drop(tally);
     let error = alice.open::<Tally>(grant.ticket()).await.unwrap_err();
     assert!(error.to_string().contains("no longer in memory"), "{error}");
-    let error = alice.open::<Note>(carol.mint::<Note>("missing").await?.ticket()).key().await.unwrap_err();
+    let error =
+        alice.open::<Note>(carol.mint::<Note>("missing").outright().await?.ticket()).key().await.unwrap_err();
     assert!(error.to_string().contains("no such note"), "{error}");
     Ok(())
 }
@@ -197,7 +201,7 @@ async fn no_ticket_is_minted_that_could_not_keep_its_promise() -> Result<()> {
 async fn a_restore_without_keepers_closes_every_grant_until_it_is_reopened() -> Result<()> {
     let (site, [host, _client], carol, alice) = pair().await?;
     let [revoked, first, second] =
-        try_join_all(["a", "b", "c"].map(|key| carol.mint::<Note>(key).into_future()))
+        try_join_all(["a", "b", "c"].map(|key| carol.mint::<Note>(key).outright()))
             .await?
             .try_into()
             .unwrap();
@@ -210,7 +214,7 @@ async fn a_restore_without_keepers_closes_every_grant_until_it_is_reopened() -> 
 
     let host = site.start().await;
     let carol = host.peer("carol").await?;
-    let fresh = carol.mint::<Note>("fresh").await?;
+    let fresh = carol.mint::<Note>("fresh").outright().await?;
     assert_eq!(carol.grants().await?.iter().filter(|grant| grant.closed).count(), 3);
     assert_refused(&alice, revoked.ticket()).await;
     assert!(carol.reopen(first.id()).await?);
@@ -244,7 +248,7 @@ async fn a_peer_without_its_bootstrap_object_refuses_nothing() -> Result<()> {
 #[tokio::test]
 async fn a_ticket_and_its_grants_id_survive_chat_mail_and_markup() -> Result<()> {
     let node = builder().temporary().start().await?;
-    let grant = node.peer("carol").await?.mint::<Note>("plan").await?;
+    let grant = node.peer("carol").await?.mint::<Note>("plan").outright().await?;
     let (ticket, id) = (grant.ticket().to_string(), grant.id().to_string());
     let forms = "X! X? X: X?! X… X。 [X] {X} **X** *X* _X_ __X__ ~~X~~ ||X|| ```X``` „X“ 「X」 ([X]). **X**! \u{200e}X\u{200f}";
     for form in forms.split(' ').chain(["> X", "> > X", "- X", "• X", "# X", "| X |", "X 👍"]) {
@@ -294,7 +298,8 @@ pub async fn restore(site: &Site, host: Node) -> Result<Node> {
 #[tokio::test]
 async fn reopening_all_leaves_out_a_grant_that_was_left_closed_after_an_earlier_restore() -> Result<()> {
     let (site, [host, _client], carol, alice) = pair().await?;
-    let (kept, left) = (carol.mint::<Note>("kept").await?, carol.mint::<Note>("left").await?);
+    let (kept, left) =
+        (carol.mint::<Note>("kept").outright().await?, carol.mint::<Note>("left").outright().await?);
     let host = restore(&site, host).await?;
     assert!(host.peer("carol").await?.reopen(kept.id()).await?);
     // Nothing is reopened between these two.
@@ -305,7 +310,7 @@ async fn reopening_all_leaves_out_a_grant_that_was_left_closed_after_an_earlier_
     assert!(host.peer("carol").await?.reopen(left.id()).await?);
 
     let host = restore(&site, host).await?;
-    host.peer("carol").await?.mint::<Note>("new").await?;
+    host.peer("carol").await?.mint::<Note>("new").outright().await?;
     assert_eq!(restore(&site, host).await?.reopen_grants().await?, 1);
     Ok(())
 }
@@ -313,7 +318,7 @@ async fn reopening_all_leaves_out_a_grant_that_was_left_closed_after_an_earlier_
 #[tokio::test]
 async fn a_ticket_that_is_kept_open_outlasts_its_closing() -> Result<()> {
     let (site, [host, _client], carol, alice) = pair().await?;
-    let grant = carol.mint::<Note>("plan").await?;
+    let grant = carol.mint::<Note>("plan").outright().await?;
     let host = restore(&site, host).await?;
     assert_refused(&alice, grant.ticket()).await;
     let kept = alice.keep_open::<Note>(grant.ticket());
@@ -326,14 +331,14 @@ async fn a_ticket_that_is_kept_open_outlasts_its_closing() -> Result<()> {
 #[tokio::test]
 async fn a_facet_whose_object_has_yet_to_be_created_is_not_refused() -> Result<()> {
     let (_site, _nodes, carol, alice) = pair().await?;
-    let grant = carol.mint::<Reader>("shelf").await?;
+    let grant = carol.mint::<Reader>("shelf").outright().await?;
     let kept = alice.keep_open::<Reader>(grant.ticket());
     assert_eq!(alice.open::<Reader>(grant.ticket()).await.unwrap_err().kind(), ErrorKind::Failed);
     carol.create("shelf", Shelf::default()).await?;
     assert_eq!(kept.get().await?.count().await?, 0);
     carol.delete::<Shelf>("shelf").await?;
     assert_refused(&alice, grant.ticket()).await;
-    assert_refused(&alice, carol.mint::<Reader>("shelf").await?.ticket()).await;
+    assert_refused(&alice, carol.mint::<Reader>("shelf").outright().await?.ticket()).await;
     Ok(())
 }
 
@@ -351,7 +356,7 @@ async fn an_open_is_refused_if_its_grant_is_revoked_while_its_object_is_restored
     };
     let node = builder().temporary().restore_with(restore).start().await?;
     let carol = node.peer("carol").await?;
-    let grant = carol.mint::<Tally>("tally").await?;
+    let grant = carol.mint::<Tally>("tally").outright().await?;
     let opening = node.transient_peer().open::<Tally>(grant.ticket());
     restoring.wait().await;
     carol.revoke(grant.id()).await?;
@@ -364,8 +369,8 @@ async fn an_open_is_refused_if_its_grant_is_revoked_while_its_object_is_restored
 #[tokio::test]
 async fn a_grant_that_has_expired_does_not_count_as_closed() -> Result<()> {
     let (site, [host, _client], carol, _) = pair().await?;
-    carol.mint::<Note>("brief").expires_in(Duration::from_millis(1)).await?;
-    let lasting = carol.mint::<Note>("lasting").await?;
+    carol.mint::<Note>("brief").expires_in(Duration::from_millis(1)).outright().await?;
+    let lasting = carol.mint::<Note>("lasting").outright().await?;
     let host = restore(&site, host).await?;
     let carol = host.peer("carol").await?;
     assert!(host.are_grants_closed());

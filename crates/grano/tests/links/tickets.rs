@@ -10,7 +10,7 @@ use crate::support::{Mirror, secs};
 async fn a_silent_host_fails_an_open_in_time() -> Result<()> {
     let network = Network::new();
     let host = network.node(Node::builder().temporary().restore(|_| Ok(Mirror))).await?;
-    let grant = host.peer("carol").await?.mint::<Mirror>("door").await?;
+    let grant = host.peer("carol").await?.mint::<Mirror>("door").outright().await?;
     let alice = network.peer().await;
     network.isolate(&host);
 

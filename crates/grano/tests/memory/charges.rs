@@ -77,7 +77,7 @@ async fn host() -> Result<()> {
     let node = start(Node::builder().temporary()).await?;
     let carol = HOST.get_or_init(|| node).peer("carol").await?;
     let doc = carol.host(Doc((0..COUNT).map(|_| carol.host(Doc::default())).collect()));
-    eprintln!("{}", carol.mint_for(&doc, "doc").await?.ticket());
+    eprintln!("{}", carol.mint_for(&doc, "doc").outright().await?.ticket());
     tokio::task::spawn_blocking(|| std::io::stdin().read(&mut [0])).await.unwrap().unwrap();
     Ok(())
 }

@@ -33,7 +33,12 @@ impl Folder {
     }
 
     pub async fn share(&self) -> Result<Ticket> {
-        Ok(Peer::current().unwrap().mint_for(&grano::this::<Folder>(), "folder").await?.into_ticket())
+        Ok(Peer::current()
+            .unwrap()
+            .mint_for(&grano::this::<Folder>(), "folder")
+            .under(&grano::access()?)
+            .await?
+            .into_ticket())
     }
 }
 
@@ -85,10 +90,11 @@ fn one_listing_stays_within_the_budget() {
         let (carol, dave, (_a, alice)) = (node.peer("carol").await?, node.peer("dave").await?, site().await?);
         let mut docs = Vec::new();
         for key in 0..1000 {
-            docs.push(carol.open(dave.mint::<Doc>(&key.to_string()).await?.ticket()).await?);
+            docs.push(carol.open(dave.mint::<Doc>(&key.to_string()).outright().await?.ticket()).await?);
         }
         let own = carol.host(Folder(docs));
-        let mut folder: Ref<Folder> = alice.open(carol.mint_for(&own, "folder").await?.ticket()).await?;
+        let mut folder: Ref<Folder> =
+            alice.open(carol.mint_for(&own, "folder").outright().await?.ticket()).await?;
         for _ in 0..500 {
             folder = alice.open(&folder.share().await?).await?;
         }

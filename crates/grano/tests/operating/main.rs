@@ -59,7 +59,8 @@ async fn a_folder_that_was_copied_back_closes_its_grants() -> Result<()> {
     let alice = client.transient_peer();
     let node = site.start(|it| it).await?;
     let carol = node.peer("carol").await?;
-    let (kept, revoked) = (carol.mint::<Note>("plan").await?, carol.mint::<Note>("plan").await?);
+    let (kept, revoked) =
+        (carol.mint::<Note>("plan").outright().await?, carol.mint::<Note>("plan").outright().await?);
     copy(&site.path("data"), &site.path("copy"));
     carol.revoke(revoked.id()).await?;
     node.shutdown().await;
@@ -81,7 +82,7 @@ async fn a_node_that_lost_its_folder_does_not_say_that_its_peers_were_removed() 
     let (site, client) = (Site::new(), Node::builder().threads(1).start().await?);
     let alice = client.transient_peer();
     let node = site.start(|it| it).await?;
-    let grant = node.peer("carol").await?.mint::<Note>("plan").await?;
+    let grant = node.peer("carol").await?.mint::<Note>("plan").outright().await?;
     node.shutdown().await;
     fs::rename(site.path("data"), site.path("away")).unwrap();
 
@@ -137,7 +138,7 @@ async fn a_copy_of_a_running_home_or_keeper_does_not_start() -> Result<()> {
         let refusal = twin.start(|it| join(index, it)).await.unwrap_err().to_string();
         assert!(refusal.contains(&sites[index].address) && !twin.path("data").exists(), "{refusal}");
     }
-    carol.mint::<Note>("plan").await.map(drop)
+    carol.mint::<Note>("plan").outright().await.map(drop)
 }
 
 #[tokio::test]
@@ -145,7 +146,7 @@ async fn pages_of_grants_are_full_until_the_last() -> Result<()> {
     let node = Node::builder().threads(1).temporary().restore(|_: &str| Ok(Note)).start().await?;
     let carol = node.peer("carol").await?;
     let mint =
-        |n: usize| carol.mint::<Note>("plan").expires_in(Duration::from_hours(n as u64 % 2)).into_future();
+        |n: usize| carol.mint::<Note>("plan").expires_in(Duration::from_hours(n as u64 % 2)).outright();
     try_join_all((0..5000).map(mint)).await?;
     let mut pages: Vec<Vec<grano::GrantInfo>> = Vec::new();
     for expected in [1100, 1100, 300, 0] {

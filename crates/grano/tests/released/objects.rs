@@ -38,7 +38,7 @@ impl Note {
 
     pub async fn mint_again(&self) -> Result<Ticket> {
         let (peer, this) = (Peer::current().unwrap(), grano::this::<Note>());
-        Ok(peer.mint_for(&this, &self.0).await?.into_ticket())
+        Ok(peer.mint_for(&this, &self.0).under(&grano::access()?).await?.into_ticket())
     }
 }
 

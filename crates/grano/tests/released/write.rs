@@ -34,7 +34,8 @@ async fn write_lone(archive: &Path) -> Result<()> {
     let (folder, earlier) = (scratch.path(), tempfile::NamedTempFile::new()?);
     let node = sites::start_lone(folder).await?;
     let carol = node.peer("carol").await?;
-    let (closed, reopened) = (carol.mint::<Note>("closed").await?, carol.mint::<Note>("reopened").await?);
+    let (closed, reopened) =
+        (carol.mint::<Note>("closed").outright().await?, carol.mint::<Note>("reopened").outright().await?);
     node.backup(earlier.path()).await?;
     node.shutdown().await;
     fs::remove_dir_all(folder.join("data"))?;
@@ -68,29 +69,29 @@ async fn furnish(node: &Node, folder: &Path, mut tickets: BTreeMap<&str, Ticket>
         tickets.insert(name, ticket.clone());
         ticket.clone()
     };
-    let note = keep("note", carol.mint::<Note>("plan").await?.ticket());
-    let daves = keep("dave's note", dave.mint::<Note>("dave's plan").await?.ticket());
-    keep("removed peer", erin.mint::<Note>("plan").await?.ticket());
+    let note = keep("note", carol.mint::<Note>("plan").outright().await?.ticket());
+    let daves = keep("dave's note", dave.mint::<Note>("dave's plan").outright().await?.ticket());
+    keep("removed peer", erin.mint::<Note>("plan").outright().await?.ticket());
     let far_off = UNIX_EPOCH + Duration::from_secs(10_000_000_000);
-    keep("expiring", carol.mint::<Note>("expiring").expires_at(far_off).await?.ticket());
-    let revoked = keep("revoked", carol.mint::<Note>("plan").await?.ticket());
-    let parent = keep("parent", carol.mint::<Note>("family").await?.ticket());
+    keep("expiring", carol.mint::<Note>("expiring").expires_at(far_off).outright().await?.ticket());
+    let revoked = keep("revoked", carol.mint::<Note>("plan").outright().await?.ticket());
+    let parent = keep("parent", carol.mint::<Note>("family").outright().await?.ticket());
     let child = keep("child", &carol.open::<Note>(&parent).mint_again().await?);
     keep("grandchild", &carol.open::<Note>(&child).mint_again().await?);
     keep("child of revoked", &carol.open::<Note>(&revoked).mint_again().await?);
     let (in_hand, fleeting) = (carol.host(Note("in hand".into())), carol.host(Fleeting));
-    keep("in hand", carol.mint_for(&in_hand, "in hand").await?.ticket());
-    keep("fleeting", carol.mint_for(&fleeting, "fleeting").await?.ticket());
+    keep("in hand", carol.mint_for(&in_hand, "in hand").outright().await?.ticket());
+    keep("fleeting", carol.mint_for(&fleeting, "fleeting").outright().await?.ticket());
 
     let fields = carol.create("fields", Fields::sample()).await?;
-    keep("fields", carol.mint::<Fields>("fields").await?.ticket());
-    keep("peephole", carol.mint::<Peephole>("fields").await?.ticket());
+    keep("fields", carol.mint::<Fields>("fields").outright().await?.ticket());
+    keep("peephole", carol.mint::<Peephole>("fields").outright().await?.ticket());
     carol.create("untouched", Tables::sample()).await?;
-    keep("untouched", carol.mint::<Tables>("untouched").await?.ticket());
+    keep("untouched", carol.mint::<Tables>("untouched").outright().await?.ticket());
     let tables = carol.create("tables", Tables::sample()).await?;
-    keep("tables", carol.mint_for(&tables, "tables").await?.ticket());
+    keep("tables", carol.mint_for(&tables, "tables").outright().await?.ticket());
     carol.create("deleted", Tables::sample()).await?;
-    keep("deleted", carol.mint::<Tables>("deleted").await?.ticket());
+    keep("deleted", carol.mint::<Tables>("deleted").outright().await?.ticket());
     let keyring = Keyring {
         grant: note.grant_id(),
         ticket: note,
@@ -101,10 +102,10 @@ async fn furnish(node: &Node, folder: &Path, mut tickets: BTreeMap<&str, Ticket>
         padding: Bytes::new(),
     };
     let keyring = carol.create("keyring", keyring).await?;
-    keep("keyring", carol.mint::<Keyring>("keyring").await?.ticket());
+    keep("keyring", carol.mint::<Keyring>("keyring").outright().await?.ticket());
 
     dave.create("exact", Exact::sample()).await?;
-    keep("exact", dave.mint::<Exact>("exact").await?.ticket());
+    keep("exact", dave.mint::<Exact>("exact").outright().await?.ticket());
     for (name, ticket) in share(&carol, &dave).await? {
         keep(name, &ticket);
     }
@@ -122,8 +123,11 @@ async fn furnish(node: &Node, folder: &Path, mut tickets: BTreeMap<&str, Ticket>
     carol.delete::<Tables>("deleted").await?;
     node.remove_peer("erin").await?;
     dave.create("clicks", Clicker(40)).await?.add(2).await?;
-    keep("clicks", dave.mint::<dyn Counter>("clicks").await?.ticket());
-    keep("expired", carol.mint::<Note>("expired").expires_in(Duration::from_millis(1)).await?.ticket());
+    keep("clicks", dave.mint::<dyn Counter>("clicks").outright().await?.ticket());
+    keep(
+        "expired",
+        carol.mint::<Note>("expired").expires_in(Duration::from_millis(1)).outright().await?.ticket(),
+    );
 
     node.backup(folder.join("backup")).await?;
     Ok(fs::write(folder.join("tickets.json"), serde_json::to_string_pretty(&tickets)?)?)
@@ -131,9 +135,10 @@ async fn furnish(node: &Node, folder: &Path, mut tickets: BTreeMap<&str, Ticket>
 
 /// The kinds of grant that came after 94158cd.
 async fn share(carol: &Peer, dave: &Peer) -> Result<Vec<(&'static str, Ticket)>> {
-    let labelled = carol.mint::<Note>("labelled").label("For Zoë\n").await?.into_ticket();
-    let inbox = carol.mint::<Note>("inbox").first_contact().label("Anyone").await?.into_ticket();
-    let brief = carol.mint::<Note>("brief").expires_in(Duration::from_secs(2)).await?.into_ticket();
+    let labelled = carol.mint::<Note>("labelled").label("For Zoë\n").outright().await?.into_ticket();
+    let inbox = carol.mint::<Note>("inbox").first_contact().label("Anyone").outright().await?.into_ticket();
+    let brief =
+        carol.mint::<Note>("brief").expires_in(Duration::from_secs(2)).outright().await?.into_ticket();
     let mut tickets = vec![
         ("child of expired", carol.open::<Note>(&brief).mint_again().await?),
         ("minted through first contact", carol.open::<Note>(&inbox).mint_again().await?),
@@ -144,14 +149,14 @@ async fn share(carol: &Peer, dave: &Peer) -> Result<Vec<(&'static str, Ticket)>>
     let daves = grano::testing::give(dave, &dave.host(Note("lent".into())), carol).await?;
     let desk = carol.host(Desk(daves));
     for (parent, child) in [("desk", "neighbour's"), ("revoked desk", "neighbour's behind revoked")] {
-        let ticket = carol.mint_for(&desk, "desk").await?.into_ticket();
+        let ticket = carol.mint_for(&desk, "desk").outright().await?.into_ticket();
         tickets.push((child, carol.open::<Desk>(&ticket).note().await?.mint_again().await?));
         if parent == "revoked desk" {
             carol.revoke(ticket.grant_id()).await?;
         }
         tickets.push((parent, ticket));
     }
-    let keyring = carol.mint::<Keyring>("keyring").await?.into_ticket();
+    let keyring = carol.mint::<Keyring>("keyring").outright().await?.into_ticket();
     tickets.push(("two parents", carol.open::<Keyring>(&keyring).open("dave").await?.mint_again().await?));
     tickets.push(("lent keyring", keyring));
     Ok(tickets)

@@ -201,7 +201,7 @@ async fn a_shared_document_ends_when_its_own_host_revokes(it: &Scene) -> Result<
 async fn a_first_contact_ticket_ends_only_what_was_opened_from_it() -> Result<()> {
     for place in Place::ALL {
         let it = Scene::new(Way::Ticket, place, false).await?;
-        let grant = it.carol.mint_for(&it.folder, "folder").first_contact().await?;
+        let grant = it.carol.mint_for(&it.folder, "folder").first_contact().outright().await?;
         let (folder, mine) = (it.alice.open::<Folder>(grant.ticket()).await?, it.alice.host(Doc::default()));
         let doc = folder.get("draft").await?;
         folder.put("final", folder.take("draft"), false).await?;

@@ -14,7 +14,7 @@ struct Desk {
 
 async fn mint(peer: Peer, is_outright: bool) -> Result<Ticket> {
     let mint = peer.mint::<Desk>("desk");
-    Ok(if is_outright { mint.outright() } else { mint }.await?.into_ticket())
+    Ok(if is_outright { mint.outright() } else { mint.under(&grano::access()?) }.await?.into_ticket())
 }
 
 fn host() -> Peer {
@@ -79,10 +79,6 @@ impl Desk {
         match task {
             Task::OfPeer => host().spawn(async move { mint(host(), is_outright).await }).await?,
             Task::OfTokio => tokio::spawn(mint(peer, is_outright)).await.unwrap(),
-            Task::Nested => {
-                let outer = async move { peer.spawn(async move { mint(host(), is_outright).await }).await? };
-                tokio::spawn(outer).await.unwrap()
-            }
             Task::ThatCalls => peer.spawn(async move { next.share(0, is_outright).await }).await?,
         }
     }
@@ -112,7 +108,6 @@ enum How {
 enum Task {
     OfPeer,
     OfTokio,
-    Nested,
     ThatCalls,
 }
 
@@ -137,7 +132,7 @@ async fn in_each_office(test: impl AsyncFn(&Office) -> Result<()>) -> Result<()>
             (near.peer("carol").await?, if is_near { &near } else { &far }.peer("dave").await?);
         let desk = dave.host(Desk { next: Some(dave.host(Desk::default())), ..Desk::default() });
         let own = carol.host(Desk { next: Some(give(&dave, &desk, &carol).await?), ..Desk::default() });
-        let role = alice.open(carol.mint_for(&own, "role").await?.ticket()).await?;
+        let role = alice.open(carol.mint_for(&own, "role").outright().await?.ticket()).await?;
         test(&Office { alice, carol, dave, role, desk, own }).await?;
     }
     Ok(())
@@ -238,13 +233,13 @@ async fn a_method_that_a_shared_call_reaches_mints_only_outright() -> Result<()>
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_task_of_a_shared_call_mints_only_outright() -> Result<()> {
+async fn a_task_of_a_shared_call_has_no_access_of_its_own() -> Result<()> {
     in_each_office(async |it| {
-        for task in [Task::OfPeer, Task::OfTokio, Task::Nested, Task::ThatCalls] {
+        for task in [Task::OfPeer, Task::OfTokio, Task::ThatCalls] {
             assert_not_minted(it.role.share_in(task, false).await);
             it.role.share_in(task, true).await?;
-            it.own.share_in(task, false).await?;
         }
+        it.own.share_in(Task::ThatCalls, false).await?;
         Ok(())
     })
     .await

@@ -140,7 +140,7 @@ impl Scene {
             _ if place == Place::Carol => doc.clone(),
             Way::Revocable => give(&dave, &doc, &carol).await?,
             Way::Ticket => give(&dave, &doc.revocable()?.0, &carol).await?,
-            Way::Saved => carol.open(dave.mint::<Doc>("doc").await?.ticket()).await?,
+            Way::Saved => carol.open(dave.mint::<Doc>("doc").outright().await?.ticket()).await?,
         };
         folder.put("draft", carols, false).await?;
         let alice = if is_alice_near { &carols_node } else { &alices_node }.transient_peer();
@@ -182,7 +182,7 @@ impl Scene {
             let (lent, revoker) = object.revocable()?;
             return Ok((give(&self.carol, &lent, to).await?, Share::Revocable(revoker)));
         }
-        let grant = self.carol.mint_for(object, key).await?;
+        let grant = self.carol.mint_for(object, key).outright().await?;
         Ok((to.open(grant.ticket()).await?, Share::Ticket(self.carol.clone(), grant.id())))
     }
 }

@@ -33,7 +33,7 @@ pub async fn run() -> Fallible<()> {
     home.peer("carol").await?;
     let till = owner.host(Till);
     till.oneway().stay_closed()?;
-    let ticket = owner.mint_for(&till, "till").await?.into_ticket();
+    let ticket = owner.mint_for(&till, "till").outright().await?.into_ticket();
 
     let is_in_step = |node: &Node| node.ledger_status().iter().all(|it| it.is_in_step);
     assert!(eventually(secs(30), || keepers.iter().chain([&home]).all(is_in_step)).await);

@@ -31,7 +31,7 @@ pub async fn run() -> Fallible<()> {
     let ((home, _keepers), (_shop, bob)) = (members(Node::builder).await?, site().await?);
     let (carol, dave) = (home.peer("carol").await?, home.transient_peer());
     let own = carol.host(Printer);
-    let printer = dave.open::<Printer>(carol.mint_for(&own, "printer").await?.ticket()).await?;
+    let printer = dave.open::<Printer>(carol.mint_for(&own, "printer").outright().await?.ticket()).await?;
     offer(&bob, Directory, &dave).await?.find(&printer).oneway().print()?;
     if !is_control() {
         home.drain().await?;

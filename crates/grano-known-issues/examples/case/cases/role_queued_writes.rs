@@ -37,7 +37,7 @@ pub async fn run() -> Fallible<()> {
     let ((_c, carol), (_a, alice)) = (home_with(Node::builder()).await?, site().await?);
     let doc = carol.host(Doc::default());
     let role = carol.host(Editor(doc.clone()));
-    let grant = carol.mint_for(&role, "editor").await?;
+    let grant = carol.mint_for(&role, "editor").outright().await?;
     let editor = alice.open::<Editor>(grant.ticket()).await?;
 
     let (began, busy) = (std::time::Instant::now(), doc.stay_busy());

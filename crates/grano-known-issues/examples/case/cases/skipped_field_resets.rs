@@ -21,7 +21,7 @@ impl Door {
 pub async fn run() -> Fallible<()> {
     let (_c, carol) = home_with(Node::builder().saved::<Door>()).await?;
     carol.create("front", Door { knocks: 0 }).await?.knock().await?;
-    let grant = carol.mint::<Door>("front").await?;
+    let grant = carol.mint::<Door>("front").outright().await?;
     pause(if is_control() { 1000 } else { 45_000 }).await;
     let knocks = carol.open::<Door>(grant.ticket()).knock().await?;
     check!(knocks == 2, "the field was reset while its object idled");

@@ -141,8 +141,10 @@ mod tests {
             let carol = node.peer("carol").await?;
             carol.create("roof", Plan).await?;
             carol.create("cellar", Plan).await?;
-            let (parent, child) =
-                (carol.mint::<Role>("alice@roof").await?, carol.mint::<Plan>("cellar").await?);
+            let (parent, child) = (
+                carol.mint::<Role>("alice@roof").outright().await?,
+                carol.mint::<Plan>("cellar").outright().await?,
+            );
             let (tenant, mut batch) = (Tenant::of(&carol)?, Batch::new());
             let term = tenant.serving().await?;
             for (id, own_parents) in [(parent.id(), vec![]), (child.id(), vec![parent.id().0])] {

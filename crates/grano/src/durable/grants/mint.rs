@@ -1,13 +1,17 @@
 //! Minting: saving a grant, and making the ticket that opens it.
 
+use std::marker::PhantomData;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use grano_ledger::Batch;
 use grano_vat::{Cap, Error, ErrorKind, Gates, Result, turn};
 
-use super::parents;
+use super::{Access, parents};
 use crate::durable::contact;
 use crate::durable::grant_record::GrantRecord;
 use crate::durable::group::Tenant;
@@ -27,18 +31,14 @@ impl Peer {
     /// `T` must be registered with [`restore`](crate::NodeBuilder::restore) or
     /// [`saved`](crate::NodeBuilder::saved).
     ///
-    /// A ticket that a method mints ends with the grants that its call came through, unless it is
-    /// [`outright`](Mint::outright). Where it could not, the mint fails: under another node's share, in a task of such
-    /// a call, or in a method that such a call reached by a one-way message or on another peer.
+    /// Before you await it, say how long the ticket lasts: [`under`](Mint::under) a caller's access, or
+    /// [`outright`](Mint::outright).
     pub fn mint<T: Interface + ?Sized>(&self, key: &str) -> Mint {
-        let name = Tenant::of(self).and_then(|tenant| tenant.services().kinds.name::<T>(key));
-        let is_in_task = self.works_for_share() && !turn::is_in_call();
-        let call_gates = if is_in_task { Err(turn::out_of_reach()) } else { turn::membranes() };
-        Mint {
+        let request = Request {
             peer: self.clone(),
-            name,
+            name: Tenant::of(self).and_then(|tenant| tenant.services().kinds.name::<T>(key)),
             live: None,
-            call_gates,
+            access: None,
             came_through: turn::membranes()
                 .and_then(|it| it.union(&turn::gates()))
                 .unwrap_or_else(|_| turn::gates()),
@@ -46,7 +46,8 @@ impl Peer {
             label: String::new(),
             first_contact: false,
             is_checked: false,
-        }
+        };
+        Mint { request: Some(request), saving: None, state: PhantomData }
     }
 
     /// Makes a ticket for an object that this peer hosts, and which goes by `key` from now on.
@@ -58,19 +59,52 @@ impl Peer {
     /// For a call that came through a ticket, an object cannot become its key's instance if it might hold the
     /// caller's own reference unseen, as in a `#[trace(skip)]` field. Use [`mint`](Self::mint) there.
     pub fn mint_for<T: Interface + ?Sized>(&self, object: &Ref<T>, key: &str) -> Mint {
-        Mint { live: Some(object.as_cap().clone()), ..self.mint::<T>(key) }
+        self.mint::<T>(key).with(|it| it.live = Some(object.as_cap().clone()))
     }
 }
 
-/// A grant that is yet to be saved. Await it.
+/// A grant that is yet to be saved. Say [`under`](Self::under) or [`outright`](Self::outright), and await it.
+///
+/// There is no default, since only the program knows for whom it is minting:
+///
+/// ```compile_fail,E0277
+/// # struct Doc;
+/// # #[grano::object] impl Doc {}
+/// async fn invite(carol: grano::Peer) -> grano::Result<grano::Grant> {
+///     carol.mint::<Doc>("plan").await
+/// }
+/// ```
 #[must_use = "nothing is minted until this is awaited"]
-pub struct Mint {
+pub struct Mint<State = Undecided> {
+    request: Option<Request>,
+    saving: Option<BoxFuture<'static, Result<Grant>>>,
+    state: PhantomData<fn() -> State>,
+}
+
+/// A [`Mint`] that has said neither `under` nor `outright`.
+pub enum Undecided {}
+
+/// A [`Mint`] that can be awaited.
+pub enum Decided {}
+
+#[diagnostic::on_unimplemented(
+    message = "say how long this ticket lasts: `.under(&access)` or `.outright()`",
+    label = "add `.under(&access)` or `.outright()` before this",
+    note = "a ticket for a caller should end with her access: take `let access = grano::access()?` in her method, and add `.under(&access)`",
+    note = "the host's own ticket, or a gift, lasts until it is revoked itself: add `.outright()`"
+)]
+pub trait IsDecided {}
+
+#[diagnostic::do_not_recommend]
+impl IsDecided for Decided {}
+
+struct Request {
     peer: Peer,
     name: Result<ObjectName>,
     live: Option<Cap>,
-    /// The membranes that the call being served came through.
-    call_gates: Result<Gates>,
-    /// All the gates that it is known to have come through, even for an outright mint.
+    /// `None` for an outright mint.
+    access: Option<Access>,
+    /// All the gates that the running call is known to have come through, even for an outright mint.
     came_through: Gates,
     /// Milliseconds since 1970.
     expires: Option<u64>,
@@ -80,42 +114,72 @@ pub struct Mint {
 }
 
 impl Mint {
+    /// Makes a ticket that ends with a caller's [`access`](crate::access), as a re-share should.
+    ///
+    /// The mint fails if that could not be kept, as when the call came through a [revocable](Ref::revocable) reference.
+    pub fn under(self, access: &Access) -> Mint<Decided> {
+        self.with(|it| it.access = Some(access.clone()))
+    }
+
+    /// Makes a ticket that depends on no caller's access: the host's own, a fork's or a gift.
+    ///
+    /// With [`mint_for`](Peer::mint_for), it still ends with any grant that the given reference came from.
+    pub fn outright(self) -> Mint<Decided> {
+        self.with(|_| {})
+    }
+}
+
+impl<State> Mint<State> {
     /// Ends the grant, and every reference opened from it, at this time by the host's clock.
     pub fn expires_at(self, time: SystemTime) -> Self {
-        self.expires_after_epoch(time.duration_since(UNIX_EPOCH).unwrap_or_default())
+        self.with(|it| it.expire_at(time.duration_since(UNIX_EPOCH).unwrap_or_default()))
     }
 
     /// Ends the grant, and every reference opened from it, this long from now.
     pub fn expires_in(self, lifetime: Duration) -> Self {
-        let now = self.peer.raw().vat().date().duration_since(UNIX_EPOCH).unwrap_or_default();
-        self.expires_after_epoch(now.saturating_add(lifetime))
+        self.with(|it| {
+            let now = it.peer.raw().vat().date().duration_since(UNIX_EPOCH).unwrap_or_default();
+            it.expire_at(now.saturating_add(lifetime));
+        })
     }
 
     /// Notes whom or what the grant is for, in up to 1,024 bytes. Listings show it, and the ticket does not.
     pub fn label(self, label: impl Into<String>) -> Self {
-        Self { label: label.into(), ..self }
+        self.with(|it| it.label = label.into())
     }
 
     /// Makes a ticket that only introduces, such as an inbox's. Revoking it ends the references that were
     /// opened from it, but not what was returned, minted or passed in through them.
     pub fn first_contact(self) -> Self {
-        Self { first_contact: true, ..self }
-    }
-
-    /// Makes a ticket that outlasts the grants that the running method's call came through, as for a fork or a gift.
-    ///
-    /// With [`mint_for`](Peer::mint_for), it still ends with any grant that the given reference came from.
-    pub fn outright(self) -> Self {
-        Self { call_gates: Ok(Gates::default()), ..self }
+        self.with(|it| it.first_contact = true)
     }
 
     /// Restores or loads the object first, so that there is no ticket for a key that would not open.
     pub fn checked(self) -> Self {
-        Self { is_checked: true, ..self }
+        self.with(|it| it.is_checked = true)
     }
 
-    fn expires_after_epoch(self, time: Duration) -> Self {
-        Self { expires: Some(time.as_millis().try_into().unwrap_or(u64::MAX)), ..self }
+    fn with<Next>(self, change: impl FnOnce(&mut Request)) -> Mint<Next> {
+        let mut request = self.request.expect("a mint cannot be changed once it has been polled");
+        change(&mut request);
+        Mint { request: Some(request), saving: None, state: PhantomData }
+    }
+}
+
+// With `IntoFuture`, the compiler would not show `IsDecided`'s message.
+impl<State: IsDecided> Future for Mint<State> {
+    type Output = Result<Grant>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Result<Grant>> {
+        let Self { request, saving, .. } = &mut *self;
+        let start = || request.take().expect("only the first poll takes it").save().boxed();
+        saving.get_or_insert_with(start).poll_unpin(context)
+    }
+}
+
+impl Request {
+    fn expire_at(&mut self, since_epoch: Duration) {
+        self.expires = Some(since_epoch.as_millis().try_into().unwrap_or(u64::MAX));
     }
 
     async fn save(self) -> Result<Grant> {
@@ -128,14 +192,17 @@ impl Mint {
             None => None,
         };
         let term = tenant.serving().await?;
-        let mut gates = self.call_gates?;
+        let (mut gates, came_through) = match self.access {
+            Some(Access { gates, membranes }) => (membranes, gates.union(&self.came_through)?),
+            None => (Gates::default(), self.came_through),
+        };
         if let Some(live) = &live {
             check_hosted(&tenant, live)?;
             gates = gates.union(live.gates())?;
         }
         let parents = parents::among(&term, &gates)?;
         let instance = match &live {
-            Some(live) => bind(&tenant, &term, &object, live, gates.union(&self.came_through)?).await?,
+            Some(live) => bind(&tenant, &term, &object, live, gates.union(&came_through)?).await?,
             None => check_restorable(&tenant, &term, &object).map(|()| None)?,
         };
         if self.is_checked && live.is_none() {
@@ -176,15 +243,6 @@ impl Mint {
         });
         let home = nodes.next().ok_or_else(|| Error::failed("the ledger has no members"))?;
         Ok(Grant { id, ticket: Ticket::new(tenant.key, secret, home, nodes) })
-    }
-}
-
-impl IntoFuture for Mint {
-    type Output = Result<Grant>;
-    type IntoFuture = BoxFuture<'static, Result<Grant>>;
-
-    fn into_future(self) -> Self::IntoFuture {
-        Box::pin(self.save())
     }
 }
 

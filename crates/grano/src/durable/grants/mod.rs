@@ -3,6 +3,7 @@
 //! A grant records only the grants that it was minted under, its *parents*. It stands while they all do, so a
 //! revocation is one write however many descendants it has.
 
+mod access;
 mod away;
 mod facets;
 mod listing;
@@ -14,8 +15,9 @@ mod revoke;
 mod tree;
 mod upgrade;
 
+pub use self::access::{Access, access};
 pub(super) use self::facets::{deleted, resume_deletions};
 pub use self::listing::GrantInfo;
-pub use self::mint::{Grant, Mint};
+pub use self::mint::{Decided, Grant, Mint, Undecided};
 pub use self::tree::{GrantTree, GrantTreeEntry};
 pub(super) use self::upgrade::bring_up_to_date;

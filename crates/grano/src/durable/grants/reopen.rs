@@ -115,7 +115,7 @@ mod tests {
         for generation in [1u64, 2] {
             let node = start().await?;
             let carol = node.peer("carol").await?;
-            carol.mint::<Thing>("thing").await?;
+            carol.mint::<Thing>("thing").outright().await?;
             // A closing was once only this.
             let mut batch = Batch::new();
             batch.put(records::GENERATION, &records::to_bytes(&generation));
@@ -142,7 +142,8 @@ mod tests {
         };
         let node = Node::builder().data_dir(data.path()).restore(|_| Ok(Thing)).start().await?;
         let carol = node.peer("carol").await?;
-        let (reopened, _) = tokio::try_join!(carol.mint::<Thing>("one"), carol.mint::<Thing>("two"))?;
+        let (reopened, _) =
+            tokio::try_join!(carol.mint::<Thing>("one").outright(), carol.mint::<Thing>("two").outright())?;
 
         let node = upgrade(node).await?;
         assert!(node.are_grants_closed());

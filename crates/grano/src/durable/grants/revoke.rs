@@ -162,7 +162,7 @@ mod tests {
         let memory = term.memory(tenant.space);
         let is_recorded = |id| term.read::<GrantRecord>(&tenant.space.grant(id)).unwrap().is_some();
         loop {
-            let id = carol.mint::<Thing>("thing").await?.id();
+            let id = carol.mint::<Thing>("thing").outright().await?.id();
             // One poll closes the gate and starts the write, which goes on by itself.
             let _ = carol.revoke(id).now_or_never();
             let _lock = memory.grants.lock();

@@ -147,7 +147,7 @@ mod tests {
         let mut batch = Batch::new();
         batch.delete(records::INDEXED);
         for peer in &peers {
-            try_join_all((0..grants).map(|_| peer.mint::<Thing>(&key).into_future())).await?;
+            try_join_all((0..grants).map(|_| peer.mint::<Thing>(&key).outright())).await?;
             let index = Space::of(&peer.key()).grants_of(&records::ObjectName::new("Thing", &key)?);
             term.scan(index.clone())
                 .for_each(|entry| batch.delete(&[&index[..], &entry.unwrap().0].concat()));

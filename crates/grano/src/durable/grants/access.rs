@@ -1,0 +1,40 @@
+//! The shares that a call came through, as a value.
+
+use std::fmt;
+use std::panic::{RefUnwindSafe, UnwindSafe};
+
+use grano_vat::{Error, ErrorKind, Gates, Result, turn};
+
+/// The shares that a call came through. A ticket that is minted [`under`](crate::Mint::under) it ends with them.
+///
+/// Take it with [`access`], and give it to whichever task, thread or channel does the minting. It reaches no object.
+#[derive(Clone)]
+pub struct Access {
+    /// Every gate of the call, in the order that its reference passed them.
+    pub(super) gates: Gates,
+    /// Those that spread to what the call is given, with those of the calls that led to it.
+    pub(super) membranes: Gates,
+}
+
+/// The access of the call that is being served. That of a call which came through no share never ends.
+///
+/// It fails outside a call, as in a task: take it in the method, and pass it along. It fails too in a method that a
+/// shared call has reached on another peer, by a one-way message or from a task, since that share is unknown here.
+pub fn access() -> Result<Access> {
+    if !turn::is_in_call() {
+        let why = "no call is being served here: take `grano::access()` in the method and pass it along, or mint with \
+                   `outright`";
+        return Err(Error::new(ErrorKind::Invalid, why));
+    }
+    Ok(Access { gates: turn::gates(), membranes: turn::membranes()? })
+}
+
+impl fmt::Debug for Access {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Access").field(&Vec::from_iter(self.membranes.iter())).finish()
+    }
+}
+
+// It owns no references, so an object may hold one without deriving `Trace`.
+impl UnwindSafe for Access {}
+impl RefUnwindSafe for Access {}
