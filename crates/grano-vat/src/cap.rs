@@ -102,15 +102,25 @@ impl Cap {
     ///
     /// A method whose result turns out to be broken has still run, so the error never says that it did not.
     pub async fn answered(&self) -> Result<Cap> {
-        let is_given = |promise: &Arc<Promise>| matches!(promise.awaits, Awaits::Gift(_) | Awaits::Offer(_));
-        let mut outcome = self.resolved().await;
-        while let Ok(cap) = &outcome
-            && cap.own_promise().is_some_and(|promise| !is_given(promise))
-        {
-            outcome = cap.resolved().await;
-        }
+        self.result().await?.returned().await
+    }
+
+    /// The first half of that: what the method returned.
+    pub async fn result(&self) -> Result<Cap> {
         let has_returned = || self.own_promise().is_some_and(|promise| promise.has_returned.load(Acquire));
-        outcome.map_err(|error| if has_returned() { error.for_started() } else { error })
+        let result = self.resolved().await;
+        result.map_err(|error| if has_returned() { error.for_started() } else { error })
+    }
+
+    /// The second half, for a reference that a method has returned.
+    pub async fn returned(&self) -> Result<Cap> {
+        let is_given = |promise: &Arc<Promise>| matches!(promise.awaits, Awaits::Gift(_) | Awaits::Offer(_));
+        let mut cap = self.shortened();
+        while matches!(cap.0, Kind::Broken(_)) || cap.own_promise().is_some_and(|promise| !is_given(promise))
+        {
+            cap = cap.resolved().await.map_err(|error| error.for_started())?;
+        }
+        Ok(cap)
     }
 
     /// Waits until no promise stands between this reference and its object.

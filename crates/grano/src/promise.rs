@@ -11,6 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sync_wrapper::SyncWrapper;
 
 use crate::codec::table;
+use crate::options::Patience;
 use crate::reply::Waiting;
 use crate::{Ref, Result, Trace, Tracer};
 
@@ -26,6 +27,7 @@ pub struct Promise<T: ?Sized> {
     waiting: Option<Waiting<Cap>>,
     /// Whether awaiting goes on through any further promises that this one resolves to.
     to_the_end: bool,
+    patience: Patience,
 }
 
 /// Settles the promise from [`Promise::pending`]. Dropping it fails the promise.
@@ -48,6 +50,12 @@ impl<T: ?Sized> Promise<T> {
         Self::from(Ref::from_cap(cap))
     }
 
+    /// For the result of a call that has just been made.
+    #[inline]
+    pub(crate) fn of_call(cap: Cap) -> Self {
+        Self { patience: Patience::current(), ..Self::from_cap(cap) }
+    }
+
     /// For a promise that passes through others before its outcome is known.
     pub(crate) fn to_the_end(cap: Cap) -> Self {
         Self { to_the_end: true, ..Self::from_cap(cap) }
@@ -68,7 +76,7 @@ impl<T: ?Sized> Resolver<T> {
 
 impl<T: ?Sized> From<Ref<T>> for Promise<T> {
     fn from(reference: Ref<T>) -> Self {
-        Self { reference, waiting: None, to_the_end: false }
+        Self { reference, waiting: None, to_the_end: false, patience: Patience::default() }
     }
 }
 
@@ -86,11 +94,15 @@ impl<T: ?Sized> Future for Promise<T> {
     type Output = Result<Ref<T>>;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let Self { reference, waiting, to_the_end } = self.get_mut();
+        let Self { reference, waiting, to_the_end, patience } = self.get_mut();
         let future = waiting.get_or_insert_with(|| {
-            let (cap, to_the_end) = (reference.as_cap().clone(), *to_the_end);
+            let (cap, to_the_end, patience) = (reference.as_cap().clone(), *to_the_end, *patience);
             SyncWrapper::new(Box::pin(async move {
-                if to_the_end { cap.settled().await } else { cap.answered().await }
+                if to_the_end {
+                    return cap.settled().await;
+                }
+                let result = cap.result().await?;
+                patience.bound(result.returned()).await
             }))
         });
         let outcome = ready!(future.get_mut().as_mut().poll(context));
@@ -101,7 +113,7 @@ impl<T: ?Sized> Future for Promise<T> {
 
 impl<T: ?Sized> Clone for Promise<T> {
     fn clone(&self) -> Self {
-        Self { reference: self.reference.clone(), waiting: None, to_the_end: self.to_the_end }
+        Self { reference: self.reference.clone(), waiting: None, ..*self }
     }
 }
 

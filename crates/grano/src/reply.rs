@@ -3,7 +3,7 @@
 use std::fmt;
 use std::marker::PhantomData;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use grano_vat::{Error, Payload};
 use serde::Serialize;
@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use sync_wrapper::SyncWrapper;
 
 use crate::codec::untagged::ReadBack;
+use crate::options::Patience;
 use crate::{Result, codec};
 
 /// A boxed future that does not stop its holder from being `Sync`.
@@ -28,6 +29,8 @@ pub struct Reply<R> {
 
 enum Source {
     Call(grano_vat::Reply),
+    /// A call whose result may turn out to be a promise, which is then waited for.
+    ByName(Box<(grano_vat::Reply, Patience)>),
     Future(Waiting<Payload>),
 }
 
@@ -103,6 +106,16 @@ impl<R> Reply<R> {
         Self { source: Source::Call(reply), result: PhantomData }
     }
 
+    /// For a caller who cannot know whether the method returns a promise.
+    pub(crate) fn by_name(self) -> Self {
+        match self.source {
+            Source::Call(reply) => {
+                Self { source: Source::ByName(Box::new((reply, Patience::current()))), ..self }
+            }
+            _ => self,
+        }
+    }
+
     /// The answer, still encoded.
     pub(crate) fn into_raw(self) -> impl Future<Output = Result<Payload>> + Send + Unpin + use<R> {
         self.source
@@ -117,6 +130,7 @@ impl<R> Reply<R> {
     pub(crate) fn take_forwarded(&mut self) -> Option<Box<grano_vat::Forwarded>> {
         match &mut self.source {
             Source::Call(reply) => reply.take_forwarded(),
+            Source::ByName(call) => call.0.take_forwarded(),
             Source::Future(_) => None,
         }
     }
@@ -124,7 +138,7 @@ impl<R> Reply<R> {
     /// The bytes that this code takes.
     pub(crate) fn size(&mut self) -> usize {
         match &mut self.source {
-            Source::Call(_) => 0,
+            Source::Call(_) | Source::ByName(_) => 0,
             Source::Future(future) => size_of_val(&**future.get_mut()),
         }
     }
@@ -141,6 +155,14 @@ impl Future for Source {
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         match &mut *self {
             Self::Call(reply) => Pin::new(reply).poll(context),
+            Self::ByName(call) => {
+                let (reply, patience) = (&mut call.0, call.1);
+                let answer = ready!(Pin::new(reply).poll(context))?;
+                let Some(cap) = answer.as_cap().cloned() else { return Poll::Ready(Ok(answer)) };
+                let returned = async move { patience.bound(cap.returned()).await.map(Payload::of_cap) };
+                *self = Self::Future(SyncWrapper::new(Box::pin(returned)));
+                self.poll(context)
+            }
             Self::Future(future) => future.get_mut().as_mut().poll(context),
         }
     }

@@ -142,9 +142,9 @@ pub struct AnyClient(Target);
 pub struct AnyOneway(Target);
 
 impl AnyClient {
-    /// Calls a method.
+    /// Calls a method. If its whole result is a promise, the reply waits for that, and fails with it.
     pub fn call(&self, method: &str, arguments: &[Value]) -> Reply<Value> {
-        outgoing(method, arguments).call(&self.0)
+        outgoing(method, arguments).call(&self.0).by_name()
     }
 
     /// Calls a method that returns a reference, which can be used before it arrives.

@@ -50,7 +50,7 @@ impl Outgoing {
 
     #[inline]
     pub fn call_for_ref<T: ?Sized>(self, Target(target): &Target) -> Promise<T> {
-        Promise::from_cap(self.0.map_or_else(Cap::broken, |payload| target.call_for_cap(payload)))
+        Promise::of_call(self.0.map_or_else(Cap::broken, |payload| target.call_for_cap(payload)))
     }
 
     #[inline]

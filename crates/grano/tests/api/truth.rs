@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use grano::testing::{Network, give};
-use grano::{Any, CallOptions, Error, ErrorKind, Node, Promise, Quotas, Ref, Reply};
+use grano::{Any, CallOptions, Error, ErrorKind, Node, Promise, Quotas, Ref, Reply, Value};
 use grano_vat::untyped::AsCap;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
@@ -53,6 +53,22 @@ impl Log {
         let (promise, resolver) = Promise::pending();
         resolver.resolve(Err(Error::new(kind, "it is no use")));
         promise
+    }
+
+    /// It fails, or else settles, after two seconds.
+    pub fn slowly(&self, fails: bool) -> Promise<Doc> {
+        let (promise, resolver) = Promise::pending();
+        let outcome =
+            if fails { Err(Error::not_delivered("it is no use")) } else { Ok(Ref::new(Doc::default())) };
+        grano::Peer::current().unwrap().spawn(async move {
+            sleep(2 * SECOND).await;
+            resolver.resolve(outcome);
+        });
+        promise
+    }
+
+    pub fn useless(&self) -> Promise<Doc> {
+        self.failing(ErrorKind::Revoked)
     }
 }
 
@@ -102,6 +118,36 @@ async fn a_method_that_returns_a_failed_promise_has_run() {
         }
         let no_reference: Ref<Any> = log.cast();
         assert_eq!(no_reference.call_for_ref("count", &[]).await.unwrap_err().kind(), Failed);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_by_name_waits_for_the_promise_that_it_returns() {
+    let network = Network::new();
+    let carol = network.peer().await;
+    for holder in [network.peer().await, carol.clone()] {
+        let log: Ref<Any> = offer(&carol, Log::default(), &holder).await.cast();
+        assert_eq!(log.call("useless", &[]).await.unwrap_err().kind(), ErrorKind::Failed);
+        let error = log.call("slowly", &[true.into()]).await.unwrap_err();
+        assert!(error.kind() == ErrorKind::OutcomeUnknown && error.message().contains("no use"), "{error}");
+        let Value::Ref(doc) = log.call("slowly", &[false.into()]).await.unwrap() else {
+            panic!("no reference")
+        };
+        assert_eq!(Ref::host(&doc), Some(carol.key()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_timeout_ends_the_wait_for_a_returned_promise() {
+    let network = Network::new();
+    let carol = network.peer().await;
+    for holder in [network.peer().await, carol.clone()] {
+        let log = offer(&carol, Log::default(), &holder).await;
+        let (typed, by_name) = CallOptions::new()
+            .timeout(SECOND)
+            .apply(|| (log.slowly(false), log.clone().cast::<Any>().call("slowly", &[false.into()])));
+        assert_eq!(typed.await.unwrap_err().kind(), ErrorKind::TimedOut);
+        assert_eq!(by_name.await.unwrap_err().kind(), ErrorKind::TimedOut);
     }
 }
 
