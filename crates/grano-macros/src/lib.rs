@@ -1,7 +1,8 @@
-//! The macros behind `#[grano::object]` and `#[derive(grano::Trace)]`.
+//! The macros behind `#[grano::object]`, `#[derive(grano::Data)]` and `#[derive(grano::Trace)]`.
 //!
 //! Use them through the `grano` crate, where they are documented.
 
+mod data;
 mod dispatch;
 mod interface;
 mod method;
@@ -22,6 +23,12 @@ pub fn object(options: TokenStream, item: TokenStream) -> TokenStream {
             quote::quote!(#error #item)
         })
         .into()
+}
+
+/// Lets a type be sent and saved, and lets the cycle collector see the references in it.
+#[proc_macro_derive(Data, attributes(data, serde, trace))]
+pub fn derive_data(item: TokenStream) -> TokenStream {
+    data::expand(&syn::parse_macro_input!(item)).unwrap_or_else(syn::Error::into_compile_error).into()
 }
 
 /// Lets the cycle collector see the references in a type's fields.

@@ -44,18 +44,18 @@ pub fn expand(mut input: DeriveInput) -> Result<TokenStream> {
     for param in input.generics.type_params_mut() {
         param.bounds.push(parse_quote!(::grano::Trace));
     }
-    let (name, holds) = (&input.ident, walk.holds);
+    let (name, holds) = (&input.ident, walk.holds_references());
     let (params, arguments, bounds) = input.generics.split_for_impl();
     let own = parse_quote!(#name #arguments);
-    let checks = walk.innermost.iter().map(|ty| require_seen(ty, "unseen_in_field", &input.generics, &own));
+    let checks = walk.checks(&input.generics, &own);
     Ok(quote! {
-        #(#checks)*
+        #checks
 
         #[automatically_derived]
         #[allow(unused, clippy::all)]
         impl #params ::grano::Trace for #name #arguments #bounds {
             fn holds_references() -> bool {
-                false #(|| #holds)*
+                #holds
             }
 
             fn trace(&self, tracer: &mut ::grano::Tracer<'_>) {
@@ -65,10 +65,10 @@ pub fn expand(mut input: DeriveInput) -> Result<TokenStream> {
     })
 }
 
-/// An expression whose type says whether `ty` implements `Trace`.
+/// An expression whose type says whether `ty` implements `Trace`, or derives `Data`.
 pub fn strategy(ty: &Type) -> TokenStream {
     quote!(({
-        use ::grano::glue::Untraceable as _;
+        use ::grano::glue::{DerivedData as _, Untraceable as _};
         ::grano::glue::Probe::<#ty>::NEW.strategy()
     }))
 }
@@ -110,13 +110,24 @@ pub fn require_seen(ty: &Type, unseen_in: &str, generics: &Generics, own: &Type)
 }
 
 #[derive(Default)]
-struct Walk {
+pub struct Walk {
     innermost: Vec<Type>,
     /// For each innermost type, an expression that says whether it may hold references.
     holds: Vec<TokenStream>,
 }
 
 impl Walk {
+    /// An expression that says whether anything visited may hold references.
+    pub fn holds_references(&self) -> TokenStream {
+        let holds = &self.holds;
+        quote!(false #(|| #holds)*)
+    }
+
+    /// Items that do not compile if anything visited hides references.
+    pub fn checks(&self, generics: &Generics, own: &Type) -> TokenStream {
+        self.innermost.iter().map(|ty| require_seen(ty, "unseen_in_field", generics, own)).collect()
+    }
+
     fn arm(&mut self, path: TokenStream, fields: &Fields) -> Result<TokenStream> {
         let (mut bindings, mut visits) = (Vec::new(), Vec::new());
         for (position, (field, member)) in fields.iter().zip(fields.members()).enumerate() {
@@ -132,7 +143,7 @@ impl Walk {
     }
 
     /// Statements that trace `value`, a reference to a `ty`.
-    fn visit(&mut self, ty: &Type, value: TokenStream) -> TokenStream {
+    pub fn visit(&mut self, ty: &Type, value: TokenStream) -> TokenStream {
         let item = match (types::bare(ty), types::split(ty)) {
             (Type::Tuple(tuple), _) => {
                 let indices = (0..).map(syn::Index::from);
@@ -171,7 +182,7 @@ impl Walk {
     }
 }
 
-fn is_skipped(field: &Field) -> Result<bool> {
+pub fn is_skipped(field: &Field) -> Result<bool> {
     let mut skipped = false;
     for attr in field.attrs.iter().filter(|attr| attr.path().is_ident("trace")) {
         attr.parse_nested_meta(|option| {

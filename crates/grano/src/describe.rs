@@ -4,13 +4,15 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Data;
+
 /// The method that every object answers with its [`Description`]. No Rust method can have this name.
 pub(crate) const METHOD: &str = "$describe";
 
 /// An object's methods, from [`Ref::describe`](crate::Ref::describe). Types are given as Rust source.
 ///
 /// The text comes from the object's host. `Display` escapes any control characters in it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Data, Serialize, Deserialize)]
 pub struct Description {
     /// The name of the type or trait.
     pub name: String,
@@ -21,7 +23,7 @@ pub struct Description {
 }
 
 /// One method in a [`Description`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Data, Serialize, Deserialize)]
 pub struct MethodDescription {
     /// The name to call.
     pub name: String,
@@ -34,7 +36,7 @@ pub struct MethodDescription {
 }
 
 /// One parameter in a [`MethodDescription`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Data, Serialize, Deserialize)]
 pub struct ParamDescription {
     /// Its name.
     pub name: String,

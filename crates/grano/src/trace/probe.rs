@@ -8,21 +8,31 @@ use std::marker::PhantomData;
 use std::panic::UnwindSafe;
 
 use super::{Trace, Tracer};
+use crate::data::Derived;
 
 pub struct Probe<T: ?Sized>(PhantomData<T>);
 pub struct Traced;
+pub struct TracedAsData;
 pub struct Untraced;
 
 impl<T: ?Sized> Probe<T> {
     pub const NEW: Self = Self(PhantomData);
 }
 
-/// Rust prefers this inherent method when its bound holds, and otherwise finds [`Untraceable`]'s.
+/// Rust prefers this inherent method when its bound holds, then [`DerivedData`]'s, and last [`Untraceable`]'s.
 impl<T: Trace + ?Sized> Probe<T> {
-    pub fn strategy(&self) -> Traced {
+    pub fn strategy(self) -> Traced {
         Traced
     }
 }
+
+pub trait DerivedData: Sized {
+    fn strategy(self) -> TracedAsData {
+        TracedAsData
+    }
+}
+
+impl<T: Derived + ?Sized> DerivedData for Probe<T> {}
 
 pub trait Untraceable {
     fn strategy(&self) -> Untraced {
@@ -52,6 +62,28 @@ impl Traced {
 
     pub fn trace_field<T: Trace + ?Sized>(self, field: &T, tracer: &mut Tracer<'_>) {
         field.trace(tracer);
+    }
+}
+
+impl TracedAsData {
+    pub fn unseen_in_object<T>(self) {}
+
+    pub fn unseen_in_field<T: ?Sized>(self) {}
+
+    pub fn object_holds_references<T: Derived>(self) -> bool {
+        T::holds_references()
+    }
+
+    pub fn trace_object<T: Derived>(self, object: &T, tracer: &mut Tracer<'_>) {
+        object.show_references(tracer);
+    }
+
+    pub fn field_holds_references<T: Derived + ?Sized>(self) -> bool {
+        T::holds_references()
+    }
+
+    pub fn trace_field<T: Derived + ?Sized>(self, field: &T, tracer: &mut Tracer<'_>) {
+        field.show_references(tracer);
     }
 }
 

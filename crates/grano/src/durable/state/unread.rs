@@ -304,7 +304,7 @@ impl Trial<'_, '_> {
     fn keeps_its_texts(&self, record: Vec<u8>) -> bool {
         let texts_of = |record| (self.load)(record).map(|copy| texts(&copy.tree()));
         let (Some(now), before) = (texts_of(record), texts(self.known)) else { return false };
-        if now == before || now.values().sum::<usize>() != before.values().sum() {
+        if now == before || now.values().sum::<usize>() != before.values().sum::<usize>() {
             return now == before;
         }
         let again = texts_of(self.stored.bytes.to_vec()).unwrap_or_default();

@@ -1,0 +1,334 @@
+//! The fields of a struct or of a variant.
+
+use proc_macro2::TokenStream;
+use quote::{quote, quote_spanned};
+use serde_derive_internals::ast::{Container, Field, Style};
+use serde_derive_internals::attr::Default;
+use syn::spanned::Spanned;
+use syn::{Error, Result};
+
+use super::{Body, Names, Options, local, references, unseen};
+use crate::types;
+
+/// What becomes of a field.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    Data,
+    /// Serde's code writes it.
+    Serde,
+    Flattened,
+    /// Neither written nor read.
+    Skipped,
+    Unsaved,
+    Removed,
+    Rest,
+}
+
+impl Kind {
+    pub fn of(Field { attrs, ty, original, .. }: &Field) -> Result<Self> {
+        let has_code = attrs.serialize_with().or(attrs.deserialize_with()).is_some();
+        let is_serde = Options::of_part(&original.attrs)?.serde || has_code;
+        Ok(match types::split(ty).as_ref().map(|(name, arguments)| (&**name, arguments.len())) {
+            Some(("Unsaved", 1)) => Self::Unsaved,
+            Some(("Removed", 1)) => Self::Removed,
+            Some(("Rest", 0)) => Self::Rest,
+            _ if attrs.skip_serializing() && attrs.skip_deserializing() => Self::Skipped,
+            _ if attrs.flatten() && is_serde => return unseen(ty.span(), "what serde flattens"),
+            _ if attrs.flatten() => Self::Flattened,
+            _ if is_serde => Self::Serde,
+            _ => Self::Data,
+        })
+    }
+}
+
+/// One field's value, with no name.
+fn value(field: &Field, index: usize) -> Result<Body> {
+    let (ty, local, span) = (field.ty, local(index), field.ty.span());
+    let (to, from) = (quote!(to), quote!(from));
+    if Kind::of(field)? != Kind::Serde {
+        return Ok(Body {
+            shape: quote_spanned!(span=> <#ty as __g::Data>::SHAPE),
+            write: quote_spanned!(span=> <#ty as __g::Data>::write(#local, #to)),
+            read: quote_spanned!(span=> <#ty as __g::Read>::read(#from)),
+        });
+    }
+    let (writer, reader) = (field.attrs.serialize_with(), field.attrs.deserialize_with());
+    let writer = writer.map_or(quote_spanned!(span=> __g::serde::Serialize::serialize), |it| quote!(#it));
+    let reader = reader.map_or(quote_spanned!(span=> __g::serde::Deserialize::deserialize), |it| quote!(#it));
+    let with = quote_spanned! {span=>
+        &__g::serde::With::<#ty> { serialize: |it, to| #writer(it, to), deserialize: |from| #reader(from) }
+    };
+    Ok(Body {
+        shape: quote!(__s::Shape::OPAQUE),
+        write: quote_spanned!(span=> __g::serde::With::write(#with, #local, #to)),
+        read: quote_spanned!(span=> __g::serde::With::read(#with, #from)),
+    })
+}
+
+/// What the program's code fills in for a field that is not there.
+fn default(it: &Container, Field { attrs, member, ty, .. }: &Field) -> Option<TokenStream> {
+    match (attrs.default(), it.attrs.default()) {
+        (Default::Path(make), _) => Some(quote!(#make())),
+        (Default::Default, _) => {
+            Some(quote_spanned!(ty.span()=> <#ty as ::core::default::Default>::default()))
+        }
+        (_, Default::Path(make)) => Some(quote!(#make().#member)),
+        (_, Default::Default) => Some(quote!(<Self as ::core::default::Default>::default().#member)),
+        _ => None,
+    }
+}
+
+/// The pieces of the code for named fields.
+#[derive(std::default::Default)]
+struct Named {
+    parts: Vec<TokenStream>,
+    inline: Vec<TokenStream>,
+    writes: Vec<TokenStream>,
+    slots: Vec<TokenStream>,
+    arms: Vec<TokenStream>,
+    rest: Option<TokenStream>,
+}
+
+/// Named fields. `write` returns their count and writes no head, and `read` needs a `whole`.
+pub fn named(
+    it: &Container,
+    path: &TokenStream,
+    fields: &[Field],
+    tag: Option<(&str, &str)>,
+) -> Result<Body> {
+    let mut named = Named::default();
+    if let Some((key, name)) = tag {
+        named.parts.push(quote!(__s::Part::of::<str>(#key)));
+        named.writes.push(quote!(to.name(#key)?; to.name(#name)?; count += 1;));
+    }
+    let values = fields.iter().enumerate().map(|(index, field)| named.add(it, field, index));
+    let (values, members) = (values.collect::<Result<Vec<_>>>()?, fields.iter().map(|field| &field.member));
+    let Named { parts, inline, writes, slots, arms, rest } = named;
+    let shape = struct_shape(&parts, &inline, &references::in_unwritten(fields)?);
+    let own = rest.is_some().then(|| quote!(let own = const { #shape };));
+    let (rest, denies) = (rest.unwrap_or(quote!(None)), it.attrs.deny_unknown_fields());
+    let read = quote!({
+        let start = from.input;
+        #(#slots)*
+        from.fields(whole, #rest, #denies, |from, name, is_parked| match name { #(#arms)* _ => Ok(false) })?;
+        Ok(#path { #(#members: #values),* })
+    });
+    Ok(Body { write: quote!({ #own let mut count = 0; #(#writes)* Ok(count) }), shape, read })
+}
+
+impl Named {
+    /// Returns the field's value, once the map has been read.
+    fn add(&mut self, it: &Container, field: &Field, index: usize) -> Result<TokenStream> {
+        let (Field { attrs, ty, .. }, local, span) = (field, local(index), field.ty.span());
+        let names = Names::new(attrs.name(), attrs.aliases(), field.member.span())?;
+        let (to, from, opaque) = (quote!(to), quote!(from), quote!(__s::Shape::OPAQUE));
+        let blank = quote_spanned!(span=> <#ty as ::core::default::Default>::default());
+        Ok(match Kind::of(field)? {
+            Kind::Unsaved => {
+                quote_spanned!(span=> <::grano::Unsaved<_> as ::core::default::Default>::default())
+            }
+            Kind::Removed => {
+                let any = &names.pattern;
+                self.parts.push(names.part(&quote!(__s::Role::Removed), &opaque));
+                self.arms.push(quote!(#any => <#ty>::pass(from),));
+                blank
+            }
+            Kind::Rest if self.rest.is_some() => {
+                return Err(Error::new(span, "a struct has one `Rest`: remove this"));
+            }
+            Kind::Rest => {
+                self.rest = Some(quote!(Some(&mut #local)));
+                self.slots.push(quote!(let mut #local = __g::Rest::default();));
+                self.writes.push(quote!(count += __g::Rest::write(#local, to, own)?;));
+                quote!(#local)
+            }
+            Kind::Skipped => {
+                // It holds nothing that could be lost.
+                if types::inside(ty, "PhantomData").is_none() {
+                    self.parts.push(names.part(&quote!(__s::Role::Skipped), &opaque));
+                }
+                default(it, field).unwrap_or(blank)
+            }
+            Kind::Flattened
+                if attrs.skip_serializing()
+                    || attrs.skip_deserializing()
+                    || attrs.skip_serializing_if().is_some() =>
+            {
+                return unseen(span, "a flattened field that is skipped");
+            }
+            Kind::Flattened => {
+                self.inline.push(quote_spanned!(span=> <#ty as __g::Data>::SHAPE));
+                self.writes
+                    .push(quote_spanned!(span=> count += <#ty as __g::Fields>::write_fields(#local, #to)?;));
+                let read = quote_spanned!(span=> <#ty as __g::ReadFields>::read_fields(#from, None));
+                quote!(from.at(start, |from| #read)?)
+            }
+            kind @ (Kind::Data | Kind::Serde) => self.add_value(it, field, index, &names, kind)?,
+        })
+    }
+
+    fn add_value(
+        &mut self,
+        it: &Container,
+        field: &Field,
+        index: usize,
+        names: &Names,
+        kind: Kind,
+    ) -> Result<TokenStream> {
+        let (Field { attrs, ty, .. }, local, span) = (field, local(index), field.ty.span());
+        let (Body { shape, write, read }, Names { own: name, pattern, .. }) = (value(field, index)?, names);
+        let default = default(it, field);
+        let (is_option, has_blank, is_blank, absent, is_same) = if kind == Kind::Data {
+            let data = quote_spanned!(span=> <#ty as __g::Data>);
+            let absent = quote_spanned!(span=> <#ty as __g::Read>::absent());
+            (
+                quote!(#data::IS_OPTION),
+                quote!(#data::HAS_BLANK),
+                quote!(#data::is_blank),
+                absent,
+                quote!(__g::Writer::is_same),
+            )
+        } else {
+            let is_same = quote!(__g::serde::Comparable::is_same);
+            match types::inside(ty, "Option") {
+                Some(_) => (quote!(true), quote!(true), quote!(Option::is_none), quote!(Some(None)), is_same),
+                None => (quote!(false), quote!(false), quote!((|_: &#ty| false)), quote!(None), is_same),
+            }
+        };
+        let is_skipped = attrs.skip_deserializing() || attrs.skip_serializing();
+        let (may_be_blank, otherwise) = match (attrs.default(), &default) {
+            _ if is_skipped => (quote!(false), quote!(Skipped)),
+            (Default::Default, _) => (has_blank, quote!(Defaulted)),
+            (_, Some(_)) => (quote!(false), quote!(Defaulted)),
+            (_, None) => (is_option, quote!(Required)),
+        };
+        let role = quote!(if #may_be_blank { __s::Role::Blank } else { __s::Role::#otherwise });
+        let is_left_blank = quote!((#may_be_blank && #is_blank(#local)));
+
+        // A save leaves out only what is blank. A call leaves out what serde would, if that comes back the same.
+        let is_hidden = attrs.skip_serializing_if().map_or(quote!(false), |test| {
+            let comes_back = match &default {
+                _ if attrs.skip_deserializing() => quote!(true),
+                Some(default) => quote!(#is_left_blank || #is_same(#local, &#default)),
+                None => is_left_blank.clone(),
+            };
+            let lost = format!("`{name}` is skipped, and would not come back the same");
+            quote!(#test(#local) && (#comes_back || return Err(__g::Fault::new(#lost))))
+        });
+        if attrs.skip_serializing_if().is_some() && default.is_none() {
+            let why = format!("`{name}` could not be read once it is skipped: add `#[serde(default)]`");
+            self.writes.push(quote_spanned!(span=> const { assert!(#may_be_blank, #why) };));
+        }
+        if !attrs.skip_serializing() {
+            self.writes.push(quote! {
+                if !(if to.is_save { #is_left_blank } else { #is_hidden }) {
+                    to.name(#name)?;
+                    (#write)?;
+                    count += 1;
+                }
+            });
+        }
+
+        self.parts.push(names.part(&role, &shape));
+        if attrs.skip_deserializing() {
+            return Ok(default.expect("serde gives it one"));
+        }
+        self.slots.push(quote!(let mut #local = None;));
+        self.arms
+            .push(quote!(#pattern => from.field(#name, &mut #local, is_parked, #is_blank, |from| #read),));
+        let absent = match default {
+            Some(default) => {
+                quote!((#may_be_blank || #is_skipped || from.mode != __g::Mode::Load).then(|| #default))
+            }
+            None => absent,
+        };
+        Ok(quote! {
+            match #local {
+                Some((value, _)) => value,
+                None => #absent.ok_or_else(|| __g::Fault::missing(#name))?,
+            }
+        })
+    }
+}
+
+pub fn struct_shape(
+    parts: &[TokenStream],
+    inline: &[TokenStream],
+    keeps_references: &TokenStream,
+) -> TokenStream {
+    quote!({
+        let it = &const {
+            __s::Shape {
+                form: "struct",
+                heads: __s::MAP,
+                parts: &const { [#(#parts),*] },
+                inline: &[#(#inline),*],
+                keeps_references: || #keeps_references,
+            }
+        };
+        assert!(!it.repeats_a_name_of(it), "two fields, or a field and a tag, have one name: rename one");
+        it
+    })
+}
+
+/// Makes a whole map of named fields.
+pub fn closed(Body { shape, write, read }: Body) -> Body {
+    Body {
+        write: quote!(to.fields(|to| #write)),
+        read: quote!({ let whole = Some(const { #shape }); #read }),
+        shape,
+    }
+}
+
+/// The one field that stands for the struct. The others hold nothing.
+pub fn transparent(fields: &[Field]) -> Result<Body> {
+    let index = fields.iter().position(|field| field.attrs.transparent()).expect("serde has found it");
+    let (Body { shape, write, read }, member) = (value(&fields[index], index)?, &fields[index].member);
+    let others = fields.iter().filter(|field| !field.attrs.transparent()).map(|field| {
+        let member = &field.member;
+        match types::inside(field.ty, "PhantomData") {
+            Some(_) => Ok(quote!(#member: ::core::marker::PhantomData)),
+            None => unseen(field.ty.span(), "a second field of a transparent struct"),
+        }
+    });
+    let others = others.collect::<Result<Vec<_>>>()?;
+    Ok(Body { shape, write, read: quote!(Ok(Self { #member: (#read)?, #(#others),* })) })
+}
+
+/// Fields of any style, as a whole value.
+pub fn content(it: &Container, path: &TokenStream, style: Style, fields: &[Field]) -> Result<Body> {
+    if let Style::Struct = style {
+        return named(it, path, fields, None).map(closed);
+    }
+    let (mut shapes, mut writes, mut reads) = (Vec::new(), Vec::new(), Vec::new());
+    for (index, field @ Field { member, attrs, .. }) in fields.iter().enumerate() {
+        if attrs.skip_serializing() || attrs.skip_deserializing() || attrs.skip_serializing_if().is_some() {
+            return unseen(field.ty.span(), "a skipped field with no name");
+        }
+        if !matches!(Kind::of(field)?, Kind::Data | Kind::Serde) {
+            return Err(Error::new(field.ty.span(), "this must be a named field: give the fields names"));
+        }
+        let Body { shape, write, read } = value(field, index)?;
+        shapes.push(shape);
+        writes.push(write);
+        reads.push(quote!(#member: (#read)?));
+    }
+    let (count, read) = (fields.len(), quote!(Ok(#path { #(#reads),* })));
+    let places = (0..count).map(|index| index.to_string());
+    Ok(match style {
+        Style::Unit => Body {
+            shape: quote!(<() as __g::Data>::SHAPE),
+            write: quote!(to.put(__g::Head::Nil)),
+            read: quote!(<() as __g::Read>::read(from).and_then(|()| #read)),
+        },
+        Style::Newtype => Body { shape: shapes.remove(0), write: writes.remove(0), read },
+        _ => {
+            let parts = quote!([#(__s::Part { shape: || #shapes, ..__s::Part::of::<()>(#places) }),*]);
+            Body {
+                shape: quote!(&const { __s::Shape::new("tuple", __s::LIST, &const { #parts }) }),
+                write: quote!(to.within(__g::Head::List(#count), |to| { #((#writes)?;)* Ok(()) })),
+                read: quote!(from.tuple(#count, |from| #read)),
+            }
+        }
+    })
+}

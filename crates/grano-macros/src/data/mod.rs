@@ -1,0 +1,226 @@
+//! `#[derive(Data)]`. It reads serde's attributes with serde's own parser, and writes the bytes that serde would.
+
+mod bounds;
+mod fields;
+mod references;
+mod variants;
+
+use proc_macro2::{Literal, Span, TokenStream};
+use quote::{format_ident, quote, quote_spanned};
+use serde_derive_internals::ast::{self, Container, Field, Style};
+use serde_derive_internals::attr::{Name, TagType};
+use serde_derive_internals::{Ctxt, Derive};
+use syn::{Attribute, DeriveInput, Error, Result, Type};
+
+/// The code for a struct, or for a variant's content. Its fields are bound to [`local`] names.
+struct Body {
+    shape: TokenStream,
+    write: TokenStream,
+    read: TokenStream,
+}
+
+#[derive(Default)]
+pub struct Options {
+    pub serde: bool,
+    version: Option<syn::LitInt>,
+    from: Option<Type>,
+}
+
+impl Options {
+    fn of_type(attrs: &[Attribute]) -> Result<Self> {
+        Self::parse(attrs, true)
+    }
+
+    /// Those of a field or a parameter.
+    pub fn of_part(attrs: &[Attribute]) -> Result<Self> {
+        Self::parse(attrs, false)
+    }
+
+    fn parse(attrs: &[Attribute], is_type: bool) -> Result<Self> {
+        let mut options = Self::default();
+        for attr in attrs.iter().filter(|attr| attr.path().is_ident("data")) {
+            attr.parse_nested_meta(|it| {
+                match it.path.require_ident()?.to_string().as_str() {
+                    "serde" => options.serde = true,
+                    "version" if is_type => options.version = Some(it.value()?.parse()?),
+                    "from" if is_type => options.from = Some(it.value()?.parse()?),
+                    _ if is_type => return Err(it.error("the options are `serde`, `version` and `from`")),
+                    _ => return Err(it.error("the only option here is `#[data(serde)]`")),
+                }
+                Ok(())
+            })?;
+        }
+        Ok(options)
+    }
+}
+
+pub fn expand(input: &DeriveInput) -> Result<TokenStream> {
+    let options = Options::of_type(&input.attrs)?;
+    let errors = Ctxt::new();
+    let it = Container::from_ast(&errors, input, Derive::Deserialize);
+    errors.check()?;
+    let it = it.expect("it had no errors");
+
+    let (writing, reading) = bounds::of(&it, options.serde)?;
+    let ((writing, arguments, write_bounds), (reading, _, read_bounds)) =
+        (writing.split_for_impl(), reading.split_for_impl());
+    let name = &it.ident;
+    let (written, read_as) = (quote!(#name #arguments #write_bounds), quote!(#name #arguments #read_bounds));
+
+    let mut field_impls = quote!();
+    let Body { shape, write, read } = match &it.data {
+        _ if options.serde => {
+            let with = quote_spanned!(name.span()=> __g::serde::With::<Self>::own());
+            Body {
+                shape: quote!(__s::Shape::OPAQUE),
+                write: quote_spanned!(name.span()=> __g::serde::With::write(&#with, self, to)),
+                read: quote_spanned!(name.span()=> __g::serde::With::read(&#with, from)),
+            }
+        }
+        _ if it.attrs.type_from().or(it.attrs.type_try_from()).or(it.attrs.type_into()).is_some() => {
+            return unseen(name.span(), "a conversion");
+        }
+        ast::Data::Enum(variants) => variants::expand(&it, variants)?,
+        ast::Data::Struct(Style::Struct, fields) if !it.attrs.transparent() => {
+            let tag = match it.attrs.tag() {
+                TagType::Internal { tag } => Some((&**tag, it.attrs.name().serialize_name())),
+                _ => None,
+            };
+            let Body { shape, write, read } = fields::named(&it, &quote!(Self), fields, tag)?;
+            let bind = pattern(&quote!(Self), fields);
+            field_impls = quote! {
+                impl #writing __g::Fields for #written {
+                    #[inline]
+                    fn write_fields(&self, to: &mut __g::Writer<'_>) -> __g::Result<usize> {
+                        let #bind = self;
+                        #write
+                    }
+                }
+                impl #reading __g::ReadFields<'__de> for #read_as {
+                    #[inline]
+                    fn read_fields(from: &mut __g::Reader<'__de>, whole: Option<&__s::Shape>) -> __g::Result<Self> {
+                        #read
+                    }
+                }
+            };
+            Body {
+                shape,
+                write: quote!(to.fields(|to| __g::Fields::write_fields(self, to))),
+                read: quote!(__g::ReadFields::read_fields(from, Some(<Self as __g::Data>::SHAPE))),
+            }
+        }
+        ast::Data::Struct(style, fields) => {
+            let Body { shape, write, read } = match it.attrs.transparent() {
+                true => fields::transparent(fields)?,
+                false => fields::content(&it, &quote!(Self), *style, fields)?,
+            };
+            let bind = pattern(&quote!(Self), fields);
+            Body { shape, write: quote!({ let #bind = self; #write }), read }
+        }
+    };
+    let (show, unwritten) = references::show(&it, input, options.serde)?;
+    let versions = versions(options);
+    // A generic type's shape is checked where it is used.
+    let is_generic = input.generics.params.len() > input.generics.lifetimes().count();
+    let check = (!is_generic).then(|| {
+        let lifetimes = input.generics.lifetimes().map(|_| quote!('static));
+        quote_spanned!(name.span()=> const _: &__s::Shape = <#name<#(#lifetimes),*> as __g::Data>::SHAPE;)
+    });
+    let holds_references = (!is_generic).then(|| {
+        quote! {
+            fn holds_references() -> bool {
+                static KNOWN: ::core::sync::atomic::AtomicU8 = ::core::sync::atomic::AtomicU8::new(0);
+                <Self as __g::Data>::SHAPE.holds_references(&KNOWN)
+            }
+        }
+    });
+    Ok(quote! {
+        #[allow(unused, non_snake_case, clippy::all)]
+        const _: () = {
+            use ::core::option::Option::{self, None, Some};
+            use ::core::result::Result::{Err, Ok};
+            use ::grano::glue::data::{self as __g, shape as __s};
+
+            #[automatically_derived]
+            impl #writing __g::Data for #written {
+                const SHAPE: &'static __s::Shape = #shape;
+                fn write(&self, to: &mut __g::Writer<'_>) -> __g::Result<()> {
+                    let _checked = <Self as __g::Data>::SHAPE;
+                    #write
+                }
+                fn show_references(&self, tracer: &mut ::grano::Tracer<'_>) { #show }
+            }
+            #[automatically_derived]
+            impl #reading __g::Read<'__de> for #read_as {
+                #versions
+                fn read(from: &mut __g::Reader<'__de>) -> __g::Result<Self> {
+                    let _checked = <Self as __g::Data>::SHAPE;
+                    #read
+                }
+            }
+            impl #writing __g::Derived for #written { #holds_references }
+            #field_impls
+            #check
+            #unwritten
+        };
+    })
+}
+
+fn versions(Options { version, from, .. }: Options) -> TokenStream {
+    let version = version.map(|number| quote!(const VERSION: u32 = #number;));
+    let migrate = from.map(|old| {
+        let last = quote!(<#old as __g::Read>::VERSION);
+        quote! {
+            fn migrate(from: &mut __g::Reader<'__de>, version: u32) -> __g::Result<Self> {
+                const { assert!(#last < <Self as __g::Read>::VERSION, "`from` must name an earlier version: raise `version`") };
+                if version > #last {
+                    return __g::Read::read(from);
+                }
+                Self::try_from(<#old as __g::Read>::migrate(from, version)?).map_err(__g::Fault::new)
+            }
+            fn shape_at(version: u32) -> &'static __s::Shape {
+                if version > #last { <Self as __g::Data>::SHAPE } else { <#old as __g::Read>::shape_at(version) }
+            }
+        }
+    });
+    quote!(#version #migrate)
+}
+
+fn unseen<T>(span: Span, what: &str) -> Result<T> {
+    let cure = "derive `PartialEq` and `Debug`, and mark the type `#[data(serde)]`";
+    Err(Error::new(span, format!("grano cannot check {what}: {cure}")))
+}
+
+fn local(index: usize) -> syn::Ident {
+    format_ident!("__f{index}")
+}
+
+fn pattern(path: &TokenStream, fields: &[Field]) -> TokenStream {
+    let (members, locals) = (fields.iter().map(|field| &field.member), (0..).map(local));
+    quote!(#path { #(#members: #locals),* })
+}
+
+/// What a field or a variant is called.
+struct Names<'a> {
+    own: &'a str,
+    aliases: Vec<&'a str>,
+    /// Matches any of them.
+    pattern: TokenStream,
+}
+
+impl<'a> Names<'a> {
+    fn new(name: &'a Name, all: impl IntoIterator<Item = &'a String>, span: Span) -> Result<Self> {
+        let own = name.serialize_name();
+        if own != name.deserialize_name() {
+            return unseen(span, "a name that is written one way and read another");
+        }
+        let aliases = Vec::from_iter(all.into_iter().map(String::as_str).filter(|it| *it != own));
+        let bytes = aliases.iter().chain([&own]).map(|it| Literal::byte_string(it.as_bytes()));
+        Ok(Self { own, pattern: quote!(#(#bytes)|*), aliases })
+    }
+
+    fn part(&self, role: &TokenStream, shape: &TokenStream) -> TokenStream {
+        let Self { own, aliases, .. } = self;
+        quote!(__s::Part { name: #own, aliases: &[#(#aliases),*], role: #role, shape: || #shape })
+    }
+}

@@ -1,0 +1,160 @@
+//! Lists, sets and maps.
+
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap, HashSet, LinkedList, VecDeque};
+use std::hash::{BuildHasher, Hash};
+
+use super::head::Head;
+use super::shape::{LIST, MAP, Part, Shape};
+use super::{Data, Fault, Read, Reader, Result, Writer};
+use crate::Tracer;
+
+impl<'de, T: Read<'de>> Read<'de> for Vec<T> {
+    #[inline]
+    fn read(from: &mut Reader<'de>) -> Result<Self> {
+        match from.head()? {
+            Head::List(count) => from.within(count, |from| {
+                from.take_room(count, size_of::<T>())?;
+                let mut items = Vec::with_capacity(count);
+                for _ in 0..count {
+                    items.push(T::read(from)?);
+                }
+                Ok(items)
+            }),
+            Head::Bytes(bytes) => {
+                from.take_room(bytes.len(), size_of::<T>()).and_then(|()| T::from_bytes(bytes))
+            }
+            other => Err(other.is_not("a list")),
+        }
+    }
+}
+
+impl<'de> Reader<'de> {
+    /// Reads a map's entries into any collection, and says how many they were.
+    pub(crate) fn entries<K: Read<'de>, V: Read<'de>, C: FromIterator<(K, V)>>(
+        &mut self,
+    ) -> Result<(C, usize)> {
+        let count = self.map()?;
+        self.within(count, |from| {
+            from.take_room(count, size_of::<K>() + size_of::<V>())?;
+            Ok(((0..count).map(|_| Ok((K::read(from)?, V::read(from)?))).collect::<Result<C>>()?, count))
+        })
+    }
+
+    /// A set or a map must not merge what was saved apart.
+    pub(crate) fn check_count(&self, stored: usize, kept: usize) -> Result<()> {
+        match stored == kept || self.converts() {
+            true => Ok(()),
+            false => Err(Fault::new("this program takes two saved keys for one")),
+        }
+    }
+}
+
+/// A collection that lists its bounds gets a `Read` too.
+macro_rules! lists {
+    ($([$($params:tt)*] $ty:ty, $form:literal $(, [$($bounds:tt)*])?;)*) => {$(
+        impl<T: Data, $($params)*> Data for $ty {
+            const SHAPE: &'static Shape = &Shape::new($form, LIST, &[Part::of::<T>("item")]);
+            const HAS_BLANK: bool = true;
+            fn is_blank(&self) -> bool {
+                self.is_empty()
+            }
+            #[inline]
+            fn write(&self, to: &mut Writer<'_>) -> Result<()> {
+                to.within(Head::List(self.len()), |to| self.iter().try_for_each(|item| item.write(to)))
+            }
+            fn show_references(&self, tracer: &mut Tracer<'_>) {
+                if !T::SHAPE.is_scalar() {
+                    self.iter().for_each(|item| item.show_references(tracer));
+                }
+            }
+        }
+
+        lists!(@read [$($params)*] $ty $(, [$($bounds)*])?);
+    )*};
+    (@read [$($params:tt)*] $ty:ty) => {};
+    (@read [$($params:tt)*] $ty:ty, [$($bounds:tt)*]) => {
+        impl<'de, T: Read<'de>, $($params)*> Read<'de> for $ty where $($bounds)* {
+            fn read(from: &mut Reader<'de>) -> Result<Self> {
+                let items = Vec::<T>::read(from)?;
+                let (count, all) = (items.len(), Self::from_iter(items));
+                from.check_count(count, all.len()).map(|()| all)
+            }
+        }
+    };
+}
+
+lists! {
+    [] [T], "list";
+    [] Vec<T>, "list";
+    [] VecDeque<T>, "list", [];
+    [] LinkedList<T>, "list", [];
+    [] BinaryHeap<T>, "list", [T: Ord];
+    [] BTreeSet<T>, "set", [T: Ord];
+    [S] HashSet<T, S>, "set", [T: Eq + Hash, S: BuildHasher + Default];
+}
+
+#[cfg(feature = "indexmap")]
+lists!([S] indexmap::IndexSet<T, S>, "set", [T: Eq + Hash, S: BuildHasher + Default];);
+
+macro_rules! maps {
+    ($([$($params:tt)*] $ty:ty, [$($bounds:tt)*];)*) => {$(
+        impl<K: Data, V: Data, $($params)*> Data for $ty {
+            const SHAPE: &'static Shape = &Shape::new("map", MAP, &[Part::of::<K>("key"), Part::of::<V>("value")]);
+            const HAS_BLANK: bool = true;
+            fn is_blank(&self) -> bool {
+                self.is_empty()
+            }
+            fn write(&self, to: &mut Writer<'_>) -> Result<()> {
+                to.within(Head::Map(self.len()), |to| {
+                    self.iter().try_for_each(|(key, value)| key.write(to).and_then(|()| value.write(to)))
+                })
+            }
+            fn show_references(&self, tracer: &mut Tracer<'_>) {
+                if !(K::SHAPE.is_scalar() && V::SHAPE.is_scalar()) {
+                    for (key, value) in self {
+                        key.show_references(tracer);
+                        value.show_references(tracer);
+                    }
+                }
+            }
+        }
+
+        impl<'de, K: Read<'de>, V: Read<'de>, $($params)*> Read<'de> for $ty where $($bounds)* {
+            fn read(from: &mut Reader<'de>) -> Result<Self> {
+                let (all, count): (Self, _) = from.entries()?;
+                from.check_count(count, all.len()).map(|()| all)
+            }
+        }
+    )*};
+}
+
+maps! {
+    [] BTreeMap<K, V>, [K: Ord];
+    [S] HashMap<K, V, S>, [K: Eq + Hash, S: BuildHasher + Default];
+}
+
+#[cfg(feature = "indexmap")]
+maps!([S] indexmap::IndexMap<K, V, S>, [K: Eq + Hash, S: BuildHasher + Default];);
+
+impl<T: Data, const N: usize> Data for [T; N] {
+    const SHAPE: &'static Shape = &Shape::new("array", LIST, &[Part::of::<T>("item")]);
+
+    fn write(&self, to: &mut Writer<'_>) -> Result<()> {
+        self[..].write(to)
+    }
+
+    fn show_references(&self, tracer: &mut Tracer<'_>) {
+        self[..].show_references(tracer);
+    }
+}
+
+impl<'de, T: Read<'de>, const N: usize> Read<'de> for [T; N] {
+    fn read(from: &mut Reader<'de>) -> Result<Self> {
+        let items = Vec::read(from)?;
+        // Its items are counted as part of whatever holds it.
+        from.taken = from.taken.saturating_sub(size_of_val(&items[..]));
+        items
+            .try_into()
+            .map_err(|items: Vec<T>| Head::List(items.len()).is_not(format_args!("a list of {N}")))
+    }
+}

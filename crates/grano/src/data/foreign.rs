@@ -1,0 +1,95 @@
+//! Well-known types that have a form of their own. Another crate's is behind a feature of its name.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4, SocketAddrV6};
+use std::ops::{Bound, Range, RangeInclusive};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use super::serde::trusted;
+use super::shape::{MAP, Shape, TEXT};
+use super::{Data, Fault, Read, Reader, Result, Writer};
+use crate::Tracer;
+
+trusted! {
+    IpAddr: "ip", TEXT;
+    Ipv4Addr: "ipv4", TEXT;
+    Ipv6Addr: "ipv6", TEXT;
+    SocketAddr: "socket", TEXT;
+    SocketAddrV4: "socket v4", TEXT;
+    SocketAddrV6: "socket v6", TEXT;
+    PathBuf: "path", TEXT;
+    Duration: "duration", MAP;
+    SystemTime: "time", MAP;
+}
+
+#[cfg(feature = "uuid")]
+trusted!(uuid::Uuid: "uuid", TEXT;);
+
+#[cfg(feature = "chrono")]
+trusted! {
+    chrono::DateTime<chrono::Utc>: "date and time", TEXT;
+    chrono::DateTime<chrono::FixedOffset>: "date, time and offset", TEXT;
+    chrono::NaiveDate: "date", TEXT;
+    chrono::NaiveDateTime: "local date and time", TEXT;
+    chrono::NaiveTime: "time of day", TEXT;
+}
+
+impl Data for Path {
+    const SHAPE: &'static Shape = PathBuf::SHAPE;
+
+    fn write(&self, to: &mut Writer<'_>) -> Result<()> {
+        to.name(self.to_str().ok_or_else(|| Fault::new("the path is not UTF-8"))?)
+    }
+}
+
+#[derive(crate::Data)]
+struct Ends<T> {
+    start: T,
+    end: T,
+}
+
+#[derive(crate::Data)]
+enum End<T> {
+    Unbounded,
+    Included(T),
+    Excluded(T),
+}
+
+/// Each is written as one of the two types above.
+macro_rules! ranges {
+    ($($ty:ident as $form:ident, |$it:ident| $written:expr, |$read:pat_param| $made:expr;)*) => {$(
+        impl<T: Data> Data for $ty<T> {
+            const SHAPE: &'static Shape = $form::<T>::SHAPE;
+            fn write(&self, to: &mut Writer<'_>) -> Result<()> {
+                let $it = self;
+                $written.write(to)
+            }
+            fn show_references(&self, tracer: &mut Tracer<'_>) {
+                let $it = self;
+                $written.show_references(tracer);
+            }
+        }
+
+        impl<'de, T: Read<'de>> Read<'de> for $ty<T> {
+            fn read(from: &mut Reader<'de>) -> Result<Self> {
+                $form::read(from).map(|$read| $made)
+            }
+        }
+    )*};
+}
+
+ranges! {
+    Range as Ends, |it| Ends { start: &it.start, end: &it.end }, |Ends { start, end }| start..end;
+    RangeInclusive as Ends, |it| Ends { start: it.start(), end: it.end() }, |Ends { start, end }| start..=end;
+    Bound as End,
+    |it| match it {
+        Bound::Unbounded => End::Unbounded,
+        Bound::Included(end) => End::Included(end),
+        Bound::Excluded(end) => End::Excluded(end),
+    },
+    |end| match end {
+        End::Unbounded => Bound::Unbounded,
+        End::Included(end) => Bound::Included(end),
+        End::Excluded(end) => Bound::Excluded(end),
+    };
+}

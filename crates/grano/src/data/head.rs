@@ -1,0 +1,177 @@
+//! MessagePack one piece at a time: a scalar, or the start of an array or a map.
+
+use std::fmt;
+
+use rmp::Marker;
+
+use super::Fault;
+
+pub const REFERENCE: i8 = 0;
+pub const SYMBOL: i8 = 1;
+pub const BIG_INTEGER: i8 = 2;
+pub const TAG: i8 = 3;
+pub const ERROR: i8 = 4;
+pub const STURDY: i8 = 5;
+pub const SOME: i8 = 6;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Head<'a> {
+    Nil,
+    Bool(bool),
+    Unsigned(u64),
+    Signed(i64),
+    F32(f32),
+    F64(f64),
+    Text(&'a [u8]),
+    Bytes(&'a [u8]),
+    Extension(i8, &'a [u8]),
+    /// So many items follow.
+    List(usize),
+    /// So many keys follow, each with its value.
+    Map(usize),
+}
+
+impl<'a> Head<'a> {
+    #[inline(always)]
+    pub fn read(input: &mut &'a [u8]) -> Result<Self, Fault> {
+        Self::take(input).ok_or_else(Fault::cut_short)
+    }
+
+    /// Passes over so many whole values.
+    pub fn skip(input: &mut &'a [u8], mut values: usize) -> Result<(), Fault> {
+        while values > 0 {
+            values = (values - 1).saturating_add(Self::read(input)?.parts());
+        }
+        Ok(())
+    }
+
+    /// The fault of finding this in the place of something else. It never quotes text, which may be a secret.
+    #[cold]
+    pub fn is_not(self, expected: impl fmt::Display) -> Fault {
+        let found = match self {
+            Self::Nil => "nil".into(),
+            Self::Bool(truth) => truth.to_string(),
+            Self::Unsigned(number) => number.to_string(),
+            Self::Signed(number) => number.to_string(),
+            Self::F32(number) => format!("{number:?}"),
+            Self::F64(number) => format!("{number:?}"),
+            Self::Text(_) => "text".into(),
+            Self::Bytes(_) => "bytes".into(),
+            Self::List(items) => format!("a list of {items}"),
+            Self::Map(_) => "a map".into(),
+            Self::Extension(REFERENCE, _) => "a reference".into(),
+            Self::Extension(SYMBOL, _) => "a symbol".into(),
+            Self::Extension(BIG_INTEGER, _) => "an integer of over 64 bits".into(),
+            Self::Extension(kind, _) => format!("an extension of type {kind}"),
+        };
+        Fault::new(format_args!("expected {expected}, found {found}"))
+    }
+
+    /// How many items, or keys and values, follow it.
+    #[inline(always)]
+    pub fn parts(self) -> usize {
+        match self {
+            Self::List(items) => items,
+            Self::Map(pairs) => pairs.saturating_mul(2),
+            _ => 0,
+        }
+    }
+
+    #[inline(always)]
+    fn take(input: &mut &'a [u8]) -> Option<Self> {
+        macro_rules! number {
+            ($ty:ty) => {{
+                let (bytes, rest) = input.split_first_chunk()?;
+                *input = rest;
+                <$ty>::from_be_bytes(*bytes)
+            }};
+        }
+        macro_rules! bytes {
+            ($length:expr) => {{
+                let length = $length as usize;
+                input.split_off(..length)?
+            }};
+        }
+        macro_rules! extension {
+            ($length:expr) => {{
+                let length = $length;
+                Self::Extension(number!(i8), bytes!(length))
+            }};
+        }
+        Some(match Marker::from_u8(number!(u8)) {
+            Marker::Null => Self::Nil,
+            Marker::True => Self::Bool(true),
+            Marker::False => Self::Bool(false),
+            Marker::FixPos(number) => Self::Unsigned(number.into()),
+            Marker::U8 => Self::Unsigned(number!(u8).into()),
+            Marker::U16 => Self::Unsigned(number!(u16).into()),
+            Marker::U32 => Self::Unsigned(number!(u32).into()),
+            Marker::U64 => Self::Unsigned(number!(u64)),
+            Marker::FixNeg(number) => Self::Signed(number.into()),
+            Marker::I8 => Self::Signed(number!(i8).into()),
+            Marker::I16 => Self::Signed(number!(i16).into()),
+            Marker::I32 => Self::Signed(number!(i32).into()),
+            Marker::I64 => Self::Signed(number!(i64)),
+            Marker::F32 => Self::F32(number!(f32)),
+            Marker::F64 => Self::F64(number!(f64)),
+            Marker::FixStr(length) => Self::Text(bytes!(length)),
+            Marker::Str8 => Self::Text(bytes!(number!(u8))),
+            Marker::Str16 => Self::Text(bytes!(number!(u16))),
+            Marker::Str32 => Self::Text(bytes!(number!(u32))),
+            Marker::Bin8 => Self::Bytes(bytes!(number!(u8))),
+            Marker::Bin16 => Self::Bytes(bytes!(number!(u16))),
+            Marker::Bin32 => Self::Bytes(bytes!(number!(u32))),
+            Marker::FixExt1 => extension!(1),
+            Marker::FixExt2 => extension!(2),
+            Marker::FixExt4 => extension!(4),
+            Marker::FixExt8 => extension!(8),
+            Marker::FixExt16 => extension!(16),
+            Marker::Ext8 => extension!(number!(u8)),
+            Marker::Ext16 => extension!(number!(u16)),
+            Marker::Ext32 => extension!(number!(u32)),
+            Marker::FixArray(items) => Self::List(items.into()),
+            Marker::Array16 => Self::List(number!(u16).into()),
+            Marker::Array32 => Self::List(number!(u32) as usize),
+            Marker::FixMap(pairs) => Self::Map(pairs.into()),
+            Marker::Map16 => Self::Map(number!(u16).into()),
+            Marker::Map32 => Self::Map(number!(u32) as usize),
+            Marker::Reserved => return None,
+        })
+    }
+
+    /// Lengths past 32 bits are cut, but nothing that long fits in a message or a record.
+    #[inline(always)]
+    pub fn write(self, out: &mut Vec<u8>) {
+        use rmp::encode as rmp;
+        let written = match self {
+            Self::Nil => rmp::write_nil(out).is_ok(),
+            Self::Bool(truth) => rmp::write_bool(out, truth).is_ok(),
+            Self::Unsigned(number) => rmp::write_uint(out, number).is_ok(),
+            Self::Signed(number) => rmp::write_sint(out, number).is_ok(),
+            Self::F32(number) => rmp::write_f32(out, number).is_ok(),
+            Self::F64(number) => rmp::write_f64(out, number).is_ok(),
+            Self::Text(text) => rmp::write_str_len(out, text.len() as u32).is_ok(),
+            Self::Bytes(bytes) => rmp::write_bin_len(out, bytes.len() as u32).is_ok(),
+            Self::Extension(kind, data) => rmp::write_ext_meta(out, data.len() as u32, kind).is_ok(),
+            Self::List(items) => rmp::write_array_len(out, items as u32).is_ok(),
+            Self::Map(pairs) => rmp::write_map_len(out, pairs as u32).is_ok(),
+        };
+        debug_assert!(written, "writing to memory cannot fail");
+        if let Self::Text(data) | Self::Bytes(data) | Self::Extension(_, data) = self {
+            out.extend_from_slice(data);
+        }
+    }
+}
+
+/// The number in a [`BIG_INTEGER`], if it fits.
+pub fn big_integer<T: TryFrom<u128> + TryFrom<i128>>(digits: &[u8]) -> Option<T> {
+    let sign = if *digits.first()? >= 0x80 { 0xff } else { 0 };
+    let (high, low) = digits.split_at(digits.len().saturating_sub(16));
+    let mut bytes = [sign; 16];
+    bytes[16 - low.len()..].copy_from_slice(low);
+    match i128::from_be_bytes(bytes) {
+        _ if high.iter().any(|byte| *byte != sign) => None,
+        number if sign == 0 => (number as u128).try_into().ok(),
+        number => number.try_into().ok().filter(|_| number < 0),
+    }
+}

@@ -1,0 +1,191 @@
+//! Values in messages and in saved state: MessagePack, with references in a table beside the bytes.
+//!
+//! What MessagePack lacks is written as an extension:
+//!
+//! | Type | Holds |
+//! |---|---|
+//! | 0 | A reference: its big-endian `u32` index in that table. |
+//! | 1 | A symbol, in UTF-8. |
+//! | 2 | An integer beyond 64 bits, in big-endian two's complement. |
+//! | 3 | A tag, in UTF-8. A tagged value is a map with this as its only key. |
+//! | 4 | The text of an error that is passed as data. |
+//! | 5 | A sturdy reference, in Syrup. |
+//! | 6 | The `x` of a `Some(x)` that would otherwise be read as `None`. |
+//!
+//! What is public here is for the derive's output. It may change in any release.
+
+mod collections;
+mod dynamic;
+mod fault;
+mod foreign;
+pub(crate) mod head;
+#[cfg(feature = "serde_json")]
+mod json;
+mod library;
+mod reader;
+mod saved;
+mod scalars;
+pub mod serde;
+pub mod shape;
+#[cfg(feature = "ledger")]
+mod stopgap;
+mod wrappers;
+mod writer;
+
+use grano_vat::Payload;
+
+pub use self::fault::Fault;
+pub use self::head::Head;
+pub use self::reader::{Mode, Reader};
+pub use self::saved::{Removed, Rest, Unsaved};
+use self::shape::Shape;
+pub use self::writer::Writer;
+use crate::Tracer;
+
+/// How deeply lists and maps, and so structs and enums, may nest in one value.
+pub const MAX_DEPTH: usize = 128;
+
+pub type Result<T, E = Fault> = std::result::Result<T, E>;
+
+/// A value that can be sent or saved. Derive it.
+///
+/// ```
+/// #[derive(grano::Data)]
+/// struct Comment {
+///     text: String,
+///     replies: Vec<Comment>,
+/// }
+/// ```
+///
+/// It comes back as it went in, or is refused with an error. `docs/values.md` has the rules.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` cannot be sent or saved",
+    label = "this is not `grano::Data`",
+    note = "for a type of your own, add `#[derive(grano::Data)]`",
+    note = "for another crate's serde type, mark the field or the parameter `#[data(serde)]`, or wrap the type in `grano::Serde`",
+    note = "a lock or an atomic is not data: take it out, and change the value in a `&mut self` method"
+)]
+pub trait Data {
+    #[doc(hidden)]
+    const SHAPE: &'static Shape;
+    /// Its `Default` is fixed for ever, as `None`, 0 and an empty list are.
+    #[doc(hidden)]
+    const HAS_BLANK: bool = false;
+    /// Asking the shape would be a cycle, for a type that holds itself.
+    #[doc(hidden)]
+    const IS_OPTION: bool = false;
+
+    #[doc(hidden)]
+    fn is_blank(&self) -> bool {
+        false
+    }
+
+    #[doc(hidden)]
+    fn write(&self, to: &mut Writer<'_>) -> Result<()>;
+
+    /// As [`Trace::trace`](crate::Trace::trace).
+    #[doc(hidden)]
+    fn show_references(&self, _: &mut Tracer<'_>) {}
+}
+
+/// Data that can also be read, perhaps by borrowing.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` cannot be received or loaded",
+    label = "this is not `grano::Data` that can be read",
+    note = "for a type of your own, add `#[derive(grano::Data)]`; for a type parameter, write `T: grano::OwnedData`",
+    note = "for another crate's serde type, mark the field or the parameter `#[data(serde)]`, or wrap the type in `grano::Serde`",
+    note = "only `&str`, `&[u8]` and `Cow` can borrow from a message"
+)]
+pub trait Read<'de>: Data + Sized {
+    const VERSION: u32 = 1;
+
+    fn read(from: &mut Reader<'de>) -> Result<Self>;
+
+    /// Reads a state that was saved at an earlier version.
+    fn migrate(from: &mut Reader<'de>, _version: u32) -> Result<Self> {
+        Self::read(from)
+    }
+
+    /// The shape that [`Self::migrate`] reads that version as.
+    fn shape_at(_version: u32) -> &'static Shape {
+        Self::SHAPE
+    }
+
+    /// Only an `Option` can be made from nothing.
+    fn absent() -> Option<Self> {
+        None
+    }
+
+    /// A byte string will do for a list of numbers.
+    fn from_bytes(bytes: &[u8]) -> Result<Vec<Self>> {
+        static NUMBERS: [[u8; 2]; 256] = {
+            let (mut numbers, mut byte) = ([[0xcc, 0]; 256], 0);
+            while byte < 256 {
+                numbers[byte][1] = byte as u8;
+                byte += 1;
+            }
+            numbers
+        };
+        bytes
+            .iter()
+            .map(|&byte| Self::read(&mut Reader::new(&NUMBERS[usize::from(byte)], Mode::Call)))
+            .collect()
+    }
+}
+
+/// [`Data`] that borrows nothing, so that it can be a result or be saved. Use it as a bound in generic code.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` cannot be received or loaded",
+    note = "for a type of your own, add `#[derive(grano::Data)]`; for a type parameter, write `T: grano::OwnedData`",
+    note = "for another crate's serde type, wrap it in `grano::Serde`"
+)]
+pub trait OwnedData: for<'de> Read<'de> {}
+
+impl<T: for<'de> Read<'de>> OwnedData for T {}
+
+/// A struct whose fields can share a map with a tag, or with another struct's.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` cannot be flattened or take a tag, since it is not a struct that derives `grano::Data`",
+    note = "to leave this to serde, derive `PartialEq` and `Debug` for the outer type, and mark it `#[data(serde)]`"
+)]
+pub trait Fields: Data {
+    /// Returns how many it wrote.
+    fn write_fields(&self, to: &mut Writer<'_>) -> Result<usize>;
+}
+
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` cannot be flattened or take a tag, since it is not a struct that derives `grano::Data`",
+    note = "to leave this to serde, derive `PartialEq` and `Debug` for the outer type, and mark it `#[data(serde)]`"
+)]
+pub trait ReadFields<'de>: Fields + Sized {
+    /// `whole` names every field of the map. With none, another reader answers for the unknown ones.
+    fn read_fields(from: &mut Reader<'de>, whole: Option<&Shape>) -> Result<Self>;
+}
+
+/// A type with the derive, which then needs no `Trace`.
+pub trait Derived: Data {
+    /// Whether its objects need the collector's attention.
+    fn holds_references() -> bool {
+        true
+    }
+}
+
+/// Encodes a value for a message.
+#[inline]
+pub fn encode<T: Data + ?Sized>(value: &T) -> crate::Result<Payload> {
+    let mut payload = Payload::of_bytes(grano_vat::wire::buffer(0));
+    encode_into(value, &mut payload)?;
+    Ok(payload)
+}
+
+/// Appends a value to a payload.
+#[inline]
+pub fn encode_into<T: Data + ?Sized>(value: &T, payload: &mut Payload) -> crate::Result<()> {
+    value.write(&mut Writer::for_call(payload)).map_err(Fault::not_encoded)
+}
+
+/// Decodes a payload that holds one value.
+#[inline]
+pub fn decode<T: OwnedData>(Payload { bytes, caps }: Payload) -> crate::Result<T> {
+    T::read(&mut Reader::for_call(&bytes, caps)).map_err(Fault::not_decoded)
+}

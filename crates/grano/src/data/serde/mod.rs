@@ -1,0 +1,173 @@
+//! Values that serde writes. grano cannot see into one, so it is read back, and compared by its own `==`.
+//!
+//! Locks, atomics and references have no `==`, and so cannot get in this way.
+
+mod decoder;
+mod encoder;
+
+use std::fmt::Debug;
+use std::ops::{Deref, DerefMut};
+
+use ref_cast::RefCast;
+use serde::de::DeserializeOwned;
+pub use serde::{Deserialize, Serialize};
+
+pub use self::decoder::Decoder;
+pub use self::encoder::Encoder;
+use super::shape::Shape;
+use super::{Data, Fault, Head, Mode, Read, Reader, Result, Writer};
+
+/// `Some` and newtypes take no bytes, but they take stack, and a type can recur through them alone.
+const MAX_WRAPPERS: u32 = 512;
+
+/// Sends or saves another crate's serde type, where `#[data(serde)]` does not fit: in a result, or inside a
+/// collection that also holds references.
+///
+/// Each value is read back when it is written, and refused unless `==` finds the copy equal.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, RefCast)]
+#[repr(transparent)]
+pub struct Serde<T>(pub T);
+
+impl<T> Deref for Serde<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+impl<T> DerefMut for Serde<T> {
+    fn deref_mut(&mut self) -> &mut T {
+        &mut self.0
+    }
+}
+
+impl<T: Serialize + DeserializeOwned + Comparable> Data for Serde<T> {
+    const SHAPE: &'static Shape = Shape::OPAQUE;
+
+    fn write(&self, to: &mut Writer<'_>) -> Result<()> {
+        With::own().write(&self.0, to)
+    }
+}
+
+impl<'de, T: Serialize + DeserializeOwned + Comparable> Read<'de> for Serde<T> {
+    fn read(from: &mut Reader<'de>) -> Result<Self> {
+        With::own().read(from).map(Self)
+    }
+}
+
+#[diagnostic::on_unimplemented(
+    message = "grano cannot tell whether a `{Self}` that serde writes comes back the same",
+    note = "derive `PartialEq` and `Debug` for it",
+    note = "references, locks and atomics have no `==`: keep them outside what `#[data(serde)]` or `with` covers"
+)]
+pub trait Comparable {
+    fn is_same(&self, copy: &Self) -> bool;
+}
+
+#[diagnostic::do_not_recommend]
+impl<T: PartialEq + Debug> Comparable for T {
+    #[expect(clippy::eq_op)]
+    fn is_same(&self, copy: &Self) -> bool {
+        // Sorted, since any part may be a hash table.
+        let lines = |value: &T| {
+            let mut lines = Vec::from_iter(format!("{value:#?}").lines().map(String::from));
+            lines.sort();
+            lines
+        };
+        // What holds a NaN is not equal even to itself.
+        self == copy || self != self && lines(self) == lines(copy)
+    }
+}
+
+/// A type's own serde code, or a field's `with`.
+pub struct With<T> {
+    pub serialize: fn(&T, &mut Encoder<'_>) -> Result<()>,
+    pub deserialize: fn(Decoder<'_, '_>) -> Result<T>,
+}
+
+impl<T: Serialize + DeserializeOwned> With<T> {
+    pub fn own() -> Self {
+        Self { serialize: |value, to| value.serialize(to), deserialize: |from| T::deserialize(from) }
+    }
+}
+
+impl<T: Comparable> With<T> {
+    pub fn write(&self, value: &T, to: &mut Writer<'_>) -> Result<()> {
+        let start = to.out.len();
+        (self.serialize)(value, &mut Encoder::new(to.out, false, to.levels))?;
+        let (bytes, name) = (&to.out[start..], std::any::type_name::<T>());
+        // A save also makes the check that its load will.
+        let copy = self.read(&mut Reader::new(bytes, if to.is_save { Mode::Load } else { Mode::Call }));
+        match copy
+            .map_err(|fault| Fault::new(format_args!("this `{name}` could not be read back: {fault}")))?
+        {
+            copy if value.is_same(&copy) => Ok(()),
+            _ => Err(Fault::new(format_args!("this `{name}` would come back as another"))),
+        }
+    }
+
+    pub fn read(&self, from: &mut Reader<'_>) -> Result<T> {
+        let start = from.input;
+        let value = (self.deserialize)(Decoder::new(from))?;
+        let bytes = from.since(start);
+        let again = || {
+            let mut again = Vec::new();
+            (self.serialize)(&value, &mut Encoder::new(&mut again, from.is_compact, u32::MAX)).map(|()| again)
+        };
+        if !from.converts() {
+            let again = again()?;
+            if again != bytes && unordered(&mut &again[..])? != unordered(&mut { bytes })? {
+                return Err(Fault::new("its `Deserialize` changes what was saved: raise the type's version"));
+            }
+        } else if let wide @ 1.. = count(bytes, is_too_wide) {
+            // Serde narrows what it has buffered by a cast, out of the decoder's sight.
+            let again = again()?;
+            let is_infinite = |head: Head<'_>| matches!(head, Head::F32(number) if number.is_infinite());
+            if count(&again, is_too_wide) < wide && count(&again, is_infinite) > 0 {
+                return Err(Fault::new("a number does not fit in an f32"));
+            }
+        }
+        Ok(value)
+    }
+}
+
+fn is_too_wide(head: Head<'_>) -> bool {
+    matches!(head, Head::F64(number) if number.is_finite() && (number as f32).is_infinite())
+}
+
+fn count(mut bytes: &[u8], wanted: fn(Head<'_>) -> bool) -> usize {
+    let heads = std::iter::from_fn(|| (!bytes.is_empty()).then(|| Head::read(&mut bytes).ok())?);
+    heads.filter(|&head| wanted(head)).count()
+}
+
+/// The value with its lists and maps sorted, since any of them may be a hash table.
+fn unordered(input: &mut &[u8]) -> Result<Vec<u8>> {
+    let (head, mut out) = (Head::read(input)?, Vec::new());
+    head.write(&mut out);
+    let parts = (0..head.parts()).map(|_| unordered(input)).collect::<Result<Vec<_>>>()?;
+    let mut members = Vec::from_iter(parts.chunks(if let Head::Map(_) = head { 2 } else { 1 }));
+    members.sort();
+    members.into_iter().flatten().for_each(|part| out.extend(part));
+    Ok(out)
+}
+
+/// For types whose serde code is known to give back what it was given, so that nothing is read back.
+macro_rules! trusted {
+    ($($ty:ty: $form:literal, $heads:expr;)*) => {$(
+        impl Data for $ty {
+            const SHAPE: &'static Shape = &Shape::new($form, $heads, &[]);
+            fn write(&self, to: &mut Writer<'_>) -> Result<()> {
+                ::serde::Serialize::serialize(self, &mut $crate::data::serde::Encoder::new(to.out, false, to.levels))
+            }
+        }
+
+        impl<'de> Read<'de> for $ty {
+            fn read(from: &mut Reader<'de>) -> Result<Self> {
+                ::serde::Deserialize::deserialize($crate::data::serde::Decoder::new(from))
+            }
+        }
+    )*};
+}
+
+pub(crate) use trusted;

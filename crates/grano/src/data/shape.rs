@@ -1,0 +1,172 @@
+//! What a type writes. The compiler checks each [`Shape`].
+
+use std::collections::HashSet;
+use std::sync::atomic::{AtomicU8, Ordering};
+
+use serde::{Deserialize, Serialize};
+
+use super::Data;
+
+/// A set of the sorts of MessagePack value.
+pub type Heads = u16;
+
+pub const NIL: Heads = 1;
+pub const BOOL: Heads = 2;
+pub const INTEGER: Heads = 4;
+pub const FLOAT: Heads = 8;
+pub const TEXT: Heads = 16;
+pub const BYTES: Heads = 32;
+pub const LIST: Heads = 64;
+pub const MAP: Heads = 128;
+pub const REFERENCE: Heads = 256;
+/// Any other extension.
+pub const OTHER: Heads = 512;
+pub const ANY: Heads = 1023;
+
+pub struct Shape {
+    pub form: &'static str,
+    /// The sorts of MessagePack value that it can be.
+    pub heads: Heads,
+    pub parts: &'static [Part],
+    /// Structs whose fields are in its own map.
+    pub inline: &'static [&'static Shape],
+    /// Whether a field that it does not write may hold references.
+    pub keeps_references: fn() -> bool,
+}
+
+pub struct Part {
+    pub name: &'static str,
+    pub aliases: &'static [&'static str],
+    pub role: Role,
+    /// A function, so that a type can hold itself.
+    pub shape: fn() -> &'static Shape,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Role {
+    Required,
+    /// A save leaves it out while it is blank, so older code can still load the object.
+    Blank,
+    /// The program's code fills it in: in a call or a migration, and never in a load.
+    Defaulted,
+    Variant,
+    /// A migration reads and drops it.
+    Removed,
+    /// It does not come back, which is allowed only in a call.
+    Skipped,
+}
+
+pub fn of<T: Data + ?Sized>() -> &'static Shape {
+    T::SHAPE
+}
+
+/// `Iterator::any`, for a `const fn`.
+macro_rules! any {
+    ($item:ident in $items:expr => $holds:expr) => {{
+        let mut left = $items;
+        loop {
+            let [$item, rest @ ..] = left else { break false };
+            if $holds {
+                break true;
+            }
+            left = rest;
+        }
+    }};
+}
+
+const fn same(one: &[u8], other: &str) -> bool {
+    let (mut one, mut other) = (one, other.as_bytes());
+    while let ([a, one_rest @ ..], [b, other_rest @ ..]) = (one, other)
+        && *a == *b
+    {
+        (one, other) = (one_rest, other_rest);
+    }
+    one.is_empty() && other.is_empty()
+}
+
+impl Part {
+    pub const fn of<T: Data + ?Sized>(name: &'static str) -> Self {
+        Self { name, aliases: &[], role: Role::Required, shape: of::<T> }
+    }
+
+    const fn is_sure(&self) -> bool {
+        matches!(self.role, Role::Required) && self.aliases.is_empty()
+    }
+}
+
+impl Shape {
+    pub const OPAQUE: &Self = &Self::new("serde", ANY & !REFERENCE, &[]);
+
+    pub const fn new(form: &'static str, heads: Heads, parts: &'static [Part]) -> Self {
+        Self { form, heads, parts, inline: &[], keeps_references: || false }
+    }
+
+    pub const fn is(&self, form: &str) -> bool {
+        same(self.form.as_bytes(), form)
+    }
+
+    /// How many of its fields go by this name.
+    pub const fn count(&self, name: &[u8]) -> usize {
+        let mut count = 0;
+        any!(part in self.parts => {
+            count += (same(name, part.name) || any!(alias in part.aliases => same(name, alias))) as usize;
+            false
+        });
+        any!(inner in self.inline => { count += inner.count(name); false });
+        count
+    }
+
+    pub const fn repeats_a_name_of(&self, whole: &Self) -> bool {
+        any!(part in self.parts => whole.count(part.name.as_bytes()) > 1)
+            || any!(inner in self.inline => inner.repeats_a_name_of(whole))
+    }
+
+    const fn needs_more_than(&self, other: &Self) -> bool {
+        any!(part in self.parts => part.is_sure() && other.count(part.name.as_bytes()) == 0)
+            || any!(inner in self.inline => inner.needs_more_than(other))
+    }
+
+    /// As an untagged variant: whether it could be chosen for something that a later one wrote.
+    pub const fn shadows(&self, later: &Self) -> bool {
+        self.heads & later.heads != 0
+            && !(self.is("struct") && later.is("struct") && self.needs_more_than(later))
+    }
+
+    /// Whether a map with these keys has all that it needs.
+    pub(super) fn is_content_with(&self, has_key: &impl Fn(&str) -> bool) -> bool {
+        !self.is("struct")
+            || self.parts.iter().all(|part| !part.is_sure() || has_key(part.name))
+                && self.inline.iter().all(|inner| inner.is_content_with(has_key))
+    }
+
+    /// Whether it has no parts to look into, and is no reference.
+    pub(crate) const fn is_scalar(&self) -> bool {
+        self.heads & (LIST | MAP | REFERENCE) == 0
+    }
+
+    /// Whether there can be a reference anywhere in it. `known` keeps the answer, and starts at 0.
+    #[inline]
+    pub fn holds_references(&'static self, known: &AtomicU8) -> bool {
+        const NO: u8 = 1;
+        const MAYBE: u8 = 2;
+        if known.load(Ordering::Relaxed) == 0 {
+            // A field that is not written may be of this very type, and ask again.
+            known.store(MAYBE, Ordering::Relaxed);
+            known.store(if self.finds_references() { MAYBE } else { NO }, Ordering::Relaxed);
+        }
+        known.load(Ordering::Relaxed) != NO
+    }
+
+    #[cold]
+    fn finds_references(&'static self) -> bool {
+        let (mut left, mut seen) = (vec![self], HashSet::new());
+        while let Some(shape) = left.pop() {
+            if shape.heads & REFERENCE != 0 || (shape.keeps_references)() {
+                return true;
+            }
+            let inner = shape.parts.iter().map(|part| (part.shape)()).chain(shape.inline.iter().copied());
+            left.extend(inner.filter(|&inner| seen.insert(std::ptr::from_ref(inner))));
+        }
+        false
+    }
+}
