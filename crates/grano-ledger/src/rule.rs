@@ -28,6 +28,10 @@ pub(crate) enum Rule {
     SyncLog,
     /// A member's process is refused once a later one has started.
     RefuseOldRuns,
+    /// A start tells each member of the processes that the others know to be replaced.
+    TellOfOldRuns,
+    /// A process that has already taken part replaces only one that it knows to be earlier.
+    ShowSuccession,
     /// Word of a clean stop counts for the next start alone.
     OneHeir,
 }

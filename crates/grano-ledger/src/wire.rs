@@ -22,12 +22,22 @@ pub(crate) const MAX_FROM_STRANGER: usize = 4096;
 /// The random name of one start of a member, and of all that it does until the next.
 pub(crate) type Run = u64;
 
+/// Which of a member's processes is speaking.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Speaker {
+    pub run: Run,
+    /// It has ended its first start, so it may be older than a run that the listener has met since.
+    pub has_started: bool,
+    /// The runs that it knows to have been replaced. A request leaves them out once they can be no news.
+    pub retired: Vec<Run>,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Envelope {
     pub home: MemberId,
     /// The id of the sender's history. Only a report may be asked of a member of another.
     pub history: Option<u64>,
-    pub run: Run,
+    pub speaker: Speaker,
     /// The receiver's latest run, as far as the sender knows. Only a report may be asked of another.
     pub meant_for: Option<Run>,
     pub is_running: bool,
@@ -128,9 +138,7 @@ pub(crate) enum Appended {
 /// A member's account of itself, given to members that are starting or looking for a leader.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Report {
-    pub run: Run,
-    /// The runs that it knows to have been replaced.
-    pub retired: Vec<Run>,
+    pub speaker: Speaker,
     /// The farewells that it holds, each with the run that came next.
     pub bequests: Vec<(Run, Farewell)>,
     pub history: Option<History>,

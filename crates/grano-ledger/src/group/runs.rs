@@ -4,12 +4,15 @@
 //! forgotten what that one promised, just as if its disk were old. So each start begins a *run* with a random
 //! name, and the other members refuse a run once they have met a later one.
 //!
+//! A member may never have met the earlier one, and names have no order. So a start tells every member of the runs
+//! that the others have retired, and a run that is past its start replaces only one that it knows to be retired.
+//!
 //! A run that stops cleanly leaves word of all that it has promised with one member, for the next run alone.
 //! Every later start must hear that member, so it cannot be passed over. A run that has had such word has
 //! forgotten nothing, so it can leave its own however early it stops.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -18,7 +21,7 @@ use crate::{
     Error, MemberId, Phase,
     rule::Rule,
     time::{BUSY_TICK, ms},
-    wire::{Farewell, Report, Request, Run},
+    wire::{Farewell, Report, Request, Run, Speaker},
 };
 
 const REMEMBERED: usize = 64;
@@ -29,6 +32,9 @@ pub(super) struct Runs {
     pub own: Run,
     /// A member has refused this one.
     pub is_refused: bool,
+    pub has_started: bool,
+    /// The members that have accepted this one.
+    pub known_to: BTreeSet<MemberId>,
     /// The member whose word showed that this one had forgotten nothing when it started.
     pub voucher: Option<MemberId>,
     latest: BTreeMap<MemberId, Run>,
@@ -39,18 +45,45 @@ pub(super) struct Runs {
 
 impl Runs {
     pub(super) fn new(own: Run) -> Self {
-        let (latest, retired, farewells) = Default::default();
-        Self { own, is_refused: false, voucher: None, latest, retired, farewells }
+        let (known_to, latest, retired, farewells) = Default::default();
+        Self {
+            own,
+            is_refused: false,
+            has_started: false,
+            known_to,
+            voucher: None,
+            latest,
+            retired,
+            farewells,
+        }
+    }
+
+    /// How this one speaks in a request to a member, or else in a report.
+    pub(super) fn speaker(&self, to: Option<MemberId>) -> Speaker {
+        let is_known = self.has_started && to.is_some_and(|to| self.known_to.contains(&to));
+        let retired = if is_known { Vec::new() } else { self.retired.iter().rev().copied().collect() };
+        Speaker { run: self.own, has_started: self.has_started, retired }
     }
 
     pub(super) fn latest(&self, member: MemberId) -> Option<Run> {
         self.latest.get(&member).copied()
     }
 
+    /// Whether the speaker may be older than the member's latest run.
+    pub(super) fn doubts(&self, member: MemberId, speaker: &Speaker) -> bool {
+        let is_retired = |run| self.retired.contains(&run) || speaker.retired.contains(&run);
+        let has_rival = self.latest(member).is_some_and(|it| it != speaker.run && !is_retired(it));
+        has_rival && speaker.has_started && !is_retired(speaker.run) && Rule::ShowSuccession.holds()
+    }
+
     /// Takes a run that it has not met before for the member's latest. Returns false for one that was replaced.
-    pub(super) fn meet(&mut self, member: MemberId, run: Run) -> bool {
+    pub(super) fn meet(&mut self, member: MemberId, speaker: &Speaker) -> bool {
+        let run = speaker.run;
         if self.retired.contains(&run) {
             return !Rule::RefuseOldRuns.holds();
+        }
+        if !self.has_started || Rule::TellOfOldRuns.holds() {
+            speaker.retired.iter().for_each(|&run| self.retire(run));
         }
         if let Some(earlier) = self.latest.insert(member, run).filter(|&earlier| earlier != run) {
             self.retire(earlier);
@@ -70,9 +103,14 @@ impl Runs {
         }
     }
 
-    /// The oldest first.
-    pub(super) fn retired(&self) -> Vec<Run> {
-        self.retired.iter().rev().copied().collect()
+    /// A node that is no member is told of no starts, so what it knows would go out of date.
+    pub(super) fn forget_members(&mut self) {
+        self.latest.clear();
+    }
+
+    /// Whether the report's member has retired every run that this one has.
+    pub(super) fn has_no_news_for(&self, report: &Report) -> bool {
+        self.retired.iter().all(|run| report.speaker.retired.contains(run)) || !Rule::TellOfOldRuns.holds()
     }
 
     pub(super) fn keep(&mut self, member: MemberId, farewell: Farewell) {
@@ -89,6 +127,17 @@ impl Group {
         self.state.lock().runs.own
     }
 
+    /// A report promises nothing, so one from a doubted run is read, though that does not become the latest.
+    pub(super) fn may_read(&self, member: MemberId, report: &Report) -> bool {
+        let runs = &mut self.state.lock().runs;
+        runs.doubts(member, &report.speaker) || runs.meet(member, &report.speaker)
+    }
+
+    pub(super) fn note_acceptance(&self, run: Run, member: MemberId) {
+        let runs = &mut self.state.lock().runs;
+        runs.known_to.extend((run == runs.own).then_some(member));
+    }
+
     pub(super) fn note_refusal(&self, run: Run) {
         let mut state = self.state.lock();
         if run == state.runs.own && !std::mem::replace(&mut state.runs.is_refused, true) {
@@ -103,7 +152,8 @@ impl Group {
     pub(super) fn renew_run(&self) -> bool {
         let runs = &mut self.state.lock().runs;
         if runs.is_refused {
-            (runs.own, runs.voucher) = (self.host.random(), None);
+            (runs.own, runs.voucher, runs.has_started) = (self.host.random(), None, false);
+            runs.known_to.clear();
         }
         std::mem::take(&mut runs.is_refused)
     }

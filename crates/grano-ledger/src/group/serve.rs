@@ -19,8 +19,15 @@ use crate::{
 impl Group {
     pub(crate) async fn serve(self: Arc<Self>, from: MemberId, envelope: Envelope) -> Reply {
         let is_known = self.has_member(from) || self.state.lock().runs.latest(from).is_some();
-        let run = envelope.run;
-        let is_replaced = || is_known && !self.state.lock().runs.meet(from, run);
+        let speaker = envelope.speaker.clone();
+        // One of another history can do nothing here, and may have been forced on without hearing anybody.
+        if envelope.history == self.history_id() {
+            let runs = &mut self.state.lock().runs;
+            if runs.doubts(from, &speaker) {
+                runs.retire(speaker.run);
+            }
+        }
+        let is_replaced = || is_known && !self.state.lock().runs.meet(from, &speaker);
         if is_replaced() {
             return Ok(Response::Replaced);
         }

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures_util::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use openraft::storage::RaftLogStorage;
 
 use super::{
@@ -73,6 +73,7 @@ impl Group {
     pub(super) async fn start(&self, mut start: Start) -> Result<()> {
         let mut is_outside = self.is_unused();
         while is_outside || !self.gather(&mut start).await? {
+            self.state.lock().runs.forget_members();
             self.note_outside().await?;
             // A call from the home is the sign that this node may be made a member.
             self.wake.notified().await;
@@ -82,6 +83,7 @@ impl Group {
         let mut state = self.state.lock();
         (state.is_forced, state.heard, state.standing) = (false, None, Default::default());
         state.acks.clear();
+        state.runs.has_started = true;
         Ok(())
     }
 
@@ -89,9 +91,11 @@ impl Group {
     async fn gather(&self, start: &mut Start) -> Result<bool> {
         let (mut asking, mut answers) = (BTreeSet::new(), FuturesUnordered::new());
         let (mut known, mut lost_since) = (BTreeMap::new(), None);
+        // The members that have met this run, and so have named all that they knew before it.
+        let mut met = BTreeSet::new();
         loop {
             if self.renew_run() {
-                (start.reports, start.has_run, asking, answers) = Default::default();
+                (start.reports, start.has_run, asking, answers, met) = Default::default();
             }
             let force = self.state.lock().force.take();
             if let Some(force) = force {
@@ -149,18 +153,27 @@ impl Group {
                         true if silent.is_empty() => ASK_AGAIN,
                         true => REFRESH,
                     };
-                    answers.push(self.ask_until_answered(member, delay));
+                    let met_before = met.len();
+                    answers.push(self.ask_until_answered(member, delay).map(move |it| (it, met_before)));
                 }
             }
             tokio::select! {
                 biased;
-                Some((id, report)) = answers.next() => {
+                Some(((id, report), met_before)) = answers.next() => {
                     asking.remove(&id);
-                    report.retired.iter().for_each(|&run| self.state.lock().runs.retire(run));
                     if self.is_vouched_for_by(&report) {
                         (start.has_run, self.state.lock().runs.voucher) = (true, Some(id));
                     }
-                    start.reports.insert(id, report);
+                    // A member counts as heard only once it has been told what the others first said.
+                    let is_told = met_before == met.len();
+                    let runs = &self.state.lock().runs;
+                    let has_heard = |report: &Report| start.has_run || runs.has_no_news_for(report);
+                    if met.insert(id) {
+                        start.reports.retain(|_, report| has_heard(report));
+                    }
+                    if is_told || has_heard(&report) {
+                        start.reports.insert(id, report);
+                    }
                 }
                 () = self.pause(ASK_AGAIN) => {}
             }
