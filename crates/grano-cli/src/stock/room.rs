@@ -19,6 +19,13 @@ pub(crate) fn limit_objects_to(bytes: usize) {
     OBJECT_BYTES.store(bytes, Relaxed);
 }
 
+pub(super) fn check_write(bytes: usize) -> Result<()> {
+    if bytes > MAX_ROW {
+        return Err(Error::failed(format!("{bytes} bytes is too much for one write; the most is {MAX_ROW}")));
+    }
+    Ok(())
+}
+
 /// What an object's rows take. It is not saved, but added up again when the object is loaded.
 #[derive(Clone, Copy, Default, grano::Trace)]
 pub(super) struct Room {
@@ -33,11 +40,7 @@ impl Room {
 
     /// Makes room for a row, in place of an `old` one if any. An object that is over the limit may still shrink.
     pub fn put(&mut self, old: Option<usize>, new: usize) -> Result<()> {
-        if new > MAX_ROW {
-            return Err(Error::failed(format!(
-                "{new} bytes is too much for one write; the most is {MAX_ROW}"
-            )));
-        }
+        check_write(new)?;
         let after = old.map_or(*self, |old| self.without(old)).with(new);
         let limit = OBJECT_BYTES.load(Relaxed);
         if after.cost() > limit.max(self.cost()) {

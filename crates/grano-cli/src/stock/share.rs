@@ -7,7 +7,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::for_caller;
 use super::pace::{Pace, wait_for};
 use super::paths::{self, check_new, checked};
-use super::room::Room;
+use super::room::{Room, check_write};
 
 /// Files under paths such as `reports/may.txt`, saved in the ledger.
 #[derive(Default, Serialize, Deserialize)]
@@ -51,6 +51,11 @@ fn size(path: &str, content: &Bytes) -> usize {
     path.len() + content.len()
 }
 
+/// The path stays out of it: that would show a folder's holder where the folder lies.
+fn no_such_file() -> Error {
+    Error::failed("no such file")
+}
+
 /// A file in a listing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -83,25 +88,45 @@ impl Share {
             Some(stored) => stored,
             None => check_new(checked(&path)?).and(checked(&path))?.to_owned(),
         };
-        let old = self.files.get(&path).map(|old| size(&path, old));
+        self.make_room(&path, &path, &content)?;
+        self.files.insert(path, content);
+        Ok(())
+    }
+
+    /// Moves a file to a path that is free. That is one step, so no revocation or crash can lose the file.
+    pub fn rename(&mut self, from: String, to: String) -> Result<()> {
+        let from = self.find(&from)?.ok_or_else(no_such_file)?;
+        if self.find(&to)?.is_some() {
+            return Err(Error::failed("there is a file at the new path already"));
+        }
+        let (to, content) = (checked(&to)?, self.files.get(&from).expect("just found").clone());
+        check_new(to)?;
+        check_write(from.len() + size(to, &content))?;
+        self.make_room(&from, to, &content)?;
+        self.files.remove(&from);
+        self.files.insert(to.to_owned(), content);
+        Ok(())
+    }
+
+    /// Counts a file at `path`, in place of any at `old_path`. If that fails, nothing has changed.
+    fn make_room(&mut self, old_path: &str, path: &str, content: &Bytes) -> Result<()> {
+        let old = self.files.get(old_path).map(|old| size(old_path, old));
         let entries = self.files.iter().map(|(path, _)| entry_bytes(path));
         let listing_bytes = self.listing_bytes.get_or_insert_with(|| entries.sum());
-        let added = if old.is_none() { entry_bytes(&path) } else { 0 };
-        if added > MAX_LISTING.saturating_sub(*listing_bytes) {
+        let after = *listing_bytes + entry_bytes(path) - old.map_or(0, |_| entry_bytes(old_path));
+        if after > MAX_LISTING.max(*listing_bytes) {
             return Err(Error::failed(format!("the share is full: its listing can be {MAX_LISTING} bytes")));
         }
         let sizes = self.files.iter().map(|(path, content)| size(path, content));
-        self.room.get_or_insert_with(|| Room::taken_by(sizes)).put(old, size(&path, &content))?;
-        *listing_bytes += added;
-        self.files.insert(path, content);
+        self.room.get_or_insert_with(|| Room::taken_by(sizes)).put(old, size(path, content))?;
+        *listing_bytes = after;
         Ok(())
     }
 
     /// A file's content.
     pub fn get(&self, path: String) -> Result<Bytes> {
-        // The path stays out of the error: it would show a folder's holder where the folder lies.
         let content = self.find(&path)?.and_then(|path| self.files.get(&path));
-        content.cloned().ok_or_else(|| Error::failed("no such file"))
+        content.cloned().ok_or_else(no_such_file)
     }
 
     /// Removes a file, and says whether it was there.
@@ -193,6 +218,11 @@ impl Folder {
     pub async fn get(&mut self, path: String) -> Result<Reply<Bytes>> {
         let (share, path) = (for_caller(&self.share)?, self.within(&path)?);
         Ok(self.family.pace.forward(|| share.get(path), Bytes::len).await)
+    }
+
+    /// Moves a file to a path that is free. That is one step, so no revocation or crash can lose the file.
+    pub fn rename(&self, from: String, to: String) -> Result<Reply<()>> {
+        Ok(for_caller(&self.share)?.rename(self.within(&from)?, self.within(&to)?))
     }
 
     /// Removes a file, and says whether it was there.

@@ -1,7 +1,7 @@
 //! What the holder of a folder can make a share keep, and that its owner can always list it.
 
 use futures_util::future::join_all;
-use grano::testing::Network;
+use grano::testing::{Network, give};
 use grano::{Bytes, Node, Result, Table};
 use grano_cli::stock::{Bot, Document, Share};
 use rustix::process::Signal;
@@ -40,6 +40,57 @@ async fn paths_folders_and_listings_have_limits() -> Result<()> {
     assert!(listing.len() == stored && listing.iter().all(|entry| entry.path.len() > 4000));
     assert!(folder.remove("100").await?);
     folder.put("new", Bytes::new()).await
+}
+
+async fn paths(share: &grano::Ref<Share>) -> Result<Vec<String>> {
+    Ok(share.list(None::<String>).await?.into_iter().map(|entry| entry.path).collect())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rename_loses_no_file_to_a_revocation() -> Result<()> {
+    let network = Network::new();
+    let (alice, carol) = (network.peer().await, network.peer().await);
+    let mut ends = std::collections::BTreeSet::new();
+    for head_start in 0..20 {
+        let share = carol.host(Share::default());
+        share.put("reports/draft", Bytes::from("text")).await?;
+        let (lent, revoker) = share.folder("reports").await?.revocable()?;
+        let renamed = give(&carol, &lent, &alice).await?.rename("draft", "final");
+        for _ in 0..head_start {
+            tokio::task::yield_now().await;
+        }
+        revoker.revoke().await;
+        let is_confirmed = renamed.await.is_ok();
+        let [path] = &paths(&share).await?[..] else { panic!("the file is not in one place") };
+        assert_eq!(share.get(path.clone()).await?, "text");
+        assert!(!is_confirmed || path == "reports/final");
+        ends.insert(path.clone());
+    }
+    assert_eq!(ends.len(), 2, "revocations fell both before and after");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_rename_that_fails_changes_nothing() -> Result<()> {
+    let builder = Node::builder().temporary().saved::<Share>();
+    let node = Network::new().node(builder).await?;
+    let share = node.peer("carol").await?.create("files", Share::default()).await?;
+    let (long, most) = (format!("in/{}", "x".repeat(4000)), (8 << 20) - 1024);
+    share.put(long.clone(), Bytes::from(vec![0; most - long.len()])).await?;
+    share.put("in/a", Bytes::from("a")).await?;
+    share.put("in/b", Bytes::from("b")).await?;
+
+    let folder = share.folder("in").await?;
+    assert!(is_refused(folder.rename("a", "b").await, "already"));
+    assert!(is_refused(folder.rename("c", "d").await, "no such file"));
+    assert!(is_refused(folder.rename("a", "../a").await, "a path is"));
+    assert!(is_refused(folder.rename("a", "y".repeat(4096)).await, "4096 bytes"));
+    assert!(is_refused(folder.rename("x".repeat(4000), "y".repeat(4000)).await, "one write"));
+    assert_eq!(paths(&share).await?, ["in/a", "in/b", &long]);
+
+    folder.rename("a", "deeper/a").await?;
+    assert_eq!(paths(&share).await?, ["in/b", "in/deeper/a", &long]);
+    Ok(())
 }
 
 /// A share and a document as earlier releases saved them, which took any path and any line.

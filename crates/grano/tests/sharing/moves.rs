@@ -1,13 +1,14 @@
 //! What goes back through the share that it came out of is what it was, at the object that handed it out.
 
 use grano::testing::give;
-use grano::{Promise, Ref, Result};
+use grano::{ErrorKind, Promise, Ref, Result};
 
 use crate::objects::{Doc, Facet, Folder, works};
 use crate::scene::{Place, SECOND, Scene, Way};
 
 in_every_scene!(
     a_moved_document_stays_its_owners,
+    two_calls_are_not_one,
     a_move_that_races_a_revocation_ties_nothing_to_it,
     a_document_that_is_moved_before_it_is_known_stays_its_owners,
     a_document_stays_its_owners_in_the_subfolder_that_it_came_from,
@@ -46,6 +47,16 @@ async fn a_moved_document_stays_its_owners(it: &Scene) -> Result<()> {
         assert!(!works(&doc.unwrap()).await);
         assert!(is_carols(it, &it.folder, "final").await?, "{is_awaited} {is_outright}");
     }
+    Ok(())
+}
+
+/// The limit in docs/guarantees.md: the `take` stands, and the holder is told that the `put` did not run.
+async fn two_calls_are_not_one(it: &Scene) -> Result<()> {
+    let (folder, share) = it.share().await?;
+    let doc = folder.take("draft").await?;
+    share.revoke().await;
+    assert_eq!(folder.put("final", &doc, false).await.unwrap_err().kind(), ErrorKind::Revoked);
+    assert!(it.folder.get("draft").await.is_err() && it.folder.get("final").await.is_err());
     Ok(())
 }
 
