@@ -2,9 +2,7 @@
 
 use std::process::ExitCode;
 
-use grano::{Object, Peer};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use grano::{Object, Peer, Savable};
 
 use crate::args::Arguments;
 use crate::failure::Exit;
@@ -36,7 +34,7 @@ impl App {
     /// Adds a kind of object that keeps its state in the ledger. `object create` starts one from its default.
     pub fn saved<T>(self, kind: &'static str) -> Self
     where
-        T: Object + Default + Serialize + DeserializeOwned,
+        T: Savable + Default,
     {
         self.change(|kinds| kinds.insert(kind, Kind::saved::<T>()))
     }
@@ -110,7 +108,7 @@ impl App {
 mod tests {
     use super::*;
 
-    #[derive(Default, Serialize, serde::Deserialize)]
+    #[derive(Default, serde::Serialize, serde::Deserialize)]
     struct Folder;
 
     #[grano::object]

@@ -5,11 +5,9 @@ use std::collections::BTreeMap;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use grano::{
-    Error, ErrorKind, Grant, GrantId, GrantInfo, Interface, Mint, NodeBuilder, Object, Peer, Result,
+    Error, ErrorKind, Grant, GrantId, GrantInfo, Interface, Mint, NodeBuilder, Object, Peer, Result, Savable,
 };
 use grano_vat::untyped::AsCap;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 use crate::args::GrantOptions;
 
@@ -34,7 +32,7 @@ pub(crate) struct Storage {
 }
 
 impl Kind {
-    pub(crate) fn saved<T: Object + Default + Serialize + DeserializeOwned>() -> Self {
+    pub(crate) fn saved<T: Savable + Default>() -> Self {
         Self {
             type_name: <T::Interface as Interface>::NAME,
             register: Box::new(NodeBuilder::saved::<T>),

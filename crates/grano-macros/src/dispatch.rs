@@ -26,20 +26,15 @@ pub fn expand(interface: &Interface) -> TokenStream {
         }
     });
     let late = methods.iter().zip(0u32..).filter(|(method, _)| method.output.later).map(|(_, index)| index);
-    let entry = |function: &str, exclusive: bool, is_async: bool| {
-        let arms = methods
-            .iter()
-            .zip(0u32..)
-            .filter(|(method, _)| (method.exclusive, method.is_async) == (exclusive, is_async))
-            .map(|(method, index)| {
-                let (cfg, turn) = (&method.cfg, turn(name, &path, method));
-                quote!(#(#cfg)* #index => #turn,)
-            });
-        let function = format_ident!("{function}");
-        let mutability = exclusive.then(|| quote!(mut));
-        let returns = is_async.then(|| quote!(-> ::grano::glue::Turn<'_>));
+    let detached =
+        methods.iter().zip(0u32..).filter(|(method, _)| method.is_detached).map(|(_, index)| index);
+    let entry = |signature: TokenStream, takes: fn(&Method) -> bool| {
+        let arms = methods.iter().zip(0u32..).filter(|(method, _)| takes(method)).map(|(method, index)| {
+            let (cfg, turn) = (&method.cfg, turn(name, &path, method));
+            quote!(#(#cfg)* #index => #turn,)
+        });
         quote! {
-            fn #function(object: &#mutability #object, call: ::grano::glue::Incoming) #returns {
+            fn #signature {
                 match call.method() {
                     #(#arms)*
                     _ => ::core::unreachable!("the index came from `method`"),
@@ -47,14 +42,21 @@ pub fn expand(interface: &Interface) -> TokenStream {
             }
         }
     };
+    let (call, future) = (quote!(call: ::grano::glue::Incoming), quote!(::grano::glue::Turn<'_>));
     let entries = [
-        entry("call", false, false),
-        entry("call_mut", true, false),
-        entry("call_async", false, true),
-        entry("call_async_mut", true, true),
+        entry(quote!(call(object: &#object, #call)), |it| !it.is_async && !it.exclusive),
+        entry(quote!(call_mut(object: &mut #object, #call)), |it| !it.is_async && it.exclusive),
+        entry(quote!(call_async(object: &#object, #call) -> #future), |it| it.holds_turn() && !it.exclusive),
+        entry(quote!(call_async_mut(object: &mut #object, #call) -> #future), |it| {
+            it.is_async && it.exclusive
+        }),
+        entry(quote!(call_detached(object: &::grano::This<#object>, #call) -> #future), |it| it.is_detached),
     ];
+    let turns = if methods.iter().any(Method::holds_turn) { quote!(AsyncSelf) } else { quote!(NoAsyncSelf) };
     quote! {
         #header {
+            type Turns = ::grano::glue::#turns;
+
             fn method(name: &str) -> ::core::option::Option<::grano::glue::Method> {
                 ::core::option::Option::Some(match name {
                     #(#lookups)*
@@ -63,6 +65,9 @@ pub fn expand(interface: &Interface) -> TokenStream {
             }
             fn answers_later(method: u32) -> bool {
                 [#(#late),*].contains(&method)
+            }
+            fn is_detached(method: u32) -> bool {
+                [#(#detached),*].contains(&method)
             }
             #(#entries)*
         }

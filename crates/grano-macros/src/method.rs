@@ -33,6 +33,8 @@ pub struct Method {
     pub cfg: Vec<Attribute>,
     pub exclusive: bool,
     pub is_async: bool,
+    /// It takes `this: &This<Self>` in place of `self`, and so holds no turn.
+    pub is_detached: bool,
     pub params: Vec<Param>,
     pub output: Output,
 }
@@ -55,11 +57,7 @@ impl Method {
     /// `own` is the type that `Self` stands for.
     pub fn parse(attrs: &[Attribute], sig: &Signature, own: &Type) -> Result<Self> {
         check_shape(sig)?;
-        let typed = sig.inputs.iter().filter_map(|input| match input {
-            FnArg::Typed(typed) => Some(typed),
-            FnArg::Receiver(_) => None,
-        });
-        let params = typed.enumerate().map(|(position, typed)| {
+        let params = arguments(sig).enumerate().map(|(position, typed)| {
             check_sendable(&typed.ty)?;
             let ident = match &*typed.pat {
                 Pat::Ident(named) => named.ident.clone(),
@@ -75,9 +73,15 @@ impl Method {
             cfg: attrs.iter().filter(|attr| attr.path().is_ident("cfg")).cloned().collect(),
             exclusive: sig.receiver().is_some_and(|receiver| receiver.mutability.is_some()),
             is_async: sig.asyncness.is_some(),
+            is_detached: this(sig).is_some(),
             params: params.collect::<Result<_>>()?,
             output: Output::of(&types::without_self(&returned, own)),
         })
+    }
+
+    /// Whether it keeps its object while it waits.
+    pub fn holds_turn(&self) -> bool {
+        self.is_async && !self.is_detached
     }
 
     /// The name on the wire.
@@ -111,6 +115,25 @@ impl Output {
     }
 }
 
+/// The type of a first parameter that names `This`, in whatever form.
+fn this(sig: &Signature) -> Option<&Type> {
+    let FnArg::Typed(first) = sig.inputs.first()? else { return None };
+    types::inside(&types::owned(&first.ty), "This").map(|_| &*first.ty)
+}
+
+/// Whether a function is called on an object.
+pub fn is_method(sig: &Signature) -> bool {
+    sig.receiver().is_some() || this(sig).is_some()
+}
+
+/// The parameters that a caller gives.
+pub fn arguments(sig: &Signature) -> impl Iterator<Item = &syn::PatType> {
+    sig.inputs.iter().skip(1).filter_map(|input| match input {
+        FnArg::Typed(typed) => Some(typed),
+        FnArg::Receiver(_) => None,
+    })
+}
+
 pub fn returned(sig: &Signature) -> Type {
     match &sig.output {
         ReturnType::Default => parse_quote!(()),
@@ -138,6 +161,13 @@ fn check_shape(sig: &Signature) -> Result<()> {
     if let Some(receiver) = sig.receiver().filter(|receiver| receiver.reference.is_none()) {
         let text = "others may hold references to this object, so take `&self` or `&mut self`";
         return Err(Error::new_spanned(receiver, text));
+    }
+    if let Some(ty) = this(sig) {
+        if sig.asyncness.is_none() {
+            return Err(Error::new_spanned(ty, "`This` is for an `async fn`: take `&self` or `&mut self`"));
+        } else if !matches!(types::bare(ty), Type::Reference(to) if to.mutability.is_none()) {
+            return Err(Error::new_spanned(ty, "write `this: &This<Self>`"));
+        }
     }
     if !sig.generics.params.is_empty() {
         let text = "a method called through a reference cannot be generic: name concrete types, \

@@ -44,7 +44,7 @@ fn on_impl(item: &ItemImpl) -> Result<TokenStream> {
     }
     let methods = item.items.iter().filter_map(|member| match member {
         ImplItem::Fn(function)
-            if matches!(function.vis, syn::Visibility::Public(_)) && function.sig.receiver().is_some() =>
+            if matches!(function.vis, syn::Visibility::Public(_)) && method::is_method(&function.sig) =>
         {
             Some(Method::parse(&function.attrs, &function.sig, ty))
         }
@@ -70,7 +70,7 @@ fn on_trait(item: &mut ItemTrait) -> Result<TokenStream> {
     let name = item.ident.clone();
     let ty = parse_quote!(dyn #name);
     let methods = item.items.iter_mut().map(|member| match member {
-        TraitItem::Fn(function) if function.sig.receiver().is_some() => trait_method(function, &ty),
+        TraitItem::Fn(function) if method::is_method(&function.sig) => trait_method(function, &ty),
         other => Err(Error::new_spanned(
             other,
             "an object trait holds only methods that take `&self` or `&mut self`: move this to the type",
@@ -89,10 +89,7 @@ fn on_trait(item: &mut ItemTrait) -> Result<TokenStream> {
 
 fn trait_method(function: &mut TraitItemFn, own: &Type) -> Result<Method> {
     let (returned, sig) = (method::returned(&function.sig), &mut function.sig);
-    let typed = sig.inputs.iter().filter_map(|input| match input {
-        syn::FnArg::Typed(typed) => Some(&*typed.ty),
-        syn::FnArg::Receiver(_) => None,
-    });
+    let typed = method::arguments(sig).map(|typed| &*typed.ty);
     if let Some(found) =
         typed.chain([&returned]).find_map(|ty| types::find(ty, |ty| types::is_named(ty, "Self")))
     {
@@ -145,5 +142,12 @@ fn all(methods: impl Iterator<Item = Result<Method>>) -> Result<Vec<Method>> {
             (Err(error), None) => errors = Some(error),
         }
     }
-    errors.map_or(Ok(parsed), Err)
+    errors.map_or(Ok(()), Err)?;
+    match parsed.iter().find(|method| method.holds_turn()) {
+        Some(holder) if parsed.iter().any(|method| method.is_detached) => Err(Error::new_spanned(
+            &holder.ident,
+            "another method's `update` would have to wait for this one: take `this: &This<Self>` here too",
+        )),
+        _ => Ok(parsed),
+    }
 }

@@ -122,7 +122,6 @@ impl Message {
 impl Responder {
     fn forget_dropped_reply(&mut self) -> bool {
         match &mut self.0 {
-            Recipient::Own(own) => return own.1.forget_dropped_reply(),
             Recipient::Serving(serving) => return serving.1.forget_dropped_reply(),
             Recipient::PassedOn(passed) => return passed.1.forget_dropped_reply(),
             _ => {}
@@ -160,7 +159,6 @@ impl Responder {
             Recipient::Nobody | Recipient::Gone => true,
             Recipient::PassedOn(passed) => passed.1.is_unheard(),
             Recipient::Peer(peer) => peer.1.is_unheard(),
-            Recipient::Own(own) => own.1.is_unheard(),
             Recipient::Inside(inside) => inside.1.is_unheard(),
             Recipient::Serving(serving) => serving.1.is_unheard(),
             _ => false,
@@ -176,7 +174,6 @@ impl Responder {
             }
             Recipient::PassedOn(passed) => passed.2.clone(),
             Recipient::Peer(peer) => peer.1.upstream(None),
-            Recipient::Own(own) => own.1.upstream(None),
             Recipient::Inside(inside) => inside.1.upstream(None),
             _ => None,
         }
@@ -188,7 +185,6 @@ impl Responder {
         match &self.0 {
             Recipient::PassedOn(passed) => matches!(passed.0, Footing::Placed { .. }),
             Recipient::Peer(peer) => peer.1.is_passed_on(),
-            Recipient::Own(own) => own.1.is_passed_on(),
             Recipient::Inside(inside) => inside.1.is_passed_on(),
             _ => false,
         }

@@ -1,17 +1,15 @@
 //! Output that is kept back until a save has committed: messages, replies and resolutions.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
-use std::mem::take;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use grano_proto::{Resource, WINDOW};
-use grano_wire::{Error, Identity, Result};
+use grano_wire::{Error, Result};
 
 use crate::errands::Errand;
 use crate::model::{
-    BoxFuture, Cap, Charge, Kind, Message, Payload, Peer, Promise, Recipient, Resolver, Responder, Session,
+    BoxFuture, Cap, Charge, Kind, Message, Payload, Peer, Promise, Resolver, Responder, Session,
 };
 use crate::moving::note_held;
 use crate::tenure::Intake;
@@ -106,6 +104,11 @@ pub fn hold_output<R>(work: impl FnOnce() -> R) -> (R, Output) {
     (result, HELD.take())
 }
 
+/// Takes what the running code has sent so far under [`hold_output`].
+pub fn take_output() -> Output {
+    HELD.take()
+}
+
 impl WeakPromise {
     /// Whether it has yet to be resolved, and that matters to anyone but its resolver.
     pub fn is_awaited(&self) -> bool {
@@ -143,12 +146,11 @@ impl Cap {
                 errand,
             });
         } else if let Kind::Promise(promise) = &end.0 {
-            let mut pending = promise.pending.lock();
+            let pending = promise.pending.lock();
             unless_owed(pending.check_room())?;
             if !is_call {
                 pending.admit_one_way(message.sender.as_ref())?;
             }
-            pending.has_held_input = true;
         } else if let Some((_, host)) = end.hosted() {
             let state = host.vat.lock();
             state.host.admit_local(host.id, end, &message.responder, false)?;
@@ -181,26 +183,12 @@ impl Held {
             Held::Reply(_, Err(_)) | Held::Resolution(..) => None,
         }
     }
-
-    /// The references that it is sent on or hands out.
-    fn references(&self) -> impl Iterator<Item = &Cap> {
-        let own = match self {
-            Held::Message(cap, ..) | Held::Resolution(_, cap) => Some(cap),
-            Held::Reply(..) => None,
-        };
-        own.into_iter().chain(self.payload().into_iter().flat_map(|payload| &payload.caps))
-    }
 }
 
 impl Output {
     /// Whether nothing was sent.
     pub fn is_empty(&self) -> bool {
         self.held.is_empty()
-    }
-
-    /// About how much memory it takes.
-    pub fn bytes(&self) -> usize {
-        self.bytes
     }
 
     fn push(&mut self, held: Held) {
@@ -212,41 +200,6 @@ impl Output {
     pub fn append(&mut self, mut later: Output) {
         later.held.into_iter().for_each(|held| self.push(held));
         self.promises.append(&mut later.promises);
-    }
-
-    fn extract(&mut self, mut is_taken: impl FnMut(&Held) -> bool) -> Output {
-        let mut taken = Output::default();
-        self.bytes = 0;
-        for held in take(&mut self.held) {
-            if is_taken(&held) { taken.push(held) } else { self.push(held) }
-        }
-        taken
-    }
-
-    /// Takes out its replies.
-    pub fn take_replies(&mut self) -> Output {
-        self.extract(|held| matches!(held, Held::Reply(..)))
-    }
-
-    /// Takes out its replies and resolutions, and with `calls` those too: all that somebody may be waiting for.
-    pub fn take_awaited(&mut self, calls: bool) -> Output {
-        self.extract(|held| match held {
-            Held::Message(_, message, _) => calls && message.responder.wants_reply(),
-            Held::Reply(..) | Held::Resolution(..) => true,
-        })
-    }
-
-    /// Lets the running method's object tell which of these calls it has made to itself. See [`Responder::waiter`].
-    pub fn mark_own_calls(&mut self, waiter: &Arc<()>) {
-        let Some(this) = turn::this() else { return };
-        for held in &mut self.held {
-            if let Held::Message(target, Message { responder, .. }, _) = held
-                && responder.wants_reply()
-                && target.address() == this.address()
-            {
-                *responder = Responder(Recipient::Own(Box::new((Arc::downgrade(waiter), take(responder)))));
-            }
-        }
     }
 
     /// Sends everything, in the order in which it was made. It takes nothing from any call that is running.
@@ -268,88 +221,13 @@ impl Output {
     }
 
     /// Sends nothing, and gives an error to everyone who waits: for a reply, for a promise, or on a call.
-    pub fn fail(self, for_replies: &Error, for_promises: &Error, for_calls: &Error) {
+    pub fn fail(self, for_replies: &Error, for_others: &Error) {
         for held in self.held {
             match held {
-                Held::Message(_, message, _) => message.responder.reply(Err(for_calls.for_unsent())),
+                Held::Message(_, message, _) => message.responder.reply(Err(for_others.for_unsent())),
                 Held::Reply(responder, _) => responder.reply(Err(for_replies.clone())),
-                Held::Resolution(resolver, _) => resolver.resolve(Cap::broken(for_promises.clone())),
+                Held::Resolution(resolver, _) => resolver.resolve(Cap::broken(for_others.clone())),
             }
         }
     }
-}
-
-/// The objects that held messages are for. Other output may pass those messages only if it has nothing to do with them.
-#[derive(Default)]
-pub struct Lanes {
-    known: BTreeSet<Identity>,
-    promised: Vec<Cap>,
-    /// Promises whose resolutions are held. Each holds up its messages too, once it has any.
-    resolved: Vec<Arc<Promise>>,
-}
-
-impl Lanes {
-    /// Counts these messages as held.
-    pub fn add(&mut self, output: &Output) {
-        output.held.iter().for_each(|held| self.add_one(held));
-    }
-
-    fn add_one(&mut self, held: &Held) {
-        match held {
-            Held::Message(target, ..) => self.add_target(target),
-            Held::Resolution(resolver, _) => self.resolved.push(resolver.promise().clone()),
-            Held::Reply(..) => {}
-        }
-    }
-
-    fn add_target(&mut self, target: &Cap) {
-        let Some(target) = target.destination() else { return };
-        if let Some(identity) = identity(&target) {
-            self.known.insert(identity);
-        } else if self.promised.last().map(Cap::address) != Some(target.address()) {
-            self.promised.push(target);
-        }
-    }
-
-    /// Takes out of `output` what must not pass the held messages.
-    pub fn take_behind(&mut self, output: &mut Output) -> Output {
-        output.extract(|held| {
-            let is_behind = held.references().any(|cap| self.has(cap));
-            if is_behind {
-                self.add_one(held);
-            }
-            is_behind
-        })
-    }
-
-    fn has(&mut self, cap: &Cap) -> bool {
-        while let Some(cap) = cap.destination() {
-            self.follow_promises();
-            if self.promised.iter().any(|it| it.address() == cap.address())
-                || identity(&cap).is_some_and(|identity| self.known.contains(&identity))
-            {
-                return true;
-            }
-            // If it has settled meanwhile, the two sides may have been seen at different stops.
-            if cap.next_stop().is_none() {
-                break;
-            }
-        }
-        false
-    }
-
-    fn follow_promises(&mut self) {
-        let has_messages = |promise: &mut Arc<Promise>| {
-            let pending = promise.pending.lock();
-            pending.has_held_input || !pending.parked.is_empty()
-        };
-        let mut targets = take(&mut self.promised);
-        targets.extend(self.resolved.extract_if(.., has_messages).map(|it| Cap(Kind::Promise(it))));
-        targets.iter().for_each(|target| self.add_target(target));
-    }
-}
-
-/// Asking a promise would have it redeemed.
-fn identity(cap: &Cap) -> Option<Identity> {
-    if cap.is_pending() { None } else { cap.identity() }
 }

@@ -19,7 +19,7 @@ use crate::vat::Links;
 /// State beyond this many bytes is charged separately.
 const USUAL_STATE: usize = 256;
 
-/// Counts a method that has started and not ended against its peer, however it ends.
+/// Counts a method that has started and not ended against its peer, however it ends. With its object, if it holds that.
 pub(crate) struct Running(Arc<Peer>, usize, Option<(Arc<Object>, Method)>);
 
 impl Drop for Running {
@@ -117,12 +117,14 @@ impl Cleared {
             return Some(object);
         };
         let answers_later = !method.is_async && servant.is_some_and(|it| it.answers_later(method.index));
+        let is_detached = method.is_async && servant.is_some_and(|it| it.is_detached(method.index));
         turn.tally.may_forward = answers_later && !method.exclusive && responder.wants_reply();
         // Before the exit is put on, where a refusal could wait for a lease while the next message starts.
         let running = (answers_later || method.is_async).then(|| {
             let peer = object.owner().expect("it is hosted");
             let mut state = peer.admit_method(&turn, responder.wants_reply())?;
-            let count = || peer.count_method(&mut state, payload.cost(), Some((object.clone(), method)));
+            let held = (!is_detached).then(|| (object.clone(), method));
+            let count = || peer.count_method(&mut state, payload.cost(), held);
             Ok(method.is_async.then(count))
         });
         let running = match running.unwrap_or(Ok(None)) {
@@ -173,7 +175,9 @@ fn start_async(context: Context, object: &Arc<Object>, method: Method, call: Cal
         let mut running = running;
         let mut turn = pin!(async {
             let (mut writer, reader);
-            let body = if method.exclusive {
+            let body = if running.2.is_none() {
+                object.servant.read().as_ref()?.call_detached(call)
+            } else if method.exclusive {
                 writer = object.servant.write();
                 object.touch();
                 writer.as_mut()?.call_async_mut(call)

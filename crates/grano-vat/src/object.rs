@@ -13,6 +13,7 @@ use crate::cycles::standing_of;
 use crate::flat::{self, contain_panic};
 use crate::model::{Cap, Command, Kind, Object, Peer, Servant};
 use crate::once_arc::OnceArc;
+use crate::turn;
 
 /// A turn is starting, or an async `&mut self` method is running.
 pub(crate) const BUSY: u64 = 1;
@@ -142,6 +143,25 @@ impl Cap {
     /// The latest such value of this type.
     pub fn keepsake<T: Any + Clone>(&self) -> Option<T> {
         self.object()?.keepsake()
+    }
+
+    /// Gives a [detached](Servant::is_detached) method its servant, unless the object has been emptied.
+    ///
+    /// It waits only for the turn that has begun, and so passes no gate and no queue.
+    pub fn between_turns<R>(&self, work: impl FnOnce(Option<&mut dyn Servant>) -> R) -> R {
+        let object = self.object().expect("only local objects have methods");
+        // A message that has been cleared goes first: it could not go back to its queue if `work` paused the object.
+        let _pause = (!turn::is_starting_at(object.id())).then(|| {
+            let pause = self.pause();
+            while object.has(BUSY) {
+                drop(object.servant.read());
+                std::thread::yield_now();
+            }
+            pause
+        });
+        let mut servant = object.servant.write();
+        object.touch();
+        work(servant.as_deref_mut())
     }
 
     /// Pauses a hosted local object.

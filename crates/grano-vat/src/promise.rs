@@ -372,7 +372,6 @@ impl Resolver {
     /// Sends the promise's messages, past and future, to `target`.
     pub fn resolve(mut self, target: Cap) {
         if held::is_holding() {
-            self.note_destination(&target);
             held::hold(Held::Resolution(self, target));
         } else if let Some(promise) = self.0.take() {
             flat::run(move || promise.resolve(target));

@@ -1,8 +1,8 @@
 //! The two ends of a call's result.
 
 use std::pin::Pin;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, Release};
-use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 
 use grano_proto::Declined;
@@ -73,16 +73,6 @@ impl Responder {
         std::mem::replace(inner, Responder::callback(relay))
     }
 
-    /// For a call that an object has made to itself, what it was [marked](turn::Output::mark_own_calls) with.
-    pub fn waiter(&self) -> Option<&Weak<()>> {
-        match &self.0 {
-            Recipient::Own(own) => Some(&own.0),
-            Recipient::Outside(exit) => exit.responder.waiter(),
-            Recipient::Inside(inside) => inside.1.waiter(),
-            _ => None,
-        }
-    }
-
     /// Whether the caller is on this node, and holds a promise for the result.
     pub fn can_pipeline(&self) -> bool {
         self.promise().is_some()
@@ -116,7 +106,6 @@ impl Responder {
             Recipient::Promise(resolver) => Some(resolver.promise()),
             Recipient::Controlled(control) => control.promise.as_ref(),
             Recipient::Peer(peer) => peer.1.promise(),
-            Recipient::Own(own) => own.1.promise(),
             Recipient::Serving(serving) => serving.1.promise(),
             Recipient::PassedOn(passed) => passed.1.promise(),
             Recipient::Outside(exit) if !exit.gates.is_revocable() => exit.responder.promise(),
@@ -141,7 +130,6 @@ impl Responder {
         match &self.0 {
             Recipient::Controlled(control) => Some(control),
             Recipient::Peer(peer) => peer.1.control(),
-            Recipient::Own(own) => own.1.control(),
             Recipient::Serving(serving) => serving.1.control(),
             Recipient::PassedOn(passed) => passed.1.control(),
             Recipient::Inside(inside) => inside.1.control(),
@@ -155,7 +143,6 @@ impl Responder {
         match &self.0 {
             Recipient::Serving(serving) => Some(serving.0.clone()),
             Recipient::Inside(inside) => inside.1.served_through(),
-            Recipient::Own(own) => own.1.served_through(),
             Recipient::PassedOn(passed) => passed.1.served_through(),
             _ => None,
         }
@@ -266,7 +253,6 @@ impl Recipient {
                 peer.1.pass_on(result);
             }
             Recipient::Outside(exit) => exit.give(result),
-            Recipient::Own(mut own) => std::mem::take(&mut own.1.0).give(result),
             Recipient::Serving(mut serving) => std::mem::take(&mut serving.1.0).give(result),
             Recipient::PassedOn(mut passed) => {
                 if let ((Footing::Ordinary, _, Some(upstream)), Err(why)) = (&*passed, &result) {

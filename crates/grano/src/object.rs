@@ -3,7 +3,7 @@
 use grano_vat::{Call, Cap, Method, Servant, turn};
 
 use crate::glue::{Dispatch, Incoming, Outgoing, ReadBack, Request, Target, Turn};
-use crate::{Description, Interface, Ref, Reply, Tracer, describe};
+use crate::{Description, Interface, Ref, Reply, This, Tracer, describe};
 
 /// A type whose values a peer can host. [`object`](macro@crate::object) implements it.
 #[diagnostic::on_unimplemented(
@@ -85,6 +85,15 @@ impl<O: Object> Servant for Hosted<O> {
 
     fn call_async_mut(&mut self, call: Call) -> Turn<'_> {
         O::Interface::call_async_mut(&mut self.0, Incoming(call))
+    }
+
+    fn is_detached(&self, method: u32) -> bool {
+        O::Interface::is_detached(method)
+    }
+
+    fn call_detached(&self, call: Call) -> Turn<'static> {
+        let this = This::<O>::in_memory();
+        Box::pin(async move { O::Interface::call_detached(&this, Incoming(call)).await })
     }
 
     fn holds_references(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use grano::{Decided, Error, GrantId, Mint, Peer, Promise, Ref, Reply, Result, Table, Ticket};
+use grano::{Decided, Error, GrantId, Mint, Peer, Promise, Ref, Reply, Result, Table, This, Ticket};
 use grano_vat::untyped::Raw;
 use serde::{Deserialize, Serialize};
 
@@ -105,10 +105,16 @@ impl Cell {
     }
 
     /// Holds the object for a while, so that queues form behind it.
-    pub async fn linger(&mut self, stamp: Stamp) -> Seen {
-        self.witness(stamp);
+    pub async fn linger(this: &This<Self>, stamp: Stamp) -> Result<Seen> {
+        let _busy = grano_vat::turn::this().and_then(|this| this.pause());
+        let seen = this
+            .read(|cell| {
+                cell.witness(stamp);
+                cell.seen(stamp)
+            })
+            .await?;
         tokio::time::sleep(Duration::from_millis(20)).await;
-        self.seen(stamp)
+        Ok(seen)
     }
 
     /// Holds its worker for long enough that the node calls others.
@@ -118,10 +124,13 @@ impl Cell {
         self.seen(stamp)
     }
 
-    pub async fn poll(&self, stamp: Stamp, wait: Duration) -> Seen {
-        self.witness(stamp);
-        polls::wait_for_news(stamp, wait).await;
-        self.seen(stamp)
+    pub async fn poll(this: &This<Self>, stamp: Stamp, wait: Duration) -> Result<Seen> {
+        let seen = this.read(|cell| {
+            cell.witness(stamp);
+            cell.seen(stamp)
+        });
+        let (seen, ()) = tokio::join!(biased; seen, polls::wait_for_news(stamp, wait));
+        seen
     }
 
     pub fn poll_later(&self, stamp: Stamp, wait: Duration) -> Reply<Seen> {

@@ -3,13 +3,13 @@
 //! A till only ever adds to its tape. So whatever it shows, by any way, must be the start of each later reading.
 
 use std::net::Ipv4Addr;
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use grano::{Error, Node, Peer, Promise, Ref, Reply, Resolver, Result, Ticket, Trace};
+use grano::{Error, Node, Peer, Promise, Ref, Reply, Resolver, Result, This, Ticket, Trace};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -24,7 +24,7 @@ const REMEMBERED: usize = 40;
 #[derive(Default, Serialize, Deserialize, Trace)]
 pub struct Till {
     #[trace(skip)]
-    entries: Mutex<Vec<Id>>,
+    entries: Vec<Id>,
     #[serde(skip)]
     #[trace(skip)]
     news: watch::Sender<Tape>,
@@ -35,14 +35,14 @@ pub struct Till {
 
 #[grano::object]
 impl Till {
-    fn add(&self, entry: Id) -> Tape {
-        self.entries.lock().expect("nothing panics under it").push(entry);
+    fn add(&mut self, entry: Id) -> Tape {
+        self.entries.push(entry);
         self.news.send_replace(self.tape());
         self.tape()
     }
 
     pub fn entries(&self) -> Vec<Id> {
-        self.entries.lock().expect("nothing panics under it").clone()
+        self.entries.clone()
     }
 
     pub fn tape(&self) -> Tape {
@@ -63,17 +63,21 @@ impl Till {
         Reply::later(async move { witness.hear(tape, Outlet::LateMessage).await.map(|()| tape) })
     }
 
-    /// Other methods run while it is halfway, and may see an entry that its panic takes back.
-    pub async fn ring_beside_others(&self, entry: Id, panics: bool) -> Tape {
-        let tape = self.add(entry);
+    /// Other methods run while it waits. Its entry stays, even if it then panics.
+    pub async fn ring_beside_others(this: &This<Self>, entry: Id, panics: bool) -> Result<Tape> {
+        let tape = this.update(|till| till.add(entry)).await?;
         sleep(millis_below(20)).await;
-        if panics { give_up() } else { tape }
+        if panics { give_up() } else { Ok(tape) }
     }
 
-    pub async fn ring_slowly(&mut self, entry: Id, panics: bool, witness: Ref<Witness>) -> Tape {
-        let tape = self.add(entry);
+    pub async fn ring_slowly(
+        this: &This<Self>,
+        entry: Id,
+        panics: bool,
+        witness: Ref<Witness>,
+    ) -> Result<Tape> {
         sleep(millis_below(20)).await;
-        if panics { self.jam(entry, witness) } else { tape }
+        this.update(|till| if panics { till.jam(entry, witness) } else { till.add(entry) }).await
     }
 
     pub fn jam(&mut self, entry: Id, witness: Ref<Witness>) -> Tape {

@@ -6,7 +6,6 @@ use std::sync::{Arc, Mutex, RwLock};
 
 use grano::{Ref, Result, Table, Value};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
 
 use crate::support::{Disk, Holder, accepted};
 
@@ -29,9 +28,6 @@ struct Tally {
     locked: Mutex<Table<u8, u8>>,
     rows: Table<u8, Count>,
 }
-
-static BORROWED: Notify = Notify::const_new();
-static GO_ON: Notify = Notify::const_new();
 
 impl Tally {
     fn new() -> Self {
@@ -77,14 +73,6 @@ impl Tally {
         self.show()
     }
 
-    pub async fn change_later(&self) -> String {
-        let count = &self.rows[&1];
-        BORROWED.notify_one();
-        GO_ON.notified().await;
-        count.raise();
-        self.show()
-    }
-
     pub fn ping(&self) {}
 
     /// Lends no rows, which would hide a failure to notice those that were lent before.
@@ -117,18 +105,6 @@ async fn a_change_in_a_borrowed_row_is_saved() -> Result<()> {
         tally = restarted(&mut disk, tally.change_mut(way).await?, way).await?;
     }
     Ok(())
-}
-
-#[tokio::test]
-async fn a_row_that_is_borrowed_across_other_calls_is_saved() -> Result<()> {
-    let mut disk = Disk::new();
-    let tally = disk.create(Tally::new()).await?;
-    let later = tally.change_later();
-    BORROWED.notified().await;
-    tally.ping().await?;
-    tally.change(4).await?;
-    GO_ON.notify_one();
-    restarted(&mut disk, later.await?, 4).await.map(drop)
 }
 
 #[tokio::test]

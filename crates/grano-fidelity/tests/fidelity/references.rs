@@ -39,12 +39,12 @@ macro_rules! version {
                     panic!("on purpose");
                 }
 
-                pub async fn count_in_place(&self) -> usize {
+                pub async fn count_in_place(this: &grano::This<Self>) -> Result<usize> {
                     let mut in_place = 0;
-                    for (key, listener) in &self.listeners {
+                    for (key, listener) in &this.read(|room| room.listeners.clone()).await? {
                         in_place += usize::from(listener.number().await == Ok(*key));
                     }
-                    in_place
+                    Ok(in_place)
                 }
             }
         }

@@ -6,7 +6,7 @@ use std::panic::UnwindSafe;
 use std::sync::{Mutex, mpsc};
 use std::time::{Duration, Instant};
 
-use grano::{Node, Object, Peer, Ref, Result};
+use grano::{Node, Peer, Ref, Result, Savable};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -21,7 +21,7 @@ impl Disk {
     }
 
     /// Stops the last node, and starts one that saves `O`s.
-    pub async fn start<O: Object + Serialize + DeserializeOwned>(&mut self) -> Result<Peer> {
+    pub async fn start<O: Savable>(&mut self) -> Result<Peer> {
         self.stop().await;
         let builder = Node::builder().threads(2).data_dir(self.folder.path().join("data")).saved::<O>();
         self.node.insert(builder.start().await?).peer("carol").await
@@ -33,14 +33,11 @@ impl Disk {
         }
     }
 
-    pub async fn create<O: Object + Serialize + DeserializeOwned>(
-        &mut self,
-        state: O,
-    ) -> Result<Ref<O::Interface>> {
+    pub async fn create<O: Savable>(&mut self, state: O) -> Result<Ref<O::Interface>> {
         self.start::<O>().await?.create("it", state).await
     }
 
-    pub async fn restart<O: Object + Serialize + DeserializeOwned>(&mut self) -> Result<Ref<O::Interface>> {
+    pub async fn restart<O: Savable>(&mut self) -> Result<Ref<O::Interface>> {
         self.start::<O>().await?.load("it").await
     }
 

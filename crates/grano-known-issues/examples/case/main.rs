@@ -23,7 +23,6 @@ mod cases {
     pub mod migration_waits_for_keepers;
     pub mod move_ends_neighbours_send;
     pub mod move_holds_last_message;
-    pub mod reader_panic_breaks_others;
     pub mod renamed_option_never_loads;
     pub mod returned_listener_is_sent_more;
     pub mod revoked_holders;
@@ -62,7 +61,6 @@ fn main() -> Fallible<()> {
         "listener_hears_late" => finish(virtual_time()?, listener_hears_late::run()),
         "migration_waits_for_keepers" => finish(real_time()?, migration_waits_for_keepers::run()),
         "move_ends_neighbours_send" => finish(real_time()?, move_ends_neighbours_send::run()),
-        "reader_panic_breaks_others" => finish(real_time()?, reader_panic_breaks_others::run()),
         "renamed_option_never_loads" => finish(real_time()?, renamed_option_never_loads::run()),
         "returned_listener_is_sent_more" => finish(virtual_time()?, returned_listener_is_sent_more::run()),
         "revoked_holders" => finish(virtual_time()?, revoked_holders::run()),

@@ -1,11 +1,9 @@
 //! Versions of a program that take turns on one data folder, with one saved object.
 
-use grano::{Fallible, Interface, Node, Object, Ref};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use grano::{Fallible, Interface, Node, Ref, Savable};
 
 /// Starts the version whose saved type is `T`, creates the object, and stops.
-pub async fn create<T: Object + Serialize + DeserializeOwned>(object: T) -> Fallible<()> {
+pub async fn create<T: Savable>(object: T) -> Fallible<()> {
     let node = start::<T>().await?;
     node.peer("carol").await?.create("it", object).await?;
     node.shutdown().await;
@@ -15,7 +13,7 @@ pub async fn create<T: Object + Serialize + DeserializeOwned>(object: T) -> Fall
 /// Starts that version, uses the object, and stops. The inner error is that of the load or of the use.
 pub async fn with<T, R>(work: impl AsyncFnOnce(Ref<T>) -> grano::Result<R>) -> Fallible<grano::Result<R>>
 where
-    T: Object + Interface + Serialize + DeserializeOwned,
+    T: Savable + Interface,
 {
     let node = start::<T>().await?;
     let carol = node.peer("carol").await?;
@@ -24,6 +22,6 @@ where
     Ok(outcome)
 }
 
-async fn start<T: Object + Serialize + DeserializeOwned>() -> grano::Result<Node> {
+async fn start<T: Savable>() -> grano::Result<Node> {
     Node::builder().data_dir("data").saved::<T>().start().await
 }

@@ -5,12 +5,11 @@
 use std::future::poll_fn;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker};
 
-use grano_vat::turn::{LateAnswer, Output};
+use grano_vat::turn::{self, LateAnswer, Output};
 
-use super::overlap::{Overlap, Turn};
+use super::order::{Epoch, Order};
 use super::parcel::{Parcel, Stake};
 
 /// Polls it once, before it has a task.
@@ -22,16 +21,30 @@ fn poll(late: &mut LateAnswer, cx: &mut Context<'_>) -> Poll<()> {
     catch_unwind(AssertUnwindSafe(|| late.future.as_mut().poll(cx))).unwrap_or(Poll::Ready(()))
 }
 
-pub(super) async fn finish(overlap: Arc<Overlap>, stake: Arc<Stake>, late: LateAnswer) {
+pub(super) async fn finish(order: Arc<Order>, stake: Arc<Stake>, epoch: Epoch, late: LateAnswer) {
     let mut late = Some(late);
     loop {
-        let loss = overlap.outbox.loss.notified();
+        let loss = order.outbox.loss.notified();
         let steps = poll_fn(|cx| {
-            let mut turn = overlap.enter();
-            let precedence = stake.precedence.lock().take();
-            let progress = step(&mut turn, &stake, &mut late, overlap.outbox.has_failed(), cx);
+            let mut turn = order.enter();
+            let (has_failed, is_undone) = (order.outbox.has_failed(), turn.epoch() != epoch);
+            let running = late.as_mut().expect("it is not polled after its end");
+            let is_work = running.is_work;
+            let progress = if is_work && (has_failed || is_undone) {
+                // It is dropped once its caller has been told why.
+                let mut output = Output::default();
+                output.late = late.take();
+                let parcel = Parcel::new(output, Some(stake.clone()));
+                turn.send(if has_failed { parcel } else { parcel.undone_by_a_panic() });
+                Poll::Ready(())
+            } else {
+                let (progress, output) = turn::hold_output(|| poll(running, cx));
+                let stake = (!output.is_empty()).then(|| stake.clone());
+                let parcel = Parcel::new(output, stake);
+                turn.send(if is_work { parcel } else { parcel.blind() });
+                progress
+            };
             turn.leave();
-            drop(precedence);
             progress
         });
         tokio::select! {
@@ -40,42 +53,4 @@ pub(super) async fn finish(overlap: Arc<Overlap>, stake: Arc<Stake>, late: LateA
             () = loss => {}
         }
     }
-}
-
-fn step(
-    turn: &mut Turn<'_>,
-    stake: &Arc<Stake>,
-    slot: &mut Option<LateAnswer>,
-    has_failed: bool,
-    cx: &mut Context<'_>,
-) -> Poll<()> {
-    let late = slot.as_mut().expect("it is not polled after its end");
-    let is_work = late.is_work;
-    if is_work && (turn.is_spoiled || has_failed) {
-        // It is dropped once its caller has been told why.
-        let mut output = Output::default();
-        output.late = slot.take();
-        let parcel = Parcel::new(output, Some(stake.clone()));
-        if has_failed {
-            turn.send(parcel)
-        } else {
-            turn.send_undone(parcel)
-        }
-        return Poll::Ready(());
-    }
-    // A message of its would be held, and would hold up any that the halfway method awaits on that reference.
-    if is_work && turn.halfway > 0 && !stake.is_own() && !stake.is_overdue.load(Relaxed) {
-        turn.deferral().park(stake, cx.waker());
-        return Poll::Pending;
-    }
-    let (progress, output) = turn.run(stake, || poll(late, cx));
-    if !output.is_empty() {
-        let parcel = Parcel::new(output, Some(stake.clone()));
-        match is_work {
-            true => turn.send_saved(parcel, progress.is_pending()),
-            false if stake.is_deferred.load(Relaxed) => turn.send(parcel.blind()),
-            false => turn.send_unsaved(parcel.blind()),
-        }
-    }
-    progress
 }

@@ -33,7 +33,7 @@ pub(super) struct Outbox {
     pub term: Arc<LeaderTerm>,
     pub peer: Peer,
     pub name: ObjectName,
-    /// Told whenever changes are lost, to a panic or to a failed save.
+    /// Told whenever changes are lost, to a panic or to a failed save, and when a rollback ends.
     pub loss: Notify,
     admission: Admission,
     /// Each call that has yet to be answered has a copy.
@@ -91,6 +91,14 @@ impl Outbox {
     pub fn is_idle(&self) -> bool {
         let state = self.state.lock();
         !state.flushing && state.steps.is_empty() && state.failure.is_none()
+    }
+
+    /// Fails once memory may no longer be what the ledger holds. A deletion lets the running methods end.
+    pub fn check_in_use(&self) -> Result<()> {
+        match self.term.is_ended() || self.gate.is_closed() && self.state.lock().deletion.is_none() {
+            true => Err(Error::failed("the object was unloaded, or has moved to another node")),
+            false => Ok(()),
+        }
     }
 
     pub fn has_failed(&self) -> bool {
@@ -264,6 +272,11 @@ impl Outbox {
         self.flush(state);
     }
 
+    /// Leaves all of that to a task, for code whose own output is being held.
+    pub fn release_later(self: &Arc<Self>) {
+        self.flush(self.state.lock());
+    }
+
     fn flush(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
         if state.steps.is_empty() && !state.flushing {
             state.errand = None;
@@ -331,7 +344,7 @@ fn cut_short(why: &Error) -> Error {
     Error::new(ErrorKind::OutcomeUnknown, format!("the save was cut short: {why}"))
 }
 
-pub(super) fn stopped() -> Error {
+fn stopped() -> Error {
     Error::new(ErrorKind::OutcomeUnknown, "the host stopped before the change was saved")
 }
 

@@ -1,11 +1,9 @@
 //! A saved object's output on its way out, and what those who wait for it are told if it cannot leave.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use grano_vat::turn::Output;
-use grano_vat::{Call, Error, ErrorKind, Pause, Payload, Responder, Result};
+use grano_vat::{Call, Error, ErrorKind, Payload, Responder, Result};
 use parking_lot::Mutex;
 
 use crate::Peer;
@@ -15,25 +13,11 @@ use crate::Peer;
 pub(super) struct Stake {
     /// Until it has been answered, with what counts it as owed.
     caller: Mutex<Option<(Responder, Arc<()>)>>,
-    /// Alive while its caller is a waiting method of the same object.
-    waiter: Weak<()>,
-    /// Nobody would hear that it had been undone.
-    is_one_way: bool,
-    has_changed: AtomicBool,
-    /// What its method sent at its end waits for another method's change to be whole.
-    pub is_deferred: AtomicBool,
-    /// So does its late answer, which is not polled meanwhile.
-    pub is_parked: AtomicBool,
-    /// Its caller has been told that this takes too long.
-    pub is_overdue: AtomicBool,
-    /// Keeps the next method from starting until the late answer has had its turn.
-    pub precedence: Mutex<Option<Arc<Pause>>>,
 }
 
 impl Stake {
     pub fn of(call: &mut Call, owed: &Arc<()>) -> Arc<Self> {
-        let waiter = call.responder.waiter().cloned().unwrap_or_default();
-        let stake = Arc::new(Self { waiter, is_one_way: !call.responder.wants_reply(), ..Self::default() });
+        let stake = Arc::<Self>::default();
         if call.responder.wants_reply() {
             let relay = stake.clone();
             let caller = call.responder.intercept(move |result| relay.answer(result));
@@ -47,19 +31,6 @@ impl Stake {
         if let Some((responder, _owed)) = caller {
             responder.pass_on(result);
         }
-    }
-
-    /// Whether the answer stays within the object.
-    pub fn is_own(&self) -> bool {
-        self.waiter.strong_count() > 0
-    }
-
-    pub fn has_changed(&self) -> bool {
-        self.has_changed.load(Relaxed)
-    }
-
-    pub fn note_change(&self) {
-        self.has_changed.store(true, Relaxed);
     }
 }
 
@@ -83,13 +54,13 @@ enum Role {
 
 struct Refusal {
     for_caller: Error,
-    for_promises: Error,
-    for_calls: Error,
+    /// Without this, the messages and resolutions leave all the same.
+    for_others: Option<Error>,
 }
 
 impl Refusal {
     fn new(for_caller: Error, for_others: Error) -> Self {
-        Self { for_caller, for_promises: for_others.clone(), for_calls: for_others }
+        Self { for_caller, for_others: Some(for_others) }
     }
 }
 
@@ -98,9 +69,8 @@ impl Parcel {
         Self { output, stake, role: Role::Witness, refusal: None }
     }
 
-    /// For the end of a method, which shares the fate of that method's change.
-    pub fn of_its_method(self) -> Self {
-        let has_changed = self.stake.as_ref().is_some_and(|stake| stake.has_changed());
+    /// For a turn that may have changed the state, and so shares the fate of that change.
+    pub fn of_a_turn(self, has_changed: bool) -> Self {
         Self { role: if has_changed { Role::Maker } else { Role::Witness }, ..self }
     }
 
@@ -108,21 +78,8 @@ impl Parcel {
         Self { role: Role::Blind, ..self }
     }
 
-    /// Another parcel of the same step.
-    pub fn with(&self, output: Output) -> Self {
-        Self { output, stake: self.stake.clone(), role: self.role, refusal: None }
-    }
-
     pub fn is_empty(&self) -> bool {
         self.output.is_empty() && self.stake.is_none()
-    }
-
-    pub fn is_of_one_way(&self) -> bool {
-        self.stake.as_ref().is_some_and(|stake| stake.is_one_way)
-    }
-
-    pub fn is_refused(&self) -> bool {
-        self.refusal.is_some()
     }
 
     pub fn panicked(self) -> Self {
@@ -130,18 +87,20 @@ impl Parcel {
         Self { refusal: Some(Refusal::new(error.clone(), error)), ..self }
     }
 
+    /// For a late answer, which may have heard of a change that a panic has undone.
     pub fn undone_by_a_panic(self) -> Self {
-        let undone =
-            "the call was undone, because a method that ran beside it panicked halfway through a change";
-        Self { refusal: self.refusal_for(Error::failed(undone), ErrorKind::Failed), ..self }
+        Self { refusal: Some(Refusal::new(withheld(ErrorKind::Failed), withheld(ErrorKind::Failed))), ..self }
+    }
+
+    /// The same for an async method, whose own updates and messages stand.
+    pub fn without_its_answer(self) -> Self {
+        let refusal = Refusal { for_caller: withheld(ErrorKind::OutcomeUnknown), for_others: None };
+        Self { refusal: Some(refusal), ..self }
     }
 
     /// Only those who made a lost change are told that it was undone. Any other call's own change may be saved.
-    fn refusal_for(&self, loss: Error, kind: ErrorKind) -> Option<Refusal> {
-        let withheld = Error::new(
-            kind,
-            "the answer was withheld: it may show another call's change, which is not saved",
-        );
+    fn refusal_for(&self, loss: Error) -> Option<Refusal> {
+        let withheld = withheld(ErrorKind::OutcomeUnknown);
         match self.role {
             Role::Maker => Some(Refusal::new(loss, withheld)),
             Role::Witness => Some(Refusal::new(withheld.clone(), withheld)),
@@ -149,24 +108,22 @@ impl Parcel {
         }
     }
 
-    /// Takes out all that somebody may be waiting for, to fail with no data. See [`Output::take_awaited`].
-    pub fn take_overdue(&mut self, calls: bool, why: &str) -> Self {
-        let for_caller =
-            Error::new(ErrorKind::TimedOut, format!("the method ran, but nothing is saved yet: {why}"));
-        let for_calls = Error::new(ErrorKind::Cancelled, format!("the call waited for a save: {why}"));
-        let refusal = Some(Refusal { for_promises: for_caller.clone(), for_caller, for_calls });
-        Self { refusal, output: self.output.take_awaited(calls), stake: self.stake.clone(), role: self.role }
-    }
-
     /// `failure` is that of an earlier save.
     pub fn let_out(mut self, peer: &Peer, failure: Option<Error>) {
-        let refusal = self.refusal.take().or_else(|| self.refusal_for(failure?, ErrorKind::OutcomeUnknown));
-        let Some(Refusal { for_caller, for_promises, for_calls }) = refusal else {
+        let own = self.refusal.take().filter(|it| it.for_others.is_some() || failure.is_none());
+        let Some(Refusal { for_caller, for_others }) = own.or_else(|| self.refusal_for(failure?)) else {
             return self.output.release(peer.raw());
         };
         self.stake.inspect(|stake| stake.answer(Err(for_caller.clone())));
-        self.output.fail(&for_caller, &for_promises, &for_calls);
+        match for_others {
+            Some(for_others) => self.output.fail(&for_caller, &for_others),
+            None => self.output.release(peer.raw()),
+        }
     }
+}
+
+fn withheld(kind: ErrorKind) -> Error {
+    Error::new(kind, "the answer was withheld: it may show another call's change, which is not saved")
 }
 
 #[cfg(test)]

@@ -28,12 +28,13 @@ impl Peer {
     ///
     /// - A method that panics is undone. One that returns an error is saved.
     /// - References in the state come back broken after a restart. Tickets come back usable.
-    /// - What an `async` method sends before its last `.await` waits only for earlier saves.
+    /// - An `async` method changes the state through [`This::update`](crate::This::update).
     /// - Late answers, what they send, and the promises that a method resolves wait as replies do.
-    pub async fn create<O>(&self, key: &str, object: O) -> Result<Ref<O::Interface>>
-    where
-        O: Object + Serialize + DeserializeOwned,
-    {
+    pub async fn create<O: Object + Serialize + DeserializeOwned>(
+        &self,
+        key: &str,
+        object: O,
+    ) -> Result<Ref<O::Interface>> {
         let (tenant, name) = self.saved_name::<O::Interface>(key)?;
         tenant.services().check_may_save()?;
         if !matches!(tenant.kind(&name), Some(Kind::Saved { state, .. }) if *state == TypeId::of::<O>()) {

@@ -6,12 +6,10 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use grano_vat::{Contact, Error, ErrorKind, Result};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 use super::kinds::{Kind, Kinds};
 use super::{member, turns};
-use crate::{Object, Peer};
+use crate::{Object, Peer, Savable};
 
 #[derive(Default)]
 pub(crate) enum Storage {
@@ -47,7 +45,7 @@ impl Settings {
         self.kinds.set_free_standing::<O>();
     }
 
-    pub fn register_saved<O: Object + Serialize + DeserializeOwned>(&mut self) {
+    pub fn register_saved<O: Savable>(&mut self) {
         self.kinds.register::<O>(Kind::Saved { state: std::any::TypeId::of::<O>(), load: turns::load::<O> });
     }
 

@@ -4,12 +4,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use grano_vat::{Contact, Result};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 use super::NodeBuilder;
 use crate::durable::Storage;
-use crate::{Object, Peer};
+use crate::{Object, Peer, Savable};
 
 impl NodeBuilder {
     /// Keeps the node's key and its ledger in this folder, which is made if it is missing.
@@ -77,7 +75,7 @@ impl NodeBuilder {
     }
 
     /// Lets objects of this type keep their state in the ledger. See [`Peer::create`].
-    pub fn saved<O: Object + Serialize + DeserializeOwned>(mut self) -> Self {
+    pub fn saved<O: Savable>(mut self) -> Self {
         self.durable.register_saved::<O>();
         self
     }

@@ -1,9 +1,6 @@
 //! A method that has changed something does not fail with a kind that says it did not run.
 
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::SeqCst;
-
-use grano::{ErrorKind, Node, Ref, Reply, Result};
+use grano::{ErrorKind, Node, Ref, Reply, Result, This};
 use serde::{Deserialize, Serialize};
 
 use crate::support::{case, start};
@@ -16,22 +13,22 @@ impl Doc {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct Meter(AtomicU32);
+struct Meter(u32);
 
 #[grano::object]
 impl Meter {
-    pub async fn charge_and_read(&mut self, doc: Ref<Doc>) -> Result<()> {
-        *self.0.get_mut() += 1;
+    pub async fn charge_and_read(this: &This<Self>, doc: Ref<Doc>) -> Result<()> {
+        this.update(|meter| meter.0 += 1).await?;
         doc.read().await
     }
 
-    pub fn charge_and_forward(&self, doc: Ref<Doc>) -> Reply<()> {
-        self.0.fetch_add(1, SeqCst);
+    pub fn charge_and_forward(&mut self, doc: Ref<Doc>) -> Reply<()> {
+        self.0 += 1;
         doc.read()
     }
 
     pub fn charges(&self) -> u32 {
-        self.0.load(SeqCst)
+        self.0
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::support::{case, offer, site, start};
-use grano::{ErrorKind, Node, Ref, Result};
+use grano::{ErrorKind, Node, Ref, Result, This};
 use tokio::time::sleep;
 
 struct Doc(u32);
@@ -26,11 +26,10 @@ struct Bot {
 
 #[grano::object]
 impl Bot {
-    pub async fn review(&mut self, doc: Ref<Doc>) -> Result<()> {
+    pub async fn review(this: &This<Self>, doc: Ref<Doc>) -> Result<()> {
         doc.stamp().await?;
         sleep(Duration::from_millis(300)).await;
-        self.done += 1;
-        Ok(())
+        this.update(|bot| bot.done += 1).await
     }
 
     pub fn skip(&mut self) {

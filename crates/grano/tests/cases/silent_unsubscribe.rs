@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use crate::support::{case, secs, site, start};
-use grano::{Identity, Node, Ref, Result, Trace};
+use grano::{Identity, Node, Ref, Result, This, Trace};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -31,9 +31,9 @@ struct Doc {
 
 #[grano::object]
 impl Doc {
-    pub async fn subscribe(&mut self, listener: Ref<Listener>) -> Result<()> {
-        self.listeners.insert(Ref::identity(&listener).await?, listener);
-        Ok(())
+    pub async fn subscribe(this: &This<Self>, listener: Ref<Listener>) -> Result<()> {
+        let identity = Ref::identity(&listener).await?;
+        this.update(|doc| _ = doc.listeners.insert(identity, listener)).await
     }
 
     pub fn write(&mut self, text: String) {

@@ -1,7 +1,7 @@
 //! Whose a grant is, and that one which has ended stays so.
 
 use futures_util::future::try_join_all;
-use grano::{GrantId, Node, Peer, Ref, Result, Ticket, Trace};
+use grano::{GrantId, Node, Peer, Ref, Result, This, Ticket, Trace};
 use serde::{Deserialize, Serialize};
 
 #[derive(Default, Serialize, Deserialize, Trace)]
@@ -21,11 +21,11 @@ impl Binder {
         grano::grant()
     }
 
-    pub async fn share(&self, key: String) -> Result<Ticket> {
+    pub async fn share(_: &This<Self>, key: String) -> Result<Ticket> {
         Ok(Peer::current().unwrap().mint::<Binder>(&key).under(&grano::access()?).await?.into_ticket())
     }
 
-    pub async fn invite(&self, key: String) -> Result<Ticket> {
+    pub async fn invite(_: &This<Self>, key: String) -> Result<Ticket> {
         Ok(Peer::current()
             .unwrap()
             .mint::<Binder>(&key)

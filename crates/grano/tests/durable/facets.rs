@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use grano::{Any, ErrorKind, GrantId, Node, NodeBuilder, Peer, Ref, Reply, Result, Ticket, Trace};
+use grano::{Any, ErrorKind, GrantId, Node, NodeBuilder, Peer, Ref, Reply, Result, This, Ticket, Trace};
 use grano_vat::untyped::Raw;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -37,8 +37,8 @@ impl Plan {
         Ref::new(Role(Some(grano::this())))
     }
 
-    pub async fn publish_role(&self) -> Result<Ref<Role>> {
-        let role = self.role();
+    pub async fn publish_role(_: &This<Self>) -> Result<Ref<Role>> {
+        let role = Plan.role();
         host().mint_for(&role, "roof").outright().await?;
         Ok(role)
     }
@@ -476,12 +476,12 @@ impl Tailor {
         Ref::new(Veil(grano::this()))
     }
 
-    pub async fn share_veil(&self) -> Result<Ticket> {
-        Ok(host().mint_for(&self.veil(), "roof").under(&grano::access()?).await?.into_ticket())
+    pub async fn share_veil(_: &This<Self>) -> Result<Ticket> {
+        Ok(host().mint_for(&Tailor.veil(), "roof").under(&grano::access()?).await?.into_ticket())
     }
 
     /// A role in front of a role in front of this.
-    pub async fn share_layers(&self) -> Result<Ticket> {
+    pub async fn share_layers(_: &This<Self>) -> Result<Ticket> {
         let inner = Ref::new(Role(Some(grano::this())));
         Ok(host()
             .mint_for(&Ref::new(Role(Some(inner.cast()))), "roof")

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use grano::{ErrorKind, Grant, GrantId, NodeBuilder, Peer, Ref, Reply, Result, Ticket, Trace};
+use grano::{ErrorKind, Grant, GrantId, NodeBuilder, Peer, Ref, Reply, Result, This, Ticket, Trace};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -51,7 +51,7 @@ impl Doc {
         self.listeners.push(listener);
     }
 
-    pub async fn share(&self) -> Result<Ticket> {
+    pub async fn share(_: &This<Self>) -> Result<Ticket> {
         Ok(host().mint::<Doc>(&grano::key().unwrap()).under(&grano::access()?).await?.into_ticket())
     }
 
@@ -61,7 +61,7 @@ impl Doc {
         })
     }
 
-    pub async fn give(&self) -> Result<Ticket> {
+    pub async fn give(_: &This<Self>) -> Result<Ticket> {
         Ok(host().mint::<Doc>(&grano::key().unwrap()).outright().await?.into_ticket())
     }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use grano::{Node, NodeBuilder, Peer, Ref, Reply, Result, Table, Ticket};
+use grano::{Node, NodeBuilder, Peer, Ref, Reply, Result, Table, This, Ticket};
 use serde::{Deserialize, Serialize};
 
 /// A builder that knows every type here.
@@ -148,9 +148,13 @@ impl Shelf {
         note.oneway().push(line)
     }
 
-    pub async fn bump_after_asking(&mut self, note: Ref<Note>) -> Result<u32> {
-        self.count += note.key().await?.len() as u32;
-        Ok(self.count)
+    pub async fn bump_after_asking(this: &This<Self>, note: Ref<Note>) -> Result<u32> {
+        let more = note.key().await?.len() as u32;
+        this.update(|shelf| {
+            shelf.count += more;
+            shelf.count
+        })
+        .await
     }
 
     pub fn bump_and_panic(&mut self) {
@@ -194,18 +198,19 @@ impl Shelf {
         (self.held.iter().filter(|note| Ref::failure(note).is_some()).count(), self.held.len())
     }
 
-    pub async fn share_note(&self) -> Result<Ticket> {
+    pub async fn share_note(_: &This<Self>) -> Result<Ticket> {
         Ok(host().mint::<Note>("plan").under(&grano::access()?).await?.into_ticket())
     }
 
-    pub async fn share_reader(&self, key: String) -> Result<(Ref<Reader>, Ticket)> {
+    pub async fn share_reader(_: &This<Self>, key: String) -> Result<(Ref<Reader>, Ticket)> {
         let reader = Ref::new(Reader(grano::this()));
         let grant = host().mint_for(&reader, &key).under(&grano::access()?).await?;
         Ok((reader, grant.into_ticket()))
     }
 
-    pub async fn follow_ticket(&self) -> Result<String> {
-        Peer::current().unwrap().open::<Note>(self.ticket.as_ref().unwrap()).key().await
+    pub async fn follow_ticket(this: &This<Self>) -> Result<String> {
+        let ticket = this.read(|shelf| shelf.ticket.clone()).await?.unwrap();
+        Peer::current().unwrap().open::<Note>(&ticket).key().await
     }
 }
 
@@ -236,4 +241,9 @@ pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
         }
     };
     assert!(tokio::time::timeout(Duration::from_secs(90), waiting).await.is_ok(), "never happened: {what}");
+}
+
+/// Keeps the running method's object from starting another, so that a queue forms.
+pub fn stay_busy() -> impl Send {
+    grano_vat::turn::this().and_then(|this| this.pause())
 }

@@ -6,7 +6,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use grano::testing::Network;
-use grano::{Bytes, Error, ErrorKind, Node, Peer, Promise, Quotas, Ref, Reply, Resolver, Result, Trace};
+use grano::{
+    Bytes, Error, ErrorKind, Node, Peer, Promise, Quotas, Ref, Reply, Resolver, Result, This, Trace,
+};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, watch};
@@ -40,8 +42,8 @@ impl Account {
         assert!(amount < 1000, "as the test asked");
     }
 
-    pub async fn deposit_and_ask(&mut self, amount: u32, shops: Vec<Ref<Shop>>) -> Result<()> {
-        self.deposit(amount);
+    pub async fn deposit_and_ask(this: &This<Self>, amount: u32, shops: Vec<Ref<Shop>>) -> Result<()> {
+        this.update(|account| account.deposit(amount)).await?;
         for shop in shops {
             shop.serve("asked").await?;
         }
@@ -85,18 +87,19 @@ impl Account {
         promise
     }
 
-    pub async fn note_when_told(&mut self, shop: Ref<Shop>) {
+    pub async fn note_when_told(this: &This<Self>, shop: Ref<Shop>) -> Result<()> {
         let _ = shop.serve("asked").await;
-        self.notes = "written too late".into();
+        this.update(|account| account.notes = "written too late".into()).await
     }
 
     pub fn outgrow(&mut self) {
         self.notes = "x".repeat(9 << 20);
     }
 
-    pub async fn close(&mut self, heir: Ref<Shop>) -> Result<u32> {
-        let balance = std::mem::take(&mut self.balance);
+    pub async fn close(this: &This<Self>, heir: Ref<Shop>) -> Result<u32> {
+        let balance = this.update(|account| std::mem::take(&mut account.balance)).await?;
         Peer::current().unwrap().delete::<Self>(&grano::key().unwrap()).await?;
+        this.update(|account| account.notes = "closed".into()).await?;
         heir.oneway().note(balance.to_string())?;
         Ok(balance)
     }
@@ -289,20 +292,17 @@ async fn a_promise_and_a_long_poll_show_nothing_that_a_panic_undid() -> Result<(
 }
 
 #[tokio::test]
-async fn a_long_poll_waits_for_an_async_method_and_does_not_hold_it_up() -> Result<()> {
-    let bank = Bank::new().await?;
+async fn a_long_poll_and_an_async_methods_call_wait_for_its_update_and_not_for_its_end() -> Result<()> {
+    let mut bank = Bank::new().await?;
     let mut poll = bank.account.next_balance(&bank.till);
-    let deposited = bank.account.deposit_and_ask(5, vec![bank.till.clone(); 2]);
-    let next = bank.account.deposit_and_ask(5, vec![bank.till.clone()]);
-    bank.shop.until_heard(1).await;
+    bank.hold_saves();
+    let _never_ends = bank.account.deposit_and_ask(5, vec![bank.till.clone()]);
+    bank.until_balance(5).await;
     assert_waits(&mut poll).await;
-    bank.shop.clerks.add_permits(2);
-    deposited.await?;
-    // It goes before the next method, which does not end.
+    assert!(bank.shop.heard().is_empty());
+    bank.network.heal();
     assert_eq!(poll.await?, 5);
-    bank.shop.until_heard(4).await;
-    assert_eq!(bank.shop.heard(), ["asked", "asked", "5", "asked"]);
-    drop(next);
+    bank.shop.until_heard(2).await;
     Ok(())
 }
 

@@ -1,11 +1,9 @@
 //! A method that panics leaves no trace in a saved object.
 
-use std::sync::Mutex;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 
 use futures_util::future::join_all;
-use grano::{Error, ErrorKind, Node, Peer, Ref, Result, Table};
+use grano::{Error, ErrorKind, Node, Peer, Ref, Result, Table, This};
 use serde::{Deserialize, Serialize};
 
 use crate::objects::Tally;
@@ -37,11 +35,9 @@ impl Bank {
         Ok(())
     }
 
-    pub async fn transfer_slowly(&mut self, from: u32, to: u32, witness: Ref<Tally>) -> Result<()> {
-        *self.accounts.get_mut(&from).expect("a payer") -= 30;
+    pub async fn transfer_slowly(this: &This<Self>, from: u32, to: u32, witness: Ref<Tally>) -> Result<()> {
         witness.add().await?;
-        *self.accounts.get_mut(&to).expect("a payee") += 30;
-        Ok(())
+        this.update(|bank| bank.transfer(from, to, witness)).await?
     }
 
     pub fn close_and_panic(&mut self) {
@@ -122,9 +118,6 @@ async fn a_panic_that_changed_nothing_keeps_unsaved_fields() -> Result<()> {
 struct Holder {
     field: Option<Ref<Tally>>,
     rows: Table<u32, Ref<Tally>>,
-    #[trace(skip)]
-    locked: Mutex<u32>,
-    atomic: AtomicU32,
 }
 
 #[grano::object]
@@ -139,25 +132,6 @@ impl Holder {
 
     pub fn held(&self) -> Vec<Ref<Tally>> {
         self.field.iter().chain(self.rows.values()).cloned().collect()
-    }
-
-    pub fn bump(&self, locks: bool, panics: bool) -> (u32, u32) {
-        let mut locked = locks.then(|| self.locked.lock().unwrap());
-        locked.iter_mut().for_each(|locked| **locked += 1);
-        let atomic = self.atomic.fetch_add(1, SeqCst) + 1;
-        assert!(!panics, "as the test asked");
-        (locked.map_or(0, |locked| *locked), atomic)
-    }
-
-    pub async fn bump_slowly(&self, panics: bool) -> (u32, u32) {
-        tokio::task::yield_now().await;
-        self.bump(true, panics)
-    }
-
-    pub async fn bump_ask_and_panic(&self, tally: Ref<Tally>) -> Result<()> {
-        self.bump(true, false);
-        tally.add().await?;
-        panic!("as the test asked");
     }
 }
 
@@ -174,19 +148,5 @@ async fn a_panic_puts_the_saved_references_back() -> Result<()> {
         let held: Vec<_> = holder.held().await?.iter().map(Ref::try_identity).collect();
         assert_eq!(held, [Ok(Some(Ref::identity(&field).await?)), Ok(Some(Ref::identity(&row).await?))]);
     }
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_panic_behind_a_shared_borrow_is_rolled_back() -> Result<()> {
-    let site = Site::new();
-    let (_node, carol) = start(&site).await?;
-    let holder = carol.create("holder", Holder::default()).await?;
-    assert_eq!(holder.bump(true, false).await?, (1, 1));
-    assert!(holder.bump(false, true).await.is_err());
-    assert!(holder.bump(true, true).await.is_err());
-    assert!(holder.bump_slowly(true).await.is_err());
-    assert!(holder.bump_ask_and_panic(carol.host(Tally::default())).await.is_err());
-    assert_eq!(holder.bump_slowly(false).await?, (2, 2));
     Ok(())
 }

@@ -5,13 +5,13 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use grano::testing::{Network, give};
-use grano::{Node, Peer, Promise, Ref, Result, Ticket, Trace};
+use grano::{Node, Peer, Promise, Ref, Result, This, Ticket, Trace};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use crate::objects::eventually;
+use crate::objects::{eventually, stay_busy};
 use crate::sites::Site;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -78,11 +78,18 @@ impl Account {
         Ok(())
     }
 
-    pub async fn credit(&mut self) {
-        self.balance += 1;
-        if self.is_slow {
+    pub async fn credit(this: &This<Self>) -> Result<()> {
+        let is_slow = this
+            .update(|account| {
+                account.balance += 1;
+                account.is_slow
+            })
+            .await?;
+        if is_slow {
+            let _busy = stay_busy();
             sleep(Duration::from_millis(3)).await;
         }
+        Ok(())
     }
 
     pub fn balance(&self) -> i64 {

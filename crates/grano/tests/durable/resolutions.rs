@@ -1,16 +1,13 @@
-//! A saved object resolves a promise while one of its methods is halfway. The promise and its object keep one order.
+//! A saved object resolves a promise while its output waits for a save. The promise and its object keep one order.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::SeqCst;
 
 use futures_util::future::try_join_all;
-use grano::{Node, Promise, Ref, Resolver, Result};
+use grano::{Node, Promise, Ref, Resolver, Result, This};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
-use crate::objects::eventually;
 use crate::sites::Site;
 
 #[derive(Clone, Default, grano::Trace)]
@@ -58,52 +55,43 @@ impl Stage {
     }
 }
 
-#[derive(Serialize, Deserialize, grano::Trace)]
-struct Actor {
-    changes: AtomicU32,
-    #[serde(skip)]
-    #[trace(skip)]
-    stage: Option<Arc<Stage>>,
-}
+/// It is outside the object, so that an async method need not wait for a save to get at it.
+static STAGE: Mutex<Option<Arc<Stage>>> = Mutex::new(None);
 
-impl Actor {
-    fn stage(&self) -> &Stage {
-        self.stage.as_ref().unwrap()
-    }
+#[derive(Serialize, Deserialize)]
+struct Actor {
+    changes: u32,
 }
 
 #[grano::object]
 impl Actor {
-    /// Stays halfway until the door opens. Its message to `marker` leaves behind all output that is not held.
-    pub async fn change(&self, marker: Ref<Log>) -> Result<()> {
-        self.changes.fetch_add(1, SeqCst);
-        marker.oneway().note(0)?;
-        let _open = self.stage().door.acquire().await;
-        Ok(())
+    pub fn change(&mut self) {
+        self.changes += 1;
     }
 
     pub fn at_the_end(&self, step: Step) -> Result<()> {
-        self.stage().take(step)
+        STAGE.lock().as_ref().unwrap().take(step)
     }
 
-    pub async fn before_a_wait(&self, step: Step) -> Result<()> {
-        self.stage().take(step)?;
-        let _open = self.stage().door.acquire().await;
+    pub async fn before_a_wait(_: &This<Self>, step: Step) -> Result<()> {
+        let stage = STAGE.lock().clone().unwrap();
+        stage.take(step)?;
+        let _open = stage.door.acquire().await;
         Ok(())
     }
 }
 
 #[derive(Clone, Copy, Debug)]
 enum When {
-    /// Before any method is halfway, and not by the object.
+    /// Not by the object.
     Earlier,
     AtTheEnd,
     BeforeAWait,
 }
 
-/// Returns what the log had heard while the method was halfway, what it heard in all, and how many lines were sent.
-async fn play(node: &Node, steps: &[(When, Step)]) -> Result<(Vec<usize>, Vec<usize>, usize)> {
-    let (carol, heard, marker) = (node.peer("carol").await?, Log::default(), Log::default());
+/// Returns what the log has heard, and how many lines were sent.
+async fn play(node: &Node, steps: &[(When, Step)]) -> Result<(Vec<usize>, usize)> {
+    let (carol, heard) = (node.peer("carol").await?, Log::default());
     let (log, [(p, for_p), (q, for_q)]) =
         (carol.host(heard.clone()), [(); 2].map(|()| Promise::<Log>::pending()));
     let stage = Arc::new(Stage {
@@ -113,8 +101,9 @@ async fn play(node: &Node, steps: &[(When, Step)]) -> Result<(Vec<usize>, Vec<us
         door: Semaphore::new(0),
     });
     let key = format!("{steps:?}").replace(|it: char| !it.is_alphanumeric(), "");
-    let actor = carol.create(&key, Actor { changes: 0.into(), stage: Some(stage.clone()) }).await?;
-    let mut replies = vec![actor.change(carol.host(marker.clone()))];
+    *STAGE.lock() = Some(stage.clone());
+    let actor = carol.create(&key, Actor { changes: 0 }).await?;
+    let mut replies = vec![actor.change()];
     for &(when, step) in steps {
         match when {
             When::Earlier => stage.take(step)?,
@@ -122,17 +111,12 @@ async fn play(node: &Node, steps: &[(When, Step)]) -> Result<(Vec<usize>, Vec<us
             When::BeforeAWait => replies.push(actor.before_a_wait(step)),
         }
     }
-    replies.push(actor.change(carol.host(marker.clone())));
-    eventually("all the steps are taken", async || marker.0.lock().len() == 2).await;
-    let lines = async || {
-        log.note(0).await?;
-        Result::<Vec<usize>>::Ok(heard.0.lock().iter().copied().filter(|line| *line > 0).collect())
-    };
-    let early = lines().await?;
+    actor.change().await?;
     stage.door.close();
     try_join_all(replies).await?;
-    let sent = *stage.sent.lock();
-    Ok((early, lines().await?, sent))
+    log.note(0).await?;
+    let lines = heard.0.lock().iter().copied().filter(|line| *line > 0).collect();
+    Ok((lines, *stage.sent.lock()))
 }
 
 async fn start(site: &Site) -> Result<Node> {
@@ -164,24 +148,11 @@ async fn a_promise_and_what_it_was_resolved_to_keep_one_order() -> Result<()> {
             (BeforeAWait, Send(LOG)),
         ],
     ] {
-        let (_, heard, sent) = play(&node, steps).await?;
+        let (heard, sent) = play(&node, steps).await?;
         if !heard.iter().copied().eq(1..=sent) {
             wrong.push(format!("{steps:?} gave {heard:?}"));
         }
     }
     assert!(wrong.is_empty(), "{wrong:#?}");
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_held_resolution_holds_up_no_message_unless_one_waits_for_the_same_object() -> Result<()> {
-    use {Step::*, When::*};
-    let site = Site::new();
-    let node = start(&site).await?;
-    let unused = [(AtTheEnd, Resolve(P, LOG)), (BeforeAWait, Send(LOG))];
-    assert_eq!(play(&node, &unused).await?, (vec![1], vec![1], 1));
-    let circle =
-        [(AtTheEnd, Send(P)), (AtTheEnd, Resolve(P, Q)), (AtTheEnd, Resolve(Q, P)), (BeforeAWait, Send(LOG))];
-    assert_eq!(play(&node, &circle).await?, (vec![2], vec![2], 2));
     Ok(())
 }

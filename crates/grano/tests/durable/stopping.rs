@@ -9,12 +9,13 @@ use std::time::{Duration, Instant};
 use futures_util::FutureExt;
 use futures_util::future::join_all;
 use grano::testing::{Network, give};
-use grano::{Bytes, Node, NodeBuilder, Peer, Promise, Ref, Reply, Result, Ticket, Trace};
+use grano::{Bytes, Node, NodeBuilder, Peer, Promise, Ref, Reply, Result, This, Ticket, Trace};
 use grano_vat::untyped::{AsCap, Raw};
 use grano_vat::{Tenure, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::objects::eventually;
+use crate::objects::stay_busy;
 use crate::sites::Site;
 
 #[derive(Default, Serialize, Deserialize, Trace)]
@@ -43,7 +44,7 @@ impl Account {
         wallet.oneway().credit(Bytes::new()).expect("it is passed on");
     }
 
-    pub async fn find(&self, wallet: Ref<Wallet>) -> Ref<Wallet> {
+    pub async fn find(_: &This<Self>, wallet: Ref<Wallet>) -> Ref<Wallet> {
         tokio::time::sleep(Duration::from_secs(6)).await;
         wallet
     }
@@ -69,25 +70,26 @@ impl Account {
         promise
     }
 
-    pub async fn itself_slowly(&self) -> Ref<Account> {
+    pub async fn itself_slowly(_: &This<Self>) -> Ref<Account> {
         tokio::time::sleep(Duration::from_secs(10)).await;
         grano::this()
     }
 
-    pub async fn tick(&mut self) -> Result<()> {
-        let next = grano::this::<Self>().oneway().tick();
+    pub async fn tick(_: &This<Self>) -> Result<()> {
+        let (_busy, next) = (stay_busy(), grano::this::<Self>().oneway().tick());
         tokio::time::sleep(Duration::from_millis(100)).await;
         next
     }
 
-    pub async fn pay_often(&mut self, payee: Ref<Account>, times: u32) -> Result<()> {
+    pub async fn pay_often(_: &This<Self>, payee: Ref<Account>, times: u32) -> Result<()> {
         let payee = payee.resolved().await?;
         (0..times).try_for_each(|_| payee.oneway().count_slowly())
     }
 
-    pub async fn count_slowly(&mut self) {
+    pub async fn count_slowly(this: &This<Self>) -> Result<()> {
+        let _busy = stay_busy();
         tokio::time::sleep(Duration::from_millis(20)).await;
-        self.paid += 1;
+        this.update(Self::count).await
     }
 
     pub fn print(&self) -> Reply<()> {
@@ -97,13 +99,13 @@ impl Account {
         })
     }
 
-    pub async fn ask(&self, other: Ref<Account>, wallet: Ref<Wallet>) -> Result<()> {
+    pub async fn ask(_: &This<Self>, other: Ref<Account>, wallet: Ref<Wallet>) -> Result<()> {
         tokio::time::sleep(Duration::from_secs(1)).await;
         other.call_back(grano::this::<Self>()).await?;
         wallet.credit(Bytes::new()).await
     }
 
-    pub async fn call_back(&self, asker: Ref<Account>) -> Result<u32> {
+    pub async fn call_back(_: &This<Self>, asker: Ref<Account>) -> Result<u32> {
         asker.paid().await
     }
 

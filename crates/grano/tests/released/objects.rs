@@ -9,7 +9,7 @@ use std::sync::Mutex;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use grano::{
-    Bytes, GrantId, Node, NodeBuilder, Peer, Promise, Ref, Reply, Result, Table, Ticket, Trace, Value,
+    Bytes, GrantId, Node, NodeBuilder, Peer, Promise, Ref, Reply, Result, Table, This, Ticket, Trace, Value,
 };
 use serde::{Deserialize, Serialize};
 
@@ -357,9 +357,10 @@ pub fn anything() -> Value {
 #[grano::object]
 impl Keyring {
     /// The keys of the notes that its tickets open.
-    pub async fn follow_tickets(&self) -> Result<Vec<String>> {
+    pub async fn follow_tickets(this: &This<Self>) -> Result<Vec<String>> {
         let mut keys = Vec::new();
-        for ticket in [&self.ticket].into_iter().chain(self.tickets.values()) {
+        let all = |it: &Self| Vec::from_iter([&it.ticket].into_iter().chain(it.tickets.values()).cloned());
+        for ticket in &this.read(all).await? {
             keys.push(Peer::current().unwrap().open::<Note>(ticket).key().await?);
         }
         Ok(keys)

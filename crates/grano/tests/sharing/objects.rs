@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use grano::{Error, ErrorKind, Identity, Peer, Promise, PublicKey, Ref, Reply, Result, Trace};
+use grano::{Error, ErrorKind, Identity, Peer, Promise, PublicKey, Ref, Reply, Result, This, Trace};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -38,7 +38,8 @@ impl Doc {
         self.listeners.len()
     }
 
-    pub async fn stay_busy(&mut self, until: Promise<Doc>) {
+    pub async fn stay_busy(_: &This<Self>, until: Promise<Doc>) {
+        let _busy = grano_vat::turn::this().and_then(|this| this.pause());
         let _ = until.await;
     }
 
@@ -58,15 +59,17 @@ impl Doc {
     }
 
     /// A long poll that is never stopped.
-    pub async fn next_of(&self, other: Ref<Doc>) -> Result<String> {
+    pub async fn next_of(_: &This<Self>, other: Ref<Doc>) -> Result<String> {
         Ref::outright(&other).next().await
     }
 
     /// Runs for as long as its caller is there.
-    pub async fn attend(&self) {
-        self.attended.send_modify(|count| *count += 1);
+    pub async fn attend(this: &This<Self>) -> Result<()> {
+        let attended = this.read(|doc| doc.attended.clone()).await?;
+        attended.send_modify(|count| *count += 1);
         grano::caller_gone().await;
-        self.attended.send_modify(|count| *count -= 1);
+        attended.send_modify(|count| *count -= 1);
+        Ok(())
     }
 
     pub fn attended(&self) -> usize {
@@ -131,7 +134,7 @@ impl Folder {
     }
 
     /// Appends to a document as it starts, after a wait, and as it ends.
-    pub async fn stamp(&self, doc: Ref<Doc>) -> Result<()> {
+    pub async fn stamp(_: &This<Self>, doc: Ref<Doc>) -> Result<()> {
         doc.append("first").await?;
         doc.append("second").await?;
         doc.oneway().append("third")
@@ -151,29 +154,27 @@ impl Folder {
     }
 
     /// How a document ends, as this folder sees it.
-    pub async fn end_of(&self, name: &str) -> (String, bool) {
-        let doc = &self.docs[name];
+    pub async fn end_of(this: &This<Self>, name: &str) -> Result<(String, bool)> {
+        let doc = this.read(|folder| folder.docs[name].clone()).await?;
         let why = doc.broken().await;
-        (why.to_string(), Ref::failure(doc).is_some() && doc.oneway().append("too late").is_err())
+        Ok((why.to_string(), Ref::failure(&doc).is_some() && doc.oneway().append("too late").is_err()))
     }
 
     /// Keeps whatever another folder returns when it is sent a document.
-    pub async fn lend(&mut self, name: String, to: Ref<Folder>) -> Result<()> {
-        let doc = to.echo(&self.docs[&name]).await?;
-        self.docs.insert(name, doc);
-        Ok(())
+    pub async fn lend(this: &This<Self>, name: String, to: Ref<Folder>) -> Result<()> {
+        let doc = this.read(|folder| to.echo(&folder.docs[&name])).await?.await?;
+        this.update(|folder| _ = folder.docs.insert(name, doc)).await
     }
 
     /// The same, in a call that is piped on a subfolder of the other's.
-    pub async fn lend_down(&mut self, name: String, to: Ref<Folder>) -> Result<()> {
-        let doc = to.folder("sub").echo(&self.docs[&name]).await?;
-        self.docs.insert(name, doc);
-        Ok(())
+    pub async fn lend_down(this: &This<Self>, name: String, to: Ref<Folder>) -> Result<()> {
+        let doc = this.read(|folder| to.folder("sub").echo(&folder.docs[&name])).await?.await?;
+        this.update(|folder| _ = folder.docs.insert(name, doc)).await
     }
 
-    pub async fn name_of(&self, doc: Ref<Doc>) -> Result<Option<String>> {
+    pub async fn name_of(this: &This<Self>, doc: Ref<Doc>) -> Result<Option<String>> {
         let doc = Ref::identity(&doc).await?;
-        for (name, each) in &self.docs {
+        for (name, each) in &this.read(|folder| folder.docs.clone()).await? {
             if Ref::identity(each).await? == doc {
                 return Ok(Some(name.clone()));
             }

@@ -1,7 +1,7 @@
 //! With `takeover` off, an object can be read while both keepers are down, also if its type has gained a field.
 
-use grano::{Fallible, Node, Object};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use grano::{Fallible, Node, Savable};
+use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::stage::{check, is_control, members, secs};
@@ -30,7 +30,7 @@ impl Door {
     }
 }
 
-async fn start<T: Object + Serialize + DeserializeOwned>() -> grano::Result<(Node, [Node; 2])> {
+async fn start<T: Savable>() -> grano::Result<(Node, [Node; 2])> {
     members(|| Node::builder().takeover(false).saved::<T>()).await
 }
 

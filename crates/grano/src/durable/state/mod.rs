@@ -174,11 +174,6 @@ impl Image {
         self.depth.with_stack(|| self.write(state, others_running))
     }
 
-    /// A hash of the state and of its unsaved rows, for comparing it with itself while methods are running.
-    pub fn print(&self, state: &impl Serialize) -> Option<u64> {
-        self.look(state, true).map(fingerprint::hash)
-    }
-
     /// The state's fingerprint, if it has one and no row has changed.
     fn probe(&self, state: &impl Serialize, rows_are_out: bool) -> Option<u64> {
         let (fingerprint, changed_rows) = self.look(state, rows_are_out)?;

@@ -1,0 +1,93 @@
+//! Puts a saved object's turns and late answers in one order, which their saves and their output then keep.
+//!
+//! So whatever they send leaves after the save of all that it could have seen.
+
+use std::mem::take;
+use std::sync::Arc;
+
+use grano_vat::turn::{self, LateAnswer, Output};
+use parking_lot::{Mutex, MutexGuard};
+
+use super::late;
+use super::outbox::Outbox;
+use super::parcel::{Parcel, Stake};
+
+pub(super) struct Order {
+    pub outbox: Arc<Outbox>,
+    /// Held from before a turn runs until its save is queued.
+    rollbacks: Mutex<Rollbacks>,
+}
+
+#[derive(Default)]
+struct Rollbacks {
+    begun: u64,
+    ended: u64,
+}
+
+/// Code that began at this point has heard of no change that was undone, unless a rollback has begun since.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Epoch(u64);
+
+/// One step of a method or of a late answer.
+pub(super) struct Turn<'a> {
+    order: &'a Arc<Order>,
+    rollbacks: MutexGuard<'a, Rollbacks>,
+    late: Option<(LateAnswer, Arc<Stake>, Epoch)>,
+}
+
+impl Order {
+    pub fn new(outbox: Arc<Outbox>) -> Arc<Self> {
+        Arc::new(Self { outbox, rollbacks: Mutex::default() })
+    }
+
+    pub fn enter(self: &Arc<Self>) -> Turn<'_> {
+        Turn { order: self, rollbacks: self.rollbacks.lock(), late: None }
+    }
+
+    /// After one that has failed, the state stays spoiled.
+    pub fn end_rollback(&self, has_succeeded: bool) {
+        self.rollbacks.lock().ended += u64::from(has_succeeded);
+        self.outbox.loss.notify_waiters();
+    }
+}
+
+impl Turn<'_> {
+    pub fn epoch(&self) -> Epoch {
+        Epoch(self.rollbacks.begun)
+    }
+
+    /// Whether memory holds what a panic has left, and has yet to be read again.
+    pub fn is_spoiled(&self) -> bool {
+        self.rollbacks.begun > self.rollbacks.ended
+    }
+
+    pub fn spoil(&mut self) {
+        self.rollbacks.begun += 1;
+        self.order.outbox.loss.notify_waiters();
+    }
+
+    /// Takes a late answer out of a method's output. What it does before its first wait is part of this step.
+    pub fn take_over(&mut self, stake: &Arc<Stake>, output: &mut Output) {
+        if let Some(mut late) = output.late.take() {
+            let (progress, first) = turn::hold_output(|| late::begin(&mut late));
+            output.append(first);
+            self.late = progress.is_pending().then(|| (late, stake.clone(), self.epoch()));
+        }
+    }
+
+    /// Queues output behind every save so far.
+    pub fn send(&mut self, mut parcel: Parcel) {
+        self.order.outbox.owe(take(&mut parcel.output.promises));
+        self.order.outbox.queue(parcel);
+    }
+
+    /// Lets out what may leave. The thread's own output must not be held.
+    pub fn leave(self) {
+        let Self { order, rollbacks, late } = self;
+        drop(rollbacks);
+        if let Some((late, stake, epoch)) = late {
+            order.outbox.peer.spawn(late::finish(order.clone(), stake, epoch, late));
+        }
+        order.outbox.release();
+    }
+}

@@ -1,0 +1,96 @@
+//! How an async method that holds no turn reaches its object's state.
+
+use std::any::Any;
+
+use futures_util::future::BoxFuture;
+use grano_vat::{Cap, Error, Result, turn};
+
+use crate::{Hosted, Object};
+
+/// An object's state, for an async method that takes `this: &This<Self>` in place of `self`.
+///
+/// The object takes other calls while such a method waits. The method reaches the state in short steps, each of
+/// which has the object to itself.
+///
+/// ```
+/// use grano::{Ref, Result, This};
+///
+/// struct Stock(u32);
+///
+/// #[grano::object]
+/// impl Stock {
+///     pub async fn copy_from(this: &This<Self>, other: Ref<Stock>) -> Result<()> {
+///         let count = other.count().await?;
+///         this.update(|stock| stock.0 = count).await
+///     }
+///
+///     pub fn count(&self) -> u32 {
+///         self.0
+///     }
+/// }
+/// ```
+///
+/// A step is no message: a revocation, a full queue or a deadline does not keep it from running. If the method
+/// begins with one, that comes before every later call.
+pub struct This<O>(Box<dyn State<O>>);
+
+/// The program's code, and how it wants the state.
+pub(crate) enum Step<'a, O> {
+    Read(Box<dyn FnOnce(&O) + Send + 'a>),
+    Update(Box<dyn FnOnce(&mut O) + Send + 'a>),
+}
+
+pub(crate) trait State<O>: Send + Sync {
+    fn take<'a>(&'a self, step: Step<'a, O>) -> BoxFuture<'a, Result<()>>;
+}
+
+impl<O> This<O> {
+    /// Changes the state, all at once. For a saved object, it returns when the change is saved.
+    ///
+    /// Messages that `change` sends leave after that save. If it panics, a saved object is as it was before.
+    /// This fails only if a saved object's change could not be saved, or the object was unloaded or has moved.
+    pub async fn update<R: Send>(&self, change: impl FnOnce(&mut O) -> R + Send) -> Result<R> {
+        let mut result = None;
+        self.0.take(Step::Update(Box::new(|state| result = Some(change(state))))).await?;
+        Ok(result.expect("the step has run"))
+    }
+
+    /// Looks at the state. For a saved object, it returns when all that `look` saw is saved.
+    pub async fn read<R: Send>(&self, look: impl FnOnce(&O) -> R + Send) -> Result<R> {
+        let mut result = None;
+        self.0.take(Step::Read(Box::new(|state| result = Some(look(state))))).await?;
+        Ok(result.expect("the step has run"))
+    }
+
+    pub(crate) fn new(state: impl State<O> + 'static) -> Self {
+        Self(Box::new(state))
+    }
+
+    /// For the running method of an object that is not saved.
+    pub(crate) fn in_memory() -> Self
+    where
+        O: Object,
+    {
+        Self::new(InMemory(turn::this().expect("a method is running")))
+    }
+}
+
+impl<O> Step<'_, O> {
+    pub fn run(self, state: &mut O) {
+        match self {
+            Self::Read(look) => look(state),
+            Self::Update(change) => change(state),
+        }
+    }
+}
+
+struct InMemory(Cap);
+
+impl<O: Object> State<O> for InMemory {
+    fn take<'a>(&'a self, step: Step<'a, O>) -> BoxFuture<'a, Result<()>> {
+        Box::pin(std::future::ready(self.0.between_turns(|servant| {
+            let hosted = servant.and_then(|it| (it as &mut dyn Any).downcast_mut::<Hosted<O>>());
+            hosted.map(|it| step.run(&mut it.0)).ok_or_else(|| Error::failed("the object was unloaded"))
+        })))
+    }
+}

@@ -1,0 +1,35 @@
+use grano::{Node, Ref, Result, This};
+
+struct Account(u64);
+
+#[grano::object]
+impl Account {
+    pub async fn transfer(&mut self, to: Ref<Account>, amount: u64) -> Result<()> {
+        self.0 -= amount;
+        to.deposit(amount).await
+    }
+
+    pub fn deposit(&mut self, amount: u64) {
+        self.0 += amount;
+    }
+}
+
+fn register() {
+    Node::builder().saved::<Account>(); //~ one of its `async` methods takes `&self` or `&mut self`
+}
+
+struct Mixed;
+
+#[grano::object]
+impl Mixed {
+    pub async fn leaves_it_free(this: &This<Self>) {}
+    pub async fn keeps_it(&self) {} //~ take `this: &This<Self>` here too
+}
+
+struct Misspelled;
+
+#[grano::object]
+impl Misspelled {
+    pub fn not_async(this: &This<Self>) {} //~ `This` is for an `async fn`
+    pub async fn owned(this: This<Self>) {} //~ write `this: &This<Self>`
+}

@@ -1,0 +1,295 @@
+//! An async method of a saved object holds no turn, and each of its updates is saved whole or not at all.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::{join_all, try_join_all};
+use grano::{CallOptions, Error, ErrorKind, Node, Peer, Ref, Reply, Result, Table, This, Trace};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Semaphore, mpsc, watch};
+
+use crate::objects::eventually;
+use crate::sites::Site;
+
+#[derive(Default, Serialize, Deserialize, Trace)]
+struct Account {
+    balance: u64,
+    history: Table<u64, i64>,
+    #[serde(skip)]
+    #[trace(skip)]
+    news: watch::Sender<u64>,
+}
+
+impl Account {
+    fn with(balance: u64) -> Self {
+        Self { balance, ..Self::default() }
+    }
+
+    fn add(&mut self, amount: i64) {
+        self.history.insert(self.history.len() as u64, amount);
+        self.news.send_replace(self.balance.wrapping_add_signed(amount));
+        self.balance = self.balance.checked_add_signed(amount).expect("it is covered");
+    }
+}
+
+#[grano::object]
+impl Account {
+    pub async fn transfer(this: &This<Self>, to: Ref<Account>, amount: i64) -> Result<()> {
+        this.update(|account| account.add(-amount)).await?;
+        to.deposit_slowly(amount).await
+    }
+
+    /// Its answer is slow, as on a bad path.
+    pub fn deposit_slowly(&mut self, amount: i64) -> Reply<()> {
+        self.add(amount);
+        Reply::later(async {
+            tokio::time::sleep(Duration::from_secs(20)).await;
+            Ok(())
+        })
+    }
+
+    pub fn deposit(&mut self, amount: i64) {
+        self.add(amount);
+    }
+
+    /// Takes the money back if the door says no.
+    pub async fn pay(this: &This<Self>, door: Ref<Door>, amount: i64) -> Result<()> {
+        this.update(|account| account.add(-amount)).await?;
+        if door.pass().await != Ok(true) {
+            this.update(|account| account.add(amount)).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn deposit_later(this: &This<Self>, amount: i64) -> Result<()> {
+        tokio::task::yield_now().await;
+        this.update(|account| account.add(amount)).await
+    }
+
+    pub async fn deposit_and_panic(this: &This<Self>, amount: i64) -> Result<()> {
+        this.update(|account| account.add(amount)).await?;
+        panic!("as the test asked");
+    }
+
+    pub async fn tell(this: &This<Self>, log: Ref<Log>) -> Result<()> {
+        log.oneway().note("before")?;
+        let tell = |account: &mut Self| {
+            account.add(1);
+            log.oneway().note("within")
+        };
+        this.update(tell).await??;
+        log.oneway().note("after")
+    }
+
+    pub async fn next_balance(this: &This<Self>, log: Ref<Log>) -> Result<u64> {
+        let mut news = this.read(|account| account.news.subscribe()).await?;
+        log.oneway().note("listening")?;
+        news.changed().await.map_err(Error::failed)?;
+        Ok(*news.borrow())
+    }
+
+    pub fn balance(&self) -> u64 {
+        self.balance
+    }
+
+    pub fn entry(&self, number: u64) -> i64 {
+        self.history[&number]
+    }
+
+    pub fn history(&self) -> Vec<i64> {
+        self.history.values().copied().collect()
+    }
+}
+
+/// Keeps a method waiting until the test gives its answer.
+#[derive(Trace)]
+struct Door(#[trace(skip)] Arc<Semaphore>, #[trace(skip)] mpsc::Receiver<bool>);
+
+#[grano::object]
+impl Door {
+    pub async fn pass(&mut self) -> bool {
+        self.0.add_permits(1);
+        self.1.recv().await.unwrap_or(false)
+    }
+}
+
+/// Makes a call, and returns when it has reached its door.
+async fn at_door<R>(host: &Peer, call: impl FnOnce(Ref<Door>) -> R) -> (R, mpsc::Sender<bool>) {
+    let (knocks, (opener, opened)) = (Arc::new(Semaphore::new(0)), mpsc::channel(1));
+    let reply = call(host.host(Door(knocks.clone(), opened)));
+    knocks.acquire().await.unwrap().forget();
+    (reply, opener)
+}
+
+#[derive(Clone, Default, Trace)]
+struct Log(#[trace(skip)] Arc<Mutex<Vec<String>>>);
+
+#[grano::object]
+impl Log {
+    pub fn note(&self, line: String) {
+        self.0.lock().push(line);
+    }
+}
+
+async fn start(site: &Site) -> Result<(Node, Peer)> {
+    let node =
+        Node::builder().threads(4).data_dir(site.data()).saved::<Account>().listen("127.0.0.1:0").await?;
+    let carol = node.peer("carol").await?;
+    Ok((node, carol))
+}
+
+async fn history_after_a_crash(node: Node, site: &Site) -> Result<Vec<i64>> {
+    node.close().await;
+    let (_node, carol) = start(site).await?;
+    carol.load::<Account>("cash").await?.history().await
+}
+
+#[tokio::test]
+async fn a_stop_in_the_middle_of_a_transfer_makes_no_money() -> Result<()> {
+    let (here, there) = (Site::new(), Site::new());
+    let ((node, alice), (_other, bob)) = (start(&here).await?, start(&there).await?);
+    let (from, to) =
+        (alice.create("cash", Account::with(100)).await?, bob.create("cash", Account::with(0)).await?);
+    let payee = alice.open::<Account>(bob.mint::<Account>("cash").outright().await?.ticket()).await?;
+
+    let _unanswered = from.transfer(&payee, 30i64);
+    eventually("the money arrives", async || to.balance().await == Ok(30)).await;
+    node.shutdown().await;
+
+    let (_node, alice) = start(&here).await?;
+    assert_eq!(alice.load::<Account>("cash").await?.balance().await?, 70);
+    Ok(())
+}
+
+#[tokio::test]
+async fn other_methods_run_and_are_saved_while_one_waits() -> Result<()> {
+    let site = Site::new();
+    let (node, carol) = start(&site).await?;
+    let account = carol.create("cash", Account::with(100)).await?;
+    let _waiting = at_door(&carol, |door| account.pay(door, 30i64)).await;
+    account.deposit(5i64).await?;
+    assert_eq!(account.balance().await?, 75);
+    assert_eq!(history_after_a_crash(node, &site).await?, [-30, 5]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_first_update_comes_before_the_next_call() -> Result<()> {
+    let site = Site::new();
+    let (_node, carol) = start(&site).await?;
+    for account in [carol.create("cash", Account::with(0)).await?, carol.host(Account::with(0))] {
+        let calls = Vec::from_iter((0..200).map(|_| (account.deposit_and_panic(1i64), account.balance())));
+        for (count, (panics, balance)) in (1..).zip(calls) {
+            assert!(panics.await.unwrap_err().message().contains("panicked"));
+            assert_eq!(balance.await?, count);
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_refund_passes_a_revocation_a_cancellation_and_a_paused_queue() -> Result<()> {
+    let site = Site::new();
+    let (node, carol) = start(&site).await?;
+    let account = carol.create("cash", Account::with(100)).await?;
+    let grant = carol.mint::<Account>("cash").outright().await?;
+    let shared = node.transient_peer().open::<Account>(grant.ticket()).await?;
+    let news = account.next_balance(carol.host(Log::default()));
+    let call = |door| CallOptions::new().cancellable(|| shared.pay(door, 30i64));
+    let ((_reply, canceller), door) = at_door(&carol, call).await;
+    assert_eq!(news.await?, 70);
+
+    let log = Log::default();
+    let refunded = account.next_balance(carol.host(log.clone()));
+    eventually("it listens", async || !log.0.lock().is_empty()).await;
+    let _paused = grano_vat::untyped::AsCap::as_cap(&account).pause();
+    canceller.cancel();
+    carol.revoke(grant.id()).await?;
+    drop(door);
+    assert_eq!(refunded.await?, 100);
+    assert_eq!(history_after_a_crash(node, &site).await?, [-30, 30]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_readers_panic_fails_only_its_own_call() -> Result<()> {
+    let site = Site::new();
+    let (_node, carol) = start(&site).await?;
+    let account = carol.create("cash", Account::with(100)).await?;
+    let (paying, door) = at_door(&carol, |door| account.pay(door, 30i64)).await;
+    assert!(account.entry(3u64).await.unwrap_err().message().contains("panicked"));
+    door.send(true).await.unwrap();
+    paying.await
+}
+
+#[tokio::test]
+async fn a_writers_panic_stops_no_refund_and_no_answer_shows_its_change() -> Result<()> {
+    let site = Site::new();
+    let (node, carol) = start(&site).await?;
+    let (account, log) = (carol.create("cash", Account::with(100)).await?, Log::default());
+    let (paying, door) = at_door(&carol, |door| account.pay(door, 30i64)).await;
+    let poll = account.next_balance(carol.host(log.clone()));
+    eventually("it listens", async || !log.0.lock().is_empty()).await;
+    assert!(account.deposit(-1000i64).await.is_err());
+    drop(door);
+    assert_eq!(poll.await.unwrap_err().kind(), ErrorKind::OutcomeUnknown);
+    assert_eq!(paying.await.unwrap_err().kind(), ErrorKind::OutcomeUnknown);
+    assert_eq!(history_after_a_crash(node, &site).await?, [-30, 30]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn messages_before_within_and_after_an_update_keep_their_order() -> Result<()> {
+    let site = Site::new();
+    let (_node, carol) = start(&site).await?;
+    let (account, heard) = (carol.create("cash", Account::with(0)).await?, Log::default());
+    let log = carol.host(heard.clone());
+    account.tell(&log).await?;
+    log.note("last").await?;
+    assert_eq!(*heard.0.lock(), ["before", "within", "after", "last"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn updates_that_panic_among_other_calls_lose_none_and_leave_no_trace() -> Result<()> {
+    let site = Site::new();
+    let (node, carol) = start(&site).await?;
+    let account = carol.create("cash", Account::with(0)).await?;
+    for _ in 0..50 {
+        let (mut updates, mut deposits) = (Vec::new(), Vec::new());
+        for amount in [1, -1_000_000, 1, 1, -1_000_000, 1i64] {
+            updates.push(account.deposit_later(amount));
+            account.oneway().deposit(1i64)?;
+            deposits.push(account.deposit(1i64));
+        }
+        join_all(updates).await;
+        try_join_all(deposits).await?;
+    }
+    assert_eq!(account.balance().await?, 50 * 16);
+    assert_eq!(history_after_a_crash(node, &site).await?, [1; 50 * 16]);
+    Ok(())
+}
+
+#[grano::object]
+trait Jar {
+    async fn fill(this: &This<Self>, coins: u64) -> Result<u64>;
+}
+
+#[grano::object]
+impl Jar for Pot {
+    async fn fill(this: &This<Self>, coins: u64) -> Result<u64> {
+        this.update(|pot| pot.0 += coins).await?;
+        this.read(|pot| pot.0).await
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Pot(u64);
+
+#[tokio::test]
+async fn a_trait_can_have_such_methods() -> Result<()> {
+    let node = Node::builder().temporary().saved::<Pot>().start().await?;
+    assert_eq!(node.peer("carol").await?.create("pot", Pot(1)).await?.fill(2u64).await?, 3);
+    Ok(())
+}
