@@ -17,6 +17,7 @@ use grano_proto::rules::Rule;
 use grano_wire::{Error, ErrorKind, GateName, PublicKey, Result, Time};
 use parking_lot::Mutex;
 
+use crate::expiry::Expiry;
 use crate::flat;
 use crate::tenure::Tenure;
 use crate::term::Term;
@@ -66,7 +67,7 @@ impl Excused {
 pub struct GateSpec {
     /// The leadership under which it was opened.
     pub tenure: Option<Arc<Tenure>>,
-    /// When it closes by itself.
+    /// When it closes by itself, unless that is [moved](Gate::move_expiry).
     pub expires: Option<Time>,
     /// The creator's name for it, such as a grant's identifier, or zero.
     pub tag: u128,
@@ -82,6 +83,7 @@ pub struct GateSpec {
 pub struct Gate {
     spec: GateSpec,
     serial: u64,
+    expires: Expiry,
     /// Why it was closed, and at what [`moment`].
     closing: OnceLock<(Error, u64)>,
     /// The rows that add this gate to a set, by the serial of that set and whether they are claimed.
@@ -123,6 +125,7 @@ impl Gate {
     fn open(spec: GateSpec, held: Option<Held>) -> Gate {
         let (closing, rows, draining, name, maker, stand_in, is_stand_in) = Default::default();
         Gate {
+            expires: Expiry::at(spec.expires.unwrap_or(Time::NEVER)),
             spec,
             serial: next_serial(),
             closing,
@@ -187,7 +190,7 @@ impl Gate {
     /// Whether it has closed, expired, lapsed or lost its ledger. Its ancestors do not count.
     pub(crate) fn has_failed(&self, now: Time) -> bool {
         self.closing.get().is_some()
-            || self.spec.expires.is_some_and(|expires| now >= expires)
+            || self.expires.has_passed(now)
             || self.spec.tenure.as_ref().is_some_and(|tenure| tenure.is_ended())
             || self.terms().any(|term| term.failure(now).is_some())
     }
@@ -200,18 +203,46 @@ impl Gate {
     /// Clears no more turns. Await [`Gate::drained`] before telling anyone so.
     pub fn close(&self, why: Error) {
         let (why, _) = self.closing.get_or_init(|| (why, next_serial()));
-        let mut open: Vec<_> = self.rows.lock().values().cloned().collect();
         // A row that is closed already is no place to stop: whoever closed it may not have finished.
-        while let Some(weak) = open.pop() {
-            let Some(row) = weak.upgrade() else { continue };
+        self.visit_rows(|row| {
             row.close(why);
-            if row.starting.load(SeqCst) > 0 || row.lent.load(SeqCst) > 0 {
-                self.draining.lock().push(weak);
+            if row.is_in_use() {
+                self.draining.lock().push(Arc::downgrade(row));
             }
-            if Rule::CloseWholeSet.holds() {
-                open.extend(row.children.lock().values().cloned());
+            Rule::CloseWholeSet.holds()
+        });
+    }
+
+    /// Visits the rows that have it, each before those that add to it, if `visit` says to go on to them.
+    fn visit_rows(&self, mut visit: impl FnMut(&Arc<Row>) -> bool) {
+        let mut next: Vec<_> = self.rows.lock().values().cloned().collect();
+        while let Some(weak) = next.pop() {
+            if let Some(row) = weak.upgrade().filter(&mut visit) {
+                next.extend(row.children.lock().values().cloned());
             }
         }
+    }
+
+    /// Has it expire at another time, unless it has expired. Other nodes that hold it are told.
+    pub fn move_expiry(&self, to: Time, now: Time) {
+        if self.expires.move_to(to, now) {
+            self.visit_rows(|row| row.follow_expiry(now));
+        }
+    }
+
+    /// Whether it or an ancestor has expired. That is final.
+    pub fn has_expired(&self, now: Time) -> bool {
+        self.expires.has_passed(now) || self.spec.parents.row().is_some_and(|row| row.expires.has_passed(now))
+    }
+
+    /// Whether a turn is starting through it, or another node may have it open.
+    pub fn is_in_use(&self) -> bool {
+        let mut is_in_use = false;
+        self.visit_rows(|row| {
+            is_in_use |= row.is_in_use();
+            !is_in_use
+        });
+        is_in_use
     }
 
     /// Whether [`Gate::close`] was called, on it or on an ancestor.
@@ -277,7 +308,7 @@ struct Row {
     /// Its gate was added on another node's word alone. See [`Gate::stand_in`].
     is_claimed: bool,
     held: u8,
-    expires: Time,
+    expires: Expiry,
     /// Gates of several ledgers seldom meet, so the first lease is kept apart from any others.
     tenure: Option<Arc<Tenure>>,
     other_tenures: Box<[Arc<Tenure>]>,
@@ -430,6 +461,7 @@ impl Gates {
         if let Some(rest) = self.row() {
             rest.children.lock().insert(row.serial, Arc::downgrade(&row));
         }
+        row.follow_expiry(Time(0));
         // Either a closer finds the row, or this finds the reason. The lock keeps it from others until then.
         let inherited = || self.row().filter(|row| row.is_closed())?.reason.get();
         if let Some(why) = gate.closing.get().map(|(why, _)| why).or_else(inherited) {
@@ -497,7 +529,7 @@ impl Gates {
         let row = self.row()?;
         let why = if row.is_closed() {
             return row.reason.get().cloned();
-        } else if now >= row.expires {
+        } else if row.expires.has_passed(now) {
             expired()
         } else {
             let lapse = || row.terms.iter().find_map(|term| term.failure(now));
@@ -573,7 +605,7 @@ impl Gates {
     pub(crate) fn expiry(&self) -> Time {
         let Some(row) = self.row() else { return Time::NEVER };
         let held = self.iter().filter_map(|gate| gate.held.as_ref()).take(row.held.into());
-        held.map(|held| held.own.until()).fold(row.expires, Time::min)
+        held.map(|held| held.own.until()).fold(row.expires.time(), Time::min)
     }
 
     pub(crate) fn tenures(&self) -> impl Iterator<Item = &Arc<Tenure>> {
@@ -619,7 +651,7 @@ impl fmt::Debug for Gates {
 
 impl Row {
     fn new(rest: &Gates, gate: &Arc<Gate>, is_claimed: bool) -> Row {
-        let (GateSpec { tenure, expires, tag, is_membrane, .. }, above) = (&gate.spec, rest.row());
+        let (GateSpec { tenure, tag, is_membrane, .. }, above) = (&gate.spec, rest.row());
         let known = || above.into_iter().flat_map(Row::tenures);
         let new = tenure.iter().filter(|new| !known().any(|old| Arc::ptr_eq(old, new)));
         let mut tenures = known().chain(new).cloned();
@@ -635,7 +667,7 @@ impl Row {
             has_tag: *tag != 0 || above.is_some_and(|row| row.has_tag),
             is_claimed,
             held: above.map_or(0, |row| row.held) + u8::from(gate.is_held()),
-            expires: expires.unwrap_or(Time::NEVER).min(above.map_or(Time::NEVER, |row| row.expires)),
+            expires: Expiry::at(Time::NEVER),
             tenure: tenures.next(),
             other_tenures: tenures.collect(),
             terms: terms.iter().chain(new_terms).cloned().collect(),
@@ -661,6 +693,23 @@ impl Row {
     #[inline]
     fn is_closed(&self) -> bool {
         self.closed.load(SeqCst)
+    }
+
+    fn is_in_use(&self) -> bool {
+        self.starting.load(SeqCst) > 0 || self.lent.load(SeqCst) > 0
+    }
+
+    /// Takes the earliest expiry of its gates. Returns whether that has moved.
+    fn follow_expiry(&self, now: Time) -> bool {
+        // So that an older reading is not stored last.
+        let alone = self.children.lock();
+        let above = self.rest.row().map_or(Time::NEVER, |row| row.expires.time());
+        let has_moved = self.expires.move_to(self.gate.expires.time().min(above), now);
+        drop(alone);
+        if has_moved && self.changed.total_listeners() > 0 {
+            notify_all(&self.changed);
+        }
+        has_moved
     }
 
     fn close(&self, why: &Error) {

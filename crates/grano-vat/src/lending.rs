@@ -78,7 +78,6 @@ impl Vat {
 
     /// Returns why the gate has closed.
     async fn keep_open(&self, gates: &Gates, hold: HoldId) -> Error {
-        let expiry = gates.expiry();
         let tenures = || gates.tenures().filter(|_| Rule::RenewWhileLeading.holds());
         loop {
             let (mut changes, now): (Vec<_>, _) = (gates.changes().collect(), self.now());
@@ -92,11 +91,12 @@ impl Vat {
                     "the node that shared this reference has lost touch with its keepers",
                 );
             }
+            let expiry = gates.expiry();
             let is_far = expiry != Time::NEVER && expiry - now > LAST_NOTICE;
             let next = if is_far { now + (expiry - now) / 2 } else { expiry };
             either(any(&mut changes), self.timers.until(next.min(long_lapse))).await;
-            if is_far && gates.failure(self.now()).is_none() {
-                self.lock().open_loan(hold, expiry);
+            if (is_far || gates.expiry() > expiry) && gates.failure(self.now()).is_none() {
+                self.lock().open_loan(hold, gates.expiry());
             }
         }
     }

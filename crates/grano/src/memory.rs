@@ -61,7 +61,7 @@ struct Connection {
 
 struct Clock {
     start: Instant,
-    start_date: SystemTime,
+    start_date: Mutex<SystemTime>,
     /// Blocking threads ask for the time too, and only the runtime knows whether it is paused.
     runtime: tokio::runtime::Handle,
     news: Arc<Notify>,
@@ -80,7 +80,7 @@ impl Env for Clock {
     }
 
     fn date(&self) -> SystemTime {
-        self.start_date + Duration::from_nanos(self.now().0 - 1)
+        *self.start_date.lock() + Duration::from_nanos(self.now().0 - 1)
     }
 
     fn hold_clock(&self) -> ClockHold {
@@ -135,6 +135,16 @@ impl Medium {
         self.stations.lock().values().filter_map(Weak::upgrade).for_each(|station| station.wake());
     }
 
+    pub fn date(&self, node: &PublicKey) -> Option<SystemTime> {
+        Some(self.station(node)?.clock.date())
+    }
+
+    pub fn set_date(&self, node: &PublicKey, date: SystemTime) {
+        if let Some(Station { clock, .. }) = self.station(node).as_deref() {
+            *clock.start_date.lock() = date - Duration::from_nanos(clock.now().0 - 1);
+        }
+    }
+
     fn station(&self, key: &PublicKey) -> Option<Arc<Station>> {
         self.stations.lock().get(key)?.upgrade()
     }
@@ -157,7 +167,7 @@ impl Port {
         let start = Instant::now();
         let &(origin, origin_date) = medium.origin.get_or_init(|| (start, SystemTime::now()));
         let (start_date, (news, hold)) = (origin_date + (start - origin), Default::default());
-        let clock = Arc::new(Clock { start, start_date, runtime, news, hold });
+        let clock = Arc::new(Clock { start, start_date: start_date.into(), runtime, news, hold });
         let key = secret.public();
         let vat = Vat::new(config, secret, vec!["test.invalid:1".into()], clock.clone());
         let (ends, accepted) = Default::default();

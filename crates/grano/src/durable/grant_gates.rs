@@ -2,8 +2,9 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
+use std::time::{Duration, SystemTime};
 
-use grano_vat::{Error, ErrorKind, Gate, Gates, PublicKey};
+use grano_vat::{Error, ErrorKind, Gate, Gates, PublicKey, Time, Vat};
 use parking_lot::Mutex;
 
 use super::grant_record::GrantKey;
@@ -13,7 +14,43 @@ use crate::tickets::GrantId;
 
 /// It keeps no gate alive. A gate keeps its ancestors', so a grant with none here has no descendant in use.
 #[derive(Default)]
-pub(super) struct GrantGates(Mutex<HashMap<GrantId, Row>>);
+pub(super) struct GrantGates {
+    rows: Mutex<HashMap<GrantId, Row>>,
+    /// By which their expiries were last worked out.
+    clocks: Mutex<Option<Clocks>>,
+}
+
+/// One moment on both of the node's clocks. A grant expires by the first, and its gate by the second.
+#[derive(Clone, Copy)]
+struct Clocks {
+    date: SystemTime,
+    now: Time,
+}
+
+/// The clocks can seem to differ by this much without having been set, since they are read one after the other.
+const LEAST_STEP: Duration = Duration::from_millis(10);
+
+impl Clocks {
+    fn read(vat: &Vat) -> Self {
+        loop {
+            // A thread that was held up between the two would see a step.
+            let (now, date) = (vat.now(), vat.date());
+            if vat.now() - now < LEAST_STEP / 2 {
+                return Self { date, now };
+            }
+        }
+    }
+
+    fn time_of(self, date: SystemTime) -> Time {
+        let left = date.duration_since(self.date).unwrap_or_default();
+        Time(self.now.0.saturating_add(left.as_nanos().try_into().unwrap_or(u64::MAX)))
+    }
+
+    fn agrees_with(self, earlier: Self) -> bool {
+        let expected = earlier.date + (self.now - earlier.now);
+        self.date.duration_since(expected).unwrap_or_else(|behind| behind.duration()) < LEAST_STEP
+    }
+}
 
 struct Row {
     host: PublicKey,
@@ -21,6 +58,7 @@ struct Row {
     instance: Option<u128>,
     /// The grant's object, if it is a facet whose foundations an earlier release did not record.
     unindexed: Option<Box<ObjectName>>,
+    expiry: Option<SystemTime>,
     gate: Weak<Gate>,
 }
 
@@ -42,7 +80,7 @@ impl GrantId {
 impl GrantGates {
     /// The one gate that all live references from a grant share.
     pub fn get(&self, id: GrantId) -> Option<Arc<Gate>> {
-        self.0.lock().get(&id)?.gate.upgrade()
+        self.rows.lock().get(&id)?.gate.upgrade()
     }
 
     /// For a grant that has no gate in use, under its host's [lock](super::term::Memory::grants).
@@ -52,14 +90,35 @@ impl GrantGates {
         instance: Option<u128>,
         gate: Arc<Gate>,
     ) -> Arc<Gate> {
-        self.0.lock().insert(id, Row { host, instance, unindexed: None, gate: Arc::downgrade(&gate) });
+        let row = Row { host, instance, unindexed: None, expiry: None, gate: Arc::downgrade(&gate) };
+        self.rows.lock().insert(id, row);
         gate
+    }
+
+    /// Has a gate that was just inserted end on that date, however the wall clock is set meanwhile.
+    pub fn expire_on(&self, id: GrantId, gate: &Gate, date: SystemTime, vat: &Vat) {
+        let mut clocks = self.clocks.lock();
+        self.rows.lock().entry(id).and_modify(|row| row.expiry = Some(date));
+        gate.move_expiry(clocks.get_or_insert_with(|| Clocks::read(vat)).time_of(date), vat.now());
+    }
+
+    /// Moves the gates' expiries if the wall clock has been set.
+    pub fn follow_wall_clock(&self, vat: &Vat) {
+        let mut known = self.clocks.lock();
+        let Some(known) = known.as_mut() else { return };
+        let clocks = Clocks::read(vat);
+        if !clocks.agrees_with(*known) {
+            *known = clocks;
+            let expiring = |row: &Row| row.expiry.and_then(|date| Some((date, row.gate.upgrade()?)));
+            let gates: Vec<_> = self.rows.lock().values().filter_map(expiring).collect();
+            gates.iter().for_each(|(date, gate)| gate.move_expiry(clocks.time_of(*date), clocks.now));
+        }
     }
 
     /// The grant that a gate stands for, if it is in this table.
     pub fn grant_of(&self, gate: &Arc<Gate>) -> Option<GrantKey> {
         let id = GrantId::of_gate_tag(gate.spec().tag)?;
-        let rows = self.0.lock();
+        let rows = self.rows.lock();
         let row = rows.get(&id).filter(|row| row.gate.as_ptr() == Arc::as_ptr(gate))?;
         Some(GrantKey { host: row.host, id })
     }
@@ -67,26 +126,26 @@ impl GrantGates {
     /// The objects that nothing can rebuild, among those of these gates' grants.
     pub fn instances(&self, gates: &Gates) -> Vec<u128> {
         let (ids, rows) =
-            (gates.iter().filter_map(|gate| GrantId::of_gate_tag(gate.spec().tag)), self.0.lock());
+            (gates.iter().filter_map(|gate| GrantId::of_gate_tag(gate.spec().tag)), self.rows.lock());
         ids.filter_map(|id| rows.get(&id)?.instance).collect()
     }
 
     /// Says which facet must be restored before the descendants of this grant open, or that none must.
     pub fn set_unindexed(&self, id: GrantId, facet: Option<ObjectName>) {
-        self.0.lock().entry(id).and_modify(|row| row.unindexed = facet.map(Box::new));
+        self.rows.lock().entry(id).and_modify(|row| row.unindexed = facet.map(Box::new));
     }
 
     /// Those facets, among the objects of these gates' grants.
     pub fn unindexed(&self, gates: &Gates) -> Vec<(GrantKey, ObjectName)> {
         let (ids, rows) =
-            (gates.iter().filter_map(|gate| GrantId::of_gate_tag(gate.spec().tag)), self.0.lock());
+            (gates.iter().filter_map(|gate| GrantId::of_gate_tag(gate.spec().tag)), self.rows.lock());
         let facet = |id, row: &Row| Some((GrantKey { host: row.host, id }, *row.unindexed.clone()?));
         ids.filter_map(|id| facet(id, rows.get(&id)?)).collect()
     }
 
     /// Closes the gates of the grants that were minted under one whose instance `is_lost`.
     pub fn close_orphans(&self, is_lost: impl Fn(u128) -> bool) {
-        let rows = self.0.lock();
+        let rows = self.rows.lock();
         let has_lost = |row: &&Row| row.gate.strong_count() > 0 && row.instance.is_some_and(&is_lost);
         let lost: HashSet<_> = rows.values().filter(has_lost).map(|row| row.gate.as_ptr()).collect();
         if lost.is_empty() {
@@ -105,12 +164,17 @@ impl GrantGates {
 
     /// The gates of one peer's grants.
     pub fn of_host(&self, host: PublicKey) -> Vec<Arc<Gate>> {
-        self.0.lock().values().filter(|row| row.host == host).filter_map(|row| row.gate.upgrade()).collect()
+        self.rows
+            .lock()
+            .values()
+            .filter(|row| row.host == host)
+            .filter_map(|row| row.gate.upgrade())
+            .collect()
     }
 
     /// Forgets the gates that have been freed.
     pub fn sweep(&self) {
-        let mut rows = self.0.lock();
+        let mut rows = self.rows.lock();
         rows.retain(|_, row| row.gate.strong_count() > 0);
         shrink(&mut rows);
     }

@@ -13,6 +13,9 @@ use super::{grants, load_check, records};
 
 const MEMORY_EVERY: Duration = Duration::from_secs(5);
 
+/// How soon it is noticed that the wall clock has been set.
+const CLOCK_EVERY: Duration = Duration::from_millis(100);
+
 /// Expired and orphaned grants are already refused, so deleting them only saves room.
 const GRANTS_EVERY: Duration = Duration::from_secs(3600);
 
@@ -36,6 +39,10 @@ pub(super) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) {
         }
         Ok(())
     });
+    let clock = every(CLOCK_EVERY, || async {
+        term.gates.follow_wall_clock(&group.services.core);
+        Ok(())
+    });
     let trash = every(MEMORY_EVERY, || empty_trash(term));
     let grants = every(GRANTS_AT_MOST_EVERY, || async {
         let _ = tokio::time::timeout(GRANTS_EVERY, term.cluttered.notified()).await;
@@ -52,7 +59,7 @@ pub(super) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) {
         tidy(resume()).await;
         every(DELETIONS_EVERY, resume).await
     };
-    tokio::join!(memory, trash, grants, loans, deletions, load_check::run(tenants(group), term));
+    tokio::join!(memory, clock, trash, grants, loans, deletions, load_check::run(tenants(group), term));
 }
 
 async fn every<F: Future<Output = Result<()>>>(period: Duration, work: impl Fn() -> F) {

@@ -26,3 +26,4 @@ mod stopping;
 mod tickets;
 mod updates;
 mod upgrades;
+mod wall_clock;

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use grano_vat::{Cap, Error, ErrorKind, Gate, GateSpec, Gates, Result, Time};
+use grano_vat::{Cap, Error, ErrorKind, Gate, GateSpec, Gates, Result};
 
 use super::listing::{self, Standing};
 use crate::durable::foundations::NOT_YET;
@@ -74,10 +74,9 @@ impl Tenant {
         // Both sides are hashes, so the time that this takes tells nothing of the secret.
         let record =
             term.read::<GrantRecord>(&key.record())?.filter(|it| it.proof == proof).ok_or_else(unknown)?;
+        term.gates.follow_wall_clock(&self.services().core);
         let gate = self.gate(term, key)?;
-        let now = self.services().core.now();
-        let has_expired = |gate: &Arc<Gate>| gate.spec().expires.is_some_and(|expiry| expiry <= now);
-        if record.is_expired(self.services().core.date()) || gate.spec().parents.iter().any(has_expired) {
+        if record.is_expired(self.services().core.date()) {
             return Err(unknown());
         }
         Ok((key, record, gate))
@@ -109,7 +108,10 @@ impl Tenant {
         // Locked before the read: a revocation either finds the gate made here, or has left a
         // closed one, or has already removed the record.
         let _lock = memory.grants.lock();
-        if let Some(gate) = term.gates.get(key.id) {
+        let old = term.gates.get(key.id);
+        // One that has expired stays so, but its grant stands again if the wall clock has been put back.
+        let is_spent = |gate: &Gate| gate.has_expired(self.services().core.now()) && !gate.is_closed();
+        if let Some(gate) = old.clone().filter(|gate| !is_spent(gate)) {
             return Ok(Attempt::Done(gate));
         }
         let date = self.services().core.date();
@@ -128,25 +130,26 @@ impl Tenant {
                 return Err(unknown());
             }
         }
+        // A revocation would wait only for the new one.
+        if old.is_some_and(|gate| gate.is_in_use()) {
+            return Err(Error::not_delivered("the host's clock has just been put back: try again"));
+        }
 
         let gate = Gate::new(GateSpec {
             tenure: Some(term.tenure.clone()),
-            expires: self.deadline(&record),
+            expires: None,
             tag: key.id.gate_tag(),
             host: Some(key.host),
             parents: record.parents(key.host).try_fold(Gates::default(), |set, it| set.with(&made[&it]))?,
             is_membrane: !record.first_contact,
         });
         let gate = term.gates.insert(key, record.needed_instance(), gate);
+        if let Some(date) = record.expiry() {
+            term.gates.expire_on(key.id, &gate, date, &self.services().core);
+        }
         if !record.ends_descendants && self.services().kinds.may_be_facet(&record.object) {
             term.gates.set_unindexed(key.id, Some(record.object));
         }
         Ok(Attempt::Done(gate))
-    }
-
-    /// A grant's expiry on the node's monotonic clock.
-    fn deadline(&self, record: &GrantRecord) -> Option<Time> {
-        let left = record.expiry()?.duration_since(self.services().core.date()).unwrap_or_default();
-        self.services().core.now().0.checked_add(left.as_nanos().try_into().ok()?).map(Time)
     }
 }
