@@ -105,7 +105,7 @@ pub(crate) async fn run(config: NodeConfig, kinds: Kinds, supervised: bool, outp
         }
     };
     tokio::select! {
-        () = closing => tracing::info!("stopped"),
+        _ = closing => tracing::info!("stopped"),
         _ = signals.next() => return Err(Failure::new(Exit::Failed, "stopped by a second signal, before closing cleanly")),
     }
     stop.map(drop)

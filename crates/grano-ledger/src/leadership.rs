@@ -56,16 +56,33 @@ struct Inner {
     /// Set after that, once the observers have been told.
     ended: SetOnce<Error>,
     /// Whether a hand-over is due. It waits for the receivers to be dropped.
-    notice: watch::Sender<bool>,
+    notice: watch::Sender<HandOver>,
 }
 
 /// A planned hand-over waits until this is dropped, and the lease goes on meanwhile.
-pub struct Notice(watch::Receiver<bool>);
+pub struct Notice(watch::Receiver<HandOver>, watch::Sender<HandOver>);
+
+#[derive(Clone, Copy, PartialEq)]
+enum HandOver {
+    NotDue,
+    Due,
+    PutOff,
+}
 
 impl Notice {
-    /// Completes when one is due. The leadership then ends, even if no other member takes it.
+    /// Completes when one is due. Once this is dropped the leadership ends, even if no other member takes it.
     pub async fn given(&mut self) {
-        let _ = self.0.wait_for(|&is_due| is_due).await;
+        let _ = self.0.wait_for(|&it| it == HandOver::Due).await;
+    }
+
+    /// Declines it. None is due again before [`Self::resume`], unless this member steps aside.
+    pub fn put_off(&self) {
+        self.1.send_replace(HandOver::PutOff);
+    }
+
+    /// Ends that.
+    pub fn resume(&self) {
+        self.1.send_modify(|it| *it = if *it == HandOver::Due { *it } else { HandOver::NotDue });
     }
 }
 
@@ -130,7 +147,7 @@ impl Leadership {
 
     /// Asks for time to finish work before a planned hand-over.
     pub fn ask_for_notice(&self) -> Notice {
-        Notice(self.0.notice.subscribe())
+        Notice(self.0.notice.subscribe(), self.0.notice.clone())
     }
 
     /// Waits for the leadership to end, and says why it did.
@@ -230,7 +247,7 @@ impl Leadership {
             queued: Notify::new(),
             error: OnceLock::new(),
             ended: SetOnce::new(),
-            notice: watch::Sender::new(false),
+            notice: watch::Sender::new(HandOver::NotDue),
         }));
         tokio::spawn(leadership.clone().commit_writes(raft));
         leadership
@@ -253,16 +270,25 @@ impl Leadership {
     }
 
     pub(crate) fn give_notice(&self) {
-        self.0.notice.send_replace(true);
+        self.0.notice.send_replace(HandOver::Due);
     }
 
     pub(crate) fn has_notice(&self) -> bool {
-        *self.0.notice.borrow()
+        *self.0.notice.borrow() == HandOver::Due
+    }
+
+    pub(crate) fn is_put_off(&self) -> bool {
+        *self.0.notice.borrow() == HandOver::PutOff && self.wants_notice()
+    }
+
+    /// Whether a [`Notice`] has yet to be dropped.
+    pub(crate) fn wants_notice(&self) -> bool {
+        !self.0.notice.is_closed()
     }
 
     /// Whether a hand-over waits for a [`Notice`].
     pub(crate) fn is_finishing(&self) -> bool {
-        self.has_notice() && !self.0.notice.is_closed()
+        self.has_notice() && self.wants_notice()
     }
 
     /// Ends the lease, then lets the work that began under it finish its writes.

@@ -66,7 +66,7 @@ impl Endpoint {
     /// A promise that a foreign peer is to settle. A stop waits for the one-way messages on it, and on its copies.
     pub fn promise(&self) -> (Cap, Resolver) {
         let (promise, resolver) = Cap::promise();
-        resolver.delay_shutdown(self.peer.vat());
+        resolver.belong_to(&self.peer);
         (promise, resolver)
     }
 

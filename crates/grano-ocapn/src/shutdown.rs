@@ -27,7 +27,7 @@ impl Endpoint {
     /// then holds up the node's end, but not the hand-over of its ledger.
     pub fn stop_with_node(self: Arc<Self>) -> impl Future<Output = ()> {
         let vat = self.peer.vat().clone();
-        let (flush, wire) = (vat.errand(), vat.other_wire());
+        let (flush, wire) = (vat.owe(), vat.other_wire());
         async move {
             vat.until_stopping().await;
             self.flush().await;

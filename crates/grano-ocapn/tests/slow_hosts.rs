@@ -30,7 +30,7 @@ async fn a_stopping_endpoint_delivers_what_it_has_accepted() {
 
 #[tokio::test]
 async fn a_stopping_node_delivers_what_its_endpoint_has_accepted() {
-    send_and_stop(async |alice| alice.node.shutdown().await).await;
+    send_and_stop(async |alice| _ = alice.node.shutdown().await).await;
 }
 
 async fn send_and_stop(stop: impl AsyncFn(&Party)) {

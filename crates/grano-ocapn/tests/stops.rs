@@ -52,7 +52,7 @@ async fn write_and_stop(alice: &Party, promise: &Ref<Doc>, whole_node: bool, set
 }
 
 async fn stop(party: &Party, whole_node: bool) {
-    if whole_node { party.node.shutdown().await } else { party.ocapn.shutdown().await }
+    if whole_node { assert_eq!(party.node.shutdown().await, []) } else { party.ocapn.shutdown().await }
 }
 
 async fn has_two_lines(doc: &Ref<Doc>) {

@@ -24,6 +24,8 @@ pub struct Config {
     pub cert_ttl: Duration,
     /// How long a link with no sessions stays open for the next stranger.
     pub idle_link: Duration,
+    /// How long a stop or a move waits, while it serves, for the one-way messages that the node has accepted.
+    pub grace: Duration,
     /// The bytes that all tables and queued messages may use together.
     ///
     /// Half is for tables and half for messages. A peer may grow only while it uses less of a half than is
@@ -39,6 +41,7 @@ impl Default for Config {
             lease: Duration::from_secs(10),
             cert_ttl: Duration::from_secs(30),
             idle_link: Duration::from_secs(600),
+            grace: Duration::from_secs(45),
             memory_budget: 1 << 31,
             quotas: Quotas::default(),
         }

@@ -18,6 +18,12 @@ pub struct SessionId(pub(crate) Id);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HoldId(pub(crate) LinkId, pub(crate) u64);
 
+impl HoldId {
+    pub fn link(self) -> LinkId {
+        self.0
+    }
+}
+
 /// A local peer. These are small numbers, and are used again after [`Endpoint::forget_peer`](crate::Endpoint).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PeerId(pub u32);

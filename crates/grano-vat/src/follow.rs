@@ -13,7 +13,6 @@ use grano_proto::Resource;
 use grano_proto::rules::{Rule, mark};
 use grano_wire::{Error, ErrorKind, Result};
 
-use crate::flat;
 use crate::gate::{self, Excused, Gates};
 use crate::model::{Awaits, Cap, Command, Kind, Peer, Promise, Resolver, Vat};
 use crate::wait::either;
@@ -58,8 +57,6 @@ pub(crate) struct Follower<F> {
     vat: Arc<Vat>,
     /// Tells the copy.
     relabel: F,
-    /// If that is on this node.
-    copy: Weak<Promise>,
     /// The address of the promise that it waits for.
     awaited: usize,
     told: u64,
@@ -68,15 +65,7 @@ pub(crate) struct Follower<F> {
 
 impl<F: FnMut(u64)> Follower<F> {
     pub fn new(original: Cap, vat: Arc<Vat>, relabel: F) -> Self {
-        Follower {
-            awaited: original.address().addr(),
-            original,
-            vat,
-            relabel,
-            copy: Weak::new(),
-            told: 0,
-            own: None,
-        }
+        Follower { awaited: original.address().addr(), original, vat, relabel, told: 0, own: None }
     }
 
     /// Waits until the original has settled, or has become a promise that `will_do`.
@@ -97,16 +86,7 @@ impl<F: FnMut(u64)> Follower<F> {
                 self.told = heard;
                 (self.relabel)(heard);
             }
-            // A stop waits for the copy's sends if it would for the original's.
-            let unsent = || end.pending.lock().shutdown.clone();
-            let known = unsent();
-            self.copy
-                .upgrade()
-                .filter(|_| known.strong_count() > 0)
-                .into_iter()
-                .for_each(|copy| copy.wait_at_shutdown(known.clone()));
-            let has_news = || end.label.load(SeqCst) > heard || !unsent().ptr_eq(&known);
-            end.until(|| end.resolution().is_some() || has_news()).await;
+            end.until(|| end.resolution().is_some() || end.label.load(SeqCst) > heard).await;
         }
         Ok(self.original.shortened())
     }
@@ -188,7 +168,7 @@ impl Peer {
             self.vat.clone(),
             Box::new(relabel) as Box<dyn FnMut(u64) + Send>,
         );
-        let outcome = Box::pin(follow(Follower { copy: Arc::downgrade(&copy), ..follower }));
+        let outcome = Box::pin(follow(follower));
         // If the node halts, the resolver that this makes breaks the copy.
         let resolved = scopeguard::guard(resolved, |copy: Weak<Promise>| drop(Resolver(copy.upgrade())));
         self.vat.command(Command::Charge(self.clone(), Resource::Promises, COPY_WEIGHT));
@@ -203,15 +183,9 @@ impl Peer {
             copy.iter().for_each(|copy| copy.decided_at.store(followed.decided_at(), Relaxed));
             Resolver(copy).resolve(outcome);
         });
-        copy.pending.lock().follower = Some(follower);
-        if let Kind::Promise(end) = &original.end().0 {
-            let (end, copy) = (end.clone(), copy.clone());
-            // A piped message's references are copied under its promise's lock, and one may be that promise.
-            flat::run(move || {
-                let shutdown = end.pending.lock().shutdown.clone();
-                copy.pending.lock().shutdown = shutdown;
-            });
-        }
+        let mut pending = copy.pending.lock();
+        (pending.follower, pending.account) = (Some(follower), Arc::downgrade(&self.owed));
+        drop(pending);
         Cap(Kind::Promise(copy))
     }
 }

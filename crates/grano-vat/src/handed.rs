@@ -9,8 +9,8 @@ use grano_proto::rules::mark;
 use grano_proto::{Hand, PeerId};
 use grano_wire::ObjectId;
 
-use crate::callbacks::count_down;
 use crate::model::{Handed, Mailbox, Sender, Tables};
+use crate::owed::count_down;
 
 /// A message that has waited through more than this holds up everybody, since its followers are no longer known.
 const REMEMBERED: usize = 1024;

@@ -7,12 +7,10 @@ use std::sync::{Arc, Weak};
 use grano_proto::{Resource, WINDOW};
 use grano_wire::{Error, Result};
 
-use crate::errands::Errand;
 use crate::model::{
     BoxFuture, Cap, Charge, Kind, Message, Payload, Peer, Promise, Resolver, Responder, Session,
 };
-use crate::moving::note_held;
-use crate::tenure::Intake;
+use crate::owed::Token;
 use crate::turn::{self, Context};
 
 pub(crate) enum Held {
@@ -27,8 +25,7 @@ pub(crate) struct Room {
     session: Option<Arc<Session>>,
     /// See [`Cap::screen_held`].
     copy: Option<Arc<Payload>>,
-    /// Its target's ledger, which need not be its sender's, waits for it before it moves.
-    errand: Option<Errand>,
+    token: Option<Token>,
 }
 
 /// What code has sent under [`hold_output`].
@@ -131,7 +128,9 @@ impl Cap {
             self.check_arguments(&payload.caps)?;
         }
         let copy = self.screen_held(message)?;
-        let (end, cost, mut errand) = (self.end(), payload.cost(), None);
+        let (end, cost) = (self.end(), payload.cost());
+        // First, so that a drain either counts it or refuses it.
+        let token = self.token_for_held(message, turn::peer().as_ref());
         let unless_owed = |room: Result<()>| if message.must_go() { Ok(()) } else { room };
         if let Kind::Remote(remote) = &end.0 {
             let (session, held) = (&remote.session, remote.session.held.load(Relaxed));
@@ -143,28 +142,26 @@ impl Cap {
                 charge: Some(Charge(session.local.clone(), cost)),
                 session: Some(session.clone()),
                 copy,
-                errand,
+                token,
             });
         } else if let Kind::Promise(promise) = &end.0 {
             let pending = promise.pending.lock();
             unless_owed(pending.check_room())?;
             if !is_call {
-                pending.admit_one_way(message.sender.as_ref())?;
+                pending.admit_one_way(message)?;
             }
         } else if let Some((_, host)) = end.hosted() {
             let state = host.vat.lock();
-            state.host.admit_local(host.id, end, &message.responder, false)?;
+            state.host.admit_local(end, !is_call)?;
             unless_owed(state.accounts.admit_many(host.id, Resource::InboxBytes, cost, 0))?;
-            // A call's reply may yet be dropped.
-            errand = note_held(end).filter(|_| end.intake_of_move() != Intake::Nothing);
         }
         let Some(sender) = turn::peer() else {
-            return Ok(Room { charge: None, session: None, copy, errand });
+            return Ok(Room { charge: None, session: None, copy, token });
         };
         let mut state = sender.vat.lock();
         unless_owed(state.accounts.admit_many(sender.id, Resource::WaitingBytes, cost, 0))?;
         state.accounts.add(sender.id, Resource::WaitingBytes, cost);
-        Ok(Room { charge: Some(Charge(sender.clone(), cost)), session: None, copy, errand })
+        Ok(Room { charge: Some(Charge(sender.clone(), cost)), session: None, copy, token })
     }
 }
 
@@ -209,7 +206,7 @@ impl Output {
                 match held {
                     Held::Message(target, mut message, mut room) => {
                         message.note_dropped_reply();
-                        let _until_sent = (room.copy.take(), room.errand.take());
+                        let _until_sent = (room.copy.take(), room.token.take());
                         drop(room);
                         let _ = target.dispatch_new(Message { accepted: true, ..message });
                     }

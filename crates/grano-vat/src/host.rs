@@ -20,6 +20,7 @@ use crate::model::{
     Route, Session, Source, Tables, Tenant,
 };
 use crate::object::HOLLOW;
+use crate::owed::Reach;
 use crate::send::foreign;
 use crate::wait::notify_all;
 
@@ -116,7 +117,7 @@ impl Host for Tables {
     }
 
     fn has_unsent(&self) -> bool {
-        Arc::strong_count(&self.unsent) > 2
+        self.owed.tokens.rounds.has_promised()
     }
 
     #[inline]
@@ -261,7 +262,7 @@ impl Host for Tables {
             Promised::Gift(noted) => Awaits::Gift(noted.map(Box::new)),
         });
         // Nobody else has it yet, so its lock can be taken out of order.
-        resolver.promise().pending.lock().shutdown = Arc::downgrade(&self.unsent);
+        resolver.promise().pending.lock().account = Arc::downgrade(&self.owed);
         (promise, resolver.into())
     }
 
@@ -289,7 +290,7 @@ impl Host for Tables {
         let (vat, told) = (session.vat.clone(), session.vat.clone());
         let relabel = move |label| told.lock().relabel(link, export, label);
         let mut follower = Follower::new(promise.clone(), vat.clone(), relabel);
-        let needed = is_needed.then(|| session.local.count_as_unsent(promise));
+        let needed = is_needed.then(|| session.local.count_argument());
         let telling = async move {
             match follower.until(|promise| promise.offer().is_some()).await {
                 Ok(_) => vat.lock().resolve(link, export),
@@ -355,12 +356,22 @@ impl Host for Tables {
         Incoming { target, payload, receipt }: Incoming<Cap>,
     ) -> Result<(), (Receipt, Error)> {
         let (peer, is_urgent) = (receipt.peer, receipt.is_urgent || payload.caps.iter().any(Cap::is_gift));
+        let token = (!receipt.is_call).then(|| {
+            self.note_remote_send(peer);
+            target
+                .hosted()
+                .map_or(&session.local, |(_, host)| host)
+                .owed
+                .tokens
+                .token(Reach::of(&target), None)
+        });
         let source = Source::Remote(session.clone(), receipt);
         let delivery = Delivery {
             target,
             payload,
             source,
             is_urgent,
+            token,
             is_followed: false,
             number: 0,
             arrived: self.awake,

@@ -58,13 +58,13 @@ impl Vat {
     ) -> Result<Option<(Lent, impl Send + use<>)>> {
         let (lent, vat) = (Lent::new(gates), self.clone());
         let mut counted = scopeguard::guard(Vec::<Arc<Tenure>>::new(), move |tenures| {
-            tenures.iter().for_each(|tenure| tenure.close_loan(vat.now()));
+            tenures.iter().for_each(|tenure| tenure.close_loan(hold.link(), vat.now()));
         });
         let mut state = self.lock();
         let now = self.now();
         gates.failure(now).map_or(Ok(()), Err)?;
         for tenure in gates.tenures() {
-            if !tenure.holds_at(now) || !tenure.open_loan() {
+            if !tenure.holds_at(now) || !tenure.open_loan(hold.link()) {
                 return Ok(None);
             }
             counted.push(tenure.clone());

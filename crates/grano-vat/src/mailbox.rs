@@ -6,20 +6,19 @@ use std::time::Duration;
 
 use grano_proto::effort::touch;
 use grano_proto::rules::{Rule, mark};
-use grano_proto::{JAM_DEPTH, PeerId, Resource, Start, Verdict, WINDOW, absent, moving, shutting_down};
+use grano_proto::{JAM_DEPTH, PeerId, Resource, Start, Verdict, WINDOW, absent};
 use grano_wire::{Error, ObjectId, Result, Time, TraceContext};
 
-use crate::callbacks::count_down;
+use crate::drain::Intake;
 use crate::gate::{Entered, OnItsWay};
 use crate::model::{
     Backlog, Claim, Delivery, Effect, Mailbox, Object, Payload, Recipient, Responder, Sender, Source, State,
     Tables,
 };
-use crate::moving::{note_local_start, note_method};
 use crate::object::{BACKLOGGED, BUSY, PAUSED, READ};
+use crate::owed::count_down;
 use crate::party::Slip;
 use crate::relay::Screen;
-use crate::tenure::Intake;
 use crate::turn::{Origin, Tally, Turn};
 use crate::wait::notify_all;
 
@@ -340,7 +339,9 @@ impl Deliver for State {
         }
 
         let entered = Entered::new(delivery.target.gates());
-        match judge(self, peer, &delivery, now) {
+        let is_behind_held = self.host.tenant(peer).mailbox.is_owed_behind_held(&delivery)
+            && self.host.intake(&delivery.target) != Intake::Cut;
+        match if is_behind_held { Ok(true) } else { judge(self, peer, &delivery, now) } {
             Ok(true) if self.host.tenant(peer).mailbox.must_follow(&delivery) => {
                 if let Source::Remote(_, receipt) = &mut delivery.source {
                     self.set_aside(receipt);
@@ -355,16 +356,13 @@ impl Deliver for State {
                     }
                 }
                 object.set(BUSY, true);
-                let Delivery { target, payload, mut source, .. } = delivery;
+                let Delivery { target, payload, mut source, token, .. } = delivery;
                 let mut tally = Tally::new(source.is_for_share(), source.claim());
+                tally.token = token;
                 let (start, on_its_way) = match &mut source {
-                    Source::Remote(_, receipt) => {
-                        tally.errand = note_method(&target);
-                        (Some(self.begin_start(receipt)), None)
-                    }
+                    Source::Remote(_, receipt) => (Some(self.begin_start(receipt)), None),
                     Source::Local { on_its_way, responder, slip, .. } => {
                         tally.upstream = responder.upstream(slip.as_deref());
-                        tally.errand = note_local_start(&target, responder);
                         (None, on_its_way.take())
                     }
                 };
@@ -520,20 +518,17 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
     };
     let follows_aside = !mailbox.aside.is_empty() && is_held(delivery.lane());
     let idles = mailbox.idles;
-    let of_move = delivery.target.intake_of_move();
-    let intake = state.host.intake(peer).max(of_move);
-    if intake == Intake::Last
-        && delivery.is_followed
-        && matches!(delivery.source, Source::Remote(..))
-        && delivery.may_be_shed()
-    {
-        return Err(Some(if of_move == Intake::Last { moving() } else { shutting_down() }));
+    let intake = state.host.intake(&delivery.target);
+    let is_remote_call = matches!(delivery.source, Source::Remote(..)) && delivery.token.is_none();
+    let is_shed = intake == Intake::Refused || intake == Intake::Shed && delivery.is_followed;
+    if is_shed && is_remote_call && delivery.may_be_shed() {
+        return Err(Some(state.host.why_refused(&delivery.target)));
     }
     let is_stopped = match &delivery.source {
-        Source::Remote(session, _) if !delivery.is_followed => {
+        Source::Remote(session, _) if is_remote_call && !delivery.is_followed && !is_shed => {
             !session.vat.takes_remote(intake, delivery.object())
         }
-        _ => intake == Intake::Nothing,
+        _ => intake == Intake::Cut,
     };
     let may_start = match &delivery.source {
         Source::Remote(..) if is_stopped => false,
@@ -587,13 +582,13 @@ fn judge(state: &mut State, peer: PeerId, delivery: &Delivery, now: Time) -> Res
     } else if follows_aside || !may_start {
         let mailbox = &mut state.host.tenant(peer).mailbox;
         mailbox.aside_lanes.insert(delivery.lane());
-        if is_stopped && intake == Intake::Nothing {
+        if is_stopped && intake == Intake::Cut {
             mailbox.aside_lanes.insert((Sender::Anyone, delivery.object().id()));
         } else if is_stopped {
             mailbox.hold_for_stop(delivery);
         }
-        // A stop or a move must know that one from this node is waiting. Others' are too many to look at every tick.
-        if matches!(delivery.source, Source::Local { .. }) && (of_move != Intake::Open || !is_stopped) {
+        // A drain must know that one from this node is waiting. Others' are too many to look at every tick.
+        if matches!(delivery.source, Source::Local { .. }) && !is_stopped {
             mailbox.awaits_lease = true;
             state.host.sleepers.insert(peer);
         }

@@ -17,9 +17,7 @@ use parking_lot::Mutex;
 use crate::flat::{self, Section};
 use crate::gate;
 use crate::held::{self, Held};
-use crate::model::{
-    Awaits, Cap, Charge, Claim, Command, Kind, Message, Peer, Pending, Promise, Resolver, Route,
-};
+use crate::model::{Awaits, Cap, Charge, Command, Kind, Message, Pending, Promise, Resolver, Route};
 use crate::wait::{notify_all, until};
 
 const MAX_PARKED_BYTES: usize = 2 * MAX_MESSAGE;
@@ -92,7 +90,9 @@ impl Promise {
         }
         pending.sweep();
         let is_new_send = !message.accepted && !message.responder.wants_reply();
-        let admitted = if is_new_send { pending.admit_one_way(message.sender.as_ref()) } else { Ok(()) };
+        // First, so that a drain either counts it or refuses it.
+        let token = pending.token_for(&message);
+        let admitted = if is_new_send { pending.admit_one_way(&message) } else { Ok(()) };
         if let Err(error) = admitted.and_then(|()| pending.charge(&message)) {
             return message.responder.refuse(error);
         }
@@ -100,21 +100,7 @@ impl Promise {
         if pending.follower.is_some() {
             pending.kept.get_or_insert_with(|| self.clone());
         }
-        if message.responder.is_unheard() || message.claim == Claim::Place {
-            pending.has_one_way = true;
-            pending.has_unknown_sender |= message.sender.is_none();
-            let is_new = |it: &&Arc<Peer>| {
-                pending.senders.last().is_none_or(|last| last.0.as_ptr() != Arc::as_ptr(&it.unsent))
-            };
-            let unsent =
-                message.sender.as_ref().filter(is_new).map(|sender| (Arc::downgrade(&sender.unsent), None));
-            pending.senders.extend(unsent);
-        }
-        // The call's own promise waits for whatever this one does.
-        if let Some(next) = message.responder.promise().filter(|_| pending.shutdown.strong_count() > 0) {
-            let (next, unsent) = (next.clone(), pending.shutdown.clone());
-            flat::run(move || next.wait_at_shutdown(unsent));
-        }
+        pending.count(&message, token);
         pending.parked.push_back(Message { accepted: true, ..message });
         pending.pipe(self);
         let is_wanted = pending.parked.len() == 1;
@@ -145,8 +131,7 @@ impl Promise {
         // A resolution under way has taken older messages out to send them.
         if self.resolution().is_none() && !pending.is_resolving {
             if let Route::Question(session, ..) = &route {
-                pending.party = Arc::downgrade(&session.local.unsent);
-                pending.wait_at_shutdown(self, Arc::downgrade(&session.vat.unsent));
+                pending.belong_to(&session.local.owed);
             }
             pending.route = Some(route);
             pending.pipe(self);
@@ -292,26 +277,8 @@ impl Pending {
         Ok(())
     }
 
-    /// Has a shutdown, and a move of their senders, wait for its one-way messages if it waits for another call or node.
-    pub(crate) fn count_unsent(&mut self) {
-        if self.has_one_way && self.unsent.is_none() {
-            self.unsent = self.shutdown.upgrade();
-        }
-        if let Some(unsent) = &self.unsent {
-            if unsent.is_local || self.has_unknown_sender {
-                self.for_any_move.get_or_insert_with(|| unsent.for_any_move.add());
-                self.senders.extend(
-                    Some((std::mem::take(&mut self.party), None)).filter(|it| it.0.strong_count() > 0),
-                );
-            }
-            let new = self.senders.iter_mut().rev().take_while(|(_, copy)| copy.is_none());
-            new.for_each(|(sender, copy)| *copy = sender.upgrade().map(|it| it.add()));
-        }
-    }
-
     /// Sends parked messages ahead on the route, for as long as it takes them.
     fn pipe(&mut self, promise: &Arc<Promise>) {
-        self.count_unsent();
         let Pending { parked, parked_bytes, has_piped, stand_ins, route: Some(route), .. } = self else {
             return;
         };

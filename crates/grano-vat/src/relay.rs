@@ -9,8 +9,8 @@ use grano_wire::{Error, ErrorKind, Result};
 use crate::flat::Section;
 use crate::gate::{Gates, Lent};
 use crate::model::{
-    Awaits, Cap, Control, Delivery, Kind, Message, Payload, Peer, Promise, Resolver, Responder, Sender,
-    Source, Stage, Vat,
+    Awaits, Cap, Control, Delivery, Kind, Message, Payload, Peer, Promise, Responder, Sender, Source, Stage,
+    Vat,
 };
 use crate::party::Party;
 use crate::turn::{self, Context};
@@ -197,20 +197,6 @@ impl Responder {
             let _section = Section::locked();
             !promise.pending.lock().parked.is_empty()
         })
-    }
-}
-
-impl Resolver {
-    /// Has a stopping node go on working while one-way messages wait on the promise, or on a copy of it.
-    pub fn delay_shutdown(&self, vat: &Vat) {
-        self.promise().wait_at_shutdown(Arc::downgrade(&vat.stopping.parked_sends));
-    }
-}
-
-impl Vat {
-    /// Whether any do, on such a promise or on that of a call within this node.
-    pub fn has_parked_sends(&self) -> bool {
-        Arc::strong_count(&self.stopping.parked_sends) > 1
     }
 }
 

@@ -173,6 +173,7 @@ impl Responder {
                     false if message.options.is_relayed => Claim::NotShed,
                     false => Claim::None,
                 };
+                let cause = responder.is_passed_on().then(Default::default);
                 let message = Message {
                     payload,
                     responder,
@@ -182,6 +183,7 @@ impl Responder {
                     is_for_share,
                     accepted: true,
                     claim,
+                    cause,
                     slip: None,
                 };
                 piped[parent.map_or(0, |index| index + 1)].push(message);

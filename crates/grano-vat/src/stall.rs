@@ -33,10 +33,16 @@ impl Peer {
         }
         state.accounts.add(self.id, Resource::WaitingBytes, cost);
         drop(state);
+        let token = message.is_owed().then(|| target.token_for_held(&message, Some(self))).flatten();
         let message = Message { accepted: true, ..message };
         let mut stalled = self.stalled.lock();
         stalled.objects.extend(target.identity().map(|identity| identity.object));
-        stalled.steps.push_back(Step::Send(target.clone(), message, Charge(self.clone(), cost), copy));
+        stalled.steps.push_back(Step::Send(
+            target.clone(),
+            message,
+            (Charge(self.clone(), cost), token),
+            copy,
+        ));
         if !self.is_stalled.swap(true, SeqCst) {
             drop(stalled);
             // If the node halts, the queue must not keep its peer.
@@ -57,7 +63,7 @@ impl Peer {
     async fn send_stalled(&self) {
         while let Some(step) = self.next_stalled() {
             match step {
-                Step::Send(target, message, _charge, _copy) => self.send_when_leased(&target, message).await,
+                Step::Send(target, message, _counted, _copy) => self.send_when_leased(&target, message).await,
                 Step::Pass(resolver, cap) => resolver.resolve(cap),
             }
         }
@@ -106,7 +112,7 @@ impl Peer {
             return None;
         }
         let (promise, resolver) = Cap::promise();
-        resolver.promise().pending.lock().shutdown = Arc::downgrade(&self.vat.unsent);
+        resolver.belong_to(self);
         stalled.steps.push_back(Step::Pass(resolver, cap.clone()));
         Some(promise)
     }

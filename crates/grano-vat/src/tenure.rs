@@ -1,20 +1,25 @@
 //! The lease that a ledger's gates depend on.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, fence};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use event_listener::Event;
+use grano_proto::LinkId;
 use grano_proto::rules::Rule;
 use grano_wire::{Error, Time};
 use parking_lot::Mutex;
 
-use crate::errands::Errands;
 use crate::wait::{notify_all, until};
 
 /// For this long after a lease has lapsed, the gates that other nodes hold of it are still renewed.
 pub const LONGEST_LAPSE: Duration = Duration::from_secs(8);
+
+/// Work that a stop or a move lets finish after its cut. It lasts until this is dropped.
+#[derive(Clone)]
+pub struct Errand(#[expect(dead_code, reason = "it is counted")] pub(crate) Arc<()>);
 
 /// The lease of one leadership of a ledger.
 ///
@@ -27,57 +32,10 @@ pub struct Tenure {
     pub(crate) changed: Event,
     loans: Mutex<Loans>,
     pub(crate) loans_changed: Event,
-    /// See `moving`.
-    intake: SharedIntake,
-    /// Its move has been put off for sends on promises, and new ones would put it off again.
-    pub(crate) refuses_promises: AtomicBool,
-    pub(crate) errands: Arc<()>,
-    /// Like `errands`, for the other methods that have started and not ended.
-    pub(crate) methods: Arc<()>,
-    /// And for the messages to its objects that are held for another ledger's save.
-    pub(crate) held: Errands,
-    pub(crate) local_starts: AtomicU64,
-}
-
-/// Which messages a node still takes as it stops, or a ledger's objects before it moves.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Intake {
-    Open,
-    FromThisNode,
-    /// Or the program could keep the node busy until its time is up.
-    FromMethods,
-    /// What saved objects and promises still hold, and what methods pass on. Or a loop could.
-    Accepted,
-    /// Only what they still hold, so that a circle ends at a sender who is told, and not in a queue.
-    Last,
-    Nothing,
-}
-
-/// An [`Intake`] that is read under no lock.
-#[derive(Debug, Default)]
-pub(crate) struct SharedIntake(AtomicU8);
-
-impl SharedIntake {
-    #[inline]
-    pub fn get(&self) -> Intake {
-        use Intake::*;
-        [Open, FromThisNode, FromMethods, Accepted, Last, Nothing][usize::from(self.0.load(SeqCst))]
-    }
-
-    pub fn set(&self, intake: Intake) {
-        self.0.store(intake as u8, SeqCst);
-    }
-}
-
-/// Each promise that waits for an answer and has a one-way message has a copy of one of these.
-#[derive(Debug, Default)]
-pub(crate) struct Unsent {
-    /// That of a stop.
-    pub intake: SharedIntake,
-    /// The answer comes from this node, so it may well be an object that is about to move.
-    pub is_local: bool,
-    /// Those that any move gives a little time: the local ones, and those whose sender is not known.
-    pub for_any_move: Errands,
+    /// A move has made its cut.
+    has_stopped_work: AtomicBool,
+    /// Each [`Errand`] is a copy.
+    errands: Arc<()>,
 }
 
 /// Its gates that other nodes hold.
@@ -85,7 +43,8 @@ pub(crate) struct Unsent {
 struct Loans {
     is_wanted: bool,
     is_allowed: bool,
-    open: usize,
+    /// How many each link has.
+    open: BTreeMap<LinkId, usize>,
     last_closed: Time,
 }
 
@@ -117,13 +76,25 @@ impl Tenure {
         self.ended.load(SeqCst)
     }
 
-    #[inline]
-    pub(crate) fn intake(&self) -> Intake {
-        self.intake.get()
+    /// See [`Errand`].
+    pub fn errand(&self) -> Errand {
+        Errand(self.errands.clone())
     }
 
-    pub(crate) fn set_intake(&self, intake: Intake) {
-        self.intake.set(intake);
+    pub(crate) fn has_errands(&self) -> bool {
+        // Either this sees a new errand, or its owner sees that the work has stopped.
+        fence(SeqCst);
+        Arc::strong_count(&self.errands) > 1
+    }
+
+    /// Whether a move has made its cut. An errand that is taken after this has been seen is not waited for.
+    pub fn has_stopped_work(&self) -> bool {
+        fence(SeqCst);
+        self.has_stopped_work.load(SeqCst)
+    }
+
+    pub(crate) fn stop_work(&self) {
+        self.has_stopped_work.store(true, SeqCst);
     }
 
     /// Whether the lease covers `now`.
@@ -152,15 +123,15 @@ impl Tenure {
     /// Takes that back, if no loan has been open since `time`. Returns whether it did.
     pub fn stop_lending_if_unused_since(&self, time: Time) -> bool {
         let mut loans = self.loans.lock();
-        loans.is_allowed &= loans.open > 0 || loans.last_closed > time;
+        loans.is_allowed &= !loans.open.is_empty() || loans.last_closed > time;
         !loans.is_allowed
     }
 
     /// Counts a loan if that is allowed, and otherwise asks for it to be.
-    pub(crate) fn open_loan(&self) -> bool {
+    pub(crate) fn open_loan(&self, link: LinkId) -> bool {
         let mut loans = self.loans.lock();
         if loans.is_allowed || !Rule::MarkBeforeLending.holds() {
-            loans.open += 1;
+            *loans.open.entry(link).or_default() += 1;
             return true;
         } else if !std::mem::replace(&mut loans.is_wanted, true) {
             drop(loans);
@@ -169,13 +140,20 @@ impl Tenure {
         false
     }
 
-    pub(crate) fn close_loan(&self, now: Time) {
+    pub(crate) fn close_loan(&self, link: LinkId, now: Time) {
         let mut loans = self.loans.lock();
-        (loans.open, loans.last_closed) = (loans.open - 1, now);
+        loans.open.entry(link).and_modify(|open| *open -= 1);
+        loans.open.extract_if(link..=link, |_, open| *open == 0).for_each(drop);
+        loans.last_closed = now;
     }
 
     pub(crate) fn has_loans(&self) -> bool {
-        self.loans.lock().open > 0
+        !self.loans.lock().open.is_empty()
+    }
+
+    /// The links to the nodes that hold any of its gates.
+    pub(crate) fn borrowers(&self) -> BTreeSet<LinkId> {
+        self.loans.lock().open.keys().copied().collect()
     }
 
     /// Whether a successor may already be counting on its loans to run out.

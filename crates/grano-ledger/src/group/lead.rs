@@ -67,7 +67,8 @@ impl Office {
             if successor.is_some() {
                 group.leadership().inspect(Leadership::give_notice);
             }
-            if (has_notice || successor.is_some()) && !group.is_finishing() {
+            if (has_notice || successor.is_some()) && !group.leadership().is_some_and(|it| it.wants_notice())
+            {
                 group.hand_over(raft, term, successor).await;
                 self.handed_over = successor.map(|_| (term, group.host.now()));
             }
@@ -143,7 +144,8 @@ impl Group {
 
     /// Any other leader is looking for a successor, who must be kept up to date.
     pub(crate) fn means_to_stay(&self) -> bool {
-        self.is_home() && !self.host.is_draining()
+        let is_put_off = || self.leadership().is_some_and(|it| it.is_put_off()) && !self.is_stepping_aside();
+        self.is_home() && !self.host.is_draining() || is_put_off()
     }
 
     /// No keeper serves before the home has, or in place of a home whose lease has no end.

@@ -63,7 +63,7 @@ impl Session {
         let budget = &self.handle.budget;
         let answer = answer
             .zip(answer.map(|at| self.answers.open(at, resolver.is_some(), budget.charge(0))).transpose()?);
-        answer.iter().for_each(|(_, answer)| answer.delay_shutdown(self.endpoint.peer.vat()));
+        answer.iter().for_each(|(_, answer)| answer.belong_to(&self.endpoint.peer));
         Ok(Reply {
             answer,
             resolver,

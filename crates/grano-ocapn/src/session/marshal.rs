@@ -80,9 +80,8 @@ impl Session {
 
     /// A stop waits to tell of an answer that a one-way message has as its argument, or that would start with a broken one.
     fn describe_promise(&mut self, cap: Cap, is_one_way: bool) -> Syrup {
-        let is_needed = is_one_way && !cap.awaits_program();
         let position = self.export(Exported::promise(cap));
-        if is_needed && let Ok(Exported::Promise(cap, listen)) = self.exported(position) {
+        if is_one_way && let Ok(Exported::Promise(cap, listen)) = self.exported(position) {
             let (cap, listen) = (cap.clone(), listen.0.clone());
             let told = async move {
                 listen.cancelled().await;

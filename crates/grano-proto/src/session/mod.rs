@@ -71,7 +71,7 @@ pub struct Session<S> {
     pub rows: u32,
     pub lists: Lists,
     /// Among the live sessions of its peer.
-    place: Place,
+    pub place: Place,
     pub uploads: u32,
     pub exports: u32,
     pub imports: u32,

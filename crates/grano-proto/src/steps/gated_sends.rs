@@ -3,9 +3,11 @@
 //! Their host would refuse them once that gate had closed. A sender cannot tell which of its imports are behind one,
 //! so this covers every session with a node that holds any.
 
+use std::collections::BTreeSet;
+
 use crate::endpoint::Endpoint;
 use crate::host::Host;
-use crate::ids::{PeerId, SessionId};
+use crate::ids::{LinkId, PeerId, SessionId};
 use crate::link::log::Urgency;
 
 /// The sessions that may still have such messages, each with whether its last Flush covered them all.
@@ -19,12 +21,13 @@ impl GatedSends {
 }
 
 impl<H: Host> Endpoint<H> {
-    /// Those that have been accepted so far.
-    pub fn gated_sends(&self) -> GatedSends {
+    /// Those that have been accepted so far, for these links or else for all that hold any gate.
+    pub fn gated_sends(&self, links: Option<&BTreeSet<LinkId>>) -> GatedSends {
         let sessions = self.sessions.iter().filter(|(_, session)| {
             session.is_live()
                 && (session.has_sent_one_way || session.awaits_flushed)
                 && !self.links[session.link].gates.loans.rows.is_empty()
+                && links.is_none_or(|links| links.contains(&self.link_id(session.link)))
         });
         GatedSends(sessions.map(|(s, _)| (self.session_id(s), false)).collect())
     }
@@ -47,6 +50,19 @@ impl<H: Host> Endpoint<H> {
         let Some(s) = self.live_session(session) else { return false };
         self.on_behind(self.sessions[s].link, self.sessions[s].parties, None);
         true
+    }
+
+    /// The local peer of a live session.
+    pub fn owner_of(&self, session: SessionId) -> Option<PeerId> {
+        self.live_session(session).map(|s| self.sessions[s].peer)
+    }
+
+    /// [Warns off](Self::warn_off) every sender to this peer.
+    pub fn warn_off_all(&mut self, peer: PeerId) {
+        let sessions = self.sessions_of[peer.0 as usize].slots(|s| self.sessions[s].place);
+        for session in sessions.map(|s| self.session_id(s)).collect::<Vec<_>>() {
+            self.warn_off(session, None);
+        }
     }
 
     /// Asks after them. Returns whether each has started, or never will.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use grano_vat::{Cap, Config, Error, ErrorKind, Payload, Peer, Reply, TICK, Tenure, Time};
+use grano_vat::{Cap, Config, Error, ErrorKind, Payload, Peer, Progress, Reply, TICK, Tenure, Time};
 
 use crate::doc::{Doc, note};
 use crate::net::{GATEWAY, HOST, Net, THIRD, calls, ready, results};
@@ -115,8 +115,7 @@ fn the_calls_that_a_move_holds_take_no_jobs_until_it_ends() {
     let (holder, guest) = (net.peer(GATEWAY), net.peer(HOST));
     guest.keep_for(tenure.clone());
     let doc = net.ask_each(&[holder], &guest, "new").remove(0);
-    let mut has_finished = net.nodes[HOST].vat.prepare_move(tenure.clone(), Vec::new);
-    assert!(has_finished());
+    assert_eq!(net.nodes[HOST].vat.begin_move(tenure.clone(), &[]).poll(), Progress::Done);
     let held = calls(&doc, "ping", 2000);
     net.flow();
 

@@ -1,7 +1,7 @@
 //! Messages keep their order, whichever batches are lost.
 
 use grano_vat::wire::{After, Barrier, Crossing, Descriptor, ExportId, Target};
-use grano_vat::{Cap, Error, ErrorKind, Payload, Tenure, Time};
+use grano_vat::{Cap, Error, ErrorKind, Payload, Progress, Tenure, Time};
 
 use crate::node::Node;
 use crate::stranger::{Held, Stranger, own};
@@ -94,8 +94,9 @@ fn a_stop_or_a_move_lets_no_recipient_pass_its_givers_messages() {
         alice.call(Target::Export(document.export), After::Nothing, &note(3), &[]);
         alice.send(&node);
 
-        let is_over =
-            if is_move { node.vat.prepare_move(tenure, Vec::new)() } else { node.vat.finish_work()() };
+        let mut drain = if is_move { node.vat.begin_move(tenure, &[]) } else { node.vat.begin_stop() };
+        drain.skip_to_hold();
+        let is_over = drain.poll() == Progress::Done;
         drop(busy);
         node.run();
         // Nothing of the node's own is behind her last.
@@ -110,7 +111,7 @@ fn what_a_move_has_held_is_not_passed_as_it_ends() {
     node.peers[0].keep_for(tenure.clone());
     let (mut alice, inbox) = meet(&node, 0);
     let given = pass_home(&node, &mut alice, inbox, inbox);
-    assert!(node.vat.prepare_move(tenure.clone(), Vec::new)());
+    assert_eq!(node.vat.begin_move(tenure.clone(), &[]).poll(), Progress::Done);
     alice.call(Target::Export(inbox.export), After::Nothing, &note(1), &[]);
     alice.send(&node);
     assert_eq!(node.kept().notes.clone(), []);
@@ -137,7 +138,9 @@ fn a_stop_waits_for_a_recipient_that_is_behind_an_unheard_refusal() {
     node.run();
     assert_eq!(node.kept().notes.clone(), []);
 
-    assert!(!node.vat.finish_work()(), "it gave up an accepted message");
+    let mut stop = node.vat.begin_stop();
+    stop.skip_to_hold();
+    assert_eq!(stop.poll(), Progress::Working, "it gave up an accepted message");
     alice.listen(&node);
     alice.send(&node);
     assert_eq!(node.kept().notes.clone(), [1, 2]);
@@ -154,8 +157,9 @@ fn a_stop_or_a_move_lets_in_a_newer_message_only_behind_a_gift_that_has_arrived(
         let document = pass_home(&node, &mut alice, inbox, inbox);
         let busy = document.pause();
         document.send(Payload::of_bytes(note(1))).unwrap();
-        let is_over =
-            if is_move { node.vat.prepare_move(tenure, Vec::new)() } else { node.vat.finish_work()() };
+        let mut drain = if is_move { node.vat.begin_move(tenure, &[]) } else { node.vat.begin_stop() };
+        drain.skip_to_hold();
+        let is_over = drain.poll() == Progress::Done;
         assert!(!is_over);
         drop(busy);
 

@@ -89,10 +89,15 @@ impl Durable {
         if is_alone && !self.peers().await?.is_empty() {
             return Err(Error::failed("cannot hand over this node's own peers: it has no keepers"));
         }
+        let mut failures = self.services.failed_drains.subscribe();
         let draining = async move {
             let is_repeat = ledger.is_draining();
             let drained = async {
-                ledger.drain().await.map_err(ledger_error)?;
+                tokio::select! {
+                    biased;
+                    Ok(()) = failures.changed() => return Err(Error::failed(format!("the drain gave up, since {}", *failures.borrow()))),
+                    drained = ledger.drain() => drained.map_err(ledger_error)?,
+                }
                 if is_alone {
                     return Ok(());
                 }
@@ -111,7 +116,6 @@ impl Durable {
             }
             outcome
         };
-        // No limit: the ledger's objects first work off what they have accepted.
         self.spawn(draining).await
     }
 

@@ -64,6 +64,9 @@ impl Node {
     /// [`undrain`](Self::undrain). Tickets go on working there. References opened here break.
     ///
     /// A node that has peers of its own and no keepers refuses, and moves nothing.
+    ///
+    /// It first finishes the one-way messages that the node has accepted. If a tenant is still behind after the
+    /// [grace](crate::NodeBuilder::grace), it gives up, loses nothing, and names that tenant.
     pub async fn drain(&self) -> Result<()> {
         self.durable().drain().await
     }

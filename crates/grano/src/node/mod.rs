@@ -6,6 +6,7 @@ mod ledger;
 mod port;
 #[cfg(feature = "ledger")]
 mod scout;
+mod stop;
 #[cfg(feature = "ledger")]
 mod storage;
 #[cfg(feature = "ledger")]
@@ -24,7 +25,6 @@ use tokio::net::ToSocketAddrs;
 #[cfg(feature = "ledger")]
 use crate::durable::{Durable, Folder, Settings};
 use crate::memory::Port;
-use crate::wait::until;
 use crate::{Peer, Result, tickets};
 
 /// The longest that dropping a node blocks.
@@ -107,6 +107,14 @@ impl NodeBuilder {
     /// Sets how long the recipient of a hand-off has to redeem it here. The default is 30 s.
     pub fn cert_ttl(mut self, ttl: Duration) -> Self {
         self.config.cert_ttl = ttl;
+        self
+    }
+
+    /// Sets how long a stop or a drain waits for the one-way messages that the node has accepted. The default is 45 s.
+    ///
+    /// The node serves meanwhile. After that a stop drops what is left and says so, and a drain gives up.
+    pub fn grace(mut self, grace: Duration) -> Self {
+        self.config.grace = grace;
         self
     }
 
@@ -282,57 +290,6 @@ impl Node {
                 Some(sleep) => sleep.await,
                 None => tokio::time::sleep_until(deadline.into()).await,
             }
-        }
-    }
-
-    /// Stops the node, and tells the nodes that it has links with.
-    ///
-    /// It starts no more calls from other nodes, and gives the methods that have started a few seconds to end. It commits
-    /// their saves, hands its peers to a keeper if it has any, and delivers what it has accepted. Once this returns the
-    /// port is free, and the objects that the program does not hold have been dropped.
-    pub async fn shutdown(&self) {
-        self.finish_work().await;
-        #[cfg(feature = "ledger")]
-        self.durable().hand_over().await;
-        self.stop().await;
-    }
-
-    /// Like [`shutdown`](Self::shutdown) with no hand-over, for when the keepers are stopping too.
-    pub async fn close(&self) {
-        self.finish_work().await;
-        self.stop().await;
-    }
-
-    async fn finish_work(&self) {
-        until(self.raw().finish_work()).await;
-        let _ = tokio::time::timeout(grano_vat::LAST_SAVES, until(|| !self.raw().has_errands())).await;
-        until(self.raw().finish_gated_sends()).await;
-    }
-
-    async fn stop(&self) {
-        #[cfg(feature = "ledger")]
-        {
-            // As blocking work, so that a test's paused clock does not use up the time for the steps after it.
-            let (durable, runtime) = (self.0.durable.clone(), tokio::runtime::Handle::current());
-            let closing = async move {
-                durable.leave().await;
-                durable.see_guests_off().await;
-                durable.shutdown().await;
-            };
-            let _ = tokio::task::spawn_blocking(move || runtime.block_on(closing)).await;
-        }
-        // A method that blocks its thread must not keep the node up for ever.
-        let _ = tokio::time::timeout(self.raw().config().lease, self.raw().stop_turns()).await;
-        if let Transport::Memory(port) = &self.0.transport {
-            port.leave().await;
-        }
-        let running = self.0.clone();
-        let stopped = tokio::task::spawn_blocking(move || match &running.transport {
-            Transport::Sockets(driver) => driver.shutdown(),
-            Transport::Memory(port) => port.shutdown(),
-        });
-        if let Err(error) = stopped.await {
-            tracing::warn!(%error, "the node did not stop cleanly");
         }
     }
 

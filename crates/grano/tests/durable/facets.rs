@@ -188,7 +188,7 @@ async fn a_restart_resumes_revoking_the_grants_of_a_deleted_objects_facets() -> 
     let is_gone = eventually("the plan is gone", async || carol.saved_objects().await == Ok(vec![]));
     tokio::select! {
         early = carol.delete::<Plan>("roof") => panic!("it returned {early:?}"),
-        () = is_gone => node.shutdown().await,
+        () = is_gone => drop(node.shutdown().await),
     }
 
     is_stuck.store(false, SeqCst);

@@ -193,7 +193,7 @@ async fn pay_through(event: Event, route: Route, manner: Manner, random: &mut St
         sleep(Duration::from_millis(random.random_range(0..50))).await;
         let began = Instant::now();
         match event {
-            Event::Stop => home.shutdown().await,
+            Event::Stop => assert_eq!(home.shutdown().await, []),
             Event::Drain => home.drain().await.expect("a keeper takes over"),
             Event::HandBack => {
                 home.undrain();

@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 use futures_util::FutureExt;
 use futures_util::future::join_all;
 use grano::testing::{Network, give};
-use grano::{Bytes, Node, NodeBuilder, Peer, Promise, Ref, Reply, Result, This, Ticket, Trace};
+use grano::{Bytes, Config, Node, NodeBuilder, Peer, Promise, Ref, Reply, Result, This, Ticket, Trace};
 use grano_vat::untyped::{AsCap, Raw};
-use grano_vat::{Tenure, Time};
+use grano_vat::{Progress, Tenure, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::objects::eventually;
@@ -173,13 +173,17 @@ struct Bank {
 
 impl Bank {
     async fn new() -> Result<Self> {
+        Self::with_grace(Config::default().grace).await
+    }
+
+    async fn with_grace(grace: Duration) -> Result<Self> {
         let (network, sites, mut nodes) = (Network::new(), [(); 3].map(|()| Site::new()), Vec::new());
         for (index, site) in sites.iter().enumerate() {
             let builder = match index {
                 0 => builder(site).keepers(sites[1..].iter().map(Site::contact)),
                 _ => builder(site).keeps_for([sites[0].contact()]),
             };
-            nodes.push(network.node(builder).await?);
+            nodes.push(network.node(builder.grace(grace)).await?);
         }
         let carol = nodes[0].peer("carol").await?;
         carol.create("savings", Account::default()).await?;
@@ -269,8 +273,8 @@ async fn a_long_poll_or_an_object_that_keeps_itself_busy_is_given_four_seconds()
         let carol = network.peer().await;
         let account = carol.host(Account::default());
         let _answer = if is_busy { account.tick() } else { account.poll() };
-        let (began, mut is_over) = (tokio::time::Instant::now(), carol.raw().vat().finish_work());
-        eventually("the work is over", async || is_over()).await;
+        let (began, mut stop) = (tokio::time::Instant::now(), carol.raw().vat().begin_stop());
+        eventually("the work is over", async || stop.poll() == Progress::Done).await;
         assert_eq!(began.elapsed().as_secs(), 4);
     }
     Ok(())
@@ -460,17 +464,17 @@ async fn a_move_serves_on_while_another_node_works_off_what_is_behind_its_gate()
     let closed = slow.as_cap().pause();
     (0..20).try_for_each(|_| payee.oneway().credit(Bytes::new()))?;
     let sent = Cell::new(21);
-    // This one reaches its object while the move waits, and must not be lost when that is put off.
+    // This one reaches its object while the move waits, and must not be lost.
     let (promise, resolver) = Promise::<Account>::pending();
     promise.oneway().count()?;
     let own = carol.load::<Account>("savings").await?;
     let resolving = async {
-        tokio::time::sleep(Duration::from_secs(5)).await;
+        tokio::time::sleep(Duration::from_millis(500)).await;
         resolver.resolve(Ok(own));
         Ok(())
     };
     let meanwhile = async {
-        // The sender is refused once the move has been put off.
+        // The sender is refused once it has stayed behind.
         while payee.oneway().credit(Bytes::new()).inspect(|()| sent.set(sent.get() + 1)).is_ok() {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
@@ -507,8 +511,13 @@ fn guest_of(node: &Node) -> (Peer, impl AsyncFn()) {
     peer.raw().keep_for(tenure.clone());
     let raw = peer.raw().clone();
     (peer, async move || {
-        let mut is_over = raw.vat().prepare_move(tenure.clone(), || vec![raw.clone()]);
-        while !is_over() {
+        let begin = || raw.vat().begin_move(tenure.clone(), std::slice::from_ref(&raw));
+        let mut drain = begin();
+        while drain.poll() != Progress::Done {
+            if drain.poll() == Progress::GaveUp && drain.behind().is_empty() {
+                let earlier = std::mem::replace(&mut drain, begin());
+                drain.follow(&earlier);
+            }
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     })
@@ -527,7 +536,7 @@ async fn a_move_waits_for_a_send_that_is_held_for_another_ledgers_save() -> Resu
         tokio::join!(finish_work(), async {
             let call = account.count();
             tokio::time::sleep(Duration::from_secs(seconds)).await;
-            assert_eq!(call.now_or_never().is_some(), seconds > 10, "it serves again after 10 s");
+            assert_eq!(call.now_or_never(), Some(Ok(())), "it serves meanwhile");
             output.release(resident.raw());
         });
         assert_eq!(wallet.0.load(SeqCst), 1, "{seconds} s");
@@ -553,7 +562,8 @@ async fn a_move_works_off_a_backlog_of_minutes_and_what_that_passes_on() -> Resu
 #[tokio::test(start_paused = true)]
 async fn a_move_gives_up_on_messages_that_go_round_in_a_circle() -> Result<()> {
     let network = Network::new();
-    let node = network.node(Node::builder()).await?;
+    // A circle is ended in the last tenth of this.
+    let node = network.node(Node::builder().grace(Duration::from_secs(56))).await?;
     let (guest, finish_work) = guest_of(&node);
     guest.host(Player).oneway().serve(guest.host(Player))?;
     let began = tokio::time::Instant::now();
@@ -598,7 +608,7 @@ async fn a_circle_is_ended_by_a_refusal_and_not_by_a_loss() -> Result<()> {
         if is_move {
             finish_work().await
         } else {
-            node.shutdown().await
+            assert_eq!(node.shutdown().await, []);
         }
         assert_eq!(kept.0.load(SeqCst), 3, "move: {is_move}");
     }
@@ -710,11 +720,11 @@ async fn answers_that_always_let_in_more_are_ended_by_refusing_the_other_node() 
             }
         };
         let ending = async {
-            tokio::time::sleep(Duration::from_secs(1)).await;
+            tokio::time::sleep(Duration::from_secs(8)).await;
             if is_move {
                 finish_work().await
             } else {
-                node.shutdown().await
+                assert_eq!(node.shutdown().await, []);
             }
             tokio::time::sleep(Duration::from_secs(1)).await;
         };
@@ -777,8 +787,8 @@ async fn a_program_that_goes_on_sending_on_promises_does_not_hold_up_a_move() ->
         let began = tokio::time::Instant::now();
         tokio::select! { biased; () = sending => {}, () = finish_work() => {} }
         let (arrived, took) = (wallet.0.load(SeqCst), began.elapsed().as_secs());
-        // Only a peer that leaves is refused, and the move gives the sends of one that stays 4 s.
-        assert_eq!((arrived, sent > arrived, took), if is_guests { (4, false, 6) } else { (0, true, 4) });
+        // A neighbour's promise too may settle on an object that moves.
+        assert_eq!((arrived, sent > arrived, took), (4, false, 6), "the guest's: {is_guests}");
     }
     Ok(())
 }
@@ -809,7 +819,7 @@ async fn a_send_that_a_facet_has_passed_on_as_a_call_outlasts_a_long_method() ->
         if is_move {
             finish_work().await
         } else {
-            node.shutdown().await
+            assert_eq!(node.shutdown().await, []);
         }
         assert_eq!(done.0.load(SeqCst), 2, "move: {is_move}");
     }
@@ -862,7 +872,7 @@ async fn a_stop_or_a_move_waits_for_a_promise_that_comes_to_wait_for_an_answer()
         if is_move {
             finish_work().await
         } else {
-            node.shutdown().await
+            assert_eq!(node.shutdown().await, []);
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
         assert_eq!(wallet.0.load(SeqCst), 1, "move: {is_move}, piped: {is_piped}");
@@ -871,16 +881,24 @@ async fn a_stop_or_a_move_waits_for_a_promise_that_comes_to_wait_for_an_answer()
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_neighbours_send_on_a_slow_promise_does_not_put_a_move_off() -> Result<()> {
+async fn a_neighbours_send_on_a_slow_promise_holds_no_call_of_a_move() -> Result<()> {
     let network = Network::new();
     let (node, carol) = (network.node(Node::builder()).await?, network.peer().await);
-    let ((_guest, finish_work), neighbour) = (guest_of(&node), node.transient_peer());
-    let directory = carol.host(Account::default());
-    let _closed = directory.as_cap().pause();
-    give(&carol, &directory, &neighbour).await?.itself().oneway().count()?;
-    let began = tokio::time::Instant::now();
-    finish_work().await;
-    assert_eq!(began.elapsed().as_secs(), 4);
+    let ((guest, finish_work), neighbour) = (guest_of(&node), node.transient_peer());
+    let (directory, wallet) = (carol.host(Account::default()), Wallet::default());
+    let (closed, payee) =
+        (directory.as_cap().pause(), give(&guest, &guest.host(wallet.clone()), &neighbour).await?);
+    give(&carol, &directory, &neighbour).await?.find(payee).oneway().credit(Bytes::new())?;
+    let bystander = give(&guest, &guest.host(Account::default()), &carol).await?;
+    tokio::join!(finish_work(), async {
+        for _ in 0..100 {
+            let call = bystander.count();
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            assert_eq!(call.now_or_never(), Some(Ok(())), "it serves");
+        }
+        drop(closed);
+    });
+    assert_eq!(wallet.0.load(SeqCst), 1);
     Ok(())
 }
 
@@ -915,7 +933,7 @@ async fn a_send_that_a_facet_has_passed_on_to_a_promise_outlasts_its_answer() ->
         if is_move {
             finish_work().await
         } else {
-            node.shutdown().await
+            assert_eq!(node.shutdown().await, []);
         }
         assert_eq!(wallet.0.load(SeqCst), 1, "move: {is_move}");
     }
@@ -939,7 +957,7 @@ async fn an_old_argument_that_has_yet_to_settle_holds_up_no_stop() -> Result<()>
 
 #[tokio::test]
 async fn a_move_does_not_end_the_gates_that_a_stop_is_waiting_behind() -> Result<()> {
-    let (bank, wallet) = (Bank::new().await?, Wallet::default());
+    let (bank, wallet) = (Bank::with_grace(Duration::from_secs(2)).await?, Wallet::default());
     let (carol, alice) = (bank.nodes[0].peer("carol").await?, bank.network.peer().await);
     let slow = alice.host(wallet.clone());
     alice.open::<Account>(&bank.ticket).set_payee(&slow).await?;
@@ -996,7 +1014,7 @@ async fn a_move_is_put_off_again_for_a_second_session_that_falls_behind_its_gate
         |payee: &Ref<Wallet>| payee.oneway().credit(Bytes::new()).inspect(|()| sent.set(sent.get() + 1));
     send(&first)?;
     let meanwhile = async {
-        // Each sender is refused once the move has been put off for it.
+        // Each sender is refused once it has stayed behind.
         while send(&first).is_ok() {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
@@ -1048,7 +1066,7 @@ async fn a_facet_that_waits_first_passes_its_backlog_on_but_a_loop_is_still_refu
         if is_move {
             finish_work().await
         } else {
-            node.shutdown().await
+            assert_eq!(node.shutdown().await, []);
         }
         let outcome = (wallet.0.load(SeqCst), began.elapsed().as_secs());
         assert_eq!(outcome, (20, 20), "move: {is_move}, one-way: {is_one_way}, dropped: {drops_reply}");
@@ -1059,7 +1077,8 @@ async fn a_facet_that_waits_first_passes_its_backlog_on_but_a_loop_is_still_refu
 #[tokio::test(start_paused = true)]
 async fn a_stream_of_long_jobs_does_not_shut_a_moving_ledger_again_and_again() -> Result<()> {
     let (network, done) = (Network::new(), Wallet::default());
-    let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+    let node = network.node(Node::builder().grace(Duration::from_secs(40))).await?;
+    let alice = network.peer().await;
     let (guest, finish_work) = guest_of(&node);
     let bystander = give(&guest, &guest.host(Account::default()), &alice).await?;
     let clerk = guest.host(Clerk(done.clone(), None));

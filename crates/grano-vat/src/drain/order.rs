@@ -1,39 +1,20 @@
-//! Which of other nodes' messages still start once a stop or a move has begun to hold them.
+//! Which of other nodes' calls still start once a drain has begun to hold them.
 //!
 //! A message from this node may be on a reference that another node gave it, and must not overtake that giver's. It
 //! could have got that before the cut, so it lets in all that had come by then. A later one is let in only if the
 //! object has been given to this node since. The arguments of a call that is held have not, so held calls never let in
 //! newer ones, and the work comes to an end.
 //!
-//! It does not if each call fetches the object from its own caller. So in the last stage a call is refused instead of
-//! being let in, and the senders of one-way messages are [warned off](WarnedOff).
+//! It does not if each call fetches the object from its own caller. So at a tenant that stays behind, a call is
+//! [refused](Intake::Shed) instead of being let in.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
-use grano_proto::{PeerId, SessionId};
+use grano_proto::PeerId;
 use grano_wire::ObjectId;
 
-use crate::model::{Cap, Delivery, Mailbox, Sender, Source, State, Tables};
-use crate::tenure::Intake;
-
-/// The lanes that have had messages held in the last stage.
-#[derive(Default)]
-pub(crate) struct WarnedOff(BTreeSet<(SessionId, ObjectId)>);
-
-impl WarnedOff {
-    /// Has their senders refuse new one-way messages for a little longer.
-    pub fn renew(&mut self, state: &mut State) {
-        for lanes in state.host.tenants.iter().flatten().map(|tenant| &tenant.mailbox.aside_lanes) {
-            self.0.extend(lanes.iter().filter_map(|&(sender, object)| match sender {
-                Sender::Remote(session) if lanes.contains(&(Sender::Stopped, object)) => {
-                    Some((session, object))
-                }
-                _ => None,
-            }));
-        }
-        self.0.iter().for_each(|&(session, object)| state.warn_off(session, Some(object)));
-    }
-}
+use super::intake::Intake;
+use crate::model::{Cap, Delivery, Mailbox, Sender, Source, Tables};
 
 impl Mailbox {
     /// The number of the last message that one from this node must follow.
@@ -59,6 +40,15 @@ impl Mailbox {
             Source::Remote(..) => Sender::Stopped,
         };
         self.aside_lanes.contains(&(held, follower.object().id()))
+    }
+
+    /// Whether this is a one-way message from another node behind held calls, which would hold up their lane.
+    #[inline]
+    pub fn is_owed_behind_held(&self, delivery: &Delivery) -> bool {
+        !self.aside.is_empty()
+            && delivery.token.is_some()
+            && matches!(delivery.source, Source::Remote(..))
+            && self.must_follow(delivery)
     }
 
     /// Puts it back, behind all that were set aside for its object.
@@ -91,13 +81,13 @@ impl Mailbox {
 
 impl Tables {
     /// Has every message that was set aside looked at again.
-    pub(crate) fn wake_held(&mut self) {
+    fn wake_held(&mut self) {
         let tenants = (0..).map(PeerId).zip(&self.tenants);
         let holding = tenants.filter(|(_, it)| it.as_ref().is_some_and(|it| !it.mailbox.aside.is_empty()));
         self.sleepers.extend(holding.map(|(id, _)| id));
     }
 
-    /// For a move that is put off. If another is under way, that only lets in more.
+    /// For a hold that is over. If another is under way, that only lets in more.
     pub(crate) fn end_cuts(&mut self) {
         self.tenants.iter_mut().flatten().for_each(|tenant| tenant.mailbox.cuts.clear());
         self.wake_held();
@@ -106,14 +96,12 @@ impl Tables {
     /// The number of a message that is about to be queued.
     #[inline]
     pub(crate) fn number(&mut self, peer: PeerId, delivery: &Delivery) -> u64 {
-        let (before, intake) = (self.posted, self.intake(peer));
+        let (before, intake) = (self.posted, self.intake(&delivery.target));
         let mailbox = &mut self.tenant(peer).mailbox;
         if !mailbox.cuts.is_empty() && mailbox.is_empty() {
             mailbox.cuts.clear();
         }
-        if matches!(delivery.source, Source::Remote(..))
-            && intake.max(delivery.target.intake_of_move()) != Intake::Open
-        {
+        if matches!(delivery.source, Source::Remote(..)) && intake != Intake::Open {
             mailbox.cuts.entry(delivery.object().id()).or_insert(before);
         }
         self.posted += 1;

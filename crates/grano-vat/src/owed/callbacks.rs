@@ -1,4 +1,4 @@
-//! The objects that unfinished calls have passed as arguments. A node that is stopping still lets other nodes call those.
+//! The objects that unfinished calls have passed as arguments. A hold still lets other nodes call those.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

@@ -1,0 +1,115 @@
+//! Where a message gets its [`Token`].
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use grano_proto::PeerId;
+
+use crate::flat::{self, Section};
+use crate::model::{Account, Cap, Kind, Message, Peer, Pending, Promise, Resolver, Vat};
+use crate::owed::{Reach, Rounds, Token, Tokens};
+
+/// How long an answer that a one-way message has as an argument counts. It may be a long poll's.
+pub const FOR_ARGUMENTS: Duration = Duration::from_secs(10);
+
+impl Reach {
+    /// That of a message to a local object.
+    #[inline]
+    pub fn of(target: &Cap) -> Reach {
+        target.leaderships().map(Reach::through).fold(Reach::Nobody, |so_far, next| match so_far {
+            Reach::Nobody => next,
+            _ if so_far == next => next,
+            _ => Reach::Tenures,
+        })
+    }
+}
+
+impl Account {
+    pub fn new(vat: Weak<Vat>, peer: Option<PeerId>, rounds: Arc<Rounds>) -> Arc<Account> {
+        Arc::new(Account { vat, peer, tokens: Tokens::new(rounds) })
+    }
+}
+
+impl Message {
+    /// Whether nobody would hear of its loss, or it is sent by work of which that is true.
+    #[inline]
+    pub fn is_owed(&self) -> bool {
+        self.cause.is_some() || self.responder.is_unheard()
+    }
+}
+
+impl Cap {
+    /// For a message to this that must wait elsewhere first. A call counts too, since its reply may yet be dropped.
+    pub(crate) fn token_for_held(&self, message: &Message, sender: Option<&Arc<Peer>>) -> Option<Token> {
+        let (account, reach) = match &self.end().0 {
+            Kind::Remote(remote) => (remote.session.local.owed.clone(), Reach::Nobody),
+            Kind::Promise(_) if let Some(sender) = sender => (sender.owed.clone(), Reach::Promise),
+            Kind::Promise(promise) => (promise.pending.lock().account.upgrade()?, Reach::Promise),
+            _ => (self.end().hosted()?.1.owed.clone(), Reach::of(self.end())),
+        };
+        Some(account.tokens.token(reach, message.cause))
+    }
+}
+
+impl Pending {
+    /// Whose work a message on this promise is: its sender's, or else that of whoever waits for the promise.
+    pub(crate) fn account_for(&self, message: &Message) -> Option<Arc<Account>> {
+        message.sender.as_ref().map(|sender| sender.owed.clone()).or_else(|| self.account.upgrade())
+    }
+
+    pub(crate) fn token_for(&self, message: &Message) -> Option<(Token, Arc<Account>)> {
+        let account = message.is_owed().then(|| self.account_for(message))??;
+        Some((account.tokens.token(Reach::Promise, message.cause), account))
+    }
+
+    /// For a message that is about to wait on this promise.
+    pub(crate) fn count(&mut self, message: &Message, token: Option<(Token, Arc<Account>)>) {
+        if let Some((token, account)) = token {
+            self.promised.get_or_insert_with(|| Box::new(account.tokens.promised())).tokens.push(token);
+        }
+        // The promise of a call that waits here waits for whatever this one does.
+        if let Some((next, account)) = message.responder.promise().cloned().zip(self.account.upgrade()) {
+            flat::run(move || next.belong_to(&account));
+        }
+    }
+
+    /// Until then it belongs to no node, and so the messages that no peer has sent on it are not counted.
+    pub(crate) fn belong_to(&mut self, account: &Arc<Account>) {
+        if std::mem::replace(&mut self.account, Arc::downgrade(account)).strong_count() == 0 {
+            let parked = std::mem::take(&mut self.parked);
+            for message in &parked {
+                self.count(message, message.sender.is_none().then(|| self.token_for(message)).flatten());
+            }
+            self.parked = parked;
+        }
+    }
+}
+
+impl Promise {
+    pub(crate) fn belong_to(&self, account: &Arc<Account>) {
+        let (_section, mut pending) = (Section::locked(), self.pending.lock());
+        if self.resolution().is_none() {
+            pending.belong_to(account);
+        }
+    }
+}
+
+impl Resolver {
+    /// Says that `peer` is working on the promise, so that a stop or a move waits for its one-way messages.
+    pub fn belong_to(&self, peer: &Peer) {
+        self.promise().belong_to(&peer.owed);
+    }
+}
+
+impl Peer {
+    /// Counts a pending argument of a one-way message as if that waited on it, for as long as the result runs.
+    pub(crate) fn count_argument(&self) -> impl Future<Output = ()> + Send + use<> {
+        let mut promised = self.owed.tokens.promised();
+        promised.tokens.push(self.owed.tokens.token(Reach::Promise, None));
+        let (vat, end) = (self.vat.clone(), self.vat.now() + FOR_ARGUMENTS);
+        async move {
+            vat.timers.until(end).await;
+            drop(promised);
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! What a node still takes while a drain is under way.
+//!
+//! A drain ends only if the owed work is finite. So a tenant that stays behind takes no new one-way messages, and work
+//! that goes round in a loop is ended. Each refusal comes before the send returns, so it loses nothing.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use grano_proto::{PeerId, moving};
+use grano_wire::{Error, Result};
+
+use crate::model::{Cap, Message, Object, Pending, State, Tables, Vat};
+use crate::owed::{Extent, LONGEST_CHAIN, PATIENCE, Scope, Step};
+use crate::tenure::Tenure;
+use crate::turn;
+
+/// A tenant whose calls have spoiled this many holds takes no calls from other nodes.
+const STRIKES: u8 = 2;
+
+/// What becomes of the messages from other nodes to one object.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Intake {
+    Open,
+    /// Calls are parked, unless a message that may start is behind them. See `order`.
+    Parked,
+    /// They are refused rather than let in, since each may cause more owed work.
+    Shed,
+    /// All calls are refused.
+    Refused,
+    /// Nothing starts, whoever has sent it.
+    Cut,
+}
+
+impl Extent {
+    /// Whether the cut breaks this reference. At its home, a tenant's objects that are behind no ticket stay.
+    pub fn ends(&self, target: &Cap) -> bool {
+        match self {
+            Extent::Node { .. } => self.has(target.hosted().map(|(_, host)| host.id)),
+            Extent::Ledger { tenure, .. } => target.leaderships().any(|it| Arc::ptr_eq(it, tenure)),
+        }
+    }
+}
+
+impl Cap {
+    /// The leaderships that this reference to a local object ends with.
+    #[inline]
+    pub(super) fn leaderships(&self) -> impl Iterator<Item = &Arc<Tenure>> {
+        let kept_for = self.hosted().and_then(|(_, host)| host.kept_for.get());
+        self.gates().tenures().chain(kept_for)
+    }
+}
+
+impl Scope {
+    /// Whether it has any say in messages to this object, and then whether the cut breaks the reference.
+    fn covers(&self, target: &Cap) -> Option<bool> {
+        let ends = self.extent.ends(target);
+        let is_held = || self.step != Step::Cut && self.extent.has(target.hosted().map(|(_, host)| host.id));
+        (!self.extent.has_moved() && (ends || is_held())).then_some(ends)
+    }
+
+    fn has_held_long(&self, now: Duration) -> bool {
+        self.step == Step::Hold && now - self.since >= PATIENCE
+    }
+
+    /// Whether it has waited for long enough to refuse what methods send.
+    fn has_waited(&self, now: Duration) -> bool {
+        now - self.first_began >= self.grace / 10
+    }
+
+    /// Whether it refuses a new message from the running code, which would be work of `tenant`'s.
+    ///
+    /// `is_shut` says that it takes nothing from outside, not even calls.
+    fn refuses(&self, tenant: Option<PeerId>, is_one_way: bool, is_shut: bool, now: Duration) -> bool {
+        let is_unwanted = is_one_way && self.laggards.contains_key(&tenant);
+        let is_inside = self.extent.has(turn::with_peer(|peer| peer.map(|peer| peer.id)))
+            || turn::with_turn(|turn| Some(self.extent.ends(&turn.target))) == Some(true);
+        let by_method = turn::with_tally(|_, tally| match &tally.token {
+            Some(token) if is_inside || token.cause().round < self.id => {
+                let is_last = now - self.began >= self.grace - self.grace / 10;
+                let is_circle = is_last && (token.hops >= LONGEST_CHAIN || self.extent.is_stop());
+                Some(is_one_way && is_circle || tally.streak.has_outlasted(self.grace / 3, now))
+            }
+            _ => is_inside.then(|| is_unwanted && self.has_waited(now)),
+        });
+        by_method.flatten().unwrap_or(is_shut || is_unwanted)
+    }
+}
+
+impl Tables {
+    #[inline]
+    pub(crate) fn intake(&self, target: &Cap) -> Intake {
+        if self.drains.is_empty() { Intake::Open } else { self.intake_in_drain(target) }
+    }
+
+    fn intake_in_drain(&self, target: &Cap) -> Intake {
+        let host = target.hosted().map(|(_, host)| host.id);
+        let of = |scope: &Scope| match (scope.step, scope.laggards.get(&host)) {
+            (Step::Cut, _) => Intake::Cut,
+            (_, Some(STRIKES..)) => Intake::Refused,
+            (Step::Hold, Some(_)) if scope.has_held_long(self.awake) => Intake::Shed,
+            (Step::Hold, _) => Intake::Parked,
+            (Step::CatchUp, _) => Intake::Open,
+        };
+        self.scopes_of(target).map(|(scope, _)| of(scope)).max().unwrap_or(Intake::Open)
+    }
+
+    fn scopes_of(&self, target: &Cap) -> impl Iterator<Item = (&Scope, bool)> {
+        self.drains.iter().filter_map(|scope| Some((scope, scope.covers(target)?)))
+    }
+
+    /// What the caller of a call that is refused at this object is told.
+    pub(crate) fn why_refused(&self, target: &Cap) -> Error {
+        self.scopes_of(target).next().map_or_else(moving, |(scope, _)| scope.extent.refusal())
+    }
+
+    /// Whether a local object takes a new message from the running code, and if so whether that counts as owed work.
+    #[inline]
+    pub(crate) fn admit_local(&self, target: &Cap, is_one_way: bool) -> Result<bool> {
+        if self.drains.is_empty() { Ok(true) } else { self.admit_in_drain(target, is_one_way) }
+    }
+
+    fn admit_in_drain(&self, target: &Cap, is_one_way: bool) -> Result<bool> {
+        let ((object, host), now) = (target.hosted().expect("the target is local"), self.awake);
+        let is_to_itself = is_one_way && turn::with_tally(|sender, _| sender == object.id()) == Some(true);
+        let mut counts = true;
+        for (scope, ends) in self.scopes_of(target) {
+            let is_refused = match scope.step {
+                // A call fails with the break in a moment, and its caller then looks for the peer's new place.
+                Step::Cut => is_one_way || scope.extent.is_stop(),
+                // A loop that stays need not end.
+                _ if is_to_itself && scope.has_waited(now) => {
+                    counts = false;
+                    ends
+                }
+                _ => scope.refuses(Some(host.id), is_one_way, ends && scope.has_held_long(now), now),
+            };
+            if is_refused {
+                return Err(scope.extent.refusal());
+            }
+        }
+        Ok(counts)
+    }
+
+    /// A one-way message has come from another node. More would keep a hold from ending, or be lost with the cut.
+    #[inline]
+    pub(crate) fn note_remote_send(&mut self, peer: PeerId) {
+        for scope in &mut self.drains {
+            if scope.step != Step::CatchUp && scope.extent.has(Some(peer)) {
+                scope.warned.insert(peer);
+            }
+        }
+    }
+}
+
+impl Pending {
+    /// Whether this promise takes a new one-way message from the running code.
+    #[inline]
+    pub(crate) fn admit_one_way(&self, message: &Message) -> Result<()> {
+        let account = self.account_for(message).filter(|it| it.tokens.rounds.drains.load(SeqCst) > 0);
+        let Some((vat, tenant)) = account.and_then(|it| Some((it.vat.upgrade()?, it.peer))) else {
+            return Ok(());
+        };
+        let state = vat.lock();
+        let now = state.host.awake;
+        let refuses = |scope: &&Scope| match (scope.step, scope.extent.has(tenant)) {
+            (Step::Cut, is_inside) => is_inside && !scope.extent.has_moved(),
+            (_, is_inside) => scope.refuses(tenant, true, is_inside && scope.has_held_long(now), now),
+        };
+        state.host.drains.iter().find(refuses).map_or(Ok(()), |scope| Err(scope.extent.refusal()))
+    }
+}
+
+impl Vat {
+    /// Whether a call from another node may start. A method that has begun may need a call back to end.
+    #[inline]
+    pub(crate) fn takes_remote(&self, intake: Intake, object: &Object) -> bool {
+        intake == Intake::Open || intake < Intake::Cut && self.stopping.callbacks.has(object.id())
+    }
+}
+
+/// Renews the warnings, and lets the messages that a move has held fail once it is over. Call it every tick.
+pub(crate) fn tick(state: &mut State) {
+    state.host.end_drains(|scope| scope.step == Step::Cut && scope.extent.has_moved());
+    let warned: BTreeSet<_> = state.host.drains.iter().flat_map(|scope| &scope.warned).copied().collect();
+    warned.into_iter().for_each(|peer| state.warn_off_all(peer));
+}

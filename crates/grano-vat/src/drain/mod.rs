@@ -1,0 +1,22 @@
+//! Stopping a node, or moving a ledger off it, without losing the work that it has accepted.
+//!
+//! A [`Drain`] waits until a count of that work (`owed`) is zero, in four steps:
+//!
+//! 1. **Catch up** while serving, for up to [`Config::grace`](crate::Config::grace).
+//! 2. **Hold** other nodes' calls, until nothing is owed or running. If work is still owed after 4 s, it
+//!    serves again and catches up with that.
+//! 3. **Cut**: start nothing more.
+//! 4. **Commit** the last saves, and send their output.
+//!
+//! When the grace is over, a stop cuts regardless and a move gives up. `intake` keeps the work finite meanwhile,
+//! `order` says which calls a hold lets in, and `leaving` is what a node does after its drain.
+
+mod counting;
+mod intake;
+mod leaving;
+mod order;
+mod steps;
+
+pub use self::counting::FOR_ARGUMENTS;
+pub(crate) use self::intake::{Intake, tick};
+pub use self::steps::{Behind, Drain, Progress};

@@ -1,0 +1,358 @@
+//! The four steps of a drain.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use grano_proto::{GatedSends, PeerId, Resource, SessionId};
+
+use crate::model::{Delivery, Peer, Source, State, Tables, Tenant, Vat};
+use crate::owed::{Extent, PATIENCE, Reach, Scope, Step};
+use crate::tenure::Tenure;
+use crate::wait::notify_all;
+
+const LONGEST_HOLD: Duration = Duration::from_secs(4);
+const LONGEST_COMMIT: Duration = Duration::from_secs(8);
+
+/// A stop, or a move of one ledger. [Poll](Self::poll) it now and then. Dropping it before its cut calls it off.
+pub struct Drain {
+    vat: Arc<Vat>,
+    extent: Arc<Extent>,
+    /// That of its [`Scope`].
+    id: u32,
+    first_began: Duration,
+    /// It is waiting for the work of earlier rounds than this.
+    round: u32,
+    /// And for these, which wait at other nodes behind gates that are about to close.
+    sends: GatedSends,
+    /// Those are all that the work has sent.
+    has_all_sends: bool,
+    /// The sessions that have stayed behind take no new one-way messages.
+    slow_sessions: BTreeSet<SessionId>,
+    /// After a hold has failed, the node serves until then.
+    next_hold: Duration,
+    /// The tenants that a stop no longer waits for, once its grace is over.
+    abandoned: Option<BTreeSet<Option<PeerId>>>,
+    outcome: Option<Progress>,
+}
+
+/// How far a [`Drain`] has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Progress {
+    /// Poll it again.
+    Working,
+    /// The grace is over, and nothing has been lost or is refused any more. Only a move gives up.
+    GaveUp,
+    /// Nothing more starts, and the last saves have committed or have had their time.
+    Done,
+}
+
+/// A tenant's unfinished work.
+pub struct Behind {
+    /// Absent for what the program has sent outside any peer.
+    pub peer: Option<Arc<Peer>>,
+    /// How many messages. All that one session has sent behind a gate count as one.
+    pub messages: usize,
+}
+
+impl Behind {
+    fn id(&self) -> Option<PeerId> {
+        self.peer.as_ref().map(|peer| peer.id)
+    }
+}
+
+impl Vat {
+    /// Begins to stop the node.
+    pub fn begin_stop(self: &Arc<Self>) -> Drain {
+        self.stopping.began.get_or_init(|| self.now());
+        notify_all(&self.stopping.changed);
+        let own = self.lock().host.own_peer;
+        Drain::begin(self, Extent::Node { own })
+    }
+
+    /// Begins to finish the work of `tenants`, and that of the references which end with `tenure`.
+    pub fn begin_move(self: &Arc<Self>, tenure: Arc<Tenure>, tenants: &[Arc<Peer>]) -> Drain {
+        Drain::begin(self, Extent::Ledger { tenure, tenants: tenants.iter().map(|it| it.id).collect() })
+    }
+
+    /// Like [`Vat::remove_peer`], but its one-way messages to other nodes still arrive.
+    pub fn remove_moved_peer(&self, peer: &Arc<Peer>) {
+        self.lock().mark_moved(peer.id);
+        self.remove_peer(peer);
+    }
+}
+
+impl Drain {
+    fn begin(vat: &Arc<Vat>, extent: Extent) -> Drain {
+        let (mut state, extent) = (vat.links(), Arc::new(extent));
+        let (now, id) = (state.host.awake, vat.rounds.current.fetch_add(1, SeqCst) + 1);
+        vat.rounds.drains.fetch_add(1, SeqCst);
+        state.host.drains.push(Scope {
+            id,
+            extent: extent.clone(),
+            step: Step::CatchUp,
+            since: now,
+            began: now,
+            first_began: now,
+            grace: vat.config.grace,
+            laggards: BTreeMap::new(),
+            warned: BTreeSet::new(),
+        });
+        let mut drain = Drain {
+            vat: vat.clone(),
+            extent,
+            id,
+            first_began: now,
+            round: id,
+            sends: GatedSends::default(),
+            has_all_sends: false,
+            slow_sessions: BTreeSet::new(),
+            next_hold: now,
+            abandoned: None,
+            outcome: None,
+        };
+        drain.list_sends(&state);
+        drain
+    }
+
+    /// Says that this is another try at a move that has given up, so that loops have had their time already.
+    pub fn follow(&mut self, earlier: &Drain) {
+        self.first_began = earlier.first_began;
+        self.scope(&mut self.vat.lock()).first_began = earlier.first_began;
+    }
+
+    /// Takes as many steps as it can.
+    pub fn poll(&mut self) -> Progress {
+        let vat = self.vat.clone();
+        let mut state = vat.links();
+        while state.obey(&vat) {}
+        self.slow_sessions.retain(|&session| state.hold_back(session));
+        let mut goes_on = true;
+        while goes_on && self.outcome.is_none() {
+            goes_on = match self.scope(&mut state).step {
+                Step::Cut => self.commit(&mut state),
+                // A stop has done the same work.
+                _ if vat.has_stopped_work() => self.cut(&mut state),
+                Step::CatchUp => self.catch_up(&mut state),
+                Step::Hold => self.hold(&mut state),
+            };
+        }
+        drop(state);
+        notify_all(&vat.stopping.changed);
+        self.outcome.unwrap_or(Progress::Working)
+    }
+
+    /// Goes on to the second step at once, to stage what happens in it.
+    pub fn skip_to_hold(&mut self) {
+        self.enter(&mut self.vat.clone().links(), Step::Hold);
+    }
+
+    /// Whether it is too late to call it off.
+    pub fn has_cut(&self) -> bool {
+        self.extent.tenure().map_or(self.vat.has_stopped_work(), |tenure| tenure.has_stopped_work())
+    }
+
+    /// What it has given up on, and is still unfinished. Another try at a move is of use once this is empty.
+    pub fn behind(&mut self) -> Vec<Behind> {
+        let mut state = self.vat.links();
+        let round = if self.outcome == Some(Progress::GaveUp) { self.round } else { u32::MAX };
+        state.have_started(&mut self.sends);
+        let mut behind = self.owed(&state, round);
+        for peer in self.sends.sessions().filter_map(|it| state.host.live_peer(state.owner_of(it)?)) {
+            match behind.iter_mut().find(|it| it.id() == Some(peer.id)) {
+                Some(known) => known.messages += 1,
+                None => behind.push(Behind { peer: Some(peer), messages: 1 }),
+            }
+        }
+        behind
+    }
+
+    fn scope<'a>(&self, state: &'a mut State) -> &'a mut Scope {
+        state.host.drains.iter_mut().find(|it| it.id == self.id).expect("it lasts while its drain polls")
+    }
+
+    /// The work of earlier rounds than this that it must wait for.
+    fn owed(&self, state: &State, round: u32) -> Vec<Behind> {
+        let peers = state.host.tenants.iter().flatten().filter_map(|tenant| tenant.peer.upgrade());
+        let peers = peers.filter(|peer| !peer.is_removed() && Some(peer.id) != state.host.own_peer);
+        let of = |peer: Option<Arc<Peer>>| {
+            let account = peer.as_ref().map_or(&state.host.owed, |peer| &peer.owed);
+            let is_inside = self.extent.has(account.peer);
+            let messages = account.tokens.count(|count| match count.reach {
+                _ if is_inside => count.round < round,
+                // A stranger may never cease to send those.
+                Reach::Promise => count.round < self.round,
+                reach => count.round < round && self.extent.is_within(reach),
+            });
+            (messages > 0).then_some(Behind { peer, messages })
+        };
+        peers.map(Some).chain([None]).filter_map(of).collect()
+    }
+
+    fn list_sends(&mut self, state: &State) {
+        self.sends = state.gated_sends(self.extent.tenure().map(|tenure| tenure.borrowers()).as_ref());
+    }
+
+    /// Begins a step, and a round with it.
+    fn enter(&mut self, state: &mut State, step: Step) -> bool {
+        let now = state.host.awake;
+        let scope = self.scope(state);
+        if std::mem::replace(&mut scope.step, step) == Step::Hold && step == Step::CatchUp {
+            state.host.end_cuts();
+        }
+        (self.scope(state).since, self.has_all_sends) = (now, false);
+        self.round = self.vat.rounds.current.fetch_add(1, SeqCst) + 1;
+        if step == Step::CatchUp {
+            self.list_sends(state);
+        }
+        true
+    }
+
+    /// These have stayed behind, and so have the sessions that it waits for.
+    fn slow_down(&mut self, state: &mut State, behind: &[Behind], strikes: u8) {
+        let scope = self.scope(state);
+        for tenant in behind.iter().map(Behind::id) {
+            *scope.laggards.entry(tenant).or_default() += strikes;
+            scope.warned.extend(tenant.filter(|_| self.extent.has(tenant)));
+        }
+        self.slow_sessions.extend(self.sends.sessions());
+    }
+
+    /// Each of these returns whether it has gone on to the next step.
+    fn catch_up(&mut self, state: &mut State) -> bool {
+        let (now, &mut Scope { since, began, grace, .. }) = (state.host.awake, self.scope(state));
+        let (behind, is_slow) = (self.owed(state, self.round), now - since >= PATIENCE);
+        if state.have_started(&mut self.sends) && behind.is_empty() {
+            let is_clear = self.owed(state, u32::MAX).is_empty();
+            if is_clear || !is_slow && now >= self.next_hold {
+                return self.enter(state, Step::Hold);
+            } else if is_slow && now - began < grace {
+                // Much may have come in meanwhile.
+                return self.enter(state, Step::CatchUp);
+            }
+        } else if is_slow {
+            // The first round may wait long for one tenant, so the others go on as they catch up.
+            if self.round == self.id {
+                let scope = self.scope(state);
+                (scope.laggards, scope.warned, self.slow_sessions) = Default::default();
+            }
+            self.slow_down(state, &behind, 0);
+        }
+        if now - began < grace {
+            false
+        } else if self.extent.is_stop() {
+            self.abandoned = Some(behind.iter().map(|it| it.id()).collect());
+            self.enter(state, Step::Hold)
+        } else {
+            if behind.is_empty() {
+                self.round = self.vat.rounds.current.fetch_add(1, SeqCst) + 1;
+            }
+            state.host.end_drains(|scope| scope.id == self.id);
+            (self.outcome, self.slow_sessions) = (Some(Progress::GaveUp), BTreeSet::new());
+            false
+        }
+    }
+
+    fn hold(&mut self, state: &mut State) -> bool {
+        let (now, held) = (state.host.awake, state.host.awake - self.scope(state).since);
+        let mut behind = self.owed(state, u32::MAX);
+        let abandoned = self.abandoned.clone().filter(|_| held >= PATIENCE).unwrap_or_default();
+        behind.retain(|it| !abandoned.contains(&it.id()));
+        let is_working = !behind.is_empty() || held < LONGEST_HOLD && self.is_busy(state, held, &abandoned);
+        // Each list costs a round trip, so it is made when the work has ended.
+        if is_working {
+            self.has_all_sends = false;
+        } else if !std::mem::replace(&mut self.has_all_sends, true) {
+            self.list_sends(state);
+        }
+        if !is_working && state.have_started(&mut self.sends) {
+            return self.cut(state);
+        }
+        // A list that is made as the time runs out still gets its round trip.
+        let is_up = held >= if behind.is_empty() { LONGEST_HOLD + PATIENCE } else { LONGEST_HOLD };
+        if held >= PATIENCE {
+            self.slow_down(state, &behind, is_up.into());
+        }
+        self.next_hold = now + LONGEST_HOLD;
+        is_up && if self.abandoned.is_some() { self.cut(state) } else { self.enter(state, Step::CatchUp) }
+    }
+
+    /// Whether there is work that somebody waits for: calls, saves, and for a stop's first moment tasks.
+    fn is_busy(&self, state: &State, held: Duration, abandoned: &BTreeSet<Option<PeerId>>) -> bool {
+        let waits_for_tasks = self.extent.is_stop() && held < PATIENCE;
+        let is_busy = |tenant: &Tenant, peer: Arc<Peer>| {
+            let is_ours =
+                |it: &Delivery| matches!(it.source, Source::Local { .. }) && self.extent.ends(&it.target);
+            self.extent.has(Some(peer.id))
+                && !abandoned.contains(&Some(peer.id))
+                && (tenant.starting + state.accounts.used(peer.id, Resource::RunningMethods) > 0
+                    || waits_for_tasks && (tenant.running > 0 || !tenant.tasks.is_empty())
+                    || tenant.mailbox.startable().any(is_ours))
+        };
+        self.has_errands()
+            || waits_for_tasks && !state.host.effects.is_empty()
+            || state
+                .host
+                .tenants
+                .iter()
+                .flatten()
+                .any(|it| it.peer.upgrade().is_some_and(|peer| is_busy(it, peer)))
+    }
+
+    fn has_errands(&self) -> bool {
+        self.extent.tenure().map_or_else(|| self.vat.has_errands(), |tenure| tenure.has_errands())
+    }
+
+    fn cut(&mut self, state: &mut State) -> bool {
+        match self.extent.tenure() {
+            Some(tenure) => tenure.stop_work(),
+            None => _ = self.vat.cut(),
+        }
+        self.enter(state, Step::Cut);
+        self.has_all_sends = true;
+        true
+    }
+
+    fn commit(&mut self, state: &mut State) -> bool {
+        let is_late = state.host.awake - self.scope(state).since >= LONGEST_COMMIT;
+        if self.has_errands() && !is_late {
+            self.has_all_sends = false;
+            return false;
+        } else if !std::mem::replace(&mut self.has_all_sends, true) {
+            self.list_sends(state);
+        }
+        let stopping = &self.vat.stopping;
+        let is_done = match self.extent.tenure() {
+            // The gates end with the move.
+            Some(_) if self.vat.has_stopped_work() => stopping.has_committed.load(SeqCst),
+            _ => state.have_started(&mut self.sends),
+        };
+        if is_done || is_late {
+            stopping.has_committed.fetch_or(self.extent.is_stop(), SeqCst);
+            self.outcome = Some(Progress::Done);
+        }
+        false
+    }
+}
+
+impl Drop for Drain {
+    fn drop(&mut self) {
+        self.vat.lock().host.end_drains(|scope| scope.id == self.id && scope.step != Step::Cut);
+    }
+}
+
+impl Tables {
+    /// Has the messages that those have held looked at again.
+    pub(super) fn end_drains(&mut self, is_over: impl Fn(&Scope) -> bool) {
+        let ended = self.drains.extract_if(.., |scope| is_over(scope)).count();
+        if ended > 0 {
+            self.owed.tokens.rounds.drains.fetch_sub(ended, SeqCst);
+            self.end_cuts();
+        }
+    }
+
+    fn live_peer(&self, peer: PeerId) -> Option<Arc<Peer>> {
+        self.tenants.get(peer.0 as usize)?.as_ref()?.peer.upgrade()
+    }
+}

@@ -1,0 +1,9 @@
+//! The books that a drain reads, which messages and turns keep as they go.
+
+mod callbacks;
+mod scope;
+mod token;
+
+pub(crate) use self::callbacks::{Callbacks, Given, count_down};
+pub(crate) use self::scope::{Extent, LONGEST_CHAIN, PATIENCE, Scope, Step, Streak};
+pub(crate) use self::token::{Cause, Promised, Reach, Rounds, Token, Tokens};

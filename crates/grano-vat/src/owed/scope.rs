@@ -1,0 +1,102 @@
+//! Whose work a drain waits for, and how far it has got.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU8, AtomicU32};
+use std::time::Duration;
+
+use grano_proto::{PeerId, moving, shutting_down};
+use grano_wire::Error;
+
+use super::token::Reach;
+use crate::tenure::Tenure;
+
+/// A tenant that is behind for this long takes no new one-way messages. Tasks get as long in a hold.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
+/// A chain of more messages than this is taken for a circle, and a method that sends more for a loop, if time runs out.
+pub(crate) const LONGEST_CHAIN: u8 = 16;
+pub(crate) enum Extent {
+    /// All but the node's own peer, which carries the ledger's traffic.
+    Node { own: Option<PeerId> },
+    /// The tenants of one ledger, and whatever else is reached through its gates.
+    Ledger { tenure: Arc<Tenure>, tenants: BTreeSet<PeerId> },
+}
+
+impl Extent {
+    pub fn tenure(&self) -> Option<&Arc<Tenure>> {
+        match self {
+            Extent::Node { .. } => None,
+            Extent::Ledger { tenure, .. } => Some(tenure),
+        }
+    }
+
+    pub fn is_stop(&self) -> bool {
+        self.tenure().is_none()
+    }
+
+    pub fn has_moved(&self) -> bool {
+        self.tenure().is_some_and(|tenure| tenure.is_ended())
+    }
+
+    /// Whether all of this tenant's work counts. `None` is the program outside any peer.
+    pub fn has(&self, peer: Option<PeerId>) -> bool {
+        match self {
+            Extent::Node { own } => peer.is_none() || peer != *own,
+            Extent::Ledger { tenants, .. } => peer.is_some_and(|peer| tenants.contains(&peer)),
+        }
+    }
+
+    /// Whether a stranger's work of this reach does.
+    pub fn is_within(&self, reach: Reach) -> bool {
+        self.tenure().is_some_and(|tenure| match reach {
+            Reach::Nobody => false,
+            Reach::Tenure(_) => reach == Reach::through(tenure),
+            Reach::Tenures | Reach::Promise => true,
+        })
+    }
+
+    pub fn refusal(&self) -> Error {
+        if self.is_stop() { shutting_down() } else { moving() }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Step {
+    CatchUp,
+    Hold,
+    Cut,
+}
+
+/// The part of a drain that messages are judged by. Times are on the clock of the node's queues.
+pub(crate) struct Scope {
+    /// The round that began with it, which no other drain's did.
+    pub id: u32,
+    pub extent: Arc<Extent>,
+    pub step: Step,
+    pub since: Duration,
+    pub began: Duration,
+    /// When its first try began.
+    pub first_began: Duration,
+    pub grace: Duration,
+    /// The tenants that have stayed behind, and how many holds each has spoiled.
+    pub laggards: BTreeMap<Option<PeerId>, u8>,
+    /// The tenants whose senders on other nodes are told to hold off.
+    pub warned: BTreeSet<PeerId>,
+}
+
+/// How many messages one method has sent during drains, and the second of the first.
+#[derive(Default)]
+pub(crate) struct Streak(AtomicU8, AtomicU32);
+
+impl Streak {
+    /// Counts one more, and returns whether the method has kept that up for longer than `limit`.
+    pub fn has_outlasted(&self, limit: Duration, now: Duration) -> bool {
+        let (sent, now) = (self.0.load(Relaxed), now.as_secs() as u32);
+        self.0.store(sent.saturating_add(1), Relaxed);
+        if sent == 0 {
+            self.1.store(now, Relaxed);
+        }
+        sent >= LONGEST_CHAIN && u64::from(now - self.1.load(Relaxed)) >= limit.as_secs()
+    }
+}

@@ -1,0 +1,118 @@
+//! The count of owed work: accepted one-way messages, and the messages that their methods send.
+//!
+//! Each holds a [`Token`] while it is queued, running, held for a save or waiting on a promise. Calls that somebody
+//! waits for hold none, and so cost nothing here.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicUsize};
+
+use parking_lot::Mutex;
+
+use crate::tenure::Tenure;
+
+/// One piece of owed work, until it is dropped.
+#[derive(Clone)]
+pub(crate) struct Token {
+    count: Arc<Count>,
+    /// How many messages lie between the first and this one.
+    pub hops: u8,
+}
+
+/// What a message inherits from the owed work that sends it. The default is that of the oldest work.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Cause {
+    pub round: u32,
+    pub hops: u8,
+}
+
+/// Its copies are the tokens of one tenant, round and reach.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Count {
+    /// A drain begins a new round, so that it can wait for earlier work while later work goes on.
+    pub round: u32,
+    pub reach: Reach,
+}
+
+/// Whose moves some work concerns, besides those of its own tenant.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Reach {
+    Nobody,
+    /// It came through a gate of the tenure at this address.
+    Tenure(usize),
+    /// Or through those of several.
+    Tenures,
+    /// It waits on a promise, which may settle on any object.
+    Promise,
+}
+
+/// One tenant's tokens.
+pub(crate) struct Tokens {
+    pub rounds: Arc<Rounds>,
+    counts: Mutex<Vec<Arc<Count>>>,
+}
+
+/// What a node's tenants share.
+#[derive(Default)]
+pub(crate) struct Rounds {
+    pub current: AtomicU32,
+    /// How many drains are under way.
+    pub drains: AtomicUsize,
+    /// Each [`Promised`] has a copy.
+    promised: Arc<()>,
+}
+
+/// The tokens of the messages on one promise. Piped ones count until it settles, since they may come back.
+pub(crate) struct Promised {
+    pub tokens: Vec<Token>,
+    _counted: Arc<()>,
+}
+
+impl Token {
+    #[inline]
+    pub fn cause(&self) -> Cause {
+        Cause { round: self.count.round, hops: self.hops.saturating_add(1) }
+    }
+}
+
+impl Reach {
+    #[inline]
+    pub fn through(tenure: &Arc<Tenure>) -> Reach {
+        Reach::Tenure(Arc::as_ptr(tenure).addr())
+    }
+}
+
+impl Tokens {
+    pub fn new(rounds: Arc<Rounds>) -> Tokens {
+        Tokens { rounds, counts: Mutex::default() }
+    }
+
+    #[inline]
+    pub fn token(&self, reach: Reach, cause: Option<Cause>) -> Token {
+        // Between two drains nothing is inherited, so that every old round ends.
+        let inherited = cause.filter(|_| self.rounds.drains.load(Relaxed) > 0).map(|cause| cause.round);
+        let wanted = Count { round: inherited.unwrap_or_else(|| self.rounds.current.load(SeqCst)), reach };
+        let mut counts = self.counts.lock();
+        let count = counts.iter().find(|count| ***count == wanted).cloned().unwrap_or_else(|| {
+            counts.retain(|count| Arc::strong_count(count) > 1);
+            counts.push_mut(Arc::new(wanted)).clone()
+        });
+        Token { count, hops: cause.unwrap_or_default().hops }
+    }
+
+    /// How many tokens there are of those that `is_meant`.
+    pub fn count(&self, is_meant: impl Fn(Count) -> bool) -> usize {
+        self.counts.lock().iter().filter(|it| is_meant(***it)).map(|it| Arc::strong_count(it) - 1).sum()
+    }
+
+    pub fn promised(&self) -> Promised {
+        Promised { tokens: Vec::new(), _counted: self.rounds.promised.clone() }
+    }
+}
+
+impl Rounds {
+    /// Whether any owed message waits on a promise.
+    pub fn has_promised(&self) -> bool {
+        Arc::strong_count(&self.promised) > 1
+    }
+}
