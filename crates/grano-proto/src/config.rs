@@ -116,6 +116,8 @@ pub struct Quotas {
     pub waiting_bytes: usize,
     /// The part of those that may wait for one other peer.
     pub waiting_bytes_per_session: usize,
+    /// Its tickets and saved references that descend from one root grant.
+    pub descendants: usize,
     /// A queue in which more than 64 messages have waited this long takes no more calls.
     pub queue_delay: Duration,
 }
@@ -132,6 +134,7 @@ impl Default for Quotas {
             inbox_bytes: 1 << 30,
             waiting_bytes: 1 << 30,
             waiting_bytes_per_session: 128 << 20,
+            descendants: 100_000,
             // At twice the capacity a queue grows to twice this, and must drain within 5 s.
             queue_delay: Duration::from_millis(1750),
         }

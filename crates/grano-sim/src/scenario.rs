@@ -158,6 +158,7 @@ impl Run {
                         waiting_bytes: 20 * bytes,
                         waiting_bytes_per_session: 10 * bytes,
                         queue_delay: Duration::from_millis(100),
+                        ..Quotas::default()
                     };
                 }
                 config

@@ -168,6 +168,11 @@ impl Gate {
         self.held.is_some()
     }
 
+    /// What its maker calls it, if that is another node.
+    pub fn held_as(&self) -> Option<GateName> {
+        self.held.as_ref().and(self.name.get()).map(|(name, _)| *name)
+    }
+
     /// False while another node's gate waits for its maker's word.
     pub(crate) fn is_answered(&self) -> bool {
         self.held.as_ref().is_none_or(|held| held.own.has_begun())
@@ -235,19 +240,14 @@ impl Gate {
         self.expires.has_passed(now) || self.spec.parents.row().is_some_and(|row| row.expires.has_passed(now))
     }
 
-    /// Whether a turn is starting through it, or another node may have it open.
-    pub fn is_in_use(&self) -> bool {
-        let mut is_in_use = false;
-        self.visit_rows(|row| {
-            is_in_use |= row.is_in_use();
-            !is_in_use
-        });
-        is_in_use
-    }
-
     /// Whether [`Gate::close`] was called, on it or on an ancestor.
     pub fn is_closed(&self) -> bool {
         self.closing.get().is_some() || self.spec.parents.row().is_some_and(Row::is_closed)
+    }
+
+    /// Whether it was called on this very gate.
+    pub fn is_closed_itself(&self) -> bool {
+        self.closing.get().is_some()
     }
 
     /// After [`Gate::close`], waits until every turn that was cleared before it has started, on any node.
@@ -525,7 +525,7 @@ impl Gates {
     /// Why no message may pass, if one of the gates has closed, expired, lapsed or lost its ledger.
     /// The first reason that is found stands, so what has broken does not later say that it was revoked.
     #[inline]
-    pub(crate) fn failure(&self, now: Time) -> Option<Error> {
+    pub fn failure(&self, now: Time) -> Option<Error> {
         let row = self.row()?;
         let why = if row.is_closed() {
             return row.reason.get().cloned();
@@ -536,6 +536,11 @@ impl Gates {
             row.tenures().find_map(|tenure| tenure.failure()).or_else(lapse)?
         };
         Some(row.reason.get_or_init(|| why).clone())
+    }
+
+    /// That failure, if one of the gates has been closed.
+    pub fn closing(&self) -> Option<Error> {
+        self.row().filter(|row| row.is_closed())?.reason.get().cloned()
     }
 
     /// Whether any of its gates gives access that can be taken back, as opposed to keeping an object in order.

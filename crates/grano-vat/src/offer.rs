@@ -17,7 +17,12 @@ impl Membrane {
     /// `import`, which was behind `guard`, as it is after gaining `gates`.
     pub fn offer(&self, import: &Cap, guard: &Gates, gates: Gates, is_echo: bool) -> Result<Cap> {
         mark("another node's object went out through a membrane");
-        let innermost = gates.innermost();
+        // A maker closes a gate when an ancestor closes. But if it only holds that ancestor, the host would hear a
+        // term later than the revoker allows for. So the host holds that one too, from its own maker.
+        let mut innermost = gates.innermost();
+        let held =
+            gates.iter().filter(|gate| gate.is_held() && !innermost.iter().any(|it| Arc::ptr_eq(it, gate)));
+        innermost.extend(held.collect::<Vec<_>>());
         if innermost.len() > MAX_NAMED_GATES {
             return Err(Error::overloaded(format_args!(
                 "another node's object can go out through {MAX_NAMED_GATES} unrelated grants at most at once"
@@ -85,7 +90,8 @@ impl Vat {
         (name, Box::new((listing, keepsake)))
     }
 
-    pub(crate) fn gate_named(&self, name: GateName) -> Option<Arc<Gate>> {
+    /// The gate that goes by this name here, while it is in use.
+    pub fn gate_named(&self, name: GateName) -> Option<Arc<Gate>> {
         self.gate_names.lock().get(&name).and_then(Weak::upgrade)
     }
 }

@@ -100,8 +100,6 @@ impl Authority {
     }
 
     /// A new saved object, by the ticket that a method mints, short of that ticket's own grant.
-    ///
-    /// Under another node's gate that mint is meant to fail, and a ticket that it makes all the same is held to this.
     pub fn minted(&self, object: Id, is_outright: bool) -> Self {
         let inner = if is_outright { self.given(object) } else { self.returned(object) };
         Self { is_saved: true, way: Way::Minted, ..inner }

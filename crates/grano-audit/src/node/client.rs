@@ -252,7 +252,7 @@ async fn sublet(parent: Pass) {
         (0..2, _) => minter.cell.issue(minter.authority.minted(new_id(), is_outright), is_outright),
         _ => minter.cell.sublet(parent.authority),
     };
-    // This fails whenever the parent is closed or another node's, or the ticket could outlast it, so a failure is no trouble.
+    // This fails whenever the parent is closed or out of reach, or the ticket could outlast it, so a failure is no trouble.
     if let Ok(pass) = minted.await {
         spread(pass);
     }

@@ -42,6 +42,8 @@ pub async fn run(args: Args) -> Result<()> {
     let node = Node::builder()
         .key(key(args.index))
         .data_dir(&args.data)
+        // One ticket mints them all.
+        .quotas(grano::Quotas { descendants: usize::MAX, ..Default::default() })
         .keepers(others.clone())
         .keeps_for(others)
         .takeover(!args.no_takeover)

@@ -1,4 +1,5 @@
-//! A peer's root object, which anyone may call, and which opens tickets. At a keeper it also revokes for the home.
+//! A peer's root object, which anyone may call, and which opens tickets and lends parents' gates.
+//! At a keeper it also revokes for the home.
 
 use std::sync::Arc;
 
@@ -8,10 +9,10 @@ use super::group::Tenant;
 use super::node_bootstrap::{arguments, fixed};
 use super::term::moved;
 use crate::codec;
-use crate::tickets::requests::{OPEN, OPEN_HERE, REVOKE};
+use crate::tickets::requests::{OPEN, OPEN_HERE, PARENT, REVOKE, is_unserved};
 use crate::tickets::{GrantId, Secret};
 
-const METHODS: [&str; 3] = [OPEN, OPEN_HERE, REVOKE];
+const METHODS: [&str; 4] = [OPEN, OPEN_HERE, PARENT, REVOKE];
 
 pub(super) fn install(peer: &Arc<grano_vat::Peer>, tenant: Arc<Tenant>) {
     peer.set_root(peer.host(Box::new(Bootstrap(tenant))));
@@ -20,18 +21,24 @@ pub(super) fn install(peer: &Arc<grano_vat::Peer>, tenant: Arc<Tenant>) {
 struct Bootstrap(Arc<Tenant>);
 
 impl Bootstrap {
-    async fn open(&self, call: Payload) -> Result<Cap> {
+    /// Answers a call that shows a secret.
+    async fn open(&self, method: &str, call: Payload) -> Result<Cap> {
         let [secret] = arguments(&call)?;
         let secret = Secret(fixed(secret)?);
         let term = self.0.group.leased().ok_or_else(moved)?;
-        let opened = self.0.open(&term, &secret).await;
+        let opened = match method {
+            PARENT => self.0.lender(&term, &secret).await,
+            _ => self.0.open(&term, &secret).await,
+        };
         // Without the lease, even a refusal may be out of date.
         if self.0.group.is_leased(&term) { opened } else { Err(moved()) }
     }
 
     async fn open_here(&self, call: Payload) -> Result<Cap> {
-        match self.open(call.clone()).await {
-            Err(error) if error.is_broken() && self.0.group.outlast_lapse().await => self.open(call).await,
+        match self.open(OPEN, call.clone()).await {
+            Err(error) if is_unserved(&error) && self.0.group.outlast_lapse().await => {
+                self.open(OPEN, call).await
+            }
             opened => opened,
         }
     }
@@ -60,7 +67,9 @@ impl Servant for Bootstrap {
         Box::pin(async move {
             call.responder.reply(match METHODS[call.method as usize] {
                 OPEN_HERE if is_from_here => self.open_here(call.payload).await.map(Payload::of_cap),
-                OPEN | OPEN_HERE => self.open(call.payload).await.map(Payload::of_cap),
+                method @ (OPEN | OPEN_HERE | PARENT) => {
+                    self.open(method, call.payload).await.map(Payload::of_cap)
+                }
                 _ => self.revoke(is_from_home, call.payload).await.and_then(|found| codec::encode(&found)),
             });
         })

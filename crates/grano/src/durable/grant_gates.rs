@@ -60,6 +60,14 @@ struct Row {
     unindexed: Option<Box<ObjectName>>,
     expiry: Option<SystemTime>,
     gate: Weak<Gate>,
+    /// Those that it has replaced, which had failed with no revocation. Other nodes may not have heard yet.
+    earlier: Vec<Weak<Gate>>,
+}
+
+impl Row {
+    fn gates(&self) -> impl Iterator<Item = Arc<Gate>> {
+        self.earlier.iter().chain([&self.gate]).filter_map(Weak::upgrade)
+    }
 }
 
 pub(super) fn orphaned() -> Error {
@@ -83,15 +91,25 @@ impl GrantGates {
         self.rows.lock().get(&id)?.gate.upgrade()
     }
 
-    /// For a grant that has no gate in use, under its host's [lock](super::term::Memory::grants).
+    /// That gate, and those that it has replaced. A revocation must wait for them all.
+    pub fn all(&self, id: GrantId) -> Vec<Arc<Gate>> {
+        self.rows.lock().get(&id).into_iter().flat_map(Row::gates).collect()
+    }
+
+    /// For a grant that has no gate fit for use, under its host's [lock](super::term::Memory::grants).
     pub fn insert(
         &self,
         GrantKey { host, id }: GrantKey,
         instance: Option<u128>,
         gate: Arc<Gate>,
     ) -> Arc<Gate> {
-        let row = Row { host, instance, unindexed: None, expiry: None, gate: Arc::downgrade(&gate) };
-        self.rows.lock().insert(id, row);
+        let mut rows = self.rows.lock();
+        let earlier = rows.remove(&id).into_iter().flat_map(|row| row.earlier.into_iter().chain([row.gate]));
+        let earlier = earlier.filter(|gate| gate.strong_count() > 0).collect();
+        rows.insert(
+            id,
+            Row { host, instance, unindexed: None, expiry: None, gate: Arc::downgrade(&gate), earlier },
+        );
         gate
     }
 
@@ -119,7 +137,9 @@ impl GrantGates {
     pub fn grant_of(&self, gate: &Arc<Gate>) -> Option<GrantKey> {
         let id = GrantId::of_gate_tag(gate.spec().tag)?;
         let rows = self.rows.lock();
-        let row = rows.get(&id).filter(|row| row.gate.as_ptr() == Arc::as_ptr(gate))?;
+        let row = rows
+            .get(&id)
+            .filter(|row| row.earlier.iter().chain([&row.gate]).any(|it| it.as_ptr() == Arc::as_ptr(gate)))?;
         Some(GrantKey { host: row.host, id })
     }
 
@@ -164,18 +184,13 @@ impl GrantGates {
 
     /// The gates of one peer's grants.
     pub fn of_host(&self, host: PublicKey) -> Vec<Arc<Gate>> {
-        self.rows
-            .lock()
-            .values()
-            .filter(|row| row.host == host)
-            .filter_map(|row| row.gate.upgrade())
-            .collect()
+        self.rows.lock().values().filter(|row| row.host == host).flat_map(Row::gates).collect()
     }
 
     /// Forgets the gates that have been freed.
     pub fn sweep(&self) {
         let mut rows = self.rows.lock();
-        rows.retain(|_, row| row.gate.strong_count() > 0);
+        rows.retain(|_, row| row.earlier.iter().chain([&row.gate]).any(|gate| gate.strong_count() > 0));
         shrink(&mut rows);
     }
 }

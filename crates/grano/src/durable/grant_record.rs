@@ -1,4 +1,4 @@
-//! A grant in the ledger: its record, and its entries in the two indexes.
+//! A grant in the ledger: its record, and its entries in the indexes.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -6,6 +6,7 @@ use grano_ledger::Batch;
 use grano_vat::PublicKey;
 use serde::{Deserialize, Deserializer, Serialize};
 
+use super::grants::{RemoteParent, Root};
 use super::records::{self, ObjectName, Space};
 use crate::tickets::GrantId;
 
@@ -56,6 +57,12 @@ pub(super) struct GrantRecord {
     /// Its descendants end with its `instance`. In releases up to c7a24b3 they did not, and those go on working.
     #[serde(deserialize_with = "absent_in_old_records")]
     pub ends_descendants: bool,
+    /// The grants of other ledgers that it was minted under.
+    #[serde(deserialize_with = "absent_in_old_records")]
+    pub remote_parents: Vec<RemoteParent>,
+    /// Whose quota it counts against. A grant with none is a root.
+    #[serde(deserialize_with = "absent_in_old_records")]
+    pub root: Option<Root>,
 }
 
 /// postcard cannot tell that a record has ended, except by failing to read more.
@@ -79,7 +86,7 @@ impl GrantRecord {
         self.expiry().is_some_and(|expiry| expiry <= now)
     }
 
-    /// The parents of this grant of `host`.
+    /// The parents in this ledger of this grant of `host`.
     pub fn parents(&self, host: PublicKey) -> impl Iterator<Item = GrantKey> {
         let own = self.own_parents.iter().map(move |&id| (host, id));
         own.chain(self.foreign_parents.iter().copied()).map(|(host, id)| GrantKey { host, id: GrantId(id) })
@@ -101,6 +108,9 @@ impl GrantRecord {
 
     fn entries(&self, key: GrantKey, mut visit: impl FnMut(&[u8], &[u8])) {
         visit(&[&key.space().grants_of(&self.object)[..], &key.id.0].concat(), &[]);
+        if let Some(root) = &self.root {
+            visit(&[&key.space().descendants_of(root)[..], &key.id.0].concat(), &[]);
+        }
         for parent in self.parents(key.host) {
             let host = if parent.host == key.host { &[][..] } else { &key.host.0 };
             visit(&[&parent.children()[..], &key.id.0].concat(), host);

@@ -5,12 +5,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use grano_ledger::{Ledger, Member, MemberId, Transport};
+use grano_vat::wire::GateId;
 use grano_vat::{
     BoxFuture, Call, Cap, Error, ErrorKind, Method, Payload, Peer, PublicKey, Result, Servant, turn,
 };
 
 use super::group::Group;
-use super::{contact, peers, removal, stays};
+use super::{contact, grants, peers, removal, stays};
 use crate::codec;
 use crate::tickets::requests::{IS_REMOVED, SERVED_BY, request};
 
@@ -20,7 +21,8 @@ const BULK: &str = "bulk";
 const FORGET: &str = "forget";
 const RENEW: &str = "renew";
 const REMOVE: &str = "remove";
-const METHODS: [&str; 8] = [LEDGER, IS_REMOVED, ADDRESSES, SERVED_BY, BULK, FORGET, RENEW, REMOVE];
+const VOUCH: &str = "vouch";
+const METHODS: [&str; 9] = [LEDGER, IS_REMOVED, ADDRESSES, SERVED_BY, BULK, FORGET, RENEW, REMOVE, VOUCH];
 
 /// A longer message of the ledger goes to a second object. Messages to one object keep their order,
 /// so a heartbeat would wait behind it if the path had just become slow.
@@ -50,6 +52,11 @@ pub(super) fn remove_call(name: &str) -> Payload {
 /// From a keeper to the other members: it still delivers for these peers. See [`stays`].
 pub(super) fn renew_call(home: PublicKey, peers: &[PublicKey]) -> Payload {
     request(RENEW, &[&home.0, &peers.iter().flat_map(|peer| peer.0).collect::<Vec<_>>()])
+}
+
+/// From a holder of a gate to its maker. Replies the grant that it stands for, as a parent for another ledger.
+pub(super) fn vouch_call(gate: GateId) -> Payload {
+    request(VOUCH, &[&gate.0.to_le_bytes()])
 }
 
 struct NodeBootstrap {
@@ -103,6 +110,12 @@ impl NodeBootstrap {
         codec::encode(&stays::renew(group, keeper, &peers)?)
     }
 
+    async fn vouch(call: Payload) -> Result<Payload> {
+        let [gate] = arguments(&call)?;
+        let core = turn::peer().expect("methods run as their peer").vat().clone();
+        grants::answer_holder(&core, GateId(u64::from_le_bytes(fixed(gate)?))).await
+    }
+
     fn is_removed(&self, call: &Payload) -> Result<Payload> {
         let [home, peer] = arguments(call)?;
         let (home, peer) = (PublicKey(fixed(home)?), PublicKey(fixed(peer)?));
@@ -147,6 +160,7 @@ impl Servant for NodeBootstrap {
                 LEDGER => self.ledger(from, call.payload).await,
                 FORGET => self.forget(from, call.payload).await,
                 REMOVE => self.remove(from, call.payload).await,
+                VOUCH => Self::vouch(call.payload).await,
                 RENEW => self.renew(from, &call.payload),
                 ADDRESSES => self.addresses(&call.payload),
                 BULK => self.bulk.clone().map(Payload::of_cap).ok_or_else(malformed),

@@ -6,6 +6,7 @@
 //! | `d` peer `g` grant id | [`GrantRecord`](super::grant_record::GrantRecord) |
 //! | `d` peer `i` type `\0` key `\xff` grant id | nothing: that grant is for that object |
 //! | `d` peer `c` grant id, a child's id | nothing, or the child's host if that is another peer |
+//! | `d` peer `q` root, a grant's id | nothing: that grant counts against that root's quota |
 //! | `d` peer `o` type `\0` key | [`ObjectRecord`] |
 //! | `d` peer `s` type `\0` key `\xff` type `\0` key | nothing: the second object was restored on the first, and is not named after it |
 //! | `d` peer `r` table id, row hash | one row of a [`Table`](super::Table) |
@@ -23,6 +24,7 @@ use grano_vat::{Error, ErrorKind, PublicKey, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::grants::Root;
 use crate::tickets::GrantId;
 
 pub(super) const PEERS: &[u8] = b"p";
@@ -111,6 +113,10 @@ impl Space {
 
     pub fn children_of(&self, parent: GrantId) -> Vec<u8> {
         [self.all(), b"c", &parent.0].concat()
+    }
+
+    pub fn descendants_of(&self, root: &Root) -> Vec<u8> {
+        [self.all(), b"q", root].concat()
     }
 
     pub fn objects(&self) -> Vec<u8> {

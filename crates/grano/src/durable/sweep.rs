@@ -6,6 +6,7 @@ use std::time::Duration;
 use grano_ledger::Batch;
 use grano_vat::{Error, ErrorKind, Result};
 
+use super::grants::Stored;
 use super::group::{Group, Tenant};
 use super::objects::Loaded;
 use super::term::{LeaderTerm, PAGE};
@@ -93,27 +94,17 @@ fn ended() -> Error {
 }
 
 async fn delete_dead_grants(group: &Group, term: &Arc<LeaderTerm>) -> Result<()> {
-    for tenant in tenants(group) {
-        let mut dead = tenant.dead_grants(term);
-        loop {
-            let gates_of = term.clone();
-            let page = move || {
-                let mut batch = Batch::new();
-                for grant in dead.by_ref().take(PAGE) {
-                    let (key, record) = grant?;
-                    record.delete(key, &mut batch);
-                    // With its record gone, no revocation could close this.
-                    gates_of.gates.get(key.id).into_iter().for_each(|gate| gate.close(ended()));
-                }
-                Ok((batch, dead))
-            };
-            let batch;
-            (batch, dead) = group.services.blocking(page).await?;
-            if batch.is_empty() {
-                break;
-            }
-            term.write(batch)?.await?;
+    let delete = |dead: Vec<Stored>| async move {
+        let mut batch = Batch::new();
+        for (key, record) in dead {
+            record.delete(key, &mut batch);
+            // With its record gone, no revocation could close these.
+            term.gates.all(key.id).into_iter().for_each(|gate| gate.close(ended()));
         }
+        if batch.is_empty() { Ok(()) } else { term.write(batch)?.await }
+    };
+    for tenant in tenants(group) {
+        tenant.for_dead_grants(term, delete).await?;
     }
     Ok(())
 }
@@ -135,7 +126,7 @@ async fn delete(term: &LeaderTerm, mut keys: impl Iterator<Item = Result<Vec<u8>
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Node, Peer, Ticket};
+    use crate::{Node, Peer, Ref, Ticket};
 
     struct Thing;
 
@@ -167,6 +158,45 @@ mod tests {
         assert!(records()?.len() > standing.len());
         delete_dead_grants(&tenant.group, &term).await?;
         assert_eq!(records()?, standing);
+        Ok(())
+    }
+
+    #[derive(crate::Trace)]
+    struct Tray(Ref<Thing>);
+
+    #[crate::object]
+    impl Tray {
+        pub fn thing(&self) -> &Ref<Thing> {
+            &self.0
+        }
+    }
+
+    #[tokio::test]
+    async fn a_child_is_swept_only_on_the_word_of_its_parents_ledger() -> Result<()> {
+        let network = crate::testing::Network::new();
+        let start = || network.node(Node::builder().temporary().restore(|_| Ok(Thing)));
+        let nodes = [start().await?, start().await?];
+        let (carol, dave) = (nodes[0].peer("carol").await?, nodes[1].peer("dave").await?);
+        let tray =
+            carol.host(Tray(carol.open(dave.mint::<Thing>("thing").outright().await?.ticket()).await?));
+        let tenant = Tenant::of(&dave)?;
+        let term = tenant.serving().await?;
+        let records = || term.scan(tenant.space.all().to_vec()).collect::<Result<Vec<_>>>();
+        let (before, parent) = (records()?, carol.mint_for(&tray, "tray").outright().await?);
+        let child = carol.open::<Tray>(parent.ticket()).thing().share().await?;
+        carol.open::<Thing>(&child).share().await?;
+        let standing = records()?;
+        delete_dead_grants(&tenant.group, &term).await?;
+        assert_eq!(records()?, standing);
+
+        carol.revoke(parent.id()).await?;
+        network.cut(&carol, &dave);
+        delete_dead_grants(&tenant.group, &term).await?;
+        assert_eq!(records()?, standing);
+        network.heal();
+        dave.open::<Thing>(&child).await.unwrap_err();
+        delete_dead_grants(&tenant.group, &term).await?;
+        assert_eq!(records()?, before);
         Ok(())
     }
 }

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use super::admission::{Admission, Budget, Place};
 use super::foundations::Facets;
 use super::grant_gates::GrantGates;
+use super::grants::Shares;
 use super::ledger_error;
 use super::load_check::Findings;
 use super::objects::Loaded;
@@ -75,13 +76,14 @@ pub(super) struct Memory {
     pub grants: Mutex<HashMap<GrantId, (records::ObjectName, Arc<Gate>)>>,
     pub objects: Slots<records::ObjectName, Option<Loaded>>,
     pub facets: Facets,
+    pub shares: Shares,
     budget: Budget,
 }
 
 impl Default for Memory {
     fn default() -> Self {
-        let (grants, objects, facets) = Default::default();
-        Self { grants, objects, facets, budget: Budget::of_a_tenant() }
+        let (grants, objects, facets, shares) = Default::default();
+        Self { grants, objects, facets, shares, budget: Budget::of_a_tenant() }
     }
 }
 
@@ -209,6 +211,7 @@ impl LeaderTerm {
         for memory in memories {
             memory.objects.sweep(Loaded::age).await;
             memory.facets.sweep();
+            memory.shares.sweep().await;
         }
         self.gates.sweep();
     }

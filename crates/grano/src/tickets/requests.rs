@@ -1,6 +1,6 @@
 //! The calls that anyone may make without a reference: to a peer's root object, and to its node's.
 
-use grano_vat::Payload;
+use grano_vat::{Error, Payload};
 
 #[cfg(feature = "ledger")]
 use super::GrantId;
@@ -8,6 +8,9 @@ use super::ticket::{Secret, Ticket};
 
 pub const OPEN: &str = "open";
 pub const OPEN_HERE: &str = "open_here";
+/// Like an open, for a grant in another ledger that was minted under one of the host's.
+#[cfg(feature = "ledger")]
+pub const PARENT: &str = "parent";
 #[cfg(feature = "ledger")]
 pub const REVOKE: &str = "revoke";
 pub const IS_REMOVED: &str = "is_removed";
@@ -17,12 +20,15 @@ pub const SERVED_BY: &str = "served_by";
 pub const CLOSED: &str =
     "this ticket is closed until its host reopens it, because the host's data was restored or copied";
 
-/// The call that opens a ticket. Its reply is the reference.
-pub fn open_call(secret: &Secret) -> Payload {
-    request(OPEN, &[&secret.0])
+/// How the error starts with which a node that serves a ticket's host says that it cannot open the ticket now.
+pub const NO_PARENT: &str = "this was shared under a grant in another ledger, which cannot be reached";
+
+/// Whether an open that failed so may succeed at another of the ticket's nodes.
+pub fn is_unserved(error: &Error) -> bool {
+    error.is_broken() && !error.message().starts_with(NO_PARENT)
 }
 
-/// The same for a caller on that node who can ask no other, and so waits while the ledger's lease has lapsed.
+/// The call that opens a ticket, for a caller on that node who can ask no other, and so waits while the ledger's lease has lapsed.
 pub fn open_here_call(secret: &Secret) -> Payload {
     request(OPEN_HERE, &[&secret.0])
 }

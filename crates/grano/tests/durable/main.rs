@@ -16,6 +16,7 @@ mod objects;
 mod outages;
 mod output;
 mod panics;
+mod parents;
 mod paused;
 mod payments;
 mod peers;

@@ -276,7 +276,7 @@ async fn desk_of(cluster: &Cluster, carol: &Peer) -> Result<(Ref<Desk>, Ref<Doc>
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_ticket_minted_at_another_peers_object_ends_with_the_grant_or_is_not_minted() -> Result<()> {
+async fn a_ticket_minted_at_another_peers_object_ends_with_the_grant() -> Result<()> {
     let cluster = Cluster::in_memory(true).await;
     let (bob, carol) = (&cluster.alice, cluster.carol().await);
     let elsewhere = cluster.network().node(register(grano::Node::builder()).temporary()).await?;
@@ -289,10 +289,7 @@ async fn a_ticket_minted_at_another_peers_object_ends_with_the_grant_or_is_not_m
         let (tickets, gift) = ([doc.share().await, doc.share_read_only().await], doc.give().await?);
         carol.revoke(grant.id()).await?;
         for ticket in tickets {
-            match key {
-                "neighbour" => assert_refused(bob, &ticket?).await,
-                _ => assert!(ticket.unwrap_err().message().contains("another node's share")),
-            }
+            assert_refused(bob, &ticket?).await;
         }
         bob.open::<Doc>(&gift).read().await?;
         bob.open::<Doc>(&daves.share().await?).read().await?;

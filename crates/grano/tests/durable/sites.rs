@@ -8,8 +8,8 @@ use grano::testing::Network;
 use grano::{Contact, Node, NodeBuilder, Peer, SecretKey};
 use tempfile::TempDir;
 
-use crate::membranes;
 use crate::objects::{builder, eventually};
+use crate::{membranes, parents};
 
 /// What stays of a node between its starts: a key, an address and a folder.
 pub struct Site {
@@ -39,7 +39,7 @@ impl Site {
     }
 
     pub fn builder(&self) -> NodeBuilder {
-        membranes::register(builder()).key(self.key.clone()).data_dir(self.data())
+        parents::register(membranes::register(builder())).key(self.key.clone()).data_dir(self.data())
     }
 
     /// Starts it on its socket, with no keepers.

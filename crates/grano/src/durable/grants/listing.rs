@@ -1,12 +1,14 @@
 //! Listing a peer's grants, and telling those that can still open from those that cannot.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use grano_vat::Result;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::remote::RemoteParent;
 use crate::durable::grant_record::{GrantKey, GrantRecord};
 use crate::durable::group::Tenant;
 use crate::durable::kinds::Kind;
@@ -31,7 +33,7 @@ pub struct GrantInfo {
     pub type_name: String,
     /// That object's key.
     pub key: String,
-    /// When it ends by itself, or with the first of its ancestors to expire.
+    /// When it ends by itself, or with the first of its ancestors in this ledger to expire.
     pub expires: Option<SystemTime>,
     /// The grants that it was minted under, without their own ancestors. It ends with any of them.
     pub parents: Vec<GrantId>,
@@ -82,22 +84,78 @@ impl Peer {
     }
 
     /// Up to `limit` of the grants that `find` gives, leaving out those that have ended.
-    async fn standing<I: IntoIterator<Item = Result<Stored>>>(
+    async fn standing<I: IntoIterator<Item = Result<Stored>, IntoIter: Send + 'static>>(
         &self,
         limit: usize,
-        find: impl FnOnce(&Tenant, &Arc<LeaderTerm>) -> I + Send + 'static,
+        find: impl FnOnce(&Tenant, &Arc<LeaderTerm>) -> I,
     ) -> Result<Vec<GrantInfo>> {
         let tenant = Tenant::of(self)?;
-        let (term, services) = (tenant.serving().await?, tenant.group.services.clone());
-        let listing = move || {
-            let grants = find(&tenant, &term).into_iter();
-            let mut standing = Standing::new(tenant, term);
-            grants
-                .filter_map(|grant| grant.and_then(|it| standing.describe(it)).transpose())
-                .take(limit)
-                .collect()
+        let term = tenant.serving().await?;
+        let mut grants = find(&tenant, &term).into_iter();
+        let next = move |standing: &mut Standing| {
+            grants.find_map(|grant| grant.and_then(|it| standing.describe(it)).transpose()).transpose()
         };
-        services.blocking(listing).await
+        Listing::new(tenant, term, next).page(limit).await
+    }
+}
+
+/// Something of a grant that stands as far as this ledger knows, with its ancestors in others.
+pub(super) type Unchecked<T> = (T, Remote);
+
+type Remote = Arc<[RemoteParent]>;
+
+type Next<T> = dyn FnMut(&mut Standing) -> Result<Option<Unchecked<T>>> + Send;
+
+/// Reads grants off the async threads, and then asks other ledgers about their ancestors.
+pub(super) struct Listing<T> {
+    tenant: Arc<Tenant>,
+    source: Arc<Mutex<(Standing, Box<Next<T>>)>>,
+    has_ended: HashMap<RemoteParent, bool>,
+}
+
+impl<T: Send + 'static> Listing<T> {
+    pub fn new(
+        tenant: Arc<Tenant>,
+        term: Arc<LeaderTerm>,
+        next: impl FnMut(&mut Standing) -> Result<Option<Unchecked<T>>> + Send + 'static,
+    ) -> Self {
+        let source =
+            Arc::new(Mutex::new((Standing::new(tenant.clone(), term), Box::new(next) as Box<Next<T>>)));
+        Self { tenant, source, has_ended: HashMap::new() }
+    }
+
+    /// Up to `limit` more that stand.
+    pub async fn page(&mut self, limit: usize) -> Result<Vec<T>> {
+        let mut page = Vec::new();
+        loop {
+            let wanted = limit - page.len();
+            let found = self.next(wanted).await?;
+            let is_last = found.len() < wanted;
+            page.extend(found.into_iter().filter_map(|(item, stands)| stands.then_some(item)));
+            if is_last || page.len() == limit {
+                return Ok(page);
+            }
+        }
+    }
+
+    /// Up to `limit` more, each with whether its ancestors in other ledgers stand.
+    pub async fn next(&mut self, limit: usize) -> Result<Vec<(T, bool)>> {
+        let source = self.source.clone();
+        let reading = move || {
+            let (standing, next) = &mut *source.lock();
+            std::iter::from_fn(|| next(standing).transpose()).take(limit).collect::<Result<Vec<_>>>()
+        };
+        let found = self.tenant.services().blocking(reading).await?;
+        if self.has_ended.len() >= REMEMBERED {
+            self.has_ended.clear();
+        }
+        let ancestors = found.iter().flat_map(|(_, remote)| remote.iter());
+        let unasked: HashSet<_> = ancestors.filter(|it| !self.has_ended.contains_key(it)).cloned().collect();
+        if !unasked.is_empty() {
+            self.has_ended.extend(self.tenant.ask_parents(unasked.into_iter().collect()).await?);
+        }
+        let stand = |remote: Remote| remote.iter().all(|it| !self.has_ended[it]);
+        Ok(found.into_iter().map(|(item, remote)| (item, stand(remote))).collect())
     }
 }
 
@@ -122,34 +180,62 @@ impl Tenant {
         })
     }
 
-    /// The records of the grants that can never open again.
-    pub fn dead_grants(
+    /// Gives `delete` the records of the grants that can never open again, a page at a time.
+    pub async fn for_dead_grants<F: Future<Output = Result<()>>>(
         self: &Arc<Self>,
         term: &Arc<LeaderTerm>,
-    ) -> impl Iterator<Item = Result<Stored>> + use<> {
-        let mut standing = Standing::new(self.clone(), term.clone());
-        let mut if_dead = move |grant: Stored| Ok((!standing.stands(&grant)?).then_some(grant));
-        self.all_grants(term, None, PAGE).filter_map(move |grant| grant.and_then(&mut if_dead).transpose())
-    }
-}
-
-/// What a grant that stands has from its own record, and from its ancestors'.
-#[derive(Clone, Copy)]
-struct Life {
-    expires: Option<SystemTime>,
-    closed: bool,
-}
-
-impl Life {
-    fn under(self, parent: Self) -> Self {
-        Self {
-            expires: self.expires.into_iter().chain(parent.expires).min(),
-            closed: self.closed || parent.closed,
+        delete: impl Fn(Vec<Stored>) -> F,
+    ) -> Result<()> {
+        let mut grants = self.all_grants(term, None, PAGE);
+        let next = move |standing: &mut Standing| {
+            let mut if_in_doubt = |grant: Stored| {
+                Ok(match standing.life(&grant)? {
+                    Some(life) if life.remote.is_empty() => None,
+                    Some(life) => Some(((grant, true), life.remote)),
+                    None => Some(((grant, false), Remote::default())),
+                })
+            };
+            grants
+                .by_ref()
+                .map(|grant| grant.and_then(&mut if_in_doubt))
+                .find_map(Result::transpose)
+                .transpose()
+        };
+        let mut listing = Listing::new(self.clone(), term.clone(), next);
+        loop {
+            let page = listing.next(PAGE).await?;
+            if page.is_empty() {
+                return Ok(());
+            }
+            let dead = page.into_iter().filter(|((_, here), elsewhere)| !(*here && *elsewhere));
+            delete(dead.map(|((grant, _), _)| grant).collect()).await?;
         }
     }
 }
 
-/// Finds out which grants stand. One does not once it has expired, or lost an ancestor or its object.
+/// What a grant that stands has from its own record, and from its ancestors'.
+#[derive(Clone)]
+struct Life {
+    expires: Option<SystemTime>,
+    closed: bool,
+    remote: Remote,
+}
+
+impl Life {
+    fn under(self, parent: &Self) -> Self {
+        let inherited = parent.remote.iter().filter(|it| !self.remote.contains(it));
+        Self {
+            expires: self.expires.into_iter().chain(parent.expires).min(),
+            closed: self.closed || parent.closed,
+            remote: match self.remote.is_empty() {
+                true => parent.remote.clone(),
+                false => self.remote.iter().chain(inherited).cloned().collect(),
+            },
+        }
+    }
+}
+
+/// Finds out which grants stand, as far as this ledger knows. One does not once it has expired, or lost an ancestor or its object.
 pub(super) struct Standing {
     tenant: Arc<Tenant>,
     term: Arc<LeaderTerm>,
@@ -167,8 +253,8 @@ impl Standing {
     }
 
     /// `None` unless it stands.
-    pub fn describe(&mut self, grant: Stored) -> Result<Option<GrantInfo>> {
-        let Some(Life { expires, closed }) = self.life(&grant)? else {
+    pub fn describe(&mut self, grant: Stored) -> Result<Option<Unchecked<GrantInfo>>> {
+        let Some(Life { expires, closed, remote }) = self.life(&grant)? else {
             self.skipped += 1;
             if self.skipped == CLUTTER {
                 self.term.cluttered.notify_one();
@@ -176,9 +262,10 @@ impl Standing {
             return Ok(None);
         };
         let (GrantKey { host, id }, record) = grant;
-        let parents = record.parents(host).map(|parent| parent.id).collect();
+        let parents = record.parents(host).map(|parent| parent.id);
+        let parents = parents.chain(record.remote_parents.iter().map(RemoteParent::id)).collect();
         let GrantRecord { object: ObjectName { type_name, key }, label, first_contact, .. } = record;
-        Ok(Some(GrantInfo { id, type_name, key, expires, parents, closed, label, first_contact }))
+        Ok(Some((GrantInfo { id, type_name, key, expires, parents, closed, label, first_contact }, remote)))
     }
 
     pub fn stands(&mut self, grant: &Stored) -> Result<bool> {
@@ -189,7 +276,7 @@ impl Standing {
         let mut life = self.own_life(record);
         for parent in record.parents(key.host) {
             let Some(parents) = self.life_of_ancestor(parent)? else { return Ok(None) };
-            life = life.under(parents);
+            life = life.under(&parents);
         }
         let stands = !self.has_expired(record)
             && self.is_hosted(*key)?
@@ -202,7 +289,11 @@ impl Standing {
     }
 
     fn own_life(&self, record: &GrantRecord) -> Life {
-        Life { expires: record.expiry(), closed: record.generation != self.term.generation }
+        Life {
+            expires: record.expiry(),
+            closed: record.generation != self.term.generation,
+            remote: record.remote_parents[..].into(),
+        }
     }
 
     /// A removed peer's records are deleted only later.
@@ -233,13 +324,13 @@ impl Standing {
                     let is_hosted = self.is_hosted(next)?;
                     let own = record
                         .filter(|it| is_hosted && !it.needed_instance().is_some_and(|it| self.is_lost(it)));
-                    let under = |life: Life, parent| Some(life.under(self.ancestors[parent]?));
+                    let under = |life: Life, parent| Some(life.under(self.ancestors[parent].as_ref()?));
                     let life = own.and_then(|own| parents.iter().try_fold(self.own_life(&own), under));
                     self.ancestors.insert(next, life);
                 }
             }
         }
-        Ok(self.ancestors[&key])
+        Ok(self.ancestors[&key].clone())
     }
 
     /// A deletion revokes the object's grants, but not in the first release, and a mint can cross it.

@@ -9,9 +9,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use grano_ledger::Batch;
-use grano_vat::{Cap, Error, ErrorKind, Gates, Result, turn};
+use grano_vat::{Cap, Contact, Error, ErrorKind, Gates, Result, turn};
 
-use super::{Access, parents};
+use super::Access;
 use crate::durable::contact;
 use crate::durable::grant_record::GrantRecord;
 use crate::durable::group::Tenant;
@@ -200,7 +200,11 @@ impl Request {
             check_hosted(&tenant, live)?;
             gates = gates.union(live.gates())?;
         }
-        let parents = parents::among(&term, &gates)?;
+        let parents = tenant.parents_among(&term, &gates).await?;
+        let place = match parents.local.is_empty() && parents.remote.is_empty() {
+            true => None,
+            false => Some(tenant.place(&term, &parents, &object).await?),
+        };
         let instance = match &live {
             Some(live) => bind(&tenant, &term, &object, live, gates.union(&came_through)?).await?,
             None => check_restorable(&tenant, &term, &object).map(|()| None)?,
@@ -211,7 +215,8 @@ impl Request {
 
         let secret = Secret::random();
         let (id, proof) = secret.digest();
-        let (own, foreign): (Vec<_>, Vec<_>) = parents.into_iter().partition(|it| it.host == tenant.key);
+        let (own, foreign): (Vec<_>, Vec<_>) =
+            parents.local.into_iter().partition(|it| it.host == tenant.key);
         let record = GrantRecord {
             proof,
             object,
@@ -223,16 +228,28 @@ impl Request {
             first_contact: self.first_contact,
             label: self.label,
             ends_descendants: true,
+            remote_parents: parents.remote,
+            root: place.as_ref().map(|place| place.root),
         };
         let mut batch = Batch::new();
         record.put(tenant.grant_key(id), &mut batch);
         record.index(tenant.grant_key(id), &mut batch);
         term.note_granting(&mut batch);
         let (writer, space) = (term.clone(), tenant.space);
-        services.finish(async move { writer.write_in_turn(space, batch).await }).await?;
+        services
+            .finish(async move { writer.write_in_turn(space, batch).await.map(|()| drop(place)) })
+            .await?;
 
-        let mut members = term.leadership.members();
-        // The ticket will outlast the wait for keepers that have yet to join.
+        let (home, keepers) = tenant.addresses(&term)?;
+        Ok(Grant { id, ticket: Ticket::new(tenant.key, secret, home, keepers.into_iter()) })
+    }
+}
+
+impl Tenant {
+    /// Where to look for this tenant from now on: its home, and that node's keepers.
+    pub(super) fn addresses(&self, term: &LeaderTerm) -> Result<(Contact, Vec<Contact>)> {
+        let (services, mut members) = (self.services(), term.leadership.members());
+        // A ticket will outlast the wait for keepers that have yet to join.
         if members.len() == 1 {
             members.extend(services.ledger.keepers());
         }
@@ -242,7 +259,7 @@ impl Request {
             false => node,
         });
         let home = nodes.next().ok_or_else(|| Error::failed("the ledger has no members"))?;
-        Ok(Grant { id, ticket: Ticket::new(tenant.key, secret, home, nodes) })
+        Ok((home, nodes.collect()))
     }
 }
 

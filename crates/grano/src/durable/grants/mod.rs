@@ -1,7 +1,7 @@
 //! Grants: minting, opening, listing and revoking them.
 //!
 //! A grant records only the grants that it was minted under, its *parents*. It stands while they all do, so a
-//! revocation is one write however many descendants it has.
+//! revocation is one write however many descendants it has. A parent may be in [another ledger](remote).
 
 mod access;
 mod away;
@@ -10,6 +10,8 @@ mod listing;
 mod mint;
 mod open;
 mod parents;
+mod quota;
+mod remote;
 mod reopen;
 mod revoke;
 mod tree;
@@ -18,6 +20,23 @@ mod upgrade;
 pub use self::access::{Access, access};
 pub(super) use self::facets::{deleted, resume_deletions};
 pub use self::listing::GrantInfo;
+pub(super) use self::listing::Stored;
 pub use self::mint::{Decided, Grant, Mint, Undecided};
+pub(super) use self::quota::Root;
+pub(super) use self::remote::{RemoteParent, answer_holder};
 pub use self::tree::{GrantTree, GrantTreeEntry};
 pub(super) use self::upgrade::bring_up_to_date;
+
+/// What a tenant's grants keep in memory during a term, besides their gates.
+#[derive(Default)]
+pub(super) struct Shares {
+    held: remote::HeldParents,
+    descendants: quota::Descendants,
+}
+
+impl Shares {
+    pub async fn sweep(&self) {
+        self.held.sweep();
+        self.descendants.sweep().await;
+    }
+}

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use grano_vat::{Cap, Error, ErrorKind, Gate, GateSpec, Gates, Result};
 
 use super::listing::{self, Standing};
+use super::remote::RemoteParent;
 use crate::durable::foundations::NOT_YET;
 use crate::durable::grant_gates::orphaned;
 use crate::durable::grant_record::{GrantKey, GrantRecord};
@@ -18,9 +19,10 @@ use crate::tickets::requests::CLOSED;
 enum Attempt {
     Done(Arc<Gate>),
     Needs(Vec<GrantKey>),
+    Asks(RemoteParent),
 }
 
-fn unknown() -> Error {
+pub(super) fn unknown() -> Error {
     let why = "the host does not know this ticket: it was revoked, has expired or was never minted";
     Error::new(ErrorKind::Refused, why)
 }
@@ -28,22 +30,13 @@ fn unknown() -> Error {
 impl Tenant {
     /// The reference that a ticket's secret stands for.
     pub async fn open(self: &Arc<Self>, term: &Arc<LeaderTerm>, secret: &Secret) -> Result<Cap> {
-        let (key, record, gate) = self.check(term, secret)?;
-        if gate.is_closed() {
-            return Err(self.refusal(term, key).await?);
-        }
-        let instances = &self.services().instances;
-        if !term.gates.instances(&gate.spec().parents).into_iter().all(|it| instances.has(it)) {
-            // A keeper cannot tell whether the home still has it.
-            let is_final = term.is_at_home(&self.services().core);
-            if is_final {
+        let (key, record) = self.check(term, secret)?;
+        let gate = self.open_gate(term, key).await?;
+        if let Err(lost) = self.check_instances(term, &gate.spec().parents) {
+            if lost.kind() == ErrorKind::Refused {
                 gate.close(orphaned());
             }
-            let kind = if is_final { ErrorKind::Refused } else { ErrorKind::Failed };
-            return Err(Error::new(
-                kind,
-                "this ticket was minted under one whose object is no longer in memory",
-            ));
+            return Err(lost);
         }
         self.check_old_facets(term, &gate.spec().parents).await?;
         match self.granted(term, &record).await {
@@ -52,6 +45,37 @@ impl Tenant {
             Err(error) if error.message().ends_with(NOT_YET) => Err(Error::failed(error.message())),
             object => object?.through(&gate),
         }
+    }
+
+    /// The gates of a grant, if a child of it may open.
+    pub(super) async fn gates_for_child(
+        self: &Arc<Self>,
+        term: &Arc<LeaderTerm>,
+        key: GrantKey,
+    ) -> Result<Gates> {
+        let gates = Gates::default().with(&self.open_gate(term, key).await?)?;
+        self.check_instances(term, &gates)?;
+        self.check_old_facets(term, &gates).await?;
+        Ok(gates)
+    }
+
+    async fn open_gate(self: &Arc<Self>, term: &Arc<LeaderTerm>, key: GrantKey) -> Result<Arc<Gate>> {
+        term.gates.follow_wall_clock(&self.services().core);
+        let gate = self.gate(term, key).await?;
+        if gate.is_closed() {
+            return Err(self.refusal(term, key).await?);
+        }
+        Ok(gate)
+    }
+
+    fn check_instances(&self, term: &LeaderTerm, ancestors: &Gates) -> Result<()> {
+        let services = self.services();
+        if term.gates.instances(ancestors).into_iter().all(|it| services.instances.has(it)) {
+            return Ok(());
+        }
+        // A keeper cannot tell whether the home still has it.
+        let kind = if term.is_at_home(&services.core) { ErrorKind::Refused } else { ErrorKind::Failed };
+        Err(Error::new(kind, "this ticket was minted under one whose object is no longer in memory"))
     }
 
     /// For a grant whose gate has closed. A refusal is final, so it waits until the revocation is saved.
@@ -68,32 +92,31 @@ impl Tenant {
         })
     }
 
-    fn check(&self, term: &LeaderTerm, secret: &Secret) -> Result<(GrantKey, GrantRecord, Arc<Gate>)> {
+    fn check(&self, term: &LeaderTerm, secret: &Secret) -> Result<(GrantKey, GrantRecord)> {
         let (id, proof) = secret.digest();
-        let key = self.grant_key(id);
+        let (key, date) = (self.grant_key(id), self.services().core.date());
         // Both sides are hashes, so the time that this takes tells nothing of the secret.
-        let record =
-            term.read::<GrantRecord>(&key.record())?.filter(|it| it.proof == proof).ok_or_else(unknown)?;
-        term.gates.follow_wall_clock(&self.services().core);
-        let gate = self.gate(term, key)?;
-        if record.is_expired(self.services().core.date()) {
-            return Err(unknown());
-        }
-        Ok((key, record, gate))
+        let record = term.read::<GrantRecord>(&key.record())?.filter(|it| it.proof == proof);
+        Ok((key, record.filter(|it| !it.is_expired(date)).ok_or_else(unknown)?))
     }
 
-    /// A grant's gate. Only the ancestors that have none in use are read.
-    fn gate(&self, term: &LeaderTerm, key: GrantKey) -> Result<Arc<Gate>> {
-        let (mut made, mut wanted) = (HashMap::new(), vec![key]);
+    /// A grant's gate. Only the ancestors that have none in use are read, or asked for.
+    async fn gate(&self, term: &LeaderTerm, key: GrantKey) -> Result<Arc<Gate>> {
+        let (mut made, mut held, mut wanted) = (HashMap::new(), HashMap::new(), vec![key]);
         loop {
             let next = *wanted.last().expect("the first one returns");
-            match self.try_gate(term, next, &made)? {
+            match self.try_gate(term, next, &made, &held)? {
                 Attempt::Done(gate) if next == key => return Ok(gate),
                 Attempt::Done(gate) => {
                     made.insert(next, gate);
                     wanted.pop();
                 }
                 Attempt::Needs(parents) => wanted.extend(parents),
+                // One at a time: each may ask the others in turn, and finds their gates in use if they are held here.
+                Attempt::Asks(parent) => {
+                    let gates = self.hold(term, &parent).await?;
+                    held.insert(parent, gates);
+                }
             }
         }
     }
@@ -103,15 +126,13 @@ impl Tenant {
         term: &LeaderTerm,
         key: GrantKey,
         made: &HashMap<GrantKey, Arc<Gate>>,
+        held: &HashMap<RemoteParent, Gates>,
     ) -> Result<Attempt> {
         let memory = term.memory(key.space());
         // Locked before the read: a revocation either finds the gate made here, or has left a
         // closed one, or has already removed the record.
         let _lock = memory.grants.lock();
-        let old = term.gates.get(key.id);
-        // One that has expired stays so, but its grant stands again if the wall clock has been put back.
-        let is_spent = |gate: &Gate| gate.has_expired(self.services().core.now()) && !gate.is_closed();
-        if let Some(gate) = old.clone().filter(|gate| !is_spent(gate)) {
+        if let Some(gate) = term.gates.get(key.id).filter(|gate| !self.is_outdated(term, gate)) {
             return Ok(Attempt::Done(gate));
         }
         let date = self.services().core.date();
@@ -124,23 +145,24 @@ impl Tenant {
         if !missing.is_empty() {
             return Ok(Attempt::Needs(missing));
         }
+        if let Some(parent) = record.remote_parents.iter().find(|parent| !held.contains_key(parent)) {
+            return Ok(Attempt::Asks(parent.clone()));
+        }
         // A removed peer's records are deleted only later. A removal after this check finds the parent's gate.
         for (host, _) in &record.foreign_parents {
             if term.has_removed(host)? {
                 return Err(unknown());
             }
         }
-        // A revocation would wait only for the new one.
-        if old.is_some_and(|gate| gate.is_in_use()) {
-            return Err(Error::not_delivered("the host's clock has just been put back: try again"));
-        }
 
+        let remote =
+            record.remote_parents.iter().try_fold(Gates::default(), |set, it| set.union(&held[it]))?;
         let gate = Gate::new(GateSpec {
             tenure: Some(term.tenure.clone()),
             expires: None,
             tag: key.id.gate_tag(),
             host: Some(key.host),
-            parents: record.parents(key.host).try_fold(Gates::default(), |set, it| set.with(&made[&it]))?,
+            parents: record.parents(key.host).try_fold(remote, |set, it| set.with(&made[&it]))?,
             is_membrane: !record.first_contact,
         });
         let gate = term.gates.insert(key, record.needed_instance(), gate);
@@ -151,5 +173,16 @@ impl Tenant {
             term.gates.set_unindexed(key.id, Some(record.object));
         }
         Ok(Attempt::Done(gate))
+    }
+
+    /// Whether a gate has failed though its grant may stand: the wall clock may have been put back since it expired,
+    /// and a parent's ledger may only have moved.
+    fn is_outdated(&self, term: &LeaderTerm, gate: &Gate) -> bool {
+        let (ancestors, now) = (&gate.spec().parents, self.services().core.now());
+        let is_remote = |it: &Arc<Gate>| {
+            it.is_held() || it.spec().tenure.as_ref().is_some_and(|tenure| !Arc::ptr_eq(tenure, &term.tenure))
+        };
+        let has_lost_parent = || ancestors.failure(now).is_some() && ancestors.iter().any(is_remote);
+        gate.has_expired(now) && !gate.is_closed() || has_lost_parent() && !gate.is_closed_itself()
     }
 }

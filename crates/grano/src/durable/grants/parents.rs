@@ -1,50 +1,63 @@
 //! Which grants a new one is minted under.
 
+use std::sync::Arc;
+
 use grano_vat::{Error, ErrorKind, Gate, Gates, MAX_GATES, Result};
 
+use super::remote::{self, RemoteParent};
 use crate::durable::grant_record::GrantKey;
+use crate::durable::group::Tenant;
 use crate::durable::term::LeaderTerm;
 
 /// It leaves room for the gates that an open and the application add.
 const MAX_ANCESTORS: usize = 1000;
 const _: () = assert!(MAX_ANCESTORS + 16 <= MAX_GATES);
 
-/// The grants that these gates stand for, except those that are another's ancestors.
-pub(super) fn among(term: &LeaderTerm, gates: &Gates) -> Result<Vec<GrantKey>> {
-    let invalid = |why: &str| Error::new(ErrorKind::Invalid, why.to_owned());
-    if gates.iter().filter(|gate| gate.spec().tag != 0).count() > MAX_ANCESTORS {
-        return Err(invalid(&format!("a grant can depend on {MAX_ANCESTORS} others at most")));
+/// The grants that some gates stand for, except those that are known to be another's ancestors.
+#[derive(Default)]
+pub(super) struct Parents {
+    pub local: Vec<GrantKey>,
+    pub remote: Vec<RemoteParent>,
+}
+
+impl Tenant {
+    pub(super) async fn parents_among(&self, term: &LeaderTerm, gates: &Gates) -> Result<Parents> {
+        if gates.iter().filter(|gate| gate.spec().tag != 0).count() > MAX_ANCESTORS {
+            let why = format!("a grant can depend on {MAX_ANCESTORS} others at most");
+            return Err(Error::new(ErrorKind::Invalid, why));
+        }
+        let mut parents = Parents::default();
+        for gate in gates.innermost().into_iter().map(Gate::original) {
+            if let Some(name) = gate.held_as() {
+                parents.remote.push(self.ask_maker(name).await?);
+                continue;
+            }
+            check(gate)?;
+            match term.gates.grant_of(gate) {
+                Some(key) => parents.local.push(key),
+                // A saved object's own gate, which every open adds again.
+                None if gate.spec().tag == 0 => {}
+                None => parents.remote.push(remote::vouch(&self.services().core, gate).await?),
+            }
+        }
+        Ok(parents)
     }
-    let mut parents = Vec::new();
-    for gate in gates.innermost().into_iter().map(Gate::original) {
-        if gate.is_held() {
-            return Err(invalid(
-                "this access came through another node's share, whose revocation could not end the ticket",
-            ));
-        }
-        let Some(tenure) = &gate.spec().tenure else {
-            return Err(invalid(
-                "this access is revocable only in memory, and a ticket minted under it would outlast a restart",
-            ));
-        };
-        if let Some(moved) = tenure.failure() {
-            return Err(moved);
-        }
-        if gate.spec().tag == 0 {
-            // A saved object's own gate, which every open adds again.
-            continue;
-        }
-        if gate.is_closed() {
-            return Err(Error::new(
-                ErrorKind::Revoked,
-                "the grant that this access came through was revoked",
-            ));
-        }
-        parents.push(term.gates.grant_of(gate).ok_or_else(|| {
-            invalid(
-                "this access came through a grant in another node's ledger, which could not end the ticket",
-            )
-        })?);
+}
+
+/// Whether anything that outlasts a restart can depend on this gate of this node.
+pub(super) fn check(gate: &Arc<Gate>) -> Result<()> {
+    let Some(tenure) = &gate.spec().tenure else {
+        let why =
+            "this access is revocable only in memory, and what is saved under it would outlast a restart";
+        return Err(Error::new(ErrorKind::Invalid, why));
+    };
+    if let Some(moved) = tenure.failure() {
+        return Err(moved);
     }
-    Ok(parents)
+    if gate.spec().tag == 0 || !gate.is_closed() {
+        return Ok(());
+    }
+    // An ancestor in another ledger also closes when that ledger moves.
+    let revoked = || Error::new(ErrorKind::Revoked, "the grant that this access came through was revoked");
+    Err(gate.spec().parents.closing().filter(Error::is_broken).unwrap_or_else(revoked))
 }

@@ -63,7 +63,9 @@ impl Tenant {
             let key = self.grant_key(id);
             let Some(record) = term.read::<GrantRecord>(&key.record())? else {
                 // Its revocation, or an ancestor's, may be waiting still. An id is public, so this closes nothing.
-                if let Some(gate) = term.gates.get(id).filter(|gate| term.gates.grant_of(gate) == Some(key)) {
+                for gate in
+                    term.gates.all(id).into_iter().filter(|gate| term.gates.grant_of(gate) == Some(key))
+                {
                     awaited.extend(gate.spec().parents.iter().chain([&gate]).cloned());
                 }
                 continue;
@@ -78,9 +80,11 @@ impl Tenant {
         for (key, object) in found {
             let new = || term.gates.insert(key, None, term.gate(key.id.gate_tag()));
             let gate = term.gates.get(key.id).unwrap_or_else(new);
-            turn::note_closing(&gate, &why);
-            gate.close(why.clone());
-            awaited.push(gate.clone());
+            for gate in term.gates.all(key.id) {
+                turn::note_closing(&gate, &why);
+                gate.close(why.clone());
+                awaited.push(gate);
+            }
             // The closed gate is held until the record has gone. Otherwise an open would make a new one.
             under_way.insert(key.id, (object, gate));
             closed.push(key.id);

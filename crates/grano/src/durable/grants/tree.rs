@@ -4,10 +4,8 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use grano_vat::{Error, PublicKey, Result};
-use parking_lot::Mutex;
 
-use super::listing::{self, GrantInfo, Standing, Stored};
-use crate::durable::Services;
+use super::listing::{self, GrantInfo, Listing, Standing, Stored, Unchecked};
 use crate::durable::grant_record::GrantKey;
 use crate::durable::group::Tenant;
 use crate::durable::records;
@@ -28,10 +26,7 @@ pub struct GrantTreeEntry {
 }
 
 /// A walk through grants and their descendants, from [`Peer::grant_tree`].
-pub struct GrantTree {
-    services: Arc<Services>,
-    walk: Arc<Mutex<Walk>>,
-}
+pub struct GrantTree(Listing<GrantTreeEntry>);
 
 impl Peer {
     /// A grant and all that were minted under it, each followed by its own. With no `root`, every grant of this peer.
@@ -39,28 +34,22 @@ impl Peer {
     /// A grant with several parents is shown under one of them. A root that does not stand gives an empty tree.
     pub async fn grant_tree(&self, root: Option<GrantId>) -> Result<GrantTree> {
         let tenant = Tenant::of(self)?;
-        let (term, services) = (tenant.serving().await?, tenant.group.services.clone());
+        let term = tenant.serving().await?;
         let is_root =
             |grant: &Result<Stored>| grant.as_ref().map_or(true, |(_, it)| it.own_parents.is_empty());
         let roots: Level = match root {
             Some(id) => Box::new(listing::read(&term, tenant.grant_key(id))?.into_iter().map(Ok)),
             None => Box::new(tenant.all_grants(&term, None, PAGE).filter(is_root)),
         };
-        let standing = Standing::new(tenant, term.clone());
-        let walk = Walk { term, standing, levels: vec![roots], shown: HashSet::new() };
-        Ok(GrantTree { services, walk: Arc::new(Mutex::new(walk)) })
+        let mut walk = Walk { term: term.clone(), levels: vec![roots], shown: HashSet::new() };
+        Ok(GrantTree(Listing::new(tenant, term, move |standing| walk.next(standing))))
     }
 }
 
 impl GrantTree {
     /// Up to `limit` more entries, or none at the end. Mints and revocations go on between pages.
     pub async fn next_page(&mut self, limit: usize) -> Result<Vec<GrantTreeEntry>> {
-        let walk = self.walk.clone();
-        let page = move || {
-            let mut walk = walk.lock();
-            std::iter::from_fn(|| walk.next().transpose()).take(limit).collect()
-        };
-        self.services.blocking(page).await
+        self.0.page(limit).await
     }
 }
 
@@ -69,14 +58,13 @@ type Level = Box<dyn Iterator<Item = Result<Stored>> + Send>;
 
 struct Walk {
     term: Arc<LeaderTerm>,
-    standing: Standing,
     levels: Vec<Level>,
     /// Only those that the walk could reach again.
     shown: HashSet<GrantId>,
 }
 
 impl Walk {
-    fn next(&mut self) -> Result<Option<GrantTreeEntry>> {
+    fn next(&mut self, standing: &mut Standing) -> Result<Option<Unchecked<GrantTreeEntry>>> {
         while let Some(level) = self.levels.last_mut() {
             let Some((key, record)) = level.next().transpose()? else {
                 self.levels.pop();
@@ -84,11 +72,11 @@ impl Walk {
             };
             let has_one_way_in = record.own_parents.len() <= 1 && record.foreign_parents.is_empty();
             if (has_one_way_in || self.shown.insert(key.id))
-                && let Some(grant) = self.standing.describe((key, record))?
+                && let Some((grant, remote)) = standing.describe((key, record))?
             {
                 let depth = self.levels.len() - 1;
                 self.levels.push(children(self.term.clone(), key));
-                return Ok(Some(GrantTreeEntry { depth, host: key.host, grant }));
+                return Ok(Some((GrantTreeEntry { depth, host: key.host, grant }, remote)));
             }
         }
         Ok(None)

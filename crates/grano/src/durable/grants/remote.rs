@@ -1,0 +1,234 @@
+//! Parents in other ledgers.
+//!
+//! A mint asks the node that made a gate to *vouch* for it, which writes nothing there. Each later open shows the
+//! answer to the parent's tenant, and holds the gates that it lends, as for any reference that was shared with it.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use grano_vat::wire::{GateId, GateName};
+use grano_vat::{
+    Call, Cap, Contact, Error, ErrorKind, Gate, Gates, Method, Payload, PublicKey, Result, Servant, Vat,
+};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::open::unknown;
+use super::parents;
+use crate::durable::group::Tenant;
+use crate::durable::node_bootstrap::vouch_call;
+use crate::durable::slots::shrink;
+use crate::durable::term::{LeaderTerm, moved};
+use crate::durable::{PATIENCE, records, task_error, within};
+use crate::tickets::requests::{NO_PARENT, PARENT, request};
+use crate::tickets::{GrantId, Secret, Ticket};
+use crate::{Peer, codec};
+
+/// The most that another node can make each grant's record take.
+const MAX_VOUCHER_BYTES: usize = 4096;
+
+/// How long a listing or a sweep waits for a parent's tenant, and for how many at once.
+const ASKING: Duration = Duration::from_secs(2);
+const AT_ONCE: usize = 64;
+
+/// A grant in another ledger, and where to ask for its gates.
+///
+/// It is another node's word, so only the whole of it names a parent: two may have one `id`, and one of them lie.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(in crate::durable) struct RemoteParent {
+    host: PublicKey,
+    id: [u8; 16],
+    /// An id is public, and whoever holds a gate can delay its revocation. This shows that it was held before.
+    seal: [u8; 16],
+    home: Address,
+    keepers: Vec<Address>,
+}
+
+type Address = (PublicKey, Vec<String>);
+
+impl RemoteParent {
+    pub fn id(&self) -> GrantId {
+        GrantId(self.id)
+    }
+
+    /// It opens nothing. It only lets the search for a ticket's host find this one's.
+    fn ticket(&self) -> Ticket {
+        let secret = Secret([self.id, self.seal].as_flattened().try_into().expect("two halves"));
+        let contact = |(key, hints): &Address| Contact { key: *key, hints: hints.clone() };
+        Ticket::new(self.host, secret, contact(&self.home), self.keepers.iter().map(contact))
+    }
+}
+
+fn seal(host: &Peer, id: GrantId) -> [u8; 16] {
+    let hash = blake3::keyed_hash(&host.raw().derive_secret("grano/6/parent"), &id.0);
+    *hash.as_bytes().first_chunk().expect("a hash is longer")
+}
+
+/// The grant that a gate of this node stands for.
+pub(super) async fn vouch(core: &Vat, gate: &Arc<Gate>) -> Result<RemoteParent> {
+    parents::check(gate)?;
+    let host = gate.spec().host.and_then(|host| core.peer(&host)).map(Peer::from_raw).ok_or_else(moved)?;
+    let tenant = Tenant::of(&host)?;
+    let term = tenant.serving().await?;
+    let id = term.gates.grant_of(gate).ok_or_else(moved)?.id;
+    let (home, keepers) = tenant.addresses(&term)?;
+    let address = |node: Contact| (node.key, node.hints);
+    let (home, keepers) = (address(home), keepers.into_iter().map(address).collect());
+    Ok(RemoteParent { host: tenant.key, id: id.0, seal: seal(&host, id), home, keepers })
+}
+
+/// Answers a node that holds one of this node's gates. Only those who were given its name can know it.
+pub(in crate::durable) async fn answer_holder(core: &Vat, id: GateId) -> Result<Payload> {
+    let gate = core.gate_named(GateName { maker: core.key(), id }).ok_or_else(moved)?;
+    codec::encode(&bytes::Bytes::from(records::to_bytes(&vouch(core, gate.original()).await?)))
+}
+
+/// The gates of remote parents that are still held for other opens. It keeps none alive.
+#[derive(Default)]
+pub(super) struct HeldParents(Mutex<HashMap<RemoteParent, Vec<Weak<Gate>>>>);
+
+impl HeldParents {
+    fn get(&self, parent: &RemoteParent) -> Option<Gates> {
+        let gates = self.0.lock().get(parent)?.clone();
+        gates.iter().rev().try_fold(Gates::default(), |set, gate| set.with(&gate.upgrade()?).ok())
+    }
+
+    pub fn sweep(&self) {
+        let mut parents = self.0.lock();
+        parents.retain(|_, gates| gates.iter().all(|gate| gate.strong_count() > 0));
+        shrink(&mut parents);
+    }
+}
+
+/// The child's side.
+impl Tenant {
+    /// Runs `work` as no method's, so that its calls wait for no save and come through no share.
+    pub(super) async fn apart<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let runtime = &self.services().runtime;
+        let task = scopeguard::guard(runtime.spawn(work), |task| task.abort());
+        let late = || Err(Error::not_delivered(format_args!("no answer came within {PATIENCE:?}")));
+        within(runtime, PATIENCE, async { (&mut *{ task }).await.map_err(task_error)? })
+            .await
+            .unwrap_or_else(late)
+    }
+
+    /// The grant that a held gate stands for.
+    pub(super) async fn ask_maker(&self, GateName { maker, id }: GateName) -> Result<RemoteParent> {
+        // The gate is held over a link, so there is no need to dial.
+        let root = self.peer()?.raw().root_of(&Contact { key: maker, hints: Vec::new() }, maker);
+        let asking = async move {
+            let voucher: bytes::Bytes = codec::decode(root.call(vouch_call(id)).await?)?;
+            match voucher.len() {
+                ..=MAX_VOUCHER_BYTES => records::from_bytes(&voucher),
+                _ => Err(Error::failed("its answer is too long")),
+            }
+        };
+        self.apart(asking).await.map_err(|error| match error.kind() {
+            ErrorKind::Revoked | ErrorKind::Invalid => error,
+            _ => Error::not_delivered(format_args!(
+                "this access came through a share of node {maker}, which did not name its grant: {}",
+                error.message()
+            )),
+        })
+    }
+
+    /// The gates of a remote parent. [`ErrorKind::Refused`] says that it has ended for good.
+    pub(super) async fn hold(&self, term: &LeaderTerm, parent: &RemoteParent) -> Result<Gates> {
+        let (memory, now) = (term.memory(self.space), self.services().core.now());
+        let held = &memory.shares.held;
+        if let Some(gates) = held.get(parent).filter(|gates| gates.failure(now).is_none()) {
+            return Ok(gates);
+        }
+        let (peer, ticket) = (self.peer()?, parent.ticket());
+        let asking = async move {
+            let (lender, probe) = (peer.ask_host(&ticket, PARENT), peer.raw().host(Box::new(Probe)));
+            let lend = Payload { caps: [probe.clone()].into_iter().collect(), ..request(LEND, &[]) };
+            // Only the first answer can be a refusal of the parent.
+            let lent = lender.settled().await?.call_for_cap(lend).settled().await;
+            let lent = lent.map_err(|error| Error::not_delivered(error.message()))?;
+            match lent.address() == probe.address() && !lent.gates().is_empty() {
+                true => Ok(lent.gates().clone()),
+                false => Err(Error::failed("it lent no gate")),
+            }
+        };
+        let gates = self.apart(asking).await.map_err(|error| match error.kind() {
+            ErrorKind::Refused if has_ended(&error) => unknown(),
+            ErrorKind::Refused => error,
+            _ if error.message().starts_with(NO_PARENT) => Error::not_delivered(error.message()),
+            _ => Error::not_delivered(format_args!("{NO_PARENT}: {}", error.message())),
+        })?;
+        held.0.lock().insert(parent.clone(), gates.innermost().into_iter().map(Arc::downgrade).collect());
+        Ok(gates)
+    }
+
+    /// Whether each of these has ended for good. One whose tenant does not say so soon has not.
+    pub(super) async fn ask_parents(&self, parents: Vec<RemoteParent>) -> Result<Vec<(RemoteParent, bool)>> {
+        let (peer, runtime) = (self.peer()?, self.services().runtime.clone());
+        let asks = stream::iter(parents).map(move |parent| {
+            let lender = peer.ask_host(&parent.ticket(), PARENT);
+            async move {
+                let answer = tokio::time::timeout(ASKING, lender.settled()).await;
+                (parent, answer.is_ok_and(|answer| answer.is_err_and(|error| has_ended(&error))))
+            }
+        });
+        runtime.spawn(asks.buffer_unordered(AT_ONCE).collect()).await.map_err(task_error)
+    }
+}
+
+pub(super) fn has_ended(error: &Error) -> bool {
+    error.kind() == ErrorKind::Refused && !error.message().contains(crate::tickets::requests::CLOSED)
+}
+
+/// The parent's side.
+impl Tenant {
+    /// An object that lends a grant's gates, for whoever shows what [`vouch`] gave.
+    pub async fn lender(self: &Arc<Self>, term: &Arc<LeaderTerm>, secret: &Secret) -> Result<Cap> {
+        let (id, shown) = secret.0.split_first_chunk().expect("it has two halves");
+        let (peer, id) = (self.peer()?, GrantId(*id));
+        // Comparing hashes takes a time that tells nothing of the seal.
+        if blake3::hash(shown) != blake3::hash(&seal(&peer, id)) {
+            return Err(unknown());
+        }
+        let gates = self.gates_for_child(term, self.grant_key(id)).await?;
+        Ok(peer.raw().host(Box::new(Lender(peer.raw().host(Box::new(Probe)).through_all(&gates)?))))
+    }
+}
+
+const LEND: &str = "lend";
+
+/// Returns its argument as the object that it holds would, which puts that one's gates on it.
+struct Lender(Cap);
+
+impl Servant for Lender {
+    fn method(&self, name: &str) -> Option<Method> {
+        (name == LEND).then_some(Method { index: 0, exclusive: false, is_async: false })
+    }
+
+    fn call(&self, Call { mut payload, responder, .. }: Call) {
+        let mut result = payload.caps.pop().map(Payload::of_cap).ok_or_else(|| Error::failed("no reference"));
+        result.iter_mut().for_each(|result| self.0.as_if_returned(result));
+        responder.reply(result);
+    }
+
+    fn type_name(&self) -> &'static str {
+        "Lender"
+    }
+}
+
+/// An object that is only there to carry gates.
+struct Probe;
+
+impl Servant for Probe {
+    fn method(&self, _: &str) -> Option<Method> {
+        None
+    }
+
+    fn type_name(&self) -> &'static str {
+        "Probe"
+    }
+}
