@@ -42,14 +42,14 @@ pub struct Process {
 }
 
 /// The `seq`th message on one handle.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, grano::Data, Serialize, Deserialize)]
 pub struct Stamp {
     pub handle: Id,
     pub seq: u32,
 }
 
 /// A grant or a revocable reference.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, grano::Data, Serialize, Deserialize)]
 pub struct Gate {
     pub id: Id,
     /// A tenant, whose removal closes it too.
@@ -60,7 +60,7 @@ pub struct Gate {
 }
 
 /// What a reference is meant to lead to, and what can cut it off.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, grano::Data, Serialize, Deserialize)]
 pub struct Authority {
     pub object: Id,
     pub is_saved: bool,
@@ -92,7 +92,7 @@ impl Authority {
 }
 
 /// Why a reference does not end with a gate that it came through.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, grano::Data, Serialize, Deserialize)]
 pub enum Mercy {
     Outright,
     FirstContact,
@@ -101,7 +101,7 @@ pub enum Mercy {
 }
 
 /// How a reference came out of a share.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, grano::Data, Serialize, Deserialize)]
 pub enum Way {
     #[default]
     Direct,
@@ -157,7 +157,7 @@ impl Failure {
 }
 
 /// An object's answer to a message.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, grano::Data, Serialize, Deserialize)]
 pub struct Seen {
     pub stamp: Stamp,
     pub object: Id,
@@ -203,14 +203,14 @@ pub struct Traffic {
 }
 
 /// What a till has taken so far.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, grano::Data, Serialize, Deserialize)]
 pub struct Tape {
     pub length: usize,
     pub last: Option<Id>,
 }
 
 /// A way by which a saved object shows its state.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, grano::Data, Serialize, Deserialize)]
 pub enum Outlet {
     Reply,
     Message,

@@ -241,7 +241,7 @@ pub(crate) enum TenantCommand {
 }
 
 /// An object as operators name it.
-#[derive(Args, Clone, serde::Serialize, serde::Deserialize)]
+#[derive(Args, Clone, grano::Data, serde::Serialize, serde::Deserialize)]
 pub(crate) struct ObjectName {
     /// The tenant's name, or the start of its key
     pub tenant: String,
@@ -262,7 +262,7 @@ pub(crate) enum ObjectCommand {
 }
 
 /// What a grant is minted with.
-#[derive(Args, Default, serde::Serialize, serde::Deserialize)]
+#[derive(Args, Default, grano::Data, serde::Serialize, serde::Deserialize)]
 pub(crate) struct GrantOptions {
     /// Note whom or what it is for. Listings show this, and the ticket does not
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]

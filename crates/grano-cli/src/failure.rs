@@ -7,7 +7,7 @@ use grano::ErrorKind;
 use serde::{Deserialize, Serialize};
 
 /// The exit codes of a failed command. Those from 64 up follow `sysexits.h`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, grano::Data, Serialize, Deserialize)]
 pub(crate) enum Exit {
     /// The method, or the command itself, failed.
     Failed = 1,
@@ -43,7 +43,7 @@ impl Exit {
     }
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, grano::Data, Serialize, Deserialize)]
 pub(crate) struct Failure {
     pub exit: Exit,
     pub message: String,

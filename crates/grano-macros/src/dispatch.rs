@@ -81,15 +81,12 @@ fn turn(interface: &Ident, path: &TokenStream, method: &Method) -> TokenStream {
     let (reads, passed): (Vec<_>, Vec<_>) =
         params.iter().zip(&locals).map(|(param, local)| argument(param, local)).unzip();
     let (wait, answer) = (method.is_async.then(|| quote!(.await)), answer(output));
-    let (value, read_back) = (&output.value, read_back(output));
-    let prepare = output.later.then(|| quote!(#read_back.for_late::<#value>();));
     let body = quote! {{
         let (mut request, answer) = ::grano::glue::Request::open(call, #label);
         let (#(#locals,)*) = match request.read(|arguments| ::core::result::Result::Ok((#(#reads,)*))) {
             ::core::result::Result::Ok(arguments) => arguments,
             ::core::result::Result::Err(error) => return answer.refuse(error),
         };
-        #prepare
         let result = #path::#ident(object, #(#passed),*) #wait;
         #answer;
     }};
@@ -105,6 +102,10 @@ fn turn(interface: &Ident, path: &TokenStream, method: &Method) -> TokenStream {
 fn argument(param: &Param, local: &Ident) -> (TokenStream, TokenStream) {
     let ty = types::bare(&param.ty);
     let (read_as, passed) = match ty {
+        _ if param.is_serde => {
+            let (owned, borrow) = (types::owned(ty), matches!(ty, Type::Reference(_)).then(|| quote!(&)));
+            (quote!(::grano::Serde<#owned>), quote!(#borrow #local.0))
+        }
         Type::Reference(_) if types::is_bytes(ty) => (quote!(::grano::glue::ByteString), quote!(&#local.0)),
         _ if types::is_bytes(ty) => (quote!(::grano::glue::ByteString), quote!(#local.0.into_owned())),
         Type::Reference(to) => match types::bare(&to.elem) {
@@ -127,8 +128,7 @@ fn answer(output: &Output) -> TokenStream {
     } else if types::is_bytes(&output.value) {
         quote!(answer.bytes(&#result))
     } else {
-        let read_back = read_back(output);
-        quote_spanned!(span=> answer.value(&result, #read_back))
+        quote_spanned!(span=> answer.value(&result))
     };
     if !output.fallible {
         return success;
@@ -138,13 +138,5 @@ fn answer(output: &Output) -> TokenStream {
             ::core::result::Result::Ok(result) => #success,
             ::core::result::Result::Err(#result) => answer.fail(#result),
         }
-    }
-}
-
-fn read_back(output: &Output) -> TokenStream {
-    // No caller can read a type that borrows, and asking whether one could does not compile.
-    match types::has_lifetime(&output.value) {
-        true => quote!(::grano::glue::ReadBack::default()),
-        false => types::read_back(&output.value),
     }
 }

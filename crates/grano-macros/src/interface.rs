@@ -85,20 +85,27 @@ fn send(method: &Method) -> TokenStream {
 fn stub(method: &Method, returns: TokenStream, how: TokenStream) -> TokenStream {
     let Method { ident, doc, cfg, params, .. } = method;
     let (name, count) = (method.name(), params.len() as u32);
-    let names: Vec<_> = params.iter().map(|param| &param.ident).collect();
-    let types: Vec<_> = params.iter().map(sent_as).collect();
-    let read_backs = types.iter().map(types::read_back);
+    let lifetime =
+        params.iter().any(|param| types::has_lifetime(&types::owned(&param.ty))).then(|| quote!(<'__sent>));
+    let (declared, written): (Vec<_>, Vec<_>) = params.iter().map(argument).unzip();
     quote! {
         #(#cfg)*
         #[doc = #doc]
-        pub fn #ident(&self, #(#names: impl ::grano::Arg<#types>),*) -> #returns {
-            ::grano::glue::Outgoing::new(#name, #count) #(.arg::<#types>(&#names, #read_backs))* .#how(&self.0)
+        pub fn #ident #lifetime(&self, #(#declared),*) -> #returns {
+            ::grano::glue::Outgoing::new(#name, #count) #(#written)* .#how(&self.0)
         }
     }
 }
 
-fn sent_as(param: &Param) -> Type {
-    if types::is_bytes(&param.ty) { parse_quote!(::grano::Bytes) } else { types::owned(&param.ty) }
+/// A stub's parameter, and the step that writes it.
+fn argument(Param { ident, ty, is_serde }: &Param) -> (TokenStream, TokenStream) {
+    let owned = types::with_lifetime(&types::owned(ty), parse_quote!('__sent));
+    if *is_serde {
+        let written = quote!(.serde_arg::<#owned>(::core::borrow::Borrow::borrow(&#ident)));
+        return (quote!(#ident: impl ::core::borrow::Borrow<#owned>), written);
+    }
+    let sent_as = if types::is_bytes(ty) { parse_quote!(::grano::Bytes) } else { owned };
+    (quote!(#ident: impl ::grano::Arg<#sent_as>), quote!(.arg::<#sent_as>(&#ident)))
 }
 
 fn description(method: &Method) -> TokenStream {

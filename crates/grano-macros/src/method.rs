@@ -42,6 +42,8 @@ pub struct Method {
 pub struct Param {
     pub ident: Ident,
     pub ty: Type,
+    /// It is marked `#[data(serde)]`.
+    pub is_serde: bool,
 }
 
 pub struct Output {
@@ -63,7 +65,8 @@ impl Method {
                 Pat::Ident(named) => named.ident.clone(),
                 _ => quote::format_ident!("arg{position}"),
             };
-            Ok(Param { ident, ty: types::without_self(&typed.ty, own) })
+            let is_serde = crate::data::Options::of_part(&typed.attrs)?.serde;
+            Ok(Param { ident, ty: types::without_self(&typed.ty, own), is_serde })
         });
         let returned = returned(sig);
         check_sendable(&returned)?;
@@ -185,7 +188,7 @@ fn check_shape(sig: &Signature) -> Result<()> {
 
 fn check_sendable(ty: &Type) -> Result<()> {
     if let Some(found) = types::find(ty, |ty| matches!(ty, Type::ImplTrait(_))) {
-        let text = "`impl Trait` cannot be sent: name a serde type, or write `async fn` for a future";
+        let text = "`impl Trait` cannot be sent: name a type that is `grano::Data`, or write `async fn` for a future";
         return Err(Error::new_spanned(found, text));
     }
     match types::find(ty, |ty| matches!(ty, Type::Reference(to) if to.mutability.is_some())) {

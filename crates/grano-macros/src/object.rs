@@ -2,6 +2,7 @@
 
 use proc_macro2::TokenStream;
 use quote::quote;
+use syn::visit_mut::VisitMut;
 use syn::{
     Error, Ident, ImplItem, Item, ItemImpl, ItemTrait, Result, TraitItem, TraitItemFn, Type, parse_quote,
 };
@@ -26,11 +27,22 @@ pub fn expand(options: TokenStream, item: TokenStream) -> Result<TokenStream> {
             return Err(Error::new(proc_macro2::Span::call_site(), text));
         }
     };
+    let mut item: Item = syn::parse2(item)?;
+    DropMarks.visit_item_mut(&mut item);
     Ok(quote! {
         #item
         #[allow(dead_code, unused, unreachable_code, private_interfaces, private_bounds, clippy::all)]
         const _: () = { #generated };
     })
+}
+
+/// Takes `#[data(serde)]` off parameters, since the compiler knows no such attribute.
+struct DropMarks;
+
+impl VisitMut for DropMarks {
+    fn visit_pat_type_mut(&mut self, param: &mut syn::PatType) {
+        param.attrs.retain(|attr| !attr.path().is_ident("data"));
+    }
 }
 
 fn on_impl(item: &ItemImpl) -> Result<TokenStream> {

@@ -1,7 +1,6 @@
 //! Questions about types that can be answered from their spelling alone.
 
-use proc_macro2::TokenStream;
-use quote::{ToTokens, quote};
+use quote::ToTokens;
 use syn::visit::Visit;
 use syn::visit_mut::{self, VisitMut};
 use syn::{GenericArgument, PathArguments, Type, parse_quote};
@@ -66,18 +65,6 @@ pub fn owned(ty: &Type) -> Type {
     ty
 }
 
-/// The expression that says how a value of this owned type is read back by its sender.
-pub fn read_back(ty: &Type) -> TokenStream {
-    let mut item = ty;
-    while let Some(inner) = inside(item, "Option").or_else(|| inside(item, "Vec")) {
-        item = inner;
-    }
-    quote!({
-        use ::grano::glue::OneWayType as _;
-        ::grano::glue::Reader::<#ty, #item>::NEW.read_back()
-    })
-}
-
 /// Whether it names a lifetime, as `View<'_>` does.
 pub fn has_lifetime(ty: &Type) -> bool {
     struct Find(bool);
@@ -89,6 +76,21 @@ pub fn has_lifetime(ty: &Type) -> bool {
     let mut find = Find(false);
     find.visit_type(ty);
     find.0
+}
+
+/// Gives a name to each `'_`, which cannot stand in an `impl Trait`.
+pub fn with_lifetime(ty: &Type, name: syn::Lifetime) -> Type {
+    struct Name(syn::Lifetime);
+    impl VisitMut for Name {
+        fn visit_lifetime_mut(&mut self, lifetime: &mut syn::Lifetime) {
+            if lifetime.ident == "_" {
+                *lifetime = self.0.clone();
+            }
+        }
+    }
+    let mut ty = ty.clone();
+    Name(name).visit_type_mut(&mut ty);
+    ty
 }
 
 /// Spells out `Self`, which would mean something else in the generated items.

@@ -50,7 +50,7 @@ impl grano::Trace for Ocapn {
 }
 
 /// What an endpoint holds now, over all its sessions.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, grano::Data, Serialize)]
 pub struct Stats {
     pub sessions: usize,
     /// Our objects, promises and resolvers that foreign peers hold.

@@ -1,9 +1,8 @@
 //! What a caller may pass for a parameter.
 
 use bytes::Bytes;
-use serde::{Serialize, Serializer};
 
-use crate::codec::untagged::Arrival;
+use crate::data::{Data, Head, Result, Writer};
 use crate::{Promise, Ref};
 
 /// A value that can be sent for a parameter of type `T`.
@@ -20,50 +19,40 @@ use crate::{Promise, Ref};
 /// | [`Promise<T>`] | [`Ref<T>`] too |
 #[diagnostic::on_unimplemented(
     message = "`{Self}` cannot be passed for a parameter of type `{T}`",
-    note = "pass a `{T}` or a reference to one; the type must implement `serde::Serialize`"
+    note = "pass a `{T}` or a reference to one; a type of your own needs `#[derive(grano::Data)]`"
 )]
 pub trait Arg<T> {
     /// Writes what a `T` of the same value would write.
-    fn write<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error>;
-
-    /// Refuses it if that is another value.
     #[doc(hidden)]
-    fn compare(&self, _: Arrival) -> crate::Result<()> {
-        Ok(())
-    }
+    fn write(&self, to: &mut Writer<'_>) -> Result<()>;
 }
 
 macro_rules! args {
-    ($([$($params:tt)*] $given:ty => $wanted:ty, |$value:ident| $written:expr;)*) => {$(
+    ($([$($params:tt)*] $given:ty => $wanted:ty, |$value:ident, $to:ident| $write:expr;)*) => {$(
         impl<$($params)*> Arg<$wanted> for $given {
             #[inline]
-            fn write<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+            fn write(&self, $to: &mut Writer<'_>) -> Result<()> {
                 let $value = self;
-                Serialize::serialize(&$written, serializer)
-            }
-
-            fn compare(&self, arrival: Arrival) -> crate::Result<()> {
-                let $value = self;
-                arrival.compare(&$written)
+                $write
             }
         }
     )*};
 }
 
 args! {
-    [T: Serialize] T => T, |value| value;
-    [T: Serialize] &T => T, |value| *value;
-    [] &str => String, |text| text;
-    [T: Serialize] &[T] => Vec<T>, |items| items;
-    [T: Serialize, const N: usize] [T; N] => Vec<T>, |items| items[..];
-    [T: Serialize, const N: usize] &[T; N] => Vec<T>, |items| items[..];
-    [] &[u8] => Bytes, |bytes| serde_bytes::Bytes::new(bytes);
-    [] Vec<u8> => Bytes, |bytes| serde_bytes::Bytes::new(bytes);
-    [] &Vec<u8> => Bytes, |bytes| serde_bytes::Bytes::new(bytes);
-    [const N: usize] [u8; N] => Bytes, |bytes| serde_bytes::Bytes::new(bytes);
-    [const N: usize] &[u8; N] => Bytes, |bytes| serde_bytes::Bytes::new(&bytes[..]);
-    [T: ?Sized] Promise<T> => Ref<T>, |promise| (**promise);
-    [T: ?Sized] &Promise<T> => Ref<T>, |promise| (***promise);
-    [T: ?Sized] Ref<T> => Promise<T>, |reference| reference;
-    [T: ?Sized] &Ref<T> => Promise<T>, |reference| reference;
+    [T: Data] T => T, |value, to| Data::write(value, to);
+    [T: Data] &T => T, |value, to| Data::write(*value, to);
+    [] &str => String, |text, to| Data::write(*text, to);
+    [T: Data] &[T] => Vec<T>, |items, to| Data::write(*items, to);
+    [T: Data, const N: usize] [T; N] => Vec<T>, |items, to| Data::write(&items[..], to);
+    [T: Data, const N: usize] &[T; N] => Vec<T>, |items, to| Data::write(&items[..], to);
+    [] &[u8] => Bytes, |bytes, to| to.put(Head::Bytes(&bytes[..]));
+    [] Vec<u8> => Bytes, |bytes, to| to.put(Head::Bytes(&bytes[..]));
+    [] &Vec<u8> => Bytes, |bytes, to| to.put(Head::Bytes(&bytes[..]));
+    [const N: usize] [u8; N] => Bytes, |bytes, to| to.put(Head::Bytes(&bytes[..]));
+    [const N: usize] &[u8; N] => Bytes, |bytes, to| to.put(Head::Bytes(&bytes[..]));
+    [T: ?Sized] Promise<T> => Ref<T>, |promise, to| Data::write(&**promise, to);
+    [T: ?Sized] &Promise<T> => Ref<T>, |promise, to| Data::write(&***promise, to);
+    [T: ?Sized] Ref<T> => Promise<T>, |reference, to| Data::write(reference, to);
+    [T: ?Sized] &Ref<T> => Promise<T>, |reference, to| Data::write(reference, to);
 }

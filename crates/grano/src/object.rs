@@ -2,7 +2,7 @@
 
 use grano_vat::{Call, Cap, Method, Servant, turn};
 
-use crate::glue::{Dispatch, Incoming, Outgoing, ReadBack, Request, Target, Turn};
+use crate::glue::{Dispatch, Incoming, Outgoing, Request, Target, Turn};
 use crate::{Description, Interface, Ref, Reply, This, Tracer, describe};
 
 /// A type whose values a peer can host. [`object`](macro@crate::object) implements it.
@@ -67,9 +67,7 @@ impl<O: Object> Servant for Hosted<O> {
 
     fn call(&self, call: Call) {
         if call.method == DESCRIBE.index {
-            Request::open(Incoming(call), describe::METHOD)
-                .1
-                .value(&O::Interface::description(), ReadBack::default());
+            Request::open(Incoming(call), describe::METHOD).1.value(&O::Interface::description());
         } else {
             O::Interface::call(&self.0, Incoming(call));
         }

@@ -6,13 +6,10 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use grano_vat::{Error, Payload};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use sync_wrapper::SyncWrapper;
 
-use crate::codec::untagged::ReadBack;
 use crate::options::Patience;
-use crate::{Result, codec};
+use crate::{Data, OwnedData, Result, data};
 
 /// A boxed future that does not stop its holder from being `Sync`.
 pub(crate) type Waiting<T> = SyncWrapper<Pin<Box<dyn Future<Output = Result<T>> + Send>>>;
@@ -65,7 +62,7 @@ impl<R> Reply<R> {
     /// ```
     pub fn later(future: impl Future<Output = Result<R>> + Send + 'static) -> Self
     where
-        R: Serialize,
+        R: Data,
     {
         Self::from_future(async move { write(&future.await?) })
     }
@@ -73,7 +70,7 @@ impl<R> Reply<R> {
     /// An answer that is known already, for a method that only sometimes has to wait.
     pub fn now(value: R) -> Self
     where
-        R: Serialize,
+        R: Data,
     {
         Self::from_future(std::future::ready(write(&value)))
     }
@@ -88,7 +85,7 @@ impl<R> Reply<R> {
     /// The callback must be quick, and must not block.
     pub fn on_reply(self, callback: impl FnOnce(Result<R>) + Send + 'static)
     where
-        R: DeserializeOwned + 'static,
+        R: OwnedData + 'static,
     {
         if let Source::Call(reply) = self.source {
             return reply.on_reply(|answer| callback(read(answer)));
@@ -168,7 +165,7 @@ impl Future for Source {
     }
 }
 
-impl<R: DeserializeOwned> Future for Reply<R> {
+impl<R: OwnedData> Future for Reply<R> {
     type Output = Result<R>;
 
     #[inline]
@@ -178,18 +175,18 @@ impl<R: DeserializeOwned> Future for Reply<R> {
 }
 
 /// A `Vec<u8>` is one byte string, as it is when a method returns it at once.
-fn write<R: Serialize>(result: &R) -> Result<Payload> {
-    let payload = ReadBack::of_late::<R>().encode(result)?;
+fn write<R: Data>(result: &R) -> Result<Payload> {
+    let payload = data::encode(result)?;
     if std::any::type_name::<R>() != std::any::type_name::<Vec<u8>>() {
         return Ok(payload);
     }
-    codec::encode(&codec::decode::<serde_bytes::ByteBuf>(payload)?)
+    data::encode(&data::decode::<bytes::Bytes>(payload)?)
 }
 
 #[inline]
-fn read<R: DeserializeOwned>(answer: Result<Payload>) -> Result<R> {
+fn read<R: OwnedData>(answer: Result<Payload>) -> Result<R> {
     // The method ran, so this is not `Invalid`, which says that the call was turned away.
-    codec::decode(answer?)
+    data::decode(answer?)
         .map_err(|error| Error::failed(format!("the reply cannot be read: {}", error.message())))
 }
 

@@ -11,9 +11,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
 use serde_bytes::{ByteArray, ByteBuf};
 
 use crate::codec::head::{BIG_INTEGER, ERROR, EXTENSION, REFERENCE, STURDY, SYMBOL, TAG};
-use crate::codec::{self, table};
-use crate::glue::{Outgoing, ReadBack, Target};
-use crate::{Description, Interface, Promise, Ref, Reply, Result, Trace};
+use crate::codec::table;
+use crate::glue::{Outgoing, Target};
+use crate::{Data, Description, Interface, OwnedData, Promise, Ref, Reply, Result, Trace, data};
 
 /// The interface of an object whose type is unknown. A `Ref<Any>` has the methods of [`AnyClient`].
 pub enum Any {}
@@ -161,9 +161,7 @@ impl AnyOneway {
 }
 
 fn outgoing(method: &str, arguments: &[Value]) -> Outgoing {
-    arguments.iter().fold(Outgoing::new(method, arguments.len() as u32), |call, value| {
-        call.arg::<Value>(value, ReadBack::default())
-    })
+    arguments.iter().fold(Outgoing::new(method, arguments.len() as u32), Outgoing::arg::<Value>)
 }
 
 impl Interface for Any {
@@ -197,14 +195,14 @@ impl Value {
         Self::Symbol(name.into())
     }
 
-    /// Any serde value as it would be sent, references included.
-    pub fn of<T: Serialize + ?Sized>(value: &T) -> Result<Self> {
-        codec::decode(codec::encode(value)?)
+    /// Any data as it would be sent, references included.
+    pub fn of<T: Data + ?Sized>(value: &T) -> Result<Self> {
+        data::decode(data::encode(value)?)
     }
 
     /// This value as a `T`, read as an argument of that type would be.
-    pub fn to<T: de::DeserializeOwned>(&self) -> Result<T> {
-        codec::decode(codec::encode(self)?)
+    pub fn to<T: OwnedData>(&self) -> Result<T> {
+        data::decode(data::encode(self)?)
     }
 }
 

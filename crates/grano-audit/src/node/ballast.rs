@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use super::client::roll;
 use crate::record::{Event, Stamp, Time, log, now};
 
-#[derive(Serialize, Deserialize)]
+#[derive(grano::Data, Serialize, Deserialize)]
 pub struct Ballast {
     /// When its receiver began to decode it. That takes a while, and comes after the message's delivery.
     #[serde(deserialize_with = "read_clock")]

@@ -22,7 +22,7 @@ use super::{Phase, Spec, TENANTS, moving, sharing};
 use crate::record::{Authority, Event, Gate, Id, Origin, log, new_id};
 
 /// A ticket, and what it should open.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, grano::Data, Serialize, Deserialize)]
 pub struct Pass {
     pub ticket: Ticket,
     pub authority: Authority,

@@ -20,7 +20,7 @@ use crate::record::{Authority, Event, Id, Origin, Seen, Stamp, log, new_id, now,
 const DEEPEST: u32 = 4;
 
 /// A handle on its way to another holder.
-#[derive(Serialize, Deserialize)]
+#[derive(grano::Data, Serialize, Deserialize)]
 pub struct Gift {
     cell: Ref<Cell>,
     pub handle: Id,

@@ -380,7 +380,7 @@ impl Desk {
     }
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, grano::Data, Serialize, Deserialize)]
 pub struct Voucher {
     pub certificate: Id,
     pub bytes: Vec<u8>,

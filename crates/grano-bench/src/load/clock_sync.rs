@@ -19,7 +19,7 @@ const DRIFT: Nanos = 20_000;
 /// How far this machine's run clock may be from the root's, or -1 until it has heard its parent.
 static ERROR: AtomicI64 = AtomicI64::new(-1);
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, grano::Data, Serialize, Deserialize)]
 pub struct Reading {
     now: Nanos,
     error: Nanos,

@@ -1,10 +1,10 @@
 //! A message body: a fixed header, filled up to the workload's size with incompressible bytes.
 
-use std::marker::PhantomData;
 use std::sync::LazyLock;
 
 use bytemuck::Pod;
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use grano::glue::data::shape::Shape;
+use grano::glue::data::{Data, Fault, Head, Read, Reader, Result, Writer};
 
 /// Filling repeats with this period, which is beyond the window of any fast compressor.
 const PERIOD: usize = 1 << 18;
@@ -30,8 +30,10 @@ pub struct Padded<H> {
     pub size: u32,
 }
 
-impl<H: Pod> Serialize for Padded<H> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+impl<H: Pod> Data for Padded<H> {
+    const SHAPE: &'static Shape = grano::Bytes::SHAPE;
+
+    fn write(&self, to: &mut Writer<'_>) -> Result<()> {
         let header = bytemuck::bytes_of(&self.header);
         let size = header.len().max(self.size as usize);
         let (mut inline, mut large) = ([0; INLINE], Vec::new());
@@ -48,32 +50,19 @@ impl<H: Pod> Serialize for Padded<H> {
             front.copy_from_slice(&piece[..front.len()]);
             rest = back;
         }
-        serializer.serialize_bytes(bytes)
+        to.put(Head::Bytes(bytes))
     }
 }
 
-impl<'de, H: Pod> Deserialize<'de> for Padded<H> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_bytes(Reader(PhantomData))
-    }
-}
-
-struct Reader<H>(PhantomData<H>);
-
-impl<H: Pod> de::Visitor<'_> for Reader<H> {
-    type Value = Padded<H>;
-
-    fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        f.write_str("a header and its filling")
-    }
-
-    fn visit_bytes<E: de::Error>(self, bytes: &[u8]) -> Result<Padded<H>, E> {
+impl<'de, H: Pod> Read<'de> for Padded<H> {
+    fn read(from: &mut Reader<'de>) -> Result<Self> {
+        let bytes = from.bytes()?;
         let (header, mut rest) =
-            bytes.split_at_checked(size_of::<H>()).ok_or_else(|| E::custom("a message was cut short"))?;
+            bytes.split_at_checked(size_of::<H>()).ok_or_else(|| Fault::new("a message was cut short"))?;
         for piece in filling(header) {
             let (front, back) = rest.split_at(piece.len().min(rest.len()));
             if !piece.starts_with(front) {
-                return Err(E::custom("a message was damaged"));
+                return Err(Fault::new("a message was damaged"));
             }
             if back.is_empty() {
                 break;
@@ -86,16 +75,19 @@ impl<H: Pod> de::Visitor<'_> for Reader<H> {
 
 #[cfg(test)]
 mod tests {
+    use grano::Value;
+
     use super::*;
 
     #[test]
     fn any_size_survives_and_any_damage_is_noticed() {
         for size in [0, 64, 257, 600_000] {
-            let mut bytes = rmp_serde::to_vec(&Padded { header: 7u64, size }).unwrap();
-            let read: Padded<u64> = rmp_serde::from_slice(&bytes).unwrap();
+            let sent = Value::of(&Padded { header: 7u64, size }).unwrap();
+            let read: Padded<u64> = sent.to().unwrap();
             assert_eq!((read.header, read.size), (7, size.max(8)));
+            let mut bytes: Vec<u8> = sent.to().unwrap();
             *bytes.last_mut().unwrap() ^= 1;
-            assert_eq!(rmp_serde::from_slice::<Padded<u64>>(&bytes).is_err(), size > 8);
+            assert_eq!(Value::Bytes(bytes.into()).to::<Padded<u64>>().is_err(), size > 8);
         }
     }
 }

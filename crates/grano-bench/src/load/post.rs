@@ -25,7 +25,7 @@ use crate::summary::Summary;
 const CHUNK: u64 = 1 << 20;
 pub const SUMMARY_EXTENSION: &str = "summary";
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, grano::Data, Serialize, Deserialize)]
 pub enum Parcel {
     Tokens,
     /// With the bound on the sender's clock error.
@@ -35,7 +35,7 @@ pub enum Parcel {
 }
 
 /// The points after the load at which the machines wait for one another.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, grano::Data, Serialize, Deserialize)]
 pub enum Stage {
     Released,
     Drained,

@@ -75,7 +75,7 @@ pub fn pin(cores: &[usize]) -> Result<()> {
 }
 
 /// A process whose costs can be read.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, grano::Data, Serialize, Deserialize)]
 pub struct Process(u32);
 
 impl Process {

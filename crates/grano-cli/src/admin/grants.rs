@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::host::{Host, PAGE};
 use crate::kinds::Kinds;
 
-#[derive(Serialize, Deserialize)]
+#[derive(grano::Data, Serialize, Deserialize)]
 pub(crate) struct GrantRow {
     pub id: String,
     pub kind: String,
@@ -47,7 +47,7 @@ impl GrantRow {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(grano::Data, Serialize, Deserialize)]
 pub(crate) struct TreeRow {
     pub depth: usize,
     pub tenant: String,

@@ -19,7 +19,7 @@ const MAX_INDENT: usize = 12;
 /// Waits for an answer that needs the ledger.
 pub(super) async fn answer<T>(reply: Reply<crate::admin::Answer<T>>) -> Outcome<T>
 where
-    T: serde::de::DeserializeOwned + Send + 'static,
+    T: grano::OwnedData + Send + 'static,
 {
     progress("Waiting for the node's ledger", reply).await?
 }

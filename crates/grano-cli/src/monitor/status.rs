@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, grano::Data, Serialize, Deserialize)]
 pub(crate) struct Status {
     pub id: String,
     pub version: String,
@@ -18,7 +18,7 @@ pub(crate) struct Status {
 }
 
 /// Totals since the node started.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, grano::Data, Serialize, Deserialize)]
 pub(crate) struct Counters {
     pub handoffs_given: u64,
     pub handoffs_redeemed: u64,
@@ -32,7 +32,7 @@ pub(crate) struct Counters {
     pub sessions_broken: u64,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, grano::Data, Serialize, Deserialize)]
 pub(crate) struct TenantStatus {
     pub name: String,
     pub key: String,
@@ -46,7 +46,7 @@ pub(crate) struct TenantStatus {
     pub bytes_awaiting_credit: u64,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, grano::Data, Serialize, Deserialize)]
 pub(crate) struct LinkStatus {
     pub node: String,
     pub address: String,
@@ -58,7 +58,9 @@ pub(crate) struct LinkStatus {
     pub unacknowledged_bytes: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, grano::Data, Serialize, Deserialize,
+)]
 #[serde(rename_all = "lowercase")]
 pub(crate) enum LinkState {
     /// Quiet for longer than heartbeats explain.
@@ -84,7 +86,7 @@ impl LinkState {
 }
 
 /// The node's own ledger, or one that it keeps.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, grano::Data, Serialize, Deserialize)]
 pub(crate) struct LedgerStatus {
     pub home: String,
     pub own: bool,
@@ -99,7 +101,7 @@ pub(crate) struct LedgerStatus {
 }
 
 /// A member of a ledger other than this node.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, grano::Data, Serialize, Deserialize)]
 pub(crate) struct MemberStatus {
     pub key: String,
     pub address: String,
@@ -107,7 +109,7 @@ pub(crate) struct MemberStatus {
     pub reachable: Option<bool>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, grano::Data, Serialize, Deserialize)]
 pub(crate) struct Histogram {
     /// Each bucket's upper bound in seconds, and how many samples were no longer than that.
     pub buckets: Vec<(f64, u64)>,

@@ -7,8 +7,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use grano::{Reply, Result};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// The bytes of replies that a facet may expect at once.
@@ -45,7 +43,7 @@ impl Pace {
     /// Makes the call once there is room for its reply.
     pub async fn forward<R>(&self, call: impl FnOnce() -> Reply<R>, bytes: fn(&R) -> usize) -> Reply<R>
     where
-        R: Serialize + DeserializeOwned + 'static,
+        R: grano::OwnedData + 'static,
     {
         let window = self.0.clone();
         let expected = Some(window.expected.load(Relaxed)).filter(|&bytes| bytes > 0).unwrap_or(WINDOW);

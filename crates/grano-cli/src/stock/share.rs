@@ -57,7 +57,7 @@ fn no_such_file() -> Error {
 }
 
 /// A file in a listing.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, grano::Data, Serialize, Deserialize)]
 pub struct Entry {
     /// The path below the folder that was listed.
     pub path: String,

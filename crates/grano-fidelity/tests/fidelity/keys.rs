@@ -13,7 +13,7 @@ use crate::rollbacks::refused;
 use crate::support::{Disk, Holder, accepted};
 
 /// Equal whatever its case.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, grano::Data, Serialize, Deserialize)]
 pub struct Name(pub String);
 
 impl Ord for Name {
@@ -36,7 +36,7 @@ impl PartialEq for Name {
 
 impl Eq for Name {}
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, grano::Data, Serialize, Deserialize)]
 pub enum Step {
     Insert(Name, u8),
     Remove(Name),

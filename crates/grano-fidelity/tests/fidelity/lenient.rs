@@ -140,26 +140,3 @@ async fn a_catch_all_erases_nothing_that_it_could_not_read() -> Result<()> {
     }
     Ok(())
 }
-
-#[test]
-fn a_value_that_fails_is_not_read_as_its_neighbours() -> Result<()> {
-    #[derive(Debug, PartialEq)]
-    struct Lenient<T>(Option<T>);
-    impl<'de, T: Deserialize<'de>> Deserialize<'de> for Lenient<T> {
-        fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-            Ok(Self(T::deserialize(from).ok()))
-        }
-    }
-    fn next<T: DeserializeOwned>(first: impl Serialize) -> Result<u8> {
-        let (first, next): (Lenient<T>, u8) = grano::Value::of(&(first, 1))?.to()?;
-        assert!(first.0.is_none());
-        Ok(next)
-    }
-    assert_eq!(next::<old::Role>(new::Role::Guest(5))?, 1);
-    assert_eq!(next::<Vec<u8>>([300, 5, 6])?, 1);
-    assert_eq!(next::<(u8,)>([4, 5, 6])?, 1);
-    assert_eq!(next::<BTreeMap<u8, u8>>(BTreeMap::from([(300, 5), (301, 6)]))?, 1);
-    assert_eq!(next::<grano::Ref<grano::Any>>(5)?, 1);
-    assert_eq!(next::<f32>(1e300)?, 1);
-    Ok(())
-}

@@ -1,6 +1,5 @@
 //! A value comes back as it went in, or is refused before it is acknowledged.
 
-mod calls;
 mod cells;
 mod collections;
 mod floats;
@@ -9,12 +8,10 @@ mod large;
 mod lenient;
 mod model;
 mod moves;
-mod narrowing;
 mod references;
 mod released;
 mod rollbacks;
 mod saves;
 mod shapes;
 mod support;
-mod variants;
 mod versions;

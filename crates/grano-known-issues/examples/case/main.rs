@@ -10,9 +10,7 @@ mod cases {
     pub mod cycle_through_shared_state;
     pub mod empty_objects_fill_memory;
     pub mod facet_loses_enlarged_send;
-    pub mod flattened_field_refused;
     pub mod forwarded_poll_never_ends;
-    pub mod good_float_refused;
     pub mod hidden_arc_unsaved;
     pub mod job_chain_shuts_ledger;
     pub mod keeper_misses_removal;
@@ -33,7 +31,6 @@ mod cases {
     pub mod stop_waits_for_itself;
     pub mod stuck_send_keeps_ledger_away;
     pub mod swap_moves_fields;
-    pub mod tagged_float_overflows;
     pub mod untagged_twins;
 }
 
@@ -50,8 +47,6 @@ fn main() -> Fallible<()> {
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "facet_loses_enlarged_send" => finish(virtual_time()?, facet_loses_enlarged_send::run()),
         "forwarded_poll_never_ends" => finish(virtual_time()?, forwarded_poll_never_ends::run()),
-        "flattened_field_refused" => finish(virtual_time()?, flattened_field_refused::run()),
-        "good_float_refused" => finish(virtual_time()?, good_float_refused::run()),
         "hidden_arc_unsaved" => finish(real_time()?, hidden_arc_unsaved::run()),
         "job_chain_shuts_ledger" => finish(real_time()?, job_chain_shuts_ledger::run()),
         "keeper_misses_removal" => finish(real_time()?, keeper_misses_removal::run()),
@@ -72,7 +67,6 @@ fn main() -> Fallible<()> {
         "swap_moves_fields" => finish(real_time()?, swap_moves_fields::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "migrated_time_changes" => finish(real_time()?, migrated_time_changes::run()),
-        "tagged_float_overflows" => finish(virtual_time()?, tagged_float_overflows::run()),
         "untagged_twins" => finish(real_time()?, untagged_twins::run()),
         other => Err(format!("no case is called {other}").into()),
     }

@@ -31,7 +31,7 @@ impl Kind {
         Ok(match types::split(ty).as_ref().map(|(name, arguments)| (&**name, arguments.len())) {
             Some(("Unsaved", 1)) => Self::Unsaved,
             Some(("Removed", 1)) => Self::Removed,
-            Some(("Rest", 0)) => Self::Rest,
+            Some(("Rest", 0)) if !attrs.flatten() => Self::Rest,
             _ if attrs.skip_serializing() && attrs.skip_deserializing() => Self::Skipped,
             _ if attrs.flatten() && is_serde => return unseen(ty.span(), "what serde flattens"),
             _ if attrs.flatten() => Self::Flattened,
@@ -43,7 +43,7 @@ impl Kind {
 
 /// One field's value, with no name.
 fn value(field: &Field, index: usize) -> Result<Body> {
-    let (ty, local, span) = (field.ty, local(index), field.ty.span());
+    let (ty, local, span) = (field.ty, local(index, field), field.ty.span());
     let (to, from) = (quote!(to), quote!(from));
     if Kind::of(field)? != Kind::Serde {
         return Ok(Body {
@@ -119,11 +119,15 @@ pub fn named(
 impl Named {
     /// Returns the field's value, once the map has been read.
     fn add(&mut self, it: &Container, field: &Field, index: usize) -> Result<TokenStream> {
-        let (Field { attrs, ty, .. }, local, span) = (field, local(index), field.ty.span());
+        let (Field { attrs, ty, .. }, local, span) = (field, local(index, field), field.ty.span());
         let names = Names::new(attrs.name(), attrs.aliases(), field.member.span())?;
         let (to, from, opaque) = (quote!(to), quote!(from), quote!(__s::Shape::OPAQUE));
         let blank = quote_spanned!(span=> <#ty as ::core::default::Default>::default());
-        Ok(match Kind::of(field)? {
+        let kind = Kind::of(field)?;
+        if let Kind::Unsaved | Kind::Removed | Kind::Rest = kind {
+            self.slots.push(quote_spanned!(span=> __g::require_marker::<#ty>();));
+        }
+        Ok(match kind {
             Kind::Unsaved => {
                 quote_spanned!(span=> <::grano::Unsaved<_> as ::core::default::Default>::default())
             }
@@ -139,8 +143,9 @@ impl Named {
             Kind::Rest => {
                 self.rest = Some(quote!(Some(&mut #local)));
                 self.slots.push(quote!(let mut #local = __g::Rest::default();));
-                self.writes.push(quote!(count += __g::Rest::write(#local, to, own)?;));
-                quote!(#local)
+                let write = quote_spanned!(span=> __g::Rest::write);
+                self.writes.push(quote!(count += #write(#local, to, own)?;));
+                quote_spanned!(span=> #local)
             }
             Kind::Skipped => {
                 // It holds nothing that could be lost.
@@ -163,7 +168,7 @@ impl Named {
                 let read = quote_spanned!(span=> <#ty as __g::ReadFields>::read_fields(#from, None));
                 quote!(from.at(start, |from| #read)?)
             }
-            kind @ (Kind::Data | Kind::Serde) => self.add_value(it, field, index, &names, kind)?,
+            Kind::Data | Kind::Serde => self.add_value(it, field, index, &names, kind)?,
         })
     }
 
@@ -175,16 +180,16 @@ impl Named {
         names: &Names,
         kind: Kind,
     ) -> Result<TokenStream> {
-        let (Field { attrs, ty, .. }, local, span) = (field, local(index), field.ty.span());
+        let (Field { attrs, ty, .. }, local, span) = (field, local(index, field), field.ty.span());
         let (Body { shape, write, read }, Names { own: name, pattern, .. }) = (value(field, index)?, names);
         let default = default(it, field);
         let (is_option, has_blank, is_blank, absent, is_same) = if kind == Kind::Data {
             let data = quote_spanned!(span=> <#ty as __g::Data>);
             let absent = quote_spanned!(span=> <#ty as __g::Read>::absent());
             (
-                quote!(#data::IS_OPTION),
-                quote!(#data::HAS_BLANK),
-                quote!(#data::is_blank),
+                quote_spanned!(span=> #data::IS_OPTION),
+                quote_spanned!(span=> #data::HAS_BLANK),
+                quote_spanned!(span=> #data::is_blank),
                 absent,
                 quote!(__g::Writer::is_same),
             )
@@ -202,8 +207,8 @@ impl Named {
             (_, Some(_)) => (quote!(false), quote!(Defaulted)),
             (_, None) => (is_option, quote!(Required)),
         };
-        let role = quote!(if #may_be_blank { __s::Role::Blank } else { __s::Role::#otherwise });
-        let is_left_blank = quote!((#may_be_blank && #is_blank(#local)));
+        let mut role = quote!(if #may_be_blank { __s::Role::Blank } else { __s::Role::#otherwise });
+        let is_left_blank = quote_spanned!(span=> (#may_be_blank && #is_blank(#local)));
 
         // A save leaves out only what is blank. A call leaves out what serde would, if that comes back the same.
         let is_hidden = attrs.skip_serializing_if().map_or(quote!(false), |test| {
@@ -217,7 +222,7 @@ impl Named {
         });
         if attrs.skip_serializing_if().is_some() && default.is_none() {
             let why = format!("`{name}` could not be read once it is skipped: add `#[serde(default)]`");
-            self.writes.push(quote_spanned!(span=> const { assert!(#may_be_blank, #why) };));
+            role = quote_spanned!(span=> { assert!(#may_be_blank, #why); #role });
         }
         if !attrs.skip_serializing() {
             self.writes.push(quote! {
@@ -234,8 +239,9 @@ impl Named {
             return Ok(default.expect("serde gives it one"));
         }
         self.slots.push(quote!(let mut #local = None;));
-        self.arms
-            .push(quote!(#pattern => from.field(#name, &mut #local, is_parked, #is_blank, |from| #read),));
+        self.arms.push(
+            quote!(#pattern => from.field(#name, &mut #local, is_parked, |it| #is_blank(it), |from| #read),),
+        );
         let absent = match default {
             Some(default) => {
                 quote!((#may_be_blank || #is_skipped || from.mode != __g::Mode::Load).then(|| #default))

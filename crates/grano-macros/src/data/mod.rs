@@ -10,7 +10,10 @@ use quote::{format_ident, quote, quote_spanned};
 use serde_derive_internals::ast::{self, Container, Field, Style};
 use serde_derive_internals::attr::{Name, TagType};
 use serde_derive_internals::{Ctxt, Derive};
+use syn::spanned::Spanned;
 use syn::{Attribute, DeriveInput, Error, Result, Type};
+
+use crate::types;
 
 /// The code for a struct, or for a variant's content. Its fields are bound to [`local`] names.
 struct Body {
@@ -79,6 +82,9 @@ pub fn expand(input: &DeriveInput) -> Result<TokenStream> {
         }
         _ if it.attrs.type_from().or(it.attrs.type_try_from()).or(it.attrs.type_into()).is_some() => {
             return unseen(name.span(), "a conversion");
+        }
+        ast::Data::Struct(_, fields) if wraps_itself(&it, fields) => {
+            return unseen(name.span(), "a type that is only a wrapper of itself");
         }
         ast::Data::Enum(variants) => variants::expand(&it, variants)?,
         ast::Data::Struct(Style::Struct, fields) if !it.attrs.transparent() => {
@@ -166,6 +172,18 @@ pub fn expand(input: &DeriveInput) -> Result<TokenStream> {
     })
 }
 
+/// Such a type could recur for ever without reading a byte.
+fn wraps_itself(it: &Container, fields: &[Field]) -> bool {
+    let [Field { ty, member, .. }] = fields else { return false };
+    let innermost = std::iter::successors(Some(*ty), |ty| {
+        ["Option", "Box", "Arc"].into_iter().find_map(|name| types::inside(ty, name))
+    })
+    .last();
+    let is_own = innermost.and_then(types::split).is_some_and(|(name, _)| it.ident == name || name == "Self");
+    let is_path = matches!(innermost, Some(Type::Path(ty)) if ty.path.segments.len() == 1);
+    is_own && is_path && (it.attrs.transparent() || matches!(member, syn::Member::Unnamed(_)))
+}
+
 fn versions(Options { version, from, .. }: Options) -> TokenStream {
     let version = version.map(|number| quote!(const VERSION: u32 = #number;));
     let migrate = from.map(|old| {
@@ -191,12 +209,16 @@ fn unseen<T>(span: Span, what: &str) -> Result<T> {
     Err(Error::new(span, format!("grano cannot check {what}: {cure}")))
 }
 
-fn local(index: usize) -> syn::Ident {
-    format_ident!("__f{index}")
+/// Errors about it point at the field's type.
+fn local(index: usize, field: &Field) -> syn::Ident {
+    format_ident!("__f{index}", span = Span::call_site().located_at(field.ty.span()))
 }
 
 fn pattern(path: &TokenStream, fields: &[Field]) -> TokenStream {
-    let (members, locals) = (fields.iter().map(|field| &field.member), (0..).map(local));
+    let (members, locals) = (
+        fields.iter().map(|field| &field.member),
+        fields.iter().enumerate().map(|(index, field)| local(index, field)),
+    );
     quote!(#path { #(#members: #locals),* })
 }
 

@@ -19,7 +19,7 @@ pub fn show(it: &Container, input: &DeriveInput, is_serde: bool) -> Result<(Toke
     let mut walk = Walk::default();
     let mut arm = |path: TokenStream, fields: &[Field]| {
         let visits = fields.iter().enumerate().map(|(index, field)| {
-            let (ty, local) = (field.ty, local(index));
+            let (ty, local) = (field.ty, local(index, field));
             Ok(match (unwritten(field, &quote!(#local))?, Kind::of(field)?) {
                 _ if trace::is_skipped(field.original)? => quote!(tracer.skip();),
                 (Some((ty, value)), _) => walk.visit(ty, value),

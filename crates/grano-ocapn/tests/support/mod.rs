@@ -10,7 +10,7 @@ use grano::{Node, NodeBuilder, Peer, Ref, Result};
 use grano_ocapn::{Config, Ocapn};
 use serde::{Deserialize, Serialize};
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, grano::Data, Serialize, Deserialize)]
 pub struct Summary {
     pub lines: u32,
     pub last: Option<String>,

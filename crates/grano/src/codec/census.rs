@@ -12,7 +12,7 @@ use foldhash::quality::FixedState;
 use serde::ser::{self, Serialize};
 
 use super::types::{Types, is_dynamic};
-use super::{Fault, encode, table};
+use super::{Fault, table};
 
 /// A hash of what a part first says to a serializer, without its values.
 type Shape = Result<u64, Fault>;
@@ -303,7 +303,9 @@ parts! {
     SerializeMap {
         fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<(), Fault> {
             if self.has_keys {
-                self.place = hash(encode(key).map_err(Fault::new)?.bytes);
+                let mut payload = grano_vat::Payload::default();
+                super::encode_with(key, &mut payload, super::Spelling::Readable, super::Nesting::VALUE).map_err(Fault::new)?;
+                self.place = hash(payload.bytes);
             }
             self.census.part(key).map(drop)
         }

@@ -1,10 +1,15 @@
 //! MessagePack one piece at a time: a scalar, or the start of an array or a map.
+//!
+//! Inlining is forced only where it is optimised. Elsewhere each copy takes kilobytes of a recursive reader's stack.
 
 use std::fmt;
 
 use rmp::Marker;
 
 use super::Fault;
+
+/// The one byte of a nil.
+pub const NIL: u8 = 0xc0;
 
 pub const REFERENCE: i8 = 0;
 pub const SYMBOL: i8 = 1;
@@ -32,7 +37,7 @@ pub enum Head<'a> {
 }
 
 impl<'a> Head<'a> {
-    #[inline(always)]
+    #[cfg_attr(not(debug_assertions), inline(always))]
     pub fn read(input: &mut &'a [u8]) -> Result<Self, Fault> {
         Self::take(input).ok_or_else(Fault::cut_short)
     }
@@ -68,7 +73,7 @@ impl<'a> Head<'a> {
     }
 
     /// How many items, or keys and values, follow it.
-    #[inline(always)]
+    #[cfg_attr(not(debug_assertions), inline(always))]
     pub fn parts(self) -> usize {
         match self {
             Self::List(items) => items,
@@ -77,7 +82,7 @@ impl<'a> Head<'a> {
         }
     }
 
-    #[inline(always)]
+    #[cfg_attr(not(debug_assertions), inline(always))]
     fn take(input: &mut &'a [u8]) -> Option<Self> {
         macro_rules! number {
             ($ty:ty) => {{
@@ -140,7 +145,7 @@ impl<'a> Head<'a> {
     }
 
     /// Lengths past 32 bits are cut, but nothing that long fits in a message or a record.
-    #[inline(always)]
+    #[cfg_attr(not(debug_assertions), inline(always))]
     pub fn write(self, out: &mut Vec<u8>) {
         use rmp::encode as rmp;
         let written = match self {

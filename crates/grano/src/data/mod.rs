@@ -162,6 +162,19 @@ pub trait ReadFields<'de>: Fields + Sized {
     fn read_fields(from: &mut Reader<'de>, whole: Option<&Shape>) -> Result<Self>;
 }
 
+/// A field that the derive knows by the name of its type.
+#[diagnostic::on_unimplemented(
+    message = "the derive takes `{Self}` for grano's own type of that name",
+    note = "rename your type, or write an alias of it here"
+)]
+pub trait Marker {}
+
+impl Marker for Rest {}
+impl<T> Marker for Removed<T> {}
+impl<T> Marker for Unsaved<T> {}
+
+pub fn require_marker<T: Marker>() {}
+
 /// A type with the derive, which then needs no `Trace`.
 pub trait Derived: Data {
     /// Whether its objects need the collector's attention.

@@ -56,12 +56,12 @@ impl<'de> Reader<'de> {
         matches!(self.mode, Mode::Call | Mode::Migrate { converts: true })
     }
 
-    #[inline(always)]
+    #[cfg_attr(not(debug_assertions), inline(always))]
     pub fn head(&mut self) -> Result<Head<'de>> {
         Head::read(&mut self.input)
     }
 
-    #[inline(always)]
+    #[cfg_attr(not(debug_assertions), inline(always))]
     pub fn peek(&self) -> Result<Head<'de>> {
         Head::read(&mut { self.input })
     }

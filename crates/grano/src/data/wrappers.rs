@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use super::head::{Head, SOME};
+use super::head::{self, Head, SOME};
 use super::shape::{LIST, MAP, NIL, Part, Shape};
 use super::{Data, Fault, Fields, Read, ReadFields, Reader, Result, Writer};
 use crate::Tracer;
@@ -120,7 +120,7 @@ impl<'de, T: Read<'de>> Read<'de> for Option<T> {
     #[inline]
     fn read(from: &mut Reader<'de>) -> Result<Self> {
         match from.input {
-            [0xc0, rest @ ..] => {
+            [head::NIL, rest @ ..] => {
                 from.input = rest;
                 Ok(None)
             }

@@ -19,13 +19,13 @@ impl<'a> Writer<'a> {
         Self { out: bytes, caps, is_save: false, levels: MAX_DEPTH as u32 }
     }
 
-    #[inline(always)]
+    #[cfg_attr(not(debug_assertions), inline(always))]
     pub fn put(&mut self, head: Head<'_>) -> Result<()> {
         head.write(self.out);
         Ok(())
     }
 
-    #[inline(always)]
+    #[cfg_attr(not(debug_assertions), inline(always))]
     pub fn name(&mut self, name: &str) -> Result<()> {
         self.put(Head::Text(name.as_bytes()))
     }

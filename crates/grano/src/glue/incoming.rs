@@ -7,12 +7,10 @@ use std::time::Duration;
 
 use bumpalo::Bump;
 use grano_vat::{Call, Error, ErrorKind, Payload, Responder, turn};
-use serde::de::IntoDeserializer;
-use serde::{Deserialize, Serialize};
 
-use crate::codec::head::Head;
-use crate::codec::untagged::ReadBack;
-use crate::codec::{Decoder, Nesting, floats, invalid, table};
+use crate::data::head::NIL;
+use crate::data::shape::Shape;
+use crate::data::{self, Data, Head, Read, Reader, Writer};
 use crate::{Reply, Result, options};
 
 /// What waiting for a late answer takes, beyond what any running method does.
@@ -21,9 +19,23 @@ const LATE_ANSWER_BYTES: usize = 768;
 const USUAL_ARGUMENTS: usize = 1024;
 
 /// A `Vec<u8>` or `&[u8]` argument, read in one piece.
-#[derive(Deserialize)]
-#[serde(transparent)]
-pub struct ByteString<'a>(#[serde(borrow, with = "serde_bytes")] pub Cow<'a, [u8]>);
+pub struct ByteString<'a>(pub Cow<'a, [u8]>);
+
+impl Data for ByteString<'_> {
+    const SHAPE: &'static Shape = bytes::Bytes::SHAPE;
+
+    #[inline]
+    fn write(&self, to: &mut Writer<'_>) -> data::Result<()> {
+        to.put(Head::Bytes(&self.0))
+    }
+}
+
+impl<'de> Read<'de> for ByteString<'de> {
+    #[inline]
+    fn read(from: &mut Reader<'de>) -> data::Result<Self> {
+        from.bytes().map(Self)
+    }
+}
 
 /// A call that has reached its object.
 pub struct Incoming(pub(crate) Call);
@@ -47,7 +59,7 @@ pub struct Request {
 }
 
 pub struct Arguments<'a, 'de> {
-    decoder: &'a mut Decoder<'de>,
+    from: &'a mut Reader<'de>,
     left: usize,
 }
 
@@ -67,25 +79,23 @@ impl Request {
 
     #[inline]
     pub fn read<'de, T>(&'de mut self, read: impl FnOnce(&mut Arguments<'_, 'de>) -> Result<T>) -> Result<T> {
-        let mut caps = std::mem::take(&mut self.payload.caps);
+        let caps = std::mem::take(&mut self.payload.caps);
         let mut items = self.payload.split_call().map_or(&[][..], |(_, array)| array);
         let arguments = match Head::read(&mut items) {
-            Ok(Head::List(given)) => table::lend(&mut caps, || {
-                let decoder = &mut Decoder::for_message(items, Nesting::ARGUMENT).with_spare(&self.spare);
-                let mut arguments = Arguments { decoder, left: given };
-                let values = read(&mut arguments)?;
-                let (taken, sent) = (arguments.decoder.taken(), self.payload.bytes.len());
-                self.bytes = taken + sent;
-                if taken > USUAL_ARGUMENTS.max(sent) {
-                    self._charge = turn::peer().map(|peer| Box::new(peer.count_late_answer(taken)) as _);
-                }
-                match arguments.left {
-                    0 => Ok(values),
-                    extra => {
-                        Err(invalid(format!("too many arguments: it takes {}, not {given}", given - extra)))
+            Ok(Head::List(given)) => {
+                let from = &mut Reader::for_call(items, caps);
+                // The list of arguments is one level.
+                (from.level, from.spare) = (1, Some(&self.spare));
+                let mut arguments = Arguments { from, left: given };
+                read(&mut arguments).and_then(|values| {
+                    let (taken, sent) = (arguments.from.taken, self.payload.bytes.len());
+                    self.bytes = taken + sent;
+                    if taken > USUAL_ARGUMENTS.max(sent) {
+                        self._charge = turn::peer().map(|peer| Box::new(peer.count_late_answer(taken)) as _);
                     }
-                }
-            }),
+                    arguments.finish(given).map(|()| values)
+                })
+            }
             _ => Err(invalid("the arguments are not an array".into())),
         };
         let arguments = arguments.map_err(|error| invalid(format!("{}: {}", self.label, error.message())))?;
@@ -101,27 +111,43 @@ impl Request {
 
 impl<'de> Arguments<'_, 'de> {
     #[inline]
-    pub fn next<T: Deserialize<'de>>(&mut self, name: &str) -> Result<T> {
+    pub fn next<T: Read<'de>>(&mut self, name: &str) -> Result<T> {
         let Some(left) = self.left.checked_sub(1) else {
-            // Only an `Option` can be made from nothing.
-            let absent = T::deserialize(IntoDeserializer::<serde::de::value::Error>::into_deserializer(()));
-            return absent.map_err(|_| invalid(format!("the argument `{name}` is missing")));
+            // An older caller may lack a parameter that can be nil, such as an `Option`.
+            return self
+                .from
+                .at(&[NIL], T::read)
+                .map_err(|_| invalid(format!("the argument `{name}` is missing")));
         };
         self.left = left;
-        floats::read(self.decoder).map_err(|fault| invalid(format!("bad argument `{name}`: {fault}")))
+        T::read(self.from).map_err(|fault| invalid(format!("bad argument `{name}`: {fault}")))
     }
+
+    /// A newer caller may pass `None` for parameters that this host lacks. Anything else would be lost.
+    #[inline]
+    fn finish(&self, given: usize) -> Result<()> {
+        match self.from.input.get(..self.left) {
+            Some(extra) if extra.iter().all(|&byte| byte == NIL) => Ok(()),
+            _ => Err(invalid(format!("too many arguments: it takes {}, not {given}", given - self.left))),
+        }
+    }
+}
+
+#[cold]
+fn invalid(text: String) -> Error {
+    Error::new(ErrorKind::Invalid, text)
 }
 
 impl Answer {
     #[inline]
-    pub fn value<T: Serialize + ?Sized>(self, value: &T, read_back: ReadBack) {
+    pub fn value<T: Data + ?Sized>(self, value: &T) {
         if self.responder.wants_reply() {
-            self.responder.reply(read_back.encode(value).map_err(|error| failed(&error)));
+            self.responder.reply(data::encode(value).map_err(|error| failed(&error)));
         }
     }
 
     pub fn bytes(self, bytes: &[u8]) {
-        self.value(serde_bytes::Bytes::new(bytes), ReadBack::default());
+        self.value(&ByteString(bytes.into()));
     }
 
     pub fn later<R: 'static>(self, mut reply: Reply<R>, request: &Request) {

@@ -1,26 +1,14 @@
 //! Builds a call on the caller's side.
 
-use std::marker::PhantomData;
-
 use grano_vat::{Cap, Payload};
-use serde::{Serialize, Serializer};
+use ref_cast::RefCast;
 
-use crate::codec::head::Head;
-use crate::codec::untagged::ReadBack;
-use crate::codec::{self, Nesting, Spelling};
+use crate::data::{Data, Head, Writer};
 use crate::interface::Target;
-use crate::{Arg, Promise, Reply, Result};
+use crate::{Arg, Promise, Reply, Result, Serde};
 
 /// A call under construction, or the reason why it cannot be made.
 pub struct Outgoing(Result<Payload>);
-
-struct Written<'a, A, T>(&'a A, PhantomData<T>);
-
-impl<A: Arg<T>, T> Serialize for Written<'_, A, T> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.0.write(serializer)
-    }
-}
 
 impl Outgoing {
     #[inline]
@@ -31,13 +19,21 @@ impl Outgoing {
     }
 
     #[inline]
-    pub fn arg<T>(mut self, value: &impl Arg<T>, read_back: ReadBack) -> Self {
+    pub fn arg<T>(mut self, value: &impl Arg<T>) -> Self {
+        // The list of arguments is one level.
         if let Ok(payload) = &mut self.0
-            && let Err(error) = append(value, read_back, payload)
+            && let Err(fault) = Writer::for_call(payload).deeper(true, |to| value.write(to))
         {
-            self.0 = Err(error);
+            self.0 = Err(fault.not_encoded());
         }
         self
+    }
+
+    pub fn serde_arg<T>(self, value: &T) -> Self
+    where
+        Serde<T>: Data,
+    {
+        self.arg::<Serde<T>>(Serde::ref_cast(value))
     }
 
     #[inline]
@@ -57,11 +53,4 @@ impl Outgoing {
     pub fn send(self, Target(target): &Target) -> Result<()> {
         target.send(self.0?)
     }
-}
-
-#[inline]
-fn append<T>(value: &impl Arg<T>, read_back: ReadBack, payload: &mut Payload) -> Result<()> {
-    let start = payload.bytes.len();
-    codec::encode_with(&Written(value, PhantomData), payload, Spelling::Readable, Nesting::ARGUMENT)?;
-    read_back.read(payload, start).map_or(Ok(()), |arrival| value.compare(arrival))
 }

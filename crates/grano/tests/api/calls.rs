@@ -154,7 +154,7 @@ struct Slot<T>(T);
 #[grano::object]
 impl<T> Slot<T>
 where
-    T: serde::Serialize + serde::de::DeserializeOwned + Trace + Send + Sync + 'static,
+    T: grano::OwnedData + Trace + Send + Sync + 'static,
 {
     pub fn swap(&mut self, value: T) -> T {
         std::mem::replace(&mut self.0, value)

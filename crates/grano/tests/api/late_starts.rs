@@ -4,9 +4,10 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use grano::Node;
+use grano::glue::data::shape::Shape;
+use grano::glue::data::{Data, Read, Reader, Result, Writer};
 use grano_vat::untyped::{AsCap, Raw};
 use grano_vat::{Gate, GateSpec, Tenure, Time};
-use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::support::{Census, Site, eventually, pair};
 
@@ -14,14 +15,19 @@ use crate::support::{Census, Site, eventually, pair};
 static FROZEN: [AtomicBool; 2] = [const { AtomicBool::new(false) }; 2];
 static STARTED: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
 
-#[derive(Serialize)]
 struct Freeze(usize);
 
-impl<'de> Deserialize<'de> for Freeze {
-    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        #[derive(Deserialize)]
-        struct Plain(usize);
-        let Plain(test) = Plain::deserialize(from)?;
+impl Data for Freeze {
+    const SHAPE: &'static Shape = usize::SHAPE;
+
+    fn write(&self, to: &mut Writer<'_>) -> Result<()> {
+        self.0.write(to)
+    }
+}
+
+impl<'de> Read<'de> for Freeze {
+    fn read(from: &mut Reader<'de>) -> Result<Self> {
+        let test = usize::read(from)?;
         FROZEN[test].store(true, SeqCst);
         while FROZEN[test].load(SeqCst) {
             std::thread::sleep(Duration::from_millis(1));

@@ -8,11 +8,10 @@ use grano::{Any, Bytes, ErrorKind, Ref, Value};
 use grano_vat::Payload;
 use grano_vat::untyped::{AsCap, Encode};
 use proptest::prelude::*;
-use serde::{Deserialize, Serialize};
 
 use crate::support::{Doc, pair, trio};
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, grano::Data)]
 struct Bundle {
     by_name: BTreeMap<String, Vec<Option<Ref<Doc>>>>,
     tagged: Tagged,
@@ -32,27 +31,27 @@ impl Bundle {
     }
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, grano::Data)]
 #[serde(tag = "kind")]
 enum Tagged {
     Attachment { doc: Ref<Doc>, thumbnail: Vec<u8> },
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, grano::Data)]
 #[serde(untagged)]
 enum Untagged {
     Doc(Ref<Doc>),
     Text(String),
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, grano::Data)]
 struct Rest {
     last: (u8, Ref<Doc>),
     #[serde(default, skip_serializing_if = "Option::is_none")]
     note: Option<String>,
 }
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, grano::Data)]
 enum Tree {
     Leaf,
     Branch(Box<Tree>),
@@ -123,7 +122,7 @@ async fn bad_arguments_are_named_and_optional_ones_may_be_left_out() {
     for (arguments, complaint) in [
         (vec![], "Echo.greet: the argument `names` is missing"),
         (vec![names.clone(), 5.into()], "Echo.greet: bad argument `greeting`"),
-        (vec![names, Value::Null, Value::Null], "Echo.greet: too many arguments: it takes 2, not 3"),
+        (vec![names, Value::Null, 5.into()], "Echo.greet: too many arguments: it takes 2, not 3"),
     ] {
         let error = echo.call("greet", &arguments).await.unwrap_err();
         assert_eq!(error.kind(), ErrorKind::Invalid);

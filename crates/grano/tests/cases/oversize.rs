@@ -3,7 +3,7 @@
 use crate::support::{case, offer, site};
 use serde::{Deserialize, Serialize};
 
-#[derive(Serialize, Deserialize)]
+#[derive(grano::Data, Serialize, Deserialize)]
 struct Level(Vec<Level>);
 
 #[derive(Default)]

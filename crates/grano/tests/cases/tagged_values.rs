@@ -7,26 +7,26 @@ use serde::{Deserialize, Serialize};
 
 const ADDRESS: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1));
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, grano::Data, Serialize, Deserialize)]
 #[serde(tag = "type")]
 enum Tagged {
     Login { from: IpAddr },
 }
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, grano::Data, Serialize, Deserialize)]
 #[serde(untagged)]
 enum Untagged {
     Address(IpAddr),
     Port(u16),
 }
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, grano::Data, Serialize, Deserialize)]
 struct Flattened {
     #[serde(flatten)]
     origin: Origin,
 }
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, grano::Data, Serialize, Deserialize)]
 struct Origin {
     from: IpAddr,
 }

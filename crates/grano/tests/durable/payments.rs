@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use crate::objects::{eventually, stay_busy};
 use crate::sites::Site;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, grano::Data, Serialize, Deserialize)]
 enum Manner {
     OneWay,
     DroppedReply,

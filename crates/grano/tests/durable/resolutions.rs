@@ -25,7 +25,7 @@ const LOG: usize = 0;
 const P: usize = 1;
 const Q: usize = 2;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, grano::Data, Serialize, Deserialize)]
 enum Step {
     Send(usize),
     Resolve(usize, usize),

@@ -96,7 +96,7 @@ impl Desk {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, PartialEq, grano::Data, serde::Serialize, serde::Deserialize)]
 enum How {
     Call,
     OneWay,
@@ -104,7 +104,7 @@ enum How {
     Outright,
 }
 
-#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, grano::Data, serde::Serialize, serde::Deserialize)]
 enum Task {
     OfPeer,
     OfTokio,

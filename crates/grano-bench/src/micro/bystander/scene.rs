@@ -16,7 +16,7 @@ use crate::micro::party::Process;
 const AFTERMATH: Duration = Duration::from_secs(2);
 
 /// What Alice tells the client.
-#[derive(Serialize, Deserialize)]
+#[derive(grano::Data, Serialize, Deserialize)]
 pub struct Brief {
     pub name: String,
     pub size: usize,
@@ -28,7 +28,7 @@ pub struct Brief {
 }
 
 /// The part of a stress that is timed, on the machine's monotonic clock.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, grano::Data, Serialize, Deserialize)]
 pub struct Window {
     pub start: Nanos,
     pub end: Nanos,
@@ -36,7 +36,7 @@ pub struct Window {
     pub busy: Option<[f64; 2]>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(grano::Data, Serialize, Deserialize)]
 pub struct Outcome {
     pub window: Option<Window>,
     pub failure: Option<String>,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::survey::{Question, survey};
 use crate::output::{short, table};
 
-#[derive(Serialize, Deserialize)]
+#[derive(grano::Data, Serialize, Deserialize)]
 pub(crate) struct Retention {
     /// How many references were found, in all.
     pub references: u64,
@@ -22,7 +22,7 @@ pub(crate) struct Retention {
     pub busy: u64,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, grano::Data, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Place {
     #[default]
@@ -31,7 +31,7 @@ pub(crate) enum Place {
     Ocapn,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, grano::Data, Serialize, Deserialize)]
 pub(crate) struct Holder {
     #[serde(default)]
     pub place: Place,
@@ -52,7 +52,7 @@ pub(crate) struct Holder {
     pub grants: BTreeSet<String>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(grano::Data, Serialize, Deserialize)]
 pub(crate) struct HeldObject {
     pub id: String,
     pub tenant: String,

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::process::Command;
 
-/// The compiler's errors for a file, by line.
+/// The compiler's errors for a file, with their notes, by line.
 fn errors(source: &Path) -> BTreeMap<usize, String> {
     let deps = std::env::current_exe().unwrap().with_file_name("");
     let library = (deps.read_dir().unwrap().map(Result::unwrap))
@@ -30,10 +30,21 @@ fn errors(source: &Path) -> BTreeMap<usize, String> {
     let mut errors = BTreeMap::<usize, String>::new();
     for report in serde_json::Deserializer::from_slice(&output.stderr).into_iter::<serde_json::Value>() {
         let report = report.unwrap();
-        if let Some(span) = report["spans"].as_array().unwrap().iter().find(|span| span["is_primary"] == true)
+        if report["level"] != "error" {
+            continue;
+        }
+        if let Some(mut span) =
+            report["spans"].as_array().unwrap().iter().find(|span| span["is_primary"] == true)
         {
-            let line = span["line_start"].as_u64().unwrap() as usize;
-            errors.entry(line).or_default().push_str(report["message"].as_str().unwrap());
+            // A failed assertion is shown where it was written, and not inside `assert!`.
+            while span["file_name"] != source.to_str().unwrap() {
+                span = &span["expansion"]["span"];
+                assert!(!span.is_null(), "an error is outside the file: {}", report["rendered"]);
+            }
+            let text = errors.entry(span["line_start"].as_u64().unwrap() as usize).or_default();
+            let notes =
+                report["children"].as_array().unwrap().iter().filter(|child| child["level"] == "note");
+            text.extend([&report].into_iter().chain(notes).map(|it| it["message"].as_str().unwrap()));
         }
     }
     errors
@@ -41,7 +52,8 @@ fn errors(source: &Path) -> BTreeMap<usize, String> {
 
 #[test]
 fn each_mistake_is_explained_where_it_was_made() {
-    for name in ["calls.rs", "hidden.rs", "internals.rs", "saved.rs", "signatures.rs", "types.rs"] {
+    for name in ["calls.rs", "data.rs", "hidden.rs", "internals.rs", "saved.rs", "signatures.rs", "types.rs"]
+    {
         let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/api/misuse").join(name);
         let mut errors = errors(&source);
         for (line, code) in (1..).zip(std::fs::read_to_string(&source).unwrap().lines()) {

@@ -4,7 +4,7 @@ struct Doc;
 impl Doc {
     pub fn by_value(self) {} //~ take `&self` or `&mut self`
     pub fn generic<T>(&self, value: T) {} //~ name concrete types
-    pub fn opaque(&self, value: impl ToString) {} //~ name a serde type
+    pub fn opaque(&self, value: impl ToString) {} //~ name a type that is `grano::Data`
     pub fn out_parameter(&self, into: &mut String) {} //~ return the new value
     pub fn ready(&self) {} //~ give it another name
     pub unsafe fn unchecked(&self) {} //~ cannot be `unsafe`

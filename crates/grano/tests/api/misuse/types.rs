@@ -25,8 +25,8 @@ struct Doc(Peer);
 #[grano::object]
 impl Doc {
     pub fn append(&mut self, line: String) {}
-    pub fn take(&self, plain: Plain) {} //~ Deserialize
-    pub fn give(&self) -> Plain { Plain } //~ Serialize
+    pub fn take(&self, plain: Plain) {} //~ add `#[derive(grano::Data)]`
+    pub fn give(&self) -> Plain { Plain } //~ add `#[derive(grano::Data)]`
     pub async fn wait(&self) { let local = std::rc::Rc::new(1); async {}.await; } //~ cannot be sent between threads
 }
 

@@ -2,20 +2,8 @@
 
 use grano::testing::give;
 use grano::{Any, ErrorKind, Node, Ref, Reply, Result, Value};
-use serde::ser::SerializeSeq;
-use serde::{Deserialize, Serialize, Serializer};
 
 use crate::shapes::{Level, Newtype, Sample, samples};
-
-#[derive(Debug, Serialize, Deserialize)]
-#[serde(untagged)]
-enum Entry {
-    Credit(u64),
-    Debit(u64),
-    Note { text: String },
-    Signed { text: String, by: String },
-    Handed(Ref<Desk>),
-}
 
 #[derive(Default)]
 struct Desk(Vec<usize>);
@@ -42,10 +30,6 @@ impl Desk {
         Level::nested(depth)
     }
 
-    pub fn enter(&self, entry: &Entry) -> String {
-        format!("{entry:?}")
-    }
-
     pub fn chain(&self, _chain: Newtype) {}
 
     pub async fn join(&self, first: Option<&[u8]>, others: &[&[u8]]) -> Vec<u8> {
@@ -63,20 +47,6 @@ async fn desk() -> Result<([Node; 2], Ref<Desk>)> {
     let nodes = [start().await?, start().await?];
     let (carol, alice) = (nodes[0].transient_peer(), nodes[1].transient_peer());
     Ok((nodes, give(&carol, &carol.host(Desk::default()), &alice).await?))
-}
-
-#[tokio::test]
-async fn an_argument_that_would_arrive_as_another_variant_is_refused() -> Result<()> {
-    let (_nodes, desk) = desk().await?;
-    for entry in [Entry::Credit(5), Entry::Note { text: "rent".into() }] {
-        assert_eq!(desk.enter(&entry).await?, format!("{entry:?}"));
-    }
-    assert!(desk.enter(Entry::Handed(desk.clone())).await?.starts_with("Handed"));
-    for entry in [Entry::Debit(5), Entry::Signed { text: "rent".into(), by: "Alice".into() }] {
-        assert_eq!(desk.enter(&entry).await.map_err(|error| error.kind()), Err(ErrorKind::Invalid));
-        assert_eq!(desk.oneway().enter(entry).map_err(|error| error.kind()), Err(ErrorKind::Invalid));
-    }
-    Ok(())
 }
 
 #[tokio::test]
@@ -108,22 +78,6 @@ fn a_number_that_does_not_fit_is_refused() {
     assert!(Value::of(&u128::MAX).and_then(|value| value.to::<i128>()).is_err());
     assert!(Value::from(1e300).to::<f32>().is_err());
     assert_eq!(Value::of(&[0.1, f64::INFINITY]).and_then(|it| it.to()), Ok([0.1, f32::INFINITY]));
-}
-
-#[test]
-fn a_length_that_was_announced_wrongly_is_put_right() -> Result<()> {
-    struct Miscounted(usize);
-    impl Serialize for Miscounted {
-        fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-            let mut list = serializer.serialize_seq(Some(self.0))?;
-            (0..20).try_for_each(|item| list.serialize_element(&item))?;
-            list.end()
-        }
-    }
-    for announced in [0, 19, 21, 70_000] {
-        assert_eq!(Value::of(&(Miscounted(announced), 7))?.to::<(Vec<u8>, u8)>()?, ((0..20).collect(), 7));
-    }
-    Ok(())
 }
 
 #[tokio::test]
@@ -169,10 +123,10 @@ fn the_values_that_only_ocapn_makes_survive_the_native_wire() -> Result<()> {
 
 #[tokio::test]
 async fn a_dynamic_value_survives_a_newtype_in_a_tagged_enum() -> Result<()> {
-    #[derive(Debug, PartialEq, Serialize, serde::Deserialize)]
+    #[derive(Debug, PartialEq, grano::Data)]
     struct Body(Value);
 
-    #[derive(Debug, PartialEq, Serialize, serde::Deserialize)]
+    #[derive(Debug, PartialEq, grano::Data)]
     #[serde(tag = "type")]
     enum Event {
         Posted { body: Body },

@@ -1,12 +1,11 @@
-//! A number that is too large for an `f32`, in a part of a message that serde buffers.
+//! A number that is too large for an `f32`, in a tagged, untagged or flattened type.
 
 use grano::testing::Network;
-use grano::{Any, ErrorKind, Result, Value};
-use serde::de::DeserializeOwned;
+use grano::{Any, Data, ErrorKind, OwnedData, Result, Serde, Value};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Value as Json, json};
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Data, Serialize, Deserialize)]
 #[serde(tag = "type")]
 enum Shape {
     Circle { limit: f64, radius: f32 },
@@ -16,7 +15,7 @@ fn circle(limit: f64, radius: f64) -> Json {
     json!({ "type": "Circle", "limit": limit, "radius": radius })
 }
 
-fn read<T: DeserializeOwned>(value: Json) -> Result<T> {
+fn read<T: OwnedData>(value: Json) -> Result<T> {
     Value::of(&value)?.to()
 }
 
@@ -32,26 +31,38 @@ async fn it_is_refused_in_a_tagged_argument() -> Result<()> {
     let network = Network::new();
     let canvas = network.peer().await.host(Canvas).cast::<Any>();
     let good = circle(f64::MAX, 0.1);
-    for (radius, outcome) in [(3e38, Ok(Value::from(2))), (-1e300, Err(ErrorKind::Invalid))] {
+    for (radius, outcome) in [(3e38, Ok(Ok(2))), (-1e300, Err(ErrorKind::Invalid))] {
         let arguments = [Value::of(&good)?, Value::of(&[&good, &circle(1e300, radius)])?];
-        assert_eq!(canvas.call("draw", &arguments).await.map_err(|error| error.kind()), outcome);
+        assert_eq!(
+            canvas.call("draw", &arguments).await.map(|it| it.to()).map_err(|error| error.kind()),
+            outcome
+        );
     }
     Ok(())
 }
 
 #[test]
+fn it_is_refused_behind_any_number_of_wide_numbers_that_fit() {
+    let shapes =
+        |radius| Json::from_iter(vec![circle(f64::MAX, 1.0); 5000].into_iter().chain([circle(1.0, radius)]));
+    assert!(read::<Vec<Shape>>(shapes(1e30)).is_ok() && read::<Serde<Vec<Shape>>>(shapes(1e30)).is_ok());
+    assert!(read::<Vec<Shape>>(shapes(1e300)).is_err() && read::<Serde<Vec<Shape>>>(shapes(1e300)).is_err());
+}
+
+#[test]
 fn it_is_refused_in_an_untagged_or_a_flattened_type() {
-    #[derive(Debug, PartialEq, Deserialize)]
+    #[derive(Debug, PartialEq, Data)]
     #[serde(untagged)]
     enum Width {
         Named(String),
         Points(f32),
     }
-    #[derive(Debug, PartialEq, Deserialize)]
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
     struct Pen {
         width: f32,
     }
-    #[derive(Debug, PartialEq, Deserialize)]
+    #[derive(Debug, PartialEq, Data, Serialize, Deserialize)]
+    #[data(serde)]
     struct Line {
         #[serde(flatten)]
         pen: Option<Pen>,
@@ -64,7 +75,8 @@ fn it_is_refused_in_an_untagged_or_a_flattened_type() {
 
 #[test]
 fn it_arrives_wherever_it_fits() {
-    #[derive(Debug, PartialEq, Deserialize)]
+    #[derive(Debug, PartialEq, Data, Serialize, Deserialize)]
+    #[data(serde)]
     #[serde(untagged)]
     enum Reading {
         Rough {
@@ -92,12 +104,22 @@ fn it_arrives_wherever_it_fits() {
 
 #[test]
 fn it_arrives_in_a_later_variant_that_reads_numbers_by_hand() {
-    #[derive(Debug, PartialEq, Deserialize)]
+    #[derive(Debug, PartialEq, Data, Serialize, Deserialize)]
     #[serde(untagged)]
     enum Sample {
-        Point { value: f32, unit: String },
-        Raw { value: serde_json::Number },
+        Point {
+            value: f32,
+            unit: String,
+        },
+        Raw {
+            #[serde(deserialize_with = "number")]
+            value: f64,
+        },
     }
-    let value = serde_json::Number::from_f64(1e300).unwrap();
-    assert_eq!(read(json!({ "value": 1e300 })), Ok(Sample::Raw { value }));
+    fn number<'de, D: Deserializer<'de>>(from: D) -> Result<f64, D::Error> {
+        Json::deserialize(from)?.as_f64().ok_or_else(|| serde::de::Error::custom("not a number"))
+    }
+    let sent = || Sample::Raw { value: 1e300 };
+    assert_eq!(Value::of(&sent()).and_then(|it| it.to()), Ok(sent()));
+    assert_eq!(Value::of(&Serde(sent())).and_then(|it| it.to()), Ok(Serde(sent())));
 }
